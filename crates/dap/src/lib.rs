@@ -1,1 +1,30 @@
-//! The `dap` crate.
+//! The messages of DAP-09 and DAP-18, with no I/O and no cryptography.
+//!
+//! Everything that differs between the drafts on the wire is in this crate. Each message is encoded
+//! and decoded for a [`Task`], which names its draft. Messages that carry reports borrow from the
+//! buffer that they were decoded from.
+
+mod codec;
+pub mod collect;
+mod hpke;
+mod id;
+pub mod job;
+mod media;
+mod problem;
+mod reason;
+mod report;
+mod secret;
+mod task;
+mod time;
+pub mod upload;
+
+pub use codec::Malformed;
+pub use hpke::{Ciphertext, HpkeConfig};
+pub use id::{InvalidId, JobId, ReportId, TaskId};
+pub use media::Media;
+pub use problem::{Problem, ProblemType};
+pub use reason::Reason;
+pub use report::{Metadata, Report, ReportShare, decode_input_share, encode_input_share, input_share_len};
+pub use secret::Secret;
+pub use task::{Draft, Role, Task, Vdaf};
+pub use time::{Bucket, Interval, Time};

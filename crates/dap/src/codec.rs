@@ -1,0 +1,116 @@
+//! The TLS presentation language: big-endian integers and length-prefixed byte strings.
+
+/// A message does not follow its draft's layout. The text names the fault, never the content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Malformed(pub &'static str);
+
+#[derive(Clone, Copy)]
+pub(crate) struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    /// Decodes one value that fills `bytes`.
+    pub fn whole<T, E: From<Malformed>>(
+        bytes: &'a [u8],
+        decode: impl FnOnce(&mut Self) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let mut reader = Self(bytes);
+        let value = decode(&mut reader)?;
+        match reader.0 {
+            [] => Ok(value),
+            _ => Err(Malformed("bytes follow the end of the message").into()),
+        }
+    }
+
+    /// Decodes values until `bytes` ends.
+    pub fn list<T>(
+        bytes: &'a [u8],
+        mut decode: impl FnMut(&mut Self) -> Result<T, Malformed>,
+    ) -> Result<Vec<T>, Malformed> {
+        let (mut reader, mut items) = (Self(bytes), Vec::new());
+        while !reader.0.is_empty() {
+            items.push(decode(&mut reader)?);
+        }
+        Ok(items)
+    }
+
+    /// What was read since `earlier`, a copy of this reader.
+    pub fn since(&self, earlier: Self) -> &'a [u8] {
+        &earlier.0[..earlier.0.len() - self.0.len()]
+    }
+
+    pub fn take(&mut self, len: usize) -> Result<&'a [u8], Malformed> {
+        self.0.split_off(..len).ok_or(Malformed("the message ends early"))
+    }
+
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
+        Ok(self.take(N)?.try_into().expect("take returns the length asked for"))
+    }
+
+    pub fn u8(&mut self) -> Result<u8, Malformed> {
+        self.array().map(u8::from_be_bytes)
+    }
+
+    pub fn u16(&mut self) -> Result<u16, Malformed> {
+        self.array().map(u16::from_be_bytes)
+    }
+
+    pub fn u64(&mut self) -> Result<u64, Malformed> {
+        self.array().map(u64::from_be_bytes)
+    }
+
+    pub fn opaque16(&mut self) -> Result<&'a [u8], Malformed> {
+        let len = self.u16()?;
+        self.take(len.into())
+    }
+
+    pub fn opaque32(&mut self) -> Result<&'a [u8], Malformed> {
+        let len = u32::from_be_bytes(self.array()?);
+        self.take(len as usize)
+    }
+
+    /// The types in a list of extensions.
+    pub fn extension_types(&mut self) -> Result<Vec<u16>, Malformed> {
+        Self::list(self.opaque16()?, |reader| {
+            let kind = reader.u16()?;
+            reader.opaque16()?;
+            Ok(kind)
+        })
+    }
+}
+
+pub(crate) fn non_empty<T>(items: &[T]) -> Result<&[T], Malformed> {
+    if items.is_empty() { Err(Malformed("a field that must have content is empty")) } else { Ok(items) }
+}
+
+pub(crate) trait Writer {
+    fn put_u64(&mut self, value: u64);
+    fn put_opaque16(&mut self, bytes: &[u8]);
+    fn put_opaque32(&mut self, bytes: &[u8]);
+    /// Writes a 32-bit length, then whatever `fill` writes.
+    fn put_nested32(&mut self, fill: impl FnOnce(&mut Self));
+}
+
+impl Writer for Vec<u8> {
+    fn put_u64(&mut self, value: u64) {
+        self.extend_from_slice(&value.to_be_bytes());
+    }
+
+    fn put_opaque16(&mut self, bytes: &[u8]) {
+        let len = u16::try_from(bytes.len()).expect("short fields are checked where they enter");
+        self.extend_from_slice(&len.to_be_bytes());
+        self.extend_from_slice(bytes);
+    }
+
+    fn put_opaque32(&mut self, bytes: &[u8]) {
+        self.put_nested32(|out| out.extend_from_slice(bytes));
+    }
+
+    fn put_nested32(&mut self, fill: impl FnOnce(&mut Self)) {
+        let at = self.len();
+        self.extend_from_slice(&[0; 4]);
+        fill(self);
+        let len = u32::try_from(self.len() - at - 4).expect("messages are far below 4 GB");
+        self[at..at + 4].copy_from_slice(&len.to_be_bytes());
+    }
+}

@@ -1,0 +1,164 @@
+//! Collection jobs, and the requests for the Helper's aggregate share that complete them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Bucket, Ciphertext, Draft, Interval, Malformed, Problem, ProblemType, Task,
+    codec::{Reader, Writer},
+    job::{read_aggregation_parameter, read_batch_mode, read_extensions},
+    task::TIME_INTERVAL,
+};
+
+/// Encodes the collector's request for `query`.
+pub fn encode_request(task: &Task, query: Interval) -> Vec<u8> {
+    let mut out = Vec::new();
+    write_selector(task, query, &mut out);
+    out.put_opaque32(&[]);
+    if task.draft == Draft::V18 {
+        out.put_opaque16(&[]);
+    }
+    out
+}
+
+/// Decodes the collector's request. An interval has only one valid request, so this loses nothing.
+pub fn decode_request(task: &Task, body: &[u8]) -> Result<Interval, Problem> {
+    Reader::whole(body, |reader| read_request(task, reader))
+}
+
+/// The HPKE associated data of both aggregate shares for `query`.
+pub fn share_aad(task: &Task, query: Interval) -> Vec<u8> {
+    let mut out = task.aad_prefix();
+    match task.draft {
+        Draft::V09 => {
+            out.put_opaque32(&[]);
+            write_selector(task, query, &mut out);
+        }
+        Draft::V18 => out.extend(encode_request(task, query)),
+    }
+    out
+}
+
+/// A finished collection job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Collection<'a> {
+    pub count: u64,
+    /// The smallest interval that holds every report in the batch.
+    pub span: Interval,
+    pub leader_share: Ciphertext<'a>,
+    pub helper_share: Ciphertext<'a>,
+}
+
+impl<'a> Collection<'a> {
+    pub fn encode(&self, task: &Task) -> Vec<u8> {
+        let mut out = Vec::new();
+        if task.draft == Draft::V09 {
+            out.push(TIME_INTERVAL);
+        }
+        out.put_u64(self.count);
+        write_interval(task, self.span, &mut out);
+        self.leader_share.encode(&mut out);
+        self.helper_share.encode(&mut out);
+        out
+    }
+
+    pub fn decode(task: &Task, body: &'a [u8]) -> Result<Self, Problem> {
+        Reader::whole(body, |reader| {
+            if task.draft == Draft::V09 {
+                read_batch_mode(reader)?;
+            }
+            Ok(Self {
+                count: reader.u64()?,
+                span: read_interval(task, reader)?,
+                leader_share: Ciphertext::read(reader)?,
+                helper_share: Ciphertext::read(reader)?,
+            })
+        })
+    }
+}
+
+/// The Leader's request for the Helper's share. The response is one [`Ciphertext`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShareRequest {
+    /// What the collector asked for. Only DAP-18 lets this be wider than `batch`.
+    pub query: Interval,
+    pub batch: Interval,
+    pub count: u64,
+    pub checksum: [u8; 32],
+}
+
+impl ShareRequest {
+    pub fn encode(&self, task: &Task) -> Vec<u8> {
+        let mut out = encode_request(task, self.query);
+        if task.draft == Draft::V18 {
+            write_selector(task, self.batch, &mut out);
+        }
+        out.put_u64(self.count);
+        out.extend_from_slice(&self.checksum);
+        out
+    }
+
+    pub fn decode(task: &Task, body: &[u8]) -> Result<Self, Problem> {
+        Reader::whole(body, |reader| {
+            // DAP-09's selector and parameter have the layout of its collection request.
+            let query = read_request(task, reader)?;
+            let batch = if task.draft == Draft::V18 { read_selector(task, reader)? } else { query };
+            if query.spanning(batch) != query {
+                return Err(Problem::new(
+                    task.draft,
+                    ProblemType::BatchInvalid,
+                    "the batch is outside the query",
+                ));
+            }
+            Ok(Self { query, batch, count: reader.u64()?, checksum: reader.array()? })
+        })
+    }
+}
+
+fn read_request(task: &Task, reader: &mut Reader<'_>) -> Result<Interval, Problem> {
+    let query = read_selector(task, reader)?;
+    read_aggregation_parameter(task.draft, reader)?;
+    if task.draft == Draft::V18 {
+        read_extensions(reader, ProblemType::InvalidExtension)?;
+    }
+    Ok(query)
+}
+
+/// A `Query` and a `BatchSelector` have one layout.
+fn write_selector(task: &Task, interval: Interval, out: &mut Vec<u8>) {
+    out.push(TIME_INTERVAL);
+    if task.draft == Draft::V18 {
+        out.extend_from_slice(&16u16.to_be_bytes());
+    }
+    write_interval(task, interval, out);
+}
+
+fn read_selector(task: &Task, reader: &mut Reader<'_>) -> Result<Interval, Problem> {
+    read_batch_mode(reader)?;
+    if task.draft == Draft::V18 && reader.u16()? != 16 {
+        return Err(Malformed("a time-interval query holds one interval").into());
+    }
+    read_interval(task, reader)
+}
+
+fn write_interval(task: &Task, interval: Interval, out: &mut Vec<u8>) {
+    let [start, end] =
+        [interval.start, interval.end].map(|edge| task.start_of(edge).0 / task.wire_unit_secs());
+    out.put_u64(start);
+    out.put_u64(end - start);
+}
+
+fn read_interval(task: &Task, reader: &mut Reader<'_>) -> Result<Interval, Problem> {
+    let (start, duration) = (reader.u64()?, reader.u64()?);
+    let edge = |units: Option<u64>| {
+        let secs = units?.checked_mul(task.wire_unit_secs())?;
+        secs.is_multiple_of(task.time_precision_secs).then_some(Bucket(secs / task.time_precision_secs))
+    };
+    match (edge(Some(start)), edge(start.checked_add(duration))) {
+        (Some(start), Some(end)) if start < end => Ok(Interval { start, end }),
+        _ => Err(Problem::new(
+            task.draft,
+            ProblemType::BatchInvalid,
+            format!("an interval is one or more whole buckets of {} seconds", task.time_precision_secs),
+        )),
+    }
+}

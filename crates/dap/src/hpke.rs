@@ -1,0 +1,76 @@
+//! HPKE public keys and ciphertexts, which both drafts encode alike.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{Malformed, Reader, Writer, non_empty};
+
+/// A public key with its cipher suite.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HpkeConfig {
+    pub id: u8,
+    pub kem_id: u16,
+    pub kdf_id: u16,
+    pub aead_id: u16,
+    #[serde(with = "crate::id::bytes_or_text")]
+    pub public_key: Vec<u8>,
+}
+
+impl HpkeConfig {
+    /// A key for the suite that both drafts require: X25519, HKDF-SHA256 and AES-128-GCM.
+    pub fn x25519(id: u8, public_key: [u8; 32]) -> Self {
+        Self { id, kem_id: 0x20, kdf_id: 1, aead_id: 1, public_key: public_key.into() }
+    }
+
+    pub fn encode_list(configs: &[Self]) -> Vec<u8> {
+        let mut items = Vec::new();
+        for config in configs {
+            items.push(config.id);
+            items.extend([config.kem_id, config.kdf_id, config.aead_id].map(u16::to_be_bytes).as_flattened());
+            items.put_opaque16(&config.public_key);
+        }
+        let mut out = Vec::new();
+        out.put_opaque16(&items);
+        out
+    }
+
+    pub fn decode_list(bytes: &[u8]) -> Result<Vec<Self>, Malformed> {
+        Reader::list(non_empty(Reader::whole(bytes, Reader::opaque16)?)?, |reader| {
+            Ok(Self {
+                id: reader.u8()?,
+                kem_id: reader.u16()?,
+                kdf_id: reader.u16()?,
+                aead_id: reader.u16()?,
+                public_key: non_empty(reader.opaque16()?)?.into(),
+            })
+        })
+    }
+}
+
+/// An `HpkeCiphertext`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ciphertext<'a> {
+    pub config_id: u8,
+    pub enc: &'a [u8],
+    pub payload: &'a [u8],
+}
+
+impl<'a> Ciphertext<'a> {
+    /// Decodes a ciphertext on its own, which is also the whole of an `AggregateShare`.
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        Reader::whole(bytes, Self::read)
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.push(self.config_id);
+        out.put_opaque16(self.enc);
+        out.put_opaque32(self.payload);
+    }
+
+    pub(crate) fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        Ok(Self {
+            config_id: reader.u8()?,
+            enc: non_empty(reader.opaque16()?)?,
+            payload: non_empty(reader.opaque32()?)?,
+        })
+    }
+}

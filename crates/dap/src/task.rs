@@ -1,0 +1,189 @@
+//! A task's public parameters, and the strings that bind cryptography to them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Bucket, TaskId, Time, codec::Writer};
+
+/// The only batch mode (DAP-09: query type) that is supported.
+pub(crate) const TIME_INTERVAL: u8 = 1;
+
+/// A draft of DAP. Files name it by its number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "u8", into = "u8")]
+pub enum Draft {
+    /// DAP-09, with VDAF-08.
+    V09,
+    /// DAP-18, with VDAF-18.
+    V18,
+}
+
+impl Draft {
+    pub const ALL: [Self; 2] = [Self::V09, Self::V18];
+
+    /// Where a splitsum node serves this draft, below its URL.
+    pub fn path(self) -> &'static str {
+        match self {
+            Self::V09 => "v09/",
+            Self::V18 => "v18/",
+        }
+    }
+
+    fn label(self) -> &'static [u8] {
+        match self {
+            Self::V09 => b"dap-09",
+            Self::V18 => b"dap-18",
+        }
+    }
+
+    /// The HPKE `info` of an input share for `receiver`.
+    pub fn input_share_info(self, receiver: Role) -> Vec<u8> {
+        [self.label(), b" input share", &[1, receiver as u8]].concat()
+    }
+
+    /// The HPKE `info` of an aggregate share from `sender`.
+    pub fn aggregate_share_info(self, sender: Role) -> Vec<u8> {
+        [self.label(), b" aggregate share", &[sender as u8, 0]].concat()
+    }
+}
+
+impl From<Draft> for u8 {
+    fn from(draft: Draft) -> u8 {
+        match draft {
+            Draft::V09 => 9,
+            Draft::V18 => 18,
+        }
+    }
+}
+
+impl TryFrom<u8> for Draft {
+    type Error = &'static str;
+
+    fn try_from(number: u8) -> Result<Self, Self::Error> {
+        Self::ALL.into_iter().find(|&draft| u8::from(draft) == number).ok_or("the DAP draft must be 9 or 18")
+    }
+}
+
+/// One of the two aggregators. The values are those on the wire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Leader = 2,
+    Helper = 3,
+}
+
+impl std::fmt::Display for Role {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Leader => "leader",
+            Self::Helper => "helper",
+        })
+    }
+}
+
+/// A Prio3 type with its parameters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Vdaf {
+    Count,
+    Sum { max: u64 },
+    SumVec { length: u32, max: u64, chunk_length: u32 },
+    Histogram { length: u32, chunk_length: u32 },
+    Multihot { length: u32, max_weight: u64, chunk_length: u32 },
+}
+
+impl Vdaf {
+    /// The algorithm's identifier in VDAF-18, and its configuration as DAP-18 encodes it.
+    fn encode(&self) -> (u32, Vec<u8>) {
+        match *self {
+            Self::Count => (1, Vec::new()),
+            Self::Sum { max } => (2, max.to_be_bytes().into()),
+            Self::SumVec { length, max, chunk_length } => {
+                (3, [&length.to_be_bytes()[..], &max.to_be_bytes(), &chunk_length.to_be_bytes()].concat())
+            }
+            Self::Histogram { length, chunk_length } => {
+                (4, [length.to_be_bytes(), chunk_length.to_be_bytes()].concat())
+            }
+            Self::Multihot { length, max_weight, chunk_length } => (
+                5,
+                [&length.to_be_bytes()[..], &chunk_length.to_be_bytes(), &max_weight.to_be_bytes()].concat(),
+            ),
+        }
+    }
+}
+
+/// What clients, both aggregators and the collector agree on. It holds no secret, and never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Task {
+    pub id: TaskId,
+    /// DAP-18's `task_info`.
+    pub name: String,
+    pub draft: Draft,
+    pub vdaf: Vdaf,
+    /// The base of the Leader's resources, with the draft's path. DAP-18 binds these very bytes.
+    pub leader_url: String,
+    pub helper_url: String,
+    pub time_precision_secs: u64,
+    pub min_batch_size: u64,
+}
+
+impl Task {
+    /// Checks what the other methods rely on, for a task that comes from outside.
+    pub fn check(&self) -> Result<(), &'static str> {
+        let url_fits = |url: &str| url.is_ascii() && (1..=2048).contains(&url.len());
+        if !(1..=255).contains(&self.name.len()) {
+            Err("name must be 1 to 255 bytes long")
+        } else if !url_fits(&self.leader_url) || !url_fits(&self.helper_url) {
+            Err("each URL must be 1 to 2,048 ASCII characters long")
+        } else if !(1..=366 * 86_400).contains(&self.time_precision_secs) {
+            Err("time_precision must be between one second and one year")
+        } else if self.min_batch_size == 0 {
+            Err("min_batch_size must be at least 1")
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn bucket_of(&self, time: Time) -> Bucket {
+        Bucket(time.0 / self.time_precision_secs)
+    }
+
+    pub fn start_of(&self, bucket: Bucket) -> Time {
+        Time(bucket.0.saturating_mul(self.time_precision_secs))
+    }
+
+    /// The seconds in one unit of a time on the wire.
+    pub(crate) fn wire_unit_secs(&self) -> u64 {
+        match self.draft {
+            Draft::V09 => 1,
+            Draft::V18 => self.time_precision_secs,
+        }
+    }
+
+    /// The application context of every VDAF call. VDAF-08 has none.
+    pub fn vdaf_context(&self) -> Vec<u8> {
+        match self.draft {
+            Draft::V09 => Vec::new(),
+            Draft::V18 => [self.draft.label(), &self.id.0].concat(),
+        }
+    }
+
+    /// How all of this task's HPKE associated data begins: its ID and, under DAP-18, its configuration.
+    pub fn aad_prefix(&self) -> Vec<u8> {
+        let mut out = self.id.0.to_vec();
+        if self.draft == Draft::V18 {
+            let (vdaf_type, vdaf_config) = self.vdaf.encode();
+            out.push(u8::try_from(self.name.len()).expect("a checked task has a short name"));
+            out.extend_from_slice(self.name.as_bytes());
+            out.put_opaque16(self.leader_url.as_bytes());
+            out.put_opaque16(self.helper_url.as_bytes());
+            out.put_u64(self.time_precision_secs);
+            out.put_u64(self.min_batch_size);
+            out.push(TIME_INTERVAL);
+            out.put_opaque16(&[]);
+            out.extend_from_slice(&vdaf_type.to_be_bytes());
+            out.put_opaque16(&vdaf_config);
+            out.put_opaque16(&[]);
+        }
+        out
+    }
+}
