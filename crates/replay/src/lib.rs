@@ -1,1 +1,33 @@
-//! The `replay` crate.
+//! The replay index: an exact, first-writer-wins map from report IDs to their owners, with expiry.
+
+mod memory;
+
+use std::io;
+
+pub use memory::Memory;
+
+/// One claimed report ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record {
+    /// A secret-keyed uniform hash of the ID. Its low 16 bits need not be uniform.
+    pub key: u128,
+    /// The owner of the claim.
+    pub value: u64,
+    /// The record is absent once the watermark has reached this.
+    pub expires: u32,
+}
+
+/// A first-writer-wins map whose every answer depends only on the calls made so far.
+pub trait Store: Send {
+    /// For each record in order: `None` if it was inserted, or the value already there (that of an earlier
+    /// record of the same call included). Every `expires` must be above the watermark.
+    ///
+    /// After an error, some of the records may be in: the store must be reopened from a checkpoint.
+    fn insert(&mut self, records: &[Record]) -> io::Result<Vec<Option<u64>>>;
+
+    /// The value under `key`, unless it has expired.
+    fn get(&self, key: u128) -> io::Result<Option<u64>>;
+
+    /// Makes every record with `expires <= watermark` absent. A lower watermark than before changes nothing.
+    fn forget_through(&mut self, watermark: u32);
+}

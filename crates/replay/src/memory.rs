@@ -1,0 +1,36 @@
+//! The reference model.
+
+use std::{collections::BTreeMap, io};
+
+use crate::{Record, Store};
+
+/// A [`Store`] in a plain map: the simulator's store, and what the index on disk is tested against.
+#[derive(Clone, Default)]
+pub struct Memory {
+    records: BTreeMap<u128, Record>,
+    watermark: u32,
+}
+
+impl Store for Memory {
+    fn insert(&mut self, records: &[Record]) -> io::Result<Vec<Option<u64>>> {
+        let claim = |record: &Record| {
+            let owner = self.get(record.key)?;
+            if owner.is_none() {
+                self.records.insert(record.key, *record);
+            }
+            Ok(owner)
+        };
+        records.iter().map(claim).collect()
+    }
+
+    fn get(&self, key: u128) -> io::Result<Option<u64>> {
+        Ok(self.records.get(&key).map(|record| record.value))
+    }
+
+    fn forget_through(&mut self, watermark: u32) {
+        if watermark > self.watermark {
+            self.watermark = watermark;
+            self.records.retain(|_, record| record.expires > watermark);
+        }
+    }
+}
