@@ -1,9 +1,23 @@
 //! The replay index: an exact, first-writer-wins map from report IDs to their owners, with expiry.
+//!
+//! [`Index`] keeps new records in a memory table. A checkpoint writes that table out as a *run*: an immutable
+//! sorted file, with a filter that stays in memory. A background thread merges runs of like size and deletes
+//! those that have expired. The index has no log of its own: after a crash, the caller opens the last
+//! checkpoint and repeats the calls made since.
 
+mod filter;
+mod index;
+mod key;
+mod manifest;
 mod memory;
+mod merge;
+mod page;
+mod run;
+mod table;
 
 use std::io;
 
+pub use index::{Checkpoint, Index, Stats};
 pub use memory::Memory;
 
 /// One claimed report ID.
@@ -22,7 +36,7 @@ pub trait Store: Send {
     /// For each record in order: `None` if it was inserted, or the value already there (that of an earlier
     /// record of the same call included). Every `expires` must be above the watermark.
     ///
-    /// After an error, some of the records may be in: the store must be reopened from a checkpoint.
+    /// An error means that nothing was inserted.
     fn insert(&mut self, records: &[Record]) -> io::Result<Vec<Option<u64>>>;
 
     /// The value under `key`, unless it has expired.
@@ -30,4 +44,9 @@ pub trait Store: Send {
 
     /// Makes every record with `expires <= watermark` absent. A lower watermark than before changes nothing.
     fn forget_through(&mut self, watermark: u32);
+}
+
+/// Stored bytes are not what was written.
+fn invalid(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
 }

@@ -1,0 +1,133 @@
+//! Merging runs and dropping expired records, on one thread for the whole process.
+//!
+//! Runs fall into tiers by size, each 16 times the last, and 16 runs of a tier become one. So a tier adds at most
+//! 15 filter probes, and a record that starts in a full table is written three times on its way into a run of 13
+//! million. Runs that are merged were made at about the same time, so most files expire whole.
+
+use std::{
+    io,
+    sync::{Arc, LazyLock, Weak, mpsc},
+    thread,
+};
+
+use crate::{
+    index::{self, Shared, State},
+    key,
+    run::{Run, Writer},
+};
+
+const FAN_IN: usize = 16;
+/// Tiers start at 1,024, 16,384, 262,144 and so on, which puts a full table well inside one.
+const SMALLEST_RECORDS: usize = 64;
+/// How long a half-expired run is left to expire whole, before it is rewritten.
+const LINGER_SECONDS: u32 = 24 * 60 * 60;
+
+/// An index is in the queue at most once, which bounds it.
+static QUEUE: LazyLock<mpsc::Sender<Weak<Shared>>> = LazyLock::new(|| {
+    let (sender, receiver) = mpsc::channel::<Weak<Shared>>();
+    let work = move || receiver.iter().filter_map(|index| index.upgrade()).for_each(|index| step(&index));
+    thread::Builder::new().name("replay-merge".into()).spawn(work).expect("the process can start a thread");
+    sender
+});
+
+#[derive(Default)]
+pub(crate) enum Status {
+    #[default]
+    Idle,
+    Busy,
+    /// Merging waits until a checkpoint has reported this.
+    Failed(io::Error),
+}
+
+impl Status {
+    pub fn is_busy(&self) -> bool {
+        matches!(self, Self::Busy)
+    }
+
+    pub fn take_failure(&mut self) -> io::Result<()> {
+        match std::mem::take(self) {
+            Self::Failed(error) => return Err(error),
+            other => *self = other,
+        }
+        Ok(())
+    }
+}
+
+/// Queues the index if it has work to do.
+pub(crate) fn request(index: &Arc<Shared>) {
+    let mut state = index.state.write();
+    if matches!(state.merging, Status::Idle) {
+        queue(index, &mut state);
+    }
+}
+
+fn queue(index: &Arc<Shared>, state: &mut State) {
+    state.merging = if choose(state).is_empty() {
+        Status::Idle
+    } else {
+        QUEUE.send(Arc::downgrade(index)).expect("the merge thread never ends");
+        Status::Busy
+    };
+}
+
+/// Does one merge, then lets other indexes have their turn.
+fn step(index: &Arc<Shared>) {
+    let state = index.state.read();
+    let (inputs, watermark) = (choose(&state), state.watermark);
+    drop(state);
+    let outcome = merge(index, &inputs, watermark).map(|output| {
+        let mut state = index.state.write();
+        index::remove(&mut state.runs, &inputs);
+        state.runs.extend(output.map(Arc::new));
+    });
+    // Deleting a large file is slow, so it happens outside the lock.
+    drop(inputs);
+    let mut state = index.state.write();
+    match outcome {
+        Ok(()) => queue(index, &mut state),
+        Err(error) => state.merging = Status::Failed(error),
+    }
+}
+
+/// The runs to replace next: expired ones, else a full tier with all below it, else one that is mostly expired.
+fn choose(State { runs, watermark, .. }: &State) -> Vec<Arc<Run>> {
+    let expired: Vec<_> =
+        runs.iter().filter(|run| run.description.format.last_expiry <= *watermark).cloned().collect();
+    if !expired.is_empty() {
+        return expired;
+    }
+    let is_full = |&level: &u32| runs.iter().filter(|run| tier(run) == level).count() >= FAN_IN;
+    if let Some(level) = runs.iter().map(|run| tier(run)).filter(is_full).max() {
+        return runs.iter().filter(|run| tier(run) <= level).cloned().collect();
+    }
+    let is_stale = |run: &&Arc<Run>| run.description.median_expiry < watermark.saturating_sub(LINGER_SECONDS);
+    runs.iter().find(is_stale).cloned().into_iter().collect()
+}
+
+fn tier(run: &Run) -> u32 {
+    (run.description.records / SMALLEST_RECORDS).max(1).ilog(FAN_IN)
+}
+
+/// Writes the inputs' unexpired records, if there are any, as one run.
+fn merge(index: &Arc<Shared>, inputs: &[Arc<Run>], watermark: u32) -> io::Result<Option<Run>> {
+    let formats = inputs.iter().map(|run| run.description.format);
+    let last_expiry = formats.clone().map(|format| format.last_expiry).max();
+    let Some(last_expiry) = last_expiry.filter(|&last| last > watermark) else { return Ok(None) };
+    let first_expiry = formats.map(|format| format.first_expiry).fold(last_expiry, u32::min).max(watermark);
+    let most_records = inputs.iter().map(|run| run.description.records).sum();
+
+    let mut scans = inputs.iter().map(|run| run.scan()).collect::<io::Result<Vec<_>>>()?;
+    let run = Writer::new(&index.folder, most_records, first_expiry..=last_expiry)?.write(|end, out| {
+        if Arc::strong_count(index) == 1 {
+            return Err(io::Error::other("the index was closed"));
+        }
+        for scan in &mut scans {
+            scan.take_through(end, out)?;
+        }
+        out.retain(|record| record.expires > watermark);
+        // The stable sort finds the sorted stretches and merges them.
+        out.sort_by_key(|record| key::place(record.key));
+        Ok(())
+    })?;
+    Ok(Some(run))
+}
