@@ -1,1 +1,3 @@
 //! The `verify` crate.
+
+pub mod hpke;
