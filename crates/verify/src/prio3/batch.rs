@@ -1,0 +1,102 @@
+//! What goes into and comes out of Prio3. A batch's results have fixed sizes, and lie in flat buffers.
+
+use dap::Reason;
+
+use crate::shape::Shape;
+
+/// The types of ping-pong message that a VDAF with one round uses.
+pub(crate) const INITIALIZE: u8 = 0;
+const FINISH: u8 = 2;
+/// A type and a 32-bit length.
+const HEADER_BYTES: usize = 5;
+
+/// One report as an aggregator sees it after decryption.
+#[derive(Clone, Copy)]
+pub struct Input<'a> {
+    pub nonce: &'a [u8; 16],
+    pub public_share: &'a [u8],
+    pub input_share: &'a [u8],
+    /// The Leader's ping-pong message. Only the Helper reads it.
+    pub message: &'a [u8],
+}
+
+/// One measurement as a client splits it.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Shares {
+    pub public: Vec<u8>,
+    /// The Leader's, then the Helper's.
+    pub inputs: [Vec<u8>; 2],
+}
+
+/// One aggregator's results. Only the verdict of a rejected report means anything.
+pub struct Batch {
+    pub verdicts: Vec<Result<(), Reason>>,
+    /// This aggregator's verifier shares, framed as the Leader sends them.
+    pub verifier_shares: Messages,
+    /// The joint seeds that this aggregator used, framed as the Helper sends them.
+    pub confirmations: Messages,
+    outputs: Vec<u8>,
+    output_bytes: usize,
+}
+
+impl Batch {
+    pub(crate) fn with_capacity(shape: &Shape, len: usize) -> Self {
+        Self {
+            verdicts: Vec::with_capacity(len),
+            verifier_shares: Messages::new(INITIALIZE, shape.verifier_share_bytes(), len),
+            confirmations: Messages::confirmations(shape, len),
+            outputs: vec![0; len * shape.output_bytes()],
+            output_bytes: shape.output_bytes(),
+        }
+    }
+
+    /// Report `i`'s encoded output share.
+    pub fn expose_output(&self, i: usize) -> &[u8] {
+        &self.outputs[i * self.output_bytes..][..self.output_bytes]
+    }
+
+    pub(crate) fn output_mut(&mut self, i: usize) -> &mut [u8] {
+        &mut self.outputs[i * self.output_bytes..][..self.output_bytes]
+    }
+}
+
+/// Ping-pong messages of one type and size.
+pub struct Messages {
+    bytes: Vec<u8>,
+    stride: usize,
+}
+
+impl Messages {
+    fn new(kind: u8, body_bytes: usize, len: usize) -> Self {
+        let mut blank = header(kind, body_bytes).to_vec();
+        blank.resize(HEADER_BYTES + body_bytes, 0);
+        Self { bytes: blank.repeat(len), stride: blank.len() }
+    }
+
+    pub(crate) fn confirmations(shape: &Shape, len: usize) -> Self {
+        Self::new(FINISH, shape.part_bytes(), len)
+    }
+
+    pub fn get(&self, i: usize) -> &[u8] {
+        &self.bytes[i * self.stride..][..self.stride]
+    }
+
+    /// Message `i` without its framing.
+    pub fn body(&self, i: usize) -> &[u8] {
+        &self.get(i)[HEADER_BYTES..]
+    }
+
+    pub(crate) fn body_mut(&mut self, i: usize) -> &mut [u8] {
+        &mut self.bytes[i * self.stride..][HEADER_BYTES..self.stride]
+    }
+}
+
+/// The body of a message, if it has this type and size.
+pub(crate) fn unframe(message: &[u8], kind: u8, body_bytes: usize) -> Option<&[u8]> {
+    message.strip_prefix(&header(kind, body_bytes)).filter(|body| body.len() == body_bytes)
+}
+
+fn header(kind: u8, body_bytes: usize) -> [u8; HEADER_BYTES] {
+    let [a, b, c, d] = u32::try_from(body_bytes).expect("a report's size is limited").to_be_bytes();
+    [kind, a, b, c, d]
+}

@@ -1,0 +1,152 @@
+//! A client's side of a task: from measurements to encrypted reports.
+
+use dap::{HpkeConfig, Metadata, Reason, ReportId, ReportShare, Role, Task, Time, Vdaf};
+
+use crate::{
+    ConfigError, Measurement, MeasurementError,
+    hpke::{self, Message, Recipient},
+    prio3::{Prio3, Shares},
+    shape::Digits,
+};
+
+/// A kind of invalid report, for fleets and drills.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Forgery {
+    /// An invalid measurement, such as a histogram with two buckets set, with an honestly built proof.
+    OutOfRange,
+    BrokenProof,
+    LeaderUndecryptable,
+    HelperUndecryptable,
+    /// The Helper's ciphertext decrypts, but holds no input share.
+    Undecodable,
+    /// Passes the proof check although the aggregators' joint randomness differs (R9). SumVec only.
+    FalseJointRandomness,
+}
+
+impl Forgery {
+    pub const ALL: [Self; 6] = [
+        Self::OutOfRange,
+        Self::BrokenProof,
+        Self::LeaderUndecryptable,
+        Self::HelperUndecryptable,
+        Self::Undecodable,
+        Self::FalseJointRandomness,
+    ];
+
+    /// Why the aggregators reject it.
+    pub fn reason(self) -> Reason {
+        match self {
+            Self::OutOfRange | Self::BrokenProof | Self::FalseJointRandomness => Reason::VdafVerifyError,
+            Self::LeaderUndecryptable | Self::HelperUndecryptable => Reason::HpkeDecryptError,
+            Self::Undecodable => Reason::InvalidMessage,
+        }
+    }
+}
+
+/// Makes one task's reports.
+pub struct Sharder {
+    task: Task,
+    prio3: Prio3,
+    recipients: [Recipient; 2],
+}
+
+impl Sharder {
+    pub fn new(task: &Task, leader: HpkeConfig, helper: HpkeConfig) -> Result<Self, ConfigError> {
+        let recipient = |key, config| {
+            Recipient::new(&config).map_err(|error| ConfigError { key, cause: error.to_string() })
+        };
+        let recipients = [recipient("the Leader's key", leader)?, recipient("the Helper's key", helper)?];
+        Ok(Self { prio3: Prio3::for_task(task)?, task: task.clone(), recipients })
+    }
+
+    /// Makes an encoded report of each measurement, with fresh randomness.
+    pub fn reports(&self, items: &[(ReportId, Time, Measurement)]) -> Result<Vec<Vec<u8>>, MeasurementError> {
+        let measurements: Vec<_> = items.iter().map(|(id, _, measurement)| (&id.0, measurement)).collect();
+        let shares = self.prio3.shard(&measurements)?;
+        Ok(self.seal(items.iter().map(|&(id, time, _)| (id, time)).zip(&shares)))
+    }
+
+    /// Makes a report that the aggregators must reject, if the task's type has such a forgery.
+    pub fn forge(&self, id: ReportId, time: Time, forgery: Forgery) -> Option<Vec<u8>> {
+        let shape = &self.prio3.shape;
+        let digits = match (forgery, shape.vdaf) {
+            (Forgery::OutOfRange, _) => self.invalid_digits(),
+            // With every digit set, the gadget gives zero whatever the joint randomness is.
+            (Forgery::FalseJointRandomness, Vdaf::SumVec { .. }) => vec![1; shape.measurement_len],
+            (Forgery::FalseJointRandomness, _) => return None,
+            _ => self.valid_digits(),
+        };
+        let mut random = vec![0; shape.random_bytes()];
+        aws_lc_rs::rand::fill(&mut random).expect("the system has randomness");
+        let mut shares = self.prio3.craft(&digits, &id.0, &random, forgery == Forgery::FalseJointRandomness);
+        match forgery {
+            Forgery::BrokenProof => {
+                let last = shape.measurement_len + shape.proof_len() - 1;
+                let element = &mut shares.inputs[0][last * shape.field.bytes()..][..shape.field.bytes()];
+                shape.field.add_encoded(element, &shape.field.encode(&[1]));
+            }
+            Forgery::Undecodable => shares.inputs[1].push(0),
+            _ => {}
+        }
+        let mut report = self.seal([((id, time), &shares)].into_iter()).remove(0);
+        let end = report.len();
+        match forgery {
+            Forgery::LeaderUndecryptable => report[end - shape.ciphertext_bytes(Role::Helper) - 1] ^= 1,
+            Forgery::HelperUndecryptable => report[end - 1] ^= 1,
+            _ => {}
+        }
+        Some(report)
+    }
+
+    fn valid_digits(&self) -> Vec<u8> {
+        let mut digits = vec![0; self.prio3.shape.measurement_len];
+        digits[0] = u8::from(matches!(self.task.vdaf, Vdaf::Histogram { .. }));
+        digits
+    }
+
+    fn invalid_digits(&self) -> Vec<u8> {
+        let mut digits = self.valid_digits();
+        let last = digits.len() - 1;
+        match self.task.vdaf {
+            Vdaf::Histogram { .. } => digits[last] += 1,
+            Vdaf::Multihot { length, max_weight, .. } if max_weight < length.into() => {
+                digits[..=max_weight as usize].fill(1);
+                digits[length as usize..].fill(1);
+            }
+            Vdaf::Sum { max } | Vdaf::SumVec { max, .. } => {
+                digits[last + 1 - Digits::up_to(max).len..].fill(1);
+                digits[last] = 2;
+            }
+            Vdaf::Count | Vdaf::Multihot { .. } => digits[0] = 2,
+        }
+        digits
+    }
+
+    /// Encrypts each report's two input shares.
+    fn seal<'a>(&self, items: impl Iterator<Item = ((ReportId, Time), &'a Shares)>) -> Vec<Vec<u8>> {
+        let prefix = self.task.aad_prefix();
+        let (mut aads, mut plaintexts) = (Vec::new(), Vec::new());
+        let mut metadata = Vec::new();
+        for ((id, time), shares) in items {
+            metadata.clear();
+            Metadata::encode(&self.task, id, time, &mut metadata);
+            let mut aad = Vec::with_capacity(prefix.len() + metadata.len() + 4 + shares.public.len());
+            aad.extend_from_slice(&prefix);
+            ReportShare::encode_aad_suffix(&metadata, &shares.public, &mut aad);
+            aads.push(aad);
+            plaintexts.push(shares.inputs.each_ref().map(|share| {
+                let mut plaintext = Vec::with_capacity(dap::input_share_len(share.len()));
+                dap::encode_input_share(share, &mut plaintext);
+                plaintext
+            }));
+        }
+        let [leaders, helpers] = [(0, Role::Leader), (1, Role::Helper)].map(|(side, role)| {
+            let messages =
+                aads.iter().zip(&plaintexts).map(|(aad, both)| Message { aad, plaintext: &both[side] });
+            let info = self.task.draft.input_share_info(role);
+            hpke::seal_batch(&self.recipients[side], &info, &Vec::from_iter(messages))
+        });
+        // A report begins as the associated data ends: with the metadata and the public share.
+        (0..aads.len()).map(|i| [&aads[i][prefix.len()..], &leaders[i], &helpers[i]].concat()).collect()
+    }
+}

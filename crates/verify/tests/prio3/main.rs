@@ -1,0 +1,6 @@
+//! Prio3 and its DAP wrapping, through the crate's public interface.
+
+mod limits;
+mod pair;
+mod reports;
+mod vectors;
