@@ -1,0 +1,129 @@
+//! A node's configuration file, and the keys that it points to.
+//!
+//! `init` and `join` write the file. Nothing in it can found a cluster or change its membership.
+
+mod certificate;
+
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustls::server::ResolvesServerCert;
+use serde::{Deserialize, Serialize};
+
+pub use self::certificate::CertificateFiles;
+use crate::files;
+
+/// Relative paths in the file start at the file's own folder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub name: String,
+    /// The number that the cluster gave this node. Its certificate carries it.
+    pub id: u32,
+    pub data_dir: PathBuf,
+    /// Holds the [`KeyFile`]s. It lies outside `data_dir`, so that a copy of the data reveals no key or sum.
+    pub keys_dir: PathBuf,
+    /// Storage that a reboot clears, where replicas note how far their disks have got.
+    pub mark_dir: Option<PathBuf>,
+    pub listen: Listen,
+    /// What DAP clients see, in place of the certificate under the cluster's own authority.
+    pub public_tls: Option<CertificateFiles>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listen {
+    pub dap: SocketAddr,
+    pub admin: SocketAddr,
+    pub metrics: SocketAddr,
+    pub cluster: SocketAddr,
+}
+
+/// The files in `keys_dir`.
+#[derive(Clone, Copy)]
+pub enum KeyFile {
+    Authority,
+    /// Encrypts keys and sums at rest.
+    StorageKey,
+    /// For mutual TLS with other nodes.
+    NodeCertificate,
+    NodeKey,
+    /// For the admin endpoint, and for DAP unless `public_tls` is set.
+    ServerCertificate,
+    ServerKey,
+}
+
+impl KeyFile {
+    pub fn within(self, keys_dir: &Path) -> PathBuf {
+        keys_dir.join(match self {
+            Self::Authority => "ca.pem",
+            Self::StorageKey => "storage.key",
+            Self::NodeCertificate => "node.pem",
+            Self::NodeKey => "node.key",
+            Self::ServerCertificate => "server.pem",
+            Self::ServerKey => "server.key",
+        })
+    }
+}
+
+impl Config {
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = files::read_toml(path)?;
+        let absolute = std::path::absolute(path)?;
+        let folder = absolute.parent().expect("a file that was read has a folder");
+        let public = config.public_tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        for path in
+            [&mut config.data_dir, &mut config.keys_dir].into_iter().chain(&mut config.mark_dir).chain(public)
+        {
+            *path = folder.join(&path).components().collect();
+        }
+        config.check().with_context(|| path.display().to_string())?;
+        Ok(config)
+    }
+
+    fn check(&self) -> Result<()> {
+        let real = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.into());
+        let in_data = |path: &Path| real(path).starts_with(real(&self.data_dir));
+        ensure!(self.id != 0, "id: node numbers start at 1");
+        ensure!(
+            !in_data(&self.keys_dir),
+            "keys_dir: it must lie outside data_dir, or a copy of the data holds its own key"
+        );
+        ensure!(
+            !self.mark_dir.as_deref().is_some_and(in_data),
+            "mark_dir: it must lie outside data_dir, or an old copy of the data passes for the newest"
+        );
+        self.listen.check()
+    }
+
+    pub fn dap_tls(&self) -> Result<Arc<dyn ResolvesServerCert>> {
+        match &self.public_tls {
+            Some(files) => files.clone().watch().context("public_tls"),
+            None => self.admin_tls(),
+        }
+    }
+
+    pub fn admin_tls(&self) -> Result<Arc<dyn ResolvesServerCert>> {
+        let [certificate, key] =
+            [KeyFile::ServerCertificate, KeyFile::ServerKey].map(|file| file.within(&self.keys_dir));
+        CertificateFiles { certificate, key }.watch()
+    }
+}
+
+impl Listen {
+    pub(crate) fn check(&self) -> Result<()> {
+        let all =
+            [("dap", self.dap), ("admin", self.admin), ("metrics", self.metrics), ("cluster", self.cluster)];
+        for (at, (key, address)) in all.iter().enumerate() {
+            ensure!(address.port() != 0, "listen.{key}: the port must not be 0");
+            if let Some((other, _)) = all[..at].iter().find(|(_, other)| other == address) {
+                bail!("listen.{key}: listen.{other} already uses {address}");
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,148 @@
+//! The files that people write and exchange. Every error names the file and, where there is one, the key.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    path::Path,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Serialize, de::DeserializeOwned};
+
+const MAX_BYTES: u64 = 4 << 20;
+
+/// Who may read a file.
+#[derive(Clone, Copy)]
+pub enum Access {
+    Public = 0o644,
+    Private = 0o600,
+}
+
+/// Reads UTF-8 text, or UTF-16 that starts with a byte-order mark.
+pub fn read_text(path: &Path) -> Result<String> {
+    let mut bytes = Vec::new();
+    fs::File::open(path)
+        .and_then(|file| file.take(MAX_BYTES + 1).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(bytes.len() as u64 <= MAX_BYTES, "{}: the file is larger than 4 MB", path.display());
+    let (text, _, damaged) = encoding_rs::UTF_8.decode(&bytes);
+    ensure!(!damaged, "{}: the file is not UTF-8 text", path.display());
+    Ok(text.into_owned())
+}
+
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    parse_toml(&read_text(path)?, &path.display().to_string())
+}
+
+/// Parses TOML that came from `origin`. Errors do not quote the line, which may hold a secret.
+pub fn parse_toml<T: DeserializeOwned>(text: &str, origin: &str) -> Result<T> {
+    let explain = |error: &toml::de::Error, key: Option<String>| {
+        let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or("");
+        let line = before.matches('\n').count() + 1;
+        let written_key = || Some(before.rsplit('\n').next()?.split_once('=')?.0.trim().to_owned());
+        let key = key.or_else(written_key).map_or(String::new(), |key| format!("{key}: "));
+        anyhow!("{origin}:{line}: {key}{}", error.message())
+    };
+    let document = toml::Deserializer::parse(text).map_err(|error| explain(&error, None))?;
+    serde_path_to_error::deserialize(document).map_err(|error| explain(error.inner(), key_of(error.path())))
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = read_text(path)?;
+    serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_str(&text)).map_err(|error| {
+        let key = key_of(error.path()).map_or(String::new(), |key| format!("{key}: "));
+        anyhow!("{}: {key}{}", path.display(), error.inner())
+    })
+}
+
+fn key_of(path: &serde_path_to_error::Path) -> Option<String> {
+    path.iter().next().map(|_| path.to_string())
+}
+
+/// Replaces a file atomically and durably.
+pub fn write(path: &Path, contents: impl AsRef<[u8]>, access: Access) -> Result<()> {
+    let attempt = || -> std::io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let folder = path.parent().unwrap_or(&path);
+        fs::create_dir_all(folder)?;
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.as_file().set_permissions(fs::Permissions::from_mode(access as u32))?;
+        file.write_all(contents.as_ref())?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        fs::File::open(folder)?.sync_all()
+    };
+    attempt().with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn write_json(path: &Path, value: &impl Serialize, access: Access) -> Result<()> {
+    write(path, serde_json::to_string_pretty(value)? + "\n", access)
+}
+
+pub fn write_toml(path: &Path, value: &impl Serialize, access: Access) -> Result<()> {
+    write(path, toml::to_string(value)?, access)
+}
+
+/// Makes a folder that only its owner can enter.
+pub fn create_private_dir(path: &Path) -> Result<()> {
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
+    made.with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Serde for a `Duration` as people write it: `90s`, `60m`, `1h 30m`, `7 days`.
+pub mod duration {
+    use std::time::Duration;
+
+    use serde::{Deserializer, Serializer, de};
+
+    pub fn serialize<S: Serializer>(duration: &Duration, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(&humantime::format_duration(*duration))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
+        from.deserialize_str(Text)
+    }
+
+    pub fn parse(text: &str) -> Result<Duration, String> {
+        // To `humantime` a capital M is a month, and to most people who type `60M` it is a minute.
+        if text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "M") {
+            return Err(format!("{text:?} is ambiguous: write `m` for minutes or `months`"));
+        }
+        humantime::parse_duration(text.trim().to_lowercase().as_str())
+            .map_err(|error| format!("{text:?} is not a duration such as \"90s\", \"1h\" or \"7d\": {error}"))
+    }
+
+    struct Text;
+
+    impl de::Visitor<'_> for Text {
+        type Value = Duration;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            f.write_str("a duration with its unit, such as \"90s\", \"1h\" or \"7d\"")
+        }
+
+        fn visit_str<E: de::Error>(self, text: &str) -> Result<Duration, E> {
+            parse(text).map_err(E::custom)
+        }
+    }
+}
+
+/// Serde for a bearer token as its own text.
+pub mod token {
+    use dap::Secret;
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(token: &Secret, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&String::from_utf8_lossy(token.expose()))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Secret, D::Error> {
+        let token = Secret::new(String::deserialize(from)?.trim());
+        let usable =
+            (16..=1024).contains(&token.expose().len()) && token.expose().iter().all(u8::is_ascii_graphic);
+        usable
+            .then_some(token)
+            .ok_or_else(|| D::Error::custom("a token is 16 to 1,024 ASCII characters, with no spaces"))
+    }
+}
