@@ -1,0 +1,123 @@
+//! One operator's server, behind one address or several.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use dap::{Draft, HpkeConfig, Task};
+use http::{Request, Response, Uri, request, uri::PathAndQuery};
+use tokio::time::Instant;
+
+use crate::{
+    Error,
+    error::check_status,
+    http::{Http, check_url},
+};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Where an operator answers. After a transient failure, the next request goes to the next address.
+#[derive(Clone, Debug)]
+pub struct Aggregator {
+    http: Http,
+    /// Each ends in a slash.
+    bases: Arc<[Uri]>,
+    current: Arc<AtomicUsize>,
+}
+
+impl Aggregator {
+    /// `bases` stand in for a task's URL of this operator, so they include the draft's path.
+    pub fn new(http: Http, bases: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
+        let parse = |base: &str| {
+            let url = format!("{}/", base.trim_end_matches('/')).parse();
+            let url = url.map_err(|_| crate::http::Error::Url(base.into()))?;
+            check_url(&url).map(|()| url)
+        };
+        let bases: Arc<[Uri]> =
+            bases.into_iter().map(|base| parse(base.as_ref())).collect::<Result<_, _>>()?;
+        if bases.is_empty() {
+            return Err(Error::input("an aggregator needs at least one address"));
+        }
+        Ok(Self { http, bases, current: Arc::default() })
+    }
+
+    /// The operator's most preferred key among those that this library can use.
+    pub async fn hpke_config(&self, task: &Task, patience: Duration) -> Result<HpkeConfig, Error> {
+        let path = match task.draft {
+            Draft::V09 => self.path(&format!("hpke_config?task_id={}", task.id)),
+            Draft::V18 => self.path("hpke_config"),
+        };
+        let mut backoff = Backoff::new(patience);
+        let response = loop {
+            match self.send(Request::builder(), &path, Bytes::new()).await {
+                Ok(response) => break response,
+                Err(error) if backoff.wait(&error).await => {}
+                Err(Error::Unknown { cause, after }) => return Err(Error::Retry { cause, after }),
+                Err(error) => return Err(error),
+            }
+        };
+        let configs = HpkeConfig::decode_list(response.body()).map_err(Error::reply)?;
+        let usable = configs.into_iter().find(verify::hpke::supports);
+        usable.ok_or_else(|| Error::reply("no HPKE key is for X25519, HKDF-SHA256 and AES-128-GCM"))
+    }
+
+    /// The absolute path of a resource.
+    pub(crate) fn path(&self, resource: &str) -> String {
+        format!("{}{resource}", self.bases[0].path())
+    }
+
+    /// Sends one request, and returns the response if it is a 2xx.
+    pub(crate) async fn send(
+        &self,
+        head: request::Builder,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Response<Bytes>, Error> {
+        let current = self.current.load(Relaxed);
+        let mut url = self.bases[current].clone().into_parts();
+        url.path_and_query = Some(PathAndQuery::try_from(path).map_err(Error::input)?);
+        let request = head.uri(url).body(body).map_err(Error::input)?;
+        let result = self.http.send(request, REQUEST_TIMEOUT).await.map_err(Error::from);
+        let result = result.and_then(|response| check_status(&response).map(|()| response));
+        if result.as_ref().is_err_and(Error::is_transient) {
+            self.current.store((current + 1) % self.bases.len(), Relaxed);
+        }
+        result
+    }
+}
+
+/// The waits between tries: they double up to two seconds, unless the server names one.
+#[derive(Debug)]
+pub struct Backoff {
+    began: Instant,
+    patience: Duration,
+    step: Duration,
+}
+
+impl Backoff {
+    /// Allows waits that end within `patience` from now.
+    pub fn new(patience: Duration) -> Self {
+        Self { began: Instant::now(), patience, step: Duration::from_millis(20) }
+    }
+
+    /// Waits before another try, or says at once that there should be none.
+    pub async fn wait(&mut self, error: &Error) -> bool {
+        error.is_transient() && self.pause(error.retry_after()).await
+    }
+
+    pub(crate) async fn pause(&mut self, asked: Option<Duration>) -> bool {
+        // The random part keeps clients that failed together from coming back together.
+        let wait = asked.unwrap_or_default() + self.step.mul_f64(rand::random_range(0.5..1.0));
+        self.step = (self.step * 2).min(Duration::from_secs(2));
+        let in_time = self.began.elapsed() + wait < self.patience;
+        if in_time {
+            tokio::time::sleep(wait).await;
+        }
+        in_time
+    }
+}

@@ -1,0 +1,189 @@
+//! Collecting: asking the Leader for a batch, waiting for it, and adding up the two shares.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use dap::{Draft, Interval, JobId, Media, Role, Task, collect::Collection};
+use http::{
+    HeaderValue, Method, Request, Response, StatusCode, Uri,
+    header::{AUTHORIZATION, CONTENT_TYPE, LOCATION},
+    request,
+};
+use serde::{Deserialize, Serialize};
+use verify::hpke;
+
+use crate::{Aggregator, Backoff, CollectorCredential, Error, error::retry_after, http::Http};
+
+/// The header in which a splitsum Leader says why it withholds a result.
+const WAITING: &str = "splitsum-waiting";
+
+/// Collects one task's batches.
+pub struct Collector {
+    task: Task,
+    leader: Aggregator,
+    key: hpke::PrivateKey,
+    authorization: HeaderValue,
+}
+
+/// A request for one batch. It holds no secret; store it to go on waiting after a restart.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectionJob {
+    pub query: Interval,
+    /// Under DAP-09 the collector names the job.
+    id: JobId,
+    /// The job's path, once the Leader has made it.
+    path: Option<String>,
+}
+
+impl CollectionJob {
+    /// Nothing is sent until the job is polled.
+    pub fn new(query: Interval) -> Self {
+        Self { query, id: JobId(rand::random()), path: None }
+    }
+}
+
+/// The result of a collection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch {
+    pub count: u64,
+    /// The smallest interval that holds every report.
+    pub span: Interval,
+    /// One total for a count or a sum, and one for each position otherwise.
+    pub totals: Vec<u128>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Progress {
+    Ready(Batch),
+    Waiting { reason: Option<String>, retry_after: Option<Duration> },
+}
+
+impl Collector {
+    /// A collector that reaches the Leader at the task's own URL.
+    pub fn new(task: Task, http: Http, credential: CollectorCredential) -> Result<Self, Error> {
+        let leader = Aggregator::new(http, [&task.leader_url])?;
+        Self::via(task, leader, credential)
+    }
+
+    /// A collector with its own addresses for the Leader.
+    pub fn via(task: Task, leader: Aggregator, credential: CollectorCredential) -> Result<Self, Error> {
+        task.check().map_err(Error::input)?;
+        let key = hpke::PrivateKey::from_secret(credential.private_key()).map_err(Error::input)?;
+        let mut authorization = HeaderValue::from_bytes(&[b"Bearer ", credential.token().expose()].concat())
+            .map_err(Error::input)?;
+        authorization.set_sensitive(true);
+        Ok(Self { task, leader, key, authorization })
+    }
+
+    pub fn task(&self) -> &Task {
+        &self.task
+    }
+
+    /// Asks for a batch and waits for it. Asking again for the same interval gives the same result.
+    pub async fn collect(&self, query: Interval, patience: Duration) -> Result<Batch, Error> {
+        self.wait(&mut CollectionJob::new(query), patience, |_| {}).await
+    }
+
+    /// Polls through transient failures until the batch is ready, and tells `waiting` why it is not yet.
+    /// When `patience` runs out the error is [`Error::Retry`], and the job can be waited for again.
+    pub async fn wait(
+        &self,
+        job: &mut CollectionJob,
+        patience: Duration,
+        mut waiting: impl FnMut(&str),
+    ) -> Result<Batch, Error> {
+        let mut backoff = Backoff::new(patience);
+        loop {
+            let (cause, after) = match self.poll(job).await {
+                Ok(Progress::Ready(batch)) => return Ok(batch),
+                Ok(Progress::Waiting { reason, retry_after }) => {
+                    (reason.unwrap_or_else(|| "the Leader is still working on it".into()), retry_after)
+                }
+                Err(Error::Retry { cause, after } | Error::Unknown { cause, after }) => (cause, after),
+                Err(error) => return Err(error),
+            };
+            waiting(&cause);
+            if !backoff.pause(after).await {
+                return Err(Error::Retry { cause, after });
+            }
+        }
+    }
+
+    /// Makes the job if the Leader does not have it yet, and asks for its state once.
+    pub async fn poll(&self, job: &mut CollectionJob) -> Result<Progress, Error> {
+        if job.query.start >= job.query.end {
+            return Err(Error::input("an interval must end after it starts"));
+        }
+        let jobs = self.leader.path(&format!("tasks/{}/collection_jobs", self.task.id));
+        let response = match (self.task.draft, job.path.clone()) {
+            (Draft::V09, None) => {
+                let path = format!("{jobs}/{}", job.id);
+                self.create(Method::PUT, &path, job.query).await?;
+                self.fetch(Method::POST, job.path.insert(path)).await?
+            }
+            (Draft::V09, Some(path)) => self.fetch(Method::POST, &path).await?,
+            (Draft::V18, None) => {
+                let response = self.create(Method::POST, &jobs, job.query).await?;
+                job.path = response.headers().get(LOCATION).map(|to| resolve(&jobs, to)).transpose()?;
+                response
+            }
+            (Draft::V18, Some(path)) => self.fetch(Method::GET, &path).await?,
+        };
+        let is_waiting = match (self.task.draft, response.status()) {
+            (Draft::V09, StatusCode::NO_CONTENT) => {
+                return Err(Error::reply("the Leader has deleted this job"));
+            }
+            (Draft::V09, status) => status == StatusCode::ACCEPTED,
+            (Draft::V18, _) => response.body().is_empty(),
+        };
+        if !is_waiting {
+            return self.open(job.query, response.body()).map(Progress::Ready);
+        }
+        let reason = response.headers().get(WAITING).and_then(|text| text.to_str().ok()).map(String::from);
+        Ok(Progress::Waiting { reason, retry_after: retry_after(response.headers()) })
+    }
+
+    async fn create(&self, method: Method, path: &str, query: Interval) -> Result<Response<Bytes>, Error> {
+        let head = self.head(method).header(CONTENT_TYPE, Media::CollectionRequest.name(self.task.draft));
+        self.leader.send(head, path, dap::collect::encode_request(&self.task, query).into()).await
+    }
+
+    async fn fetch(&self, method: Method, path: &str) -> Result<Response<Bytes>, Error> {
+        self.leader.send(self.head(method), path, Bytes::new()).await
+    }
+
+    fn head(&self, method: Method) -> request::Builder {
+        Request::builder().method(method).header(AUTHORIZATION, &self.authorization)
+    }
+
+    fn open(&self, query: Interval, body: &[u8]) -> Result<Batch, Error> {
+        let Collection { count, span, leader_share, helper_share } =
+            Collection::decode(&self.task, body).map_err(Error::reply)?;
+        if count < self.task.min_batch_size {
+            let least = self.task.min_batch_size;
+            return Err(Error::reply(format!("a batch of {count} reports is below the minimum of {least}")));
+        }
+        if query.spanning(span) != query {
+            return Err(Error::reply("the batch reaches outside the interval that was asked for"));
+        }
+        let aad = dap::collect::share_aad(&self.task, query);
+        let open = |sender: Role, share| {
+            hpke::open(&self.key, &self.task.draft.aggregate_share_info(sender), &aad, share).map_err(|_| {
+                Error::reply(format!("the {sender}'s share does not decrypt with this credential and task"))
+            })
+        };
+        let shares = [open(Role::Leader, &leader_share)?, open(Role::Helper, &helper_share)?];
+        let totals = verify::unshard(&self.task, [&shares[0], &shares[1]], count);
+        Ok(Batch { count, span, totals: totals.map_err(Error::reply)? })
+    }
+}
+
+/// The path that a `Location` names. Its host is left out, so that the token goes only to the Leader.
+fn resolve(request_path: &str, location: &HeaderValue) -> Result<String, Error> {
+    let text = location.to_str().map_err(Error::reply)?;
+    let (folder, _) = request_path.rsplit_once('/').expect("paths are absolute");
+    let is_relative = !text.starts_with('/') && !text.contains("://");
+    let url = if is_relative { format!("{folder}/{text}") } else { text.into() };
+    let url: Uri = url.parse().map_err(|_| Error::reply("the job's location is not a URL"))?;
+    Ok(url.path_and_query().map_or("/", |path| path.as_str()).into())
+}

@@ -1,0 +1,104 @@
+//! What went wrong, sorted by what the caller should do next.
+
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use dap::{Problem, ProblemType, Reason};
+use http::{HeaderMap, Response, StatusCode, header::RETRY_AFTER};
+
+/// The longest wait that a server can ask for.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The server refused the request, and stored nothing. Sending it again does not help.
+    #[error("refused: {0}")]
+    Refused(Box<Problem>),
+    /// A DAP-18 Leader refused this report, whatever became of the others in the request.
+    #[error("refused: {0}")]
+    Rejected(Reason),
+    /// The request took no effect, and may succeed later.
+    #[error("try again later: {cause}")]
+    Retry { cause: String, after: Option<Duration> },
+    /// The request may have taken effect. The same bytes can be sent again safely, but a new report of
+    /// the same measurement may count twice. A 503 belongs here.
+    #[error("outcome unknown: {cause}")]
+    Unknown { cause: String, after: Option<Duration> },
+    /// The task, measurement, credential or address cannot work. Nothing was sent.
+    #[error("{0}")]
+    Input(String),
+    /// The server's reply breaks the protocol.
+    #[error("bad reply: {0}")]
+    Reply(String),
+}
+
+impl Error {
+    /// Whether the same request may succeed later.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Retry { .. } | Self::Unknown { .. })
+    }
+
+    /// The wait that the server asked for.
+    pub fn retry_after(&self) -> Option<Duration> {
+        match self {
+            Self::Retry { after, .. } | Self::Unknown { after, .. } => *after,
+            _ => None,
+        }
+    }
+
+    /// Whether the report was encrypted to a key that the Leader no longer has.
+    pub fn is_outdated_config(&self) -> bool {
+        match self {
+            Self::Refused(problem) => problem.is(ProblemType::OutdatedConfig),
+            other => *other == Self::Rejected(Reason::OutdatedConfig),
+        }
+    }
+
+    pub(crate) fn input(cause: impl ToString) -> Self {
+        Self::Input(cause.to_string())
+    }
+
+    pub(crate) fn reply(cause: impl ToString) -> Self {
+        Self::Reply(cause.to_string())
+    }
+}
+
+impl From<crate::http::Error> for Error {
+    fn from(error: crate::http::Error) -> Self {
+        let cause = error.to_string();
+        match error {
+            crate::http::Error::Connect(_) => Self::Retry { cause, after: None },
+            _ if error.may_have_arrived() => Self::Unknown { cause, after: None },
+            _ => Self::Input(cause),
+        }
+    }
+}
+
+/// Passes a 2xx response through, and turns any other into an error.
+pub(crate) fn check_status(response: &Response<Bytes>) -> Result<(), Error> {
+    let status = response.status();
+    if status.is_success() {
+        return Ok(());
+    }
+    let problem = serde_json::from_slice(response.body())
+        .unwrap_or_else(|_| Problem::plain(status.as_u16(), status.canonical_reason().unwrap_or_default()))
+        .with_status(status.as_u16());
+    let after = retry_after(response.headers());
+    Err(match status {
+        StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS => {
+            Error::Retry { cause: problem.to_string(), after }
+        }
+        _ if status.is_server_error() => Error::Unknown { cause: problem.to_string(), after },
+        _ => Error::Refused(Box::new(problem)),
+    })
+}
+
+/// Reads `Retry-After`, which holds seconds or a date.
+pub(crate) fn retry_after(headers: &HeaderMap) -> Option<Duration> {
+    let text = headers.get(RETRY_AFTER)?.to_str().ok()?;
+    let wait = match text.parse() {
+        Ok(secs) => Duration::from_secs(secs),
+        Err(_) => httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).unwrap_or_default(),
+    };
+    Some(wait.min(MAX_RETRY_AFTER))
+}

@@ -1,0 +1,209 @@
+//! Uploading: the [`Client`], and the requests and replies for programs with a transport of their own.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use dap::{Draft, Media, Reason, ReportId, Task, Time};
+use http::{Method, Request, Response, header::CONTENT_TYPE, request};
+use tokio::{sync::Mutex, time::Instant};
+use verify::Sharder;
+
+use crate::{Aggregator, Backoff, Error, Measurement, error::check_status, http::Http};
+
+/// How long fetched keys are used before they are fetched again.
+const KEY_LIFETIME: Duration = Duration::from_secs(3600);
+/// A bulk request is cut at this size, unless one report alone is larger.
+const BULK_BYTES: usize = 512 << 10;
+
+/// Uploads measurements for one task. It can be shared between Tokio tasks.
+pub struct Client {
+    task: Task,
+    leader: Aggregator,
+    helper: Aggregator,
+    patience: Duration,
+    keys: Mutex<Option<(Instant, Arc<Sharder>)>>,
+}
+
+/// An encoded report, whose shares only the two operators can decrypt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SealedReport {
+    pub id: ReportId,
+    pub bytes: Bytes,
+}
+
+impl Client {
+    /// A client that reaches both operators at the task's own URLs.
+    pub fn new(task: Task, http: Http) -> Result<Self, Error> {
+        let leader = Aggregator::new(http.clone(), [&task.leader_url])?;
+        let helper = Aggregator::new(http, [&task.helper_url])?;
+        Self::via(task, leader, helper)
+    }
+
+    /// A client with its own addresses and certificate authority for each operator.
+    pub fn via(task: Task, leader: Aggregator, helper: Aggregator) -> Result<Self, Error> {
+        task.check().map_err(Error::input)?;
+        Ok(Self { task, leader, helper, patience: Duration::from_secs(30), keys: Mutex::default() })
+    }
+
+    /// How long a request is tried again after transient failures. The default is 30 seconds.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// Uploads one measurement, made now. Success means that the Leader has taken the report.
+    pub async fn upload(&self, measurement: &Measurement) -> Result<ReportId, Error> {
+        self.upload_all(std::slice::from_ref(measurement), crate::now()).await?.remove(0)
+    }
+
+    /// Uploads measurements made at `time`, in bulk under DAP-18, and returns the outcome of each.
+    /// The outer error means that none was sent.
+    ///
+    /// Reports that were refused for an outdated key are made again, once, with freshly fetched keys.
+    pub async fn upload_all(
+        &self,
+        measurements: &[Measurement],
+        time: Time,
+    ) -> Result<Vec<Result<ReportId, Error>>, Error> {
+        let mut outcomes = self.send(&self.seal(measurements, time).await?).await;
+        let is_outdated = |index: &usize| outcomes[*index].as_ref().is_err_and(Error::is_outdated_config);
+        let outdated: Vec<_> = (0..outcomes.len()).filter(is_outdated).collect();
+        if !outdated.is_empty() {
+            self.forget_keys().await;
+            let again: Vec<_> = outdated.iter().map(|&index| measurements[index].clone()).collect();
+            let second = match self.seal(&again, time).await {
+                Ok(reports) => self.send(&reports).await,
+                Err(error) => vec![Err(error); again.len()],
+            };
+            outdated.into_iter().zip(second).for_each(|(index, outcome)| outcomes[index] = outcome);
+        }
+        Ok(outcomes)
+    }
+
+    /// Makes reports without sending them, for a program that keeps them until they have an outcome.
+    /// `time` is rounded down to the task's precision, so that it tells no more than the bucket.
+    pub async fn seal(&self, measurements: &[Measurement], time: Time) -> Result<Vec<SealedReport>, Error> {
+        let time = self.task.start_of(self.task.bucket_of(time));
+        let items: Vec<_> =
+            measurements.iter().map(|value| (ReportId(rand::random()), time, value.clone())).collect();
+        let encoded = self.sharder().await?.reports(&items).map_err(Error::input)?;
+        Ok(items
+            .iter()
+            .zip(encoded)
+            .map(|(&(id, ..), bytes)| SealedReport { id, bytes: bytes.into() })
+            .collect())
+    }
+
+    /// Sends reports until each has an outcome or patience runs out. Sending a report twice is safe.
+    pub async fn send(&self, reports: &[SealedReport]) -> Vec<Result<ReportId, Error>> {
+        let per_request = match (self.task.draft, reports.first()) {
+            (Draft::V18, Some(first)) => (BULK_BYTES / first.bytes.len().max(1)).max(1),
+            _ => 1,
+        };
+        let mut outcomes = Vec::with_capacity(reports.len());
+        let mut requests = reports.chunks(per_request);
+        for reports in requests.by_ref() {
+            let (delivery, reply) = self.deliver(join(reports)).await;
+            outcomes.extend(reports.iter().map(|report| delivery.outcome(&reply, report.id)));
+            if reply.is_err_and(|error| error.is_transient()) {
+                break;
+            }
+        }
+        let unsent = Error::Retry { cause: "not sent, since an earlier request failed".into(), after: None };
+        outcomes.extend(requests.flatten().map(|_| Err(unsent.clone())));
+        outcomes
+    }
+
+    /// What encrypts reports to both operators' current keys, which are fetched at most once an hour.
+    pub async fn sharder(&self) -> Result<Arc<Sharder>, Error> {
+        let mut keys = self.keys.lock().await;
+        if let Some((_, sharder)) = keys.as_ref().filter(|(fetched, _)| fetched.elapsed() < KEY_LIFETIME) {
+            return Ok(sharder.clone());
+        }
+        let (leader, helper) = tokio::try_join!(
+            self.leader.hpke_config(&self.task, self.patience),
+            self.helper.hpke_config(&self.task, self.patience)
+        )?;
+        let sharder = Arc::new(Sharder::new(&self.task, leader, helper).map_err(Error::input)?);
+        *keys = Some((Instant::now(), sharder.clone()));
+        Ok(sharder)
+    }
+
+    /// Makes the next report fetch the operators' keys again.
+    pub async fn forget_keys(&self) {
+        *self.keys.lock().await = None;
+    }
+
+    async fn deliver(&self, body: Bytes) -> (Delivery, Reply) {
+        let path = self.leader.path(&resource(&self.task));
+        let (mut delivery, mut backoff) = (Delivery::default(), Backoff::new(self.patience));
+        loop {
+            let response = self.leader.send(head(self.task.draft), &path, body.clone()).await;
+            let reply = response.and_then(|response| read_reply(self.task.draft, &response));
+            delivery.note(&reply);
+            match &reply {
+                Err(error) if backoff.wait(error).await => {}
+                _ => return (delivery, reply),
+            }
+        }
+    }
+}
+
+/// The answer to one request: the reports in it that were refused, or why all of them failed.
+pub type Reply = Result<HashMap<ReportId, Reason>, Error>;
+
+/// The path of a task's uploads, below the Leader's URL.
+pub fn resource(task: &Task) -> String {
+    format!("tasks/{}/reports", task.id)
+}
+
+/// The method and media type of an upload.
+pub fn head(draft: Draft) -> request::Builder {
+    let method = if draft == Draft::V09 { Method::PUT } else { Method::POST };
+    Request::builder()
+        .method(method)
+        .header(CONTENT_TYPE, http::HeaderValue::from_static(Media::Upload.name(draft)))
+}
+
+/// The body of one request.
+pub fn join<'a>(reports: impl IntoIterator<Item = &'a SealedReport>) -> Bytes {
+    reports.into_iter().map(|report| &report.bytes[..]).collect::<Vec<_>>().concat().into()
+}
+
+pub fn read_reply(draft: Draft, response: &Response<Bytes>) -> Reply {
+    check_status(response)?;
+    if draft == Draft::V09 {
+        return Ok(HashMap::new());
+    }
+    let unreadable = |fault| Error::Unknown { cause: format!("unreadable reply: {fault}"), after: None };
+    Ok(dap::upload::decode_errors(response.body()).map_err(unreadable)?.into_iter().collect())
+}
+
+/// What the tries of one request add up to. Once a try may have been stored, no refusal is final.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Delivery {
+    may_be_stored: bool,
+}
+
+impl Delivery {
+    /// Takes in the reply to each try, the last one included.
+    pub fn note(&mut self, reply: &Reply) {
+        self.may_be_stored |= matches!(reply, Err(Error::Unknown { .. }));
+    }
+
+    /// What became of one report, given the reply to the last try.
+    pub fn outcome(&self, last: &Reply, id: ReportId) -> Result<ReportId, Error> {
+        let error = match last.as_ref().map(|rejected| rejected.get(&id)) {
+            Ok(None) => return Ok(id),
+            Ok(Some(&reason)) => Error::Rejected(reason),
+            Err(error) => error.clone(),
+        };
+        Err(match error {
+            Error::Unknown { .. } => error,
+            _ if self.may_be_stored => Error::Unknown {
+                cause: format!("an earlier try may have been stored, and the last ended in: {error}"),
+                after: error.retry_after(),
+            },
+            _ => error,
+        })
+    }
+}
