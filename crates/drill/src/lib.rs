@@ -1,1 +1,3 @@
-//! The `drill` crate.
+//! Tools that exercise running clusters from outside.
+
+pub mod fleet;

@@ -1,0 +1,161 @@
+//! What a fleet sends, to whom and how.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::ensure;
+use client::{Aggregator, Client, http::Http};
+use dap::{Draft, Task, Time};
+use serde::{Deserialize, Serialize};
+
+use super::Observer;
+
+#[derive(Clone)]
+pub struct Plan {
+    pub leader: Operator,
+    /// Asked only for its keys.
+    pub helper: Operator,
+    pub targets: Vec<Target>,
+    /// Fresh reports a second, over all tasks.
+    pub rate: f64,
+    /// The run ends with the first of `duration`, `installs` and [`super::Fleet::stop`].
+    pub duration: Option<Duration>,
+    pub installs: Option<u64>,
+    pub when: When,
+    pub mode: Mode,
+    /// Connections over all nodes. With [`Mode::NewConnection`], the most that are open at once.
+    pub connections: usize,
+    /// Reports a request, with [`Mode::Bulk`].
+    pub bulk_size: usize,
+    /// The share of reports that are forged, each in one of the ways that its task allows.
+    pub invalid_share: f64,
+    /// The share of reports that are sent once more after they were accepted, on top of the rate.
+    pub repeat_share: f64,
+    /// The longest wait for one try.
+    pub timeout: Duration,
+    /// How long an upload is sent again before it is left without an outcome.
+    pub patience: Duration,
+    pub workers: usize,
+    pub observer: Option<Arc<dyn Observer>>,
+}
+
+/// One operator's nodes.
+#[derive(Clone, Debug)]
+pub struct Operator {
+    /// Each ends in a slash. A task's path follows it.
+    pub urls: Vec<String>,
+    /// The system's authorities are used without one.
+    pub ca_pem: Option<String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Target {
+    pub task: Task,
+    /// What follows a node's URL for this task.
+    pub path: String,
+    /// The share of installs that report for this task.
+    pub share: f64,
+}
+
+/// The time that reports carry. Only a bucket that has ended can be collected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum When {
+    Now,
+    At(Time),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Mode {
+    /// HTTP/1.1 connections that are kept open, with one report a request
+    #[default]
+    Pooled,
+    /// A few HTTP/2 connections, with one report a request
+    Http2,
+    /// A full TLS handshake for each install, which then sends its reports and closes
+    NewConnection,
+    /// Many reports a request, over HTTP/1.1 (DAP-18 only)
+    Bulk,
+}
+
+impl Mode {
+    pub fn default_connections(self) -> usize {
+        match self {
+            Self::Pooled | Self::NewConnection => 2048,
+            Self::Http2 | Self::Bulk => 96,
+        }
+    }
+}
+
+impl Operator {
+    /// This operator, for the client library.
+    pub fn aggregator(&self, path: &str) -> anyhow::Result<Aggregator> {
+        self.aggregator_on(Http::new(self.ca_pem.as_deref())?, path)
+    }
+
+    fn aggregator_on(&self, http: Http, path: &str) -> anyhow::Result<Aggregator> {
+        Ok(Aggregator::new(http, self.urls.iter().map(|url| format!("{url}{path}")))?)
+    }
+}
+
+impl Target {
+    /// A task on splitsum nodes, for which every install reports.
+    pub fn new(task: Task) -> Self {
+        Self { path: task.draft.path().into(), task, share: 1.0 }
+    }
+}
+
+impl Plan {
+    /// 3,000 valid reports a second, pooled, stamped now, until the fleet is stopped.
+    pub fn new(leader: Operator, helper: Operator, tasks: impl IntoIterator<Item = Task>) -> Self {
+        Self {
+            leader,
+            helper,
+            targets: tasks.into_iter().map(Target::new).collect(),
+            rate: 3000.0,
+            duration: None,
+            installs: None,
+            when: When::Now,
+            mode: Mode::Pooled,
+            connections: Mode::Pooled.default_connections(),
+            bulk_size: 256,
+            invalid_share: 0.0,
+            repeat_share: 0.0,
+            timeout: Duration::from_secs(10),
+            patience: Duration::from_secs(120),
+            workers: std::thread::available_parallelism().map_or(1, usize::from).min(16),
+            observer: None,
+        }
+    }
+
+    pub(super) fn check(&self) -> anyhow::Result<()> {
+        let is_share = |share: f64| (0.0..=1.0).contains(&share);
+        ensure!((0.001..=1e9).contains(&self.rate), "the rate must be between 0.001 and a billion a second");
+        ensure!(is_share(self.invalid_share), "the share of invalid reports must be between 0 and 1");
+        ensure!(is_share(self.repeat_share), "the share of repeated reports must be between 0 and 1");
+        ensure!((1..=1024).contains(&self.workers), "there must be 1 to 1,024 workers");
+        ensure!((1..=1_000_000).contains(&self.connections), "there must be 1 to a million connections");
+        ensure!((1..=10_000).contains(&self.bulk_size), "a bulk request must hold 1 to 10,000 reports");
+        ensure!(!self.targets.is_empty(), "the fleet has no task to report for");
+        for Target { task, share, .. } in &self.targets {
+            let name = &task.name;
+            ensure!(*share > 0.0 && is_share(*share), "task {name}: its share must be above 0 and at most 1");
+            ensure!(
+                self.mode != Mode::Bulk || task.draft == Draft::V18,
+                "task {name} uses DAP-09, which has no bulk uploads"
+            );
+        }
+        Ok(())
+    }
+
+    /// One client for each task, to fetch its keys.
+    pub(super) fn clients(&self) -> anyhow::Result<Vec<Client>> {
+        let leader_http = Http::new(self.leader.ca_pem.as_deref())?;
+        let helper_http = Http::new(self.helper.ca_pem.as_deref())?;
+        let client = |Target { task, path, .. }: &Target| {
+            let leader = self.leader.aggregator_on(leader_http.clone(), path)?;
+            let helper = self.helper.aggregator_on(helper_http.clone(), path)?;
+            Ok(Client::via(task.clone(), leader, helper)?)
+        };
+        self.targets.iter().map(client).collect()
+    }
+}

@@ -1,0 +1,226 @@
+//! Sending each upload at its scheduled time, and again until it has an outcome.
+
+use std::{
+    cell::Cell,
+    rc::Rc,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use client::{
+    Backoff,
+    upload::{Delivery, Reply, read_reply},
+};
+use parking_lot::MutexGuard;
+use tokio::{
+    sync::{Semaphore, mpsc, watch},
+    task::{LocalSet, spawn_local},
+    time::{sleep, sleep_until},
+};
+
+use super::{
+    Attempt, Report, Shared,
+    link::{self, Connection, Link},
+    make::{Upload, Visit},
+    tally::Tally,
+};
+
+/// The most reports that a fleet holds without an outcome. Past it, the schedule falls behind.
+const MAX_IN_FLIGHT: usize = 200_000;
+/// A fleet that has fallen behind stops this long after its planned end.
+const OVERTIME: Duration = Duration::from_secs(1);
+/// Repeats are spread over this time, so that some meet their original in a queue and others after it.
+const REPEAT_SPREAD: Duration = Duration::from_millis(500);
+
+/// Lets all workers begin at one instant.
+pub(super) struct Start {
+    /// Dropped once this worker has opened its connections.
+    pub connecting: mpsc::Sender<()>,
+    pub began: watch::Receiver<Option<Instant>>,
+}
+
+struct Worker {
+    shared: Arc<Shared>,
+    index: usize,
+    links: Vec<Link>,
+    turn: Cell<usize>,
+    max_in_flight: usize,
+}
+
+/// The connection that one install keeps for its requests, and the node that it goes to.
+#[derive(Default)]
+struct Session {
+    node: usize,
+    connection: Option<Connection>,
+}
+
+pub(super) fn run(
+    shared: Arc<Shared>,
+    index: usize,
+    mut start: Start,
+    batches: mpsc::Receiver<Vec<Visit>>,
+) -> anyhow::Result<()> {
+    let plan = &shared.plan;
+    let tls = link::connector(plan)?;
+    let links = plan.leader.urls.iter().map(|url| Link::new(plan, url, &tls)).collect::<Result<_, _>>()?;
+    let max_in_flight = MAX_IN_FLIGHT / plan.workers;
+    let worker = Rc::new(Worker { shared, index, links, turn: index.into(), max_in_flight });
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let uploads = LocalSet::new();
+    uploads.block_on(&runtime, async {
+        futures::future::join_all(worker.links.iter().map(Link::warm_up)).await;
+        drop(start.connecting);
+        let began = start.began.wait_for(Option::is_some).await?.expect("it was waited for");
+        let overtime =
+            worker.shared.plan.duration.map_or(Duration::MAX, |planned| planned.saturating_add(OVERTIME));
+        tokio::select! {
+            () = worker.follow_schedule(began, batches) => {}
+            () = worker.shared.stop.cancelled() => {}
+            () = sleep(overtime) => {}
+        }
+        worker.tally().end_schedule();
+        anyhow::Ok(())
+    })?;
+    runtime.block_on(uploads);
+    Ok(())
+}
+
+impl Worker {
+    async fn follow_schedule(self: &Rc<Self>, began: Instant, mut batches: mpsc::Receiver<Vec<Visit>>) {
+        let plan = &self.shared.plan;
+        let room = Arc::new(Semaphore::new(self.max_in_flight));
+        let mut due = began;
+        // Workers take turns within one period, instead of all sending at once.
+        let mut periods = (self.index + 1) as f64;
+        loop {
+            let asked = Instant::now();
+            let Some(visits) = batches.recv().await else { return };
+            self.tally().starved += asked.elapsed();
+            for visit in visits {
+                let reports: usize = visit.iter().map(|upload| upload.reports.len()).sum();
+                let rate = f64::from_bits(self.shared.rate.load(Relaxed));
+                due += Duration::from_secs_f64(reports as f64 * periods / rate);
+                periods = plan.workers as f64;
+                if plan.duration.is_some_and(|planned| due - began > planned) {
+                    return;
+                }
+                self.tally().due = Some(due);
+                if due > Instant::now() {
+                    sleep_until(due.into()).await;
+                }
+                let permits = room.clone().acquire_many_owned(reports.min(self.max_in_flight) as u32);
+                let permits = permits.await.expect("the semaphore is never closed");
+                self.tally().sent += reports as u64;
+                let worker = self.clone();
+                spawn_local(async move {
+                    worker.visit(visit, due).await;
+                    drop(permits);
+                });
+            }
+        }
+    }
+
+    async fn visit(&self, visit: Visit, scheduled: Instant) {
+        let observer = &self.shared.plan.observer;
+        let (mut session, mut repeats) = (Session::default(), Vec::new());
+        for upload in visit {
+            if let Some(observer) = observer {
+                upload.reports.iter().for_each(|report| observer.report(upload.task, report));
+            }
+            let (delivery, reply) = self.deliver(&upload, &mut session, scheduled, false).await;
+            let mut again = Vec::<Report>::new();
+            let ended = Instant::now();
+            for report in upload.reports {
+                let outcome = delivery.outcome(&reply, report.sealed.id);
+                self.tally().settle(upload.task, &report, &outcome, scheduled, ended);
+                if let Some(observer) = observer {
+                    observer.outcome(upload.task, &report, &outcome);
+                }
+                if report.will_repeat && outcome.is_ok() {
+                    again.push(report);
+                }
+            }
+            if !again.is_empty() {
+                repeats.push(Upload::new(upload.task, again));
+            }
+        }
+        drop(session);
+        for upload in repeats {
+            Box::pin(self.repeat(upload)).await;
+        }
+    }
+
+    async fn repeat(&self, upload: Upload) {
+        sleep(REPEAT_SPREAD.mul_f64(rand::random())).await;
+        let (delivery, reply) = self.deliver(&upload, &mut Session::default(), Instant::now(), true).await;
+        for report in
+            upload.reports.iter().filter(|report| delivery.outcome(&reply, report.sealed.id).is_ok())
+        {
+            self.tally().repeated(upload.task, report);
+        }
+    }
+
+    async fn deliver(
+        &self,
+        upload: &Upload,
+        session: &mut Session,
+        scheduled: Instant,
+        is_repeat: bool,
+    ) -> (Delivery, Reply) {
+        let plan = &self.shared.plan;
+        let (mut delivery, mut backoff) = (Delivery::default(), Backoff::new(plan.patience));
+        for number in 0.. {
+            let began = Instant::now();
+            if number > 0 || session.connection.is_none() {
+                *session = Session { node: self.choose_node(began), connection: None };
+            }
+            let response = self.links[session.node].send(upload, &mut session.connection, plan.timeout).await;
+            let status = response.as_ref().ok().map(|response| response.status().as_u16());
+            let draft = plan.targets[upload.task].task.draft;
+            let reply = response.map_err(Into::into).and_then(|response| read_reply(draft, &response));
+            delivery.note(&reply);
+            self.record(&Attempt {
+                task: upload.task,
+                reports: &upload.reports,
+                node: session.node,
+                number,
+                is_repeat,
+                scheduled,
+                began,
+                ended: Instant::now(),
+                status,
+                reply: &reply,
+            });
+            match &reply {
+                Err(error) if self.waits_for_another_try(&mut backoff, error).await => {}
+                _ => return (delivery, reply),
+            }
+        }
+        unreachable!("patience ends long before the tries overflow")
+    }
+
+    async fn waits_for_another_try(&self, backoff: &mut Backoff, error: &client::Error) -> bool {
+        Box::pin(self.shared.abandon.run_until_cancelled(backoff.wait(error))).await == Some(true)
+    }
+
+    /// Takes nodes in turn, and steps around those that are down or hold more than their part.
+    fn choose_node(&self, now: Instant) -> usize {
+        let nodes = self.links.len();
+        let mut turns = std::iter::repeat_with(|| self.turn.replace(self.turn.get().wrapping_add(1)) % nodes);
+        let max_load = self.max_in_flight / nodes;
+        let volunteer = turns.by_ref().take(nodes).find(|&node| self.links[node].volunteers(now, max_load));
+        volunteer.or_else(|| turns.next()).expect("turns never end")
+    }
+
+    fn record(&self, attempt: &Attempt<'_>) {
+        self.tally().attempted(attempt);
+        if let Some(observer) = &self.shared.plan.observer {
+            observer.attempt(attempt);
+        }
+    }
+
+    fn tally(&self) -> MutexGuard<'_, Tally> {
+        self.shared.tallies[self.index].lock()
+    }
+}

@@ -1,0 +1,358 @@
+//! What each worker counts, and the summary of them all. Everything is counted in reports.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use client::{Batch, Error, Measurement};
+use dap::{Bucket, Reason, ReportId, Task, TaskId, Time};
+use hdrhistogram::Histogram;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::{Attempt, Content, Plan, Report};
+
+/// The most kinds of failure that are told apart. A server chooses their text.
+const MAX_FAILURE_KINDS: usize = 16;
+
+pub(super) struct Tally {
+    /// When the next upload is scheduled.
+    pub due: Option<Instant>,
+    pub starved: Duration,
+    pub sent: u64,
+    accepted: u64,
+    settled: u64,
+    resent: u64,
+    last_activity: Option<Instant>,
+    latency_us: Histogram<u64>,
+    nodes: Vec<NodeTally>,
+    failures: BTreeMap<String, u64>,
+    truth: BTreeMap<(usize, Bucket), BucketTruth>,
+}
+
+#[derive(Clone)]
+struct NodeTally {
+    accepted: u64,
+    latency_us: Histogram<u64>,
+}
+
+impl Tally {
+    pub fn new(plan: &Plan) -> Self {
+        Self {
+            due: None,
+            starved: Duration::ZERO,
+            sent: 0,
+            accepted: 0,
+            settled: 0,
+            resent: 0,
+            last_activity: None,
+            latency_us: histogram(),
+            nodes: vec![NodeTally { accepted: 0, latency_us: histogram() }; plan.leader.urls.len()],
+            failures: BTreeMap::new(),
+            truth: BTreeMap::new(),
+        }
+    }
+
+    pub fn end_schedule(&mut self) {
+        self.due = None;
+    }
+
+    pub fn attempted(&mut self, attempt: &Attempt<'_>) {
+        let reports = attempt.reports.len() as u64;
+        match attempt.reply {
+            Ok(rejected) => rejected.values().for_each(|&reason| self.failed(&Error::Rejected(reason), 1)),
+            Err(error) => self.failed(error, reports),
+        }
+        if attempt.number > 0 {
+            self.resent += reports;
+        } else if !attempt.is_repeat {
+            let node = &mut self.nodes[attempt.node];
+            let refused = attempt.reply.as_ref().map_or(reports, |rejected| rejected.len() as u64);
+            node.accepted += reports.saturating_sub(refused);
+            record(&mut node.latency_us, attempt.ended - attempt.scheduled, reports);
+        }
+    }
+
+    pub fn settle(
+        &mut self,
+        task: usize,
+        report: &Report,
+        outcome: &Result<ReportId, Error>,
+        scheduled: Instant,
+        ended: Instant,
+    ) {
+        self.settled += 1;
+        self.accepted += u64::from(outcome.is_ok());
+        self.last_activity = Some(ended);
+        record(&mut self.latency_us, ended - scheduled, 1);
+        let truth = self.truth.entry((task, report.bucket)).or_default();
+        match (outcome, &report.content) {
+            (Ok(_), Content::Valid(measurement)) => {
+                truth.valid += 1;
+                add(&mut truth.totals, measurement);
+            }
+            (Ok(_), Content::Forged(forgery)) => *truth.invalid.entry(forgery.reason()).or_default() += 1,
+            (Err(Error::Unknown { .. }), _) => truth.unknown += 1,
+            (Err(_), _) => truth.refused += 1,
+        }
+    }
+
+    pub fn repeated(&mut self, task: usize, report: &Report) {
+        self.truth.entry((task, report.bucket)).or_default().repeated += 1;
+    }
+
+    fn failed(&mut self, error: &Error, reports: u64) {
+        let kind = error.to_string();
+        let has_room = self.failures.len() < MAX_FAILURE_KINDS || self.failures.contains_key(&kind);
+        *self.failures.entry(if has_room { kind } else { "other".into() }).or_default() += reports;
+    }
+}
+
+/// The state of a run so far.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    pub elapsed: Duration,
+    pub sent: u64,
+    pub accepted: u64,
+    /// Sent, and still without an outcome.
+    pub in_flight: u64,
+    pub resent: u64,
+    /// How far the slowest worker is behind its schedule.
+    pub lag: Duration,
+}
+
+impl Progress {
+    pub(super) fn of(tallies: &[Mutex<Tally>], began: Instant) -> Self {
+        let mut progress = Self { elapsed: began.elapsed(), ..Self::default() };
+        for tally in tallies.iter().map(Mutex::lock) {
+            progress.sent += tally.sent;
+            progress.accepted += tally.accepted;
+            progress.in_flight += tally.sent - tally.settled;
+            progress.resent += tally.resent;
+            progress.lag = progress.lag.max(tally.due.map_or(Duration::ZERO, |due| due.elapsed()));
+        }
+        progress
+    }
+}
+
+/// A finished run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Summary {
+    /// From the start of the schedule to the last outcome.
+    pub seconds: f64,
+    pub sent: u64,
+    pub accepted: u64,
+    pub accepted_per_sec: f64,
+    /// The share of fresh reports that their first try got accepted.
+    pub first_try_acceptance: f64,
+    /// Tries after the first.
+    pub resent: u64,
+    /// From the scheduled time to the outcome, through all tries.
+    pub latency: Latency,
+    /// The share of the run in which the fleet had no report ready. Above a few percent, it was the limit.
+    pub starved_share: f64,
+    /// Failed tries, by cause.
+    pub failures: BTreeMap<String, u64>,
+    pub nodes: Vec<NodeSummary>,
+    pub tasks: Vec<TaskTruth>,
+}
+
+/// The first tries that went to one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeSummary {
+    pub url: String,
+    pub first_tries: u64,
+    pub first_try_acceptance: f64,
+    /// From the scheduled time to the end of the first try.
+    pub latency: Latency,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Latency {
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub max_ms: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TaskTruth {
+    pub name: String,
+    pub id: TaskId,
+    pub buckets: Vec<BucketTruth>,
+}
+
+/// What became of the reports of one bucket, as the installs saw it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketTruth {
+    pub start: Time,
+    /// Valid reports that were accepted, and their totals.
+    pub valid: u64,
+    pub totals: Vec<u128>,
+    /// Forged reports that were accepted, by the reason for which the aggregators must reject them.
+    pub invalid: BTreeMap<Reason, u64>,
+    /// Repeats that were accepted. They must not count.
+    pub repeated: u64,
+    /// Reports that were certainly not stored.
+    pub refused: u64,
+    /// Reports that were given up, and may count or not.
+    pub unknown: u64,
+}
+
+impl BucketTruth {
+    /// Demands that a collected batch of this bucket alone is exactly what was sent.
+    pub fn check(&self, batch: &Batch) -> anyhow::Result<()> {
+        let Self { valid, totals, unknown, .. } = self;
+        anyhow::ensure!(
+            *unknown == 0,
+            "{unknown} uploads never got an outcome, so the true total is unknown"
+        );
+        anyhow::ensure!(
+            batch.count == *valid,
+            "{} reports were collected, but {valid} were valid",
+            batch.count
+        );
+        anyhow::ensure!(batch.totals == *totals, "collected {:?}, but the truth is {totals:?}", batch.totals);
+        Ok(())
+    }
+
+    fn absorb(&mut self, other: &Self) {
+        self.valid += other.valid;
+        other.invalid.iter().for_each(|(&reason, count)| *self.invalid.entry(reason).or_default() += count);
+        self.repeated += other.repeated;
+        self.refused += other.refused;
+        self.unknown += other.unknown;
+        add_each(&mut self.totals, other.totals.iter().copied());
+    }
+}
+
+impl Summary {
+    pub(super) fn of(plan: &Plan, tallies: &[Mutex<Tally>], began: Instant) -> Self {
+        let tallies: Vec<_> = tallies.iter().map(Mutex::lock).collect();
+        let tallies: Vec<&Tally> = tallies.iter().map(|tally| &**tally).collect();
+        let sum = |count: &dyn Fn(&Tally) -> u64| tallies.iter().map(|tally| count(tally)).sum::<u64>();
+        let ended = tallies.iter().filter_map(|tally| tally.last_activity).max().unwrap_or(began);
+        let (seconds, sent) = ((ended - began).as_secs_f64(), sum(&|tally| tally.sent));
+        let accepted = sum(&|tally| tally.accepted);
+        let node = |(index, url): (usize, &String)| {
+            let first_tries = sum(&|tally| tally.nodes[index].latency_us.len());
+            NodeSummary {
+                url: url.clone(),
+                first_tries,
+                first_try_acceptance: ratio(
+                    sum(&|tally| tally.nodes[index].accepted) as f64,
+                    first_tries as f64,
+                ),
+                latency: Latency::of(tallies.iter().map(|tally| &tally.nodes[index].latency_us)),
+            }
+        };
+        let mut failures = BTreeMap::new();
+        for (kind, count) in tallies.iter().flat_map(|tally| &tally.failures) {
+            *failures.entry(kind.clone()).or_default() += count;
+        }
+        let at_first_try = sum(&|tally| tally.nodes.iter().map(|node| node.accepted).sum());
+        let starved: Duration = tallies.iter().map(|tally| tally.starved).sum();
+        Self {
+            seconds,
+            sent,
+            accepted,
+            accepted_per_sec: ratio(accepted as f64, seconds),
+            first_try_acceptance: ratio(at_first_try as f64, sent as f64),
+            resent: sum(&|tally| tally.resent),
+            latency: Latency::of(tallies.iter().map(|tally| &tally.latency_us)),
+            starved_share: ratio(starved.as_secs_f64(), seconds * tallies.len() as f64),
+            failures,
+            nodes: plan.leader.urls.iter().enumerate().map(node).collect(),
+            tasks: plan
+                .targets
+                .iter()
+                .enumerate()
+                .map(|(i, to)| TaskTruth::of(i, &to.task, &tallies))
+                .collect(),
+        }
+    }
+
+    /// The truth about one bucket of a task. It is empty if the fleet sent nothing there.
+    pub fn truth(&self, task: &Task, bucket: Bucket) -> BucketTruth {
+        let start = task.start_of(bucket);
+        let mut buckets =
+            self.tasks.iter().filter(|truth| truth.id == task.id).flat_map(|truth| &truth.buckets);
+        buckets
+            .find(|truth| truth.start == start)
+            .cloned()
+            .unwrap_or(BucketTruth { start, ..Default::default() })
+    }
+}
+
+impl TaskTruth {
+    fn of(index: usize, task: &Task, tallies: &[&Tally]) -> Self {
+        let mut buckets = BTreeMap::new();
+        for tally in tallies {
+            for (&(_, bucket), part) in tally.truth.range((index, Bucket(0))..(index + 1, Bucket(0))) {
+                let empty = || BucketTruth {
+                    start: task.start_of(bucket),
+                    totals: vec![0; width(task.vdaf)],
+                    ..BucketTruth::default()
+                };
+                buckets.entry(bucket).or_insert_with(empty).absorb(part);
+            }
+        }
+        Self { name: task.name.clone(), id: task.id, buckets: buckets.into_values().collect() }
+    }
+}
+
+impl Latency {
+    fn of<'a>(parts: impl Iterator<Item = &'a Histogram<u64>>) -> Self {
+        let mut all = histogram();
+        parts.for_each(|part| all.add(part).expect("the histogram grows as needed"));
+        let ms = |quantile| all.value_at_quantile(quantile) as f64 / 1000.0;
+        Self { p50_ms: ms(0.5), p99_ms: ms(0.99), p999_ms: ms(0.999), max_ms: ms(1.0) }
+    }
+}
+
+impl std::fmt::Display for Latency {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "p50 {:.1} ms, p99 {:.1} ms, p99.9 {:.1} ms", self.p50_ms, self.p99_ms, self.p999_ms)
+    }
+}
+
+/// Values are kept to within 1%.
+fn histogram() -> Histogram<u64> {
+    Histogram::new(2).expect("two digits are allowed")
+}
+
+fn record(histogram: &mut Histogram<u64>, latency: Duration, reports: u64) {
+    histogram.record_n(latency.as_micros() as u64, reports).expect("the histogram grows as needed");
+}
+
+fn ratio(part: f64, whole: f64) -> f64 {
+    if whole > 0.0 { part / whole } else { 0.0 }
+}
+
+fn width(vdaf: dap::Vdaf) -> usize {
+    use dap::Vdaf::*;
+    match vdaf {
+        Count | Sum { .. } => 1,
+        SumVec { length, .. } | Histogram { length, .. } | Multihot { length, .. } => length as usize,
+    }
+}
+
+/// Adds in plain integers, with none of the code whose results it checks.
+fn add(totals: &mut Vec<u128>, measurement: &Measurement) {
+    match measurement {
+        Measurement::Count(flag) => add_each(totals, [u128::from(*flag)].into_iter()),
+        Measurement::Sum(value) => add_each(totals, [u128::from(*value)].into_iter()),
+        Measurement::SumVec(values) => add_each(totals, values.iter().map(|&value| value.into())),
+        Measurement::Multihot(flags) => add_each(totals, flags.iter().map(|&flag| flag.into())),
+        Measurement::Histogram(bucket) => {
+            totals.resize(totals.len().max(bucket + 1), 0);
+            totals[*bucket] += 1;
+        }
+    }
+}
+
+fn add_each(totals: &mut Vec<u128>, values: impl ExactSizeIterator<Item = u128>) {
+    totals.resize(totals.len().max(values.len()), 0);
+    totals.iter_mut().zip(values).for_each(|(total, value)| *total += value);
+}
