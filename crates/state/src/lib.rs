@@ -1,1 +1,16 @@
-//! The `state` crate.
+//! The replicated state machines: [`control`], [`lane`] and [`shard`].
+//!
+//! Each is pure. Commands go in, and state and replies come out; time and randomness arrive inside
+//! the commands. Nothing here knows how a command is replicated, or which draft a task speaks.
+
+pub mod books;
+mod closed;
+pub mod control;
+mod id;
+pub mod lane;
+mod message;
+pub mod shard;
+
+pub use closed::{BucketState, Closed};
+pub use id::{GroupId, GroupKind, NodeId, TaskKey};
+pub use message::{Command, FORMAT, Machine, Query, Request, load, save};

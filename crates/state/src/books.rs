@@ -1,0 +1,204 @@
+//! Sums and counts by task and bucket, as the Leader's lanes and the Helper's shards keep them.
+//!
+//! For every account, `stored = aggregated + rejected + duplicate + expired + pending`. A sum is
+//! kept until its bucket is collected or expires, and asking for it after that is an error.
+
+use std::collections::BTreeMap;
+
+use dap::{Bucket, Interval, Reason, Time};
+use serde::{Deserialize, Serialize};
+use verify::Tally;
+
+use crate::{BucketState, Closed, TaskKey, message::requests};
+
+requests! {
+    1: Command Close => ();
+    2: Query ReadRevisions => Revisions;
+    3: Query ReadSums => Result<Sums, Gone>;
+    4: Query ReadLedger => Vec<(Bucket, Counts)>;
+}
+
+/// Brings a group's copy of control's decisions forward.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Close {
+    pub tasks: Vec<(TaskKey, Closed)>,
+    /// Control's watermark. It is given only when `tasks` leaves nothing out that is new to the group.
+    pub watermark: Option<Time>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadRevisions;
+
+/// How far a group has followed control.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Revisions {
+    pub tasks: BTreeMap<TaskKey, u64>,
+    pub watermark: Option<Time>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadSums {
+    pub task: TaskKey,
+    pub interval: Interval,
+}
+
+/// One group's part of a batch, or several parts added up.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Sums {
+    pub tally: Tally,
+    /// The smallest interval that holds every aggregated report.
+    pub span: Option<Interval>,
+    /// The tally can still change: a bucket is open, or has unsettled reports.
+    pub unsettled: bool,
+}
+
+impl Sums {
+    pub fn add(&mut self, other: &Self) {
+        self.include(&other.tally, other.span);
+        self.unsettled |= other.unsettled;
+    }
+
+    fn include(&mut self, tally: &Tally, span: Option<Interval>) {
+        self.tally.add(tally);
+        self.span = self.span.into_iter().chain(span).reduce(Interval::spanning);
+    }
+}
+
+/// Part of the interval is collected or expired, so its sums no longer exist.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gone;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadLedger {
+    pub task: TaskKey,
+}
+
+/// What became of one bucket's reports.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    pub stored: u64,
+    pub aggregated: u64,
+    pub rejected: BTreeMap<Reason, u64>,
+    pub duplicate: u64,
+    pub expired: u64,
+    pub pending: u64,
+}
+
+impl Counts {
+    pub fn add(&mut self, other: &Self) {
+        self.stored += other.stored;
+        self.aggregated += other.aggregated;
+        self.duplicate += other.duplicate;
+        self.expired += other.expired;
+        self.pending += other.pending;
+        for (&reason, &count) in &other.rejected {
+            *self.rejected.entry(reason).or_default() += count;
+        }
+    }
+
+    /// Aggregated and pending reports become expired.
+    pub fn expire(&mut self) {
+        self.expired += std::mem::take(&mut self.aggregated) + std::mem::take(&mut self.pending);
+    }
+}
+
+/// One bucket's counts. Every report enters as pending, and leaves that state once.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Account {
+    counts: Counts,
+    tally: Tally,
+}
+
+impl Account {
+    pub fn store(&mut self, count: u64) {
+        self.counts.stored += count;
+        self.counts.pending += count;
+    }
+
+    pub fn aggregate(&mut self, tally: &Tally) {
+        self.counts.pending -= tally.count;
+        self.counts.aggregated += tally.count;
+        self.tally.add(tally);
+    }
+
+    pub fn reject(&mut self, reason: Reason) {
+        self.counts.pending -= 1;
+        *self.counts.rejected.entry(reason).or_default() += 1;
+    }
+
+    pub fn drop_duplicate(&mut self) {
+        self.counts.pending -= 1;
+        self.counts.duplicate += 1;
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Book {
+    closed: Closed,
+    accounts: BTreeMap<Bucket, Account>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Books {
+    tasks: BTreeMap<TaskKey, Book>,
+    watermark: Option<Time>,
+}
+
+impl Books {
+    /// `None` until the group has had a whole copy of control's decisions.
+    pub fn watermark(&self) -> Option<Time> {
+        self.watermark
+    }
+
+    pub fn state(&self, task: TaskKey, bucket: Bucket) -> BucketState {
+        self.tasks.get(&task).map_or(BucketState::Open, |book| book.closed.state(bucket))
+    }
+
+    pub fn account(&mut self, task: TaskKey, bucket: Bucket) -> &mut Account {
+        self.tasks.entry(task).or_default().accounts.entry(bucket).or_default()
+    }
+
+    pub fn close(&mut self, command: Close) {
+        self.watermark = self.watermark.max(command.watermark);
+        for (task, closed) in command.tasks {
+            let book = self.tasks.entry(task).or_default();
+            if closed.revision() <= book.closed.revision() {
+                continue;
+            }
+            for (&bucket, account) in book.accounts.range_mut(book.closed.expired_before()..) {
+                match closed.state(bucket) {
+                    BucketState::Open | BucketState::Sealed => continue,
+                    BucketState::Collected => {}
+                    BucketState::Expired => account.counts.expire(),
+                }
+                account.tally = Tally::default();
+            }
+            book.closed = closed;
+        }
+    }
+
+    pub fn revisions(&self, _: ReadRevisions) -> Revisions {
+        let tasks = self.tasks.iter().map(|(&task, book)| (task, book.closed.revision())).collect();
+        Revisions { tasks, watermark: self.watermark }
+    }
+
+    pub fn sums(&self, ReadSums { task, interval }: ReadSums) -> Result<Sums, Gone> {
+        let Some(book) = self.tasks.get(&task) else {
+            return Ok(Sums { unsettled: true, ..Sums::default() });
+        };
+        if book.closed.any_final(interval) {
+            return Err(Gone);
+        }
+        let mut sums = Sums { unsettled: !book.closed.all_sealed(interval), ..Sums::default() };
+        for (&bucket, account) in book.accounts.range(interval.range()) {
+            sums.include(&account.tally, (account.tally.count > 0).then(|| Interval::of(bucket)));
+            sums.unsettled |= account.counts.pending > 0;
+        }
+        Ok(sums)
+    }
+
+    pub fn ledger(&self, ReadLedger { task }: ReadLedger) -> Vec<(Bucket, Counts)> {
+        let accounts = self.tasks.get(&task).into_iter().flat_map(|book| &book.accounts);
+        accounts.map(|(&bucket, account)| (bucket, account.counts.clone())).collect()
+    }
+}

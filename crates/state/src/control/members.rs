@@ -1,0 +1,70 @@
+//! The cluster's nodes, and how one joins.
+
+use dap::{Secret, Time};
+use serde::{Deserialize, Serialize};
+
+use super::{Declined, Founded, TokenHash};
+use crate::{NodeId, message::requests};
+
+requests! {
+    55: Command Invite => ();
+    56: Command Join => Result<NodeId, Declined>;
+}
+
+/// The operator's certificate authority, which signs each node's certificates.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Authority {
+    pub cert_pem: String,
+    pub key_pem: Secret,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    /// Nodes that may fail together.
+    pub zone: String,
+    /// Where other nodes reach it, as `host:port`.
+    pub address: String,
+    /// Where it serves DAP.
+    pub url: String,
+    pub admin_url: String,
+}
+
+/// Lets nodes join with a token, until a time.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Invite {
+    pub token: TokenHash,
+    pub until: Time,
+}
+
+/// Adds a node. Asking again for the very same member gives the same ID.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Join {
+    pub token: TokenHash,
+    pub now: Time,
+    pub member: Member,
+}
+
+impl Founded {
+    pub(super) fn invite(&mut self, Invite { token, until }: Invite) {
+        self.invitations.insert(token, until);
+    }
+
+    pub(super) fn join(&mut self, Join { token, now, member }: Join) -> Result<NodeId, Declined> {
+        self.invitations.retain(|_, until| *until > now);
+        if !self.invitations.contains_key(&token) {
+            return Err(Declined("the invitation is unknown or has run out".into()));
+        }
+        let clashes = |other: &Member| other.name == member.name || other.address == member.address;
+        match self.view.members.iter().find(|(_, other)| clashes(other)) {
+            Some((&id, other)) if *other == member => Ok(id),
+            Some((_, other)) => Err(Declined(format!("{:?} already has that name or address", other.name))),
+            None => {
+                let id = NodeId(self.last_node.0 + 1);
+                self.last_node = id;
+                self.change_view().members.insert(id, member);
+                Ok(id)
+            }
+        }
+    }
+}

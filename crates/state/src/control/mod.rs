@@ -1,0 +1,180 @@
+//! Control: the one group that knows the cluster's members, placement, tasks, keys and batches.
+//!
+//! It is never on the path of a report. Nodes cache its [`View`], and ask it directly only about
+//! batches and when the cache cannot explain a request.
+
+mod batches;
+mod members;
+mod placement;
+mod tasks;
+
+use std::{collections::BTreeMap, io};
+
+use dap::{Role, Secret, Time};
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    batches::{
+        Agenda, Ask, Batch, BatchError, Fail, Finish, Finished, Forget, Progress, ReadAgenda, ReadBatch,
+        ReadProgress, Seal,
+    },
+    members::{Authority, Invite, Join, Member},
+    placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
+    tasks::{AddTask, Advance, HelperLink, Key, KeyState, SetHelperLink, TaskRecord, TaskSettings},
+};
+use crate::{
+    Machine, NodeId, Request, TaskKey,
+    message::{Message, invalid, requests},
+};
+
+requests! {
+    50: Command Found => bool;
+    51: Query ReadView => Option<View>;
+}
+
+/// The SHA-256 hash of a bearer token. Only the party that presents a token holds the token itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TokenHash(pub [u8; 32]);
+
+/// An operator's request that control turned down, with the reason to show.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{0}")]
+pub struct Declined(pub String);
+
+/// The cluster's first command, from the set-up command. The reply is false if it was already founded.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Found {
+    pub identity: Identity,
+    pub admin_token: TokenHash,
+    pub authority: Authority,
+    /// Becomes node 1.
+    pub member: Member,
+    pub hpke_key: Secret,
+}
+
+/// What never changes about a cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Identity {
+    pub role: Role,
+    /// The URL that tasks name, ending in a slash and without a draft's path.
+    pub url: String,
+    /// Keys the hashes of report and job IDs: 32 bytes.
+    pub secret: Secret,
+    pub shards: u16,
+}
+
+/// Asks for the view, unless its version is this one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadView {
+    pub known: u64,
+}
+
+/// The part of control that every node caches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct View {
+    /// The index of the last entry that changed the view.
+    pub version: u64,
+    pub identity: Identity,
+    pub admin_tokens: Vec<TokenHash>,
+    pub authority: Authority,
+    pub members: BTreeMap<NodeId, Member>,
+    pub placement: Placement,
+    pub tasks: BTreeMap<TaskKey, TaskRecord>,
+    pub keys: Vec<Key>,
+    /// Cluster time, followed at a limited pace. IDs and buckets expire by this alone.
+    pub watermark: Option<Time>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Control(Option<Founded>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Founded {
+    view: View,
+    batches: batches::Batches,
+    invitations: BTreeMap<TokenHash, Time>,
+    last_node: NodeId,
+    /// The index of the entry being applied.
+    index: u64,
+}
+
+impl Machine for Control {
+    fn apply(&mut self, index: u64, command: &[u8]) -> io::Result<Vec<u8>> {
+        let message = Message::parse(command)?;
+        if message.tag == Found::TAG {
+            return message.answer(|command| self.found(index, command));
+        }
+        let state = self.0.as_mut().ok_or_else(|| invalid("control has not been founded"))?;
+        state.index = index;
+        match message.tag {
+            Invite::TAG => message.answer(|command| state.invite(command)),
+            Join::TAG => message.answer(|command| state.join(command)),
+            Arrange::TAG => message.answer(|command| state.arrange(command)),
+            TakeOrder::TAG => message.answer(|command| state.take_order(command)),
+            Settled::TAG => message.answer(|command| state.settled(command)),
+            AddTask::TAG => message.answer(|command| state.add_task(command)),
+            SetHelperLink::TAG => message.answer(|command| state.set_helper_link(command)),
+            Advance::TAG => message.answer(|command| state.advance(command)),
+            Ask::TAG => message.answer(|command| state.ask(command)),
+            Forget::TAG => message.answer(|command| state.forget(command)),
+            Seal::TAG => message.answer(|command| state.seal(command)),
+            Fail::TAG => message.answer(|command| state.fail(command)),
+            Finish::TAG => message.answer(|command| state.finish(command)),
+            _ => message.unknown(),
+        }
+    }
+
+    fn query(&self, query: &[u8]) -> io::Result<Vec<u8>> {
+        let message = Message::parse(query)?;
+        let state = self.0.as_ref();
+        match message.tag {
+            ReadView::TAG => message.answer(|ReadView { known }| {
+                state.map(|state| &state.view).filter(|view| view.version != known).cloned()
+            }),
+            ReadProgress::TAG => message.answer(|query| state.and_then(|state| state.progress(query))),
+            ReadBatch::TAG => message.answer(|query| state.map_or(Ok(None), |state| state.batch(query))),
+            ReadAgenda::TAG => message.answer(|ReadAgenda| state.map(Founded::agenda).unwrap_or_default()),
+            _ => message.unknown(),
+        }
+    }
+}
+
+impl Control {
+    fn found(
+        &mut self,
+        index: u64,
+        Found { identity, admin_token, authority, member, hpke_key }: Found,
+    ) -> bool {
+        if self.0.is_some() {
+            return false;
+        }
+        let first = NodeId(1);
+        let view = View {
+            version: index.max(1),
+            identity,
+            admin_tokens: vec![admin_token],
+            authority,
+            members: [(first, member)].into(),
+            placement: Placement::new(first),
+            tasks: BTreeMap::new(),
+            keys: vec![Key { id: 1, secret: hpke_key, state: KeyState::Advertised }],
+            watermark: None,
+        };
+        self.0 = Some(Founded {
+            view,
+            batches: Default::default(),
+            invitations: BTreeMap::new(),
+            last_node: first,
+            index,
+        });
+        true
+    }
+}
+
+impl Founded {
+    /// The view, for a change that nodes must hear of.
+    fn change_view(&mut self) -> &mut View {
+        self.view.version = self.index;
+        &mut self.view
+    }
+}

@@ -1,0 +1,117 @@
+//! What a lane's driver asks in order to choose its next step. Answers may be stale, since every
+//! command checks again when it is applied.
+
+use std::collections::BTreeMap;
+
+use dap::{Bucket, JobId, Time};
+use serde::{Deserialize, Serialize};
+
+use super::{Lane, QueueKey, Run, Source};
+use crate::{BucketState, TaskKey};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadWork {
+    pub now: Time,
+    /// The most runs to list for each task.
+    pub runs_per_task: usize,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct TaskWork {
+    /// Every open job, with its size in bytes.
+    pub jobs: Vec<(JobId, u64)>,
+    /// The queues that are due: those of sealed buckets first, then the oldest bucket first.
+    pub queues: Vec<QueueWork>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct QueueWork {
+    pub key: QueueKey,
+    pub sealed: bool,
+    pub runs: Vec<Run>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadJob(pub JobId);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadBacklog;
+
+/// The reports that a lane has not settled.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Backlog {
+    pub reports: u64,
+    pub bytes: u64,
+    /// When the report that has waited longest arrived or, if it was held, fell due.
+    pub waiting_since: Option<Time>,
+    /// What lies furthest back in the log.
+    pub oldest: Option<Source>,
+    /// The bytes of reports, settled or not, that `oldest` keeps on disk.
+    pub pinned_bytes: u64,
+}
+
+impl Lane {
+    pub(super) fn work(&self, ReadWork { now, runs_per_task }: ReadWork) -> BTreeMap<TaskKey, TaskWork> {
+        let mut work = BTreeMap::<TaskKey, TaskWork>::new();
+        for (&id, job) in &self.jobs {
+            work.entry(job.queue.task).or_default().jobs.push((id, job.bytes()));
+        }
+        let start_of = |task| QueueKey { task, bucket: Bucket(0), due: Time(0) };
+        let mut next = TaskKey(0);
+        while let Some((&QueueKey { task, .. }, _)) = self.queues.range(start_of(next)..).next() {
+            next = TaskKey(task.0 + 1);
+            let due = self.queues.range(start_of(task)..start_of(next)).filter(|(key, _)| key.due <= now);
+            let mut room = runs_per_task;
+            for sealed in [true, false] {
+                let is_sealed = |key: &QueueKey| self.books.state(task, key.bucket) == BucketState::Sealed;
+                for (&key, queue) in due.clone().filter(|(key, _)| is_sealed(key) == sealed) {
+                    if room == 0 {
+                        break;
+                    }
+                    let runs: Vec<_> = queue.runs().take(room).copied().collect();
+                    room -= runs.len();
+                    work.entry(task).or_default().queues.push(QueueWork { key, sealed, runs });
+                }
+            }
+        }
+        work
+    }
+
+    pub(super) fn backlog(&self, _: ReadBacklog) -> Backlog {
+        let mut backlog = Backlog::default();
+        let mut note = |key: &QueueKey, run: &Run| {
+            let since = run.since.time.max(key.due);
+            backlog.waiting_since = Some(backlog.waiting_since.map_or(since, |other| other.min(since)));
+            backlog.bytes += run.bytes;
+        };
+        let mut reports = 0;
+        for (key, queue) in &self.queues {
+            for run in queue.runs() {
+                note(key, run);
+                reports += u64::from(run.count);
+            }
+        }
+        for job in self.jobs.values() {
+            job.runs.iter().for_each(|run| note(&job.queue, run));
+            reports += job.count();
+        }
+        let (pinned_bytes, oldest) =
+            self.oldest().map(|(run, source)| (self.written - run.since.written, source)).unzip();
+        Backlog { reports, oldest, pinned_bytes: pinned_bytes.unwrap_or(0), ..backlog }
+    }
+
+    /// The lowest log index that holds an unsettled report. Everything before it may be deleted.
+    pub fn oldest_needed(&self) -> Option<u64> {
+        self.oldest().map(|(run, _)| run.first)
+    }
+
+    fn oldest(&self) -> Option<(&Run, Source)> {
+        let queued = self.queues.iter().filter_map(|(&key, queue)| {
+            let run = queue.runs().next()?;
+            Some((run, Source::Run(key, *run)))
+        });
+        let fixed =
+            self.jobs.iter().flat_map(|(&id, job)| job.runs.iter().map(move |run| (run, Source::Job(id))));
+        queued.chain(fixed).min_by_key(|(run, _)| run.first)
+    }
+}

@@ -1,0 +1,208 @@
+//! A shard: one hash range of report IDs and, on the Helper, the verdicts and sums of its own jobs.
+//!
+//! Invariants:
+//! - The first owner to claim an ID wins it, and wins again whenever it asks again.
+//! - An ID is forgotten only once the watermark makes every claim with its timestamp too old.
+//! - A job's verdicts and sums are one entry. The first wins, and adds nothing to a closed bucket.
+
+mod verdicts;
+
+use std::{collections::BTreeMap, io};
+
+use bytes::Bytes;
+use dap::{Bucket, Reason, Time};
+use replay::{Record, Store};
+use serde::{Deserialize, Serialize};
+use verify::Tally;
+
+pub use self::verdicts::{Decided, JobKey};
+use crate::{
+    BucketState, Machine, Request, TaskKey,
+    books::{Books, Close, ReadLedger, ReadRevisions, ReadSums},
+    message::{Message, requests},
+};
+
+requests! {
+    30: Command Claims => Vec<Claimed>;
+    31: Command Commit => Option<Decided>;
+    32: Query ReadDecided => Option<Decided>;
+}
+
+/// When a record may be forgotten, in minutes since the epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expiry(u32);
+
+impl Expiry {
+    pub fn at(time: Time) -> Self {
+        Self(time.0.div_ceil(60).try_into().unwrap_or(u32::MAX))
+    }
+}
+
+/// A request for one report ID.
+#[derive(Clone, Copy, Debug)]
+pub struct Claim {
+    /// A secret-keyed hash of the task and the ID.
+    pub key: u128,
+    pub owner: u64,
+    /// Follows from the report's timestamp alone.
+    pub expiry: Expiry,
+}
+
+impl Claim {
+    const LEN: usize = 16 + 8 + 4;
+}
+
+/// Claims from any number of jobs and tasks, packed. The reply has one outcome for each.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Claims(Bytes);
+
+impl FromIterator<Claim> for Claims {
+    fn from_iter<I: IntoIterator<Item = Claim>>(claims: I) -> Self {
+        let mut out = Vec::new();
+        for claim in claims {
+            out.extend_from_slice(&claim.key.to_le_bytes());
+            out.extend_from_slice(&claim.owner.to_le_bytes());
+            out.extend_from_slice(&claim.expiry.0.to_le_bytes());
+        }
+        Self(out.into())
+    }
+}
+
+impl Claims {
+    fn records(&self) -> impl Iterator<Item = Record> {
+        self.0.as_chunks::<{ Claim::LEN }>().0.iter().map(|bytes| {
+            let expect = "the fields fill the claim";
+            Record {
+                key: u128::from_le_bytes(bytes[..16].try_into().expect(expect)),
+                value: u64::from_le_bytes(bytes[16..24].try_into().expect(expect)),
+                expires: u32::from_le_bytes(bytes[24..].try_into().expect(expect)),
+            }
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claimed {
+    Won,
+    /// Another owner has the ID.
+    Lost,
+    /// The shard may have forgotten the ID.
+    TooOld,
+}
+
+/// The Helper's findings on one job. The reply is what the job's first entry decided, or `None` if
+/// the expiry has already passed, which only a sender with a wrong time can cause.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Commit {
+    pub key: JobKey,
+    pub task: TaskKey,
+    /// Not before every bucket in `parts` has expired.
+    pub expiry: Expiry,
+    pub rejected: BTreeMap<u32, Reason>,
+    /// Every accepted report is in one part. A rejected one is in none if its timestamp is wild.
+    pub parts: Vec<Part>,
+}
+
+/// A job's reports in one bucket.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub bucket: Bucket,
+    pub positions: Vec<u32>,
+    /// Of those that are not rejected.
+    pub tally: Tally,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadDecided(pub JobKey);
+
+/// The part of a shard's state that is not in its indexes.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Accounts(Books);
+
+#[derive(Clone)]
+pub struct Shard<S> {
+    pub accounts: Accounts,
+    pub ids: S,
+    /// Apart from the IDs, because its records live much longer.
+    pub jobs: S,
+}
+
+impl<S: Store> Machine for Shard<S> {
+    fn apply(&mut self, _: u64, command: &[u8]) -> io::Result<Vec<u8>> {
+        let message = Message::parse(command)?;
+        match message.tag {
+            Claims::TAG => message.try_answer(|command| self.claim(command)),
+            Commit::TAG => message.try_answer(|command| self.commit(command)),
+            Close::TAG => message.answer(|command| self.close(command)),
+            _ => message.unknown(),
+        }
+    }
+
+    fn query(&self, query: &[u8]) -> io::Result<Vec<u8>> {
+        let (message, books) = (Message::parse(query)?, &self.accounts.0);
+        match message.tag {
+            ReadDecided::TAG => message.try_answer(|ReadDecided(key)| key.read(&self.jobs)),
+            ReadRevisions::TAG => message.answer(|query| books.revisions(query)),
+            ReadSums::TAG => message.answer(|query| books.sums(query)),
+            ReadLedger::TAG => message.answer(|query| books.ledger(query)),
+            _ => message.unknown(),
+        }
+    }
+}
+
+impl<S: Store> Shard<S> {
+    /// The last expiry that has passed.
+    fn watermark(&self) -> u32 {
+        (self.accounts.0.watermark().unwrap_or_default().0 / 60).try_into().unwrap_or(u32::MAX)
+    }
+
+    fn claim(&mut self, claims: Claims) -> io::Result<Vec<Claimed>> {
+        let watermark = self.watermark();
+        let admissible: Vec<_> = claims.records().filter(|record| record.expires > watermark).collect();
+        let mut owners = self.ids.insert(&admissible)?.into_iter();
+        let outcome = |record: Record| match (record.expires > watermark).then(|| owners.next().flatten()) {
+            None => Claimed::TooOld,
+            Some(Some(owner)) if owner != record.value => Claimed::Lost,
+            Some(_) => Claimed::Won,
+        };
+        Ok(claims.records().map(outcome).collect())
+    }
+
+    fn commit(
+        &mut self,
+        Commit { key, task, expiry, mut rejected, parts }: Commit,
+    ) -> io::Result<Option<Decided>> {
+        let first = key.read(&self.jobs)?;
+        if first.is_some() || expiry.0 <= self.watermark() {
+            return Ok(first);
+        }
+        for Part { bucket, positions, tally } in parts {
+            let closed = match self.accounts.0.state(task, bucket) {
+                BucketState::Open => None,
+                BucketState::Sealed | BucketState::Collected => Some(Reason::BatchCollected),
+                BucketState::Expired => Some(Reason::ReportDropped),
+            };
+            let account = self.accounts.0.account(task, bucket);
+            account.store(positions.len() as u64);
+            for position in positions {
+                if let Some(reason) = rejected.get(&position).copied().or(closed) {
+                    rejected.insert(position, reason);
+                    account.reject(reason);
+                }
+            }
+            if closed.is_none() {
+                account.aggregate(&tally);
+            }
+        }
+        let rejected: Vec<_> = rejected.into_iter().collect();
+        key.write(&mut self.jobs, &rejected, expiry)?;
+        Ok(Some(Decided::Rejected(rejected)))
+    }
+
+    fn close(&mut self, command: Close) {
+        self.accounts.0.close(command);
+        let watermark = self.watermark();
+        self.ids.forget_through(watermark);
+        self.jobs.forget_through(watermark);
+    }
+}
