@@ -1,0 +1,77 @@
+//! Cluster time: the latest time that a majority of control's voters have passed, carried forward on
+//! this node's monotonic clock. One wrong clock, this node's included, cannot move it.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use arc_swap::ArcSwapOption;
+use dap::Time;
+use futures::future::join_all;
+use state::GroupId;
+use tokio::time::Instant;
+
+use crate::Node;
+
+/// A later answer is too old to count as a reading.
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct ClusterClock(ArcSwapOption<(Duration, Instant)>);
+
+impl ClusterClock {
+    pub fn now(&self) -> Option<Time> {
+        self.since_epoch().map(|time| Time(time.as_secs()))
+    }
+
+    fn since_epoch(&self) -> Option<Duration> {
+        self.0.load().as_deref().map(|(time, at)| *time + at.elapsed())
+    }
+
+    /// Takes one reading from each voter, or `None` from one that did not answer. Returns the time
+    /// that a majority has passed.
+    fn set(&self, mut readings: Vec<Option<Duration>>) -> Option<Time> {
+        let all_answered = readings.iter().all(Option::is_some);
+        readings.sort_unstable_by(|a, b| b.cmp(a));
+        let passed = (*readings.get(readings.len() / 2)?)?;
+        // With a voter missing, this may be the reading of a clock that is far behind.
+        if all_answered || self.since_epoch().is_none_or(|current| passed > current) {
+            self.0.store(Some((passed, Instant::now()).into()));
+        }
+        Some(Time(passed.as_secs()))
+    }
+}
+
+impl Node {
+    /// Sets cluster time afresh, and returns it if a majority answered.
+    pub(crate) async fn read_clocks(&self) -> Option<Time> {
+        let voters = self.catalog()?.view.placement.nodes(GroupId::CONTROL);
+        let readings = join_all(voters.into_iter().map(|voter| async move {
+            let time = self.world.groups.clock_of(voter, ANSWER_WITHIN).await?;
+            Some(time.duration_since(UNIX_EPOCH).unwrap_or_default())
+        }));
+        self.clock.set(readings.await)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after(rounds: &[[Option<u64>; 3]]) -> Option<u64> {
+        let clock = ClusterClock::default();
+        rounds.iter().for_each(|round| _ = clock.set(round.map(|secs| secs.map(Duration::from_secs)).into()));
+        clock.now().map(|time| time.0)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_wrong_clock_moves_nothing() {
+        assert_eq!(after(&[[Some(1000), Some(9_999_999), Some(1000)]]), Some(1000));
+        assert_eq!(after(&[[Some(1000), Some(5), Some(1000)]]), Some(1000));
+        assert_eq!(after(&[[None, Some(9_999_999), Some(1000)]]), Some(1000));
+        assert_eq!(after(&[[Some(1000); 3], [None, Some(5), Some(1000)]]), Some(1000));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_minority_sets_no_time() {
+        assert_eq!(after(&[[None, None, Some(1000)]]), None);
+    }
+}

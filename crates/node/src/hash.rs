@@ -1,0 +1,60 @@
+//! Hashes under the cluster's secret, so that nobody outside can choose where an ID lands or make two collide.
+//!
+//! Their outputs are stored, so they are part of the state's format.
+
+use aws_lc_rs::digest::{SHA256, digest};
+use dap::{JobId, ReportId, Secret};
+use state::{GroupId, TaskKey, control::TokenHash, lane::Origin, shard::JobKey};
+
+pub fn token_hash(token: &[u8]) -> TokenHash {
+    TokenHash(digest(&SHA256, token).as_ref().try_into().expect("SHA-256 gives 32 bytes"))
+}
+
+#[derive(Clone, Copy)]
+enum Purpose {
+    Report = 1,
+    Copy = 2,
+    Body = 3,
+    Job = 4,
+    JobWithBody = 5,
+}
+
+#[derive(Clone)]
+pub(crate) struct Hasher([u8; 32]);
+
+impl Hasher {
+    pub fn new(secret: &Secret) -> Self {
+        Self(blake3::derive_key("splitsum identifiers, format 1", secret.expose()))
+    }
+
+    /// A report's key in the replay index.
+    pub fn report(&self, task: TaskKey, id: ReportId) -> u128 {
+        self.short(Purpose::Report, &[&task.0.to_le_bytes(), &id.0])
+    }
+
+    /// The owner that the first report of a stored section claims with. The others count up from it.
+    pub fn copy(&self, lane: GroupId, Origin { index, section }: Origin) -> u64 {
+        self.short(Purpose::Copy, &[&lane.0.to_le_bytes(), &index.to_le_bytes(), &section.to_le_bytes()]) as u64
+    }
+
+    /// A job's ID and key. Under DAP-18 the request has no ID, and its body alone names it.
+    pub fn job(&self, task: TaskKey, id: Option<JobId>, body: &[u8]) -> (JobId, JobKey) {
+        let digest = blake3::keyed_hash(&self.0, body);
+        let (task, digest) = (&task.0.to_le_bytes(), digest.as_bytes());
+        let id = id.unwrap_or_else(|| JobId(self.short(Purpose::Body, &[task, digest]).to_le_bytes()));
+        let body = self.short(Purpose::JobWithBody, &[task, &id.0, digest]) as u64;
+        (id, JobKey { id: self.short(Purpose::Job, &[task, &id.0]), body })
+    }
+
+    /// Hashes parts of fixed lengths that fit in one block.
+    fn short(&self, purpose: Purpose, parts: &[&[u8]]) -> u128 {
+        let (mut block, mut len) = ([0; 64], 1);
+        block[0] = purpose as u8;
+        for part in parts {
+            block[len..len + part.len()].copy_from_slice(part);
+            len += part.len();
+        }
+        let hash = blake3::keyed_hash(&self.0, &block[..len]);
+        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("the hash has 32 bytes"))
+    }
+}

@@ -1,0 +1,145 @@
+//! Answers an aggregation job: verify, claim the IDs of the reports that pass, commit, reply.
+//!
+//! Any node may do this any number of times for one job. The first entry in the job's home shard
+//! decides, and every reply is built from that entry and the request.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use dap::{
+    Bucket, JobId, Media, Problem, Reason, Role, Time,
+    job::{Answer, Init},
+};
+use http::StatusCode;
+use state::{
+    BucketState,
+    control::TaskSettings,
+    shard::{Claim, Claimed, Commit, Decided, Expiry, JobKey, Part, ReadDecided},
+};
+use verify::Verified;
+
+use crate::{
+    Catalog, Node, Trouble,
+    api::{Refusal, Reply, located, message},
+    catalog::KnownTask,
+};
+
+pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
+/// A short request can stand for long vectors, so a job is also limited by the memory that it needs.
+const MAX_WORK_BYTES: usize = 256 << 20;
+
+/// Answers the job with this ID, or under DAP-18 with this body.
+pub(crate) async fn run(node: &Arc<Node>, task: &Arc<KnownTask>, id: Option<JobId>, body: Bytes) -> Result<Reply, Refusal> {
+    let inits = dap::job::decode_request(task.dap(), &body)?;
+    if inits.len() * task.verifier.work() > MAX_WORK_BYTES {
+        let most = MAX_WORK_BYTES / task.verifier.work();
+        return Err(Problem::plain(413, format!("a job of this task may hold {most} reports")).into());
+    }
+    let catalog = node.catalog_with(|catalog| catalog.is_ready).await?;
+    let (name, key) = catalog.hasher.job(task.key, id, &body);
+    let home = catalog.shards()?[catalog.shard_number(key.id)];
+    // Besides sparing a repeated job its work, this keeps a reused job ID from claiming any report.
+    let decided = match node.read(home, &ReadDecided(key)).await? {
+        Some(decided) => decided,
+        None => {
+            let commit = examine(node, task, key, &body, &inits).await?;
+            let decided = node.insist(home, &commit).await?;
+            let decided = decided.ok_or(Trouble::Busy("this node's time is far behind its cluster's"))?;
+            node.metrics.jobs_finished.inc();
+            node.metrics.reports_aggregated.inc_by((inits.len() - commit.rejected.len()) as u64);
+            node.metrics.reports_rejected.inc_by(commit.rejected.len() as u64);
+            decided
+        }
+    };
+    let Decided::Rejected(rejected) = decided else {
+        return Err(Problem::plain(409, "this aggregation job was made with another request").into());
+    };
+    let reply = message(StatusCode::CREATED, task.dap().draft, Media::JobResponse, respond(task, &inits, rejected));
+    Ok(if id.is_some() { reply } else { located(reply, task.dap(), Role::Helper, format!("aggregation_jobs/{name}")) })
+}
+
+async fn examine(
+    node: &Arc<Node>,
+    task: &Arc<KnownTask>,
+    key: JobKey,
+    body: &Bytes,
+    inits: &[Init<'_>],
+) -> Result<Commit, Trouble> {
+    let catalog = node.catalog_for_keys(inits.iter().map(|init| init.share.ciphertext.config_id)).await?;
+    let _memory = node.jobs.take((inits.len() * task.verifier.work()) as u64).await?;
+    let now = node.now().ok_or(Trouble::Starting)?;
+    let (known, body) = (task.clone(), body.clone());
+    let (mut findings, claims) = node.compute(move || Findings::new(&catalog, &known, key, now, &body)).await;
+    let passed: Vec<_> = (0..inits.len() as u32).filter(|at| !findings.rejected.contains_key(at)).collect();
+    for (at, claimed) in passed.into_iter().zip(node.claim(claims).await?) {
+        match claimed {
+            Claimed::Won => {}
+            Claimed::Lost => _ = findings.rejected.insert(at, Reason::ReportReplayed),
+            Claimed::TooOld => _ = findings.rejected.insert(at, Reason::ReportDropped),
+        }
+    }
+    let latest = task.dap().bucket_of(now.plus(TaskSettings::MAX_LEAD_SECS));
+    let (task, expiry) = (task.key, Expiry::at(task.settings.expires_at(latest)));
+    Ok(node.compute(move || Commit { key, task, expiry, parts: findings.parts(), rejected: findings.rejected }).await)
+}
+
+struct Findings {
+    verified: Verified,
+    rejected: BTreeMap<u32, Reason>,
+    /// The positions in each bucket. Wild timestamps are in none, so they cannot grow the ledger.
+    buckets: BTreeMap<Bucket, Vec<u32>>,
+}
+
+impl Findings {
+    /// Also returns a claim for each report that passed, in order.
+    fn new(catalog: &Catalog, task: &KnownTask, key: JobKey, now: Time, body: &[u8]) -> (Self, Vec<Claim>) {
+        let inits = dap::job::decode_request(task.dap(), body).expect("the handler has decoded this body");
+        let verified = task.verifier.help(&catalog.keys, &inits);
+        let (mut rejected, mut buckets, mut claims) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for (at, init) in (0..).zip(&inits) {
+            let (id, time) = (init.share.metadata.id, init.share.metadata.time);
+            let bucket = task.dap().bucket_of(time);
+            let verdict = match task.closed.state(bucket) {
+                _ if time > now.plus(TaskSettings::MAX_LEAD_SECS) => Err(Reason::ReportTooEarly),
+                BucketState::Expired => Err(Reason::ReportDropped),
+                state => {
+                    buckets.entry(bucket).or_default().push(at);
+                    if state == BucketState::Open { verified.verdict(at as usize) } else { Err(Reason::BatchCollected) }
+                }
+            };
+            match verdict {
+                Ok(()) => {
+                    let expiry = Expiry::at(task.settings.remembers_until(bucket));
+                    claims.push(Claim { key: catalog.hasher.report(task.key, id), owner: key.body, expiry });
+                }
+                Err(reason) => _ = rejected.insert(at, reason),
+            }
+        }
+        (Self { verified, rejected, buckets }, claims)
+    }
+
+    fn parts(&self) -> Vec<Part> {
+        let part = |(&bucket, positions): (&Bucket, &Vec<u32>)| {
+            let accepted = positions.iter().filter(|at| !self.rejected.contains_key(at));
+            let tally = self.verified.tally(&accepted.map(|&at| at as usize).collect::<Vec<_>>());
+            Part { bucket, positions: positions.clone(), tally }
+        };
+        self.buckets.iter().map(part).collect()
+    }
+}
+
+fn respond(task: &KnownTask, inits: &[Init<'_>], rejected: Vec<(u32, Reason)>) -> Vec<u8> {
+    let mut verdicts = vec![None; inits.len()];
+    rejected.into_iter().for_each(|(at, reason)| verdicts[at as usize] = Some(reason));
+    let accepted = inits.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_none());
+    let messages = task.verifier.confirmations(&accepted.map(|(init, _)| init.share.public_share).collect::<Vec<_>>());
+    let mut next = 0;
+    let answers = inits.iter().zip(verdicts).map(|(init, verdict)| {
+        let answer = verdict.map(Answer::Reject).unwrap_or_else(|| {
+            next += 1;
+            Answer::Continue(messages.get(next - 1))
+        });
+        (init.share.metadata.id, answer)
+    });
+    dap::job::encode_response(task.dap().draft, answers)
+}

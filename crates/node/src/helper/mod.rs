@@ -1,0 +1,4 @@
+//! The Helper. It has no drivers: every step is the answer to a request from the Leader.
+
+pub(crate) mod job;
+pub(crate) mod share;

@@ -1,0 +1,191 @@
+//! Gathers uploads into log entries, and finds a lane that will take each.
+//!
+//! An entry goes to a lane that this node leads. If that fails or is slow it goes to another too, and
+//! claims later remove the copy. A report is refused for good only if no attempt can have stored it.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use state::{
+    BucketState, GroupId,
+    lane::{NotStarted, QueueKey, Section, Store},
+};
+use tokio::time::{Instant, sleep_until};
+
+use crate::{
+    Catalog, Node, Settings, Trouble,
+    budget::{Budget, Permit},
+    gather::{Batch, Gather, Receipt},
+};
+
+/// Many clients never retry, so an upload waits out an election or two before it is refused.
+const MAX_WAIT: Duration = Duration::from_secs(10);
+/// A lane that has not answered by then is slow.
+const PATIENCE: Duration = Duration::from_millis(60);
+const RETRY_GAP: Duration = Duration::from_millis(10);
+/// How long new entries go first to the lane that stood in for a slow one.
+const DETOUR: Duration = Duration::from_secs(1);
+/// Second offers may add a tenth to the bytes stored, in bursts of this. Under overload they add little.
+const SECOND_OFFER_BURST_BYTES: usize = 16 << 20;
+
+pub(crate) struct Intake {
+    gather: Gather<Uploads>,
+    waiting: Budget,
+    routing: Mutex<Routing>,
+}
+
+struct Routing {
+    detour: Option<(GroupId, Instant)>,
+    second_offer_bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Uploads {
+    /// Each queue's count and bytes.
+    sections: BTreeMap<QueueKey, (u32, Vec<u8>)>,
+    bytes: usize,
+    memory: Option<Permit>,
+}
+
+/// What applying an entry found.
+pub(crate) struct Applied {
+    states: BTreeMap<QueueKey, BucketState>,
+    /// No other attempt can have stored the reports.
+    is_only_attempt: bool,
+}
+
+impl Applied {
+    /// The state in which a queue's reports found their bucket. If it was open, they are durable.
+    pub fn state(&self, queue: QueueKey) -> Result<BucketState, Trouble> {
+        match self.states[&queue] {
+            state if state == BucketState::Open || self.is_only_attempt => Ok(state),
+            _ => Err(Trouble::Busy("the report's batch closed while it was being stored")),
+        }
+    }
+}
+
+impl Intake {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            gather: Gather::default(),
+            waiting: Budget::megabytes(settings.requests_memory_mb),
+            routing: Mutex::new(Routing { detour: None, second_offer_bytes: SECOND_OFFER_BURST_BYTES }),
+        }
+    }
+
+    /// Puts all of `reports` in one entry. Returns `None` if there are none.
+    pub fn submit<'a>(
+        &self,
+        node: &Arc<Node>,
+        reports: impl Iterator<Item = (QueueKey, &'a [u8])> + Clone,
+    ) -> Result<Option<Receipt<Uploads>>, Trouble> {
+        let bytes: usize = reports.clone().map(|(_, report)| report.len()).sum();
+        if bytes == 0 {
+            return Ok(None);
+        }
+        if !node.world.platform.has_room() {
+            return Err(Trouble::Busy("the backlog has filled this node's disk"));
+        }
+        let memory = self.waiting.try_take(bytes as u64).ok_or(Trouble::Busy("too many uploads are waiting"))?;
+        let ((), receipt) = self.gather.add(node, |uploads| {
+            for (queue, report) in reports {
+                let (count, section) = uploads.sections.entry(queue).or_default();
+                *count += 1;
+                section.extend_from_slice(report);
+            }
+            uploads.bytes += bytes;
+            match &mut uploads.memory {
+                Some(held) => held.merge(memory),
+                empty => *empty = Some(memory),
+            }
+        });
+        Ok(Some(receipt))
+    }
+
+    /// Lanes in the order to try them. After the first they differ by node, so that detours spread.
+    fn lanes(&self, node: &Node, catalog: &Catalog, bytes: usize) -> Vec<GroupId> {
+        let mut lanes: Vec<_> = catalog.view.placement.lanes().collect();
+        let leading = node.world.groups.leading();
+        let own = lanes.iter().position(|lane| leading.contains(lane));
+        let first = own.or((node.id.0 as usize).checked_rem(lanes.len()));
+        lanes.rotate_left(first.unwrap_or(0));
+        let mut routing = self.routing.lock();
+        routing.second_offer_bytes = (routing.second_offer_bytes + bytes / 10).min(SECOND_OFFER_BURST_BYTES);
+        routing.detour.take_if(|(_, until)| *until <= Instant::now());
+        if let Some(at) = routing.detour.and_then(|(detour, _)| lanes.iter().position(|&lane| lane == detour)) {
+            lanes.rotate_left(at);
+        }
+        lanes
+    }
+
+    fn may_offer_again(&self, bytes: usize) -> bool {
+        let mut routing = self.routing.lock();
+        routing.second_offer_bytes.checked_sub(bytes).map(|left| routing.second_offer_bytes = left).is_some()
+    }
+
+    async fn store(&self, node: &Node, lanes: &[GroupId], command: &Store, body: Bytes) -> Result<Applied, Trouble> {
+        let deadline = Instant::now() + MAX_WAIT;
+        let mut untried = lanes.iter().copied().cycle();
+        let offer = |lane| {
+            let body = body.clone();
+            async move { (lane, node.propose_with(lane, command, body).await) }
+        };
+        let mut attempts: FuturesUnordered<_> = untried.next().map(offer).into_iter().collect();
+        let (mut next_offer, mut any_unknown, mut trouble) = (Instant::now() + PATIENCE, false, Trouble::Starting);
+        loop {
+            tokio::select! {
+                biased;
+                Some((lane, outcome)) = attempts.next() => {
+                    match outcome {
+                        Ok(Ok(states)) => {
+                            if lane != lanes[0] {
+                                self.routing.lock().detour = Some((lane, Instant::now() + DETOUR));
+                            }
+                            let states = command.sections.iter().map(|section| section.queue).zip(states).collect();
+                            return Ok(Applied { states, is_only_attempt: !any_unknown && attempts.is_empty() });
+                        }
+                        Ok(Err(NotStarted)) => {}
+                        Err(cause) => (any_unknown, trouble) = (any_unknown || cause.is_unknown(), cause),
+                    }
+                    next_offer = Instant::now() + RETRY_GAP;
+                }
+                () = sleep_until(next_offer) => {
+                    if next_offer > deadline || lanes.is_empty() {
+                        return Err(trouble);
+                    }
+                    let is_second = !attempts.is_empty();
+                    if !is_second || (attempts.len() < lanes.len().min(3) && self.may_offer_again(body.len())) {
+                        node.metrics.second_offers.inc_by(is_second.into());
+                        attempts.extend(untried.next().map(offer));
+                    }
+                    next_offer = Instant::now() + PATIENCE;
+                }
+            }
+        }
+    }
+}
+
+impl Batch for Uploads {
+    type Outcome = Result<Applied, Trouble>;
+    const PERIOD: Duration = Duration::from_millis(3);
+
+    fn is_full(&self) -> bool {
+        self.bytes >= 512 << 10
+    }
+
+    async fn send(self, node: &Arc<Node>) -> Self::Outcome {
+        let (catalog, now) = node.bearings()?;
+        let (mut sections, mut body) = (Vec::new(), Vec::with_capacity(self.bytes));
+        for (queue, (count, reports)) in self.sections {
+            sections.push(Section { queue, count, bytes: reports.len() as u32 });
+            body.extend(reports);
+        }
+        let command = Store { now, run_bytes: node.settings.job_bytes() / 2, sections };
+        let lanes = node.intake.lanes(node, &catalog, self.bytes);
+        let outcome = node.intake.store(node, &lanes, &command, body.into()).await;
+        drop(self.memory);
+        outcome
+    }
+}

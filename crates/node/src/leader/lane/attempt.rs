@@ -1,0 +1,226 @@
+//! One attempt at one aggregation job: claim, fix, verify, send and settle.
+//!
+//! An attempt can stop anywhere, and another can follow on any node. Nothing is sent before the job
+//! is fixed in the lane, and from then on the request follows from the fixed job alone.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use dap::{
+    Draft, JobId, Media, ProblemType, Reason, Report, ReportId, Role,
+    job::{Answer, Init},
+};
+use http::Method;
+use state::{
+    GroupId, TaskKey,
+    lane::{Fix, Halve, Job, QueueKey, ReadJob, Refused, Run, Settle},
+    shard::{Claim, Claimed, Expiry},
+};
+use verify::Leading;
+
+use super::reports::Reports;
+use crate::{
+    AlarmKind, Catalog, Node, Trouble,
+    catalog::KnownTask,
+    leader::peer::{Call, PeerError},
+};
+
+/// The version of [`Prepared::new`]. A job must be resent by the version that it was fixed for.
+const ENCODING: u8 = 1;
+/// Doubles with each failure, so that a slow Helper gets the time it needs.
+const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
+const RESEND_REFUSED_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Failure {
+    #[error(transparent)]
+    Own(#[from] Trouble),
+    #[error("the Helper: {0}")]
+    Peer(#[from] PeerError),
+}
+
+impl Failure {
+    /// The least time before any job of the task is sent.
+    pub fn task_wait(&self) -> Duration {
+        match self {
+            Self::Peer(PeerError::Unavailable { retry_after: Some(wait), .. }) => *wait,
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// The least time before this job is sent again.
+    pub fn job_wait(&self) -> Duration {
+        match self {
+            Self::Peer(PeerError::Refused(_)) => RESEND_REFUSED_AFTER,
+            _ => Duration::ZERO,
+        }
+    }
+}
+
+pub(super) struct Attempt {
+    pub node: Arc<Node>,
+    pub lane: GroupId,
+    pub task: TaskKey,
+    pub id: JobId,
+    /// Of earlier attempts at this job.
+    pub failures: u32,
+}
+
+impl Attempt {
+    /// Makes the job of `runs` if they are given, and otherwise takes up the open job.
+    pub async fn run(&self, runs: Option<(QueueKey, Vec<Run>)>) -> Result<(), Failure> {
+        let task = self.node.task(self.task).await?;
+        let fixed = match runs {
+            Some((queue, runs)) => self.fix(&task, queue, runs).await?,
+            None => self.recall().await?,
+        };
+        let Some((job, reports)) = fixed else { return Ok(()) };
+        let prepared = self.prepare(&task, job, reports).await?;
+        if prepared.sent.is_empty() {
+            return self.settle(prepared.outcome(self.id, &[], Vec::new(), false)).await;
+        }
+        let outcome = match self.send(&task, &prepared).await {
+            Ok(response) => self.judge(&task, prepared, response).await,
+            Err(PeerError::Refused(problem)) if problem.is(ProblemType::InvalidMessage) => {
+                self.narrow_down(prepared, PeerError::Refused(problem)).await
+            }
+            Err(error) => Err(error.into()),
+        };
+        if let Err(Failure::Peer(error)) = &outcome {
+            let kind = match error {
+                PeerError::Refused(_) => AlarmKind::JobRefused,
+                PeerError::Unavailable { .. } => AlarmKind::HelperUnavailable,
+            };
+            self.node.alarms.raise(kind, Some(&task.dap().name), format!("job {} of {}: {error}", self.id, self.lane));
+        }
+        outcome
+    }
+
+    async fn fix(&self, task: &KnownTask, queue: QueueKey, runs: Vec<Run>) -> Result<Option<(Job, Reports)>, Trouble> {
+        let reports = Reports::load(&self.node, self.lane, queue, &runs).await?;
+        let (catalog, _) = self.node.bearings()?;
+        let expiry = Expiry::at(task.settings.remembers_until(queue.bucket));
+        let owners = reports.0.iter().flat_map(|section| {
+            let first = catalog.hasher.copy(self.lane, section.origin);
+            (0..section.count).map(move |position| first.wrapping_add(position.into()))
+        });
+        let keys = reports.decode(task.dap()).into_iter().map(|report| catalog.hasher.report(task.key, report.metadata.id));
+        let claims = keys.zip(owners).map(|(key, owner)| Claim { key, owner, expiry }).collect();
+        let outcomes = self.node.claim(claims).await?;
+        let lost = (0..).zip(outcomes).filter(|(_, claimed)| *claimed != Claimed::Won).collect();
+        let job = self.node.propose(self.lane, &Fix { id: self.id, queue, runs, lost, encoding: ENCODING }).await?;
+        Ok(job.map(|job| (job, reports)))
+    }
+
+    async fn recall(&self) -> Result<Option<(Job, Reports)>, Trouble> {
+        // A job that was halved or settled elsewhere must not be sent from a replica that is behind.
+        let Some(job) = self.node.read(self.lane, &ReadJob(self.id)).await? else { return Ok(None) };
+        if job.encoding != ENCODING {
+            return Err(Trouble::local("a newer version of splitsum fixed this job"));
+        }
+        let reports = Reports::load(&self.node, self.lane, job.queue, &job.runs).await?;
+        Ok(Some((job, reports)))
+    }
+
+    async fn prepare(&self, task: &Arc<KnownTask>, job: Job, reports: Reports) -> Result<Prepared, Trouble> {
+        let key_ids = reports.decode(task.dap()).into_iter().map(|report| report.leader_share.config_id);
+        let (catalog, task) = (self.node.catalog_for_keys(key_ids).await?, task.clone());
+        Ok(self.node.compute(move || Prepared::new(&catalog, &task, &job, &reports)).await)
+    }
+
+    async fn send(&self, task: &KnownTask, prepared: &Prepared) -> Result<Bytes, PeerError> {
+        let (method, resource) = match task.dap().draft {
+            Draft::V09 => (Method::PUT, format!("aggregation_jobs/{}", self.id)),
+            Draft::V18 => (Method::POST, "aggregation_jobs".into()),
+        };
+        let (body, timeout) = (prepared.request.clone(), FIRST_TIMEOUT * (1 << self.failures.min(4)));
+        Call { task, method, resource, media: Media::JobRequest, body, timeout }.send(&self.node).await
+    }
+
+    async fn judge(&self, task: &KnownTask, prepared: Prepared, response: Bytes) -> Result<(), Failure> {
+        let (draft, id) = (task.dap().draft, self.id);
+        let (outcome, disagreements) = self.node.compute(move || prepared.judge(draft, id, &response)).await?;
+        if disagreements > 0 {
+            let detail = format!("job {id}: {disagreements} answers cannot be right, so the batch may not match");
+            self.node.alarms.raise(AlarmKind::HelperDisagrees, Some(&task.dap().name), detail);
+        }
+        self.settle(outcome).await
+    }
+
+    /// The Helper called the bytes invalid, so it has counted none of them and never will.
+    async fn narrow_down(&self, prepared: Prepared, refusal: PeerError) -> Result<(), Failure> {
+        let others_pass = self.node.propose(self.lane, &Refused(self.id)).await?;
+        if prepared.sent.len() > 1 {
+            let halves = [(); 2].map(|()| JobId(self.node.world.platform.random()));
+            self.node.propose(self.lane, &Halve { id: self.id, halves }).await?;
+            Ok(())
+        } else if others_pass {
+            self.settle(prepared.outcome(self.id, &[], vec![Reason::InvalidMessage], false)).await
+        } else {
+            Err(refusal.into())
+        }
+    }
+
+    async fn settle(&self, outcome: Settle) -> Result<(), Failure> {
+        if self.node.propose(self.lane, &outcome).await? {
+            self.node.metrics.jobs_finished.inc();
+            self.node.metrics.reports_aggregated.inc_by(outcome.tally.count);
+            self.node.metrics.reports_rejected.inc_by(outcome.rejected.len() as u64);
+        }
+        Ok(())
+    }
+}
+
+/// A job whose verification the Leader has begun. Its shares exist only here, in memory.
+struct Prepared {
+    leading: Leading,
+    /// Each report in the request, by its place in `leading`.
+    sent: Vec<(usize, ReportId)>,
+    /// Why each of the others is not.
+    rejected: Vec<Reason>,
+    request: Bytes,
+}
+
+impl Prepared {
+    fn new(catalog: &Catalog, task: &KnownTask, job: &Job, reports: &Reports) -> Self {
+        let all = reports.decode(task.dap());
+        let members: Vec<&Report<'_>> = job.members().map(|position| &all[position as usize]).collect();
+        let shares: Vec<_> = members.iter().map(|report| report.share(Role::Leader)).collect();
+        let leading = task.verifier.lead(&catalog.keys, &shares);
+        let (mut sent, mut inits, mut rejected) = (Vec::new(), Vec::new(), Vec::new());
+        for (at, report) in members.iter().enumerate() {
+            match leading.message(at) {
+                Ok(message) => {
+                    sent.push((at, report.metadata.id));
+                    inits.push(Init { share: report.share(Role::Helper), message });
+                }
+                Err(reason) => rejected.push(reason),
+            }
+        }
+        let request = dap::job::encode_request(task.dap().draft, &inits).into();
+        Self { leading, sent, rejected, request }
+    }
+
+    /// The job's outcome, and how many answers an honest Helper that follows our checks would not have given.
+    fn judge(self, draft: Draft, id: JobId, response: &[u8]) -> Result<(Settle, usize), PeerError> {
+        let answers = dap::job::decode_response(draft, response).map_err(PeerError::unavailable)?;
+        let (mut accepted, mut rejected, mut disagreements) = (Vec::new(), Vec::new(), 0);
+        for (place, &(at, id)) in self.sent.iter().enumerate() {
+            let answer = answers.get(place).filter(|(other, _)| *other == id && answers.len() == self.sent.len());
+            match answer.map(|(_, answer)| *answer) {
+                Some(Answer::Continue(message)) if self.leading.confirms(at, message) => accepted.push(at),
+                Some(Answer::Reject(reason)) => rejected.push(reason),
+                other => {
+                    rejected.push(if other.is_some() { Reason::VdafVerifyError } else { Reason::ReportDropped });
+                    disagreements += 1;
+                }
+            }
+        }
+        Ok((self.outcome(id, &accepted, rejected, true), disagreements))
+    }
+
+    fn outcome(self, id: JobId, accepted: &[usize], mut rejected: Vec<Reason>, answered: bool) -> Settle {
+        rejected.extend(self.rejected);
+        Settle { id, tally: self.leading.tally(accepted), rejected, answered }
+    }
+}

@@ -1,0 +1,15 @@
+//! The Leader, in the order that a report meets it: [`upload`], [`intake`], [`lane`], [`batch`], [`collect`].
+
+mod batch;
+pub(crate) mod collect;
+mod intake;
+mod lane;
+mod peer;
+pub(crate) mod upload;
+
+pub(crate) use self::{
+    batch::drive_batches,
+    intake::Intake,
+    lane::{drive_lane, tidy_lane},
+    peer::Addresses,
+};

@@ -1,0 +1,97 @@
+//! Answers an upload. The checks here need no public-key work, and success means that the report is durable.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use dap::{Draft, Media, Problem, ProblemType, Reason, Report, Time};
+use http::StatusCode;
+use state::{BucketState, control::TaskSettings, lane::QueueKey};
+
+use crate::{
+    Catalog, Node, Trouble,
+    api::{Refusal, Reply, empty, message},
+    catalog::KnownTask,
+};
+
+/// The most that a DAP-18 upload may hold, unless one report of the task is larger.
+const BULK_BYTES: usize = 4 << 20;
+/// Room for a Helper with another cipher suite, or with extensions of its own.
+const REPORT_SLACK_BYTES: usize = 1024;
+/// Reports from the near future fall due in steps of this, so that they share jobs.
+const DUE_STEP_SECS: u64 = 5;
+
+pub(crate) fn max_body_bytes(task: &KnownTask) -> usize {
+    match task.dap().draft {
+        Draft::V09 => max_report_bytes(task),
+        Draft::V18 => max_report_bytes(task).max(BULK_BYTES),
+    }
+}
+
+fn max_report_bytes(task: &KnownTask) -> usize {
+    task.verifier.report_len() + REPORT_SLACK_BYTES
+}
+
+pub(crate) async fn upload(node: &Arc<Node>, task: &KnownTask, body: Bytes) -> Result<Reply, Refusal> {
+    let reports = dap::upload::decode_request(task.dap(), &body)?;
+    let catalog = node.catalog_for_keys(reports.iter().map(|report| report.leader_share.config_id)).await?;
+    let now = node.now().ok_or(Trouble::Starting)?;
+    let mut outcomes: Vec<_> = reports.iter().map(|report| admit(&catalog, task, now, report)).collect();
+    let admitted = outcomes.iter().zip(&reports).filter_map(|(queue, report)| Some((queue.ok()?, report.bytes)));
+    if let Some(receipt) = node.intake.submit(node, admitted)? {
+        let stored = receipt.wait().await.as_ref().map_err(Clone::clone)?;
+        for outcome in &mut outcomes {
+            if let Ok(queue) = *outcome {
+                *outcome = check_open(stored.state(queue)?).map(|()| queue);
+            }
+        }
+    }
+    let failed = reports.iter().zip(outcomes).filter_map(|(report, outcome)| Some((report.metadata.id, outcome.err()?)));
+    let failed: Vec<_> = failed.collect();
+    node.metrics.reports_stored.inc_by((reports.len() - failed.len()) as u64);
+    // Firefox takes only 200 as success, though DAP-09 says 201.
+    let Some(&(_, first)) = failed.first() else { return Ok(empty(StatusCode::OK)) };
+    node.metrics.reports_refused.inc_by(failed.len() as u64);
+    match task.dap().draft {
+        Draft::V09 => Err(problem(first).into()),
+        Draft::V18 => Ok(message(StatusCode::OK, Draft::V18, Media::UploadErrors, dap::upload::encode_errors(failed))),
+    }
+}
+
+/// The queue that a report belongs in, or why it is refused.
+fn admit(catalog: &Catalog, task: &KnownTask, now: Time, report: &Report<'_>) -> Result<QueueKey, Reason> {
+    let time = report.metadata.time;
+    let bucket = task.dap().bucket_of(time);
+    if report.metadata.has_extensions || report.bytes.len() > max_report_bytes(task) {
+        Err(Reason::InvalidMessage)
+    } else if !catalog.keys.contains(report.leader_share.config_id) {
+        Err(Reason::OutdatedConfig)
+    } else if time > now.plus(TaskSettings::MAX_LEAD_SECS) {
+        Err(Reason::ReportTooEarly)
+    } else if task.settings.admits_until(bucket) <= now {
+        Err(Reason::ReportDropped)
+    } else {
+        check_open(task.closed.state(bucket))?;
+        let due = if time > now { Time(time.0.next_multiple_of(DUE_STEP_SECS)) } else { Time(0) };
+        Ok(QueueKey { task: task.key, bucket, due })
+    }
+}
+
+fn check_open(state: BucketState) -> Result<(), Reason> {
+    match state {
+        BucketState::Open => Ok(()),
+        BucketState::Sealed | BucketState::Collected => Err(Reason::BatchCollected),
+        BucketState::Expired => Err(Reason::ReportDropped),
+    }
+}
+
+/// DAP-09 refuses the request, where DAP-18 lists the report.
+fn problem(reason: Reason) -> Problem {
+    let (kind, detail) = match reason {
+        Reason::OutdatedConfig => (ProblemType::OutdatedConfig, "fetch hpke_config again, and make a new report"),
+        Reason::ReportTooEarly => (ProblemType::ReportTooEarly, "the timestamp is more than five minutes ahead"),
+        Reason::BatchCollected => (ProblemType::ReportRejected, "the report's batch is closed"),
+        Reason::ReportDropped => (ProblemType::ReportRejected, "the report is older than the task allows"),
+        other => (ProblemType::InvalidMessage, other.name()),
+    };
+    Problem::new(Draft::V09, kind, detail)
+}

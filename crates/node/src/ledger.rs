@@ -1,0 +1,68 @@
+//! Adds up the books that are spread over the Leader's lanes or the Helper's shards.
+
+use std::collections::BTreeMap;
+
+use dap::{Bucket, Interval, Role, Time};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use state::{
+    BucketState, GroupId, TaskKey,
+    books::{Close, Counts, Gone, ReadLedger, ReadSums, Sums},
+};
+
+use crate::{Node, Trouble};
+
+/// What became of one bucket's reports.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerRow {
+    pub start: Time,
+    pub state: BucketState,
+    #[serde(flatten)]
+    pub counts: Counts,
+}
+
+impl Node {
+    pub async fn ledger(&self, task: TaskKey) -> Result<Vec<LedgerRow>, Trouble> {
+        let catalog = self.refresh().await?;
+        let groups = match catalog.role() {
+            Role::Leader => catalog.view.placement.lanes().collect(),
+            Role::Helper => catalog.shards()?.to_vec(),
+        };
+        let (query, mut buckets) = (ReadLedger { task }, BTreeMap::<Bucket, Counts>::new());
+        for part in try_join_all(groups.iter().map(|&group| self.read(group, &query))).await? {
+            part.iter().for_each(|(bucket, counts)| buckets.entry(*bucket).or_default().add(counts));
+        }
+        let task = self.task(task).await?;
+        let row = |(bucket, mut counts): (Bucket, Counts)| {
+            let state = task.closed.state(bucket);
+            if state == BucketState::Expired {
+                // A group may not have heard yet.
+                counts.expire();
+            }
+            LedgerRow { start: task.dap().start_of(bucket), state, counts }
+        };
+        Ok(buckets.into_iter().map(row).collect())
+    }
+
+    /// The sums of an interval over all of `groups`.
+    pub(crate) async fn sums(
+        &self,
+        groups: &[GroupId],
+        task: TaskKey,
+        interval: Interval,
+    ) -> Result<Result<Sums, Gone>, Trouble> {
+        let (query, mut total) = (ReadSums { task, interval }, Sums::default());
+        for part in try_join_all(groups.iter().map(|&group| self.read(group, &query))).await? {
+            let Ok(part) = part else { return Ok(part) };
+            total.add(&part);
+        }
+        Ok(Ok(total))
+    }
+
+    /// Returns once each of `groups` has closed every bucket of `task` that control had closed before the call.
+    pub(crate) async fn spread_seals(&self, groups: &[GroupId], task: TaskKey) -> Result<(), Trouble> {
+        self.refresh().await?;
+        let close = Close { tasks: vec![(task, self.task(task).await?.closed.clone())], watermark: None };
+        try_join_all(groups.iter().map(|&group| self.insist(group, &close))).await.map(drop)
+    }
+}

@@ -1,0 +1,167 @@
+//! A running node's shared state, and its typed access to the groups.
+
+use std::{sync::Arc, time::Duration};
+
+use arc_swap::ArcSwapOption;
+use bytes::Bytes;
+use dap::Time;
+use state::{Command, GroupId, NodeId, Query, Request};
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Alarm, Catalog, Settings,
+    alarms::Alarms,
+    budget::Budget,
+    catalog::Refresher,
+    claims::Claimer,
+    clock::ClusterClock,
+    leader::{Addresses, Intake},
+    metrics::Metrics,
+    upkeep,
+    world::{Entry, GroupError, World},
+};
+
+/// Long enough for a group to elect a new leader.
+pub(crate) const GROUP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A node's own trouble. It fails the attempt and never the report, so a client sees 503.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Trouble {
+    #[error("this node has not yet reached its cluster")]
+    Starting,
+    #[error("{0}")]
+    Busy(&'static str),
+    #[error("{group}: {error}")]
+    Group { group: GroupId, error: GroupError },
+    #[error("{0}")]
+    Local(String),
+}
+
+impl Trouble {
+    pub(crate) fn local(cause: impl ToString) -> Self {
+        Self::Local(cause.to_string())
+    }
+
+    /// Whether a command that met this may still have been applied.
+    pub(crate) fn is_unknown(&self) -> bool {
+        !matches!(self, Self::Group { error: GroupError::Refused(_), .. })
+    }
+}
+
+/// One Leader or Helper node. It holds nothing that a crash could lose.
+pub struct Node {
+    pub id: NodeId,
+    pub(crate) settings: Settings,
+    pub(crate) world: World,
+    pub(crate) catalog: ArcSwapOption<Catalog>,
+    pub(crate) refresher: Refresher,
+    pub(crate) clock: ClusterClock,
+    pub(crate) claimer: Claimer,
+    pub(crate) intake: Intake,
+    pub(crate) addresses: Addresses,
+    pub(crate) bodies: Budget,
+    pub(crate) jobs: Budget,
+    pub(crate) alarms: Alarms,
+    pub(crate) metrics: Metrics,
+    stopped: CancellationToken,
+}
+
+impl Node {
+    /// Starts the node's drivers. It serves requests through [`crate::api::handle`].
+    pub fn start(id: NodeId, settings: Settings, world: World) -> Arc<Self> {
+        let node = Arc::new(Self {
+            id,
+            catalog: ArcSwapOption::empty(),
+            refresher: Refresher::default(),
+            clock: ClusterClock::default(),
+            claimer: Claimer::default(),
+            intake: Intake::new(&settings),
+            addresses: Addresses::default(),
+            bodies: Budget::megabytes(settings.requests_memory_mb),
+            jobs: Budget::megabytes(settings.jobs_memory_mb),
+            alarms: Alarms::default(),
+            metrics: Metrics::default(),
+            stopped: CancellationToken::new(),
+            settings,
+            world,
+        });
+        upkeep::start(&node);
+        node
+    }
+
+    /// Ends every driver wherever it stands, as a crash would.
+    pub fn stop(&self) {
+        self.stopped.cancel();
+    }
+
+    pub fn catalog(&self) -> Option<Arc<Catalog>> {
+        self.catalog.load_full()
+    }
+
+    /// Cluster time. No node judges anything by its own wall clock.
+    pub fn now(&self) -> Option<Time> {
+        self.clock.now()
+    }
+
+    /// Whether the cluster is whole enough, and this node informed enough, to take reports.
+    pub fn is_ready(&self) -> bool {
+        let serves = |catalog: Arc<Catalog>| catalog.is_ready && catalog.view.watermark.is_some();
+        self.now().is_some() && self.catalog().is_some_and(serves)
+    }
+
+    pub fn alarms(&self) -> Vec<Alarm> {
+        self.alarms.list()
+    }
+
+    pub async fn propose<C: Command>(&self, group: GroupId, command: &C) -> Result<C::Reply, Trouble> {
+        self.propose_with(group, command, Bytes::new()).await
+    }
+
+    pub async fn read<Q: Query>(&self, group: GroupId, query: &Q) -> Result<Q::Reply, Trouble> {
+        decode::<Q>(group, self.world.groups.read(group, query.encode().into(), GROUP_TIMEOUT).await)
+    }
+
+    pub(crate) async fn propose_with<C: Command>(
+        &self,
+        group: GroupId,
+        command: &C,
+        body: Bytes,
+    ) -> Result<C::Reply, Trouble> {
+        let entry = Entry { command: command.encode().into(), body };
+        decode::<C>(group, self.world.groups.propose(group, entry, GROUP_TIMEOUT).await)
+    }
+
+    /// Proposes a command that is safe to repeat, once more if a change of leader swallowed it.
+    pub(crate) async fn insist<C: Command>(&self, group: GroupId, command: &C) -> Result<C::Reply, Trouble> {
+        match self.propose(group, command).await {
+            Err(trouble) if trouble.is_unknown() => self.propose(group, command).await,
+            outcome => outcome,
+        }
+    }
+
+    /// Asks the local replica. The answer may be stale, so it can suggest a step but decides nothing.
+    pub(crate) async fn peek<Q: Query>(&self, group: GroupId, query: &Q) -> Result<Q::Reply, Trouble> {
+        decode::<Q>(group, self.world.groups.peek(group, query.encode().into()).await)
+    }
+
+    /// The catalog and cluster time, once the node has both.
+    pub(crate) fn bearings(&self) -> Result<(Arc<Catalog>, Time), Trouble> {
+        self.catalog().zip(self.now()).ok_or(Trouble::Starting)
+    }
+
+    pub(crate) async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.world.platform.compute(Box::new(move || drop(sender.send(work())))).await;
+        receiver.await.expect("the platform runs the work before it returns")
+    }
+
+    /// Runs `task` until it ends or the node stops.
+    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stopped.clone().run_until_cancelled_owned(task));
+    }
+}
+
+fn decode<R: Request>(group: GroupId, reply: Result<Bytes, GroupError>) -> Result<R::Reply, Trouble> {
+    R::decode_reply(&reply.map_err(|error| Trouble::Group { group, error })?).map_err(Trouble::local)
+}

@@ -1,0 +1,74 @@
+//! Carries control's decisions to the other groups, and their progress back.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use state::{
+    GroupId,
+    books::{Close, ReadRevisions},
+    control::{Settled, Stage, TakeOrder},
+};
+
+use super::rest;
+use crate::{Catalog, Node, Trouble};
+
+/// Founds the groups that control has ordered from this node.
+pub(super) async fn found_ordered(node: &Node, catalog: &Catalog) {
+    let placement = &catalog.view.placement;
+    let ordered = placement.groups.iter().filter(|(_, group)| matches!(group.stage, Stage::Ordered(_)));
+    let mine: Vec<_> = ordered.map(|(&id, _)| id).filter(|&id| placement.nodes(id)[0] == node.id).collect();
+    join_all(mine.into_iter().map(|group| async move {
+        // If the reply is lost, so is the order, and control scraps the group.
+        if let Ok(true) = node.propose(GroupId::CONTROL, &TakeOrder { group, node: node.id }).await
+            && let Err(error) = node.world.groups.found(group).await
+        {
+            tracing::warn!(%group, %error, "cannot found a group");
+        }
+    }))
+    .await;
+}
+
+/// Runs on a group's leader.
+pub(super) async fn follow(node: Arc<Node>, group: GroupId) {
+    let mut followed = None;
+    loop {
+        if let Some(catalog) = node.catalog().filter(|catalog| followed != Some(catalog.view.version)) {
+            match step(&node, &catalog, group).await {
+                Ok(true) => followed = Some(catalog.view.version),
+                Ok(false) => {}
+                Err(trouble) => tracing::debug!(%group, %trouble, "cannot follow control"),
+            }
+        }
+        rest(&node, Duration::from_millis(500)).await;
+    }
+}
+
+/// Returns whether nothing is left to do for this version of the view.
+async fn step(node: &Node, catalog: &Catalog, group: GroupId) -> Result<bool, Trouble> {
+    let placement = &catalog.view.placement;
+    let Some(placed) = placement.groups.get(&group) else { return Ok(true) };
+    if placed.serves() && group != GroupId::CONTROL {
+        close(node, catalog, group).await?;
+    }
+    if placed.stage == Stage::Settled {
+        return Ok(true);
+    }
+    let voters = node.world.groups.voters(group);
+    if voters.len() == 3 && voters == placement.nodes(group).into_iter().collect() {
+        node.propose(GroupId::CONTROL, &Settled { group, voters }).await?;
+    }
+    Ok(false)
+}
+
+/// A lane takes reports after its first whole copy. That comes from a view in which the lane serves,
+/// so it holds every seal that does not wait for the lane.
+async fn close(node: &Node, catalog: &Catalog, group: GroupId) -> Result<(), Trouble> {
+    let known = node.peek(group, &ReadRevisions).await?;
+    let tasks = catalog.view.tasks.iter().map(|(&key, record)| (key, &record.closed));
+    let news = tasks.filter(|(key, closed)| known.tasks.get(key).copied().unwrap_or(0) < closed.revision());
+    let close = Close { tasks: news.map(|(key, closed)| (key, closed.clone())).collect(), watermark: catalog.view.watermark };
+    if !close.tasks.is_empty() || known.watermark < close.watermark {
+        node.propose(group, &close).await?;
+    }
+    Ok(())
+}
