@@ -124,7 +124,8 @@ impl Collector {
             (Draft::V09, Some(path)) => self.fetch(Method::POST, &path).await?,
             (Draft::V18, None) => {
                 let response = self.create(Method::POST, &jobs, job.query).await?;
-                job.path = response.headers().get(LOCATION).map(|to| resolve(&jobs, to)).transpose()?;
+                job.path =
+                    response.headers().get(LOCATION).map(|to| resolve_location(&jobs, to)).transpose()?;
                 response
             }
             (Draft::V18, Some(path)) => self.fetch(Method::GET, &path).await?,
@@ -178,8 +179,8 @@ impl Collector {
     }
 }
 
-/// The path that a `Location` names. Its host is left out, so that the token goes only to the Leader.
-fn resolve(request_path: &str, location: &HeaderValue) -> Result<String, Error> {
+/// The path that a `Location` names. Its host is left out, so that the token goes only to the server that was asked.
+pub fn resolve_location(request_path: &str, location: &HeaderValue) -> Result<String, Error> {
     let text = location.to_str().map_err(Error::reply)?;
     let (folder, _) = request_path.rsplit_once('/').expect("paths are absolute");
     let is_relative = !text.starts_with('/') && !text.contains("://");

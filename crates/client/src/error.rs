@@ -94,7 +94,7 @@ pub(crate) fn check_status(response: &Response<Bytes>) -> Result<(), Error> {
 }
 
 /// Reads `Retry-After`, which holds seconds or a date.
-pub(crate) fn retry_after(headers: &HeaderMap) -> Option<Duration> {
+pub fn retry_after(headers: &HeaderMap) -> Option<Duration> {
     let text = headers.get(RETRY_AFTER)?.to_str().ok()?;
     let wait = match text.parse() {
         Ok(secs) => Duration::from_secs(secs),

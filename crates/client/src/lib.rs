@@ -43,3 +43,4 @@ pub use verify::Measurement;
 pub fn now() -> dap::Time {
     dap::Time(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs())
 }
+pub use self::{collect::resolve_location, error::retry_after};

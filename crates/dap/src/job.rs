@@ -24,7 +24,19 @@ pub enum Answer<'a> {
     Reject(Reason),
 }
 
-pub fn encode_request<'a>(draft: Draft, inits: impl IntoIterator<Item = Init<'a>>, out: &mut Vec<u8>) {
+pub fn encode_request(draft: Draft, inits: &[Init<'_>]) -> Vec<u8> {
+    // The reports of one task nearly always have one size.
+    let each = inits.first().map_or(0, |Init { share, message }| {
+        let parts = [
+            share.metadata.bytes,
+            share.public_share,
+            share.ciphertext.enc,
+            share.ciphertext.payload,
+            message,
+        ];
+        parts.iter().map(|part| 4 + part.len()).sum()
+    });
+    let mut out = Vec::with_capacity(16 + each * inits.len());
     let write_inits = |out: &mut Vec<u8>| {
         for init in inits {
             init.share.write(out);
@@ -41,9 +53,10 @@ pub fn encode_request<'a>(draft: Draft, inits: impl IntoIterator<Item = Init<'a>
             out.push(0);
             out.put_opaque32(&[]);
             out.put_opaque16(&[]);
-            write_inits(out);
+            write_inits(&mut out);
         }
     }
+    out
 }
 
 /// Decodes a request, and makes every check that depends on its bytes alone.

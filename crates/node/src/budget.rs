@@ -33,7 +33,11 @@ impl Budget {
 
     /// Waits its turn, however long that takes.
     pub async fn wait_for(&self, bytes: u64) -> Permit {
-        self.bytes.clone().acquire_many_owned(self.charge(bytes)).await.expect("the semaphore is never closed")
+        self.bytes
+            .clone()
+            .acquire_many_owned(self.charge(bytes))
+            .await
+            .expect("the semaphore is never closed")
     }
 
     pub async fn take(&self, bytes: u64) -> Result<Permit, Trouble> {

@@ -59,9 +59,12 @@ impl Catalog {
             let settings = record.settings.clone();
             let verifier = match last.and_then(|last| last.by_key.get(&key)) {
                 Some(known) => known.verifier.clone(),
-                None => Arc::new(Verifier::new(&settings.task, &settings.verify_key).map_err(Trouble::local)?),
+                None => {
+                    Arc::new(Verifier::new(&settings.task, &settings.verify_key).map_err(Trouble::local)?)
+                }
             };
-            by_key.insert(key, Arc::new(KnownTask { key, settings, closed: record.closed.clone(), verifier }));
+            by_key
+                .insert(key, Arc::new(KnownTask { key, settings, closed: record.closed.clone(), verifier }));
         }
         let (mut keys, mut advertised) = (Vec::new(), Vec::new());
         for key in &view.keys {
@@ -141,7 +144,10 @@ impl Node {
     }
 
     /// The cached catalog if it `suffices`, or else a fresh one. Only what a fresh one lacks is really unknown.
-    pub(crate) async fn catalog_with(&self, suffices: impl FnOnce(&Catalog) -> bool) -> Result<Arc<Catalog>, Trouble> {
+    pub(crate) async fn catalog_with(
+        &self,
+        suffices: impl FnOnce(&Catalog) -> bool,
+    ) -> Result<Arc<Catalog>, Trouble> {
         match self.catalog().ok_or(Trouble::Starting)? {
             catalog if suffices(&catalog) => Ok(catalog),
             _ => self.refresh().await,
@@ -149,13 +155,20 @@ impl Node {
     }
 
     /// A catalog to judge these key IDs by.
-    pub(crate) async fn catalog_for_keys(&self, mut ids: impl Iterator<Item = u8>) -> Result<Arc<Catalog>, Trouble> {
+    pub(crate) async fn catalog_for_keys(
+        &self,
+        mut ids: impl Iterator<Item = u8>,
+    ) -> Result<Arc<Catalog>, Trouble> {
         self.catalog_with(|catalog| ids.all(|id| catalog.keys.contains(id))).await
     }
 
     /// A task that a group has named, and that therefore exists.
     pub(crate) async fn task(&self, key: TaskKey) -> Result<Arc<KnownTask>, Trouble> {
         let catalog = self.catalog_with(|catalog| catalog.by_key.contains_key(&key)).await?;
-        catalog.by_key.get(&key).cloned().ok_or_else(|| Trouble::local(format!("control has no task {}", key.0)))
+        catalog
+            .by_key
+            .get(&key)
+            .cloned()
+            .ok_or_else(|| Trouble::local(format!("control has no task {}", key.0)))
     }
 }

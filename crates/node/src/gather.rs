@@ -54,7 +54,12 @@ impl<B: Batch> Gather<B> {
     }
 }
 
-async fn send_when_due<B: Batch>(node: Arc<Node>, state: Arc<Mutex<State<B>>>, receipt: Receipt<B>, due: Instant) {
+async fn send_when_due<B: Batch>(
+    node: Arc<Node>,
+    state: Arc<Mutex<State<B>>>,
+    receipt: Receipt<B>,
+    due: Instant,
+) {
     if due > Instant::now() {
         sleep_until(due).await;
     }

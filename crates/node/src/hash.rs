@@ -34,7 +34,8 @@ impl Hasher {
 
     /// The owner that the first report of a stored section claims with. The others count up from it.
     pub fn copy(&self, lane: GroupId, Origin { index, section }: Origin) -> u64 {
-        self.short(Purpose::Copy, &[&lane.0.to_le_bytes(), &index.to_le_bytes(), &section.to_le_bytes()]) as u64
+        self.short(Purpose::Copy, &[&lane.0.to_le_bytes(), &index.to_le_bytes(), &section.to_le_bytes()])
+            as u64
     }
 
     /// A job's ID and key. Under DAP-18 the request has no ID, and its body alone names it.

@@ -1,4 +1,33 @@
-//! The `node` crate.
+//! A splitsum node, Leader or Helper.
+//!
+//! [`api`] answers DAP requests and [`Node`] runs the drivers. Both reach the outside only through
+//! [`world`], which [`runtime`] fills with real groups, sockets and threads.
 
+mod alarms;
+pub mod api;
+mod budget;
+mod catalog;
+mod claims;
+mod clock;
 pub mod config;
 pub mod files;
+mod gather;
+mod hash;
+mod helper;
+mod leader;
+mod ledger;
+mod metrics;
+mod node;
+mod settings;
+mod share;
+mod upkeep;
+pub mod world;
+
+pub use self::{
+    alarms::{Alarm, AlarmKind},
+    catalog::Catalog,
+    hash::token_hash,
+    ledger::LedgerRow,
+    node::{Node, Trouble},
+    settings::Settings,
+};

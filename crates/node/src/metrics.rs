@@ -32,8 +32,16 @@ impl Node {
             ("reports_refused", "Uploaded reports that were refused for good", &metrics.reports_refused),
             ("requests_deferred", "Requests that were answered with 503", &metrics.requests_deferred),
             ("second_offers", "Entries of uploads offered to a second lane", &metrics.second_offers),
-            ("reports_aggregated", "Reports accepted in jobs that this node finished", &metrics.reports_aggregated),
-            ("reports_rejected", "Reports rejected in jobs that this node finished", &metrics.reports_rejected),
+            (
+                "reports_aggregated",
+                "Reports accepted in jobs that this node finished",
+                &metrics.reports_aggregated,
+            ),
+            (
+                "reports_rejected",
+                "Reports rejected in jobs that this node finished",
+                &metrics.reports_rejected,
+            ),
             ("jobs_finished", "Aggregation jobs that this node finished", &metrics.jobs_finished),
             ("job_attempts_failed", "Attempts at a job that must be repeated", &metrics.job_attempts_failed),
             ("batches_finished", "Batches whose result this node stored", &metrics.batches_finished),
@@ -64,7 +72,8 @@ impl Node {
             let Ok(backlog) = self.peek(lane, &ReadBacklog).await else { continue };
             reports += backlog.reports;
             bytes += backlog.bytes;
-            age = backlog.waiting_since.zip(self.now()).map_or(0, |(since, now)| now.minus(since.0).0).max(age);
+            age =
+                backlog.waiting_since.zip(self.now()).map_or(0, |(since, now)| now.minus(since.0).0).max(age);
         }
         [
             ("ready", "Whether this node can take reports", self.is_ready().into()),

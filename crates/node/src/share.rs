@@ -7,8 +7,14 @@ use verify::Tally;
 use crate::{Trouble, catalog::KnownTask};
 
 /// Encrypts a share to the collector. This is the only way that a sum leaves the cluster.
-pub(crate) fn seal_share(task: &KnownTask, role: Role, query: Interval, tally: &Tally) -> Result<Vec<u8>, Trouble> {
-    let (info, aad) = (task.dap().draft.aggregate_share_info(role), dap::collect::share_aad(task.dap(), query));
+pub(crate) fn seal_share(
+    task: &KnownTask,
+    role: Role,
+    query: Interval,
+    tally: &Tally,
+) -> Result<Vec<u8>, Trouble> {
+    let (info, aad) =
+        (task.dap().draft.aggregate_share_info(role), dap::collect::share_aad(task.dap(), query));
     verify::hpke::seal(&task.settings.collector, &info, &aad, tally.expose_share()).map_err(Trouble::local)
 }
 
@@ -18,7 +24,9 @@ pub(crate) fn batch_problem(task: &KnownTask, error: BatchError) -> Problem {
         BatchError::Expired => ProblemType::BatchInvalid,
         BatchError::TooSmall => ProblemType::InvalidBatchSize,
         BatchError::Mismatch => ProblemType::BatchMismatch,
-        BatchError::OtherInterval | BatchError::TooManyRequests => return Problem::plain(409, error.to_string()),
+        BatchError::OtherInterval | BatchError::TooManyRequests => {
+            return Problem::plain(409, error.to_string());
+        }
     };
     Problem::new(task.dap().draft, kind, error.to_string())
 }

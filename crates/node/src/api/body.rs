@@ -30,8 +30,9 @@ async fn collect<B: Body<Data = Bytes> + Unpin>(
     limit: usize,
 ) -> Result<(Bytes, Option<Permit>), Refusal> {
     let too_large = || Problem::plain(413, format!("this request may be {limit} bytes long"));
-    let declared = usize::try_from(body.size_hint().lower()).ok().filter(|&len| len <= limit).ok_or_else(too_large)?;
-    let (mut bytes, mut memory, mut metered) = (Vec::new(), None::<Permit>, UNMETERED_BYTES);
+    let declared =
+        usize::try_from(body.size_hint().lower()).ok().filter(|&len| len <= limit).ok_or_else(too_large)?;
+    let (mut bytes, mut memory) = (Vec::new(), None);
     while let Some(frame) = body.frame().await {
         let frame = frame.map_err(|_| Problem::plain(400, "the body broke off"))?;
         let Ok(data) = frame.into_data() else { continue };
@@ -39,19 +40,13 @@ async fn collect<B: Body<Data = Bytes> + Unpin>(
         if len > limit {
             return Err(too_large().into());
         }
-        if len == declared && len <= metered && bytes.is_empty() {
-            return Ok((data, None));
+        // A body is charged whole, so none waits while holding a part, and not before it has begun to arrive.
+        if len > UNMETERED_BYTES && memory.is_none() {
+            memory = Some(node.bodies.take(if declared > 0 { declared } else { limit } as u64).await?);
+            bytes.reserve_exact(declared.saturating_sub(bytes.len()));
         }
-        // Memory is charged as bytes arrive, so a client that only announces a large body holds none.
-        if len > metered {
-            let more = (2 * len).min(if declared > 0 { declared.max(len) } else { limit }) - metered;
-            let permit = node.bodies.take(more as u64).await?;
-            match &mut memory {
-                Some(held) => held.merge(permit),
-                empty => *empty = Some(permit),
-            }
-            metered += more;
-            bytes.reserve_exact(metered - bytes.len());
+        if len == declared && bytes.is_empty() {
+            return Ok((data, memory));
         }
         bytes.extend_from_slice(&data);
     }

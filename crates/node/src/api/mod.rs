@@ -12,7 +12,8 @@ use http::{
     HeaderMap, HeaderValue, Method, Request, StatusCode,
     header::{
         ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_ALLOW_ORIGIN,
-        ACCESS_CONTROL_EXPOSE_HEADERS, ACCESS_CONTROL_MAX_AGE, AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, ORIGIN,
+        ACCESS_CONTROL_EXPOSE_HEADERS, ACCESS_CONTROL_MAX_AGE, AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE,
+        ORIGIN,
     },
 };
 use hyper::body::Body;
@@ -71,10 +72,13 @@ async fn serve_task<B: Body<Data = Bytes> + Unpin>(
     let catalog = node.catalog_with(|catalog| catalog.task(&id).is_some_and(|task| is_allowed(task))).await?;
     let task = find_task(&catalog, route.draft, id)?;
     if catalog.role() != action.role() {
-        return Err(Problem::plain(404, format!("this is a {}, which has no such resource", catalog.role())).into());
+        return Err(
+            Problem::plain(404, format!("this is a {}, which has no such resource", catalog.role())).into()
+        );
     }
     if !is_allowed(task) {
-        let problem = Problem::new(route.draft, ProblemType::UnauthorizedRequest, "the token is missing or wrong");
+        let problem =
+            Problem::new(route.draft, ProblemType::UnauthorizedRequest, "the token is missing or wrong");
         return Err(problem.with_status(401).into());
     }
     let read = |media: Media, limit| {
@@ -82,7 +86,9 @@ async fn serve_task<B: Body<Data = Bytes> + Unpin>(
         async move {
             if !named {
                 let detail = format!("the content type must be {}", media.name(route.draft));
-                return Err(Problem::new(route.draft, ProblemType::InvalidMessage, detail).with_status(415).into());
+                return Err(Problem::new(route.draft, ProblemType::InvalidMessage, detail)
+                    .with_status(415)
+                    .into());
             }
             body::read(node, body, limit).await
         }
@@ -104,7 +110,8 @@ async fn serve_task<B: Body<Data = Bytes> + Unpin>(
             Box::pin(helper::job::run(node, task, job, body)).await
         }
         Action::Continue => {
-            Err(Problem::new(route.draft, ProblemType::StepMismatch, "Prio3 finishes in its first step").into())
+            Err(Problem::new(route.draft, ProblemType::StepMismatch, "Prio3 finishes in its first step")
+                .into())
         }
         Action::Share => {
             let (body, _memory) = read(Media::ShareRequest, SMALL_BODY_BYTES).await?;
@@ -115,7 +122,8 @@ async fn serve_task<B: Body<Data = Bytes> + Unpin>(
 }
 
 async fn hpke_config(node: &Node, route: &Route) -> Result<Reply, Refusal> {
-    let catalog = node.catalog_with(|catalog| route.task.is_none_or(|id| catalog.task(&id).is_some())).await?;
+    let catalog =
+        node.catalog_with(|catalog| route.task.is_none_or(|id| catalog.task(&id).is_some())).await?;
     if let Some(id) = route.task {
         find_task(&catalog, route.draft, id)?;
     }

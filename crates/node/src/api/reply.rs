@@ -43,10 +43,13 @@ impl Refusal {
         let (problem, header) = match self {
             Self::Problem(problem) if problem.status == 401 => (problem, Some((WWW_AUTHENTICATE, "Bearer"))),
             Self::Problem(problem) => (problem, None),
-            Self::Method(allowed) => (Problem::plain(405, format!("this resource takes {allowed}")), Some((ALLOW, allowed))),
+            Self::Method(allowed) => {
+                (Problem::plain(405, format!("this resource takes {allowed}")), Some((ALLOW, allowed)))
+            }
             Self::Later(trouble) => {
                 // The cluster's inner workings are for its log, not for strangers.
-                let detail = if let Trouble::Busy(cause) = trouble { cause } else { "the cluster cannot do this now" };
+                let detail =
+                    if let Trouble::Busy(cause) = trouble { cause } else { "the cluster cannot do this now" };
                 (Problem::plain(503, detail), Some((RETRY_AFTER, "1")))
             }
         };
@@ -73,7 +76,8 @@ pub(crate) fn message(status: StatusCode, draft: Draft, media: Media, body: impl
 /// Names the task's new `resource`, by a path alone so that it holds at whichever address was asked.
 pub(crate) fn located(mut reply: Reply, task: &Task, role: Role, resource: String) -> Reply {
     let base = if role == Role::Leader { &task.leader_url } else { &task.helper_url };
-    let base = base.parse::<Uri>().map_or_else(|_| format!("/{}", task.draft.path()), |url| url.path().into());
+    let base =
+        base.parse::<Uri>().map_or_else(|_| format!("/{}", task.draft.path()), |url| url.path().into());
     let path = format!("{}/tasks/{}/{resource}", base.trim_end_matches('/'), task.id);
     reply.headers_mut().extend(HeaderValue::try_from(path).map(|path| (LOCATION, path)));
     reply

@@ -36,17 +36,22 @@ pub(super) enum Action {
 
 impl Route {
     pub fn parse(uri: &Uri) -> Result<Self, Problem> {
-        let unknown = || Problem::plain(404, "DAP resources are under /v09/ and /v18/, and this is none of them");
+        let unknown =
+            || Problem::plain(404, "DAP resources are under /v09/ and /v18/, and this is none of them");
         let path = uri.path().strip_prefix('/').ok_or_else(unknown)?;
         let under = |draft: Draft| Some((draft, path.strip_prefix(draft.path())?));
         let (draft, path) = Draft::ALL.into_iter().find_map(under).ok_or_else(unknown)?;
-        let invalid = |error: dap::InvalidId| Problem::new(draft, ProblemType::InvalidMessage, format!("bad ID: {error}"));
+        let invalid = |error: dap::InvalidId| {
+            Problem::new(draft, ProblemType::InvalidMessage, format!("bad ID: {error}"))
+        };
         if path == "hpke_config" {
-            let named = uri.query().and_then(|query| query.split('&').find_map(|pair| pair.strip_prefix("task_id=")));
+            let named =
+                uri.query().and_then(|query| query.split('&').find_map(|pair| pair.strip_prefix("task_id=")));
             let task = named.map(str::parse).transpose().map_err(invalid)?;
             return Ok(Self { draft, task, resource: Resource::HpkeConfig });
         }
-        let (task, path) = path.strip_prefix("tasks/").and_then(|path| path.split_once('/')).ok_or_else(unknown)?;
+        let (task, path) =
+            path.strip_prefix("tasks/").and_then(|path| path.split_once('/')).ok_or_else(unknown)?;
         let task = Some(task.parse().map_err(invalid)?);
         let (kind, id) = path.split_once('/').map_or((path, None), |(kind, id)| (kind, Some(id)));
         let id = id.map(str::parse).transpose().map_err(|error| Problem { taskid: task, ..invalid(error) });
@@ -70,7 +75,11 @@ impl Route {
             (V09, Reports) => pick(&[("PUT", Action::Upload)], "PUT"),
             (V18, Reports) => pick(&[("POST", Action::Upload)], "POST"),
             (V09, Collections(Some(id))) => pick(
-                &[("PUT", Action::Collect(Some(id))), ("POST", Action::Poll(id)), ("DELETE", Action::Abandon(id))],
+                &[
+                    ("PUT", Action::Collect(Some(id))),
+                    ("POST", Action::Poll(id)),
+                    ("DELETE", Action::Abandon(id)),
+                ],
                 "PUT, POST, DELETE",
             ),
             (V18, Collections(None)) => pick(&[("POST", Action::Collect(None))], "POST"),
@@ -82,7 +91,9 @@ impl Route {
                 "PUT, POST, DELETE",
             ),
             (V18, Jobs(None)) => pick(&[("POST", Action::Job(None))], "POST"),
-            (V18, Jobs(Some(_))) => pick(&[("POST", Action::Continue), ("DELETE", Action::Discard)], "POST, DELETE"),
+            (V18, Jobs(Some(_))) => {
+                pick(&[("POST", Action::Continue), ("DELETE", Action::Discard)], "POST, DELETE")
+            }
             (_, Shares(None)) => pick(&[("POST", Action::Share)], "POST"),
             (V18, Shares(Some(_))) => pick(&[("DELETE", Action::Discard)], "DELETE"),
             _ => Err(Problem::plain(404, "this draft has no such resource").into()),

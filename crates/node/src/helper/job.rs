@@ -29,7 +29,12 @@ pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
 const MAX_WORK_BYTES: usize = 256 << 20;
 
 /// Answers the job with this ID, or under DAP-18 with this body.
-pub(crate) async fn run(node: &Arc<Node>, task: &Arc<KnownTask>, id: Option<JobId>, body: Bytes) -> Result<Reply, Refusal> {
+pub(crate) async fn run(
+    node: &Arc<Node>,
+    task: &Arc<KnownTask>,
+    id: Option<JobId>,
+    body: Bytes,
+) -> Result<Reply, Refusal> {
     let inits = dap::job::decode_request(task.dap(), &body)?;
     if inits.len() * task.verifier.work() > MAX_WORK_BYTES {
         let most = MAX_WORK_BYTES / task.verifier.work();
@@ -54,8 +59,13 @@ pub(crate) async fn run(node: &Arc<Node>, task: &Arc<KnownTask>, id: Option<JobI
     let Decided::Rejected(rejected) = decided else {
         return Err(Problem::plain(409, "this aggregation job was made with another request").into());
     };
-    let reply = message(StatusCode::CREATED, task.dap().draft, Media::JobResponse, respond(task, &inits, rejected));
-    Ok(if id.is_some() { reply } else { located(reply, task.dap(), Role::Helper, format!("aggregation_jobs/{name}")) })
+    let reply =
+        message(StatusCode::CREATED, task.dap().draft, Media::JobResponse, respond(task, &inits, rejected));
+    Ok(if id.is_some() {
+        reply
+    } else {
+        located(reply, task.dap(), Role::Helper, format!("aggregation_jobs/{name}"))
+    })
 }
 
 async fn examine(
@@ -80,7 +90,9 @@ async fn examine(
     }
     let latest = task.dap().bucket_of(now.plus(TaskSettings::MAX_LEAD_SECS));
     let (task, expiry) = (task.key, Expiry::at(task.settings.expires_at(latest)));
-    Ok(node.compute(move || Commit { key, task, expiry, parts: findings.parts(), rejected: findings.rejected }).await)
+    Ok(node
+        .compute(move || Commit { key, task, expiry, parts: findings.parts(), rejected: findings.rejected })
+        .await)
 }
 
 struct Findings {
@@ -95,7 +107,8 @@ impl Findings {
     fn new(catalog: &Catalog, task: &KnownTask, key: JobKey, now: Time, body: &[u8]) -> (Self, Vec<Claim>) {
         let inits = dap::job::decode_request(task.dap(), body).expect("the handler has decoded this body");
         let verified = task.verifier.help(&catalog.keys, &inits);
-        let (mut rejected, mut buckets, mut claims) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let (mut rejected, mut buckets, mut claims) =
+            (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for (at, init) in (0..).zip(&inits) {
             let (id, time) = (init.share.metadata.id, init.share.metadata.time);
             let bucket = task.dap().bucket_of(time);
@@ -104,7 +117,11 @@ impl Findings {
                 BucketState::Expired => Err(Reason::ReportDropped),
                 state => {
                     buckets.entry(bucket).or_default().push(at);
-                    if state == BucketState::Open { verified.verdict(at as usize) } else { Err(Reason::BatchCollected) }
+                    if state == BucketState::Open {
+                        verified.verdict(at as usize)
+                    } else {
+                        Err(Reason::BatchCollected)
+                    }
                 }
             };
             match verdict {
@@ -132,7 +149,8 @@ fn respond(task: &KnownTask, inits: &[Init<'_>], rejected: Vec<(u32, Reason)>) -
     let mut verdicts = vec![None; inits.len()];
     rejected.into_iter().for_each(|(at, reason)| verdicts[at as usize] = Some(reason));
     let accepted = inits.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_none());
-    let messages = task.verifier.confirmations(&accepted.map(|(init, _)| init.share.public_share).collect::<Vec<_>>());
+    let messages =
+        task.verifier.confirmations(&accepted.map(|(init, _)| init.share.public_share).collect::<Vec<_>>());
     let mut next = 0;
     let answers = inits.iter().zip(verdicts).map(|(init, verdict)| {
         let answer = verdict.map(Answer::Reject).unwrap_or_else(|| {

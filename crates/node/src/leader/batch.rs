@@ -38,7 +38,8 @@ pub(crate) async fn drive_batches(node: Arc<Node>) {
             drivers.retain(|item, _| agenda.contains(item));
             for (task, interval) in agenda {
                 drivers.entry((task, interval)).or_insert_with(|| {
-                    let driver = Driver { node: node.clone(), task, interval, lanes: None, since: Instant::now() };
+                    let driver =
+                        Driver { node: node.clone(), task, interval, lanes: None, since: Instant::now() };
                     AbortOnDropHandle::new(tokio::spawn(driver.run(steps.clone())))
                 });
             }
@@ -113,12 +114,21 @@ impl Driver {
 
     async fn finish(&self, task: &KnownTask, sums: Sums) -> Result<Duration, Trouble> {
         let (node, interval, name) = (&self.node, self.interval, Some(task.dap().name.as_str()));
-        let request = ShareRequest { query: interval, batch: interval, count: sums.tally.count, checksum: sums.tally.checksum };
+        let request = ShareRequest {
+            query: interval,
+            batch: interval,
+            count: sums.tally.count,
+            checksum: sums.tally.checksum,
+        };
         let helper_share = match self.fetch_share(task, &request).await {
             Ok(share) => share,
             Err(error) => {
                 let start = task.dap().start_of(interval.start).0;
-                node.alarms.raise(AlarmKind::BatchRefused, name, format!("the batch that starts at {start}: {error}"));
+                node.alarms.raise(
+                    AlarmKind::BatchRefused,
+                    name,
+                    format!("the batch that starts at {start}: {error}"),
+                );
                 let PeerError::Refused(problem) = error else { return Ok(Duration::from_secs(1)) };
                 if let Some(cause) = batch_error(&problem) {
                     node.propose(GroupId::CONTROL, &Fail { task: self.task, interval, cause }).await?;
@@ -143,7 +153,14 @@ impl Driver {
 
     async fn fetch_share(&self, task: &KnownTask, request: &ShareRequest) -> Result<Bytes, PeerError> {
         let (resource, body) = ("aggregate_shares".into(), request.encode(task.dap()).into());
-        let call = Call { task, method: Method::POST, resource, media: Media::ShareRequest, body, timeout: SHARE_TIMEOUT };
+        let call = Call {
+            task,
+            method: Method::POST,
+            resource,
+            media: Media::ShareRequest,
+            body,
+            timeout: SHARE_TIMEOUT,
+        };
         let share = call.send(&self.node).await?;
         Ciphertext::decode(&share).map_err(PeerError::unavailable)?;
         Ok(share)

@@ -22,7 +22,12 @@ const HOLD: Duration = Duration::from_secs(1);
 const HOLD_TICK: Duration = Duration::from_millis(50);
 
 /// Makes a job. DAP-09's collector names it, and under DAP-18 its interval does.
-pub(crate) async fn create(node: &Node, task: &KnownTask, id: Option<JobId>, body: &[u8]) -> Result<Reply, Refusal> {
+pub(crate) async fn create(
+    node: &Node,
+    task: &KnownTask,
+    id: Option<JobId>,
+    body: &[u8],
+) -> Result<Reply, Refusal> {
     let interval = dap::collect::decode_request(task.dap(), body)?;
     let job = id.unwrap_or(interval_name(interval));
     let asked = node.insist(GroupId::CONTROL, &Ask { task: task.key, job, interval }).await?;
@@ -37,9 +42,12 @@ pub(crate) async fn poll(node: &Node, task: &KnownTask, job: JobId) -> Result<Re
     let until = Instant::now() + HOLD;
     loop {
         let progress = node.read(GroupId::CONTROL, &ReadProgress { task: task.key, job }).await?;
-        let (interval, progress) = progress.ok_or_else(|| Problem::plain(404, "there is no such collection job"))?;
+        let (interval, progress) =
+            progress.ok_or_else(|| Problem::plain(404, "there is no such collection job"))?;
         match progress.map_err(|error| batch_problem(task, error))? {
-            Progress::Finished(body) => return Ok(message(StatusCode::OK, task.dap().draft, Media::Collection, body)),
+            Progress::Finished(body) => {
+                return Ok(message(StatusCode::OK, task.dap().draft, Media::Collection, body));
+            }
             progress if Instant::now() >= until => return Ok(not_yet(node, task, interval, &progress)),
             _ => sleep(HOLD_TICK).await,
         }

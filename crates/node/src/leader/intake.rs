@@ -88,7 +88,8 @@ impl Intake {
         if !node.world.platform.has_room() {
             return Err(Trouble::Busy("the backlog has filled this node's disk"));
         }
-        let memory = self.waiting.try_take(bytes as u64).ok_or(Trouble::Busy("too many uploads are waiting"))?;
+        let memory =
+            self.waiting.try_take(bytes as u64).ok_or(Trouble::Busy("too many uploads are waiting"))?;
         let ((), receipt) = self.gather.add(node, |uploads| {
             for (queue, report) in reports {
                 let (count, section) = uploads.sections.entry(queue).or_default();
@@ -114,7 +115,8 @@ impl Intake {
         let mut routing = self.routing.lock();
         routing.second_offer_bytes = (routing.second_offer_bytes + bytes / 10).min(SECOND_OFFER_BURST_BYTES);
         routing.detour.take_if(|(_, until)| *until <= Instant::now());
-        if let Some(at) = routing.detour.and_then(|(detour, _)| lanes.iter().position(|&lane| lane == detour)) {
+        if let Some(at) = routing.detour.and_then(|(detour, _)| lanes.iter().position(|&lane| lane == detour))
+        {
             lanes.rotate_left(at);
         }
         lanes
@@ -125,7 +127,13 @@ impl Intake {
         routing.second_offer_bytes.checked_sub(bytes).map(|left| routing.second_offer_bytes = left).is_some()
     }
 
-    async fn store(&self, node: &Node, lanes: &[GroupId], command: &Store, body: Bytes) -> Result<Applied, Trouble> {
+    async fn store(
+        &self,
+        node: &Node,
+        lanes: &[GroupId],
+        command: &Store,
+        body: Bytes,
+    ) -> Result<Applied, Trouble> {
         let deadline = Instant::now() + MAX_WAIT;
         let mut untried = lanes.iter().copied().cycle();
         let offer = |lane| {
@@ -133,7 +141,8 @@ impl Intake {
             async move { (lane, node.propose_with(lane, command, body).await) }
         };
         let mut attempts: FuturesUnordered<_> = untried.next().map(offer).into_iter().collect();
-        let (mut next_offer, mut any_unknown, mut trouble) = (Instant::now() + PATIENCE, false, Trouble::Starting);
+        let (mut next_offer, mut any_unknown, mut trouble) =
+            (Instant::now() + PATIENCE, false, Trouble::Starting);
         loop {
             tokio::select! {
                 biased;

@@ -54,7 +54,10 @@ impl Addresses {
     fn pick<'a>(&'a self, urls: &'a [String]) -> InUse<'a> {
         let (mut known, now) = (self.0.lock(), Instant::now());
         let load = |url: &&String| {
-            known.get(*url).map(|at| (at.shunned_until > Some(now), at.in_flight, at.last_used)).unwrap_or_default()
+            known
+                .get(*url)
+                .map(|at| (at.shunned_until > Some(now), at.in_flight, at.last_used))
+                .unwrap_or_default()
         };
         let url = urls.iter().min_by_key(load).expect("a task has a Helper URL");
         let address = known.entry(url.clone()).or_default();
@@ -91,7 +94,8 @@ impl Call<'_> {
     /// The body of the Helper's answer. Up to three addresses are tried.
     pub async fn send(&self, node: &Node) -> Result<Bytes, PeerError> {
         let link = self.task.settings.helper.as_ref().expect("control gives each of a Leader's tasks a link");
-        let urls = if link.urls.is_empty() { std::slice::from_ref(&self.task.dap().helper_url) } else { &link.urls };
+        let urls =
+            if link.urls.is_empty() { std::slice::from_ref(&self.task.dap().helper_url) } else { &link.urls };
         let mut tries_left = urls.len().min(3);
         loop {
             let address = node.addresses.pick(urls);
@@ -111,17 +115,24 @@ impl Call<'_> {
         let (task, deadline) = (self.task.dap(), Instant::now() + self.timeout);
         let url = format!("{}/tasks/{}/{}", base.trim_end_matches('/'), task.id, self.resource);
         let mut url: Uri = url.parse().map_err(PeerError::unavailable)?;
-        let request = Request::builder().method(&self.method).header(CONTENT_TYPE, self.media.name(task.draft));
+        let request =
+            Request::builder().method(&self.method).header(CONTENT_TYPE, self.media.name(task.draft));
         let mut response = exchange(node, link, request.uri(&url), self.body.clone(), deadline).await?;
         // A DAP-18 Helper may answer later, at a location of its choice.
         while task.draft == Draft::V18 && response.body().is_empty() {
             if let Some(location) = response.headers().get(LOCATION) {
                 let path = client::resolve_location(url.path(), location).map_err(PeerError::unavailable)?;
-                url = http::uri::Builder::from(url).path_and_query(path).build().map_err(PeerError::unavailable)?;
+                url = http::uri::Builder::from(url)
+                    .path_and_query(path)
+                    .build()
+                    .map_err(PeerError::unavailable)?;
             }
             let wait = client::retry_after(response.headers()).unwrap_or_default().max(POLL_GAP);
             if Instant::now() + wait >= deadline {
-                return Err(PeerError::Unavailable { cause: "the answer is not ready".into(), retry_after: Some(wait) });
+                return Err(PeerError::Unavailable {
+                    cause: "the answer is not ready".into(),
+                    retry_after: Some(wait),
+                });
             }
             sleep(wait).await;
             response = exchange(node, link, Request::get(&url), Bytes::new(), deadline).await?;
@@ -138,7 +149,8 @@ async fn exchange(
     deadline: Instant,
 ) -> Result<Response<Bytes>, PeerError> {
     let bearer = HeaderValue::from_bytes(&[b"Bearer ", link.token.expose()].concat());
-    let mut bearer = bearer.map_err(|_| PeerError::unavailable("the Helper's token cannot go in a header"))?;
+    let mut bearer =
+        bearer.map_err(|_| PeerError::unavailable("the Helper's token cannot go in a header"))?;
     bearer.set_sensitive(true);
     let request = request.header(AUTHORIZATION, bearer).body(body).map_err(PeerError::unavailable)?;
     let response = node.world.peer.send(link.ca_pem.as_deref(), request, deadline - Instant::now()).await;
@@ -149,9 +161,14 @@ async fn exchange(
     }
     let problem = serde_json::from_slice(response.body());
     let problem = problem.unwrap_or_else(|_| Problem::plain(status.as_u16(), "no problem document"));
-    if status.is_client_error() && ![StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&status) {
+    if status.is_client_error()
+        && ![StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&status)
+    {
         Err(PeerError::Refused(problem))
     } else {
-        Err(PeerError::Unavailable { cause: problem.to_string(), retry_after: client::retry_after(response.headers()) })
+        Err(PeerError::Unavailable {
+            cause: problem.to_string(),
+            retry_after: client::retry_after(response.headers()),
+        })
     }
 }

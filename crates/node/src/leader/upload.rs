@@ -36,7 +36,8 @@ pub(crate) async fn upload(node: &Arc<Node>, task: &KnownTask, body: Bytes) -> R
     let catalog = node.catalog_for_keys(reports.iter().map(|report| report.leader_share.config_id)).await?;
     let now = node.now().ok_or(Trouble::Starting)?;
     let mut outcomes: Vec<_> = reports.iter().map(|report| admit(&catalog, task, now, report)).collect();
-    let admitted = outcomes.iter().zip(&reports).filter_map(|(queue, report)| Some((queue.ok()?, report.bytes)));
+    let admitted =
+        outcomes.iter().zip(&reports).filter_map(|(queue, report)| Some((queue.ok()?, report.bytes)));
     if let Some(receipt) = node.intake.submit(node, admitted)? {
         let stored = receipt.wait().await.as_ref().map_err(Clone::clone)?;
         for outcome in &mut outcomes {
@@ -45,7 +46,10 @@ pub(crate) async fn upload(node: &Arc<Node>, task: &KnownTask, body: Bytes) -> R
             }
         }
     }
-    let failed = reports.iter().zip(outcomes).filter_map(|(report, outcome)| Some((report.metadata.id, outcome.err()?)));
+    let failed = reports
+        .iter()
+        .zip(outcomes)
+        .filter_map(|(report, outcome)| Some((report.metadata.id, outcome.err()?)));
     let failed: Vec<_> = failed.collect();
     node.metrics.reports_stored.inc_by((reports.len() - failed.len()) as u64);
     // Firefox takes only 200 as success, though DAP-09 says 201.
@@ -53,7 +57,9 @@ pub(crate) async fn upload(node: &Arc<Node>, task: &KnownTask, body: Bytes) -> R
     node.metrics.reports_refused.inc_by(failed.len() as u64);
     match task.dap().draft {
         Draft::V09 => Err(problem(first).into()),
-        Draft::V18 => Ok(message(StatusCode::OK, Draft::V18, Media::UploadErrors, dap::upload::encode_errors(failed))),
+        Draft::V18 => {
+            Ok(message(StatusCode::OK, Draft::V18, Media::UploadErrors, dap::upload::encode_errors(failed)))
+        }
     }
 }
 
@@ -87,8 +93,12 @@ fn check_open(state: BucketState) -> Result<(), Reason> {
 /// DAP-09 refuses the request, where DAP-18 lists the report.
 fn problem(reason: Reason) -> Problem {
     let (kind, detail) = match reason {
-        Reason::OutdatedConfig => (ProblemType::OutdatedConfig, "fetch hpke_config again, and make a new report"),
-        Reason::ReportTooEarly => (ProblemType::ReportTooEarly, "the timestamp is more than five minutes ahead"),
+        Reason::OutdatedConfig => {
+            (ProblemType::OutdatedConfig, "fetch hpke_config again, and make a new report")
+        }
+        Reason::ReportTooEarly => {
+            (ProblemType::ReportTooEarly, "the timestamp is more than five minutes ahead")
+        }
         Reason::BatchCollected => (ProblemType::ReportRejected, "the report's batch is closed"),
         Reason::ReportDropped => (ProblemType::ReportRejected, "the report is older than the task allows"),
         other => (ProblemType::InvalidMessage, other.name()),

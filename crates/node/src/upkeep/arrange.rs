@@ -27,11 +27,14 @@ pub(super) async fn arrange(node: Arc<Node>) {
 async fn arrange_once(node: &Node, silent_since: &mut BTreeMap<NodeId, Instant>) -> Result<(), Trouble> {
     let (catalog, now) = node.bearings()?;
     let members: Vec<_> = catalog.view.members.keys().copied().collect();
-    let answers = join_all(members.iter().map(|&member| node.world.groups.clock_of(member, ANSWER_WITHIN))).await;
+    let answers =
+        join_all(members.iter().map(|&member| node.world.groups.clock_of(member, ANSWER_WITHIN))).await;
     let silent = members.into_iter().zip(answers).filter(|(_, answer)| answer.is_none());
-    *silent_since = silent.map(|(id, _)| (id, silent_since.get(&id).copied().unwrap_or_else(Instant::now))).collect();
+    *silent_since =
+        silent.map(|(id, _)| (id, silent_since.get(&id).copied().unwrap_or_else(Instant::now))).collect();
     let patience = Duration::from_secs(node.settings.replace_after_secs.into());
-    let lost = silent_since.iter().filter(|(_, since)| since.elapsed() >= patience).map(|(&id, _)| id).collect();
+    let lost =
+        silent_since.iter().filter(|(_, since)| since.elapsed() >= patience).map(|(&id, _)| id).collect();
     let command = Arrange { now, silent: silent_since.keys().copied().collect(), lost };
     if Placement::arranged(&catalog.view, &command) != catalog.view.placement {
         node.propose(GroupId::CONTROL, &command).await?;

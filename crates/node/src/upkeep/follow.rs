@@ -66,7 +66,10 @@ async fn close(node: &Node, catalog: &Catalog, group: GroupId) -> Result<(), Tro
     let known = node.peek(group, &ReadRevisions).await?;
     let tasks = catalog.view.tasks.iter().map(|(&key, record)| (key, &record.closed));
     let news = tasks.filter(|(key, closed)| known.tasks.get(key).copied().unwrap_or(0) < closed.revision());
-    let close = Close { tasks: news.map(|(key, closed)| (key, closed.clone())).collect(), watermark: catalog.view.watermark };
+    let close = Close {
+        tasks: news.map(|(key, closed)| (key, closed.clone())).collect(),
+        watermark: catalog.view.watermark,
+    };
     if !close.tasks.is_empty() || known.watermark < close.watermark {
         node.propose(group, &close).await?;
     }

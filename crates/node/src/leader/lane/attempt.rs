@@ -91,12 +91,21 @@ impl Attempt {
                 PeerError::Refused(_) => AlarmKind::JobRefused,
                 PeerError::Unavailable { .. } => AlarmKind::HelperUnavailable,
             };
-            self.node.alarms.raise(kind, Some(&task.dap().name), format!("job {} of {}: {error}", self.id, self.lane));
+            self.node.alarms.raise(
+                kind,
+                Some(&task.dap().name),
+                format!("job {} of {}: {error}", self.id, self.lane),
+            );
         }
         outcome
     }
 
-    async fn fix(&self, task: &KnownTask, queue: QueueKey, runs: Vec<Run>) -> Result<Option<(Job, Reports)>, Trouble> {
+    async fn fix(
+        &self,
+        task: &KnownTask,
+        queue: QueueKey,
+        runs: Vec<Run>,
+    ) -> Result<Option<(Job, Reports)>, Trouble> {
         let reports = Reports::load(&self.node, self.lane, queue, &runs).await?;
         let (catalog, _) = self.node.bearings()?;
         let expiry = Expiry::at(task.settings.remembers_until(queue.bucket));
@@ -104,11 +113,15 @@ impl Attempt {
             let first = catalog.hasher.copy(self.lane, section.origin);
             (0..section.count).map(move |position| first.wrapping_add(position.into()))
         });
-        let keys = reports.decode(task.dap()).into_iter().map(|report| catalog.hasher.report(task.key, report.metadata.id));
+        let keys = reports
+            .decode(task.dap())
+            .into_iter()
+            .map(|report| catalog.hasher.report(task.key, report.metadata.id));
         let claims = keys.zip(owners).map(|(key, owner)| Claim { key, owner, expiry }).collect();
         let outcomes = self.node.claim(claims).await?;
         let lost = (0..).zip(outcomes).filter(|(_, claimed)| *claimed != Claimed::Won).collect();
-        let job = self.node.propose(self.lane, &Fix { id: self.id, queue, runs, lost, encoding: ENCODING }).await?;
+        let job =
+            self.node.propose(self.lane, &Fix { id: self.id, queue, runs, lost, encoding: ENCODING }).await?;
         Ok(job.map(|job| (job, reports)))
     }
 
@@ -139,9 +152,11 @@ impl Attempt {
 
     async fn judge(&self, task: &KnownTask, prepared: Prepared, response: Bytes) -> Result<(), Failure> {
         let (draft, id) = (task.dap().draft, self.id);
-        let (outcome, disagreements) = self.node.compute(move || prepared.judge(draft, id, &response)).await?;
+        let (outcome, disagreements) =
+            self.node.compute(move || prepared.judge(draft, id, &response)).await?;
         if disagreements > 0 {
-            let detail = format!("job {id}: {disagreements} answers cannot be right, so the batch may not match");
+            let detail =
+                format!("job {id}: {disagreements} answers cannot be right, so the batch may not match");
             self.node.alarms.raise(AlarmKind::HelperDisagrees, Some(&task.dap().name), detail);
         }
         self.settle(outcome).await
@@ -206,12 +221,17 @@ impl Prepared {
         let answers = dap::job::decode_response(draft, response).map_err(PeerError::unavailable)?;
         let (mut accepted, mut rejected, mut disagreements) = (Vec::new(), Vec::new(), 0);
         for (place, &(at, id)) in self.sent.iter().enumerate() {
-            let answer = answers.get(place).filter(|(other, _)| *other == id && answers.len() == self.sent.len());
+            let answer =
+                answers.get(place).filter(|(other, _)| *other == id && answers.len() == self.sent.len());
             match answer.map(|(_, answer)| *answer) {
                 Some(Answer::Continue(message)) if self.leading.confirms(at, message) => accepted.push(at),
                 Some(Answer::Reject(reason)) => rejected.push(reason),
                 other => {
-                    rejected.push(if other.is_some() { Reason::VdafVerifyError } else { Reason::ReportDropped });
+                    rejected.push(if other.is_some() {
+                        Reason::VdafVerifyError
+                    } else {
+                        Reason::ReportDropped
+                    });
                     disagreements += 1;
                 }
             }

@@ -119,7 +119,8 @@ impl Driver {
         while let Some(mut of_task) = plans.pop_front() {
             let Some(plan) = of_task.pop_front() else { continue };
             // One task leaves a quarter of the memory to the others.
-            let pace = self.paces.entry(plan.task).or_insert_with(|| Pace::new(self.node.jobs.size() / 4 * 3));
+            let pace =
+                self.paces.entry(plan.task).or_insert_with(|| Pace::new(self.node.jobs.size() / 4 * 3));
             if !pace.has_room() {
                 continue;
             }
@@ -135,7 +136,12 @@ impl Driver {
     }
 
     /// What could start for one task, with open jobs first.
-    fn plan(&mut self, task: TaskKey, work: &TaskWork, lingered: &BTreeMap<RunName, Instant>) -> VecDeque<Plan> {
+    fn plan(
+        &mut self,
+        task: TaskKey,
+        work: &TaskWork,
+        lingered: &BTreeMap<RunName, Instant>,
+    ) -> VecDeque<Plan> {
         let waiting: Vec<_> = work.jobs.iter().filter(|(id, _)| !self.busy_jobs.contains(id)).collect();
         let due = waiting.iter().filter(|(id, _)| self.failed_jobs.get(id).is_none_or(Backoff::is_over));
         let mut plans: VecDeque<_> = due.map(|&&(id, bytes)| Plan { task, id, runs: None, bytes }).collect();
@@ -144,7 +150,8 @@ impl Driver {
         }
         let job_bytes = self.node.settings.job_bytes();
         for QueueWork { key, sealed, runs } in &work.queues {
-            let mut free = runs.iter().filter(|run| !self.busy_runs.contains(&(*key, run.name()))).copied().peekable();
+            let mut free =
+                runs.iter().filter(|run| !self.busy_runs.contains(&(*key, run.name()))).copied().peekable();
             while let Some(first) = free.next() {
                 let (mut runs, mut bytes) = (vec![first], first.bytes);
                 while let Some(run) = free.next_if(|run| bytes + run.bytes <= job_bytes) {
@@ -152,7 +159,10 @@ impl Driver {
                     runs.push(run);
                 }
                 let name = (*key, first.name());
-                let since = *self.lingering.entry(name).or_insert(lingered.get(&name).copied().unwrap_or_else(Instant::now));
+                let since = *self
+                    .lingering
+                    .entry(name)
+                    .or_insert(lingered.get(&name).copied().unwrap_or_else(Instant::now));
                 if *sealed || bytes > job_bytes / 2 || free.peek().is_some() || since.elapsed() >= LINGER {
                     let id = JobId(self.node.world.platform.random());
                     plans.push_back(Plan { task, id, runs: Some((*key, runs)), bytes });
@@ -166,7 +176,8 @@ impl Driver {
         self.busy_jobs.insert(plan.id);
         self.busy_runs.extend(plan.run_names());
         let failures = self.failed_jobs.get(&plan.id).map_or(0, Backoff::failures);
-        let attempt = Attempt { node: self.node.clone(), lane: self.lane, task: plan.task, id: plan.id, failures };
+        let attempt =
+            Attempt { node: self.node.clone(), lane: self.lane, task: plan.task, id: plan.id, failures };
         self.attempts.spawn(async move {
             let outcome = attempt.run(plan.runs.clone()).await;
             drop(memory);

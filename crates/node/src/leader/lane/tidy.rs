@@ -40,7 +40,10 @@ async fn move_oldest(node: &Node, lane: GroupId) -> Result<bool, Trouble> {
     };
     let (mut sections, mut body) = (Vec::new(), Vec::new());
     for stored in Reports::load(node, lane, queue, &runs).await?.0 {
-        sections.push((stored.origin, Section { queue, count: stored.count, bytes: stored.reports.len() as u32 }));
+        sections.push((
+            stored.origin,
+            Section { queue, count: stored.count, bytes: stored.reports.len() as u32 },
+        ));
         body.extend_from_slice(&stored.reports);
     }
     node.propose_with(lane, &Move { source, sections }, body.into()).await

@@ -1,0 +1,82 @@
+//! [`Groups`] on Raft.
+
+use std::{
+    collections::BTreeSet,
+    io,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use cluster::{Directory, Host};
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use state::{GroupId, NodeId, control::View};
+
+use crate::world::{Entry, GroupError, GroupReply, Groups};
+
+pub(super) struct Replicated(pub Host);
+
+/// Where control wants each group, in replication's terms.
+pub fn directory(view: &View) -> Directory {
+    let placement = &view.placement;
+    let nodes_of = |group| placement.nodes(group).into_iter().map(|node| cluster::NodeId(node.0)).collect();
+    Directory {
+        version: view.version,
+        nodes: view.members.iter().map(|(id, member)| (cluster::NodeId(id.0), member.address.clone())).collect(),
+        groups: placement.groups.keys().map(|&group| (raft(group), nodes_of(group))).collect(),
+        retired: placement.scrapped.iter().copied().map(raft).collect(),
+    }
+}
+
+fn raft(group: GroupId) -> cluster::GroupId {
+    cluster::GroupId(group.0)
+}
+
+impl From<cluster::Error> for GroupError {
+    fn from(error: cluster::Error) -> Self {
+        match error {
+            cluster::Error::Refused(cause) => Self::Refused(cause.to_string()),
+            cluster::Error::Unknown(cause) => Self::Unknown(cause.to_string()),
+        }
+    }
+}
+
+impl Groups for Replicated {
+    fn propose(&self, group: GroupId, entry: Entry, timeout: Duration) -> GroupReply<'_> {
+        // Storage encrypts the head, and every key and sum is in a command.
+        self.0.propose(raft(group), cluster::Entry { head: entry.command, body: entry.body }, timeout).err_into().boxed()
+    }
+
+    fn read(&self, group: GroupId, query: Bytes, timeout: Duration) -> GroupReply<'_> {
+        self.0.read(raft(group), query, timeout).err_into().boxed()
+    }
+
+    fn peek(&self, group: GroupId, query: Bytes) -> GroupReply<'_> {
+        self.0.peek(raft(group), query).err_into().boxed()
+    }
+
+    fn entry(&self, group: GroupId, index: u64) -> BoxFuture<'_, io::Result<Option<Entry>>> {
+        let entry = self.0.entry(raft(group), index);
+        entry.map_ok(|entry| entry.map(|entry| Entry { command: entry.head, body: entry.body })).boxed()
+    }
+
+    fn leading(&self) -> BTreeSet<GroupId> {
+        self.0.leading().borrow().iter().map(|group| GroupId(group.0)).collect()
+    }
+
+    fn voters(&self, group: GroupId) -> BTreeSet<NodeId> {
+        let replica = self.0.replicas().into_iter().filter(|replica| replica.group == raft(group));
+        replica.flat_map(|replica| replica.voters).map(|node| NodeId(node.0)).collect()
+    }
+
+    fn found(&self, group: GroupId) -> BoxFuture<'_, io::Result<()>> {
+        self.0.found(raft(group)).boxed()
+    }
+
+    fn place(&self, view: &View) {
+        self.0.set_directory(directory(view));
+    }
+
+    fn clock_of(&self, node: NodeId, timeout: Duration) -> BoxFuture<'_, Option<SystemTime>> {
+        self.0.clock_of(cluster::NodeId(node.0), timeout).map(Result::ok).boxed()
+    }
+}

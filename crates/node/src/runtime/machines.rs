@@ -1,0 +1,111 @@
+//! Gives replication the state machine of each kind of group, with its checkpoints.
+
+use std::{io, path::Path};
+
+use bytes::Bytes;
+use cluster::{Checkpointer, Entry};
+use replay::Index;
+use serde::{Serialize, de::DeserializeOwned};
+use state::{
+    GroupId, GroupKind, Machine,
+    control::Control,
+    lane::Lane,
+    shard::{Accounts, Shard},
+};
+
+pub struct Machines;
+
+type Checkpoint<'a> = Option<(&'a [u8], &'a Path)>;
+
+impl cluster::Machines for Machines {
+    fn open(&self, group: cluster::GroupId, work_dir: &Path, from: Checkpoint<'_>) -> io::Result<Box<dyn cluster::Machine>> {
+        Ok(match GroupId(group.0).kind() {
+            GroupKind::Control => Box::new(InMemory::<Control>::open(from, |_| None)?),
+            GroupKind::Lane => Box::new(InMemory::open(from, Lane::oldest_needed)?),
+            GroupKind::Shard => Box::new(OnDisk::open(work_dir, from)?),
+        })
+    }
+}
+
+struct InMemory<M> {
+    machine: M,
+    oldest_needed: fn(&M) -> Option<u64>,
+}
+
+impl<M: Default + DeserializeOwned> InMemory<M> {
+    fn open(from: Checkpoint<'_>, oldest_needed: fn(&M) -> Option<u64>) -> io::Result<Self> {
+        let machine = from.map(|(bytes, _)| state::load(bytes)).transpose()?.unwrap_or_default();
+        Ok(Self { machine, oldest_needed })
+    }
+}
+
+impl<M: Machine + Clone + Serialize + Send + 'static> cluster::Machine for InMemory<M> {
+    fn apply(&mut self, index: u64, entry: &Entry) -> io::Result<Bytes> {
+        self.machine.apply(index, &entry.head).map(Bytes::from)
+    }
+
+    fn query(&self, query: &[u8]) -> io::Result<Bytes> {
+        self.machine.query(query).map(Bytes::from)
+    }
+
+    fn checkpoint(&mut self) -> Checkpointer {
+        let frozen = self.machine.clone();
+        Box::new(move |_| Ok(state::save(&frozen)))
+    }
+
+    fn wants_checkpoint(&self) -> bool {
+        false
+    }
+
+    fn oldest_needed(&self) -> Option<u64> {
+        (self.oldest_needed)(&self.machine)
+    }
+
+    fn blocks(&self) -> bool {
+        false
+    }
+}
+
+struct OnDisk(Shard<Index>);
+
+/// A shard's accounts, and the manifests of its IDs and its jobs.
+type ShardCheckpoint = (Accounts, Vec<u8>, Vec<u8>);
+
+impl OnDisk {
+    fn open(work_dir: &Path, from: Checkpoint<'_>) -> io::Result<Self> {
+        let saved: Option<ShardCheckpoint> = from.map(|(bytes, _)| state::load(bytes)).transpose()?;
+        let (accounts, ids, jobs) = saved.unwrap_or_default();
+        let open = |name, manifest| Index::open(work_dir, name, from.map(|(_, dir)| (manifest, dir)));
+        Ok(Self(Shard { accounts, ids: open("ids", &ids[..])?, jobs: open("jobs", &jobs[..])? }))
+    }
+}
+
+impl cluster::Machine for OnDisk {
+    fn apply(&mut self, index: u64, entry: &Entry) -> io::Result<Bytes> {
+        self.0.apply(index, &entry.head).map(Bytes::from)
+    }
+
+    fn query(&self, query: &[u8]) -> io::Result<Bytes> {
+        self.0.query(query).map(Bytes::from)
+    }
+
+    fn checkpoint(&mut self) -> Checkpointer {
+        let (accounts, ids, jobs) = (self.0.accounts.clone(), self.0.ids.checkpoint(), self.0.jobs.checkpoint());
+        Box::new(move |dir| {
+            let checkpoint: ShardCheckpoint = (accounts, ids(dir)?, jobs(dir)?);
+            Ok(state::save(&checkpoint))
+        })
+    }
+
+    fn wants_checkpoint(&self) -> bool {
+        self.0.ids.wants_checkpoint() || self.0.jobs.wants_checkpoint()
+    }
+
+    fn oldest_needed(&self) -> Option<u64> {
+        None
+    }
+
+    fn blocks(&self) -> bool {
+        true
+    }
+}

@@ -1,0 +1,102 @@
+//! Runs a node as a process: real groups, sockets, disks and threads.
+
+mod groups;
+mod machines;
+mod platform;
+mod server;
+
+use std::{net::SocketAddr, num::NonZero, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use cluster::Host;
+use http::{HeaderValue, Request, Response, StatusCode, header::CONTENT_TYPE};
+use hyper::body::Incoming;
+use tokio::signal::unix::{SignalKind, signal};
+
+pub use self::{groups::directory, machines::Machines};
+use self::{
+    groups::Replicated,
+    platform::{Internet, ThisMachine},
+    server::Servers,
+};
+use crate::{Node, api, config::Config, world::World};
+
+/// How long requests under way may take to finish when the node is told to stop.
+const DRAIN: Duration = Duration::from_secs(5);
+/// For the admin and metrics addresses.
+const PRIVATE_CONNECTIONS: u32 = 256;
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+/// How many threads should run a node's async work. `TOKIO_WORKER_THREADS` is not consulted.
+pub fn worker_threads() -> usize {
+    cores().div_ceil(2).max(2)
+}
+
+/// Runs the node until SIGTERM or SIGINT. Then it finishes its requests and hands over its groups.
+pub async fn run(config: Config) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    platform::raise_file_limit()?;
+    let host = Host::start(config.cluster()?, Arc::new(Machines)).await.context("cannot open the data directory")?;
+    let world = World {
+        groups: Arc::new(Replicated(host.clone())),
+        peer: Arc::new(Internet::default()),
+        platform: ThisMachine::watch(config.data_dir.clone(), config.settings.disk_reserve_mb)?,
+    };
+    let node = Node::start(state::NodeId(config.id), config.settings.clone(), world);
+    let servers = Servers::default();
+    let cannot_listen = |address: SocketAddr| move || format!("cannot listen on {address}");
+
+    let (listen, shared) = (&config.listen, node.clone());
+    let dap = move |request| {
+        let node = shared.clone();
+        async move { api::handle(&node, request).await }
+    };
+    servers
+        .listen(listen.dap, Some(config.dap_tls()?), config.settings.max_connections, dap)
+        .with_context(cannot_listen(listen.dap))?;
+
+    let shared = (node.clone(), host.clone());
+    let admin = move |request| {
+        let (node, host) = shared.clone();
+        async move { crate::admin::handle(&node, &host, request).await }
+    };
+    servers
+        .listen(listen.admin, Some(config.admin_tls()?), PRIVATE_CONNECTIONS, admin)
+        .with_context(cannot_listen(listen.admin))?;
+
+    let shared = (node.clone(), host.clone());
+    let probes = move |request| probe(shared.0.clone(), shared.1.clone(), request);
+    servers.listen(listen.metrics, None, PRIVATE_CONNECTIONS, probes).with_context(cannot_listen(listen.metrics))?;
+
+    tracing::info!(name = config.name, dap = %listen.dap, "serving");
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    tracing::info!("stopping");
+    if tokio::time::timeout(DRAIN, servers.drain()).await.is_err() {
+        tracing::warn!("some requests did not finish in time");
+    }
+    node.stop();
+    host.shutdown().await;
+    Ok(())
+}
+
+async fn probe(node: Arc<Node>, host: Host, request: Request<Incoming>) -> Response<Bytes> {
+    let verdict = |is_good| api::empty(if is_good { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE });
+    match request.uri().path() {
+        "/healthz" => verdict(host.healthy()),
+        "/readyz" => verdict(host.healthy() && node.is_ready()),
+        "/metrics" => {
+            let mut reply = Response::new(node.metrics_page().await.into());
+            let format = HeaderValue::from_static("application/openmetrics-text; version=1.0.0; charset=utf-8");
+            reply.headers_mut().insert(CONTENT_TYPE, format);
+            reply
+        }
+        _ => api::empty(StatusCode::NOT_FOUND),
+    }
+}

@@ -1,0 +1,168 @@
+//! Accepts connections and serves HTTP/1.1 and HTTP/2 on them. A client's address is never read.
+
+use std::{convert::Infallible, io, net::SocketAddr, pin::pin, sync::{Arc, atomic::{AtomicU64, Ordering}}, time::Duration};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use http::{Request, Response};
+use http_body_util::Full;
+use hyper::{body::Incoming, service::service_fn};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::conn::auto::Builder,
+};
+use rustls::{
+    ServerConfig,
+    server::{NoServerSessionStorage, ResolvesServerCert},
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpSocket},
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+
+const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
+/// A connection on which no request begins for one or two of these is closed.
+const IDLE: Duration = Duration::from_secs(40);
+const MAX_HEADER_BYTES: u32 = 16 << 10;
+/// The most that one read takes, and so the most that a connection buffers.
+const READ_BUFFER_BYTES: usize = 128 << 10;
+const MAX_STREAMS: u32 = 256;
+/// Large enough for a job to cross a long link at speed.
+const WINDOW_BYTES: u32 = 1 << 20;
+
+pub(super) trait Handler: Send + Sync + 'static {
+    fn handle(&self, request: Request<Incoming>) -> impl Future<Output = Response<Bytes>> + Send + 'static + use<Self>;
+}
+
+impl<H, F> Handler for H
+where
+    H: Fn(Request<Incoming>) -> F + Send + Sync + 'static,
+    F: Future<Output = Response<Bytes>> + Send + 'static,
+{
+    fn handle(&self, request: Request<Incoming>) -> impl Future<Output = Response<Bytes>> + Send + 'static + use<H, F> {
+        self(request)
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Servers {
+    draining: CancellationToken,
+    connections: TaskTracker,
+}
+
+struct Server<H> {
+    tls: Option<TlsAcceptor>,
+    http: Builder<TokioExecutor>,
+    handler: H,
+}
+
+impl Servers {
+    pub fn listen(
+        &self,
+        address: SocketAddr,
+        certificate: Option<Arc<dyn ResolvesServerCert>>,
+        max_connections: u32,
+        handler: impl Handler,
+    ) -> io::Result<()> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        // Accepted sockets inherit this.
+        socket.set_nodelay(true)?;
+        socket.bind(address)?;
+        let mut http = Builder::new(TokioExecutor::new());
+        http.http1().max_buf_size(READ_BUFFER_BYTES).header_read_timeout(None).writev(false);
+        http.http2()
+            .timer(TokioTimer::new())
+            .max_concurrent_streams(MAX_STREAMS)
+            .max_header_list_size(MAX_HEADER_BYTES)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(WINDOW_BYTES);
+        let server = Arc::new(Server { tls: certificate.map(acceptor), http, handler });
+        let accepting = self.clone().accept(socket.listen(4096)?, max_connections, server);
+        tokio::spawn(self.draining.clone().run_until_cancelled_owned(accepting));
+        Ok(())
+    }
+
+    /// Stops accepting, and returns once every request under way has been answered.
+    pub async fn drain(&self) {
+        self.draining.cancel();
+        self.connections.close();
+        self.connections.wait().await;
+    }
+
+    async fn accept(self, listener: TcpListener, max_connections: u32, server: Arc<Server<impl Handler>>) {
+        let slots = Arc::new(Semaphore::new(max_connections as usize));
+        loop {
+            let stream = match listener.accept().await {
+                Ok((stream, _)) => stream,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(Duration::from_millis(100)).await;
+                    continue;
+                }
+            };
+            // Past the limit a connection is closed at once, so that its client can try another node.
+            let Ok(slot) = slots.clone().try_acquire_owned() else { continue };
+            let (server, draining) = (server.clone(), self.draining.child_token());
+            self.connections.spawn(async move {
+                match &server.tls {
+                    None => Box::pin(serve(server.clone(), stream, draining)).await,
+                    Some(tls) => {
+                        if let Ok(Ok(stream)) = timeout(HANDSHAKE_WITHIN, tls.accept(stream)).await {
+                            serve(server, stream, draining).await;
+                        }
+                    }
+                }
+                drop(slot);
+            });
+        }
+    }
+}
+
+fn acceptor(certificate: Arc<dyn ResolvesServerCert>) -> TlsAcceptor {
+    let mut config = ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()
+        .expect("the provider supports its own defaults")
+        .with_no_client_auth()
+        .with_cert_resolver(certificate);
+    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    // A resumed session would tell the operator that two uploads came from one install.
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    Arc::new(config).into()
+}
+
+async fn serve<S>(server: Arc<Server<impl Handler>>, stream: S, draining: CancellationToken)
+where
+    S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+{
+    let begun = AtomicU64::new(0);
+    let service = service_fn(|request| {
+        begun.fetch_add(1, Ordering::Relaxed);
+        server.handler.handle(request).map(|reply| Ok::<_, Infallible>(reply.map(Full::new)))
+    });
+    // One timer for the connection costs less than one for each request's headers.
+    let idle = async {
+        let mut seen = 0;
+        loop {
+            sleep(IDLE).await;
+            if std::mem::replace(&mut seen, begun.load(Ordering::Relaxed)) == seen {
+                break;
+            }
+        }
+    };
+    let mut connection = pin!(server.http.serve_connection(TokioIo::new(stream), service));
+    tokio::select! {
+        biased;
+        _ = connection.as_mut() => return,
+        () = draining.cancelled() => {}
+        () = idle => {}
+    }
+    connection.as_mut().graceful_shutdown();
+    drop(timeout(IDLE, connection).await);
+}
