@@ -1,0 +1,180 @@
+//! The types that a user of the crate sees.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fmt, io};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The most that an entry's head and body may hold together. A larger one is refused.
+pub const MAX_ENTRY_BYTES: usize = 32 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u32);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId(pub u64);
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The DNS name that a node's certificate must hold. Both ends of every connection check it.
+pub fn node_name(node: NodeId) -> String {
+    format!("node-{node}.splitsum.internal")
+}
+
+/// One command in a group's log.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Entry {
+    /// Encrypted at rest.
+    pub head: Bytes,
+    /// Stored as it is: for bulk data that is not secret, or is already encrypted.
+    pub body: Bytes,
+}
+
+impl Entry {
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.head.len() + self.body.len()
+    }
+}
+
+impl fmt::Display for Entry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Entry({} + {} bytes)", self.head.len(), self.body.len())
+    }
+}
+
+impl fmt::Debug for Entry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// Finishes a checkpoint on a background thread. It may write or hard-link immutable, synced files that hold
+/// no secret into the given empty directory. The bytes that it returns are encrypted at rest.
+pub type Checkpointer = Box<dyn FnOnce(&Path) -> io::Result<Vec<u8>> + Send>;
+
+/// A group's deterministic state.
+///
+/// An error means that this replica's disk failed. `InvalidData`, `UnexpectedEof` and `NotFound` say that
+/// stored data is damaged, and the replica is rebuilt from the others. After any other, it is opened again.
+pub trait Machine: Send + 'static {
+    fn apply(&mut self, index: u64, entry: &Entry) -> io::Result<Bytes>;
+    /// An error here fails the query alone.
+    fn query(&self, query: &[u8]) -> io::Result<Bytes>;
+    /// Quickly freezes the state as of the last applied entry. One checkpoint runs at a time.
+    fn checkpoint(&mut self) -> Checkpointer;
+    /// Asks for a checkpoint sooner than the log's size and age would.
+    fn wants_checkpoint(&self) -> bool;
+    /// The lowest index whose entry [`Host::entry`](crate::Host::entry) must still return.
+    fn oldest_needed(&self) -> Option<u64>;
+    /// Whether `apply` or `query` may read the disk, and so must not run on an async worker.
+    fn blocks(&self) -> bool;
+}
+
+pub trait Machines: Send + Sync + 'static {
+    /// `work_dir` is empty scratch space on the same filesystem. A checkpoint's directory may be deleted once
+    /// this returns, so hard-link what is needed into `work_dir`.
+    fn open(
+        &self,
+        group: GroupId,
+        work_dir: &Path,
+        checkpoint: Option<(&[u8], &Path)>,
+    ) -> io::Result<Box<dyn Machine>>;
+}
+
+/// Where nodes are, and where groups should be. Safety never depends on it being fresh.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directory {
+    pub version: u64,
+    /// `host:port` of each node.
+    pub nodes: BTreeMap<NodeId, String>,
+    /// The wanted voters of each group, three at most. The first is the preferred leader.
+    pub groups: BTreeMap<GroupId, Vec<NodeId>>,
+    /// Groups whose replicas are deleted.
+    pub retired: BTreeSet<GroupId>,
+}
+
+impl Directory {
+    pub(crate) fn wanted(&self, group: GroupId) -> &[NodeId] {
+        self.groups.get(&group).map_or(&[], Vec::as_slice)
+    }
+}
+
+#[derive(Clone)]
+pub struct Config {
+    pub node: NodeId,
+    pub listen: SocketAddr,
+    /// The `host:port` at which other nodes reach this one.
+    pub address: String,
+    /// Addresses to ask for a directory.
+    pub seeds: Vec<String>,
+    pub data_dir: PathBuf,
+    /// This node's own directory in storage that a reboot clears, outside `data_dir`.
+    pub mark_dir: PathBuf,
+    pub storage_key: [u8; 32],
+    pub ca_pem: String,
+    pub cert_pem: String,
+    pub key_pem: String,
+    pub timing: Timing,
+}
+
+#[derive(Clone, Debug)]
+pub struct Timing {
+    /// How often a leader's node tells its followers' nodes that it is alive. A follower stands after six
+    /// silent ticks, and a connection that is silent for fifteen is closed.
+    pub tick: Duration,
+    /// A group that has applied anything takes a checkpoint about this often. Segments are deleted then.
+    pub checkpoint_interval: Duration,
+    /// A group also takes a checkpoint after this much log, which bounds what a restart replays.
+    pub checkpoint_bytes: u64,
+    /// A write that takes longer than this puts the node out of service until it returns.
+    pub disk_timeout: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            tick: Duration::from_millis(100),
+            checkpoint_interval: Duration::from_secs(30),
+            checkpoint_bytes: 128 << 20,
+            disk_timeout: Duration::from_secs(5),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The entry was not appended, and never will be.
+    #[error("refused: {0}")]
+    Refused(String),
+    /// The entry may have been committed, or may yet be.
+    #[error("outcome unknown: {0}")]
+    Unknown(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub group: GroupId,
+    /// The leader, if this replica has heard from it lately.
+    pub leader: Option<NodeId>,
+    /// The voters of the committed membership. During a change, those on both sides of it.
+    pub voters: Vec<NodeId>,
+    pub term: u64,
+    pub applied: u64,
+    pub log_bytes: u64,
+    /// Not yet a full member: it is recovering, catching up as a learner, damaged or waiting for its disk.
+    pub recovering: bool,
+}

@@ -1,0 +1,123 @@
+//! A replica's checkpoints on disk.
+//!
+//! Each is a directory named for its last index, holding a `manifest`, the machine's sealed `state`, and its
+//! `files`. The newest is for restart. An older one, before everything that the machine still needs from the
+//! log, is the Raft snapshot. Those between are there to take its place as the machine catches up.
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::files::{self, damage};
+use crate::disk::{Disk, Scratch};
+use crate::log::Store;
+use crate::raft::{LogId, SnapshotMeta, StoredMembership};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Manifest {
+    pub last: LogId,
+    pub membership: StoredMembership,
+    /// Each file's name and length.
+    pub files: Vec<(String, u64)>,
+}
+
+#[derive(Clone)]
+pub struct Checkpoint {
+    pub manifest: Manifest,
+    pub dir: PathBuf,
+    pub seen_at: Instant,
+}
+
+/// A checkpoint being written or received.
+pub struct Draft(Scratch);
+
+impl Manifest {
+    pub fn meta(&self) -> SnapshotMeta {
+        SnapshotMeta { last_log_id: Some(self.last), last_membership: self.membership.clone() }
+    }
+}
+
+impl Checkpoint {
+    /// The checkpoints that agree with the log, oldest first. Others, which a crash left behind, are deleted.
+    pub fn list(disk: &Disk, store: &Store) -> io::Result<Vec<Self>> {
+        let parent = store.dir().join("checkpoints");
+        let mut checkpoints = Vec::new();
+        for index in files::numbered(&parent)? {
+            let dir = parent.join(index.to_string());
+            let manifest: Manifest = files::read(&disk.cipher, &dir.join("manifest"))?;
+            if Some(manifest.last) == store.meta.purged || store.holds(manifest.last)? {
+                checkpoints.push(Self { manifest, dir, seen_at: Instant::now() });
+            } else {
+                disk.discard(&dir)?;
+            }
+        }
+        let oldest = checkpoints.first().map(|checkpoint| checkpoint.manifest.last);
+        if store.meta.purged.is_some() && oldest != store.meta.purged {
+            return Err(files::at(&parent, damage("the checkpoint that the log starts from is missing")));
+        }
+        Ok(checkpoints)
+    }
+
+    pub fn index(&self) -> u64 {
+        self.manifest.last.index
+    }
+
+    pub fn files_dir(&self) -> PathBuf {
+        self.dir.join("files")
+    }
+
+    /// Returns the machine's state, after checking that its files are all there.
+    pub fn load(&self, disk: &Disk) -> io::Result<Bytes> {
+        if list_files(&self.files_dir())? != self.manifest.files {
+            return Err(files::at(&self.dir, damage("files are missing or cut short")));
+        }
+        files::read(&disk.cipher, &self.dir.join("state"))
+    }
+}
+
+impl Draft {
+    pub fn new(disk: &Disk) -> io::Result<Self> {
+        let draft = Self(disk.scratch()?);
+        fs::create_dir(draft.files_dir())?;
+        Ok(draft)
+    }
+
+    pub fn files_dir(&self) -> PathBuf {
+        self.0.path.join("files")
+    }
+
+    /// Writes everything but the machine's own files, which are already synced.
+    pub fn complete(
+        &self,
+        disk: &Disk,
+        last: LogId,
+        membership: StoredMembership,
+        state: Bytes,
+    ) -> io::Result<Manifest> {
+        let manifest = Manifest { last, membership, files: list_files(&self.files_dir())? };
+        files::sync_dir(&self.files_dir())?;
+        files::write(&disk.cipher, &self.0.path.join("state"), &state)?;
+        files::write(&disk.cipher, &self.0.path.join("manifest"), &manifest)?;
+        Ok(manifest)
+    }
+
+    pub fn publish(self, group_dir: &Path, manifest: Manifest) -> io::Result<Checkpoint> {
+        let dir = group_dir.join("checkpoints").join(manifest.last.index.to_string());
+        self.0.publish(&dir)?;
+        Ok(Checkpoint { manifest, dir, seen_at: Instant::now() })
+    }
+}
+
+fn list_files(dir: &Path) -> io::Result<Vec<(String, u64)>> {
+    let mut listed = Vec::new();
+    for file in fs::read_dir(dir)? {
+        let file = file?;
+        listed.push((file.file_name().to_string_lossy().into_owned(), file.metadata()?.len()));
+    }
+    listed.sort();
+    Ok(listed)
+}

@@ -1,0 +1,109 @@
+//! Small encrypted files that are replaced whole, and directory operations that last through a power cut.
+//!
+//! Such a file is a format version, the sealed value, and a checksum of both.
+
+use std::fmt::Display;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::Cipher;
+
+/// Covers everything under the data directory: a replica's `meta` file speaks for its segments.
+const FORMAT_VERSION: u8 = 1;
+
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}
+
+pub fn damage(what: impl Display) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, what.to_string())
+}
+
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound)
+}
+
+/// Whether only the operator can put this right: a wrong key, or a newer format.
+pub fn is_misuse(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported)
+}
+
+pub fn at(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("our own types always encode")
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(bytes).map_err(damage)
+}
+
+pub fn read<T: DeserializeOwned>(cipher: &Cipher, path: &Path) -> io::Result<T> {
+    let read = || {
+        let bytes = fs::read(path)?;
+        let intact = bytes.split_last_chunk().filter(|(rest, sum)| checksum(rest).to_le_bytes() == **sum);
+        match intact.and_then(|(rest, _)| rest.split_first()) {
+            Some((&FORMAT_VERSION, sealed)) => decode(&cipher.open(&[FORMAT_VERSION], sealed)?),
+            Some((version, _)) => Err(io::Error::new(
+                ErrorKind::Unsupported,
+                format!("is in format {version}, and this release reads format {FORMAT_VERSION}: upgrade it"),
+            )),
+            None => Err(damage("fails its checksum")),
+        }
+    };
+    read().map_err(|error| at(path, error))
+}
+
+/// Writes a new file. Its directory is not synced.
+pub fn write(cipher: &Cipher, path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let mut bytes = vec![FORMAT_VERSION];
+    bytes.extend(cipher.seal(&[FORMAT_VERSION], &encode(value)));
+    bytes.extend(checksum(&bytes).to_le_bytes());
+    write_synced(path, &bytes)
+}
+
+pub fn replace(cipher: &Cipher, path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let next = path.with_extension("next");
+    write(cipher, &next, value)?;
+    rename(&next, path)
+}
+
+pub fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::create(path).map_err(|error| at(path, error))?;
+    file.write_all(bytes)?;
+    file.sync_data()
+}
+
+pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    fs::rename(from, to).map_err(|error| at(from, error))?;
+    sync_dir(to.parent().expect("a path under the data directory"))
+}
+
+pub fn sync_dir(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}
+
+pub fn empty_dir(dir: &Path) -> io::Result<()> {
+    unless_missing(fs::remove_dir_all(dir))?;
+    fs::create_dir(dir)
+}
+
+pub fn unless_missing(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+/// The names in a directory that are numbers, in order.
+pub fn numbered(dir: &Path) -> io::Result<Vec<u64>> {
+    let mut numbers = Vec::new();
+    for file in fs::read_dir(dir).map_err(|error| at(dir, error))? {
+        numbers.extend(file?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}

@@ -1,0 +1,230 @@
+//! A node's disk: its directories, the threads that wait for it, and whether it works.
+
+pub mod files;
+mod pool;
+mod seal;
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+pub use pool::Pool;
+pub use seal::Cipher;
+use tokio::sync::watch;
+
+use crate::{Config, GroupId, NodeId};
+
+/// With less free space than this, the disk counts as full.
+const RESERVE_BYTES: u64 = 16 << 20;
+
+pub struct Disk {
+    root: PathBuf,
+    mark_dir: PathBuf,
+    lock: File,
+    pub cipher: Cipher,
+    /// Writes that an acknowledgement waits for.
+    pub syncs: Pool,
+    /// Reads of the log, and machines that read the disk.
+    pub reads: Pool,
+    /// Checkpoints, snapshots and deletions.
+    pub chores: Pool,
+    /// Bytes of entries that all logs together hold in memory.
+    pub cached_bytes: AtomicUsize,
+    failing: AtomicBool,
+    timeout: Duration,
+}
+
+impl Disk {
+    /// Locks the data directory, and checks that it belongs to this node and this key.
+    pub fn open(config: &Config) -> io::Result<Arc<Self>> {
+        let root = config.data_dir.clone();
+        for dir in [&root.join("groups"), &config.mark_dir] {
+            fs::create_dir_all(dir).map_err(|error| files::at(dir, error))?;
+        }
+        let lock = File::options().create(true).append(true).open(root.join("lock"))?;
+        lock.try_lock().map_err(|error| {
+            io::Error::other(format!("{} is in use by another node: {error}", root.display()))
+        })?;
+        let disk = Self {
+            mark_dir: config.mark_dir.clone(),
+            lock,
+            cipher: Cipher::new(&config.storage_key),
+            syncs: Pool::new("disk-sync", 3)?,
+            reads: Pool::new("disk-read", 2)?,
+            chores: Pool::new("disk-chore", 2)?,
+            cached_bytes: AtomicUsize::new(0),
+            failing: AtomicBool::new(false),
+            timeout: config.timing.disk_timeout,
+            root,
+        };
+        disk.claim(config.node)?;
+        files::empty_dir(&disk.root.join("scratch"))?;
+        Ok(Arc::new(disk))
+    }
+
+    fn claim(&self, node: NodeId) -> io::Result<()> {
+        let path = self.root.join("node");
+        match files::read::<NodeId>(&self.cipher, &path) {
+            Ok(owner) if owner == node => Ok(()),
+            Ok(owner) => {
+                Err(io::Error::other(format!("{} belongs to node {owner}, not {node}", self.root.display())))
+            }
+            // Each replica's own files are checked as well, so nothing is lost by writing this one afresh.
+            Err(error) if files::is_damage(&error) => {
+                files::replace(&self.cipher, &path, &node)?;
+                self.root.parent().filter(|parent| parent.is_dir()).map_or(Ok(()), files::sync_dir)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    pub fn unlock(&self) -> io::Result<()> {
+        self.lock.unlock()
+    }
+
+    pub fn directory_path(&self) -> PathBuf {
+        self.root.join("directory")
+    }
+
+    pub fn group_dir(&self, group: GroupId) -> PathBuf {
+        self.root.join("groups").join(group.to_string())
+    }
+
+    pub fn mark_path(&self, group: GroupId) -> PathBuf {
+        self.mark_dir.join(format!("group-{group}.mark"))
+    }
+
+    pub fn groups(&self) -> io::Result<Vec<GroupId>> {
+        Ok(files::numbered(&self.root.join("groups"))?.into_iter().map(GroupId).collect())
+    }
+
+    /// A new directory to build something in before it is renamed into place.
+    pub fn scratch(&self) -> io::Result<Scratch> {
+        let path = self.root.join("scratch").join(format!("{:016x}", rand::random::<u64>()));
+        fs::create_dir(&path)?;
+        Ok(Scratch { path, chores: self.chores.clone() })
+    }
+
+    /// Makes a directory vanish at once, and frees its space in the background.
+    pub fn discard(&self, dir: &Path) -> io::Result<()> {
+        let scratch = self.scratch();
+        match &scratch {
+            Ok(scratch) => files::rename(dir, &scratch.path),
+            // A full disk has no room even for a directory. Nothing reads a name that is not a number.
+            Err(_) => {
+                let aside = dir.with_extension("deleted");
+                fs::rename(dir, &aside).and_then(|()| fs::remove_dir_all(aside))
+            }
+        }
+    }
+
+    pub fn healthy(&self) -> bool {
+        !self.failing.load(Relaxed) && self.syncs.longest_running() < self.timeout
+    }
+
+    /// Finds out whether the disk has room and, if it has failed, whether it takes writes again.
+    pub fn examine(&self) {
+        let was_failing = self.failing.load(Relaxed);
+        let result = self.check_room().and_then(|()| if was_failing { self.probe() } else { Ok(()) });
+        match (result, was_failing) {
+            (Err(error), false) => self.fail(&error),
+            (Ok(()), true) => {
+                tracing::info!("the disk works again");
+                self.failing.store(false, Relaxed);
+            }
+            _ => {}
+        }
+    }
+
+    fn check_room(&self) -> io::Result<()> {
+        let space = rustix::fs::statvfs(&self.root)?;
+        if space.f_bavail.saturating_mul(space.f_frsize) < RESERVE_BYTES {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        Ok(())
+    }
+
+    fn probe(&self) -> io::Result<()> {
+        let scratch = self.scratch()?;
+        files::write_synced(&scratch.path.join("probe"), &[1; 64 << 10])
+    }
+
+    pub fn fail(&self, error: &io::Error) {
+        if !self.failing.swap(true, Relaxed) {
+            tracing::error!(%error, "the disk is failing: this node is out of service");
+        }
+    }
+}
+
+/// A directory that is deleted when dropped, unless it was renamed away.
+pub struct Scratch {
+    pub path: PathBuf,
+    chores: Pool,
+}
+
+impl Scratch {
+    pub fn publish(self, to: &Path) -> io::Result<()> {
+        files::sync_dir(&self.path)?;
+        files::rename(&self.path, to)
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        let path = std::mem::take(&mut self.path);
+        // Whatever this leaves behind goes at the next start.
+        self.chores.spawn(move || drop(fs::remove_dir_all(path)));
+    }
+}
+
+/// Why a replica cannot go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// What it stored is gone or wrong. It is rebuilt from the others, under a new identity.
+    Damage,
+    /// An operation failed. It is opened again once the disk works.
+    Failure,
+}
+
+/// Where the parts of one replica report the first error that stops it.
+#[derive(Clone)]
+pub struct Alarm {
+    group: GroupId,
+    disk: Arc<Disk>,
+    fault: watch::Sender<Option<Fault>>,
+}
+
+impl Alarm {
+    pub fn new(group: GroupId, disk: Arc<Disk>) -> Self {
+        Self { group, disk, fault: watch::Sender::new(None) }
+    }
+
+    pub fn raise(&self, error: &io::Error) -> Fault {
+        let fault = if files::is_damage(error) { Fault::Damage } else { Fault::Failure };
+        if self.fault.send_if_modified(|first| first.is_none() && first.replace(fault).is_none()) {
+            tracing::error!(group = %self.group, %error, ?fault, "a replica stops");
+            if fault == Fault::Failure {
+                self.disk.fail(error);
+            }
+        }
+        fault
+    }
+
+    pub fn check<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        result.inspect_err(|error| _ = self.raise(error))
+    }
+
+    /// Ignores the errors that closing a replica causes, and returns the fault that came before.
+    pub fn silence(&self) -> Fault {
+        let mut fault = Fault::Failure;
+        self.fault.send_modify(|first| fault = *first.get_or_insert(Fault::Failure));
+        fault
+    }
+
+    pub async fn raised(&self) {
+        _ = self.fault.subscribe().wait_for(Option::is_some).await;
+    }
+}

@@ -1,0 +1,47 @@
+//! Encryption at rest.
+//!
+//! A busy node seals more messages in a month than one AES-GCM key may take with random nonces. So each message
+//! draws 24 random bytes: half derive a key of its own, and half are the nonce.
+
+use std::io;
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::hmac;
+
+const RANDOM_BYTES: usize = 2 * NONCE_LEN;
+
+pub struct Cipher(hmac::Key);
+
+impl Cipher {
+    pub fn new(key: &[u8; 32]) -> Self {
+        Self(hmac::Key::new(hmac::HMAC_SHA256, key))
+    }
+
+    /// `context` is authenticated, so a sealed message cannot be moved elsewhere.
+    pub fn seal(&self, context: &[u8], plain: &[u8]) -> Vec<u8> {
+        let random: [u8; RANDOM_BYTES] = rand::random();
+        let (key, nonce) = self.derive(&random);
+        let mut sealed = Vec::with_capacity(plain.len() + AES_256_GCM.tag_len() + RANDOM_BYTES);
+        sealed.extend_from_slice(plain);
+        key.seal_in_place_append_tag(nonce, Aad::from(context), &mut sealed).expect("far below GCM's limit");
+        sealed.extend_from_slice(&random);
+        sealed
+    }
+
+    /// Callers verify a checksum first, so a failure here means the wrong key, not damage.
+    pub fn open(&self, context: &[u8], sealed: &[u8]) -> io::Result<Vec<u8>> {
+        let wrong = || io::Error::new(io::ErrorKind::InvalidInput, "was written under another storage key");
+        let (message, random) = sealed.split_last_chunk().ok_or_else(wrong)?;
+        let (key, nonce) = self.derive(random);
+        let mut plain = message.to_vec();
+        let len = key.open_in_place(nonce, Aad::from(context), &mut plain).map_err(|_| wrong())?.len();
+        plain.truncate(len);
+        Ok(plain)
+    }
+
+    fn derive(&self, random: &[u8; RANDOM_BYTES]) -> (LessSafeKey, Nonce) {
+        let (salt, nonce) = random.split_at(NONCE_LEN);
+        let key = UnboundKey::new(&AES_256_GCM, hmac::sign(&self.0, salt).as_ref()).expect("32 bytes");
+        (LessSafeKey::new(key), Nonce::try_assume_unique_for_key(nonce).expect("12 bytes"))
+    }
+}

@@ -1,0 +1,165 @@
+//! The handle on one node.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+
+use crate::disk::{Disk, files};
+use crate::message::{self, Refusal, Request};
+use crate::node::Node;
+use crate::route::{self, Errand};
+use crate::{Config, Directory, Entry, Error, GroupId, MAX_ENTRY_BYTES, Machines, NodeId, ReplicaStatus};
+use crate::{net, pulse, rescue, serve};
+
+/// One node of a cluster. Clones are cheap, and share it. It runs until [`Host::shutdown`].
+#[derive(Clone)]
+pub struct Host {
+    node: Arc<Node>,
+    tasks: Arc<tokio::sync::Mutex<Vec<JoinHandle<()>>>>,
+}
+
+impl Host {
+    /// Locks the data directory and opens the replicas in it. Does not wait for other nodes.
+    ///
+    /// A damaged replica does not stop the start: its group rebuilds it. A wrong key or a newer format does.
+    pub async fn start(config: Config, machines: Arc<dyn Machines>) -> io::Result<Host> {
+        let (address, disk) = (config.listen, Disk::open(&config)?);
+        let node = Node::new(config, machines, disk.clone())?;
+        let unbound =
+            |error: io::Error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"));
+        let listener = TcpListener::bind(address).await.map_err(unbound)?;
+        if let Ok(directory) = files::read(&disk.cipher, &disk.directory_path()) {
+            node.set_directory(directory);
+        }
+        // Every replica has its slot before the first request is taken, so none is mistaken for empty.
+        let opened = join_all(disk.groups()?.into_iter().map(|group| node.launch(group)));
+        let server = node.clone();
+        let handler = Arc::new(move |request| serve::answer(server.clone(), request).boxed());
+        let listen =
+            node.stop.clone().run_until_cancelled_owned(net::listen(node.net.clone(), listener, handler));
+        let tasks = vec![tokio::spawn(listen.map(drop)), tokio::spawn(pulse::run(node.clone()))];
+        let host = Host { node, tasks: Arc::new(tasks.into()) };
+        if let Some(misuse) = opened.await.into_iter().filter_map(Result::err).find(files::is_misuse) {
+            host.shutdown().await;
+            return Err(misuse);
+        }
+        Ok(host)
+    }
+
+    /// Makes this node the sole voter of a new group. Call it only on a one-time order: founding a group twice
+    /// gives it two histories. Fails with `AlreadyExists` if this node has a replica of it.
+    pub async fn found(&self, group: GroupId) -> io::Result<()> {
+        let node = self.node.clone();
+        let found = async move {
+            let _lifecycle = node.lifecycle.lock().await;
+            if node.groups().contains(&group) {
+                return Err(io::Error::new(
+                    io::ErrorKind::AlreadyExists,
+                    format!("group {group} exists already"),
+                ));
+            }
+            let (disk, id) = (node.disk.clone(), node.id);
+            node.disk.reads.run(move || rescue::found(disk, group, id)).await?;
+            node.launch(group).await
+        };
+        // A caller who gives up must not leave a replica on disk that is not running.
+        tokio::spawn(found).await?
+    }
+
+    /// Ignores a version older than the one that this node has.
+    pub fn set_directory(&self, directory: Directory) {
+        self.node.set_directory(directory);
+    }
+
+    pub fn directory(&self) -> Arc<Directory> {
+        self.node.directory()
+    }
+
+    /// Appends an entry, from any node, and returns the machine's reply once a majority has synced it.
+    ///
+    /// Until `timeout` it keeps looking for the leader, stepping around nodes that are down or silent. It never
+    /// proposes again after an attempt whose outcome is unknown. Dropping the future leaves the outcome unknown.
+    pub async fn propose(&self, group: GroupId, entry: Entry, timeout: Duration) -> Result<Bytes, Error> {
+        check_size(entry.size_bytes())?;
+        route::run(&self.node, group, Errand::Propose(entry), timeout).await
+    }
+
+    /// Queries the leader's machine, from any node. The answer reflects every entry committed before the call.
+    pub async fn read(&self, group: GroupId, query: Bytes, timeout: Duration) -> Result<Bytes, Error> {
+        check_size(query.len())?;
+        route::run(&self.node, group, Errand::Read(query), timeout).await
+    }
+
+    /// Queries this node's replica. Its state may be stale, and after a restart may be older than it was.
+    pub async fn peek(&self, group: GroupId, query: Bytes) -> Result<Bytes, Error> {
+        let replica = self.node.replica(group).map_err(refused)?;
+        replica.applier.query(query).await.map_err(refused)
+    }
+
+    /// An applied entry of this node's replica, or `None` if Raft itself wrote that one.
+    pub async fn entry(&self, group: GroupId, index: u64) -> io::Result<Option<Entry>> {
+        self.node.replica(group).map_err(io::Error::other)?.entry(index).await
+    }
+
+    /// The groups that this node leads with a quorum, having applied its term's first entry.
+    pub fn leading(&self) -> watch::Receiver<BTreeSet<GroupId>> {
+        self.node.leading.subscribe()
+    }
+
+    pub fn replicas(&self) -> Vec<ReplicaStatus> {
+        self.node.groups().into_iter().map(|group| self.node.status(group)).collect()
+    }
+
+    /// A node's wall clock.
+    pub async fn clock_of(&self, node: NodeId, timeout: Duration) -> Result<SystemTime, Error> {
+        if node == self.node.id {
+            return Ok(SystemTime::now());
+        }
+        let clock = tokio::time::timeout(timeout, message::call(&self.node.net, node, &Request::Clock)).await;
+        clock.unwrap_or(Err(Refusal::NotSent)).map_err(refused)
+    }
+
+    /// False while the disk is failing, full or hung.
+    pub fn healthy(&self) -> bool {
+        self.node.disk.healthy()
+    }
+
+    /// Hands over leaderships, stops, and unlocks the data directory. It does not outwait a hung disk.
+    pub async fn shutdown(&self) {
+        let (node, mut tasks) = (&self.node, self.tasks.lock().await);
+        if tasks.is_empty() {
+            return;
+        }
+        join_all(node.open_replicas().iter().map(|replica| replica.step_down())).await;
+        node.stop.cancel();
+        join_all(tasks.drain(..)).await;
+        let close = async {
+            let _lifecycle = node.lifecycle.lock().await;
+            join_all(node.groups().into_iter().map(|group| node.halt(group))).await;
+            pulse::save_directory(node).await;
+            node.disk.unlock()
+        };
+        if !matches!(tokio::time::timeout(2 * node.timing.disk_timeout, close).await, Ok(Ok(()))) {
+            tracing::warn!("stopped without waiting for the disk");
+        }
+    }
+}
+
+fn check_size(bytes: usize) -> Result<(), Error> {
+    if bytes > MAX_ENTRY_BYTES {
+        return Err(Error::Refused(format!("{bytes} bytes is over the limit of {MAX_ENTRY_BYTES}")));
+    }
+    Ok(())
+}
+
+fn refused(cause: impl ToString) -> Error {
+    Error::Refused(cause.to_string())
+}

@@ -1,0 +1,275 @@
+//! One replica's Raft log and vote.
+//!
+//! Writes go through one queue, in order, and whatever appends are waiting share a sync. An append is readable
+//! at once, from memory, and is reported to Raft only when it is synced and the mark is raised. After any failed
+//! write, every later one fails too.
+
+mod adapter;
+mod mark;
+mod record;
+mod segments;
+mod store;
+mod tail;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+pub use adapter::RaftLog;
+use openraft::storage::IOFlushed;
+use openraft::{EntryPayload, LogIdOptionExt};
+use parking_lot::Mutex;
+use record::Codec;
+use segments::Segments;
+pub use store::{Continuity, Meta, Store};
+use tail::Tail;
+use tokio::sync::oneshot;
+
+use crate::disk::{Alarm, Disk};
+use crate::raft::{LogEntry, LogId, StoredMembership, Types, Vote, weight};
+
+/// An append waits for the disk while more than this is queued.
+const QUEUE_BYTES: usize = 64 << 20;
+
+pub struct Log {
+    disk: Arc<Disk>,
+    alarm: Alarm,
+    salt: u64,
+    segments: Arc<Segments>,
+    state: Mutex<State>,
+    /// `None` once a write has failed or the log is closed.
+    store: Mutex<Option<Store>>,
+}
+
+struct State {
+    position: Position,
+    /// The memberships in the log, oldest first, from one that is committed.
+    memberships: Vec<StoredMembership>,
+    tail: Tail,
+    queue: VecDeque<Write>,
+    queued_bytes: usize,
+    /// Whether a job that drains the queue is running or scheduled.
+    draining: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Position {
+    pub vote: Option<Vote>,
+    pub purged: Option<LogId>,
+    pub synced: Option<LogId>,
+    /// The last entry, synced or not.
+    pub last: Option<LogId>,
+}
+
+enum Write {
+    /// Callbacks are cumulative, so the last one speaks for the whole batch.
+    Append(Vec<LogEntry>, IOFlushed<Types>),
+    Other(Box<dyn FnOnce(&Log) + Send>),
+}
+
+impl Log {
+    pub fn new(store: Store, disk: Arc<Disk>, alarm: Alarm) -> Arc<Self> {
+        let Meta { vote, purged, salt, .. } = store.meta;
+        let state = State {
+            position: Position { vote, purged, synced: store.synced, last: store.synced },
+            memberships: Vec::new(),
+            tail: Tail::new(disk.clone(), store.synced.next_index()),
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            draining: false,
+        };
+        let segments = store.segments.clone();
+        Arc::new(Self {
+            disk,
+            alarm,
+            salt,
+            segments,
+            state: Mutex::new(state),
+            store: Mutex::new(Some(store)),
+        })
+    }
+
+    pub fn position(&self) -> Position {
+        self.state.lock().position
+    }
+
+    /// The position together with the newest membership, committed or not.
+    pub fn standing(&self) -> (Position, StoredMembership) {
+        let state = self.state.lock();
+        (state.position, state.memberships.last().cloned().unwrap_or_default())
+    }
+
+    /// Notes a membership that was in the log or a checkpoint before it was opened, or came with a snapshot.
+    pub fn note_membership(&self, membership: StoredMembership) {
+        let memberships = &mut self.state.lock().memberships;
+        let position =
+            memberships.partition_point(|known| known.log_id().index() <= membership.log_id().index());
+        memberships.insert(position, membership);
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.segments.size_bytes()
+    }
+
+    pub async fn append(
+        self: &Arc<Self>,
+        mut entries: Vec<LogEntry>,
+        done: IOFlushed<Types>,
+    ) -> io::Result<()> {
+        let queued_bytes = {
+            let mut state = self.state.lock();
+            for entry in &entries {
+                state.position.last = Some(entry.log_id);
+                state.queued_bytes += weight(entry);
+                state.tail.push(entry.clone());
+                if let EntryPayload::Membership(membership) = &entry.payload {
+                    state.memberships.push(StoredMembership::new(Some(entry.log_id), membership.clone()));
+                }
+            }
+            match state.queue.back_mut() {
+                Some(Write::Append(batch, callback)) => {
+                    batch.append(&mut entries);
+                    *callback = done;
+                }
+                _ => self.enqueue(&mut state, Write::Append(entries, done)),
+            }
+            state.queued_bytes
+        };
+        if queued_bytes > QUEUE_BYTES { self.write(|_| Ok(())).await } else { Ok(()) }
+    }
+
+    pub async fn truncate_after(self: &Arc<Self>, last: Option<LogId>) -> io::Result<()> {
+        self.write(move |store| store.truncate_after(last)).await?;
+        let mut state = self.state.lock();
+        state.position.last = last;
+        state.memberships.retain(|membership| membership.log_id().index() <= last.index());
+        state.tail.keep_only(0..last.next_index());
+        Ok(())
+    }
+
+    /// Takes effect in memory at once. The future resolves when it has on disk, and need not be awaited.
+    pub fn purge(self: &Arc<Self>, upto: LogId) -> impl Future<Output = io::Result<()>> + use<> {
+        let mut state = self.state.lock();
+        state.position.purged = state.position.purged.max(Some(upto));
+        if state.position.last.next_index() <= upto.index + 1 {
+            state.position.last = Some(upto);
+        }
+        state.tail.keep_only(upto.index + 1..u64::MAX);
+        let covered = state.memberships.partition_point(|known| known.log_id().index() <= Some(upto.index));
+        state.memberships.drain(..covered.saturating_sub(1));
+        drop(state);
+        self.write(move |store| store.purge(upto))
+    }
+
+    pub async fn save_vote(self: &Arc<Self>, vote: Vote) -> io::Result<()> {
+        self.write(move |store| store.save(Meta { vote: Some(vote), ..store.meta })).await
+    }
+
+    /// Queues `action` behind every earlier write.
+    pub fn write<T, F>(self: &Arc<Self>, action: F) -> impl Future<Output = io::Result<T>> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&mut Store) -> io::Result<T> + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        let job = move |log: &Log| _ = sender.send(log.with_store(action));
+        self.enqueue(&mut self.state.lock(), Write::Other(Box::new(job)));
+        async { receiver.await.map_err(io::Error::other)? }
+    }
+
+    /// Finishes the queued writes, and refuses later ones.
+    pub async fn close(self: &Arc<Self>) {
+        let (sender, receiver) = oneshot::channel();
+        let job = move |log: &Log| _ = sender.send(log.store.lock().take());
+        self.enqueue(&mut self.state.lock(), Write::Other(Box::new(job)));
+        _ = receiver.await;
+    }
+
+    fn enqueue(self: &Arc<Self>, state: &mut State, write: Write) {
+        state.queue.push_back(write);
+        if !std::mem::replace(&mut state.draining, true) {
+            self.clone().schedule();
+        }
+    }
+
+    /// Each job makes one write and then goes to the back of the pool's queue, so logs take turns.
+    fn schedule(self: Arc<Self>) {
+        self.disk.syncs.clone().spawn(move || {
+            let write = self.state.lock().queue.pop_front().expect("scheduled only with a write waiting");
+            match write {
+                Write::Append(entries, done) => {
+                    let result = self.with_store(|store| store.append(&entries));
+                    self.state.lock().queued_bytes -= entries.iter().map(weight).sum::<usize>();
+                    done.io_completed(result);
+                }
+                Write::Other(job) => job(&self),
+            }
+            let mut state = self.state.lock();
+            state.draining = !state.queue.is_empty();
+            if state.draining {
+                self.clone().schedule();
+            }
+        });
+    }
+
+    fn with_store<T>(&self, action: impl FnOnce(&mut Store) -> io::Result<T>) -> io::Result<T> {
+        let mut slot = self.store.lock();
+        let mut store = slot.take().ok_or_else(|| io::Error::other("the log is closed"))?;
+        let value = self.alarm.check(action(&mut store))?;
+        let mut state = self.state.lock();
+        state.position.vote = store.meta.vote;
+        state.position.synced = store.synced;
+        state.tail.unsynced = store.synced.next_index();
+        state.tail.trim();
+        *slot = Some(store);
+        Ok(value)
+    }
+
+    /// Reads from the start of `range`, stopping soon past `limit_bytes`. Empty only if the log does not hold
+    /// the first entry.
+    pub async fn read(
+        self: &Arc<Self>,
+        mut range: Range<u64>,
+        limit_bytes: usize,
+    ) -> io::Result<Vec<LogEntry>> {
+        {
+            let state = self.state.lock();
+            range.end = range.end.min(state.position.last.next_index());
+            if range.is_empty() || range.start < state.position.purged.next_index() {
+                return Ok(Vec::new());
+            }
+            match state.tail.first_index() {
+                Some(first) if first <= range.start => return Ok(state.tail.get(range, limit_bytes)),
+                Some(first) => range.end = range.end.min(first),
+                None => {}
+            }
+        }
+        let (log, start) = (self.clone(), range.start);
+        let read =
+            move || log.segments.read(Codec { cipher: &log.disk.cipher, salt: log.salt }, range, limit_bytes);
+        let result = self.disk.reads.run(read).await;
+        // An entry that was purged or cut off during the read is not damaged, just gone.
+        let is_gone = |at: Position| !(at.purged.next_index()..at.synced.next_index()).contains(&start);
+        match result {
+            Err(_) if is_gone(self.write(|_| Ok(())).await.map(|()| self.position())?) => Ok(Vec::new()),
+            result => self.alarm.check(result),
+        }
+    }
+
+    pub fn note_applied(&self, index: u64, oldest_needed: Option<u64>) {
+        let tail = &mut self.state.lock().tail;
+        tail.unapplied = index + 1;
+        tail.wanted_by_machine = oldest_needed.unwrap_or(u64::MAX);
+        tail.trim();
+    }
+
+    /// A leader passes the first index that a live follower lacks, and keeps entries in memory for it.
+    pub fn note_followers(&self, wanted: Option<u64>) {
+        let tail = &mut self.state.lock().tail;
+        tail.wanted_by_follower = wanted;
+        tail.trim();
+    }
+}

@@ -1,0 +1,214 @@
+//! A log's files, and where each entry is in them.
+//!
+//! A segment is named for its first index, and ends where the next begins, whatever else its file holds. So
+//! cutting the log back never rewrites a file: it starts a new segment at the cut.
+//!
+//! Only the newest segment is read at start. The offsets in older ones are found when first needed, and few are
+//! kept, so neither restart time nor memory grows with a backlog.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::record::{BLOCK_BYTES, Codec};
+use crate::disk::files::{self, damage};
+use crate::raft::{LogEntry, weight};
+
+const INDEXED_SEGMENTS: usize = 8;
+
+pub struct Segments {
+    dir: PathBuf,
+    table: Mutex<Table>,
+}
+
+#[derive(Default)]
+struct Table {
+    /// Each segment's size in bytes, by first index.
+    sizes: BTreeMap<u64, u64>,
+    /// The offset of each synced entry in the newest segment.
+    newest: Vec<u64>,
+    /// The same for some older segments, the latest used last.
+    older: VecDeque<(u64, Arc<[u64]>)>,
+}
+
+/// The whole batches at the start of a file.
+#[derive(Default)]
+struct Scan {
+    offsets: Vec<u64>,
+    end: u64,
+}
+
+impl Segments {
+    /// Lists the files, and cuts a torn tail off the newest.
+    pub fn open(dir: PathBuf, codec: Codec) -> io::Result<Self> {
+        let segments = Self { dir, table: Mutex::default() };
+        let mut table = Table::default();
+        for first in files::numbered(&segments.dir)? {
+            table.sizes.insert(first, fs::metadata(segments.path(first))?.len());
+        }
+        let (&first, size) = table.sizes.iter_mut().next_back().ok_or_else(|| damage("no log segment"))?;
+        let path = segments.path(first);
+        let file = File::options().read(true).write(true).open(&path)?;
+        let scan = scan(codec, &file, first, true)?;
+        for offset in (scan.end + BLOCK_BYTES..*size).step_by(BLOCK_BYTES as usize) {
+            if codec.header(&file, offset)?.is_some_and(|header| header.opens_batch) {
+                let index = first + scan.offsets.len() as u64;
+                return Err(files::at(&path, damage(format!("synced entries from {index} on are damaged"))));
+            }
+        }
+        if scan.end != *size {
+            tracing::warn!(path = %path.display(), offset = scan.end, "cutting off a torn tail");
+            file.set_len(scan.end)?;
+        }
+        // A process that was killed may have written what it never synced.
+        file.sync_all()?;
+        files::sync_dir(&segments.dir)?;
+        *size = scan.end;
+        table.newest = scan.offsets;
+        *segments.table.lock() = table;
+        Ok(segments)
+    }
+
+    pub fn path(&self, first: u64) -> PathBuf {
+        path_in(&self.dir, first)
+    }
+
+    pub fn first_index(&self) -> u64 {
+        *self.table.lock().sizes.keys().next().expect("a log always has a segment")
+    }
+
+    /// The newest segment's indexes, and its size in bytes.
+    pub fn newest(&self) -> (Range<u64>, u64) {
+        let table = self.table.lock();
+        let (&first, &size) = table.sizes.last_key_value().expect("a log always has a segment");
+        (first..first + table.newest.len() as u64, size)
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.table.lock().sizes.values().sum()
+    }
+
+    pub fn record_batch(&self, offsets: &[u64], end: u64) {
+        let mut table = self.table.lock();
+        table.newest.extend_from_slice(offsets);
+        *table.sizes.values_mut().next_back().expect("a log always has a segment") = end;
+    }
+
+    /// Makes an empty segment the newest, dropping every entry from `first` on. A crash on the way leaves a
+    /// log that this replica once had.
+    pub fn start(&self, first: u64) -> io::Result<()> {
+        let later: Vec<u64> = self.table.lock().sizes.range(first + 1..).map(|(&first, _)| first).collect();
+        for &later in later.iter().rev() {
+            fs::remove_file(self.path(later))?;
+            files::sync_dir(&self.dir)?;
+        }
+        File::create(self.path(first))?.sync_all()?;
+        files::sync_dir(&self.dir)?;
+        let mut table = self.table.lock();
+        let offsets = std::mem::take(&mut table.newest);
+        let previous = *table.sizes.keys().next_back().expect("a log always has a segment");
+        table.remember(previous, offsets.into());
+        table.older.retain(|(older, _)| *older < first);
+        table.sizes.split_off(&first);
+        table.sizes.insert(first, 0);
+        Ok(())
+    }
+
+    /// Forgets the segments that hold nothing from `index` on, and returns their files for deletion.
+    pub fn release_before(&self, index: u64) -> Vec<PathBuf> {
+        let mut table = self.table.lock();
+        let Some((&keep, _)) = table.sizes.range(..=index).next_back() else { return Vec::new() };
+        let kept = table.sizes.split_off(&keep);
+        table.older.retain(|(first, _)| *first >= keep);
+        std::mem::replace(&mut table.sizes, kept).into_keys().map(|first| self.path(first)).collect()
+    }
+
+    /// Reads at least one entry from the start of `range`, and stops at a segment's end or past `limit_bytes`.
+    pub fn read(&self, codec: Codec, range: Range<u64>, limit_bytes: usize) -> io::Result<Vec<LogEntry>> {
+        let missing = || damage(format!("entry {} is damaged or missing", range.start));
+        let (first, end, known) = self.table.lock().locate(&range).ok_or_else(missing)?;
+        let path = self.path(first);
+        let read = || {
+            let file = File::open(&path)?;
+            let offsets = match known {
+                Some(offsets) => offsets,
+                None => {
+                    let all: Arc<[u64]> = scan(codec, &file, first, false)?.offsets.into();
+                    self.table.lock().remember(first, all.clone());
+                    part(&all, first, range.start..end)
+                }
+            };
+            let (mut entries, mut bytes) = (Vec::new(), 0);
+            for (offset, index) in offsets.into_iter().zip(range.start..) {
+                let entry = codec.entry(&file, offset, index)?;
+                bytes += weight(&entry);
+                entries.push(entry);
+                if bytes >= limit_bytes {
+                    break;
+                }
+            }
+            if entries.is_empty() { Err(missing()) } else { Ok(entries) }
+        };
+        read().map_err(|error| files::at(&path, error))
+    }
+}
+
+impl Table {
+    /// The segment in which `range` starts, where the range ends in it, and its offsets if they are known.
+    fn locate(&mut self, range: &Range<u64>) -> Option<(u64, u64, Option<Vec<u64>>)> {
+        let (&first, _) = self.sizes.range(..=range.start).next_back()?;
+        let Some((&next, _)) = self.sizes.range(first + 1..).next() else {
+            return Some((first, range.end, Some(part(&self.newest, first, range.clone()))));
+        };
+        let end = range.end.min(next);
+        let known = self.older.iter().find(|(older, _)| *older == first).map(|(_, offsets)| offsets.clone());
+        let offsets = known.as_ref().map(|offsets| part(offsets, first, range.start..end));
+        if let Some(offsets) = known {
+            self.remember(first, offsets);
+        }
+        Some((first, end, offsets))
+    }
+
+    fn remember(&mut self, first: u64, offsets: Arc<[u64]>) {
+        self.older.retain(|(older, _)| *older != first);
+        if self.older.len() == INDEXED_SEGMENTS {
+            self.older.pop_front();
+        }
+        self.older.push_back((first, offsets));
+    }
+}
+
+pub fn path_in(dir: &Path, first: u64) -> PathBuf {
+    dir.join(format!("{first:020}"))
+}
+
+fn part(offsets: &[u64], first: u64, range: Range<u64>) -> Vec<u64> {
+    offsets
+        .iter()
+        .skip((range.start - first) as usize)
+        .take((range.end - range.start) as usize)
+        .copied()
+        .collect()
+}
+
+fn scan(codec: Codec, file: &File, first: u64, check_contents: bool) -> io::Result<Scan> {
+    let (mut scan, mut batch, mut offset) = (Scan::default(), Vec::new(), 0);
+    while let Some(header) = codec.header(file, offset)? {
+        let expected = first + (scan.offsets.len() + batch.len()) as u64;
+        if header.id.index != expected || check_contents && codec.contents(file, offset, &header)?.is_none() {
+            break;
+        }
+        batch.push(offset);
+        offset = header.next(offset);
+        if header.closes_batch {
+            scan.offsets.append(&mut batch);
+            scan.end = offset;
+        }
+    }
+    Ok(scan)
+}

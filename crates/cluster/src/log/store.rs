@@ -1,0 +1,266 @@
+//! Everything that a replica's log keeps on disk, as blocking calls that are durable when they return.
+
+use std::cell::RefCell;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use openraft::LogIdOptionExt;
+use serde::{Deserialize, Serialize};
+
+use super::mark::Mark;
+use super::record::{BLOCK_BYTES, Codec};
+use super::segments::{self, Segments};
+use crate::GroupId;
+use crate::disk::Disk;
+use crate::disk::files::{self, damage};
+use crate::raft::{LogEntry, LogId, ReplicaId, Vote};
+
+const SEGMENT_BYTES: u64 = 64 << 20;
+const WRITE_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Meta {
+    pub id: ReplicaId,
+    pub salt: u64,
+    pub vote: Option<Vote>,
+    /// The log holds every entry after this one, and a checkpoint holds the state as of it.
+    pub purged: Option<LogId>,
+}
+
+/// How the disk compared with the mark when it was opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Continuity {
+    Proven,
+    /// There is no mark, so the disk may be an old copy.
+    Unknown,
+    /// The disk has lost something that it had synced.
+    Broken,
+}
+
+pub struct Store {
+    disk: Arc<Disk>,
+    group: GroupId,
+    pub meta: Meta,
+    pub segments: Arc<Segments>,
+    pub synced: Option<LogId>,
+    /// The newest segment, open for writing.
+    file: Option<File>,
+    mark: Option<File>,
+}
+
+impl Store {
+    /// Makes an empty replica. It appears whole or not at all, and with a mark, as it has no past.
+    pub fn create(disk: &Disk, group: GroupId, id: ReplicaId) -> io::Result<()> {
+        let scratch = disk.scratch()?;
+        let log_dir = scratch.path.join("log");
+        fs::create_dir(&log_dir)?;
+        fs::create_dir(scratch.path.join("checkpoints"))?;
+        File::create(segments::path_in(&log_dir, 0))?;
+        files::sync_dir(&log_dir)?;
+        let meta = Meta { id, salt: rand::random(), vote: None, purged: None };
+        files::write(&disk.cipher, &scratch.path.join("meta"), &meta)?;
+        Mark { id, vote: None, synced: None }.write(&create_mark(disk, group)?)?;
+        scratch.publish(&disk.group_dir(group))
+    }
+
+    pub fn open(disk: Arc<Disk>, group: GroupId) -> io::Result<(Self, Continuity)> {
+        let dir = disk.group_dir(group);
+        let meta: Meta = files::read(&disk.cipher, &dir.join("meta"))?;
+        let segments = Segments::open(dir.join("log"), Codec { cipher: &disk.cipher, salt: meta.salt })?;
+        if segments.first_index() > meta.purged.next_index() {
+            return Err(files::at(&dir, damage("the oldest log segment is missing")));
+        }
+        let segments = Arc::new(segments);
+        let mut store = Self { disk, group, meta, segments, synced: meta.purged, file: None, mark: None };
+        let end = store.segments.newest().0.end;
+        if end > meta.purged.next_index() {
+            store.synced = Some(store.read(end - 1)?.log_id);
+        }
+        store.release_segments()?;
+        let continuity = match Mark::read(&store.disk.mark_path(group)) {
+            None => Continuity::Unknown,
+            Some(mark) if store.has_reached(&mark)? => Continuity::Proven,
+            Some(_) => Continuity::Broken,
+        };
+        Ok((store, continuity))
+    }
+
+    fn has_reached(&self, mark: &Mark) -> io::Result<bool> {
+        let log =
+            mark.synced.map_or(Ok(true), |id| Ok::<_, io::Error>(self.is_purged(id) || self.holds(id)?))?;
+        Ok(log && mark.id == self.meta.id && self.meta.vote >= mark.vote)
+    }
+
+    fn is_purged(&self, id: LogId) -> bool {
+        id.index < self.meta.purged.next_index()
+    }
+
+    /// Whether this very entry is in the log.
+    pub fn holds(&self, id: LogId) -> io::Result<bool> {
+        Ok(!self.is_purged(id) && id.index < self.synced.next_index() && self.read(id.index)?.log_id == id)
+    }
+
+    pub fn read(&self, index: u64) -> io::Result<LogEntry> {
+        Ok(self.segments.read(self.codec(), index..index + 1, 0)?.remove(0))
+    }
+
+    /// Writes consecutive entries as one batch.
+    pub fn append(&mut self, entries: &[LogEntry]) -> io::Result<()> {
+        let Some(last) = entries.last() else { return Ok(()) };
+        assert_eq!(entries[0].log_id.index, self.synced.next_index(), "a log has no gaps");
+        if self.segments.newest().1 >= SEGMENT_BYTES {
+            self.roll()?;
+        }
+        let (indexes, start) = self.segments.newest();
+        let file = match self.file.take() {
+            Some(file) => file,
+            None => open_direct(&self.segments.path(indexes.start))?,
+        };
+        let (offsets, end) = write_batch(self.codec(), &file, start, entries)?;
+        file.sync_data()?;
+        self.file = Some(file);
+        self.segments.record_batch(&offsets, end);
+        self.synced = Some(last.log_id);
+        self.raise_mark()
+    }
+
+    pub fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.synced = last;
+        self.raise_mark()?;
+        self.start_segment()
+    }
+
+    /// Ends the newest segment, so that it can be deleted once a checkpoint covers it.
+    pub fn roll(&mut self) -> io::Result<()> {
+        if self.segments.newest().0.is_empty() { Ok(()) } else { self.start_segment() }
+    }
+
+    fn start_segment(&mut self) -> io::Result<()> {
+        self.file = None;
+        self.segments.start(self.synced.next_index())
+    }
+
+    /// Drops every entry up to `upto`, which a checkpoint must cover. It may be past the log's end.
+    pub fn purge(&mut self, upto: LogId) -> io::Result<()> {
+        if self.is_purged(upto) {
+            return Ok(());
+        }
+        self.save(Meta { purged: Some(upto), ..self.meta })?;
+        if self.synced.next_index() <= upto.index + 1 {
+            self.synced = Some(upto);
+        }
+        self.release_segments()?;
+        self.raise_mark()
+    }
+
+    fn release_segments(&mut self) -> io::Result<()> {
+        let keep = self.meta.purged.next_index();
+        if self.synced == self.meta.purged && self.segments.newest().0 != (keep..keep) {
+            self.start_segment()?;
+        }
+        let paths = self.segments.release_before(keep);
+        if !paths.is_empty() {
+            // Whatever this leaves behind is released again at the next start.
+            self.disk.chores.spawn(move || paths.into_iter().for_each(|path| _ = fs::remove_file(path)));
+        }
+        Ok(())
+    }
+
+    pub fn save(&mut self, meta: Meta) -> io::Result<()> {
+        files::replace(&self.disk.cipher, &self.dir().join("meta"), &meta)?;
+        self.meta = meta;
+        self.raise_mark()
+    }
+
+    /// From now on the mark follows the disk.
+    pub fn start_marking(&mut self) -> io::Result<()> {
+        self.mark = Some(create_mark(&self.disk, self.group)?);
+        self.raise_mark()
+    }
+
+    pub fn remove_mark(&mut self) -> io::Result<()> {
+        self.mark = None;
+        files::unless_missing(fs::remove_file(self.disk.mark_path(self.group)))
+    }
+
+    fn raise_mark(&self) -> io::Result<()> {
+        let mark = Mark { id: self.meta.id, vote: self.meta.vote, synced: self.synced };
+        self.mark.as_ref().map_or(Ok(()), |file| mark.write(file))
+    }
+
+    pub fn dir(&self) -> PathBuf {
+        self.disk.group_dir(self.group)
+    }
+
+    fn codec(&self) -> Codec<'_> {
+        Codec { cipher: &self.disk.cipher, salt: self.meta.salt }
+    }
+}
+
+fn create_mark(disk: &Disk, group: GroupId) -> io::Result<File> {
+    let path = disk.mark_path(group);
+    fs::create_dir_all(path.parent().expect("inside the mark directory"))?;
+    File::options().write(true).create(true).truncate(false).open(path)
+}
+
+/// Appends bypass the page cache where the filesystem allows: they are seldom read back.
+fn open_direct(path: &Path) -> io::Result<File> {
+    #[cfg(target_os = "linux")]
+    match File::options().write(true).custom_flags(rustix::fs::OFlags::DIRECT.bits() as i32).open(path) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+        result => return result,
+    }
+    File::options().write(true).open(path)
+}
+
+/// Returns each record's offset, and the batch's end.
+fn write_batch(codec: Codec, file: &File, start: u64, entries: &[LogEntry]) -> io::Result<(Vec<u64>, u64)> {
+    const BLOCK: usize = BLOCK_BYTES as usize;
+    thread_local!(static MEMORY: RefCell<Vec<u8>> = RefCell::new(vec![0; WRITE_BYTES + BLOCK]));
+    MEMORY.with_borrow_mut(|memory| {
+        let aligned = memory.as_ptr().align_offset(BLOCK);
+        let mut out =
+            Blocks { file, offset: start, buffer: &mut memory[aligned..][..WRITE_BYTES], filled: 0 };
+        let mut offsets = Vec::with_capacity(entries.len());
+        for (position, entry) in entries.iter().enumerate() {
+            offsets.push(out.offset + out.filled as u64);
+            let (header, head, body) = codec.encode(entry, position == 0, position + 1 == entries.len());
+            [&header, &head, body].into_iter().try_for_each(|part| out.put(part))?;
+        }
+        out.put(&[0; BLOCK][..out.filled.next_multiple_of(BLOCK) - out.filled])?;
+        out.flush()?;
+        Ok((offsets, out.offset))
+    })
+}
+
+/// Writes through an aligned buffer, as direct I/O requires.
+struct Blocks<'a> {
+    file: &'a File,
+    offset: u64,
+    buffer: &'a mut [u8],
+    filled: usize,
+}
+
+impl Blocks<'_> {
+    fn put(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            if self.filled == self.buffer.len() {
+                self.flush()?;
+            }
+            let (now, later) = bytes.split_at(bytes.len().min(self.buffer.len() - self.filled));
+            self.buffer[self.filled..][..now.len()].copy_from_slice(now);
+            self.filled += now.len();
+            bytes = later;
+        }
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.write_all_at(&self.buffer[..self.filled], self.offset)?;
+        self.offset += std::mem::take(&mut self.filled) as u64;
+        Ok(())
+    }
+}

@@ -1,0 +1,197 @@
+//! What nodes say to each other. Every reply is a `Result<T, Refusal>`, where the request determines `T`.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::EntryPayload;
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::Manifest;
+use crate::net::{CallError, Class, Net, Packet};
+use crate::raft::{LogEntry, LogId, Membership, ReplicaId, StoredMembership, Types, Vote};
+use crate::{Entry, GroupId, NodeId};
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Answered with a `SystemTime`.
+    Clock,
+    /// Answered with a `Directory`.
+    Directory,
+    /// "I lead these groups." Answered with a `Result<Echo, Refusal>` for each.
+    Beat(Vec<Claim>),
+    /// Answered with the `Standing` of whichever replica of the group the node has.
+    Ask(GroupId),
+    /// Makes an empty learner. Answered with its `ReplicaId`.
+    Enlist(GroupId, Roster),
+    /// The blobs are the entry's head and body. The reply's blob is the machine's.
+    Propose(GroupId, Duration),
+    /// The blob is the query. The reply's blob is the machine's.
+    Read(GroupId, Duration),
+    Raft {
+        group: GroupId,
+        to: ReplicaId,
+        message: RaftMessage,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum RaftMessage {
+    Append(Append),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Transfer(TransferLeaderRequest<Types>),
+    Snapshot { transfer: u64, step: SnapshotStep },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum SnapshotStep {
+    Begin(Manifest),
+    /// The blob continues the machine's state.
+    State,
+    /// The blob continues the manifest's file at this position.
+    File(usize),
+    Install(Vote),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the node has no such replica")]
+    Empty,
+    #[error("the replica cannot take part just now")]
+    Unavailable,
+    #[error("no leader was found")]
+    NotLeader(Option<NodeId>),
+    #[error("the node cannot be reached")]
+    NotSent,
+    /// Nothing was done, and asking again will not help.
+    #[error("{0}")]
+    Failed(String),
+    /// The only refusal after which the request may still take effect.
+    #[error("{0}")]
+    Unknown(String),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Claim {
+    pub group: GroupId,
+    pub to: ReplicaId,
+    pub vote: Vote,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Echo {
+    /// Whether the replica's stored vote is the claimed one.
+    pub follows: bool,
+    /// Whether it could take over: it is recovered, and its disk works.
+    pub fit: bool,
+    pub applied: Option<u64>,
+}
+
+/// Where a replica stands, as a recovering one needs to know it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Standing {
+    pub id: ReplicaId,
+    pub term: u64,
+    /// Its own log's last entry, synced or not.
+    pub last: Option<LogId>,
+    pub membership: StoredMembership,
+    /// Whether it votes or leads. A mere learner's log proves nothing about what was committed.
+    pub counts: bool,
+    pub roster: Roster,
+}
+
+/// A group's voters and learners as of a committed entry.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Roster {
+    pub at: Option<LogId>,
+    pub members: Vec<ReplicaId>,
+}
+
+/// An append without its entries' heads and bodies, which travel as blobs.
+#[derive(Serialize, Deserialize)]
+pub struct Append {
+    pub vote: Vote,
+    previous: Option<LogId>,
+    committed: Option<LogId>,
+    entries: Vec<(LogId, Outline)>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Outline {
+    Blank,
+    Normal,
+    Membership(Membership),
+}
+
+impl Append {
+    pub fn split(request: AppendEntriesRequest<Types>) -> (Self, Vec<Bytes>) {
+        let mut blobs = Vec::with_capacity(2 * request.entries.len());
+        let outline = |entry: LogEntry| match entry.payload {
+            EntryPayload::Blank => (entry.log_id, Outline::Blank),
+            EntryPayload::Membership(membership) => (entry.log_id, Outline::Membership(membership)),
+            EntryPayload::Normal(Entry { head, body }) => {
+                blobs.extend([head, body]);
+                (entry.log_id, Outline::Normal)
+            }
+        };
+        let entries = request.entries.into_iter().map(outline).collect();
+        (
+            Self {
+                vote: request.vote,
+                previous: request.prev_log_id,
+                committed: request.leader_commit,
+                entries,
+            },
+            blobs,
+        )
+    }
+
+    pub fn join(self, blobs: Vec<Bytes>) -> Result<AppendEntriesRequest<Types>, Refusal> {
+        let mut blobs = blobs.into_iter();
+        let fill = |(log_id, outline)| {
+            let payload = match outline {
+                Outline::Blank => EntryPayload::Blank,
+                Outline::Membership(membership) => EntryPayload::Membership(membership),
+                Outline::Normal => {
+                    EntryPayload::Normal(Entry { head: blob(&mut blobs)?, body: blob(&mut blobs)? })
+                }
+            };
+            Ok(LogEntry { log_id, payload })
+        };
+        let entries = self.entries.into_iter().map(fill).collect::<Result<_, Refusal>>()?;
+        Ok(AppendEntriesRequest {
+            vote: self.vote,
+            prev_log_id: self.previous,
+            entries,
+            leader_commit: self.committed,
+        })
+    }
+}
+
+pub fn blob(blobs: &mut impl Iterator<Item = Bytes>) -> Result<Bytes, Refusal> {
+    blobs.next().ok_or_else(|| Refusal::Failed("a message lacks a part".into()))
+}
+
+pub fn reply<T: Serialize>(result: Result<T, Refusal>) -> Packet {
+    Packet::new(&result, Vec::new())
+}
+
+pub fn decode_reply<T: DeserializeOwned>(reply: &Packet) -> Result<T, Refusal> {
+    postcard::from_bytes(&reply.message).map_err(|error| Refusal::Unknown(format!("a bad reply: {error}")))?
+}
+
+/// A small call on the urgent connection.
+pub async fn call<T: DeserializeOwned>(net: &Net, node: NodeId, request: &Request) -> Result<T, Refusal> {
+    decode_reply(&net.call(node, Class::Urgent, Packet::new(request, Vec::new())).await?)
+}
+
+impl From<CallError> for Refusal {
+    fn from(error: CallError) -> Self {
+        match error {
+            CallError::NotSent => Self::NotSent,
+            CallError::Unanswered => Self::Unknown(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Frames: a call number, an encoded message, and any number of blobs that travel without being copied into it.
+
+use std::io;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use serde::Serialize;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::mpsc;
+
+use crate::disk::files::encode;
+
+const MAX_FRAME_BYTES: usize = 256 << 20;
+const MAX_PARTS: usize = 4096;
+/// Parts smaller than this are gathered, so that they share TLS records and system calls.
+const GATHER_BYTES: usize = 16 << 10;
+
+/// The call number of a frame that only shows that its sender is alive.
+pub const KEEPALIVE: u64 = 0;
+
+#[derive(Default)]
+pub struct Packet {
+    pub message: Bytes,
+    pub blobs: Vec<Bytes>,
+}
+
+impl Packet {
+    pub fn new(message: &impl Serialize, blobs: Vec<Bytes>) -> Self {
+        Self { message: encode(message).into(), blobs }
+    }
+
+    fn parts(&self) -> impl Iterator<Item = &Bytes> {
+        std::iter::once(&self.message).chain(&self.blobs)
+    }
+}
+
+/// Calls `progress` whenever bytes arrive, since a large frame on a slow network takes long.
+pub async fn read(stream: &mut (impl AsyncRead + Unpin), progress: impl Fn()) -> io::Result<(u64, Packet)> {
+    let oversized = || io::Error::other("a frame is too large");
+    let call = stream.read_u64_le().await?;
+    progress();
+    let parts = stream.read_u32_le().await? as usize;
+    if !(1..=MAX_PARTS).contains(&parts) {
+        return Err(oversized());
+    }
+    let mut table = vec![0; 4 * parts];
+    stream.read_exact(&mut table).await?;
+    let lengths = table.chunks(4).map(|mut length| length.get_u32_le() as usize);
+    let total: usize = lengths.clone().sum();
+    if total > MAX_FRAME_BYTES {
+        return Err(oversized());
+    }
+    let mut bytes = BytesMut::with_capacity(total);
+    while bytes.len() < total {
+        let missing = total - bytes.len();
+        if stream.read_buf(&mut (&mut bytes).limit(missing)).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        progress();
+    }
+    let mut bytes = bytes.freeze();
+    let mut parts = lengths.map(|length| bytes.split_to(length));
+    let message = parts.next().expect("at least one part");
+    Ok((call, Packet { message, blobs: parts.collect() }))
+}
+
+/// Writes queued frames until the queue closes, and flushes whenever it is empty.
+pub async fn write_all(
+    stream: &mut (impl AsyncWrite + Unpin),
+    queue: &mut mpsc::Receiver<(u64, Packet)>,
+) -> io::Result<()> {
+    let mut gathered = Vec::new();
+    while let Some((call, packet)) = queue.recv().await {
+        gathered.put_u64_le(call);
+        gathered.put_u32_le(packet.parts().count() as u32);
+        packet.parts().for_each(|part| gathered.put_u32_le(part.len() as u32));
+        for part in packet.parts() {
+            if gathered.len() + part.len() <= GATHER_BYTES {
+                gathered.put_slice(part);
+            } else {
+                stream.write_all_buf(&mut Buf::chain(&gathered[..], &part[..])).await?;
+                gathered.clear();
+            }
+        }
+        if queue.is_empty() || gathered.len() > GATHER_BYTES {
+            stream.write_all(&gathered).await?;
+            gathered.clear();
+            stream.flush().await?;
+        }
+    }
+    Ok(())
+}

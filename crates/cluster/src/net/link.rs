@@ -1,0 +1,148 @@
+//! One outgoing connection, and the calls that wait on it.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio_util::sync::CancellationToken;
+
+use super::frame::{self, Packet};
+use super::tls::Stream;
+
+const QUEUE_FRAMES: usize = 256;
+/// While calls wait, the other end sends something every tick or two. After this many without, no new call is
+/// sent, so its caller knows that it had no effect.
+const SUSPECT_TICKS: u32 = 5;
+const DEAD_TICKS: u32 = 15;
+/// A distant node needs four round trips to connect.
+const DIAL_TICKS: u32 = 30;
+const IDLE_TICKS: u32 = 600;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    #[error("the node cannot be reached")]
+    NotSent,
+    #[error("the node did not answer")]
+    Unanswered,
+}
+
+pub struct Link {
+    queue: mpsc::Sender<(u64, Packet)>,
+    calls: Mutex<Calls>,
+    connected: watch::Sender<bool>,
+    pub closed: CancellationToken,
+    /// Time is counted in ticks, so a pause of this process is not held against the other.
+    silent_ticks: AtomicU32,
+    idle_ticks: AtomicU32,
+}
+
+#[derive(Default)]
+struct Calls {
+    last: u64,
+    waiting: HashMap<u64, oneshot::Sender<Packet>>,
+}
+
+/// Room for one frame on a working connection. Until it is used, nothing has been sent.
+pub struct Slot {
+    link: Arc<Link>,
+    permit: mpsc::OwnedPermit<(u64, Packet)>,
+}
+
+impl Link {
+    pub fn open(
+        dial: impl Future<Output = io::Result<Stream>> + Send + 'static,
+        closed: CancellationToken,
+    ) -> Arc<Self> {
+        let (queue, mut frames) = mpsc::channel(QUEUE_FRAMES);
+        let link = Arc::new(Self {
+            queue,
+            calls: Mutex::default(),
+            connected: watch::Sender::new(false),
+            closed,
+            silent_ticks: AtomicU32::new(0),
+            idle_ticks: AtomicU32::new(0),
+        });
+        let this = link.clone();
+        tokio::spawn(async move {
+            let run = async {
+                let (mut reader, mut writer) = tokio::io::split(Box::pin(dial).await?);
+                this.silent_ticks.store(0, Relaxed);
+                this.connected.send_replace(true);
+                tokio::try_join!(frame::write_all(&mut writer, &mut frames), this.receive(&mut reader))
+            };
+            if let Some(Err(error)) = this.closed.run_until_cancelled(run).await {
+                tracing::debug!(%error, "a connection to another node ended");
+            }
+            this.closed.cancel();
+            this.calls.lock().waiting.clear();
+        });
+        link
+    }
+
+    async fn receive(&self, reader: &mut tokio::io::ReadHalf<Stream>) -> io::Result<()> {
+        loop {
+            let (call, packet) = frame::read(reader, || self.silent_ticks.store(0, Relaxed)).await?;
+            if let Some(caller) = self.calls.lock().waiting.remove(&call) {
+                _ = caller.send(packet);
+            }
+        }
+    }
+
+    pub fn has_connected(&self) -> bool {
+        *self.connected.borrow()
+    }
+
+    /// Whether a closed link never connected, or fell silent.
+    pub fn has_failed(&self) -> bool {
+        !self.has_connected() || self.silent_ticks.load(Relaxed) >= SUSPECT_TICKS
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.has_connected()
+            && !self.closed.is_cancelled()
+            && self.silent_ticks.load(Relaxed) >= SUSPECT_TICKS
+    }
+
+    pub async fn reserve(self: Arc<Self>) -> Result<Slot, CallError> {
+        let permit = async {
+            if !self.has_connected() {
+                _ = self.connected.subscribe().wait_for(|connected| *connected).await;
+            }
+            self.queue.clone().reserve_owned().await.ok()
+        };
+        let permit = self.closed.run_until_cancelled(permit).await.flatten().ok_or(CallError::NotSent)?;
+        Ok(Slot { link: self, permit })
+    }
+
+    pub fn tick(&self) {
+        let calls = self.calls.lock();
+        let (ticks, limit) = match (self.has_connected(), calls.waiting.is_empty()) {
+            (false, _) => (&self.silent_ticks, DIAL_TICKS),
+            (true, false) => (&self.silent_ticks, DEAD_TICKS),
+            (true, true) => (&self.idle_ticks, IDLE_TICKS),
+        };
+        if ticks.fetch_add(1, Relaxed) >= limit {
+            self.closed.cancel();
+        }
+    }
+}
+
+impl Slot {
+    /// Frames leave in the order of these calls, whenever their futures are polled.
+    pub fn send(self, packet: Packet) -> impl Future<Output = Result<Packet, CallError>> + use<> {
+        let mut calls = self.link.calls.lock();
+        let reply = (!self.link.closed.is_cancelled()).then(|| {
+            let (sender, receiver) = oneshot::channel();
+            calls.last += 1;
+            let call = calls.last;
+            calls.waiting.insert(call, sender);
+            self.link.idle_ticks.store(0, Relaxed);
+            self.permit.send((call, packet));
+            receiver
+        });
+        async { reply.ok_or(CallError::NotSent)?.await.map_err(|_| CallError::Unanswered) }
+    }
+}

@@ -1,0 +1,159 @@
+//! Calls between nodes, over mutual TLS.
+//!
+//! Connections open when first needed and close when idle. A failed call says whether it was sent.
+
+mod frame;
+mod link;
+mod server;
+mod tls;
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+pub use frame::Packet;
+use link::Link;
+pub use link::{CallError, Slot};
+use parking_lot::Mutex;
+use server::Inbound;
+pub use server::listen;
+use tls::Tls;
+use tokio_util::sync::CancellationToken;
+
+use crate::{Config, NodeId};
+
+/// Each class has its own connection, so bulk data never delays a vote.
+#[derive(Clone, Copy)]
+pub enum Class {
+    Urgent,
+    Entries,
+    Snapshots,
+}
+
+pub struct Net {
+    tls: Arc<Tls>,
+    peers: Mutex<HashMap<NodeId, Peer>>,
+    addresses: Mutex<HashMap<NodeId, String>>,
+    inbound: Mutex<Vec<Arc<Inbound>>>,
+    seed_links: Mutex<Vec<Arc<Link>>>,
+    stop: CancellationToken,
+}
+
+#[derive(Default)]
+struct Peer {
+    links: [Option<Arc<Link>>; 3],
+    /// The last dial failed. Calls do not wait for the next, which runs in the background.
+    down: bool,
+}
+
+impl Net {
+    pub fn new(config: &Config, stop: CancellationToken) -> io::Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            tls: Arc::new(Tls::new(config)?),
+            peers: Mutex::default(),
+            addresses: Mutex::default(),
+            inbound: Mutex::default(),
+            seed_links: Mutex::default(),
+            stop,
+        }))
+    }
+
+    pub fn set_address(&self, node: NodeId, address: String) {
+        self.addresses.lock().insert(node, address);
+    }
+
+    pub fn knows(&self, node: NodeId) -> bool {
+        self.addresses.lock().contains_key(&node)
+    }
+
+    pub fn known_addresses(&self) -> Vec<String> {
+        self.addresses.lock().values().cloned().collect()
+    }
+
+    fn heard_from(&self, node: NodeId, address: String) {
+        self.set_address(node, address);
+        if let Some(peer) = self.peers.lock().get_mut(&node) {
+            peer.forget_closed_links();
+            peer.down = false;
+        }
+    }
+
+    pub async fn call(&self, node: NodeId, class: Class, packet: Packet) -> Result<Packet, CallError> {
+        self.reserve(node, class).await?.send(packet).await
+    }
+
+    /// Fails at once if the node is known to be down or silent.
+    pub async fn reserve(&self, node: NodeId, class: Class) -> Result<Slot, CallError> {
+        self.link(node, class).ok_or(CallError::NotSent)?.reserve().await
+    }
+
+    fn link(&self, node: NodeId, class: Class) -> Option<Arc<Link>> {
+        let mut peers = self.peers.lock();
+        let peer = peers.entry(node).or_default();
+        let link = match &peer.links[class as usize] {
+            // One that failed stays until the next tick, which paces the dials.
+            Some(link) if !link.closed.is_cancelled() || link.has_failed() => link.clone(),
+            _ => {
+                let link = self.dial(self.addresses.lock().get(&node)?.clone(), Some(node));
+                peer.links[class as usize].insert(link).clone()
+            }
+        };
+        let silent =
+            link.is_suspect() || peer.links[Class::Urgent as usize].as_deref().is_some_and(Link::is_suspect);
+        (!silent && (link.has_connected() || !peer.down)).then_some(link)
+    }
+
+    /// One call to whichever node is at `address`.
+    pub async fn call_seed(&self, address: String, packet: Packet) -> Result<Packet, CallError> {
+        let link = self.dial(address, None);
+        self.seed_links.lock().push(link.clone());
+        let _close = link.closed.clone().drop_guard();
+        link.reserve().await?.send(packet).await
+    }
+
+    fn dial(&self, address: String, node: Option<NodeId>) -> Arc<Link> {
+        let tls = self.tls.clone();
+        let dial = async move { tls.connect(&address, node).await.inspect_err(warn_if_misconfigured) };
+        Link::open(dial, self.stop.child_token())
+    }
+
+    pub fn tick(&self) {
+        self.peers.lock().retain(|_, peer| {
+            let was_in_use = peer.links.iter().any(Option::is_some);
+            peer.links.iter().flatten().for_each(|link| link.tick());
+            peer.forget_closed_links();
+            was_in_use || peer.down
+        });
+        self.seed_links.lock().retain(|link| {
+            link.tick();
+            !link.closed.is_cancelled()
+        });
+        self.inbound.lock().retain(|inbound| {
+            inbound.tick();
+            !inbound.closed.is_cancelled()
+        });
+    }
+}
+
+impl Peer {
+    fn forget_closed_links(&mut self) {
+        for slot in &mut self.links {
+            self.down |=
+                slot.take_if(|link| link.closed.is_cancelled()).is_some_and(|link| link.has_failed());
+        }
+        self.down &= !self.links.iter().flatten().any(|link| link.has_connected() && !link.is_suspect());
+    }
+}
+
+/// A node that is down is routine. A bad certificate or a newer protocol needs the operator.
+fn warn_if_misconfigured(error: &io::Error) {
+    use io::ErrorKind::{InvalidData, Other, Unsupported};
+    static LAST: Mutex<Option<std::time::Instant>> = Mutex::new(None);
+    let mut last = LAST.lock();
+    if matches!(error.kind(), InvalidData | Other | Unsupported)
+        && last.is_none_or(|at| at.elapsed().as_secs() >= 10)
+    {
+        *last = Some(std::time::Instant::now());
+        tracing::warn!(%error, "a handshake with another node failed");
+    }
+}

@@ -1,0 +1,119 @@
+//! Incoming connections.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio_util::sync::CancellationToken;
+
+use super::Net;
+use super::frame::{self, KEEPALIVE, Packet};
+use super::tls::Stream;
+
+const HANDSHAKES: usize = 256;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection is not read while this many of its requests are unanswered.
+const REQUESTS: usize = 4096;
+/// Longer than a caller keeps an idle connection, so only those of vanished nodes are closed from this end.
+const ABANDONED_TICKS: u32 = 3000;
+
+/// Answers a request. Each future is first polled in the order in which the requests arrived.
+pub type Handler = Arc<dyn Fn(Packet) -> BoxFuture<'static, Packet> + Send + Sync>;
+
+pub struct Inbound {
+    replies: mpsc::Sender<(u64, Packet)>,
+    pub closed: CancellationToken,
+    /// Whether part of a request has arrived.
+    receiving: AtomicBool,
+    replied: AtomicBool,
+    idle_ticks: AtomicU32,
+}
+
+pub async fn listen(net: Arc<Net>, listener: TcpListener, handler: Handler) {
+    let handshakes = Arc::new(Semaphore::new(HANDSHAKES));
+    loop {
+        let permit = handshakes.clone().acquire_owned().await.expect("never closed");
+        match listener.accept().await {
+            Ok((socket, _)) => {
+                let closed = net.stop.child_token();
+                let serve = serve(net.clone(), socket, permit, handler.clone(), closed.clone());
+                tokio::spawn(async move {
+                    if let Some(Err(error)) = closed.run_until_cancelled(serve).await {
+                        tracing::debug!(%error, "a connection from another node ended");
+                    }
+                    closed.cancel();
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection from another node");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn serve(
+    net: Arc<Net>,
+    socket: TcpStream,
+    handshake: OwnedSemaphorePermit,
+    handler: Handler,
+    closed: CancellationToken,
+) -> io::Result<()> {
+    let accepted = tokio::time::timeout(HANDSHAKE_TIMEOUT, Box::pin(net.tls.accept(socket))).await?;
+    let (stream, peer, address) = accepted.inspect_err(super::warn_if_misconfigured)?;
+    drop(handshake);
+    net.heard_from(peer, address);
+    let (replies, mut frames) = mpsc::channel(REQUESTS);
+    let inbound = Arc::new(Inbound {
+        replies,
+        closed,
+        receiving: AtomicBool::new(false),
+        replied: AtomicBool::new(false),
+        idle_ticks: AtomicU32::new(0),
+    });
+    net.inbound.lock().push(inbound.clone());
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    // Polling the writer second lets it send, without another wake-up, the replies that were ready at once.
+    tokio::try_join!(biased; inbound.receive(&mut reader, handler), frame::write_all(&mut writer, &mut frames))?;
+    Ok(())
+}
+
+impl Inbound {
+    async fn receive(
+        self: &Arc<Self>,
+        reader: &mut tokio::io::ReadHalf<Stream>,
+        handler: Handler,
+    ) -> io::Result<()> {
+        loop {
+            let (call, request) = frame::read(reader, || self.receiving.store(true, Relaxed)).await?;
+            let slot = self.replies.clone().reserve_owned().await.map_err(io::Error::other)?;
+            self.receiving.store(false, Relaxed);
+            self.idle_ticks.store(0, Relaxed);
+            let (answer, this) = (handler(request), self.clone());
+            let mut reply = Box::pin(async move {
+                slot.send((call, answer.await));
+                this.replied.store(true, Relaxed);
+            });
+            // The first poll hands an append to its group, which keeps a leader's appends in order.
+            if futures::poll!(tokio::task::unconstrained(&mut reply)).is_pending() {
+                tokio::spawn(reply);
+            }
+        }
+    }
+
+    /// Tells a caller who is waiting that this node is alive.
+    pub fn tick(&self) {
+        let owes_reply = self.receiving.load(Relaxed) || self.replies.capacity() < REQUESTS;
+        if !self.replied.swap(false, Relaxed) && owes_reply {
+            _ = self.replies.try_send((KEEPALIVE, Packet::default()));
+        }
+        if self.idle_ticks.fetch_add(1, Relaxed) >= ABANDONED_TICKS && self.replies.capacity() + 1 >= REQUESTS
+        {
+            self.closed.cancel();
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Opening a connection between two nodes.
+//!
+//! Each end first states its protocol version and node ID in the clear. The TLS handshake then proves the ID: the
+//! certificate must come from the operator's authority and hold that node's name. Last, the caller sends the
+//! address at which it can be reached.
+
+use std::io;
+use std::sync::Arc;
+
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::{Config, NodeId, node_name};
+
+const MAGIC: [u8; 8] = *b"splitsum";
+const PROTOCOL_VERSION: u32 = 1;
+/// `rustls` reads 4 KB at a time, so the socket is read through a buffer.
+const READ_BUFFER_BYTES: usize = 64 << 10;
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
+
+pub type Stream = TlsStream<BufReader<TcpStream>>;
+
+pub struct Tls {
+    node: NodeId,
+    address: String,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    pub fn new(config: &Config) -> io::Result<Self> {
+        Self::build(config).map_err(|error| {
+            let message = format!("the certificates or key of node {} are unusable: {error}", config.node);
+            io::Error::new(io::ErrorKind::InvalidInput, message)
+        })
+    }
+
+    fn build(config: &Config) -> Result<Self, Box<dyn std::error::Error>> {
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![kx_group::X25519MLKEM768],
+            ..default_provider()
+        });
+        let mut roots = RootCertStore::empty();
+        for authority in CertificateDer::pem_slice_iter(config.ca_pem.as_bytes()) {
+            roots.add(authority?)?;
+        }
+        let roots = Arc::new(roots);
+        let chain =
+            CertificateDer::pem_slice_iter(config.cert_pem.as_bytes()).collect::<Result<Vec<_>, _>>()?;
+        check_name(Some(&chain), config.node)?;
+        let key = PrivateKeyDer::from_pem_slice(config.key_pem.as_bytes())?;
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        server.send_tls13_tickets = 0;
+        let client = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)?;
+        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        Ok(Self { node: config.node, address: config.address.clone(), connector, acceptor })
+    }
+
+    /// `expected` is `None` for a seed, which may be any node.
+    pub async fn connect(&self, address: &str, expected: Option<NodeId>) -> io::Result<Stream> {
+        let (socket, peer) = self.introduce(TcpStream::connect(address).await?).await?;
+        if expected.is_some_and(|expected| expected != peer) {
+            return Err(io::Error::other(format!("{address} is node {peer}")));
+        }
+        let mut stream = self.connector.connect(server_name(peer), socket).await?;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+        stream.write_u16_le(self.address.len() as u16).await?;
+        stream.write_all(self.address.as_bytes()).await?;
+        stream.flush().await?;
+        // In TLS 1.3 a client learns only from the first reply whether its certificate was accepted.
+        stream.read_u8().await?;
+        Ok(stream.into())
+    }
+
+    /// Also returns who the caller is, and its address.
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, NodeId, String)> {
+        let (socket, peer) = self.introduce(socket).await?;
+        let mut stream = self.acceptor.accept(socket).await?;
+        check_name(stream.get_ref().1.peer_certificates(), peer).map_err(io::Error::other)?;
+        let mut address = vec![0; stream.read_u16_le().await?.into()];
+        stream.read_exact(&mut address).await?;
+        stream.write_u8(0).await?;
+        stream.flush().await?;
+        Ok((stream.into(), peer, String::from_utf8(address).map_err(io::Error::other)?))
+    }
+
+    async fn introduce(&self, socket: TcpStream) -> io::Result<(BufReader<TcpStream>, NodeId)> {
+        socket.set_nodelay(true)?;
+        let mut socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
+        socket
+            .write_all(&[&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &self.node.0.to_le_bytes()].concat())
+            .await?;
+        if socket.read_u64().await?.to_be_bytes() != MAGIC {
+            return Err(io::Error::other("the other end is not a splitsum node"));
+        }
+        let version = socket.read_u32_le().await?;
+        if version != PROTOCOL_VERSION {
+            let message =
+                format!("the other node speaks protocol {version}, and this one {PROTOCOL_VERSION}");
+            return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+        }
+        let peer = NodeId(socket.read_u32_le().await?);
+        Ok((socket, peer))
+    }
+}
+
+fn server_name(node: NodeId) -> ServerName<'static> {
+    node_name(node).try_into().expect("a valid DNS name")
+}
+
+fn check_name(chain: Option<&[CertificateDer]>, node: NodeId) -> Result<(), rustls::Error> {
+    let leaf = chain.and_then(<[_]>::first).ok_or(rustls::Error::NoCertificatesPresented)?;
+    rustls::client::verify_server_name(&ParsedCertificate::try_from(leaf)?, &server_name(node))
+}

@@ -1,0 +1,274 @@
+//! What a node's tasks share, and the life of its replicas: made, opened, reopened after a fault, deleted.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::{fs, io};
+
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Notify, oneshot, watch};
+use tokio_util::sync::CancellationToken;
+
+use crate::disk::{Alarm, Disk, Fault, files};
+use crate::log::Store;
+use crate::message::{self, Refusal, Request, Roster, Standing};
+use crate::net::Net;
+use crate::raft::ReplicaId;
+use crate::replica::{Exit, Replica};
+use crate::{Config, Directory, GroupId, Machines, NodeId, ReplicaStatus, Timing};
+
+pub struct Node {
+    pub id: NodeId,
+    pub seeds: Vec<String>,
+    pub timing: Timing,
+    pub disk: Arc<Disk>,
+    pub net: Arc<Net>,
+    pub machines: Arc<dyn Machines>,
+    pub leading: watch::Sender<BTreeSet<GroupId>>,
+    /// Where each group's leader was last found.
+    pub routes: Mutex<HashMap<GroupId, NodeId>>,
+    pub new_term: Arc<Notify>,
+    pub directory_changed: Notify,
+    pub directory_wanted: Notify,
+    pub saving_directory: Arc<tokio::sync::Mutex<()>>,
+    pub stop: CancellationToken,
+    directory: RwLock<Arc<Directory>>,
+    slots: RwLock<BTreeMap<GroupId, Slot>>,
+    /// Held while a replica is made or deleted.
+    pub lifecycle: tokio::sync::Mutex<()>,
+}
+
+/// A group that has a directory on this node's disk.
+struct Slot {
+    state: State,
+    stop: CancellationToken,
+    stopped: CancellationToken,
+}
+
+#[derive(Clone)]
+enum State {
+    Open(Arc<Replica>),
+    /// Opening, or waiting for the disk. It must not be taken for empty.
+    Closed,
+    /// It answers "empty". Its files stay until a leader orders it rebuilt, as they may be the last copy.
+    Damaged,
+}
+
+impl Node {
+    pub fn new(config: Config, machines: Arc<dyn Machines>, disk: Arc<Disk>) -> io::Result<Arc<Self>> {
+        let stop = CancellationToken::new();
+        Ok(Arc::new(Self {
+            net: Net::new(&config, stop.clone())?,
+            id: config.node,
+            seeds: config.seeds,
+            timing: config.timing,
+            disk,
+            machines,
+            leading: watch::Sender::default(),
+            routes: Mutex::default(),
+            new_term: Arc::default(),
+            directory_changed: Notify::new(),
+            directory_wanted: Notify::new(),
+            saving_directory: Arc::default(),
+            stop,
+            directory: RwLock::default(),
+            slots: RwLock::default(),
+            lifecycle: tokio::sync::Mutex::default(),
+        }))
+    }
+
+    pub fn directory(&self) -> Arc<Directory> {
+        self.directory.read().clone()
+    }
+
+    pub fn set_directory(&self, new: Directory) {
+        let mut current = self.directory.write();
+        if new.version < current.version || new == **current {
+            return;
+        }
+        for (node, address) in
+            new.nodes.iter().filter(|(node, address)| current.nodes.get(node) != Some(address))
+        {
+            self.net.set_address(*node, address.clone());
+        }
+        *current = Arc::new(new);
+        drop(current);
+        self.directory_changed.notify_one();
+        self.open_replicas().iter().for_each(|replica| replica.nudge.notify_one());
+    }
+
+    /// Asks other nodes for their directories, in the background.
+    pub fn seek_directory(&self) {
+        self.directory_wanted.notify_one();
+    }
+
+    pub fn replica(&self, group: GroupId) -> Result<Arc<Replica>, Refusal> {
+        match self.state(group) {
+            Some(State::Open(replica)) => Ok(replica),
+            Some(State::Closed) => Err(Refusal::Unavailable),
+            Some(State::Damaged) | None => Err(Refusal::Empty),
+        }
+    }
+
+    pub fn replica_named(&self, group: GroupId, id: ReplicaId) -> Result<Arc<Replica>, Refusal> {
+        Some(self.replica(group)?).filter(|replica| replica.id == id).ok_or(Refusal::Empty)
+    }
+
+    pub fn groups(&self) -> Vec<GroupId> {
+        self.slots.read().keys().copied().collect()
+    }
+
+    pub fn open_replicas(&self) -> Vec<Arc<Replica>> {
+        let open =
+            |slot: &Slot| if let State::Open(replica) = &slot.state { Some(replica.clone()) } else { None };
+        self.slots.read().values().filter_map(open).collect()
+    }
+
+    pub fn status(&self, group: GroupId) -> ReplicaStatus {
+        let (voters, recovering) = (Vec::new(), true);
+        let closed =
+            ReplicaStatus { group, leader: None, voters, term: 0, applied: 0, log_bytes: 0, recovering };
+        self.replica(group).map_or(closed, |replica| replica.status())
+    }
+
+    fn state(&self, group: GroupId) -> Option<State> {
+        self.slots.read().get(&group).map(|slot| slot.state.clone())
+    }
+
+    fn set_state(&self, group: GroupId, state: State) {
+        self.slots.write().get_mut(&group).expect("a slot outlives its task").state = state;
+    }
+
+    /// Runs the replica that is on disk. The future resolves to how the first attempt to open it went.
+    pub fn launch(self: &Arc<Self>, group: GroupId) -> impl Future<Output = io::Result<()>> + use<> {
+        let (stop, stopped) = (self.stop.child_token(), CancellationToken::new());
+        let finished = stopped.clone().drop_guard();
+        self.slots.write().insert(group, Slot { state: State::Closed, stop: stop.clone(), stopped });
+        let (node, (opened, first_attempt)) = (self.clone(), oneshot::channel());
+        tokio::spawn(async move {
+            let is_removed = node.supervise(group, &stop, opened).await;
+            drop(finished);
+            if is_removed {
+                let _lifecycle = node.lifecycle.lock().await;
+                if !stop.is_cancelled() {
+                    _ = node.delete(group).await;
+                }
+            }
+        });
+        async { first_attempt.await.map_err(io::Error::other)? }
+    }
+
+    /// Returns whether the replica is to be deleted.
+    async fn supervise(
+        self: &Arc<Self>,
+        group: GroupId,
+        stop: &CancellationToken,
+        opened: oneshot::Sender<io::Result<()>>,
+    ) -> bool {
+        let mut opened = Some(opened);
+        while !stop.is_cancelled() {
+            let alarm = Alarm::new(group, self.disk.clone());
+            let replica = alarm.check(Box::pin(Replica::open(self, group, alarm.clone())).await);
+            if let Ok(replica) = &replica {
+                self.set_state(group, State::Open(replica.clone()));
+            }
+            let (replica, result) =
+                replica.map_or_else(|error| (None, Err(error)), |open| (Some(open), Ok(())));
+            opened.take().map(|opened| opened.send(result));
+            let exit = match replica {
+                Some(replica) => {
+                    let exit = stop.run_until_cancelled(Box::pin(replica.run(self))).await;
+                    self.set_state(group, State::Closed);
+                    replica.close().await;
+                    if matches!(exit, Some(Exit::Fault(Fault::Damage))) {
+                        // It is about to answer "empty", so it may never again start without a recovery.
+                        _ = fs::remove_file(self.disk.mark_path(group));
+                    }
+                    exit
+                }
+                None => Some(Exit::Fault(alarm.silence())),
+            };
+            match exit {
+                None | Some(Exit::Restart) => {}
+                Some(Exit::Removed) => return true,
+                Some(Exit::Fault(Fault::Failure)) => _ = stop.run_until_cancelled(self.wait_for_disk()).await,
+                Some(Exit::Fault(Fault::Damage)) => {
+                    self.set_state(group, State::Damaged);
+                    return stop.run_until_cancelled(self.wait_until_replaced(group)).await.is_some();
+                }
+            }
+        }
+        false
+    }
+
+    async fn wait_for_disk(&self) {
+        loop {
+            tokio::time::sleep(10 * self.timing.tick).await;
+            if self.disk.healthy() {
+                return;
+            }
+        }
+    }
+
+    /// Returns once the group has gone on without any replica on this node.
+    async fn wait_until_replaced(&self, group: GroupId) {
+        loop {
+            tokio::time::sleep(20 * self.timing.tick).await;
+            let directory = self.directory();
+            let wanted = directory.wanted(group);
+            let Some(&other) = wanted.first().filter(|_| !wanted.contains(&self.id)) else { continue };
+            if let Ok(Standing { roster, .. }) = message::call(&self.net, other, &Request::Ask(group)).await
+                && roster.members.len() >= wanted.len()
+                && roster.members.iter().all(|member| wanted.contains(&member.node))
+            {
+                return;
+            }
+        }
+    }
+
+    /// Makes an empty learner on a leader's order, in place of a replica that is damaged or no longer a member.
+    pub async fn enlist(self: &Arc<Self>, group: GroupId, roster: Roster) -> Result<ReplicaId, Refusal> {
+        let _lifecycle = self.lifecycle.lock().await;
+        let may_replace = match self.state(group) {
+            None | Some(State::Damaged) => true,
+            Some(State::Open(replica)) => replica.is_removed_by(&roster),
+            Some(State::Closed) => false,
+        };
+        if !may_replace
+            || !self.disk.healthy()
+            || self.stop.is_cancelled()
+            || self.directory().retired.contains(&group)
+        {
+            return Err(Refusal::Unavailable);
+        }
+        let (id, disk) = (ReplicaId::fresh(self.id), self.disk.clone());
+        let create = async {
+            self.delete(group).await?;
+            self.disk.reads.run(move || Store::create(&disk, group, id)).await?;
+            self.launch(group).await
+        };
+        create.await.map(|()| id).map_err(|error| Refusal::Failed(error.to_string()))
+    }
+
+    /// The caller holds `lifecycle`.
+    pub async fn delete(&self, group: GroupId) -> io::Result<()> {
+        self.halt(group).await;
+        let disk = self.disk.clone();
+        let discard = move || {
+            files::unless_missing(fs::remove_file(disk.mark_path(group)))?;
+            files::unless_missing(disk.discard(&disk.group_dir(group)))
+        };
+        let result = self.disk.reads.run(discard).await;
+        if self.slots.write().remove(&group).is_some() {
+            tracing::info!(%group, error = ?result.as_ref().err(), "deleted this node's replica");
+        }
+        result
+    }
+
+    pub async fn halt(&self, group: GroupId) {
+        let tokens = self.slots.read().get(&group).map(|slot| (slot.stop.clone(), slot.stopped.clone()));
+        if let Some((stop, stopped)) = tokens {
+            stop.cancel();
+            stopped.cancelled().await;
+        }
+    }
+}

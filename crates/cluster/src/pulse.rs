@@ -1,0 +1,141 @@
+//! A node's background tasks: the tick, the watch on the disk, and the upkeep of the directory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use rand::seq::IndexedRandom;
+use tokio::time::MissedTickBehavior;
+
+use crate::disk::files;
+use crate::message::{self, Claim, Echo, Refusal, Request, decode_reply};
+use crate::net::Packet;
+use crate::node::Node;
+use crate::{Directory, GroupId, NodeId};
+
+/// How many known nodes, and how many seeds, are asked for a directory at a time.
+const DIRECTORY_SOURCES: usize = 3;
+
+pub async fn run(node: Arc<Node>) {
+    let all = async {
+        tokio::join!(tick(&node), watch_disk(&node), follow_directory(&node), fetch_directory(&node))
+    };
+    node.stop.run_until_cancelled(all).await;
+    node.leading.send_replace(BTreeSet::new());
+}
+
+async fn tick(node: &Node) {
+    let mut ticks = tokio::time::interval(node.timing.tick);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut beats, mut awaited) = (FuturesUnordered::new(), BTreeSet::new());
+    loop {
+        tokio::select! {
+            biased;
+            Some(peer) = beats.next() => drop(awaited.take(&peer)),
+            _ = ticks.tick() => {
+                node.net.tick();
+                let due = collect_claims(node).into_iter().filter(|(peer, _)| awaited.insert(*peer));
+                beats.extend(due.map(|(peer, claims)| beat(node, peer, claims)));
+                publish_leading(node);
+            }
+            () = node.new_term.notified() => {
+                node.open_replicas().iter().for_each(|replica| replica.refresh());
+                publish_leading(node);
+            }
+        }
+    }
+}
+
+fn collect_claims(node: &Node) -> BTreeMap<NodeId, Vec<Claim>> {
+    let (directory, healthy) = (node.directory(), node.disk.healthy());
+    let mut claims = BTreeMap::<_, Vec<_>>::new();
+    for replica in node.open_replicas() {
+        for claim in replica.tick(directory.wanted(replica.group), healthy) {
+            claims.entry(claim.to.node).or_default().push(claim);
+        }
+    }
+    claims
+}
+
+async fn beat(node: &Node, peer: NodeId, claims: Vec<Claim>) -> NodeId {
+    if !node.net.knows(peer) {
+        node.seek_directory();
+    }
+    let echoes =
+        message::call::<Vec<Result<Echo, Refusal>>>(&node.net, peer, &Request::Beat(claims.clone())).await;
+    let mut echoes = echoes.unwrap_or_default().into_iter();
+    for claim in &claims {
+        let echo = echoes.next().unwrap_or(Err(Refusal::NotSent));
+        if let Ok(replica) = node.replica(claim.group) {
+            replica.hear_echo(claim, echo);
+        }
+    }
+    peer
+}
+
+fn publish_leading(node: &Node) {
+    let leaders = node.open_replicas().into_iter().filter(|replica| replica.is_leading());
+    let leading: BTreeSet<GroupId> = leaders.map(|replica| replica.group).collect();
+    node.leading.send_if_modified(|before| std::mem::replace(before, leading) != *before);
+}
+
+/// The check runs among the log's writes, so a disk that hangs is noticed even when nothing is being written.
+async fn watch_disk(node: &Node) {
+    loop {
+        let disk = node.disk.clone();
+        let examine = move || {
+            disk.examine();
+            Ok(())
+        };
+        _ = node.disk.syncs.run(examine).await;
+        tokio::time::sleep(10 * node.timing.tick).await;
+    }
+}
+
+async fn follow_directory(node: &Node) {
+    loop {
+        node.directory_changed.notified().await;
+        save_directory(node).await;
+        let directory = node.directory();
+        for group in node.groups().into_iter().filter(|group| directory.retired.contains(group)) {
+            let _lifecycle = node.lifecycle.lock().await;
+            _ = node.delete(group).await;
+        }
+    }
+}
+
+pub async fn save_directory(node: &Node) {
+    let writing = node.saving_directory.clone().lock_owned().await;
+    let (disk, directory) = (node.disk.clone(), node.directory());
+    let save = move || {
+        let _writing = writing;
+        files::replace(&disk.cipher, &disk.directory_path(), &directory)
+    };
+    if let Err(error) = node.disk.reads.run(save).await {
+        tracing::warn!(%error, "cannot save the directory");
+    }
+}
+
+async fn fetch_directory(node: &Node) {
+    loop {
+        node.directory_wanted.notified().await;
+        let pick =
+            |all: &[String]| all.choose_multiple(&mut rand::rng(), DIRECTORY_SOURCES).cloned().collect();
+        let sources: [Vec<String>; 2] = [pick(&node.seeds), pick(&node.net.known_addresses())];
+        let fetch = |address| async {
+            let reply = node.net.call_seed(address, Packet::new(&Request::Directory, Vec::new())).await;
+            let directory = reply.ok().and_then(|reply| decode_reply::<Directory>(&reply).ok());
+            let current = node.directory();
+            if let Some(newer) =
+                directory.filter(|it| it.version > current.version || current.nodes.is_empty())
+            {
+                node.set_directory(newer);
+            }
+        };
+        join_all(sources.into_iter().flatten().collect::<BTreeSet<_>>().into_iter().map(fetch)).await;
+        let pause_ticks = if node.directory().groups.is_empty() { 2 } else { 10 };
+        tokio::time::sleep(pause_ticks * node.timing.tick).await;
+    }
+}

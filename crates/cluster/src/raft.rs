@@ -1,0 +1,112 @@
+//! How this crate instantiates `openraft`.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use bytes::Bytes;
+use openraft::type_config::alias;
+use openraft::{EmptyNode, EntryPayload, SnapshotPolicy};
+use serde::{Deserialize, Serialize};
+
+use crate::replica::StateMachine;
+use crate::{Entry, NodeId, Timing};
+
+openraft::declare_raft_types!(
+    pub Types:
+        D = Entry,
+        R = Bytes,
+        NodeId = ReplicaId,
+        Node = EmptyNode,
+        LeaderId = openraft::impls::leader_id_std::LeaderId<u64, ReplicaId>,
+);
+
+pub type Raft = openraft::Raft<Types, StateMachine>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type LogEntry = alias::EntryOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+pub type Membership = alias::MembershipOf<Types>;
+pub type StoredMembership = alias::StoredMembershipOf<Types>;
+pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+
+/// A replica's identity. A node whose disk comes back empty or damaged gets a new one, so it can never be
+/// mistaken for the voter that it was.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReplicaId {
+    pub node: NodeId,
+    pub nonce: u64,
+}
+
+impl ReplicaId {
+    /// Never a replica: a vote for it spends a term's vote without backing anyone.
+    pub const NOBODY: Self = Self { node: NodeId(0), nonce: 0 };
+
+    pub fn fresh(node: NodeId) -> Self {
+        Self { node, nonce: rand::random_range(1..=u64::MAX) }
+    }
+}
+
+impl fmt::Display for ReplicaId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{:04x}", self.node, self.nonce >> 48)
+    }
+}
+
+pub fn log_id(term: u64, index: u64) -> LogId {
+    LogId::new(term.into(), index)
+}
+
+pub fn term_of(id: &LogId) -> u64 {
+    id.leader_id.term
+}
+
+/// Whether those who `agree` are a majority, of both halves if the membership is joint.
+pub fn is_quorum(membership: &Membership, agree: impl Fn(&ReplicaId) -> bool) -> bool {
+    let halves = membership.get_joint_config();
+    !halves.is_empty() && halves.iter().all(|half| is_majority(half, &agree))
+}
+
+pub fn is_majority(voters: &BTreeSet<ReplicaId>, agree: impl Fn(&ReplicaId) -> bool) -> bool {
+    2 * voters.iter().filter(|id| agree(id)).count() > voters.len()
+}
+
+pub fn is_voter(membership: &Membership, id: ReplicaId) -> bool {
+    membership.get_joint_config().iter().any(|half| half.contains(&id))
+}
+
+/// Voters and learners.
+pub fn members(membership: &Membership) -> impl Iterator<Item = ReplicaId> {
+    membership.nodes().map(|(id, _)| *id)
+}
+
+/// Roughly what an entry costs in memory or on the wire.
+pub fn weight(entry: &LogEntry) -> usize {
+    const OVERHEAD_BYTES: usize = 256;
+    match &entry.payload {
+        EntryPayload::Normal(entry) => OVERHEAD_BYTES + entry.size_bytes(),
+        _ => OVERHEAD_BYTES,
+    }
+}
+
+/// Raft's own timers are off: the node's pulse decides when to stand and when to send a heartbeat. What is
+/// left of the timeouts is the lease, within which a follower backs no other candidate.
+pub fn config(timing: &Timing) -> openraft::Config {
+    let lease_ms = (3 * timing.tick.as_millis() as u64).max(3);
+    openraft::Config {
+        election_timeout_max: lease_ms,
+        election_timeout_min: lease_ms - 1,
+        heartbeat_interval: lease_ms - 2,
+        enable_tick: false,
+        enable_heartbeat: false,
+        enable_elect: false,
+        enable_pre_vote: Some(true),
+        enable_leader_restore: Some(false),
+        allow_log_reversion: Some(true),
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        api_channel_size: Some(1024),
+        api_batch_capacity: Some(64),
+        notification_channel_size: Some(1024),
+        backoff: Some("20ms 40ms 80ms ...300ms".into()),
+        ..Default::default()
+    }
+}

@@ -1,0 +1,234 @@
+//! A replica's machine, what it has applied, and its checkpoints.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::SnapshotOf;
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::checkpoint::{Checkpoint, Draft, Manifest};
+use crate::disk::{Alarm, Disk, files};
+use crate::log::Log;
+use crate::raft::{LogId, SnapshotMeta, StoredMembership, Types, weight};
+use crate::{GroupId, Machine, Machines};
+
+pub struct Applier {
+    pub(super) setting: Setting,
+    /// Locked before `progress`. `None` once closed.
+    machine: Mutex<Option<Box<dyn Machine>>>,
+    pub(super) progress: Mutex<Progress>,
+    /// Held while a checkpoint is taken or the machine is replaced.
+    pub(super) exclusive: Arc<tokio::sync::Mutex<()>>,
+    pub(super) checkpoint_due: Notify,
+}
+
+pub struct Setting {
+    pub group: GroupId,
+    pub disk: Arc<Disk>,
+    pub log: Arc<Log>,
+    pub alarm: Alarm,
+    pub machines: Arc<dyn Machines>,
+    pub checkpoint_bytes: u64,
+    /// Notified when a leader's first entry is applied.
+    pub new_term: Arc<Notify>,
+}
+
+#[derive(Default)]
+pub struct Progress {
+    pub applied: Option<LogId>,
+    pub membership: StoredMembership,
+    pub oldest_needed: Option<u64>,
+    pub bytes_since_checkpoint: u64,
+    pub wants_checkpoint: bool,
+    blocks: bool,
+    /// Oldest first.
+    pub checkpoints: Vec<Checkpoint>,
+    /// The checkpoint that Raft sends to a follower who is behind the log.
+    pub snapshot: Option<Checkpoint>,
+}
+
+impl Applier {
+    /// Opens the machine from the newest checkpoint. Blocks.
+    pub fn open(setting: Setting, checkpoints: Vec<Checkpoint>) -> io::Result<Arc<Self>> {
+        let (purged, newest) = (setting.log.position().purged, checkpoints.last().cloned());
+        let snapshot = checkpoints.first().filter(|_| purged.is_some()).cloned();
+        let applier = Self {
+            setting,
+            machine: Mutex::new(None),
+            progress: Mutex::new(Progress { checkpoints, snapshot, ..Progress::default() }),
+            exclusive: Arc::default(),
+            checkpoint_due: Notify::new(),
+        };
+        applier.restore(newest.as_ref())?;
+        Ok(Arc::new(applier))
+    }
+
+    fn restore(&self, checkpoint: Option<&Checkpoint>) -> io::Result<()> {
+        let Setting { group, disk, machines, .. } = &self.setting;
+        let mut slot = self.machine.lock();
+        *slot = None;
+        let work_dir = disk.group_dir(*group).join("work");
+        files::empty_dir(&work_dir)?;
+        let stored =
+            checkpoint.map(|from| from.load(disk).map(|state| (state, from.files_dir()))).transpose()?;
+        let machine =
+            machines.open(*group, &work_dir, stored.as_ref().map(|(state, dir)| (&**state, &**dir)))?;
+        let mut progress = self.progress.lock();
+        progress.applied = checkpoint.map(|from| from.manifest.last);
+        progress.membership = checkpoint.map(|from| from.manifest.membership.clone()).unwrap_or_default();
+        progress.oldest_needed = machine.oldest_needed();
+        progress.blocks = machine.blocks();
+        *slot = Some(machine);
+        Ok(())
+    }
+
+    pub fn applied(&self) -> Option<LogId> {
+        self.progress.lock().applied
+    }
+
+    pub async fn query(self: &Arc<Self>, query: Bytes) -> io::Result<Bytes> {
+        self.with_machine(move |_, machine| machine.query(&query)).await
+    }
+
+    pub(super) async fn with_machine<T: Send + 'static>(
+        self: &Arc<Self>,
+        action: impl FnOnce(&Self, &mut dyn Machine) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let closed = || io::Error::other("the replica is closed");
+        // Only a snapshot being installed holds a quick machine for long.
+        let blocks = self.progress.lock().blocks;
+        if !blocks && let Some(mut machine) = self.machine.try_lock() {
+            return action(self, machine.as_deref_mut().ok_or_else(closed)?);
+        }
+        let this = self.clone();
+        self.setting
+            .disk
+            .reads
+            .run(move || action(&this, this.machine.lock().as_deref_mut().ok_or_else(closed)?))
+            .await
+    }
+
+    fn apply(&self, machine: &mut dyn Machine, (entry, responder): EntryResponder<Types>) -> io::Result<()> {
+        let reply = match &entry.payload {
+            EntryPayload::Normal(command) => {
+                self.setting.alarm.check(machine.apply(entry.log_id.index, command))?
+            }
+            _ => Bytes::new(),
+        };
+        let (oldest_needed, wants_checkpoint) = (machine.oldest_needed(), machine.wants_checkpoint());
+        self.setting.log.note_applied(entry.log_id.index, oldest_needed);
+        let mut progress = self.progress.lock();
+        progress.applied = Some(entry.log_id);
+        progress.oldest_needed = oldest_needed;
+        progress.bytes_since_checkpoint += weight(&entry) as u64;
+        if wants_checkpoint || progress.bytes_since_checkpoint >= self.setting.checkpoint_bytes {
+            progress.wants_checkpoint = true;
+            self.checkpoint_due.notify_one();
+        }
+        match entry.payload {
+            EntryPayload::Membership(new) => {
+                progress.membership = StoredMembership::new(Some(entry.log_id), new)
+            }
+            EntryPayload::Blank => self.setting.new_term.notify_one(),
+            EntryPayload::Normal(_) => {}
+        }
+        drop(progress);
+        if let Some(responder) = responder {
+            responder.send(reply);
+        }
+        Ok(())
+    }
+
+    /// The snapshot counts as stored once the log's start has moved to it. Before that, a crash discards it.
+    async fn install(self: &Arc<Self>, draft: Draft, manifest: Manifest) -> io::Result<()> {
+        let Setting { disk, log, .. } = &self.setting;
+        let (this, exclusive) = (self.clone(), self.exclusive.clone().lock_owned().await);
+        let restore = move || {
+            let checkpoint = draft.publish(&this.setting.disk.group_dir(this.setting.group), manifest)?;
+            this.restore(Some(&checkpoint))?;
+            Ok((checkpoint, exclusive))
+        };
+        let (checkpoint, _exclusive) = disk.chores.run(restore).await?;
+        log.note_membership(checkpoint.manifest.membership.clone());
+        log.purge(checkpoint.manifest.last).await?;
+        let mut progress = self.progress.lock();
+        progress.checkpoints.push(checkpoint.clone());
+        progress.snapshot = Some(checkpoint);
+        Ok(())
+    }
+
+    /// Waits for a running checkpoint, then drops the machine.
+    pub async fn close(self: &Arc<Self>) {
+        let (this, _exclusive) = (self.clone(), self.exclusive.lock().await);
+        let close = move || {
+            *this.machine.lock() = None;
+            Ok(())
+        };
+        _ = self.setting.disk.reads.run(close).await;
+    }
+}
+
+/// The applier, as `openraft` wants it.
+#[derive(Clone)]
+pub struct StateMachine(pub Arc<Applier>);
+
+pub enum Snapshot {
+    Stored(Checkpoint),
+    Received(Draft, Manifest),
+}
+
+impl RaftStateMachine<Types> for StateMachine {
+    type SnapshotData = Snapshot;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        let progress = self.0.progress.lock();
+        Ok((progress.applied, progress.membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut batches = entries.try_ready_chunks(16);
+        while let Some(batch) = batches.try_next().await.map_err(|error| error.1)? {
+            let apply = |this: &Applier, machine: &mut dyn Machine| {
+                batch.into_iter().try_for_each(|entry| this.apply(machine, entry))
+            };
+            self.0.with_machine(apply).await?;
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, _: &SnapshotMeta, snapshot: Snapshot) -> io::Result<()> {
+        let Snapshot::Received(draft, manifest) = snapshot else {
+            unreachable!("the machine starts from its newest checkpoint, so it is never behind its snapshot");
+        };
+        self.0.setting.alarm.check(self.0.install(draft, manifest).await)
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Snapshot>>> {
+        let checkpoint = self.0.progress.lock().snapshot.clone();
+        Ok(checkpoint
+            .map(|from| openraft::Snapshot { meta: from.manifest.meta(), snapshot: Snapshot::Stored(from) }))
+    }
+}
+
+/// Nothing is built here. Compaction picks an existing checkpoint, and this tells Raft which.
+impl RaftSnapshotBuilder<Types> for StateMachine {
+    type SnapshotData = Snapshot;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Snapshot>> {
+        self.get_current_snapshot().await?.ok_or_else(|| io::Error::other("no checkpoint was picked"))
+    }
+}

@@ -1,0 +1,124 @@
+//! Takes checkpoints, and deletes the log behind them once nothing needs it.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
+
+use super::{Applier, Replica};
+use crate::checkpoint::{Checkpoint, Draft};
+use crate::log::Store;
+use crate::raft::Raft;
+
+/// During a backlog, the log is freed in about this many steps.
+const CHECKPOINTS: usize = 32;
+/// A follower that is alive but behind holds the log for this many checkpoint intervals. A silent one, which
+/// may only be restarting, holds it for half of one.
+const LAGGING_INTERVALS: u32 = 20;
+
+pub async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
+    let (applier, timing) = (&replica.applier, &replica.timing);
+    // Groups should not all take their checkpoints at once.
+    let next = || Instant::now() + timing.checkpoint_interval.mul_f64(rand::random_range(0.75..1.0));
+    let mut due = next();
+    loop {
+        _ = tokio::time::timeout(10 * timing.tick, applier.checkpoint_due.notified()).await;
+        if applier.progress.lock().wants_checkpoint || Instant::now() >= due {
+            take_checkpoint(applier).await?;
+            due = next();
+        }
+        advance_snapshot(replica, raft).await?;
+        drop_spare_checkpoints(applier).await?;
+    }
+}
+
+pub async fn take_checkpoint(applier: &Arc<Applier>) -> io::Result<()> {
+    let exclusive = applier.exclusive.clone().lock_owned().await;
+    let frozen = applier.with_machine(|applier, machine| {
+        let mut progress = applier.progress.lock();
+        (progress.wants_checkpoint, progress.bytes_since_checkpoint) = (false, 0);
+        let newest = progress.checkpoints.last().map(|checkpoint| checkpoint.manifest.last);
+        let news = progress.applied.filter(|applied| Some(*applied) > newest);
+        let membership = progress.membership.clone();
+        drop(progress);
+        Ok(news.map(|last| (last, membership, machine.checkpoint())))
+    });
+    let Some((last, membership, checkpointer)) = frozen.await? else { return Ok(()) };
+    // This also waits until the log is synced as far as the checkpoint reaches.
+    applier.setting.log.write(Store::roll).await?;
+    let this = applier.clone();
+    let write = move || {
+        let (disk, _exclusive) = (&this.setting.disk, exclusive);
+        let draft = Draft::new(disk)?;
+        let state = checkpointer(&draft.files_dir())?;
+        let manifest = draft.complete(disk, last, membership, state.into())?;
+        let checkpoint = draft.publish(&disk.group_dir(this.setting.group), manifest)?;
+        this.progress.lock().checkpoints.push(checkpoint);
+        Ok(())
+    };
+    applier.setting.disk.chores.run(write).await
+}
+
+/// Makes the newest checkpoint that everyone is past the Raft snapshot, and purges the log up to it.
+async fn advance_snapshot(replica: &Replica, raft: &Raft) -> io::Result<()> {
+    let followers = replica.followers(raft);
+    let interval = replica.timing.checkpoint_interval;
+    let is_held = |checkpoint: &Checkpoint| {
+        followers.iter().filter(|follower| follower.matched < Some(checkpoint.manifest.last)).any(
+            |follower| {
+                checkpoint.seen_at.elapsed()
+                    < if follower.alive { LAGGING_INTERVALS * interval } else { interval / 2 }
+            },
+        )
+    };
+    let target = {
+        let mut progress = replica.applier.progress.lock();
+        let needed = progress.oldest_needed.unwrap_or(u64::MAX);
+        let current = progress.snapshot.as_ref().map(Checkpoint::index);
+        let newer =
+            progress.checkpoints.iter().rev().take_while(|checkpoint| Some(checkpoint.index()) > current);
+        if let Some(picked) = newer.skip_while(|one| one.index() >= needed).find(|one| !is_held(one)).cloned()
+        {
+            progress.snapshot = Some(picked);
+        }
+        progress.snapshot.as_ref().map(|checkpoint| checkpoint.manifest.last)
+    };
+    let Some(target) = target.filter(|target| Some(*target) > replica.log.position().purged) else {
+        return Ok(());
+    };
+    // Raft ignores these while it is busy with an earlier one. They are repeated until the purge has happened.
+    if raft.metrics().borrow_watched().snapshot < Some(target) {
+        raft.trigger().snapshot().await.map_err(io::Error::other)?;
+        let wait = raft.wait(Some(Duration::from_secs(1)));
+        _ = wait.metrics(|metrics| metrics.snapshot >= Some(target), "snapshot picked").await;
+    }
+    raft.trigger().purge_log(target.index).await.map_err(io::Error::other)
+}
+
+async fn drop_spare_checkpoints(applier: &Arc<Applier>) -> io::Result<()> {
+    let (log, disk) = (&applier.setting.log, &applier.setting.disk);
+    let purged = log.position().purged.index();
+    let spare = {
+        let mut progress = applier.progress.lock();
+        let snapshot = progress.snapshot.as_ref().map(Checkpoint::index);
+        let checkpoints = &mut progress.checkpoints;
+        let mut spare: Vec<_> =
+            checkpoints.extract_if(.., |checkpoint| Some(checkpoint.index()) < purged).collect();
+        if checkpoints.len() > CHECKPOINTS {
+            let inner = (1..checkpoints.len() - 1).filter(|&at| Some(checkpoints[at].index()) > snapshot);
+            let most_crowded =
+                inner.min_by_key(|&at| checkpoints[at + 1].index() - checkpoints[at - 1].index());
+            spare.extend(most_crowded.map(|at| checkpoints.remove(at)));
+        }
+        spare
+    };
+    if spare.is_empty() {
+        return Ok(());
+    }
+    // The log's new start must be on disk before the checkpoint of its old start goes.
+    log.write(|_| Ok(())).await?;
+    let owner = disk.clone();
+    disk.chores.run(move || spare.iter().try_for_each(|checkpoint| owner.discard(&checkpoint.dir))).await
+}

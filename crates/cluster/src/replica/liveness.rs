@@ -1,0 +1,253 @@
+//! Who is alive, and when to stand for election.
+//!
+//! Raft's own timers are off. Each tick, a node sends one beat to each peer, naming the groups that it leads there,
+//! so an idle group costs a few bytes and no wake-up of its own. Nothing here bears on safety: it only decides
+//! when Raft is asked to hold a pre-vote or to send a heartbeat.
+
+use std::collections::BTreeMap;
+
+use futures::FutureExt;
+use openraft::async_runtime::WatchReceiver;
+use openraft::{LogIdOptionExt, ServerState};
+
+use super::Replica;
+use crate::NodeId;
+use crate::message::{Claim, Echo, Refusal};
+use crate::raft::{LogId, Raft, ReplicaId, Vote, is_quorum, is_voter, members, term_of};
+
+/// A follower that has heard its leader within this many ticks backs no other candidate.
+const LOYAL_TICKS: u32 = 4;
+/// The first in line stands after this many silent ticks, and each next one `STAGGER_TICKS` later.
+const ELECTION_TICKS: u32 = 6;
+const STAGGER_TICKS: u32 = 2;
+/// A leader counts a follower as alive for this long after its last echo.
+const ALIVE_TICKS: u32 = 10;
+
+/// Time is counted in ticks, so a pause of this process is not held against the others.
+#[derive(Default)]
+pub struct Liveness {
+    leader: Option<NodeId>,
+    /// Since the leader was last heard.
+    silent_ticks: u32,
+    /// The value of `silent_ticks` before which this replica does not stand.
+    wait_until: u32,
+    /// The term in which the leader was last heard.
+    heard_term: u64,
+    reign: Option<Reign>,
+}
+
+struct Reign {
+    vote: Vote,
+    followers: BTreeMap<ReplicaId, Contact>,
+    has_quorum: bool,
+    resigned: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Contact {
+    silent_ticks: u32,
+    fit_echoes: u32,
+    applied: Option<u64>,
+    empty: bool,
+}
+
+/// What a leader knows of another member.
+pub struct Follower {
+    pub id: ReplicaId,
+    pub matched: Option<LogId>,
+    pub applied: Option<u64>,
+    pub alive: bool,
+    /// How many echoes in a row have said that it could take over.
+    pub fit_echoes: u32,
+    /// Its node says that it no longer has this replica.
+    pub empty: bool,
+}
+
+impl Replica {
+    /// Returns the claims to send, if this replica leads.
+    pub fn tick(&self, wanted: &[NodeId], healthy: bool) -> Vec<Claim> {
+        let Some(raft) = self.raft.get() else {
+            self.liveness.lock().silent_ticks += 1;
+            return Vec::new();
+        };
+        let Some(vote) = self.update_reign(raft) else {
+            self.log.note_followers(None);
+            self.tick_follower(raft, wanted, healthy);
+            return Vec::new();
+        };
+        let followers = self.followers(raft);
+        let lacking = followers.iter().filter(|one| one.alive).map(|one| one.matched.next_index()).min();
+        self.log.note_followers(Some(lacking.unwrap_or(u64::MAX)));
+        if !healthy {
+            self.nudge.notify_one();
+        }
+        let mut liveness = self.liveness.lock();
+        let Some(reign) = liveness.reign.as_mut().filter(|reign| !reign.resigned) else { return Vec::new() };
+        reign.followers.values_mut().for_each(|contact| contact.silent_ticks += 1);
+        reign.followers.keys().map(|&to| Claim { group: self.group, to, vote }).collect()
+    }
+
+    /// Follows Raft's view of whether this replica leads, and whom.
+    pub fn update_reign(&self, raft: &Raft) -> Option<Vote> {
+        let server = raft.server_metrics().borrow_watched().clone();
+        let mut liveness = self.liveness.lock();
+        let is_leader = server.state == ServerState::Leader && server.vote.committed;
+        let vote = (is_leader && server.vote.leader_id.voted_for == self.id).then_some(server.vote);
+        if liveness.reign.take_if(|reign| Some(reign.vote) != vote).is_some_and(|reign| reign.resigned) {
+            raft.runtime_config().elect(false);
+        }
+        let vote = vote?;
+        if liveness.reign.is_none() {
+            tracing::info!(group = %self.group, term = vote.leader_id.term, "this node leads");
+            self.nudge.notify_one();
+        }
+        let reign = Reign { vote, followers: BTreeMap::new(), has_quorum: true, resigned: false };
+        let mut reign = liveness.reign.take().unwrap_or(reign);
+        let membership = server.membership_config.membership();
+        reign.followers.retain(|id, _| membership.get_node(id).is_some());
+        for id in members(membership).filter(|id| *id != self.id) {
+            reign.followers.entry(id).or_default();
+        }
+        reign.has_quorum = is_quorum(membership, |id| reign.followers.get(id).is_none_or(Contact::is_alive));
+        *liveness = Liveness { heard_term: vote.leader_id.term, reign: Some(reign), ..Liveness::default() };
+        Some(vote)
+    }
+
+    fn tick_follower(&self, raft: &Raft, wanted: &[NodeId], healthy: bool) {
+        let mut liveness = self.liveness.lock();
+        liveness.silent_ticks += 1;
+        let line = wanted.iter().filter(|node| Some(**node) != liveness.leader);
+        let place = line.take_while(|node| **node != self.id.node).count() as u32;
+        let patience = liveness.wait_until.max(ELECTION_TICKS + place * STAGGER_TICKS);
+        if liveness.silent_ticks < patience || !healthy || self.is_recovering() {
+            return;
+        }
+        // Each real election that fails doubles the wait, since a slow disk can make one outlast it.
+        let failed = self.term().saturating_sub(liveness.heard_term).min(3);
+        liveness.wait_until = liveness.silent_ticks + (rand::random_range(3..=ELECTION_TICKS) << failed);
+        prod(raft.trigger().elect(true));
+    }
+
+    /// Starts the clock for the first election. A sole voter has nobody to wait for.
+    pub(super) fn begin_following(&self, raft: &Raft) {
+        *self.liveness.lock() = Liveness { heard_term: self.term(), ..Liveness::default() };
+        let membership = self.log.standing().1;
+        if is_voter(membership.membership(), self.id)
+            && is_quorum(membership.membership(), |id| *id == self.id)
+        {
+            prod(raft.trigger().elect(false));
+        }
+    }
+
+    pub(super) fn heard_leader(&self, vote: &Vote) {
+        if vote.leader_id.term >= self.term() {
+            let mut liveness = self.liveness.lock();
+            liveness.leader = Some(vote.leader_id.voted_for.node);
+            (liveness.silent_ticks, liveness.wait_until, liveness.heard_term) = (0, 0, vote.leader_id.term);
+        }
+    }
+
+    /// Gives a candidate that this replica voted for the time to win.
+    pub(super) fn backed_candidate(&self) {
+        let mut liveness = self.liveness.lock();
+        liveness.wait_until = liveness.silent_ticks + 2 * ELECTION_TICKS;
+    }
+
+    /// Whether a live leader other than `candidate` is known. A pre-vote is then refused.
+    pub(super) fn is_loyal_against(&self, candidate: NodeId) -> bool {
+        self.leader_within(LOYAL_TICKS).is_some_and(|leader| leader != candidate)
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.leader_within(ELECTION_TICKS)
+    }
+
+    fn leader_within(&self, ticks: u32) -> Option<NodeId> {
+        let liveness = self.liveness.lock();
+        match &liveness.reign {
+            Some(reign) => (reign.has_quorum && !reign.resigned).then_some(self.id.node),
+            None => liveness.leader.filter(|_| liveness.silent_ticks < ticks),
+        }
+    }
+
+    /// For how many ticks no leader has been heard.
+    pub fn silent_ticks(&self) -> u32 {
+        self.liveness.lock().silent_ticks
+    }
+
+    /// Whether this replica leads, is in touch with a quorum, and has applied its term's first entry.
+    pub fn is_leading(&self) -> bool {
+        let applied_term = self.applier.applied().as_ref().map(term_of);
+        let liveness = self.liveness.lock();
+        let reign = liveness.reign.as_ref().filter(|reign| reign.has_quorum && !reign.resigned);
+        reign.is_some_and(|reign| Some(reign.vote.leader_id.term) == applied_term)
+    }
+
+    /// Hands the lead to `heir`. If that fails, the beats have stopped, so an ordinary election follows.
+    pub(super) fn resign(&self, raft: &Raft, heir: ReplicaId) {
+        if let Some(reign) = &mut self.liveness.lock().reign {
+            tracing::info!(group = %self.group, %heir, "handing over the lead");
+            reign.resigned = true;
+            // Raft lets a leader whose transfer timed out stand again only by its own timer.
+            raft.runtime_config().elect(true);
+            prod(raft.trigger().transfer_leader(heir));
+        }
+    }
+
+    pub fn answer_claim(&self, claim: &Claim, healthy: bool) -> Result<Echo, Refusal> {
+        self.running(claim.vote.leader_id.voted_for.node)?;
+        self.heard_leader(&claim.vote);
+        let follows = self.log.position().vote == Some(claim.vote);
+        Ok(Echo { follows, fit: healthy && !self.is_recovering(), applied: self.applier.applied().index() })
+    }
+
+    pub fn hear_echo(&self, claim: &Claim, echo: Result<Echo, Refusal>) {
+        let applied = self.applier.applied().index();
+        let mut liveness = self.liveness.lock();
+        let reign = liveness.reign.as_mut().filter(|reign| reign.vote == claim.vote);
+        let Some(contact) = reign.and_then(|reign| reign.followers.get_mut(&claim.to)) else { return };
+        let before = *contact;
+        (contact.fit_echoes, contact.empty) = (0, matches!(echo, Err(Refusal::Empty)));
+        if contact.empty && !before.empty {
+            self.nudge.notify_one();
+        }
+        let (Ok(echo), Some(raft)) = (echo, self.raft.get()) else { return };
+        contact.applied = echo.applied;
+        if echo.follows {
+            contact.silent_ticks = 0;
+            contact.fit_echoes = if echo.fit { before.fit_echoes.saturating_add(1) } else { 0 };
+        }
+        // A follower that restarted, or is in another term, needs to hear from Raft itself.
+        let is_stuck = echo.applied < applied && echo.applied <= before.applied;
+        if !echo.follows || is_stuck {
+            prod(raft.trigger().heartbeat());
+        }
+    }
+
+    /// Empty unless this replica leads.
+    pub(super) fn followers(&self, raft: &Raft) -> Vec<Follower> {
+        let matched = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
+        let liveness = self.liveness.lock();
+        let contacts = liveness.reign.iter().flat_map(|reign| &reign.followers);
+        let follower = |(&id, contact): (&ReplicaId, &Contact)| Follower {
+            id,
+            matched: matched.get(&id).copied().flatten(),
+            applied: contact.applied,
+            alive: contact.is_alive(),
+            fit_echoes: if contact.silent_ticks <= LOYAL_TICKS { contact.fit_echoes } else { 0 },
+            empty: contact.empty,
+        };
+        contacts.map(follower).collect()
+    }
+}
+
+impl Contact {
+    fn is_alive(&self) -> bool {
+        self.silent_ticks < ALIVE_TICKS
+    }
+}
+
+/// Gives Raft a command unless its queue is full. Whatever prompted the command will prompt it again.
+fn prod(command: impl Future) {
+    tokio::task::unconstrained(command).now_or_never();
+}

@@ -1,0 +1,199 @@
+//! A leader moves its group's membership toward the directory, one committed step at a time.
+//!
+//! 1. A wanted node with no member gets a new, empty learner.
+//! 2. A learner that has caught up is promoted, in place of one unwanted voter if the group is full. So a group
+//!    has at most four voters, counting both halves of a joint membership.
+//! 3. The demoted voter stays as a learner, since it may not know of its demotion, and recoveries must ask it.
+//! 4. The same membership is committed once more. Once *every* voter holds that entry, unwanted learners are
+//!    dropped, and may delete their data. Any sooner, a lagging voter and one restored from an old copy could
+//!    hear "empty" from the third, and elect a leader under the old membership.
+
+use std::collections::BTreeSet;
+
+use openraft::{ChangeMembers, EmptyNode, LogIdOptionExt};
+
+use super::Replica;
+use super::liveness::Follower;
+use crate::NodeId;
+use crate::message::{self, Request};
+use crate::node::Node;
+use crate::raft::{LogId, Raft, ReplicaId, StoredMembership, is_majority, members};
+
+/// The preferred node gets the lead back once it has been fit for this many echoes.
+const SETTLED_ECHOES: u32 = 15;
+
+struct Leader<'a> {
+    node: &'a Node,
+    replica: &'a Replica,
+    raft: &'a Raft,
+    /// What this replica had applied a step ago. A follower that is this far has caught up.
+    recent: Option<LogId>,
+    /// The entry that committed the membership once more.
+    repeated: Option<LogId>,
+}
+
+/// The group as the leader sees it at one step.
+struct View {
+    stored: StoredMembership,
+    voters: BTreeSet<ReplicaId>,
+    wanted: Vec<NodeId>,
+    followers: Vec<Follower>,
+}
+
+pub async fn run(node: &Node, replica: &Replica, raft: &Raft) {
+    let mut leader = Leader { node, replica, raft, recent: None, repeated: None };
+    loop {
+        let is_busy = replica.leader() == Some(node.id) && leader.step().await;
+        leader.recent = replica.applier.applied();
+        if is_busy {
+            tokio::time::sleep(replica.timing.tick / 2).await;
+        } else {
+            _ = tokio::time::timeout(20 * replica.timing.tick, replica.nudge.notified()).await;
+        }
+    }
+}
+
+impl Leader<'_> {
+    /// Returns whether there is more to do.
+    async fn step(&mut self) -> bool {
+        if !self.replica.is_leading() {
+            return true;
+        }
+        let stored = self.replica.log.standing().1;
+        let followers = self.replica.followers(self.raft);
+        // The pulse has yet to see a new member.
+        if members(stored.membership())
+            .any(|id| id != self.replica.id && followers.iter().all(|one| one.id != id))
+        {
+            return true;
+        }
+        let halves = stored.membership().get_joint_config();
+        let voters = halves.last().cloned().unwrap_or_default();
+        if halves.len() > 1 {
+            self.change(&stored, ChangeMembers::ReplaceAllVoters(voters)).await;
+            return true;
+        }
+        let wanted = self.node.directory().wanted(self.replica.group).to_vec();
+        let view = View { stored, voters, wanted, followers };
+        if let Some(heir) = self.heir(&view) {
+            self.replica.resign(self.raft, heir);
+        } else if view.wanted.is_empty() {
+            return false;
+        } else if let Some(voters) = self.next_voters(&view) {
+            tracing::info!(group = %self.replica.group, ?voters, "changing voters");
+            self.change(&view.stored, ChangeMembers::ReplaceAllVoters(voters)).await;
+        } else if !self.enlist(&view).await {
+            self.drop_learners(&view).await;
+        }
+        !view.is_as_wanted(self.node.id)
+    }
+
+    fn heir(&self, view: &View) -> Option<ReplicaId> {
+        let is_ready = |one: &&Follower| {
+            view.voters.contains(&one.id) && one.fit_echoes > 0 && one.applied >= self.recent.index()
+        };
+        let mut ready = view.followers.iter().filter(is_ready).filter(|_| self.recent.is_some());
+        let must_go = !self.node.disk.healthy() || !view.voters.contains(&self.replica.id);
+        let heir = if must_go {
+            ready.max_by_key(|one| (view.is_wanted(one.id), one.matched))
+        } else {
+            ready.find(|one| Some(&one.id.node) == view.wanted.first() && one.fit_echoes >= SETTLED_ECHOES)
+        };
+        heir.map(|heir| heir.id)
+    }
+
+    fn next_voters(&self, view: &View) -> Option<BTreeSet<ReplicaId>> {
+        let has_caught_up = |id: &ReplicaId| {
+            let needed = self.recent.max(*view.stored.log_id());
+            view.follower(*id).is_none_or(|learner| learner.fit_echoes > 0 && learner.matched >= needed)
+        };
+        let learners = || view.stored.membership().non_write_voter_ids().filter(|id| view.is_wanted(*id));
+        let mut voters = view.voters.clone();
+        let vacancies = view.wanted.len().saturating_sub(voters.len());
+        if vacancies > 0 {
+            // With two voters, the loss of either stops the group. So a founder waits for all its learners.
+            let ready: Vec<_> = learners().filter(has_caught_up).take(vacancies).collect();
+            voters.extend(&ready);
+            return (ready.len() == vacancies).then_some(voters);
+        }
+        let is_alive = |id: ReplicaId| view.follower(id).is_none_or(|follower| follower.alive);
+        let unwanted = || view.voters.iter().copied().filter(|id| !view.is_wanted(*id));
+        let least_useful = unwanted().min_by_key(|id| (is_alive(*id), *id == self.replica.id))?;
+        if voters.len() > view.wanted.len() {
+            voters.remove(&least_useful);
+        } else {
+            let learner = learners().find(has_caught_up)?;
+            voters.remove(&unwanted().find(|id| id.node == learner.node).unwrap_or(least_useful));
+            voters.insert(learner);
+        }
+        is_majority(&voters, |id| is_alive(*id)).then_some(voters)
+    }
+
+    /// Returns whether a learner was added.
+    async fn enlist(&self, view: &View) -> bool {
+        let has_member =
+            |node| members(view.stored.membership()).any(|id| id.node == node && view.is_wanted(id));
+        for &node in view.wanted.iter().filter(|&&node| !has_member(node)) {
+            // The node may wipe an old replica on this order, which only a real leader may give.
+            if self.replica.confirm_lead(self.raft).await.is_err() {
+                return false;
+            }
+            let request = Request::Enlist(self.replica.group, self.replica.roster());
+            if let Ok(learner) = message::call::<ReplicaId>(&self.node.net, node, &request).await {
+                tracing::info!(group = %self.replica.group, %learner, "adding a learner");
+                self.change(&view.stored, ChangeMembers::AddNodes([(learner, EmptyNode {})].into())).await;
+                return true;
+            }
+        }
+        false
+    }
+
+    async fn drop_learners(&mut self, view: &View) {
+        let spare: BTreeSet<_> =
+            view.stored.membership().non_write_voter_ids().filter(|id| !view.is_wanted(*id)).collect();
+        if spare.is_empty() || !view.voters.contains(&self.replica.id) {
+            return;
+        }
+        let holds_it =
+            |id: &ReplicaId| view.follower(*id).is_none_or(|one| !one.empty && one.matched >= self.repeated);
+        if self.repeated != *view.stored.log_id() {
+            self.repeated =
+                self.change(&view.stored, ChangeMembers::ReplaceAllVoters(view.voters.clone())).await;
+        } else if view.voters.iter().all(holds_it) {
+            self.change(&view.stored, ChangeMembers::RemoveNodes(spare)).await;
+        }
+    }
+
+    /// Demoted voters stay as learners.
+    async fn change(
+        &self,
+        seen: &StoredMembership,
+        change: ChangeMembers<ReplicaId, EmptyNode>,
+    ) -> Option<LogId> {
+        self.replica.confirm_lead(self.raft).await.ok()?;
+        let unchanged =
+            openraft::Precondition::LastMembershipLogId { last_membership_log_id: *seen.log_id() };
+        let result = self.raft.change_membership_if(change, true, [unchanged]).await;
+        let failed =
+            |error: &_| tracing::debug!(group = %self.replica.group, %error, "a membership change failed");
+        result.inspect_err(failed).ok().map(|response| response.log_id)
+    }
+}
+
+impl View {
+    /// `None` for the leader itself.
+    fn follower(&self, id: ReplicaId) -> Option<&Follower> {
+        self.followers.iter().find(|follower| follower.id == id)
+    }
+
+    fn is_wanted(&self, id: ReplicaId) -> bool {
+        self.wanted.contains(&id.node) && !self.follower(id).is_some_and(|follower| follower.empty)
+    }
+
+    fn is_as_wanted(&self, leader: NodeId) -> bool {
+        let all_vote = self.stored.membership().non_write_voter_ids().next().is_none();
+        let complete =
+            self.voters.len() == self.wanted.len() && self.voters.iter().all(|id| self.is_wanted(*id));
+        all_vote && complete && self.wanted.first() == Some(&leader)
+    }
+}

@@ -1,0 +1,212 @@
+//! Sends one group's Raft messages.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream, FuturesOrdered};
+use futures::{FutureExt, Stream, StreamExt};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::type_config::alias::SnapshotOf;
+use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+
+use super::{Snapshot, snapshot};
+use crate::GroupId;
+use crate::disk::{Alarm, Disk};
+use crate::message::{Append, RaftMessage, Refusal, Request, decode_reply};
+use crate::net::{Class, Net, Packet};
+use crate::raft::{ReplicaId, Types, Vote};
+
+/// Appends to one follower that may be unanswered at a time.
+const WINDOW: usize = 16;
+/// News of a commit waits this long for an entry to travel with.
+const COMMIT_LINGER: Duration = Duration::from_millis(50);
+
+#[derive(Clone)]
+pub struct Network {
+    pub net: Arc<Net>,
+    pub disk: Arc<Disk>,
+    pub alarm: Alarm,
+    pub group: GroupId,
+}
+
+pub struct Client {
+    pub network: Network,
+    target: ReplicaId,
+    /// The connection for appends.
+    class: Class,
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Client;
+
+    async fn new_client(&mut self, target: ReplicaId, _: &EmptyNode) -> Client {
+        Client { network: self.clone(), target, class: Class::Entries }
+    }
+
+    async fn new_heartbeat_client(&mut self, target: ReplicaId, _: &EmptyNode) -> Client {
+        Client { network: self.clone(), target, class: Class::Urgent }
+    }
+}
+
+impl Client {
+    /// Resolves once the message is queued, to a future of the reply.
+    pub async fn send<T: DeserializeOwned>(
+        &self,
+        class: Class,
+        message: RaftMessage,
+        blobs: Vec<Bytes>,
+    ) -> Result<impl Future<Output = Result<T, Refusal>> + use<T>, Refusal> {
+        let slot = self.network.net.reserve(self.target.node, class).await?;
+        let reply = slot
+            .send(Packet::new(&Request::Raft { group: self.network.group, to: self.target, message }, blobs));
+        Ok(async { decode_reply(&reply.await?) })
+    }
+
+    async fn call<T: DeserializeOwned>(&self, message: RaftMessage) -> Result<T, RPCError<Types>> {
+        Ok(self.send(Class::Urgent, message, Vec::new()).await?.await?)
+    }
+
+    async fn send_append(&self, request: AppendEntriesRequest<Types>) -> AppendReply {
+        let (append, blobs) = Append::split(request);
+        let sent =
+            self.send::<StreamAppendResult<Types>>(self.class, RaftMessage::Append(append), blobs).await;
+        async { Ok(sent?.await?.map_err(Into::into)) }.boxed()
+    }
+}
+
+type AppendReply = BoxFuture<'static, Result<AppendResult<Types>, RPCError<Types>>>;
+
+/// Appends in flight to one follower.
+struct Pipeline<'a, S> {
+    client: &'a Client,
+    input: Option<S>,
+    replies: FuturesOrdered<AppendReply>,
+    /// An append without entries, and when it goes unless another replaces it first.
+    held: Option<AppendEntriesRequest<Types>>,
+    held_until: Instant,
+    started: bool,
+}
+
+impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, S> {
+    async fn next_reply(&mut self) -> Option<Result<AppendResult<Types>, RPCError<Types>>> {
+        loop {
+            let has_room = self.input.is_some() && self.replies.len() < WINDOW;
+            let request = tokio::select! {
+                biased;
+                Some(reply) = self.replies.next(), if !self.replies.is_empty() => return Some(reply),
+                request = async { self.input.as_mut()?.next().await }, if has_room => self.choose(request),
+                () = async { tokio::time::sleep_until(self.held_until).await }, if self.held.is_some() => self.held.take(),
+                else => return None,
+            };
+            if let Some(request) = request {
+                self.replies.push_back(self.client.send_append(request).await);
+            }
+        }
+    }
+
+    /// What to send now, given the input's next item.
+    fn choose(
+        &mut self,
+        request: Option<AppendEntriesRequest<Types>>,
+    ) -> Option<AppendEntriesRequest<Types>> {
+        let Some(request) = request else {
+            self.input = None;
+            return self.held.take();
+        };
+        if !std::mem::replace(&mut self.started, true) || !request.entries.is_empty() {
+            self.held = None;
+            return Some(request);
+        }
+        if self.held.replace(request).is_none() {
+            self.held_until = Instant::now() + COMMIT_LINGER;
+        }
+        None
+    }
+}
+
+impl RaftNetworkV2<Types> for Client {
+    type SnapshotData = Snapshot;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        self.send_append(request).await.await
+    }
+
+    /// There is no timeout here: the connection fails every call once the other node falls silent.
+    fn stream_append<'s, S>(
+        &'s mut self,
+        input: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let (input, replies, held_until) = (Some(input), FuturesOrdered::new(), Instant::now());
+        let pipeline = Pipeline { client: self, input, replies, held: None, held_until, started: false };
+        let replies = stream::unfold(Some(pipeline), |pipeline| async {
+            let mut pipeline = pipeline?;
+            let reply = pipeline.next_reply().await?;
+            let rest = matches!(reply, Ok(Ok(_))).then_some(pipeline);
+            Some((reply, rest))
+        });
+        std::future::ready(Ok(replies.boxed())).boxed()
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.call(RaftMessage::Vote(request)).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.call(RaftMessage::PreVote(request)).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        self.call(RaftMessage::Transfer(request)).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<Types, Snapshot>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let Snapshot::Stored(checkpoint) = snapshot.snapshot else {
+            unreachable!("Raft sends what we gave it")
+        };
+        tokio::select! {
+            closed = cancel => Err(closed.into()),
+            sent = snapshot::send(self, vote, checkpoint) => Ok(sent.map_err(RPCError::from)?),
+        }
+    }
+}
+
+impl From<Refusal> for RPCError<Types> {
+    fn from(refusal: Refusal) -> Self {
+        Self::Unreachable(Unreachable::new(&refusal))
+    }
+}

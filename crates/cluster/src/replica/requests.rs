@@ -1,0 +1,127 @@
+//! What a replica does when it is asked: proposals, reads, and Raft's messages.
+
+use std::io;
+
+use bytes::Bytes;
+use openraft::errors::{ClientWriteError, ForwardReason, RaftError};
+use openraft::raft::{StreamAppendResult, VoteRequest};
+use openraft::{EntryPayload, LogIdOptionExt, ReadPolicy};
+use tokio::time::{Instant, timeout_at};
+
+use super::{Replica, snapshot};
+use crate::message::{RaftMessage, Refusal, reply};
+use crate::net::Packet;
+use crate::raft::{Raft, Types, Vote};
+use crate::{Entry, NodeId};
+
+/// What a proposal counts for at least, so that the number of waiting ones is bounded too.
+const PROPOSAL_BYTES: usize = 16 << 10;
+
+impl Replica {
+    /// Any refusal but `Unknown` means that the entry was not appended.
+    pub async fn propose(&self, entry: Entry, deadline: Instant) -> Result<Bytes, Refusal> {
+        let raft =
+            self.raft.get().filter(|_| self.applier.setting.disk.healthy()).ok_or_else(|| self.redirect())?;
+        let room = self.admission.acquire_many(entry.size_bytes().max(PROPOSAL_BYTES) as u32);
+        let _room = timeout_at(deadline, room)
+            .await
+            .map_err(|_| Refusal::Failed("the group is overloaded".into()))?;
+        loop {
+            match timeout_at(deadline, raft.client_write(entry.clone())).await {
+                Ok(Ok(response)) => return Ok(response.data),
+                // Raft says this only of an entry that it never appended. One that it appended and then cut off
+                // may live on in another log, and gets another error.
+                Ok(Err(RaftError::APIError(ClientWriteError::ForwardToLeader(forward)))) => {
+                    if forward.reason != ForwardReason::LeaseExpired {
+                        return Err(self.redirect());
+                    }
+                }
+                Ok(Err(error)) => return Err(Refusal::Unknown(error.to_string())),
+                Err(_) => return Err(Refusal::Unknown("the entry was not committed in time".into())),
+            }
+            // An idle group sends no heartbeats, and Raft wants one answered before it appends again.
+            timeout_at(deadline, self.confirm_lead(raft)).await.map_err(|_| self.redirect())??;
+        }
+    }
+
+    pub async fn read(&self, query: Bytes, deadline: Instant) -> Result<Bytes, Refusal> {
+        let raft = self.raft.get().ok_or(Refusal::Unavailable)?;
+        let confirmed = timeout_at(deadline, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await;
+        confirmed.ok().and_then(Result::ok).ok_or_else(|| self.redirect())?;
+        self.applier.query(query).await.map_err(|error| Refusal::Failed(error.to_string()))
+    }
+
+    /// Succeeds once a quorum has answered a fresh heartbeat.
+    pub(super) async fn confirm_lead(&self, raft: &Raft) -> Result<(), Refusal> {
+        raft.get_read_linearizer(ReadPolicy::ReadIndex).await.map(drop).map_err(|_| self.redirect())
+    }
+
+    fn redirect(&self) -> Refusal {
+        Refusal::NotLeader(self.leader().filter(|leader| *leader != self.id.node))
+    }
+
+    pub async fn entry(&self, index: u64) -> io::Result<Option<Entry>> {
+        let is_applied = Some(index) <= self.applier.applied().index();
+        let entry = if is_applied { self.log.read(index..index + 1, 0).await?.pop() } else { None };
+        match entry.map(|entry| entry.payload) {
+            Some(EntryPayload::Normal(entry)) => Ok(Some(entry)),
+            Some(_) => Ok(None),
+            None => Err(io::Error::new(
+                io::ErrorKind::NotFound,
+                format!("entry {index} of group {} is purged or not yet applied", self.group),
+            )),
+        }
+    }
+
+    /// Raft, once it runs. Until then the caller is remembered: it may be how an old disk finds its group.
+    pub(super) fn running(&self, caller: NodeId) -> Result<&Raft, Refusal> {
+        self.raft.get().ok_or_else(|| {
+            self.callers.lock().insert(caller);
+            Refusal::Unavailable
+        })
+    }
+
+    pub async fn receive(&self, message: RaftMessage, blobs: Vec<Bytes>) -> Result<Packet, Refusal> {
+        let sender = |vote: &Vote| vote.leader_id.voted_for.node;
+        match message {
+            RaftMessage::Append(append) => {
+                let raft = self.running(sender(&append.vote))?;
+                self.heard_leader(&append.vote);
+                let result = raft.append_entries(append.join(blobs)?).await.map_err(stopped)?;
+                Ok(reply::<StreamAppendResult<Types>>(Ok(result.map_err(Into::into))))
+            }
+            RaftMessage::PreVote(request) => {
+                let raft = self.admit_candidate(&request)?;
+                if self.is_loyal_against(sender(&request.vote)) {
+                    return Err(Refusal::Unavailable);
+                }
+                Ok(reply(raft.pre_vote(request).await.map_err(stopped)))
+            }
+            RaftMessage::Vote(request) => {
+                let response = self.admit_candidate(&request)?.vote(request).await.map_err(stopped)?;
+                if response.vote_granted {
+                    self.backed_candidate();
+                }
+                Ok(reply(Ok(response)))
+            }
+            RaftMessage::Transfer(_) if self.is_recovering() => Err(Refusal::Unavailable),
+            RaftMessage::Transfer(request) => {
+                let raft = self.running(sender(request.from_leader()))?;
+                Ok(reply(raft.handle_transfer_leader(request).await.map_err(stopped)))
+            }
+            RaftMessage::Snapshot { transfer, step } => {
+                let raft = self.raft.get().ok_or(Refusal::Unavailable)?;
+                Box::pin(snapshot::receive(self, raft, transfer, step, blobs)).await
+            }
+        }
+    }
+
+    fn admit_candidate(&self, request: &VoteRequest<Types>) -> Result<&Raft, Refusal> {
+        let raft = self.running(request.vote.leader_id.voted_for.node)?;
+        if self.is_behind_learnt(request.last_log_id) { Err(Refusal::Unavailable) } else { Ok(raft) }
+    }
+}
+
+fn stopped<E>(_: E) -> Refusal {
+    Refusal::Unavailable
+}

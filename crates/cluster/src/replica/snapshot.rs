@@ -1,0 +1,165 @@
+//! Streams a checkpoint to a follower who is behind the log.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesOrdered;
+use openraft::raft::SnapshotResponse;
+
+use super::network::Client;
+use super::{Replica, Snapshot};
+use crate::checkpoint::{Checkpoint, Draft, Manifest};
+use crate::disk::{Disk, files};
+use crate::message::{RaftMessage, Refusal, SnapshotStep, blob, reply};
+use crate::net::{Class, Packet};
+use crate::raft::{Raft, Types, Vote};
+
+const CHUNK_BYTES: usize = 1 << 20;
+const WINDOW: usize = 8;
+
+pub async fn send(
+    client: &Client,
+    vote: Vote,
+    checkpoint: Checkpoint,
+) -> Result<SnapshotResponse<Types>, Refusal> {
+    let (disk, manifest) = (client.network.disk.clone(), checkpoint.manifest.clone());
+    let mut sender = Sender { client, transfer: rand::random(), unanswered: FuturesOrdered::new() };
+    // Nothing is read for a follower who is not there.
+    sender.step(SnapshotStep::Begin(manifest.clone()), Bytes::new()).await?;
+    sender.wait_until_at_most(0).await?;
+    let (owner, dir) = (disk.clone(), checkpoint.dir.clone());
+    // A checkpoint that was deleted meanwhile is not damaged. Raft tries again, with the next.
+    let unreadable = |error: io::Error| {
+        if dir.exists() {
+            client.network.alarm.raise(&error);
+        }
+        Refusal::Failed(error.to_string())
+    };
+    let (state, opened) = disk.reads.run(move || open(&owner, &checkpoint)).await.map_err(unreadable)?;
+    for chunk in state.chunks(CHUNK_BYTES) {
+        sender.step(SnapshotStep::State, state.slice_ref(chunk)).await?;
+    }
+    for (position, (file, (_, length))) in opened.into_iter().zip(manifest.files).enumerate() {
+        for offset in (0..length).step_by(CHUNK_BYTES) {
+            let (file, mut chunk) = (file.clone(), vec![0; CHUNK_BYTES.min((length - offset) as usize)]);
+            let read = disk.reads.run(move || file.read_exact_at(&mut chunk, offset).map(|()| chunk));
+            sender.step(SnapshotStep::File(position), read.await.map_err(unreadable)?.into()).await?;
+        }
+    }
+    sender.wait_until_at_most(0).await?;
+    let install = RaftMessage::Snapshot { transfer: sender.transfer, step: SnapshotStep::Install(vote) };
+    client.send(Class::Snapshots, install, Vec::new()).await?.await
+}
+
+/// Open files stay readable if the checkpoint is deleted.
+fn open(disk: &Disk, checkpoint: &Checkpoint) -> io::Result<(Bytes, Vec<Arc<File>>)> {
+    let files =
+        checkpoint.manifest.files.iter().map(|(name, _)| File::open(checkpoint.files_dir().join(name)));
+    Ok((checkpoint.load(disk)?, files.map(|file| file.map(Arc::new)).collect::<io::Result<_>>()?))
+}
+
+struct Sender<'a> {
+    client: &'a Client,
+    transfer: u64,
+    unanswered: FuturesOrdered<BoxFuture<'static, Result<(), Refusal>>>,
+}
+
+impl Sender<'_> {
+    async fn step(&mut self, step: SnapshotStep, chunk: Bytes) -> Result<(), Refusal> {
+        let message = RaftMessage::Snapshot { transfer: self.transfer, step };
+        self.unanswered.push_back(Box::pin(self.client.send(Class::Snapshots, message, vec![chunk]).await?));
+        self.wait_until_at_most(WINDOW).await
+    }
+
+    async fn wait_until_at_most(&mut self, unanswered: usize) -> Result<(), Refusal> {
+        while self.unanswered.len() > unanswered {
+            self.unanswered.next().await.expect("not empty")?;
+        }
+        Ok(())
+    }
+}
+
+/// A snapshot that is arriving. A replica receives one at a time, and a new one replaces it.
+pub struct Incoming {
+    transfer: u64,
+    manifest: Manifest,
+    draft: Draft,
+    state: Vec<u8>,
+}
+
+pub async fn receive(
+    replica: &Replica,
+    raft: &Raft,
+    transfer: u64,
+    step: SnapshotStep,
+    blobs: Vec<Bytes>,
+) -> Result<Packet, Refusal> {
+    // The lock is fair, so steps take effect in the order in which they arrived.
+    let mut slot = replica.incoming.lock().await;
+    let disk = replica.applier.setting.disk.clone();
+    let failed = |error: io::Error| Refusal::Failed(format!("cannot store a snapshot: {error}"));
+    let mut current = || slot.take_if(|incoming| incoming.transfer == transfer).ok_or(Refusal::Unavailable);
+    let chores = disk.chores.clone();
+    let next = match step {
+        SnapshotStep::Begin(manifest) => chores.run(move || Incoming::new(&disk, transfer, manifest)).await,
+        SnapshotStep::State => {
+            let mut incoming = current()?;
+            incoming.state.extend_from_slice(&blob(&mut blobs.into_iter())?);
+            Ok(incoming)
+        }
+        SnapshotStep::File(position) => {
+            let (incoming, chunk) = (current()?, blob(&mut blobs.into_iter())?);
+            chores.run(move || incoming.append(position, &chunk).map(|()| incoming)).await
+        }
+        SnapshotStep::Install(vote) => {
+            let incoming = current()?;
+            let (draft, manifest) = chores.run(move || incoming.complete(&disk)).await.map_err(failed)?;
+            let snapshot =
+                openraft::Snapshot { meta: manifest.meta(), snapshot: Snapshot::Received(draft, manifest) };
+            return Ok(reply(
+                raft.install_full_snapshot(vote, snapshot).await.map_err(|_| Refusal::Unavailable),
+            ));
+        }
+    };
+    *slot = Some(next.map_err(failed)?);
+    Ok(reply(Ok(())))
+}
+
+impl Incoming {
+    fn new(disk: &Disk, transfer: u64, manifest: Manifest) -> io::Result<Self> {
+        let draft = Draft::new(disk)?;
+        for (name, _) in &manifest.files {
+            if Path::new(name).file_name() != Some(name.as_ref()) {
+                return Err(io::Error::other("a file's name is a path"));
+            }
+            File::create(draft.files_dir().join(name))?;
+        }
+        Ok(Self { transfer, manifest, draft, state: Vec::new() })
+    }
+
+    fn append(&self, position: usize, chunk: &[u8]) -> io::Result<()> {
+        let (name, _) = self.manifest.files.get(position).ok_or_else(|| io::Error::other("no such file"))?;
+        let mut file = File::options().append(true).open(self.draft.files_dir().join(name))?;
+        file.write_all(chunk)?;
+        // One sync of gigabytes at the end would stall every log on this disk.
+        file.sync_data()
+    }
+
+    fn complete(self, disk: &Disk) -> io::Result<(Draft, Manifest)> {
+        for file in fs::read_dir(self.draft.files_dir())? {
+            File::open(file?.path())?.sync_all()?;
+        }
+        let Manifest { last, membership, files } = self.manifest;
+        let manifest = self.draft.complete(disk, last, membership, self.state.into())?;
+        if manifest.files != files {
+            return Err(files::damage("its files are incomplete"));
+        }
+        Ok((self.draft, manifest))
+    }
+}

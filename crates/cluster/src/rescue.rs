@@ -1,0 +1,55 @@
+//! Making a replica its group's only voter: once when the group is founded, and as the operator's last resort.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use openraft::{EntryPayload, LogIdOptionExt};
+
+use crate::checkpoint::Checkpoint;
+use crate::disk::Disk;
+use crate::log::{Meta, Store};
+use crate::raft::{LogEntry, Membership, ReplicaId, Vote, log_id, term_of};
+use crate::{Config, GroupId, NodeId};
+
+/// Far more elections than the lost members can have held unseen, so that the forced log outranks theirs.
+const TERM_LEAP: u64 = 1 << 20;
+
+/// What a forced replica was left with. Anything that the group committed after this entry is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Forced {
+    pub last_term: u64,
+    pub last_index: u64,
+}
+
+pub fn found(disk: Arc<Disk>, group: GroupId, node: NodeId) -> io::Result<()> {
+    let id = ReplicaId::fresh(node);
+    Store::create(&disk, group, id)?;
+    appoint(&mut Store::open(disk, group)?.0, id, 0)
+}
+
+/// Makes a stopped node's replica the only voter of `group`, under a new identity. When the node starts, the
+/// group grows again toward the directory.
+///
+/// This is for a group that has lost its majority for good, and it is not safe: committed entries that this
+/// replica lacks are lost, and uncommitted ones that it holds are committed. If a majority of the old members
+/// does come back while cut off from this node, the group has two histories.
+pub fn force_sole_voter(config: &Config, group: GroupId) -> io::Result<Forced> {
+    let disk = Disk::open(config)?;
+    let (mut store, _) = Store::open(disk.clone(), group)?;
+    // This also discards checkpoints past the log's end, which the new entries must not seem to agree with.
+    Checkpoint::list(&disk, &store)?;
+    let last =
+        store.synced.ok_or_else(|| io::Error::other(format!("this replica of group {group} is empty")))?;
+    let term = store.meta.vote.map_or(0, |vote| vote.leader_id.term).max(term_of(&last));
+    appoint(&mut store, ReplicaId::fresh(config.node), term + TERM_LEAP)?;
+    disk.unlock()?;
+    Ok(Forced { last_term: term_of(&last), last_index: last.index })
+}
+
+fn appoint(store: &mut Store, id: ReplicaId, term: u64) -> io::Result<()> {
+    store.save(Meta { id, vote: Some(Vote::new(term, id)), ..store.meta })?;
+    let payload = EntryPayload::Membership(Membership::new_with_defaults(vec![BTreeSet::from([id])], []));
+    store.append(&[LogEntry { log_id: log_id(term, store.synced.next_index()), payload }])?;
+    store.start_marking()
+}

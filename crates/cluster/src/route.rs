@@ -1,0 +1,99 @@
+//! Carries a proposal or a read to its group's leader.
+//!
+//! A proposal is tried again only while every earlier attempt is known to have appended nothing.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::{Instant, timeout_at};
+
+use crate::message::{Refusal, Request, blob, decode_reply};
+use crate::net::{Class, Packet};
+use crate::node::Node;
+use crate::{Entry, Error, GroupId, NodeId};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(40);
+/// Keeps a deadline within what `Instant` can hold.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+pub enum Errand {
+    Propose(Entry),
+    Read(Bytes),
+}
+
+pub async fn run(node: &Node, group: GroupId, errand: Errand, timeout: Duration) -> Result<Bytes, Error> {
+    let deadline = Instant::now() + timeout.min(LONGEST_TIMEOUT);
+    let local_leader = || node.replica(group).ok().and_then(|replica| replica.leader());
+    let (mut tried, mut hint, mut pause) = (Vec::new(), node.routes.lock().get(&group).copied(), FIRST_PAUSE);
+    let mut last = Refusal::NotLeader(None);
+    while !node.stop.is_cancelled() {
+        let untried = |other: &NodeId| !tried.contains(other);
+        let likely = local_leader().filter(untried).or(hint.take().filter(untried));
+        let any = || node.directory().wanted(group).iter().copied().chain([node.id]).find(untried);
+        let Some(target) = likely.or_else(any) else {
+            // Elections take a while, and the directory is seldom to blame unless it is silent or this goes on.
+            if pause == LONGEST_PAUSE || node.directory().wanted(group).is_empty() {
+                node.seek_directory();
+            }
+            // An attempt with no time left could only end as unknown.
+            if Instant::now() + 2 * pause >= deadline {
+                break;
+            }
+            tokio::time::sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+            tried.clear();
+            continue;
+        };
+        match attempt(node, target, group, &errand, deadline).await {
+            Ok(reply) => {
+                node.routes.lock().insert(group, target);
+                return Ok(reply);
+            }
+            Err(Refusal::Failed(cause)) => return Err(Error::Refused(cause)),
+            Err(Refusal::Unknown(cause)) if matches!(errand, Errand::Propose(_)) => {
+                node.routes.lock().remove(&group);
+                return Err(Error::Unknown(cause));
+            }
+            Err(Refusal::NotLeader(leader)) => (hint, last) = (leader, Refusal::NotLeader(leader)),
+            Err(Refusal::Empty) => {}
+            Err(other) => last = other,
+        }
+        tried.push(target);
+        if Instant::now() >= deadline {
+            break;
+        }
+    }
+    Err(Error::Refused(format!("group {group}: {last}")))
+}
+
+async fn attempt(
+    node: &Node,
+    target: NodeId,
+    group: GroupId,
+    errand: &Errand,
+    deadline: Instant,
+) -> Result<Bytes, Refusal> {
+    if target == node.id {
+        let replica = node.replica(group)?;
+        return match errand {
+            Errand::Propose(entry) => replica.propose(entry.clone(), deadline).await,
+            Errand::Read(query) => replica.read(query.clone(), deadline).await,
+        };
+    }
+    let slot = timeout_at(deadline, node.net.reserve(target, Class::Entries))
+        .await
+        .map_err(|_| Refusal::NotSent)??;
+    // The other node gives up a little sooner, so that a definite refusal arrives in time.
+    let timeout = deadline.saturating_duration_since(Instant::now()).mul_f64(0.9);
+    let request = match errand {
+        Errand::Propose(Entry { head, body }) => {
+            Packet::new(&Request::Propose(group, timeout), vec![head.clone(), body.clone()])
+        }
+        Errand::Read(query) => Packet::new(&Request::Read(group, timeout), vec![query.clone()]),
+    };
+    let late = |_| Refusal::Unknown(format!("node {target} did not answer in time"));
+    let reply = timeout_at(deadline, slot.send(request)).await.map_err(late)??;
+    decode_reply::<()>(&reply)?;
+    blob(&mut reply.blobs.into_iter()).map_err(|lack| Refusal::Unknown(lack.to_string()))
+}

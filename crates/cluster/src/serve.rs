@@ -1,0 +1,44 @@
+//! Answers the requests of other nodes.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use tokio::time::Instant;
+
+use crate::Entry;
+use crate::message::{Claim, Refusal, Request, blob, reply};
+use crate::net::Packet;
+use crate::node::Node;
+
+pub async fn answer(node: Arc<Node>, request: Packet) -> Packet {
+    dispatch(&node, request).await.unwrap_or_else(|refusal| reply::<()>(Err(refusal)))
+}
+
+async fn dispatch(node: &Arc<Node>, Packet { message, blobs }: Packet) -> Result<Packet, Refusal> {
+    let with_blob = |blob: Bytes| Packet::new(&Ok::<(), Refusal>(()), vec![blob]);
+    let request =
+        postcard::from_bytes(&message).map_err(|error| Refusal::Failed(format!("a bad request: {error}")))?;
+    match request {
+        Request::Raft { group, to, message } => node.replica_named(group, to)?.receive(message, blobs).await,
+        Request::Clock => Ok(reply(Ok(SystemTime::now()))),
+        Request::Directory => Ok(reply(Ok(node.directory()))),
+        Request::Beat(claims) => {
+            let healthy = node.disk.healthy();
+            let echo =
+                |claim: &Claim| node.replica_named(claim.group, claim.to)?.answer_claim(claim, healthy);
+            Ok(reply(Ok(claims.iter().map(echo).collect::<Vec<_>>())))
+        }
+        Request::Ask(group) => Ok(reply(Ok(node.replica(group)?.standing()))),
+        Request::Enlist(group, roster) => Ok(reply(Box::pin(node.enlist(group, roster)).await)),
+        Request::Propose(group, timeout) => {
+            let mut blobs = blobs.into_iter();
+            let entry = Entry { head: blob(&mut blobs)?, body: blob(&mut blobs)? };
+            node.replica(group)?.propose(entry, Instant::now() + timeout).await.map(with_blob)
+        }
+        Request::Read(group, timeout) => {
+            let query = blob(&mut blobs.into_iter())?;
+            node.replica(group)?.read(query, Instant::now() + timeout).await.map(with_blob)
+        }
+    }
+}
