@@ -1,0 +1,76 @@
+//! Encryption at rest, and who may connect.
+
+use crate::rig::*;
+
+#[test]
+fn heads_and_checkpoints_are_never_on_disk_in_the_clear() {
+    let rig = Rig::grown(3, timing());
+    rig.propose(1, "hold");
+    rig.try_propose(1, "a-planted-secret", b"a-planted-body".into(), PATIENCE).unwrap();
+    let index = rig.propose(1, "checkpoint");
+    until("all take a checkpoint", || {
+        (1..=3).all(|node| rig.group_dir(node).join(format!("checkpoints/{index}")).exists())
+    });
+    let files: Vec<_> = files_under(rig.root.path()).iter().flat_map(std::fs::read).collect();
+    let copies =
+        |text: &[u8]| files.iter().filter(|bytes| bytes.windows(text.len()).any(|it| it == text)).count();
+    assert_eq!(copies(b"a-planted-body"), 3);
+    assert_eq!(copies(b"a-planted-secret"), 0);
+    let entry = Entry { head: "a-planted-secret".into(), body: "a-planted-body".into() };
+    assert!(!format!("{entry} {entry:?}").contains("planted"));
+}
+
+#[test]
+fn a_data_directory_opens_only_for_its_node_its_key_and_one_process() {
+    let mut rig = Rig::grown(3, timing());
+    rig.propose(1, "kept");
+    assert!(rig.try_start(2).unwrap_err().to_string().contains("in use"));
+    (2..=3).for_each(|node| rig.kill(node));
+    let right = rig.configs[&2].clone();
+    rig.configs.insert(2, Config { storage_key: [0; 32], ..right.clone() });
+    assert!(rig.try_start(2).unwrap_err().to_string().contains("another storage key"));
+    rig.configs.insert(
+        2,
+        Config { data_dir: rig.configs[&3].data_dir.clone(), storage_key: [3; 32], ..right.clone() },
+    );
+    assert!(rig.try_start(2).unwrap_err().to_string().contains("belongs to node 3"));
+    rig.configs.insert(2, right);
+    rig.start(2);
+    rig.await_state(2, "kept");
+}
+
+#[test]
+fn a_newer_format_is_refused_by_name() {
+    let mut rig = Rig::grown(3, timing());
+    rig.kill(3);
+    let path = rig.group_dir(3).join("meta");
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[0] = 2;
+    let (rest, sum) = bytes.split_last_chunk_mut().unwrap();
+    *sum = crc_fast::crc32_iscsi(rest).to_le_bytes();
+    std::fs::write(&path, bytes).unwrap();
+    assert!(rig.try_start(3).unwrap_err().to_string().contains("format 2"));
+}
+
+#[test]
+fn a_certificate_of_another_authority_is_refused_in_both_directions() {
+    let mut rig = Rig::new(3, timing());
+    let config = rig.configs.get_mut(&3).unwrap();
+    (config.cert_pem, config.key_pem) = Authority::new().issue(cluster::node_name(NodeId(3)));
+    (1..=3).for_each(|node| rig.start(node));
+    rig.publish();
+    let reaches =
+        |from, to| rig.on(from, |host| async move { host.clock_of(NodeId(to), PATIENCE).await }).is_ok();
+    assert!(reaches(1, 2));
+    assert!(!reaches(1, 3));
+    assert!(!reaches(3, 2));
+}
+
+#[test]
+fn a_node_does_not_start_with_a_certificate_for_another_name() {
+    let mut rig = Rig::new(1, timing());
+    let issued = rig.authority.issue("admin.example".into());
+    let config = rig.configs.get_mut(&1).unwrap();
+    (config.cert_pem, config.key_pem) = issued;
+    assert!(rig.try_start(1).unwrap_err().to_string().contains("node-1.splitsum.internal"));
+}

@@ -1,0 +1,66 @@
+//! Checkpoints, deletion of the log, and snapshots.
+
+use std::time::Duration;
+
+use crate::rig::*;
+
+pub fn eager() -> Timing {
+    Timing { checkpoint_interval: Duration::from_millis(200), ..timing() }
+}
+
+fn stores(rig: &Rig, node: u32, body: &[u8]) -> bool {
+    let holds = |bytes: Vec<u8>| bytes.windows(body.len()).any(|window| window == body);
+    rig.segments(node).iter().any(|path| std::fs::read(path).is_ok_and(holds))
+}
+
+#[test]
+fn needed_entries_stay_and_the_rest_leave_the_disk_after_traffic_stops() {
+    let rig = Rig::grown(3, eager());
+    rig.try_propose(1, "early", b"settled body".into(), PATIENCE).unwrap();
+    until("the settled entry is deleted", || (1..=3).all(|node| !stores(&rig, node, b"settled body")));
+    let held = rig.try_propose(1, "hold", b"queued body".into(), PATIENCE).unwrap();
+    for _ in 0..3 {
+        let index = rig.propose(1, "checkpoint");
+        until("a checkpoint is taken", || rig.group_dir(2).join(format!("checkpoints/{index}")).exists());
+    }
+    (1..=3).for_each(|node| assert_eq!(rig.entry(node, held).unwrap().unwrap().body, "queued body"));
+    rig.propose(1, "release");
+    until("the whole log is deleted", || (1..=3).all(|node| rig.status(node).unwrap().log_bytes == 0));
+    until("its files are gone", || (1..=3).all(|node| !stores(&rig, node, b"queued body")));
+    until("one checkpoint is left", || {
+        std::fs::read_dir(rig.group_dir(1).join("checkpoints")).unwrap().count() == 1
+    });
+}
+
+#[test]
+fn a_dead_follower_does_not_pin_the_log_and_returns_by_snapshot() {
+    let mut rig = Rig::grown(3, eager());
+    rig.kill(3);
+    let missed = rig.propose(1, "attach");
+    until("the log is purged", || (1..=2).all(|node| rig.entry(node, missed).is_err()));
+    let held = rig.try_propose(1, "hold", b"queued body".into(), PATIENCE).unwrap();
+    rig.propose(1, "checkpoint");
+    rig.start(3);
+    rig.await_state(3, "attach hold checkpoint");
+    assert_eq!(rig.entry(3, held).unwrap().unwrap().body, "queued body");
+    rig.kill(3);
+    rig.start(3);
+    rig.propose(3, "after");
+    rig.await_state(3, "attach hold checkpoint after");
+}
+
+#[test]
+fn checkpoints_are_thinned_during_a_backlog() {
+    let mut rig = Rig::new(1, timing());
+    rig.start(1);
+    rig.on(1, |host| async move { host.found(GROUP).await }).unwrap();
+    let (held, checkpoints) = (rig.propose(1, "hold"), rig.group_dir(1).join("checkpoints"));
+    for _ in 0..40 {
+        let index = rig.propose(1, "checkpoint");
+        until("a checkpoint is taken", || checkpoints.join(index.to_string()).exists());
+    }
+    until("few are kept", || std::fs::read_dir(&checkpoints).unwrap().count() <= 32);
+    rig.kill(1);
+    rig.start(1);
+    assert_eq!(rig.entry(1, held).unwrap().unwrap().head, "hold");
+}

@@ -1,0 +1,8 @@
+//! Whole hosts in one process, over loopback.
+
+mod access;
+mod basics;
+mod compaction;
+mod disks;
+mod machine;
+mod rig;
