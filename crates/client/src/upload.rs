@@ -50,6 +50,10 @@ impl Client {
         Self { patience, ..self }
     }
 
+    pub fn task(&self) -> &Task {
+        &self.task
+    }
+
     /// Uploads one measurement, made now. Success means that the Leader has taken the report.
     pub async fn upload(&self, measurement: &Measurement) -> Result<ReportId, Error> {
         self.upload_all(std::slice::from_ref(measurement), crate::now()).await?.remove(0)

@@ -14,6 +14,8 @@ mod observe;
 mod plan;
 mod send;
 mod tally;
+#[cfg(test)]
+mod tests;
 
 use std::{
     sync::{
@@ -48,7 +50,7 @@ pub struct Fleet {
     shared: Arc<Shared>,
     began: Instant,
     /// Each thread holds a sender until it ends, and sends only if it fails.
-    failures: mpsc::Receiver<anyhow::Error>,
+    failures: tokio::sync::Mutex<mpsc::Receiver<anyhow::Error>>,
     _key_refresh: AbortOnDropHandle<()>,
 }
 
@@ -107,7 +109,7 @@ impl Fleet {
         let began = Instant::now();
         begin.send_replace(Some(began));
         let key_refresh = AbortOnDropHandle::new(tokio::spawn(refresh_keys(shared.clone(), clients)));
-        Ok(Self { shared, began, failures, _key_refresh: key_refresh })
+        Ok(Self { shared, began, failures: failures.into(), _key_refresh: key_refresh })
     }
 
     pub fn progress(&self) -> Progress {
@@ -131,8 +133,8 @@ impl Fleet {
 
     /// Waits until the schedule has ended and every upload has an outcome or was given up.
     /// It can be cancelled and called again, as in a `select!`.
-    pub async fn finish(&mut self) -> anyhow::Result<Summary> {
-        match self.failures.recv().await {
+    pub async fn finish(&self) -> anyhow::Result<Summary> {
+        match self.failures.lock().await.recv().await {
             Some(error) => Err(error),
             None => Ok(Summary::of(&self.shared.plan, &self.shared.tallies, self.began)),
         }

@@ -150,7 +150,7 @@ pub struct Summary {
     pub resent: u64,
     /// From the scheduled time to the outcome, through all tries.
     pub latency: Latency,
-    /// The share of the run in which the fleet had no report ready. Above a few percent, it was the limit.
+    /// The share of the run in which the fleet had no report ready.
     pub starved_share: f64,
     /// Failed tries, by cause.
     pub failures: BTreeMap<String, u64>,
@@ -271,6 +271,11 @@ impl Summary {
                 .map(|(i, to)| TaskTruth::of(i, &to.task, &tallies))
                 .collect(),
         }
+    }
+
+    /// Whether the fleet, and not the servers, set the rate.
+    pub fn is_starved(&self) -> bool {
+        self.starved_share > 0.1
     }
 
     /// The truth about one bucket of a task. It is empty if the fleet sent nothing there.

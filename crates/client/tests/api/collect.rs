@@ -1,0 +1,113 @@
+use std::time::Duration;
+
+use ::http::Response;
+use dap::{Bucket, Ciphertext, Draft, Interval, ProblemType, Role, Task, collect::Collection};
+use splitsum_client::{Batch, CollectionJob, Collector, CollectorCredential, Error, Progress};
+
+use crate::{
+    http, problem,
+    stand_in::{Scripted, StandIn, reply},
+};
+
+const HOUR: Interval = Interval { start: Bucket(5), end: Bucket(6) };
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A result whose totals are 1, 2, 3 and the rest of `count`.
+fn result(task: &Task, credential: &CollectorCredential, count: u64) -> Scripted {
+    let [leader, helper] = [(Role::Leader, [1, 0, 2, u128::from(count) - 6]), (Role::Helper, [0, 2, 1, 0])]
+        .map(|(role, share)| {
+            let (info, aad) = (task.draft.aggregate_share_info(role), dap::collect::share_aad(task, HOUR));
+            let share = share.map(u128::to_le_bytes);
+            verify::hpke::seal(&credential.hpke_config(), &info, &aad, share.as_flattened()).unwrap()
+        });
+    let [leader_share, helper_share] = [&leader, &helper].map(|share| Ciphertext::decode(share).unwrap());
+    reply(200, Collection { count, span: HOUR, leader_share, helper_share }.encode(task))
+}
+
+fn waiting(status: u16, header: &str, value: &str) -> Scripted {
+    Some(Response::builder().status(status).header(header, value).body("".into()).unwrap())
+}
+
+/// A Leader that gives the `first` replies and then a result, and a collector for it.
+async fn leader(draft: Draft, first: Vec<Scripted>, count: u64) -> (StandIn, Collector) {
+    let last = std::sync::Arc::new(std::sync::OnceLock::new());
+    let for_script = last.clone();
+    let server = StandIn::start(move |n, _| first.get(n).or(for_script.get()).unwrap().clone()).await;
+    let (task, credential) = (server.task(draft), CollectorCredential::generate());
+    last.set(result(&task, &credential, count)).unwrap();
+    (server, Collector::new(task, http(), credential).unwrap())
+}
+
+fn request_lines(server: &StandIn) -> Vec<String> {
+    let requests = &server.seen.lock().unwrap().requests;
+    assert!(
+        requests.iter().all(|request| request.headers()["authorization"].as_bytes().starts_with(b"Bearer "))
+    );
+    requests.iter().map(|request| format!("{} {}", request.method(), request.uri())).collect()
+}
+
+#[tokio::test]
+async fn dap09_puts_a_job_then_polls_it_with_post_and_says_why_it_waits() {
+    let first = vec![reply(201, ""), waiting(202, "splitsum-waiting", "9 of 10 reports"), reply(503, "")];
+    let (server, collector) = leader(Draft::V09, first, 10).await;
+    let mut reasons = Vec::new();
+    let batch =
+        collector.wait(&mut CollectionJob::new(HOUR), PATIENCE, |why| reasons.push(why.to_owned())).await;
+    assert_eq!(batch, Ok(Batch { count: 10, span: HOUR, totals: vec![1, 2, 3, 4] }));
+    assert_eq!(reasons[0], "9 of 10 reports");
+    let lines = request_lines(&server);
+    assert_eq!(lines[1..], vec![lines[0].replace("PUT", "POST"); 3]);
+}
+
+#[tokio::test]
+async fn dap18_polls_the_location_on_the_leader_and_resumes_from_a_stored_job() {
+    let tasks = format!("/v18/tasks/{}", dap::TaskId([18; 32]));
+    let job_path = format!("{tasks}/collection_jobs/j");
+    for location in [&job_path, "collection_jobs/j", &format!("https://localhost:0{job_path}")] {
+        let (server, collector) = leader(Draft::V18, vec![waiting(201, "location", location)], 10).await;
+        let mut job = CollectionJob::new(HOUR);
+        assert!(matches!(collector.poll(&mut job).await, Ok(Progress::Waiting { .. })));
+        let mut stored = serde_json::from_str(&serde_json::to_string(&job).unwrap()).unwrap();
+        assert_eq!(collector.wait(&mut stored, PATIENCE, |_| {}).await.unwrap().totals, [1, 2, 3, 4]);
+        assert_eq!(
+            request_lines(&server),
+            [format!("POST {tasks}/collection_jobs"), format!("GET {job_path}")]
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_batch_below_the_minimum_is_not_believed() {
+    let (_server, collector) = leader(Draft::V18, Vec::new(), 9).await;
+    let error = collector.collect(HOUR, PATIENCE).await.unwrap_err();
+    assert!(matches!(&error, Error::Reply(cause) if cause.contains("below the minimum")), "{error}");
+}
+
+#[tokio::test]
+async fn shares_for_another_interval_do_not_decrypt() {
+    let (_server, collector) = leader(Draft::V18, Vec::new(), 10).await;
+    let error = collector.collect(Interval { start: Bucket(4), ..HOUR }, PATIENCE).await.unwrap_err();
+    assert!(matches!(&error, Error::Reply(cause) if cause.contains("does not decrypt")), "{error}");
+}
+
+#[tokio::test]
+async fn a_refusal_ends_the_wait() {
+    let (_server, collector) =
+        leader(Draft::V18, vec![problem(Draft::V18, ProblemType::BatchOverlap)], 10).await;
+    let result = collector.collect(HOUR, PATIENCE).await;
+    assert!(matches!(result, Err(Error::Refused(problem)) if problem.is(ProblemType::BatchOverlap)));
+}
+
+#[test]
+fn a_credential_survives_its_file_and_prints_no_secret() {
+    let credential = CollectorCredential::generate();
+    let mut json = serde_json::to_value(&credential).unwrap();
+    let read: CollectorCredential = serde_json::from_value(json.clone()).unwrap();
+    assert_eq!(read.token().expose(), json["token"].as_str().unwrap().as_bytes());
+    let key = verify::hpke::PrivateKey::from_secret(read.private_key()).unwrap();
+    assert_eq!(key.config(read.hpke_config().id), credential.hpke_config());
+    assert!(!format!("{read:?}").contains(json["token"].as_str().unwrap()));
+
+    json["public_key"] = "AAAA".into();
+    assert!(serde_json::from_value::<CollectorCredential>(json).is_err());
+}

@@ -1,0 +1,14 @@
+//! The library against a scripted server. Tests on running clusters are in the root package.
+
+mod collect;
+mod stand_in;
+mod transport;
+mod upload;
+
+fn http() -> splitsum_client::http::Http {
+    splitsum_client::http::Http::new(None).unwrap()
+}
+
+fn problem(draft: dap::Draft, kind: dap::ProblemType) -> stand_in::Scripted {
+    stand_in::reply(400, serde_json::to_vec(&dap::Problem::new(draft, kind, "scripted")).unwrap())
+}

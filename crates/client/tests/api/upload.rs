@@ -1,0 +1,103 @@
+use std::time::Duration;
+
+use dap::{Draft, ProblemType, Reason, Report, Time};
+use splitsum_client::{Aggregator, Client, Error, Measurement};
+
+use crate::{
+    http, problem,
+    stand_in::{StandIn, dead_url, reply},
+};
+
+const SLOW_PAGE: Measurement = Measurement::Histogram(3);
+
+fn client(server: &StandIn, draft: Draft) -> Client {
+    Client::new(server.task(draft), http()).unwrap()
+}
+
+#[tokio::test]
+async fn keys_are_fetched_once_and_times_are_rounded_down() {
+    let server = StandIn::start(|_, _| reply(201, "")).await;
+    let (client, task) = (client(&server, Draft::V09), server.task(Draft::V09));
+    for _ in 0..2 {
+        assert!(client.upload_all(&[SLOW_PAGE], Time(7259)).await.unwrap()[0].is_ok());
+    }
+    let seen = server.seen.lock().unwrap();
+    assert_eq!(seen.key_fetches, 2, "one for each operator");
+    let request = &seen.requests[1];
+    assert_eq!(
+        format!("{} {}", request.method(), request.uri()),
+        format!("PUT /v09/tasks/{}/reports", task.id)
+    );
+    assert_eq!(Report::decode_all(&task, request.body()).unwrap()[0].metadata.time, Time(7200));
+}
+
+#[tokio::test]
+async fn an_upload_without_an_outcome_is_sent_again_byte_for_byte() {
+    let server = StandIn::start(|n, _| [None, reply(503, ""), reply(200, "")][n].clone()).await;
+    client(&server, Draft::V18).upload(&SLOW_PAGE).await.unwrap();
+    assert_eq!(server.bodies(), vec![server.bodies()[0].clone(); 3]);
+}
+
+#[tokio::test]
+async fn an_outdated_key_is_replaced_once() {
+    let server = StandIn::start(|_, _| problem(Draft::V09, ProblemType::OutdatedConfig)).await;
+    assert!(client(&server, Draft::V09).upload(&SLOW_PAGE).await.unwrap_err().is_outdated_config());
+    let (task, bodies) = (server.task(Draft::V09), server.bodies());
+    let [first, second] = &bodies[..] else { panic!("{} uploads", bodies.len()) };
+    let [first, second] = [first, second].map(|body| Report::decode_all(&task, body).unwrap()[0]);
+    assert_ne!(first.metadata.id, second.metadata.id);
+    assert!(first.leader_share.config_id <= 2 && second.leader_share.config_id > 2);
+}
+
+#[tokio::test]
+async fn a_refusal_after_an_unknown_outcome_makes_no_second_report() {
+    let server =
+        StandIn::start(|n, _| if n == 0 { None } else { problem(Draft::V09, ProblemType::OutdatedConfig) })
+            .await;
+    assert!(matches!(client(&server, Draft::V09).upload(&SLOW_PAGE).await, Err(Error::Unknown { .. })));
+    assert_eq!(server.bodies(), vec![server.bodies()[0].clone(); 2]);
+}
+
+#[tokio::test]
+async fn each_report_of_a_bulk_upload_has_its_own_outcome() {
+    let task = StandIn::start(|_, _| None).await.task(Draft::V18);
+    let server = StandIn::start(move |n, request| {
+        let ids: Vec<_> =
+            Report::decode_all(&task, request.body()).unwrap().iter().map(|it| it.metadata.id).collect();
+        assert_eq!(ids.len(), [3, 1][n], "only the report with the outdated key is made again");
+        let errors = (n == 0).then(|| [(ids[0], Reason::ReportTooEarly), (ids[2], Reason::OutdatedConfig)]);
+        reply(200, dap::upload::encode_errors(errors.into_iter().flatten()))
+    })
+    .await;
+    let outcomes = client(&server, Draft::V18).upload_all(&[SLOW_PAGE; 3], Time(0)).await.unwrap();
+    let errors: Vec<_> = outcomes.into_iter().map(Result::err).collect();
+    assert_eq!(errors, [Some(Error::Rejected(Reason::ReportTooEarly)), None, None]);
+}
+
+#[tokio::test]
+async fn a_wait_longer_than_patience_is_handed_to_the_caller_and_stops_the_rest() {
+    let busy = ::http::Response::builder().status(503).header("retry-after", "120").body("".into()).unwrap();
+    let server = StandIn::start(move |_, _| Some(::http::Response::clone(&busy))).await;
+    let outcomes = client(&server, Draft::V09).upload_all(&[SLOW_PAGE; 2], Time(0)).await.unwrap();
+    assert!(
+        matches!(&outcomes[0], Err(Error::Unknown { after, .. }) if *after == Some(Duration::from_secs(120)))
+    );
+    assert!(matches!(outcomes[1], Err(Error::Retry { .. })));
+    assert_eq!(server.bodies().len(), 1);
+}
+
+#[tokio::test]
+async fn a_dead_address_is_stepped_around() {
+    let (server, (dead, _socket)) = (StandIn::start(|_, _| reply(200, "")).await, dead_url());
+    let operator = || Aggregator::new(http(), [&dead, &server.url]).unwrap();
+    Client::via(server.task(Draft::V18), operator(), operator()).unwrap().upload(&SLOW_PAGE).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_measurement_that_does_not_fit_sends_nothing() {
+    let server = StandIn::start(|_, _| reply(200, "")).await;
+    let result =
+        client(&server, Draft::V18).upload_all(&[SLOW_PAGE, Measurement::Histogram(4)], Time(0)).await;
+    assert!(matches!(result, Err(Error::Input(_))));
+    assert!(server.bodies().is_empty());
+}

@@ -1,0 +1,144 @@
+//! The fleet against a scripted server. Its totals are checked on running clusters, in the root package.
+
+#[path = "../../../client/tests/api/stand_in.rs"]
+mod stand_in;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use dap::{Bucket, Draft, ReportId, Time};
+use verify::Measurement;
+
+use self::stand_in::{StandIn, dead_url, reply};
+use super::*;
+
+fn plan(server: &StandIn, drafts: &[Draft], installs: u64) -> Plan {
+    let operator = Operator { urls: vec![server.url.clone()], ca_pem: None };
+    Plan {
+        rate: 20_000.0,
+        installs: Some(installs),
+        when: When::At(Time(0)),
+        connections: 8,
+        bulk_size: 16,
+        workers: 2,
+        ..Plan::new(operator.clone(), operator, drafts.iter().map(|&draft| server.task(draft)))
+    }
+}
+
+/// How often each report reached the server. Bytes that differ would count as two reports.
+fn arrivals(server: &StandIn) -> BTreeMap<Vec<u8>, u64> {
+    let (task, mut arrivals) = (server.task(Draft::V18), BTreeMap::new());
+    for body in server.bodies() {
+        for report in dap::Report::decode_all(&task, &body).unwrap() {
+            *arrivals.entry(report.bytes.to_vec()).or_default() += 1;
+        }
+    }
+    arrivals
+}
+
+#[derive(Default)]
+struct Recorder {
+    reports: Mutex<BTreeMap<ReportId, Content>>,
+    acknowledged: Mutex<BTreeSet<ReportId>>,
+}
+
+impl Observer for Recorder {
+    fn report(&self, _: usize, report: &Report) {
+        assert!(self.reports.lock().insert(report.sealed.id, report.content.clone()).is_none());
+    }
+
+    fn attempt(&self, attempt: &Attempt<'_>) {
+        if attempt.status == Some(200) {
+            self.acknowledged.lock().extend(attempt.reports.iter().map(|report| report.sealed.id));
+        }
+    }
+}
+
+#[tokio::test]
+async fn in_every_mode_each_report_is_resent_unchanged_until_it_is_accepted() {
+    for mode in [Mode::Pooled, Mode::Http2, Mode::NewConnection, Mode::Bulk] {
+        let server = StandIn::start(|n, _| match n % 7 {
+            2 => None,
+            5 => reply(503, ""),
+            _ => reply(200, ""),
+        });
+        let (server, recorder) = (server.await, Arc::new(Recorder::default()));
+        let observer = Some(recorder.clone() as _);
+        let plan = Plan { mode, invalid_share: 0.2, observer, ..plan(&server, &[Draft::V18], 200) };
+        let summary = Fleet::run(plan).await.unwrap();
+
+        assert_eq!((summary.sent, summary.accepted), (200, 200), "{mode:?}");
+        assert!(summary.first_try_acceptance < 1.0);
+        assert_eq!(arrivals(&server).len(), 200);
+        assert_eq!(arrivals(&server).values().sum::<u64>(), 200 + summary.resent);
+
+        let reports = recorder.reports.lock();
+        assert!(reports.keys().eq(recorder.acknowledged.lock().iter()));
+        let in_bucket =
+            |i| reports.values().filter(|it| **it == Content::Valid(Measurement::Histogram(i))).count();
+        let truth = summary.truth(&server.task(Draft::V18), Bucket(0));
+        assert_eq!(truth.totals, [0, 1, 2, 3].map(|i| in_bucket(i) as u128));
+        assert!(truth.valid < 200 && truth.valid + truth.invalid.values().sum::<u64>() == 200);
+    }
+}
+
+#[tokio::test]
+async fn a_repeat_is_sent_twice_and_counted_once() {
+    let server = StandIn::start(|_, _| reply(200, "")).await;
+    let summary = Fleet::run(Plan { repeat_share: 1.0, ..plan(&server, &[Draft::V18], 50) }).await.unwrap();
+    assert_eq!(arrivals(&server).into_values().collect::<Vec<_>>(), [2; 50]);
+    let truth = summary.truth(&server.task(Draft::V18), Bucket(0));
+    assert_eq!((truth.valid, truth.repeated, truth.totals.iter().sum()), (50, 50, 50));
+}
+
+#[tokio::test]
+async fn an_install_sends_all_its_reports_on_one_new_connection() {
+    let server = StandIn::start(|_, _| reply(200, "")).await;
+    let summary =
+        Fleet::run(Plan { mode: Mode::NewConnection, ..plan(&server, &Draft::ALL, 40) }).await.unwrap();
+    assert_eq!(summary.accepted, 80);
+    let seen = server.seen.lock().unwrap();
+    assert!((40..=40 + usize::from(seen.key_fetches)).contains(&seen.connections));
+}
+
+#[tokio::test]
+async fn a_dead_node_loses_no_report() {
+    let (server, (dead, _socket)) = (StandIn::start(|_, _| reply(200, "")).await, dead_url());
+    let mut plan = plan(&server, &[Draft::V09], 100);
+    plan.leader.urls.insert(0, dead);
+    let summary = Fleet::run(plan).await.unwrap();
+    assert_eq!(summary.accepted, 100);
+    assert!(summary.nodes[0].first_tries > 0 && summary.nodes[0].first_try_acceptance == 0.0);
+}
+
+#[tokio::test]
+async fn refused_and_unknown_uploads_stay_out_of_the_totals() {
+    let server = StandIn::start(|n, _| reply([200, 400, 503][n % 3], "")).await;
+    let summary =
+        Fleet::run(Plan { patience: Duration::ZERO, ..plan(&server, &[Draft::V09], 30) }).await.unwrap();
+    let truth = summary.truth(&server.task(Draft::V09), Bucket(0));
+    assert_eq!((truth.valid, truth.refused, truth.unknown, truth.totals.iter().sum()), (10, 10, 10, 10));
+}
+
+#[tokio::test]
+async fn latency_counts_from_the_schedule_so_a_slow_server_cannot_hide_its_queue() {
+    let server = StandIn::start(|_, _| {
+        std::thread::sleep(Duration::from_millis(10));
+        reply(200, "")
+    });
+    let plan = Plan { connections: 1, workers: 1, ..plan(&server.await, &[Draft::V18], 20) };
+    assert!(Fleet::run(plan).await.unwrap().latency.max_ms > 190.0);
+}
+
+#[test]
+fn the_check_fails_on_a_wrong_count_a_wrong_total_or_an_unknown_outcome() {
+    let truth = BucketTruth { valid: 3, totals: vec![1, 2], ..BucketTruth::default() };
+    let batch = |count, totals: [u128; 2]| client::Batch {
+        count,
+        span: dap::Interval::of(Bucket(0)),
+        totals: totals.into(),
+    };
+    assert!(truth.check(&batch(3, [1, 2])).is_ok());
+    assert!(truth.check(&batch(4, [1, 2])).is_err());
+    assert!(truth.check(&batch(3, [2, 1])).is_err());
+    assert!(BucketTruth { unknown: 1, ..truth }.check(&batch(3, [1, 2])).is_err());
+}
