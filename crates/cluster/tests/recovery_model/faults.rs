@@ -1,0 +1,65 @@
+//! The fault model. Any replica may crash or lose power at any time. One member at a time may have an old
+//! or empty disk. Being down, paused or cut off needs no step: such a replica is just not scheduled.
+
+use crate::log::{Id, Set};
+use crate::rules::{Clause, Rules};
+use crate::world::{Replica, Status, Step, World};
+
+impl World {
+    pub fn fault_steps(&self, rules: Rules, id: Id, steps: &mut Vec<Step>) {
+        let replica = &self[id];
+        let may_fail = self.is_recorded() && (self.retired.has(id) || self.faulty.without(id) == Set::NONE);
+        let removed_lingers =
+            self.retired.len() > 1 && self.retired.iter().any(|id| self[id].status != Status::Empty);
+        let may_restore = may_fail && !(removed_lingers && rules.has(Clause::NoRestoreBesideRemoved));
+        for reboot in [true, false].into_iter().filter(|&reboot| reboot || replica.mark.is_some()) {
+            steps.push(Step::Restart { id, reboot, restore: false });
+            if may_restore {
+                steps.push(Step::Restart { id, reboot, restore: true });
+            }
+        }
+        if may_fail {
+            steps.push(Step::Wipe(id));
+        }
+        if replica.backup.vote != replica.disk.vote
+            || replica.backup.log.position() != replica.disk.synced_position()
+        {
+            steps.push(Step::Backup(id));
+        }
+    }
+
+    pub fn restart(&mut self, rules: Rules, id: Id, reboot: bool, restore: bool) {
+        self.step_down(id);
+        if restore {
+            self.blame(id);
+        }
+        let replica = &mut self[id];
+        replica.disk = if restore { replica.backup.clone() } else { replica.disk.durable() };
+        if reboot {
+            replica.mark = None;
+        }
+        self.start(rules, id);
+    }
+
+    pub fn power_cut(&mut self, rules: Rules) {
+        for id in self.ids() {
+            if self[id].status != Status::Empty {
+                self.restart(rules, id, true, false);
+            }
+        }
+    }
+
+    pub fn wipe(&mut self, id: Id) {
+        self.blame(id);
+        self.erase(id);
+    }
+
+    pub fn erase(&mut self, id: Id) {
+        self.step_down(id);
+        self[id] = Replica { status: Status::Empty, ..Replica::default() };
+    }
+
+    fn blame(&mut self, id: Id) {
+        self.faulty = self.faulty.with(id).minus(self.retired);
+    }
+}

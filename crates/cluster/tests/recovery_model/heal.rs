@@ -1,0 +1,107 @@
+//! The test for dead ends: once faults stop and every message arrives, does the group come back?
+
+use crate::log::{Id, Set};
+use crate::rules::{Clause, Rules};
+use crate::world::{Role, Status, Step, World};
+
+/// Each pass lets everyone ask and stand. News of a membership can take one pass, and a vote another.
+const PASSES: usize = 4;
+
+impl World {
+    /// Whether a fair schedule leads to a new commit, with every member recovered that still has a disk.
+    pub fn heals(&self, rules: Rules) -> bool {
+        if self.is_scrapped() {
+            return true;
+        }
+        let mut world = self.clone();
+        (0..PASSES).any(|_| {
+            world.ids().for_each(|id| world.inquire(rules, id));
+            world.ids().any(|id| world.elect(rules, id) && world.replicate(rules, id))
+        })
+    }
+
+    /// Control founds a new group in place of one that loses its founder before it is recorded.
+    pub fn is_scrapped(&self) -> bool {
+        !self.is_recorded() && self[0].status == Status::Empty
+    }
+
+    /// The one dead end that is known, and it is Raft's own. A voter that was meant to stay is lost while
+    /// another is being swapped out, so the newcomer's vote is needed. The newcomer has a later leader's
+    /// entries but not the joint membership: it refuses the others, and cannot stand itself.
+    pub fn needs_operator(&self) -> bool {
+        self.replicas.iter().any(|replica| {
+            let joint = replica.membership();
+            let blocks = |id: Id| {
+                !self[id].membership().voters().has(id)
+                    && self[id].disk.log.position() > replica.disk.log.position()
+            };
+            joint.new.iter().any(|id| self[id].status == Status::Empty)
+                && joint.new.minus(joint.old).iter().any(blocks)
+        })
+    }
+
+    fn inquire(&mut self, rules: Rules, id: Id) {
+        if self[id].takes_part() {
+            self.take(rules, Step::Sync(id));
+        }
+        if matches!(self[id].status, Status::Ready | Status::Empty) {
+            return;
+        }
+        if self[id].status == Status::Asking || rules.has(Clause::AskAfresh) {
+            self.take(rules, Step::AskAfresh(id));
+        }
+        let contacts =
+            |peer: Id| self[peer].role != Role::Follower && self[peer].membership().members().has(id);
+        let callers = Set::of(self.ids().filter(|&peer| contacts(peer)));
+        while let Some(inquiry) = self[id].inquiry {
+            let unheard = inquiry.must_answer(rules, id).union(callers).minus(inquiry.answered(rules, id));
+            let Some(to) = unheard.iter().next() else { return };
+            self.take(rules, Step::Ask { from: id, to });
+            if self[id].inquiry == Some(inquiry) {
+                return;
+            }
+        }
+    }
+
+    fn elect(&mut self, rules: Rules, id: Id) -> bool {
+        if self[id].leads() {
+            return true;
+        }
+        // A demoted voter that has seen its demotion committed no longer stands.
+        let (len, membership) = self[id].disk.log.memberships().next().unwrap_or_default();
+        if !self.may_stand(rules, id) || (!membership.voters().has(id) && self.known_committed(id) >= len) {
+            return false;
+        }
+        let highest = self.replicas.iter().map(|replica| replica.disk.vote.term).max();
+        while Some(self[id].disk.vote.term) <= highest {
+            self.take(rules, Step::Stand(id));
+        }
+        for to in membership.voters().without(id).iter() {
+            if self[to].takes_part() {
+                self.take(rules, Step::RequestVote { from: id, to });
+            }
+        }
+        let won = matches!(self[id].role, Role::Candidate { votes } if membership.is_quorum(votes));
+        if won {
+            self.take(rules, Step::Lead(id));
+        }
+        won
+    }
+
+    fn replicate(&mut self, rules: Rules, from: Id) -> bool {
+        self.take(rules, Step::Write(from));
+        self.take(rules, Step::Sync(from));
+        let (members, len) = (self[from].membership().members(), self[from].disk.log.len());
+        for to in members.without(from).iter() {
+            if self[to].status == Status::Asking {
+                self.inquire(rules, to);
+            }
+            if self[to].takes_part() && self[from].leads() {
+                self.take(rules, Step::Append { from, to, len, ack: true });
+            }
+        }
+        self.take(rules, Step::Commit(from));
+        self.known_committed(from) == len
+            && members.iter().all(|id| matches!(self[id].status, Status::Ready | Status::Empty))
+    }
+}

@@ -1,0 +1,18 @@
+//! A model of a Raft group whose replicas come back with lost writes, old disks or none (R15, R16).
+//!
+//! It shares no code with the crate: it checks the rules, not their implementation. `groups` searches for
+//! a way to break the rules as they stand. `clauses` shows that the search can fail, by removing each
+//! clause in turn.
+
+mod clauses;
+mod faults;
+mod groups;
+mod heal;
+mod log;
+mod members;
+mod raft;
+mod recovery;
+mod rules;
+mod script;
+mod search;
+mod world;

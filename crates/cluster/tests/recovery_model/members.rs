@@ -1,0 +1,114 @@
+//! Growing a group and replacing its members (R15).
+//!
+//! A replacement is five membership entries: add a learner, joint, new voters with the old one as a learner,
+//! the same again, and drop the learner. Control then records it, and only then is the old replica deleted.
+
+use crate::log::{Id, Membership, Set};
+use crate::recovery::Mark;
+use crate::rules::{Clause, Rules};
+use crate::world::{MAX_REPLICAS, Replica, Step, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    AddLearner,
+    /// The founder and its two learners become joint.
+    Grow,
+    Swap {
+        old: Id,
+        new: Id,
+    },
+    LeaveJoint,
+    Repeat,
+    DropLearners,
+}
+
+impl World {
+    pub fn change_steps(&self, rules: Rules, id: Id, steps: &mut Vec<Step>) {
+        if self.retired.has(id) {
+            steps.push(Step::Delete(id));
+        }
+        let log = &self[id].disk.log;
+        let Some((len, membership)) = log.memberships().next() else { return };
+        if !self[id].leads() || self.known_committed(id) < len {
+            return;
+        }
+        let mut offer = |change| steps.push(Step::Change(id, change));
+        if membership.is_joint() {
+            return offer(Change::LeaveJoint);
+        }
+        let (voters, learners) = (membership.voters(), membership.learners);
+        if voters.len() == 1 && learners.len() == 2 {
+            return offer(Change::Grow);
+        }
+        if self.replicas.len() < MAX_REPLICAS {
+            offer(Change::AddLearner);
+        }
+        if voters.len() == 1 {
+            return;
+        }
+        let newcomers = log.memberships().fold(learners, |rest, (_, earlier)| rest.minus(earlier.voters()));
+        for new in newcomers.iter() {
+            voters.iter().for_each(|old| offer(Change::Swap { old, new }));
+        }
+        if learners == Set::NONE {
+            return;
+        }
+        if log.previous_membership() != membership && rules.has(Clause::RepeatBeforeDrop) {
+            offer(Change::Repeat);
+        } else if voters.has(id)
+            && (self.holders(id, len).covers(voters) || !rules.has(Clause::AllSyncedBeforeDrop))
+        {
+            offer(Change::DropLearners);
+        }
+    }
+
+    pub fn change(&mut self, rules: Rules, id: Id, change: Change) {
+        let current = self[id].membership();
+        let Membership { old: voters, learners, .. } = current;
+        let next = match change {
+            Change::AddLearner => Membership::uniform(voters, learners.with(self.create_replica())),
+            Change::Grow => Membership { old: voters, new: current.members(), learners: Set::NONE },
+            Change::Swap { old, new } => Membership {
+                old: voters,
+                new: voters.without(old).with(new),
+                learners: learners.without(new),
+            },
+            Change::LeaveJoint if rules.has(Clause::DemoteFirst) => {
+                Membership::uniform(current.new, current.members().minus(current.new))
+            }
+            Change::LeaveJoint => Membership::uniform(current.new, learners),
+            Change::Repeat => current,
+            Change::DropLearners => Membership::uniform(voters, Set::NONE),
+        };
+        self.write(id, Some(next));
+    }
+
+    /// A new identity has promised nothing, so its first start is no recovery.
+    fn create_replica(&mut self) -> Id {
+        let mut replica = Replica::default();
+        replica.mark = Some(Mark::of(&replica.disk));
+        self.replicas.push(replica);
+        self.ids().end - 1
+    }
+
+    pub fn can_record(&self) -> bool {
+        let Some((len, membership)) = self.committed.memberships().next() else { return false };
+        len > self.record.0.len
+            && membership == Membership::uniform(membership.new, Set::NONE)
+            && membership.new.len() >= 3
+    }
+
+    /// A replica that was lost stops counting as faulty here, and no sooner.
+    pub fn record(&mut self) {
+        let (len, membership) =
+            self.committed.memberships().next().expect("a group begins with a membership");
+        let ever = self.committed.memberships().fold(Set::NONE, |ever, (_, each)| ever.union(each.members()));
+        self.record = (self.committed.position_at(len), membership);
+        self.retired = ever.minus(membership.members());
+        self.faulty = self.faulty.minus(self.retired);
+    }
+
+    pub fn is_recorded(&self) -> bool {
+        self.record.0.len > 0
+    }
+}

@@ -1,0 +1,197 @@
+//! What a replica does when it starts (R16).
+//!
+//! Why two rounds are enough, with nothing voided: whatever an earlier life acknowledged or voted for, it
+//! told a leader or candidate, who is a member. If that member still leads when it answers the first round,
+//! its position covers every such acknowledgement. If not, it has made its last commit, and the second
+//! round reaches another replica of that commit's quorum. A candidate's term is on its disk either way.
+
+use crate::log::{Choice, Disk, Id, Membership, Position, Set, Vote};
+use crate::rules::{Clause, Rules};
+use crate::world::{Replica, Status, Step, World};
+
+/// What a replica has promised, kept where a restore does not reach and a reboot clears it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Mark {
+    vote: Vote,
+    synced: Position,
+}
+
+impl Mark {
+    pub fn of(disk: &Disk) -> Self {
+        Self { vote: disk.vote, synced: disk.synced_position() }
+    }
+
+    fn is_met_by(self, disk: &Disk) -> bool {
+        disk.vote.is_at_least(self.vote) && disk.synced_position() >= self.synced
+    }
+}
+
+/// One attempt to learn where the group stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Inquiry {
+    first_round: Set,
+    second_round: Set,
+    empty: Set,
+    /// Those who answered while recovering. Kept only without `Clause::AskEveryone`.
+    recovering: Set,
+    term: u8,
+    learnt: Position,
+    /// The furthest log heard of, and the membership in force at its end.
+    furthest: (Position, Membership),
+}
+
+impl Inquiry {
+    pub fn must_answer(&self, rules: Rules, asker: Id) -> Set {
+        let membership = self.furthest.1;
+        if rules.has(Clause::AskLearners) { membership.members() } else { membership.voters() }.without(asker)
+    }
+
+    fn is_round_complete(&self, rules: Rules, asker: Id, answered: Set) -> bool {
+        let membership = self.furthest.1;
+        let present = answered.minus(self.empty);
+        if !rules.has(Clause::AskEveryone) && membership.is_quorum(present.minus(self.recovering)) {
+            return true;
+        }
+        membership.members() != Set::NONE
+            && answered.covers(self.must_answer(rules, asker))
+            && (membership.is_quorum(present.with(asker)) || !rules.has(Clause::QuorumPresent))
+    }
+
+    fn is_complete(&self, rules: Rules, asker: Id) -> bool {
+        self.is_round_complete(rules, asker, self.first_round)
+            && (self.is_round_complete(rules, asker, self.second_round) || !rules.has(Clause::SecondRound))
+    }
+
+    /// Who has answered the round that is under way.
+    pub fn answered(&self, rules: Rules, asker: Id) -> Set {
+        if self.is_round_complete(rules, asker, self.first_round) {
+            self.second_round
+        } else {
+            self.first_round
+        }
+    }
+
+    fn hear_of(&mut self, log: (Position, Membership)) {
+        if log.0 > self.furthest.0 {
+            self.furthest = log;
+        }
+    }
+
+    fn hear(&mut self, rules: Rules, id: Id, peer: &Replica) {
+        if peer.status == Status::Empty {
+            self.empty = self.empty.with(id);
+            return;
+        }
+        if peer.status != Status::Ready && !rules.has(Clause::AskEveryone) {
+            self.recovering = self.recovering.with(id);
+        }
+        let disk = &peer.disk;
+        let position =
+            if rules.has(Clause::ReportUnsynced) { disk.log.position() } else { disk.synced_position() };
+        self.term = self.term.max(disk.vote.term);
+        if peer.leads() || peer.membership().voters().has(id) || !rules.has(Clause::IgnoreLearnerPositions) {
+            self.learnt = self.learnt.max(position);
+        }
+        if rules.has(Clause::AdoptMembership) {
+            self.hear_of((position, peer.membership()));
+        }
+    }
+}
+
+impl Replica {
+    pub fn raise_mark(&mut self) {
+        if self.mark.is_some() {
+            self.mark = Some(Mark::of(&self.disk));
+        }
+    }
+}
+
+impl World {
+    /// A replica may ask anyone, since it asks whoever has sent it something.
+    pub fn recovery_steps(&self, rules: Rules, id: Id, steps: &mut Vec<Step>) {
+        if let Some(inquiry) = self[id].inquiry {
+            let unheard = Set::of(self.ids()).without(id).minus(inquiry.answered(rules, id));
+            steps.extend(unheard.iter().map(|to| Step::Ask { from: id, to }));
+        } else if self[id].status != Status::Ready && rules.has(Clause::AskAfresh) {
+            steps.push(Step::AskAfresh(id));
+        }
+    }
+
+    pub fn start(&mut self, rules: Rules, id: Id) {
+        let replica = &mut self[id];
+        replica.inquiry = None;
+        if replica.mark.is_some_and(|mark| mark.is_met_by(&replica.disk)) || !rules.has(Clause::Recover) {
+            replica.status = Status::Ready;
+        } else if replica.membership().voters() == Set::of([id]) && rules.has(Clause::SoleVoterResigns) {
+            self.erase(id);
+        } else {
+            replica.status = Status::Asking;
+            replica.mark = None;
+            self.begin_inquiry(rules, id);
+        }
+    }
+
+    pub fn begin_inquiry(&mut self, rules: Rules, id: Id) {
+        let mut inquiry = self[id].old_answers.unwrap_or_default();
+        inquiry.hear_of((self[id].disk.log.position(), self[id].membership()));
+        if rules.has(Clause::ReadRecord) {
+            inquiry.hear_of(self.record);
+        }
+        self.advance(rules, id, inquiry);
+    }
+
+    pub fn ask(&mut self, rules: Rules, from: Id, to: Id) {
+        let mut inquiry = self[from].inquiry.expect("only a replica with an inquiry asks");
+        if self[to].status == Status::Empty && !rules.has(Clause::EmptyAnswers) {
+            return;
+        }
+        if inquiry.is_round_complete(rules, from, inquiry.first_round) {
+            if inquiry.second_round == Set::NONE && !rules.has(Clause::KeepFirstRound) {
+                inquiry.learnt = Position::default();
+            }
+            inquiry.second_round = inquiry.second_round.with(to);
+        } else {
+            inquiry.first_round = inquiry.first_round.with(to);
+        }
+        inquiry.hear(rules, to, &self[to]);
+        // An answer may name a member that the first round has missed.
+        if !inquiry.is_round_complete(rules, from, inquiry.first_round) {
+            inquiry.second_round = Set::NONE;
+        }
+        self.advance(rules, from, inquiry);
+    }
+
+    fn advance(&mut self, rules: Rules, id: Id, inquiry: Inquiry) {
+        if !inquiry.is_complete(rules, id) {
+            self[id].inquiry = Some(inquiry);
+            return;
+        }
+        if inquiry.term > self[id].disk.vote.term {
+            let choice = if rules.has(Clause::SpendLearntTerm) { Choice::Nobody } else { Choice::Open };
+            self.adopt(id, Vote { term: inquiry.term, choice });
+        }
+        let replica = &mut self[id];
+        replica.inquiry = None;
+        replica.status = Status::CatchingUp { learnt: inquiry.learnt };
+        replica.old_answers = (!rules.has(Clause::FreshAnswers)).then_some(inquiry);
+    }
+
+    /// Ends each recovery at the first moment allowed, which lets the next fault come soonest.
+    pub fn finish_recoveries(&mut self, rules: Rules) {
+        for id in self.ids() {
+            let replica = &mut self[id];
+            if let Status::CatchingUp { learnt } = replica.status {
+                if replica.disk.synced_position() >= learnt {
+                    replica.status = Status::Ready;
+                    replica.inquiry = None;
+                }
+                if replica.status == Status::Ready || !rules.has(Clause::NoMarkWhileRecovering) {
+                    replica.mark = Some(Mark::of(&replica.disk));
+                }
+            }
+            if replica.status == Status::Ready {
+                self.faulty = self.faulty.without(id);
+            }
+        }
+    }
+}

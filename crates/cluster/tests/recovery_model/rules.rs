@@ -1,0 +1,72 @@
+//! The clauses of the recovery rules, each of which a test can switch off.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Clause {
+    /// A start without a matching mark is a recovery.
+    Recover,
+    /// A second round begins once everyone has answered the first.
+    SecondRound,
+    /// The first round's answers count too.
+    KeepFirstRound,
+    /// An answer counts only for the life that asked.
+    FreshAnswers,
+    /// Every other member must answer. Off: more than half of the voters, none of them recovering.
+    AskEveryone,
+    /// Learners are among those who must answer.
+    AskLearners,
+    /// Who must answer follows from the longest log heard of. Off: from the replica's own.
+    AdoptMembership,
+    /// "Empty" is an answer.
+    EmptyAnswers,
+    /// The replica and those who are not empty must make a quorum.
+    QuorumPresent,
+    /// An answer's position includes unsynced entries.
+    ReportUnsynced,
+    /// A replica that neither votes nor leads gives no position to reach.
+    IgnoreLearnerPositions,
+    /// The learnt term is adopted with its vote spent.
+    SpendLearntTerm,
+    /// No vote goes to a candidate behind the learnt position.
+    RefuseCandidatesBehind,
+    /// A recovering replica does not stand.
+    NeverStand,
+    /// A recovering replica that hears no leader asks afresh.
+    AskAfresh,
+    /// A recovering replica has no mark.
+    NoMarkWhileRecovering,
+    /// A sole voter that starts without a mark gives up its identity.
+    SoleVoterResigns,
+    /// A replaced voter stays on as a learner until it is dropped.
+    DemoteFirst,
+    /// The membership is committed once more, unchanged, before learners are dropped.
+    RepeatBeforeDrop,
+    /// Every voter has synced the membership before learners are dropped.
+    AllSyncedBeforeDrop,
+    /// Recovery starts from the membership that control has recorded. Control itself has no such record.
+    ReadRecord,
+    /// An assumption, needed only without `ReadRecord`: once two voters have been replaced, no disk is
+    /// restored while a removed replica still has its data.
+    NoRestoreBesideRemoved,
+}
+
+/// The clauses in force.
+#[derive(Clone, Copy, Debug)]
+pub struct Rules {
+    off: u32,
+}
+
+impl Rules {
+    const ALL: Self = Self { off: 0 };
+    /// For lanes and shards.
+    pub const DATA: Self = Self::ALL.without(Clause::NoRestoreBesideRemoved);
+    /// For the control group.
+    pub const CONTROL: Self = Self::ALL.without(Clause::ReadRecord);
+
+    pub const fn without(self, clause: Clause) -> Self {
+        Self { off: self.off | 1 << clause as u32 }
+    }
+
+    pub fn has(self, clause: Clause) -> bool {
+        self.off >> clause as u32 & 1 == 0
+    }
+}
