@@ -36,7 +36,7 @@ impl Case {
 
     fn holds_with_the_clause(&self) {
         self.search(Rules::CONTROL, Promise::ALL).exhaust().assert_unbroken(self.clause);
-        for rules in [Rules::CONTROL, Rules::DATA] {
+        for rules in [Rules::CONTROL, Rules::DATA, Rules::SYNC_FIRST] {
             let search = Search::new((self.opening)(rules), Promise::ALL, Budget::AMPLE);
             search.walk(1, 1_000_000).assert_unbroken(("walks", self.clause));
         }
@@ -247,6 +247,15 @@ fn waiting_for_a_learners_position_is_a_dead_end() -> Case {
     Case::new(Clause::IgnoreLearnerPositions, Promise::Heals, NOTHING, |rules| {
         with_learner(rules).then(Write(0)).send(0, &[3]).then(PowerCut)
     })
+}
+
+#[test]
+fn syncing_before_each_answer_replaces_the_first_rounds_answers_but_not_the_round() {
+    let budget = Budget { restarts: 1, ..ONE_ELECTION };
+    let search = |rules, promises| Search::new(acknowledgement_forgotten(rules), promises, budget);
+    search(Rules::SYNC_FIRST, Promise::ALL).exhaust().assert_unbroken("syncing first");
+    let one_round = Rules::SYNC_FIRST.without(Clause::SecondRound);
+    assert!(search(one_round, &[Promise::KeepsCommits]).nearest_first().broken.is_some());
 }
 
 #[test]

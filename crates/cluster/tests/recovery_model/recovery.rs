@@ -153,6 +153,9 @@ impl World {
         } else {
             inquiry.first_round = inquiry.first_round.with(to);
         }
+        if !rules.has(Clause::AnswerAtOnce) {
+            self.sync(to);
+        }
         inquiry.hear(rules, to, &self[to]);
         // An answer may name a member that the first round has missed.
         if !inquiry.is_round_complete(rules, from, inquiry.first_round) {

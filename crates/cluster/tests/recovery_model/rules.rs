@@ -22,6 +22,8 @@ pub enum Clause {
     QuorumPresent,
     /// An answer's position includes unsynced entries.
     ReportUnsynced,
+    /// A replica answers without syncing first. This one is a choice: off, `KeepFirstRound` is not needed.
+    AnswerAtOnce,
     /// A replica that neither votes nor leads gives no position to reach.
     IgnoreLearnerPositions,
     /// The learnt term is adopted with its vote spent.
@@ -61,6 +63,8 @@ impl Rules {
     pub const DATA: Self = Self::ALL.without(Clause::NoRestoreBesideRemoved);
     /// For the control group.
     pub const CONTROL: Self = Self::ALL.without(Clause::ReadRecord);
+    /// The other sound way to answer.
+    pub const SYNC_FIRST: Self = Self::CONTROL.without(Clause::AnswerAtOnce).without(Clause::KeepFirstRound);
 
     pub const fn without(self, clause: Clause) -> Self {
         Self { off: self.off | 1 << clause as u32 }

@@ -1,0 +1,100 @@
+# Replicas that come back: the model, and what it changed
+
+## The problem
+A disk restored from an old copy looks valid from inside. The first recovery rules (R15, R16) had been simulated only
+for a fixed group of three, with no membership changes or empty disks. They also told a peer to void a replica's earlier
+lives and forget their progress, and `openraft` 0.10.2 has no call for that: `matching` falls only on a conflict.
+
+`crates/cluster/tests/recovery_model` is a `stateright` model of Raft as `openraft` runs it, with the rules on top. It
+checks three promises: no committed entry is lost or changed, no term has two leaders, and a fair schedule from any state
+ends in a new commit with every member recovered.
+
+## The rules as modelled
+1. A start skips recovery only if the disk is at or past its mark. Otherwise a sole voter gives up its identity, and any
+   other replica inquires.
+2. It asks every other member, learners included, of the membership at the end of the furthest log that it has heard of.
+   "Empty" is an answer, but it and those who are not empty must make a quorum.
+3. It asks in two rounds, and keeps the highest term and position of both. Positions include unsynced entries, and count
+   only from a voter or a leader.
+4. It adopts the term with its vote spent. Until its synced log reaches the position it has no mark, never stands, and
+   backs no candidate who is behind. If it hears no leader, it asks afresh.
+5. A replacement adds a learner, swaps it in, keeps the old voter as a learner, commits that membership once more, waits
+   until every voter has synced it, and drops the learner. Only then is the old replica deleted.
+
+## What was removed
+- **Life numbers, the challenge and voiding.** Whatever an earlier life acknowledged, it told a leader. If that leader
+  still leads when it answers the first round, its position covers the acknowledgement. If not, it has made its last
+  commit, and the second round reaches the rest of the quorum. So the first round's answers do the work of voiding. All
+  that remains of the challenge is that a reply reaches only the process that asked.
+- **"More than half, none recovering, or else everyone".** With four voters or fewer, more than half without the asker is
+  already everyone.
+
+The other way to do without voiding is to sync before each answer, and use only the second round. The model passes that
+too (`Rules::SYNC_FIRST`), and it still needs both rounds. It was not chosen because an answer would wait on a disk.
+
+## Each clause is needed
+Each row is a test: a scripted opening, then a search. *Steps* is the length of the counterexample after the opening.
+*States* is the size of the exhaustive search of the same opening and budget with the clause, which breaks nothing.
+A star marks a clause that the first rules lacked.
+
+| Without | What breaks | Steps | States |
+|---|---|--:|--:|
+| Any recovery | a commit | 3 | 2,050 |
+| The second round | a commit | 8 | 112,784 |
+| The first round's answers ★ | a commit | 10 | 112,784 |
+| Unsynced entries in answers | a commit | 9 | 6,442 |
+| Answers bound to the life that asked | a commit | 12 | 134,987 |
+| Spending the learnt term's vote | one leader | 8 | 11,819 |
+| Refusing candidates who are behind | a commit | 7 | 2,050 |
+| Never standing while recovering | a commit | 7 | 2,050 |
+| Having no mark while recovering | a commit | 8 | 34,224 |
+| Asking everyone (a majority of five voters instead) | one leader | 5 | 93,303 |
+| Asking learners ★ | one leader | 5 | 4,136,687 |
+| Adopting the newest membership | one leader | 6 | 1,156,831 |
+| A quorum that is not empty ★ | a commit | 7 | 43,347 |
+| A sole voter giving up its identity ★ | a commit | 2 | 35 |
+| Keeping the old voter as a learner ★ | a commit | 5 | 250,733 |
+| Committing the membership once more ★ | one leader | 6 | 764,607 |
+| Waiting for every voter before the drop ★ | a commit | 7 | 226,306 |
+| Control's record, or no removed replica running ★ | a commit | 8 | 112,498 |
+| "Empty" as an answer | recovery | 0 | 99 |
+| Asking afresh | recovery | 5 | 1,508 |
+| Ignoring a learner's position ★ | recovery | 0 | 50,625 |
+
+## Searches of the rules as they stand
+| Search | States |
+|---|--:|
+| Exhaustive: a write, an old disk, a crash, an election, one fresh inquiry | 9,822,308 |
+| Exhaustive: a write, an old disk, two elections | 3,179,496 |
+| Exhaustive: a write, a power cut of all three, an empty disk, an election | 448,844 |
+| Exhaustive: founding, a crash, an election | 3,055,868 |
+| Random walks of 200 steps with every fault: fixed group, replacements, founding; three sets of rules | 450 million |
+| The same from each of the 21 openings | 63 million |
+
+Walks count repeated states, and test for dead ends at every tenth. `cargo test -p splitsum-cluster --test recovery_model`
+takes about 2 s on two cores. With `--release -- --ignored` it runs all of the above, in about 4 minutes on six cores of a
+shared AMD EPYC machine.
+
+## What still fails
+- **A dead end in Raft itself**, found by a walk. A voter that was meant to stay is lost while another is being swapped
+  out. The newcomer holds a later leader's entries but not the joint membership, so it refuses the others and cannot
+  stand. Nothing is lost, but the operator's command is needed. The dead-end check exempts this state, and a test pins it.
+- **An old disk beside a removed replica.** Two voters have been replaced, one of them never heard of it and still runs,
+  and the third is restored from before both. It cannot tell this from a power cut with one empty disk. Starting the
+  inquiry from control's record of the membership closes the gap, but control itself has no such record.
+- **A member that never answers** blocks every start without a mark until the others drop it. The dead-end check assumes
+  that every host comes back, if only to say "empty".
+- A lost replica counts as faulty until its replacement is recorded.
+
+## Wrong guesses
+- That random walks would find every missing clause. In 20 million states each, the first walks missed seven of 21: both
+  clauses on rounds, and five on membership. Weighting a leader's crash during an inquiry finds the single round after 7.1
+  million. So a clean walk is weak evidence for the membership clauses; the openings, which came from reasoning about each
+  clause, carry those, and a failure that needs an opening nobody thought of could still hide.
+- That snapshots needed a step of their own. Installing one is the same change of state as an acknowledged append of a
+  committed prefix, so the step was removed.
+
+## Left out
+The model shares no code with the crate. It leaves out purging, checkpoints and torn writes, reads, pre-votes, leases,
+leadership transfer, the operator's command, groups meant to have one or two voters, and two faulty disks at once. Votes and
+truncations are durable at once. One request at a time can outlive its sender, in the walks only.
