@@ -1,0 +1,102 @@
+//! Founding a cluster. This is the only place where a control group is founded: no node's configuration
+//! can do it, so a node that comes back with an empty disk never starts a second cluster.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use dap::{Role, Secret};
+use serde::Serialize;
+use state::{
+    GroupId, NodeId, Request,
+    control::{Found, Identity, ReadView},
+};
+use tokio::time::Instant;
+
+use super::{
+    NodePlan,
+    authority::{self, Application},
+    base_url,
+    folder::Unsigned,
+    new_token,
+};
+use crate::{
+    admin::Profile,
+    config::Config,
+    files::{self, Access},
+    runtime, token_hash,
+};
+
+const FOUNDING_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What never changes about a cluster.
+#[derive(Clone, Debug)]
+pub struct ClusterPlan {
+    pub role: Role,
+    /// What tasks name. By default it is the first node's own URL.
+    pub url: Option<String>,
+    pub shards: u16,
+}
+
+impl ClusterPlan {
+    pub const DEFAULT_SHARDS: u16 = 16;
+}
+
+#[derive(Debug, Serialize)]
+pub struct Founded {
+    pub url: String,
+    pub ca: PathBuf,
+    pub profile: PathBuf,
+    /// The first node's configuration.
+    pub config: PathBuf,
+}
+
+/// Makes an operator's authority, admin profile and first node in `dir`.
+pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<Founded> {
+    let dir = std::path::absolute(dir)?;
+    let (ca, profile) = (dir.join("ca.pem"), dir.join("admin.toml"));
+    ensure!(!profile.exists(), "{} exists, so a cluster was already founded here", profile.display());
+    ensure!((1..=4096).contains(&cluster.shards), "a cluster has from 1 to 4,096 shards");
+    let url = base_url(cluster.url.as_ref().unwrap_or(&plan.member.url))?;
+
+    let mut node = Unsigned::new(&dir, plan)?;
+    let authority = authority::generate(cluster.role)?;
+    let certificates = Application::new(&plan.member, &url, &node.public_keys())?.sign(&authority, NodeId(1))?;
+    let (ca_pem, token) = (authority.cert_pem.clone(), new_token());
+    let config = node.write_keys(NodeId(1), &ca_pem, &certificates)?;
+    let secret = Secret::new(rand::random::<[u8; 32]>());
+    let command = Found {
+        identity: Identity { role: cluster.role, url: url.clone(), secret, shards: cluster.shards },
+        admin_token: token_hash(token.expose()),
+        authority,
+        member: plan.member.clone(),
+        hpke_key: verify::hpke::PrivateKey::generate().to_secret(),
+    };
+    if let Err(error) = found_control(&config, &command).await {
+        // The folder was empty before, and must be so for the next try.
+        _ = std::fs::remove_dir_all(&config.data_dir);
+        return Err(error.context("cannot found the cluster"));
+    }
+    files::write(&ca, &ca_pem, Access::Public)?;
+    Profile { urls: vec![plan.member.admin_url.clone()], token, ca: ca_pem }.write(&profile)?;
+    Ok(Founded { url, ca, profile, config: node.write_config()? })
+}
+
+async fn found_control(config: &Config, command: &Found) -> Result<()> {
+    let host = cluster::Host::start(config.cluster()?, Arc::new(runtime::Machines)).await?;
+    let outcome = async {
+        let (control, deadline) = (cluster::GroupId(GroupId::CONTROL.0), Instant::now() + FOUNDING_TIMEOUT);
+        host.found(control).await?;
+        let entry = cluster::Entry { head: command.encode().into(), ..Default::default() };
+        host.propose(control, entry, deadline).await?;
+        let view = host.read(control, ReadView { known: 0 }.encode().into(), deadline).await?;
+        host.set_directory(runtime::directory(&ReadView::decode_reply(&view)?.context("control is still empty")?));
+        Ok(())
+    }
+    .await;
+    host.shutdown().await;
+    outcome
+}

@@ -1,0 +1,37 @@
+//! The steps from a binary to a running task: [`init`] a cluster, [`join`] nodes to it, then one operator
+//! [`propose`]s a task and the other [`accept`]s it.
+
+pub(crate) mod authority;
+mod folder;
+mod import;
+mod init;
+mod join;
+mod offer;
+pub(crate) mod task_file;
+
+use anyhow::{Context, Result, ensure};
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use dap::Secret;
+
+pub use self::{
+    folder::NodePlan,
+    import::import,
+    init::{ClusterPlan, Founded, init},
+    join::{Invitation, invite, join},
+    offer::{HelperPlan, Offer, Proposal, accept, fingerprint, propose},
+    task_file::{TaskSpec, VdafSpec},
+};
+
+/// A new bearer token.
+pub fn new_token() -> Secret {
+    Secret::new(BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()))
+}
+
+/// Checks a URL that resources lie below, and ends it with a slash.
+pub fn base_url(text: &str) -> Result<String> {
+    let text = text.trim();
+    let url: http::Uri = text.parse().with_context(|| format!("{text:?} is not a URL"))?;
+    client::http::check_url(&url)?;
+    ensure!(!text.contains(['?', '#', '@']), "{text:?} must have no user name, query or fragment");
+    Ok(format!("{}/", text.trim_end_matches('/')))
+}
