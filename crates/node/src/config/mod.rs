@@ -11,11 +11,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use aws_lc_rs::hmac;
 use rustls::server::ResolvesServerCert;
 use serde::{Deserialize, Serialize};
 
 pub use self::certificate::CertificateFiles;
-use crate::files;
+use crate::{Settings, files};
 
 /// Relative paths in the file start at the file's own folder.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +25,11 @@ pub struct Config {
     pub name: String,
     /// The number that the cluster gave this node. Its certificate carries it.
     pub id: u32,
+    /// The `host:port` at which other nodes reach `listen.cluster`.
+    pub address: String,
+    /// Other nodes' addresses, for a start with an empty disk.
+    #[serde(default)]
+    pub seeds: Vec<String>,
     pub data_dir: PathBuf,
     /// Holds the [`KeyFile`]s. It lies outside `data_dir`, so that a copy of the data reveals no key or sum.
     pub keys_dir: PathBuf,
@@ -32,6 +38,8 @@ pub struct Config {
     pub listen: Listen,
     /// What DAP clients see, in place of the certificate under the cluster's own authority.
     pub public_tls: Option<CertificateFiles>,
+    #[serde(default, skip_serializing)]
+    pub settings: Settings,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,17 +80,19 @@ impl KeyFile {
 
 impl Config {
     pub fn load(path: &Path) -> Result<Self> {
-        let mut config: Self = files::read_toml(path)?;
+        files::read_toml::<Self>(path)?.placed_at(path)
+    }
+
+    /// Checks a configuration that belongs in the file `path`, and makes its paths absolute.
+    pub(crate) fn placed_at(mut self, path: &Path) -> Result<Self> {
         let absolute = std::path::absolute(path)?;
-        let folder = absolute.parent().expect("a file that was read has a folder");
-        let public = config.public_tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        for path in
-            [&mut config.data_dir, &mut config.keys_dir].into_iter().chain(&mut config.mark_dir).chain(public)
-        {
+        let folder = absolute.parent().unwrap_or(&absolute);
+        let public = self.public_tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        for path in [&mut self.data_dir, &mut self.keys_dir].into_iter().chain(&mut self.mark_dir).chain(public) {
             *path = folder.join(&path).components().collect();
         }
-        config.check().with_context(|| path.display().to_string())?;
-        Ok(config)
+        self.check().with_context(|| path.display().to_string())?;
+        Ok(self)
     }
 
     fn check(&self) -> Result<()> {
@@ -97,7 +107,35 @@ impl Config {
             !self.mark_dir.as_deref().is_some_and(in_data),
             "mark_dir: it must lie outside data_dir, or an old copy of the data passes for the newest"
         );
+        for (key, address) in self.seeds.iter().map(|seed| ("seeds", seed)).chain([("address", &self.address)]) {
+            let has_port = address.parse::<http::uri::Authority>().is_ok_and(|address| address.port().is_some());
+            ensure!(has_port, "{key}: {address:?} is not host:port");
+        }
         self.listen.check()
+    }
+
+    /// Reads the keys that replication needs.
+    pub fn cluster(&self) -> Result<cluster::Config> {
+        let read = |file: KeyFile| files::read_text(&file.within(&self.keys_dir));
+        let mut storage_key = [0; 32];
+        hex::decode_to_slice(read(KeyFile::StorageKey)?.trim(), &mut storage_key).ok().with_context(|| {
+            format!("{} must hold 64 hexadecimal digits", KeyFile::StorageKey.within(&self.keys_dir).display())
+        })?;
+        let mark_dir = self.mark_dir.clone().unwrap_or_else(|| default_mark_dir(&storage_key));
+        files::create_private_dir(&mark_dir).context("mark_dir")?;
+        Ok(cluster::Config {
+            node: cluster::NodeId(self.id),
+            listen: self.listen.cluster,
+            address: self.address.clone(),
+            seeds: self.seeds.clone(),
+            data_dir: self.data_dir.clone(),
+            mark_dir,
+            storage_key,
+            ca_pem: read(KeyFile::Authority)?,
+            cert_pem: read(KeyFile::NodeCertificate)?,
+            key_pem: read(KeyFile::NodeKey)?,
+            timing: cluster::Timing::default(),
+        })
     }
 
     pub fn dap_tls(&self) -> Result<Arc<dyn ResolvesServerCert>> {
@@ -114,8 +152,14 @@ impl Config {
     }
 }
 
+/// The name follows from the node's own key, so no other node shares it and no other user can guess it.
+fn default_mark_dir(storage_key: &[u8; 32]) -> PathBuf {
+    let name = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, storage_key), b"mark_dir");
+    format!("/dev/shm/splitsum-{}", hex::encode(&name.as_ref()[..12])).into()
+}
+
 impl Listen {
-    pub(crate) fn check(&self) -> Result<()> {
+    fn check(&self) -> Result<()> {
         let all =
             [("dap", self.dap), ("admin", self.admin), ("metrics", self.metrics), ("cluster", self.cluster)];
         for (at, (key, address)) in all.iter().enumerate() {

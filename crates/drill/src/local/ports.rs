@@ -1,0 +1,70 @@
+//! Ports for local nodes.
+//!
+//! A port that is free now may belong to a node that is down, or that another `local up` is about to
+//! start. So each node's block of four is reserved in shared memory, under a lock, for as long as the
+//! node's folder exists. The node's marks live in its reservation, and are swept away with it.
+
+use std::{
+    fs,
+    net::{Ipv4Addr, TcpListener},
+    os::unix::fs::{MetadataExt, symlink},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use node::files;
+
+/// Below the range from which Linux draws the ports of outgoing connections.
+const FIRST: u16 = 10_001;
+const BLOCKS: u16 = (32_768 - FIRST) / BLOCK;
+const BLOCK: u16 = 4;
+
+pub struct Reservation {
+    pub port: u16,
+    pub mark_dir: PathBuf,
+}
+
+/// Holds the lock on this user's reservations.
+pub struct Ports {
+    dir: PathBuf,
+    _lock: fs::File,
+}
+
+impl Ports {
+    pub fn lock() -> Result<Self> {
+        let user = rustix::process::geteuid().as_raw();
+        let dir = PathBuf::from(format!("/dev/shm/splitsum-local-{user}"));
+        files::create_private_dir(&dir)?;
+        ensure!(dir.symlink_metadata()?.uid() == user, "{} belongs to another user", dir.display());
+        let lock = fs::File::open(&dir)?;
+        lock.lock()?;
+        Ok(Self { dir, _lock: lock })
+    }
+
+    /// Reserves a free block for the node whose folder is `owner`.
+    pub fn reserve(&self, owner: &Path) -> Result<Reservation> {
+        for entry in fs::read_dir(&self.dir)? {
+            let path = entry?.path();
+            if !fs::read_link(path.join("owner")).is_ok_and(|other| other.exists() && other != owner) {
+                // A node that has lost its folder may still be writing marks. The next sweep tries again.
+                _ = fs::remove_dir_all(path);
+            }
+        }
+        let can_bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+        let is_free = |&port: &u16| !self.dir.join(port.to_string()).exists() && (port..port + BLOCK).all(can_bind);
+        let start = rand::random_range(0..BLOCKS);
+        let port = (0..BLOCKS).map(|step| FIRST + (start + step) % BLOCKS * BLOCK).find(is_free);
+        self.keep(port.context("no four ports in a row are free below 32768")?, owner)
+    }
+
+    /// Reserves a node's own block again, since a reboot clears reservations.
+    pub fn keep(&self, port: u16, owner: &Path) -> Result<Reservation> {
+        let dir = self.dir.join(port.to_string());
+        fs::create_dir_all(owner).with_context(|| format!("cannot create {}", owner.display()))?;
+        fs::create_dir_all(&dir)?;
+        if !dir.join("owner").is_symlink() {
+            symlink(owner, dir.join("owner"))?;
+        }
+        Ok(Reservation { port, mark_dir: dir.join(format!("marks-{:016x}", rand::random::<u64>())) })
+    }
+}

@@ -1,0 +1,162 @@
+//! A local node's process.
+//!
+//! A recorded process ID may have been reused, and a node may have been restarted by hand. So a node's
+//! process is always found afresh, as the one that runs `node --config` on that node's own file.
+
+use std::{
+    ffi::OsStr,
+    fs,
+    os::unix::{ffi::OsStrExt, process::CommandExt},
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use client::http::Http;
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::LocalNode;
+
+const POLL: Duration = Duration::from_millis(20);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+const KILL_TIMEOUT: Duration = Duration::from_secs(30);
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+
+impl LocalNode {
+    /// The ID of the process that runs this node now.
+    pub fn running(&self) -> Option<u32> {
+        let own = self.config.canonicalize().ok()?;
+        running_nodes().find(|(_, config)| *config == own).map(|(pid, _)| pid)
+    }
+
+    /// Starts the node unless it runs. It outlives this process, and inherits this thread's CPU affinity.
+    pub async fn start(&self, binary: &Path) -> Result<u32> {
+        if let Some(pid) = self.running() {
+            return Ok(pid);
+        }
+        let log = fs::File::options().create(true).append(true).open(&self.log);
+        let log = log.with_context(|| format!("cannot open {}", self.log.display()))?;
+        let mut child = Command::new(binary)
+            .args(["node", "--config"])
+            .arg(&self.config)
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .process_group(0)
+            .spawn()
+            .with_context(|| format!("cannot run {}", binary.display()))?;
+        let pid = child.id();
+        // A process shows its arguments a moment after it starts.
+        while config_of(pid).is_none() && self.config.exists() && child.try_wait()?.is_none() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        std::thread::spawn(move || child.wait());
+        Ok(pid)
+    }
+
+    /// Whether the node says that uploads or jobs can succeed.
+    pub async fn is_ready(&self, http: &Http) -> bool {
+        let url = format!("{}readyz", self.metrics_url.trim_end_matches("metrics"));
+        let Ok(request) = http::Request::get(url).body(Default::default()) else { return false };
+        http.send(request, Duration::from_secs(2)).await.is_ok_and(|response| response.status().is_success())
+    }
+
+    /// Waits for [`Self::is_ready`], and fails at once if the node's process ends.
+    pub async fn ready(&self, http: &Http) -> Result<()> {
+        let (started, pid) = (Instant::now(), self.running());
+        while !self.is_ready(http).await {
+            if pid.and_then(config_of).is_none() {
+                bail!("{} is not running. {}", self.name, self.log_tail());
+            } else if started.elapsed() > READY_TIMEOUT {
+                bail!("{} is not ready after {READY_TIMEOUT:?}. {}", self.name, self.log_tail());
+            }
+            tokio::time::sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    pub fn log_tail(&self) -> String {
+        let log = fs::read_to_string(&self.log).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        format!("{} ends:\n{}", self.log.display(), lines[lines.len().saturating_sub(8)..].join("\n"))
+    }
+
+    pub fn pause(&self) -> Result<()> {
+        self.signal(Signal::STOP).map(drop)
+    }
+
+    pub fn resume(&self) -> Result<()> {
+        self.signal(Signal::CONT).map(drop)
+    }
+
+    /// Kills the node as a crash would, and returns once its ports and files are free.
+    pub async fn kill(&self) -> Result<()> {
+        match self.signal(Signal::KILL)? {
+            Some(pid) if !ends_within(pid, KILL_TIMEOUT).await => bail!("{} does not die", self.name),
+            _ => Ok(()),
+        }
+    }
+
+    /// Asks the node to hand over and drain, and kills it if that takes too long.
+    pub async fn stop(&self) -> Result<()> {
+        let Some(pid) = self.signal(Signal::TERM)? else { return Ok(()) };
+        self.resume()?;
+        if ends_within(pid, DRAIN_TIMEOUT).await { Ok(()) } else { self.kill().await }
+    }
+
+    fn signal(&self, signal: Signal) -> Result<Option<u32>> {
+        let Some(pid) = self.running() else { return Ok(None) };
+        match send(pid, signal) {
+            Ok(()) | Err(rustix::io::Errno::SRCH) => Ok(Some(pid)),
+            Err(error) => Err(error).with_context(|| format!("cannot signal {}", self.name)),
+        }
+    }
+}
+
+/// Kills the nodes that `local up` made in `dir`, and waits for them to end.
+pub(super) fn kill_all_within(dir: &Path) {
+    let Ok(dir) = dir.canonicalize() else { return };
+    let is_own = |config: &Path| config.ancestors().nth(3) == Some(&dir);
+    let pids: Vec<_> = running_nodes().filter(|(_, config)| is_own(config)).map(|(pid, _)| pid).collect();
+    pids.iter().for_each(|&pid| _ = send(pid, Signal::KILL));
+    let started = Instant::now();
+    while !pids.iter().all(|&pid| has_ended(pid)) && started.elapsed() < KILL_TIMEOUT {
+        std::thread::sleep(POLL);
+    }
+}
+
+fn send(pid: u32, signal: Signal) -> rustix::io::Result<()> {
+    kill_process(Pid::from_raw(pid as i32).expect("no process has the ID 0"), signal)
+}
+
+fn running_nodes() -> impl Iterator<Item = (u32, PathBuf)> {
+    let pids = fs::read_dir("/proc").into_iter().flatten().flatten();
+    pids.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).filter_map(|pid| Some((pid, config_of(pid)?)))
+}
+
+/// The file that a process was given as `node --config`.
+fn config_of(pid: u32) -> Option<PathBuf> {
+    let line = fs::read(format!("/proc/{pid}/cmdline")).ok()?;
+    let path = match line.split(|&byte| byte == 0).collect::<Vec<_>>()[..] {
+        [_, b"node", b"--config", path, ..] => path,
+        [_, b"node", option, ..] => option.strip_prefix(b"--config=")?,
+        _ => return None,
+    };
+    Path::new(&format!("/proc/{pid}/cwd")).join(OsStr::from_bytes(path)).canonicalize().ok()
+}
+
+/// A process holds its ports until its last thread ends, and may then linger as a zombie.
+fn has_ended(pid: u32) -> bool {
+    let Ok(status) = fs::read_to_string(format!("/proc/{pid}/status")) else { return true };
+    status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n")
+}
+
+async fn ends_within(pid: u32, timeout: Duration) -> bool {
+    let ended = async {
+        while !has_ended(pid) {
+            tokio::time::sleep(POLL / 4).await;
+        }
+    };
+    tokio::time::timeout(timeout, ended).await.is_ok()
+}

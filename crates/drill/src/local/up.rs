@@ -1,0 +1,238 @@
+//! Setting up and starting both clusters.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use client::http::Http;
+use dap::Role;
+use futures::future::{try_join, try_join_all};
+use node::{
+    admin::Profile,
+    config::Config,
+    files,
+    setup::{self, ClusterPlan, HelperPlan, NodePlan, Offer, TaskSpec, VdafSpec},
+};
+
+use super::{FILE_NAME, Guard, Local, LocalNode, LocalTask, Operator, ports::Ports};
+
+/// Larkspur's two tasks, under each draft.
+pub const DEFAULT_TASKS: &str = include_str!("tasks.toml");
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A way into a node, in front of which a drill can put a proxy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Door {
+    /// From the other nodes of its cluster.
+    Cluster,
+    /// From clients and collectors.
+    Dap,
+    /// From the Leader's nodes, to a Helper node.
+    Peer,
+}
+
+/// Given a new node's name, a door and where the node listens, returns the address that others are told.
+/// It is called once for each, and the address must be on 127.0.0.1.
+pub type Advertise = Arc<dyn Fn(&str, Door, SocketAddr) -> Result<SocketAddr> + Send + Sync>;
+
+/// What to set up. On an existing folder, nodes and tasks that are missing are added.
+#[derive(Clone, Default)]
+pub struct Options {
+    /// Three by default.
+    pub leaders: Option<usize>,
+    pub helpers: Option<usize>,
+    /// [`DEFAULT_TASKS`] by default.
+    pub tasks: Option<Vec<TaskSpec>>,
+    pub shards: Option<u16>,
+    /// The `[settings]` of each new node.
+    pub settings: toml::Table,
+    /// Further settings, by node name.
+    pub node_settings: BTreeMap<String, toml::Table>,
+    pub advertise: Option<Advertise>,
+}
+
+impl Local {
+    /// Starts both clusters in `dir`, or whichever of their nodes are not running, with the `splitsum` command
+    /// at `binary`. Returns once uploads can succeed. Nodes are started from the calling thread.
+    pub async fn up(binary: &Path, dir: &Path, options: &Options) -> Result<Self> {
+        for (role, count) in [("Leader", options.leaders), ("Helper", options.helpers)] {
+            ensure!(count.is_none_or(|count| (3..=64).contains(&count)), "a local {role} has from 3 to 64 nodes");
+        }
+        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let dir = dir.canonicalize()?;
+        let lock = fs::File::open(&dir)?;
+        ensure!(lock.try_lock().is_ok(), "another `local up` is at work in {}", dir.display());
+        let builder = Builder { binary, dir: &dir, options };
+        if dir.join(FILE_NAME).exists() {
+            let mut local = Self::load(&dir)?;
+            let is_here = local.nodes().all(|node| node.config.starts_with(&dir));
+            ensure!(is_here, "{} describes nodes in another folder: a local cluster cannot be moved", local.file().display());
+            let outcome = builder.complete(&mut local, options.tasks.as_deref().unwrap_or(&[])).await;
+            local.save().and(outcome).map(|()| local)
+        } else {
+            builder.create().await
+        }
+    }
+
+    /// Starts one node unless it runs, and records its process in `local.json`. It may not be ready yet.
+    pub async fn start(&self, binary: &Path, name: &str) -> Result<u32> {
+        let pid = self.node(name)?.start(binary).await?;
+        let mut saved = Self::load(&self.dir)?;
+        for node in saved.leader.nodes.iter_mut().chain(&mut saved.helper.nodes) {
+            node.pid = node.running().or(node.pid);
+        }
+        saved.save().map(|()| pid)
+    }
+
+    /// Waits until every node is ready.
+    pub async fn ready(&self) -> Result<()> {
+        try_join(self.leader.ready(), self.helper.ready()).await.map(drop)
+    }
+}
+
+impl Operator {
+    async fn ready(&self) -> Result<()> {
+        let http = Http::new(Some(&self.ca_pem()?))?;
+        try_join_all(self.nodes.iter().map(|node| node.ready(&http))).await.map(drop)
+    }
+}
+
+struct Builder<'a> {
+    binary: &'a Path,
+    dir: &'a Path,
+    options: &'a Options,
+}
+
+impl Builder<'_> {
+    async fn create(&self) -> Result<Local> {
+        for folder in ["leader", "helper", "collector"].map(|name| self.dir.join(name)) {
+            ensure!(
+                !folder.exists(),
+                "{} exists without a {FILE_NAME} beside it: delete what an unfinished set-up left, or use another folder",
+                folder.display()
+            );
+        }
+        let defaults = TaskSpec::parse(DEFAULT_TASKS, "the default tasks")?;
+        files::parse_toml::<node::Settings>(&self.options.settings.to_string(), "[settings]")?;
+        // Without a `local.json`, nothing else could stop the nodes of a set-up that failed or was dropped.
+        let guard = Guard::new(self.dir);
+        let (leader, helper) = try_join(self.found(Role::Leader), self.found(Role::Helper)).await?;
+        let mut local = Local { leader, helper, tasks: Vec::new(), dir: self.dir.into() };
+        self.complete(&mut local, self.options.tasks.as_ref().unwrap_or(&defaults)).await?;
+        local.save()?;
+        std::mem::forget(guard);
+        Ok(local)
+    }
+
+    async fn complete(&self, local: &mut Local, tasks: &[TaskSpec]) -> Result<()> {
+        let leader = self.run(Role::Leader, &mut local.leader, self.options.leaders);
+        try_join(leader, self.run(Role::Helper, &mut local.helper, self.options.helpers)).await?;
+        if tasks.is_empty() {
+            return Ok(());
+        }
+        let helper = self.helper_plan(&local.helper)?;
+        for task in try_join_all(tasks.iter().map(|spec| self.agree(local, &helper, spec))).await? {
+            if local.tasks.iter().all(|other| other.id != task.id) {
+                local.tasks.push(task);
+            }
+        }
+        Ok(())
+    }
+
+    async fn found(&self, role: Role) -> Result<Operator> {
+        let (plan, node) = self.plan(role, 1)?;
+        let cluster = ClusterPlan { role, url: None, shards: self.options.shards.unwrap_or(ClusterPlan::DEFAULT_SHARDS) };
+        let founded = setup::init(&self.folder(role), &cluster, &plan).await?;
+        Ok(Operator { url: founded.url, ca: founded.ca, profile: founded.profile, nodes: vec![node] })
+    }
+
+    /// Starts an operator's nodes, and joins more until there are `count`.
+    async fn run(&self, role: Role, operator: &mut Operator, count: Option<usize>) -> Result<()> {
+        for node in &mut operator.nodes {
+            let folder = node.config.parent().context("a node has no configuration")?;
+            Ports::lock()?.keep(Config::load(&node.config)?.listen.dap.port(), folder)?;
+            node.pid = Some(node.start(self.binary).await?);
+        }
+        let missing = operator.nodes.len() + 1..=count.unwrap_or(3);
+        if !missing.is_empty() {
+            let admin = operator.admin()?;
+            let invitation = setup::invite(&admin, PATIENCE).await.with_context(|| operator.nodes[0].log_tail())?;
+            let mut profile: Profile = admin.profile().clone();
+            for number in missing {
+                let (plan, mut node) = self.plan(role, number)?;
+                setup::join(&self.folder(role), &invitation, &plan).await?;
+                node.pid = Some(node.start(self.binary).await?);
+                operator.nodes.push(node);
+                profile.urls.push(plan.member.admin_url);
+            }
+            profile.write(&operator.profile)?;
+        }
+        operator.ready().await
+    }
+
+    fn plan(&self, role: Role, number: usize) -> Result<(NodePlan, LocalNode)> {
+        let name = format!("{role}-{number}");
+        let folder = self.folder(role).join(&name);
+        let reservation = Ports::lock()?.reserve(&folder)?;
+        let mut plan = NodePlan::new(&name, "127.0.0.1", reservation.port)?;
+        plan.member.zone = format!("zone-{}", (number - 1) % 3 + 1);
+        plan.member.address = self.advertise(&name, Door::Cluster, plan.listen.cluster)?.to_string();
+        plan.member.url = format!("https://{}/", self.advertise(&name, Door::Dap, plan.listen.dap)?);
+        plan.mark_dir = Some(reservation.mark_dir.clone());
+        plan.settings = self.options.settings.clone();
+        plan.settings.extend(self.options.node_settings.get(&name).cloned().unwrap_or_default());
+        let node = LocalNode {
+            url: plan.member.url.clone(),
+            metrics_url: format!("http://{}/metrics", plan.listen.metrics),
+            pid: None,
+            config: plan.config_path(&self.folder(role)),
+            data_dir: folder.join("data"),
+            mark_dir: reservation.mark_dir,
+            log: folder.join("node.log"),
+            name,
+        };
+        Ok((plan, node))
+    }
+
+    fn helper_plan(&self, helper: &Operator) -> Result<HelperPlan> {
+        let address = |node: &LocalNode| {
+            Ok(format!("https://{}/", self.advertise(&node.name, Door::Peer, Config::load(&node.config)?.listen.dap)?))
+        };
+        let addresses = helper.nodes.iter().map(address).collect::<Result<_>>()?;
+        Ok(HelperPlan { url: helper.url.clone(), addresses, ca_pem: Some(helper.ca_pem()?) })
+    }
+
+    async fn agree(&self, local: &Local, helper: &HelperPlan, spec: &TaskSpec) -> Result<LocalTask> {
+        let credential = self.dir.join(format!("collector/{}.json", spec.file_stem()));
+        let [leader_admin, helper_admin] = [&local.leader, &local.helper].map(|side| side.admin().map(|admin| admin.with_patience(PATIENCE)));
+        let out = self.folder(Role::Leader).join("tasks");
+        let proposal = setup::propose(&leader_admin?, spec, helper, &out, &credential).await?;
+        setup::accept(&helper_admin?, &Offer::read(&proposal.offer_file)?, 1).await?;
+        let task = proposal.task;
+        Ok(LocalTask {
+            name: task.name,
+            id: task.id,
+            dap: task.draft,
+            path: task.draft.path().into(),
+            vdaf: VdafSpec(task.vdaf),
+            time_precision_secs: task.time_precision_secs,
+            min_batch_size: task.min_batch_size,
+            collector_credential: proposal.collector_credential,
+            task_file: proposal.task_file,
+        })
+    }
+
+    fn advertise(&self, name: &str, door: Door, listen: SocketAddr) -> Result<SocketAddr> {
+        self.options.advertise.as_ref().map_or(Ok(listen), |advertise| advertise(name, door, listen))
+    }
+
+    fn folder(&self, role: Role) -> PathBuf {
+        self.dir.join(role.to_string())
+    }
+}

@@ -1,0 +1,65 @@
+//! The calls that change nothing.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use state::{control::Stage, lane};
+use tokio::time::timeout;
+
+use super::{Outcome, Session, api};
+use crate::setup::fingerprint;
+
+const LANE_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Session<'_> {
+    pub(super) async fn describe(&self, _: api::Describe) -> Outcome<api::Cluster> {
+        let view = &self.catalog.view;
+        let members = view.members.iter().map(|(&id, member)| api::MemberInfo { id, member: member.clone() });
+        let groups = view.placement.groups.iter().map(|(&id, group)| {
+            let stage = match group.stage {
+                Stage::Ordered(_) | Stage::Founding(_) => "founding",
+                Stage::Settled => "settled",
+                Stage::Moving => "moving",
+            };
+            api::GroupInfo { id, kind: id.kind(), stage: stage.into(), nodes: view.placement.nodes(id) }
+        });
+        let tasks = view.tasks.values().map(|record| api::TaskInfo {
+            task: record.settings.task.clone(),
+            fingerprint: fingerprint(&record.settings),
+            max_report_age_secs: record.settings.max_report_age_secs,
+            expire_after_secs: record.settings.expire_after_secs,
+        });
+        Ok(api::Cluster {
+            role: view.identity.role,
+            url: view.identity.url.clone(),
+            fresh: self.fresh,
+            formed: view.placement.is_ready(view.identity.role),
+            time: self.node.now(),
+            members: members.collect(),
+            groups: groups.collect(),
+            tasks: tasks.collect(),
+        })
+    }
+
+    pub(super) async fn health(&self, _: api::ReadHealth) -> Outcome<api::Health> {
+        let alarms = self.node.alarms().iter().map(|alarm| serde_json::json!(alarm)).collect();
+        Ok(api::Health { version: env!("CARGO_PKG_VERSION").into(), replicas: self.host.status(), alarms })
+    }
+
+    pub(super) async fn backlog(&self, _: api::ReadBacklog) -> Outcome<Vec<api::LaneBacklog>> {
+        let read = |lane| async move {
+            let backlog = timeout(LANE_TIMEOUT, self.node.read(lane, &lane::ReadBacklog)).await;
+            let waiting = backlog.ok().and_then(Result::ok).map(|backlog| api::Waiting {
+                reports: backlog.reports,
+                bytes: backlog.bytes,
+                since: backlog.waiting_since,
+            });
+            api::LaneBacklog { lane, waiting }
+        };
+        Ok(join_all(self.catalog.view.placement.lanes().map(read).collect::<Vec<_>>()).await)
+    }
+
+    pub(super) async fn ledger(&self, api::Ledger { task }: api::Ledger) -> Outcome<Vec<api::LedgerRow>> {
+        Ok(self.node.ledger(self.task(&task)?.0).await?)
+    }
+}

@@ -1,0 +1,37 @@
+//! Invitations and joins.
+
+use state::{GroupId, control};
+
+use super::{Outcome, Refusal, Session, api};
+use crate::setup::authority::Application;
+
+const MAX_INVITATION_SECS: u64 = 7 * 86_400;
+const SEEDS: usize = 8;
+
+impl Session<'_> {
+    pub(super) async fn invite(&self, api::Invite { token, valid_secs }: api::Invite) -> Outcome<()> {
+        if !(1..=MAX_INVITATION_SECS).contains(&valid_secs) {
+            return Err(Refusal::invalid("an invitation lasts from a second to 7 days"));
+        }
+        let until = self.now()?.plus(valid_secs);
+        Ok(self.node.propose(GroupId::CONTROL, &control::Invite { token, until }).await?)
+    }
+
+    pub(super) async fn check_invitation(&self) -> Outcome<()> {
+        let query = control::IsInvited { token: self.token, now: self.now()? };
+        let invited = self.node.read(GroupId::CONTROL, &query).await?;
+        invited.then_some(()).ok_or_else(|| Refusal::unauthorized("the invitation is unknown or has run out"))
+    }
+
+    pub(super) async fn join(&self, api::Join { member, keys }: api::Join) -> Outcome<api::Joined> {
+        let view = &self.catalog.view;
+        let application = Application::new(&member, &view.identity.url, &keys).map_err(Refusal::invalid)?;
+        let others = view.members.values().filter(|other| other.address != member.address);
+        let seeds = others.take(SEEDS).map(|other| other.address.clone()).collect();
+        let command = control::Join { token: self.token, now: self.now()?, member };
+        let id = self.node.propose(GroupId::CONTROL, &command).await??;
+        tracing::info!(name = command.member.name, id = id.0, "a node joined");
+        let certificates = application.sign(&view.authority, id).map_err(Refusal::invalid)?;
+        Ok(api::Joined { id, certificates, seeds })
+    }
+}

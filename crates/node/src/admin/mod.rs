@@ -1,0 +1,152 @@
+//! The admin endpoint: one operator's own administration, as JSON over HTTPS.
+//!
+//! A request's bearer token is checked before its body is read. A change is made only under a token
+//! that control confirms, while reading falls back on the cached view, so that `status` works in an outage.
+
+pub mod api;
+mod client;
+mod inspect;
+mod members;
+mod tasks;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use http::{Method, Request, Response, StatusCode, header};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use hyper::body::Incoming;
+use state::control::{Declined, TokenHash};
+use tokio::time::timeout;
+
+use self::api::Call;
+pub use self::client::{Admin, Profile};
+use crate::{Catalog, Node, Trouble, token_hash};
+
+const MAX_BODY_BYTES: usize = 1 << 20;
+/// Shorter than the client's wait, so that it hears why.
+const CALL_TIMEOUT: Duration = Duration::from_secs(6);
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What a call is served with.
+struct Session<'a> {
+    node: &'a Arc<Node>,
+    host: &'a cluster::Host,
+    catalog: Arc<Catalog>,
+    /// Whether `catalog` was read from control for this call.
+    fresh: bool,
+    token: TokenHash,
+}
+
+struct Refusal(StatusCode, String);
+
+type Outcome<T> = Result<T, Refusal>;
+
+pub async fn handle(node: &Arc<Node>, host: &cluster::Host, request: Request<Incoming>) -> Response<Bytes> {
+    let outcome = timeout(CALL_TIMEOUT, serve(node, host, request)).await;
+    let response = Response::builder().header(header::CONTENT_TYPE, "application/json").header(header::CACHE_CONTROL, "no-store");
+    let response = match outcome.unwrap_or_else(|_| Err(Refusal::later("the cluster did not answer in time"))) {
+        Ok(body) => response.body(body),
+        Err(Refusal(StatusCode::UNAUTHORIZED, error)) => {
+            let response = response.status(StatusCode::UNAUTHORIZED).header(header::WWW_AUTHENTICATE, "Bearer");
+            response.body(json(&api::Failure { error }))
+        }
+        Err(Refusal(status, error)) => response.status(status).body(json(&api::Failure { error })),
+    };
+    response.expect("the headers are constants")
+}
+
+async fn serve(node: &Arc<Node>, host: &cluster::Host, request: Request<Incoming>) -> Outcome<Bytes> {
+    let (head, body) = request.into_parts();
+    let token = bearer(&head.headers).ok_or_else(|| Refusal::unauthorized("the request has no bearer token"))?;
+    let name = head.uri.path().strip_prefix(api::PREFIX).filter(|_| head.method == Method::POST).unwrap_or("");
+    let session = Session::open(node, host, token).await?;
+    if name == api::Join::NAME {
+        session.check_invitation().await?;
+        return answer(body, |call| session.join(call)).await;
+    }
+    if !session.catalog.view.admin_tokens.contains(&token) {
+        session.require_fresh()?;
+        return Err(Refusal::unauthorized("the token is not one of this cluster's admin tokens"));
+    }
+    match name {
+        api::Describe::NAME => answer(body, |call| session.describe(call)).await,
+        api::ReadHealth::NAME => answer(body, |call| session.health(call)).await,
+        api::ReadBacklog::NAME => answer(body, |call| session.backlog(call)).await,
+        api::Ledger::NAME => answer(body, |call| session.ledger(call)).await,
+        _ => session.change(name, body).await,
+    }
+}
+
+impl<'a> Session<'a> {
+    async fn open(node: &'a Arc<Node>, host: &'a cluster::Host, token: TokenHash) -> Outcome<Self> {
+        let fresh = timeout(REFRESH_TIMEOUT, node.refresh()).await.ok().and_then(Result::ok);
+        let catalog = fresh.clone().or_else(|| node.catalog());
+        let catalog = catalog.ok_or_else(|| Refusal::later("the node has not yet reached its cluster's control group"))?;
+        Ok(Self { node, host, catalog, fresh: fresh.is_some(), token })
+    }
+
+    async fn change(&self, name: &str, body: Incoming) -> Outcome<Bytes> {
+        self.require_fresh()?;
+        tracing::info!(call = name, "admin call");
+        match name {
+            api::Invite::NAME => answer(body, |call| self.invite(call)).await,
+            api::AddTask::NAME => answer(body, |call| self.add_task(call)).await,
+            _ => Err(Refusal(StatusCode::NOT_FOUND, "this version of splitsum has no such admin call".into())),
+        }
+    }
+
+    fn require_fresh(&self) -> Outcome<()> {
+        self.fresh.then_some(()).ok_or_else(|| Refusal::later("the node cannot reach a majority of the control group"))
+    }
+
+    fn now(&self) -> Outcome<dap::Time> {
+        self.node.now().ok_or_else(|| Refusal::later("the node does not know the cluster's time yet"))
+    }
+}
+
+fn bearer(headers: &http::HeaderMap) -> Option<TokenHash> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token_hash(token.trim().as_bytes()))
+}
+
+async fn answer<C: Call, F>(body: Incoming, serve: impl FnOnce(C) -> F) -> Outcome<Bytes>
+where
+    F: Future<Output = Outcome<C::Reply>>,
+{
+    let body = Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(|error| match error.is::<LengthLimitError>() {
+        true => Refusal(StatusCode::PAYLOAD_TOO_LARGE, "an admin call has at most 1 MB".into()),
+        false => Refusal::invalid("the body was cut short"),
+    })?;
+    let call = serde_json::from_slice(&body.to_bytes()).map_err(|error| Refusal::invalid(format!("{}: {error}", C::NAME)))?;
+    Ok(json(&serve(call).await?))
+}
+
+fn json(value: &impl serde::Serialize) -> Bytes {
+    serde_json::to_vec(value).expect("replies have only string keys").into()
+}
+
+impl Refusal {
+    fn invalid(cause: impl std::fmt::Display) -> Self {
+        Self(StatusCode::BAD_REQUEST, format!("{cause:#}"))
+    }
+
+    fn unauthorized(cause: &str) -> Self {
+        Self(StatusCode::UNAUTHORIZED, cause.into())
+    }
+
+    fn later(cause: impl std::fmt::Display) -> Self {
+        Self(StatusCode::SERVICE_UNAVAILABLE, cause.to_string())
+    }
+}
+
+impl From<Trouble> for Refusal {
+    fn from(trouble: Trouble) -> Self {
+        Self::later(trouble)
+    }
+}
+
+impl From<Declined> for Refusal {
+    fn from(Declined(cause): Declined) -> Self {
+        Self(StatusCode::CONFLICT, cause)
+    }
+}

@@ -1,0 +1,61 @@
+//! The calls that add and change tasks.
+
+use anyhow::{Context, Result, ensure};
+use http::StatusCode;
+use state::{
+    GroupId, TaskKey,
+    control::{self, HelperLink, TaskRecord, TaskSettings},
+};
+
+use super::{Outcome, Refusal, Session, api};
+use crate::setup::{base_url, task_file::check_task};
+
+impl Session<'_> {
+    /// Finds a task by its ID or, failing that, its name.
+    pub(super) fn task(&self, word: &str) -> Outcome<(TaskKey, &TaskRecord)> {
+        let tasks = || self.catalog.view.tasks.iter().map(|(&key, record)| (key, record));
+        let by_id = tasks().find(|(_, record)| word.parse() == Ok(record.settings.task.id));
+        by_id.or_else(|| tasks().find(|(_, record)| record.settings.task.name == word)).ok_or_else(|| {
+            let names: Vec<_> = tasks().map(|(_, record)| &record.settings.task.name).take(20).collect();
+            let unknown = Refusal(StatusCode::NOT_FOUND, format!("no task has the name or ID {word:?}; the tasks are {names:?}"));
+            self.require_fresh().err().unwrap_or(unknown)
+        })
+    }
+
+    pub(super) async fn add_task(&self, api::AddTask(settings): api::AddTask) -> Outcome<()> {
+        check(&settings).with_context(|| format!("task {:?}", settings.task.name)).map_err(Refusal::invalid)?;
+        let view = &self.catalog.view;
+        if view.watermark.is_none() {
+            let joined = view.members.len();
+            return Err(Refusal::later(format!("the cluster takes tasks once three nodes run, and {joined} have joined")));
+        }
+        self.node.propose(GroupId::CONTROL, &control::AddTask(settings)).await??;
+        Ok(())
+    }
+}
+
+/// Nothing enters control that a node could not then use.
+fn check(settings: &TaskSettings) -> Result<()> {
+    check_task(&settings.task)?;
+    let (draft, len) = (settings.task.draft, settings.verify_key.expose().len());
+    let wanted = verify::verify_key_len(draft);
+    ensure!(len == wanted, "verify_key: it has {len} bytes, and DAP-{:02} needs {wanted}", u8::from(draft));
+    ensure!(
+        verify::hpke::supports(&settings.collector),
+        "the collector's key must be for X25519, HKDF-SHA256 and AES-128-GCM"
+    );
+    ensure!(!settings.tokens.is_empty(), "it has no token");
+    settings.helper.as_ref().map_or(Ok(()), check_link)
+}
+
+fn check_link(HelperLink { token, urls, ca_pem }: &HelperLink) -> Result<()> {
+    let is_token = !token.expose().is_empty() && token.expose().iter().all(u8::is_ascii_graphic);
+    ensure!(is_token, "the Helper's token must be ASCII without spaces");
+    for url in urls {
+        ensure!(base_url(url)? == *url, "the Helper's address {url:?} must end with a slash");
+    }
+    if let Some(pem) = ca_pem {
+        client::http::tls_config(Some(pem)).context("the Helper's CA")?;
+    }
+    Ok(())
+}
