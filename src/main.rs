@@ -1,1 +1,90 @@
-fn main() {}
+//! The `splitsum` command.
+
+mod commands;
+
+use std::{io::IsTerminal, process::ExitCode};
+
+use clap::{CommandFactory, Parser};
+use commands::*;
+use tracing_subscriber::EnvFilter;
+
+/// A replicated DAP aggregator: exact totals from two clusters that never see a measurement.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Write logs as JSON lines. SPLITSUM_LOG sets their level
+    #[arg(long, global = true, display_order = 100)]
+    log_json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    Local(local::Args),
+    Init(init::Args),
+    Join(join::Args),
+    Node(serve::Args),
+    Task(task::Args),
+    Member(member::Args),
+    Status(status::Args),
+    Ledger(ledger::Args),
+    Recover(recover::Args),
+    /// Print a completion script for a shell.
+    Completions { shell: clap_complete::Shell },
+}
+
+impl Command {
+    async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Local(args) => local::run(args).await,
+            Self::Init(args) => init::run(args).await,
+            Self::Join(args) => join::run(args).await,
+            Self::Node(args) => serve::run(args).await,
+            Self::Task(args) => task::run(args).await,
+            Self::Member(args) => member::run(args).await,
+            Self::Status(args) => status::run(args).await,
+            Self::Ledger(args) => ledger::run(args).await,
+            Self::Recover(args) => recover::run(args),
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Cli::command(), "splitsum", &mut script);
+                print::text(String::from_utf8(script)?)
+            }
+        }
+    }
+
+    fn runs_a_node(&self) -> bool {
+        matches!(self, Self::Node(_) | Self::Join(join::Args { run: true, .. }) | Self::Init(init::Args { run: true, .. }))
+    }
+}
+
+fn main() -> ExitCode {
+    match run(Cli::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(Cli { command, log_json }: Cli) -> anyhow::Result<()> {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let mut level = "warn,openraft=off";
+    if command.runs_a_node() {
+        runtime.worker_threads(node::worker_threads());
+        level = "info,openraft=off";
+    }
+    let filter = EnvFilter::try_new(std::env::var("SPLITSUM_LOG").as_deref().unwrap_or(level));
+    let filter = filter.map_err(|error| anyhow::anyhow!("SPLITSUM_LOG: {error}"))?;
+    // A log that cannot be written, as on a full disk, must not stop a node.
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).log_internal_errors(false);
+    if log_json { logs.json().init() } else { logs.with_ansi(std::io::stderr().is_terminal()).init() }
+
+    let runtime = runtime.enable_all().build()?;
+    let outcome = runtime.block_on(command.run());
+    // A thread that waits for a hung disk must not keep the process alive.
+    runtime.shutdown_background();
+    outcome
+}

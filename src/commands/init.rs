@@ -1,0 +1,50 @@
+//! `splitsum init`.
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use dap::Role;
+use node::setup::{self, ClusterPlan};
+
+use super::{join::NodeArgs, print, serve};
+
+/// Found a cluster: its certificate authority, its admin profile and its first node.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The part that this cluster plays in every task
+    #[arg(long, ignore_case = true, value_parser = PossibleValuesParser::new(["leader", "helper"]).map(role))]
+    role: Role,
+    /// The cluster's public URL, which tasks name and which never changes [default: this node's own]
+    #[arg(long)]
+    url: Option<String>,
+    /// How many groups share the report IDs. It never changes: allow one for each node that you expect
+    #[arg(long, default_value_t = ClusterPlan::DEFAULT_SHARDS)]
+    shards: u16,
+    #[command(flatten)]
+    node: NodeArgs,
+    /// Then run the node, as `splitsum node` does
+    #[arg(long)]
+    pub run: bool,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+fn role(word: String) -> Role {
+    if word.eq_ignore_ascii_case("leader") { Role::Leader } else { Role::Helper }
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let cluster = ClusterPlan { role: args.role, url: args.url, shards: args.shards };
+    let founded = setup::init(&args.node.dir, &cluster, &args.node.plan()?).await?;
+    print::report(args.json, &founded, |founded| {
+        let [ca, profile, config] = [&founded.ca, &founded.profile, &founded.config].map(|path| path.display());
+        format!(
+            "Founded a {} cluster at {}\n  {ca} is its authority's certificate, and is public.\n  \
+             {profile} is the admin credential: keep it secret, and keep a copy.\n\
+             Start the first node before this machine next reboots, and invite two more:\n  \
+             splitsum node --config {config}\n  splitsum member invite --profile {profile}",
+            args.role, founded.url
+        )
+    })?;
+    if args.run { serve::run(serve::Args { config: founded.config }).await } else { Ok(()) }
+}

@@ -1,0 +1,44 @@
+//! Output for people and for programs.
+
+use std::{
+    io::{ErrorKind, Write},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::Result;
+use dap::Time;
+
+/// Writes to standard output. A reader that has seen enough, such as `head`, is no error.
+pub fn text(text: String) -> Result<()> {
+    match writeln!(std::io::stdout(), "{}", text.trim_end()) {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+pub fn report<T: serde::Serialize>(json: bool, value: &T, describe: impl FnOnce(&T) -> String) -> Result<()> {
+    text(if json { serde_json::to_string_pretty(value)? } else { describe(value) })
+}
+
+/// Lines up `rows` under `headings`.
+pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let rows: Vec<_> = [headings.map(str::to_uppercase)].into_iter().chain(rows).collect();
+    let widths: [_; N] = std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
+    let line = |row: &[String; N]| {
+        let cells: Vec<_> = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}")).collect();
+        format!("{}\n", cells.join("  ").trim_end())
+    };
+    rows.iter().map(line).collect()
+}
+
+pub fn time(Time(secs): Time) -> String {
+    const END_OF_9999: u64 = 253_402_300_799;
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(secs.min(END_OF_9999))).to_string()
+}
+
+/// A span in the largest unit that divides it.
+pub fn span(secs: u64) -> String {
+    let units = [(86_400, "d"), (3600, "h"), (60, "m")];
+    let (size, unit) = units.into_iter().find(|(size, _)| secs > 0 && secs.is_multiple_of(*size)).unwrap_or((1, "s"));
+    format!("{}{unit}", secs / size)
+}

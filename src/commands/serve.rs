@@ -1,0 +1,17 @@
+//! `splitsum node`.
+
+use std::path::PathBuf;
+
+use node::config::Config;
+
+/// Run one node in the foreground. SIGTERM hands over its leaderships and drains.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node.toml that `init` or `join` wrote
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+}
+
+pub async fn run(Args { config }: Args) -> anyhow::Result<()> {
+    node::run(Config::load(&config)?).await
+}

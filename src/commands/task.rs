@@ -1,0 +1,182 @@
+//! `splitsum task`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use dap::Task;
+use node::{
+    admin::api,
+    files,
+    setup::{self, HelperPlan, Offer, TaskSpec, VdafSpec},
+};
+use serde_json::json;
+
+use super::{Operator, member::learn_members, print};
+
+/// Agree on tasks with the other operator, and look after them.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    operator: Operator,
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// List the tasks. This is the default.
+    List,
+    /// As the Leader, add the tasks in a task file, and write an offer of each for the Helper.
+    Propose(Propose),
+    /// Show what offers hold, and change nothing.
+    Review {
+        #[arg(required = true)]
+        offers: Vec<PathBuf>,
+    },
+    /// As the Helper, add the tasks that the Leader offers.
+    Accept {
+        #[arg(required = true)]
+        offers: Vec<PathBuf>,
+        #[command(flatten)]
+        floor: Floor,
+    },
+    /// Add tasks whose parameters were agreed with another implementation.
+    Import {
+        /// A task file with a [task.agreed] table for each task
+        file: PathBuf,
+        #[command(flatten)]
+        floor: Floor,
+    },
+}
+
+#[derive(clap::Args)]
+struct Floor {
+    /// As the Helper, refuse a task whose minimum batch size is below this
+    #[arg(long, value_name = "N", default_value_t = 100)]
+    floor: u64,
+}
+
+#[derive(clap::Args)]
+struct Propose {
+    /// The task file
+    file: PathBuf,
+    /// The URL that the Helper's cluster was founded with
+    #[arg(long, value_name = "URL")]
+    helper_url: String,
+    /// The authority that signs the Helper's certificates [default: the system's]
+    #[arg(long, value_name = "PEM")]
+    helper_ca: Option<PathBuf>,
+    /// Send jobs to these URLs in place of the Helper's. Give it once for each
+    #[arg(long, value_name = "URL")]
+    helper_address: Vec<String>,
+    /// The folder for each task's public file, offer and collector credential
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    out: PathBuf,
+}
+
+pub async fn run(Args { operator, command }: Args) -> Result<()> {
+    match command.unwrap_or(Command::List) {
+        Command::List => list(&operator).await,
+        Command::Propose(args) => propose(&operator, args).await,
+        Command::Review { offers } => review(&operator, &read_offers(&offers)?),
+        Command::Accept { offers, floor } => accept(&operator, &read_offers(&offers)?, floor.floor).await,
+        Command::Import { file, floor } => import(&operator, &file, floor.floor).await,
+    }
+}
+
+async fn list(operator: &Operator) -> Result<()> {
+    let tasks = operator.admin()?.call(&api::Describe {}).await?.tasks;
+    operator.report(&tasks, |tasks| {
+        let rows = tasks.iter().map(|api::TaskInfo { task, fingerprint, .. }| {
+            [
+                task.name.clone(),
+                u8::from(task.draft).to_string(),
+                VdafSpec(task.vdaf).to_string(),
+                print::span(task.time_precision_secs),
+                task.min_batch_size.to_string(),
+                task.id.to_string(),
+                fingerprint.clone(),
+            ]
+        });
+        print::table(["name", "dap", "measurement", "bucket", "min batch", "id", "fingerprint"], rows)
+    })
+}
+
+async fn propose(operator: &Operator, args: Propose) -> Result<()> {
+    let (specs, admin) = (TaskSpec::read(&args.file)?, operator.admin()?);
+    let ca_pem = args.helper_ca.as_deref().map(read_authority).transpose()?;
+    let url = setup::base_url(&args.helper_url).context("--helper-url")?;
+    let helper = HelperPlan { url, addresses: args.helper_address, ca_pem };
+    let mut proposals = Vec::new();
+    for spec in &specs {
+        let credential = args.out.join(format!("{}.collector.json", spec.file_stem()));
+        proposals.push(setup::propose(&admin, spec, &helper, &args.out, &credential).await?);
+    }
+    learn_members(operator, &admin).await?;
+    operator.report(&proposals, |proposals| {
+        let describe = |proposal: &setup::Proposal| {
+            format!(
+                "{}  for the Helper only   {}\n  for the collector     {}\n  for clients           {}\n\n",
+                describe(&proposal.task, &proposal.fingerprint),
+                proposal.offer_file.display(),
+                proposal.collector_credential.display(),
+                proposal.task_file.display()
+            )
+        };
+        proposals.iter().map(describe).collect()
+    })
+}
+
+fn read_authority(path: &Path) -> Result<String> {
+    let pem = files::read_text(path)?;
+    ensure!(!pem.contains("PRIVATE KEY"), "{} holds a private key, and only a certificate is wanted", path.display());
+    client::http::tls_config(Some(&pem)).with_context(|| path.display().to_string())?;
+    Ok(pem)
+}
+
+fn read_offers(paths: &[PathBuf]) -> Result<Vec<Offer>> {
+    paths.iter().map(|path| Offer::read(path)).collect()
+}
+
+fn review(operator: &Operator, offers: &[Offer]) -> Result<()> {
+    let public: Vec<_> = offers.iter().map(|offer| json!({ "task": offer.task, "fingerprint": offer.fingerprint() })).collect();
+    operator.report(&public, |_| {
+        let describe = |offer: &Offer| {
+            let [age, expiry] = [offer.max_report_age_secs, offer.expire_after_secs].map(print::span);
+            format!("{}  max_report_age        {age}\n  expire_after          {expiry}\n\n", describe(&offer.task, &offer.fingerprint()))
+        };
+        offers.iter().map(describe).collect()
+    })
+}
+
+async fn accept(operator: &Operator, offers: &[Offer], floor: u64) -> Result<()> {
+    let admin = operator.admin()?;
+    for offer in offers {
+        setup::accept(&admin, offer, floor).await?;
+        eprintln!("accepted {}", offer.task.name);
+    }
+    learn_members(operator, &admin).await?;
+    review(operator, offers)
+}
+
+async fn import(operator: &Operator, file: &Path, floor: u64) -> Result<()> {
+    let admin = operator.admin()?;
+    for spec in TaskSpec::read(file)? {
+        let imported = setup::import(&admin, &spec, file.parent().unwrap_or(file), floor).await;
+        imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
+    }
+    list(operator).await
+}
+
+fn describe(task: &Task, fingerprint: &str) -> String {
+    let lines = [
+        ("fingerprint", fingerprint.into()),
+        ("id", task.id.to_string()),
+        ("measurement", format!("{}, under DAP-{:02}", VdafSpec(task.vdaf), u8::from(task.draft))),
+        ("time_precision", print::span(task.time_precision_secs)),
+        ("min_batch_size", task.min_batch_size.to_string()),
+        ("leader", task.leader_url.clone()),
+        ("helper", task.helper_url.clone()),
+    ];
+    format!("{}\n{}", task.name, lines.map(|(key, value)| format!("  {key:22}{value}\n")).concat())
+}
