@@ -31,7 +31,9 @@ enum Command {
     Ledger(ledger::Args),
     Recover(recover::Args),
     /// Print a completion script for a shell.
-    Completions { shell: clap_complete::Shell },
+    Completions {
+        shell: clap_complete::Shell,
+    },
 }
 
 impl Command {
@@ -55,7 +57,12 @@ impl Command {
     }
 
     fn runs_a_node(&self) -> bool {
-        matches!(self, Self::Node(_) | Self::Join(join::Args { run: true, .. }) | Self::Init(init::Args { run: true, .. }))
+        matches!(
+            self,
+            Self::Node(_)
+                | Self::Join(join::Args { run: true, .. })
+                | Self::Init(init::Args { run: true, .. })
+        )
     }
 }
 
@@ -79,8 +86,15 @@ fn run(Cli { command, log_json }: Cli) -> anyhow::Result<()> {
     let filter = EnvFilter::try_new(std::env::var("SPLITSUM_LOG").as_deref().unwrap_or(level));
     let filter = filter.map_err(|error| anyhow::anyhow!("SPLITSUM_LOG: {error}"))?;
     // A log that cannot be written, as on a full disk, must not stop a node.
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).log_internal_errors(false);
-    if log_json { logs.json().init() } else { logs.with_ansi(std::io::stderr().is_terminal()).init() }
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false);
+    if log_json {
+        logs.json().init()
+    } else {
+        logs.with_ansi(std::io::stderr().is_terminal()).init()
+    }
 
     let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(command.run());

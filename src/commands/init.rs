@@ -37,11 +37,12 @@ pub async fn run(args: Args) -> Result<()> {
     let cluster = ClusterPlan { role: args.role, url: args.url, shards: args.shards };
     let founded = setup::init(&args.node.dir, &cluster, &args.node.plan()?).await?;
     print::report(args.json, &founded, |founded| {
-        let [ca, profile, config] = [&founded.ca, &founded.profile, &founded.config].map(|path| path.display());
+        let [ca, profile, config] =
+            [&founded.ca, &founded.profile, &founded.config].map(|path| path.display());
         format!(
             "Founded a {} cluster at {}\n  {ca} is its authority's certificate, and is public.\n  \
              {profile} is the admin credential: keep it secret, and keep a copy.\n\
-             Start the first node before this machine next reboots, and invite two more:\n  \
+             Now start the first node, and invite two more:\n  \
              splitsum node --config {config}\n  splitsum member invite --profile {profile}",
             args.role, founded.url
         )

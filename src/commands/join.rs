@@ -105,7 +105,11 @@ pub async fn run(args: Args) -> Result<()> {
     let token = if args.token == "-" { std::io::read_to_string(std::io::stdin())? } else { args.token };
     let config = setup::join(&args.node.dir, &token.parse()?, &args.node.plan()?).await?;
     print::report(args.json, &serde_json::json!({ "config": config }), |_| {
-        format!("{} has joined. It starts with:\n  splitsum node --config {}", args.node.name, config.display())
+        format!(
+            "{} has joined. It starts with:\n  splitsum node --config {}",
+            args.node.name,
+            config.display()
+        )
     })?;
     if args.run { serve::run(serve::Args { config }).await } else { Ok(()) }
 }

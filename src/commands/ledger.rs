@@ -1,7 +1,6 @@
 //! `splitsum ledger`.
 
 use anyhow::Result;
-use dap::Time;
 use node::admin::api::{Ledger, LedgerRow};
 
 use super::{Operator, print};
@@ -19,16 +18,17 @@ pub struct Args {
 pub async fn run(Args { operator, task }: Args) -> Result<()> {
     let rows = operator.admin()?.call(&Ledger { task }).await?;
     operator.report(&rows, |rows| {
-        let headings = ["start", "state", "stored", "aggregated", "duplicate", "expired", "pending", "rejected"];
+        let headings =
+            ["start", "state", "stored", "aggregated", "duplicate", "expired", "pending", "rejected"];
         print::table(headings, rows.iter().map(cells))
     })
 }
 
-fn cells(row: &LedgerRow) -> [String; 8] {
+fn cells(LedgerRow { start, state, counts: row }: &LedgerRow) -> [String; 8] {
     let reasons: Vec<_> = row.rejected.iter().map(|(reason, count)| format!("{count} {reason}")).collect();
     [
-        print::time(Time(row.start)),
-        format!("{:?}", row.state).to_lowercase(),
+        print::time(*start),
+        format!("{state:?}").to_lowercase(),
         row.stored.to_string(),
         row.aggregated.to_string(),
         row.duplicate.to_string(),

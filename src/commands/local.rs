@@ -76,8 +76,11 @@ async fn up(args: Up) -> Result<()> {
         _ = terminate.recv() => bail!("terminated"),
     };
     print::report(args.json, &local, |local| {
-        let nodes = local.nodes().map(|node| [node.name.clone(), node.url.clone(), node.log.display().to_string()]);
-        let tasks = local.tasks.iter().map(|task| [task.name.clone(), u8::from(task.dap).to_string(), task.vdaf.to_string(), task.id.to_string()]);
+        let nodes =
+            local.nodes().map(|node| [node.name.clone(), node.url.clone(), node.log.display().to_string()]);
+        let tasks = local.tasks.iter().map(|task| {
+            [task.name.clone(), u8::from(task.dap).to_string(), task.vdaf.to_string(), task.id.to_string()]
+        });
         format!(
             "{}\n{}\nBoth clusters are up. {} describes them.",
             print::table(["node", "url", "log"], nodes),

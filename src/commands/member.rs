@@ -40,7 +40,13 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
         }
         Command::List => operator.report(&learn_members(&operator, &admin).await?, |members| {
             let rows = members.iter().map(|api::MemberInfo { id, member }| {
-                [id.0.to_string(), member.name.clone(), member.zone.clone(), member.address.clone(), member.url.clone()]
+                [
+                    id.0.to_string(),
+                    member.name.clone(),
+                    member.zone.clone(),
+                    member.address.clone(),
+                    member.url.clone(),
+                ]
             });
             print::table(["id", "name", "zone", "address", "url"], rows)
         }),

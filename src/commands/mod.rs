@@ -28,7 +28,9 @@ pub struct Operator {
 
 impl Operator {
     fn profile(&self) -> anyhow::Result<&PathBuf> {
-        self.profile.as_ref().ok_or_else(|| anyhow::anyhow!("give --profile FILE: the admin.toml that `init` or `local up` wrote"))
+        self.profile.as_ref().ok_or_else(|| {
+            anyhow::anyhow!("give --profile FILE: the admin.toml that `init` or `local up` wrote")
+        })
     }
 
     fn admin(&self) -> anyhow::Result<Admin> {

@@ -23,7 +23,8 @@ pub fn report<T: serde::Serialize>(json: bool, value: &T, describe: impl FnOnce(
 /// Lines up `rows` under `headings`.
 pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
     let rows: Vec<_> = [headings.map(str::to_uppercase)].into_iter().chain(rows).collect();
-    let widths: [_; N] = std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
+    let widths: [_; N] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
     let line = |row: &[String; N]| {
         let cells: Vec<_> = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}")).collect();
         format!("{}\n", cells.join("  ").trim_end())
@@ -39,6 +40,7 @@ pub fn time(Time(secs): Time) -> String {
 /// A span in the largest unit that divides it.
 pub fn span(secs: u64) -> String {
     let units = [(86_400, "d"), (3600, "h"), (60, "m")];
-    let (size, unit) = units.into_iter().find(|(size, _)| secs > 0 && secs.is_multiple_of(*size)).unwrap_or((1, "s"));
+    let (size, unit) =
+        units.into_iter().find(|(size, _)| secs > 0 && secs.is_multiple_of(*size)).unwrap_or((1, "s"));
     format!("{}{unit}", secs / size)
 }

@@ -46,15 +46,24 @@ pub fn run(args: Args) -> Result<()> {
     for group in args.groups {
         let forced = cluster::force_sole_voter(&config.cluster()?, cluster::GroupId(group.0));
         let forced = forced.with_context(|| format!("cannot recover {group} on {}", config.name))?;
-        print::text(format!("{group} goes on from entry {} of term {}", forced.last_index, forced.last_term))?;
+        print::text(format!(
+            "{group} goes on from entry {} of term {}",
+            forced.last_index, forced.last_term
+        ))?;
     }
     print::text(format!("Now start the node:\n  splitsum node --config {}", args.config.display()))
 }
 
 fn risk(kind: GroupKind) -> &'static str {
     match kind {
-        GroupKind::Control => "tasks, keys and members may vanish, and a batch may be released a second time with another total",
-        GroupKind::Lane => "acknowledged reports may vanish, and a batch may never be released because the two sides disagree",
-        GroupKind::Shard => "a repeated report may count twice, and a batch may never be released because the two sides disagree",
+        GroupKind::Control => {
+            "tasks, keys and members may vanish, and a batch may be released a second time with another total"
+        }
+        GroupKind::Lane => {
+            "acknowledged reports may vanish, and a batch may never be released because the two sides disagree"
+        }
+        GroupKind::Shard => {
+            "a repeated report may count twice, and a batch may never be released because the two sides disagree"
+        }
     }
 }

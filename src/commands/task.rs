@@ -129,7 +129,11 @@ async fn propose(operator: &Operator, args: Propose) -> Result<()> {
 
 fn read_authority(path: &Path) -> Result<String> {
     let pem = files::read_text(path)?;
-    ensure!(!pem.contains("PRIVATE KEY"), "{} holds a private key, and only a certificate is wanted", path.display());
+    ensure!(
+        !pem.contains("PRIVATE KEY"),
+        "{} holds a private key, and only a certificate is wanted",
+        path.display()
+    );
     client::http::tls_config(Some(&pem)).with_context(|| path.display().to_string())?;
     Ok(pem)
 }
@@ -139,11 +143,17 @@ fn read_offers(paths: &[PathBuf]) -> Result<Vec<Offer>> {
 }
 
 fn review(operator: &Operator, offers: &[Offer]) -> Result<()> {
-    let public: Vec<_> = offers.iter().map(|offer| json!({ "task": offer.task, "fingerprint": offer.fingerprint() })).collect();
+    let public: Vec<_> = offers
+        .iter()
+        .map(|offer| json!({ "task": offer.task, "fingerprint": offer.fingerprint() }))
+        .collect();
     operator.report(&public, |_| {
         let describe = |offer: &Offer| {
             let [age, expiry] = [offer.max_report_age_secs, offer.expire_after_secs].map(print::span);
-            format!("{}  max_report_age        {age}\n  expire_after          {expiry}\n\n", describe(&offer.task, &offer.fingerprint()))
+            format!(
+                "{}  max_report_age        {age}\n  expire_after          {expiry}\n\n",
+                describe(&offer.task, &offer.fingerprint())
+            )
         };
         offers.iter().map(describe).collect()
     })

@@ -3,6 +3,7 @@
 //! [`api`] answers DAP requests and [`Node`] runs the drivers. Both reach the outside only through
 //! [`world`], which [`runtime`] fills with real groups, sockets and threads.
 
+pub mod admin;
 mod alarms;
 pub mod api;
 mod budget;
@@ -18,7 +19,9 @@ mod leader;
 mod ledger;
 mod metrics;
 mod node;
+pub mod runtime;
 mod settings;
+pub mod setup;
 mod share;
 mod upkeep;
 pub mod world;
@@ -29,5 +32,6 @@ pub use self::{
     hash::token_hash,
     ledger::LedgerRow,
     node::{Node, Trouble},
+    runtime::{run, worker_threads},
     settings::Settings,
 };

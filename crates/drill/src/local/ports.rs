@@ -51,7 +51,8 @@ impl Ports {
             }
         }
         let can_bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-        let is_free = |&port: &u16| !self.dir.join(port.to_string()).exists() && (port..port + BLOCK).all(can_bind);
+        let is_free =
+            |&port: &u16| !self.dir.join(port.to_string()).exists() && (port..port + BLOCK).all(can_bind);
         let start = rand::random_range(0..BLOCKS);
         let port = (0..BLOCKS).map(|step| FIRST + (start + step) % BLOCKS * BLOCK).find(is_free);
         self.keep(port.context("no four ports in a row are free below 32768")?, owner)

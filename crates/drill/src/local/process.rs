@@ -132,7 +132,8 @@ fn send(pid: u32, signal: Signal) -> rustix::io::Result<()> {
 
 fn running_nodes() -> impl Iterator<Item = (u32, PathBuf)> {
     let pids = fs::read_dir("/proc").into_iter().flatten().flatten();
-    pids.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).filter_map(|pid| Some((pid, config_of(pid)?)))
+    pids.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+        .filter_map(|pid| Some((pid, config_of(pid)?)))
 }
 
 /// The file that a process was given as `node --config`.

@@ -62,7 +62,10 @@ impl Local {
     /// at `binary`. Returns once uploads can succeed. Nodes are started from the calling thread.
     pub async fn up(binary: &Path, dir: &Path, options: &Options) -> Result<Self> {
         for (role, count) in [("Leader", options.leaders), ("Helper", options.helpers)] {
-            ensure!(count.is_none_or(|count| (3..=64).contains(&count)), "a local {role} has from 3 to 64 nodes");
+            ensure!(
+                count.is_none_or(|count| (3..=64).contains(&count)),
+                "a local {role} has from 3 to 64 nodes"
+            );
         }
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let dir = dir.canonicalize()?;
@@ -72,7 +75,11 @@ impl Local {
         if dir.join(FILE_NAME).exists() {
             let mut local = Self::load(&dir)?;
             let is_here = local.nodes().all(|node| node.config.starts_with(&dir));
-            ensure!(is_here, "{} describes nodes in another folder: a local cluster cannot be moved", local.file().display());
+            ensure!(
+                is_here,
+                "{} describes nodes in another folder: a local cluster cannot be moved",
+                local.file().display()
+            );
             let outcome = builder.complete(&mut local, options.tasks.as_deref().unwrap_or(&[])).await;
             local.save().and(outcome).map(|()| local)
         } else {
@@ -147,7 +154,11 @@ impl Builder<'_> {
 
     async fn found(&self, role: Role) -> Result<Operator> {
         let (plan, node) = self.plan(role, 1)?;
-        let cluster = ClusterPlan { role, url: None, shards: self.options.shards.unwrap_or(ClusterPlan::DEFAULT_SHARDS) };
+        let cluster = ClusterPlan {
+            role,
+            url: None,
+            shards: self.options.shards.unwrap_or(ClusterPlan::DEFAULT_SHARDS),
+        };
         let founded = setup::init(&self.folder(role), &cluster, &plan).await?;
         Ok(Operator { url: founded.url, ca: founded.ca, profile: founded.profile, nodes: vec![node] })
     }
@@ -162,7 +173,8 @@ impl Builder<'_> {
         let missing = operator.nodes.len() + 1..=count.unwrap_or(3);
         if !missing.is_empty() {
             let admin = operator.admin()?;
-            let invitation = setup::invite(&admin, PATIENCE).await.with_context(|| operator.nodes[0].log_tail())?;
+            let invitation =
+                setup::invite(&admin, PATIENCE).await.with_context(|| operator.nodes[0].log_tail())?;
             let mut profile: Profile = admin.profile().clone();
             for number in missing {
                 let (plan, mut node) = self.plan(role, number)?;
@@ -202,7 +214,10 @@ impl Builder<'_> {
 
     fn helper_plan(&self, helper: &Operator) -> Result<HelperPlan> {
         let address = |node: &LocalNode| {
-            Ok(format!("https://{}/", self.advertise(&node.name, Door::Peer, Config::load(&node.config)?.listen.dap)?))
+            Ok(format!(
+                "https://{}/",
+                self.advertise(&node.name, Door::Peer, Config::load(&node.config)?.listen.dap)?
+            ))
         };
         let addresses = helper.nodes.iter().map(address).collect::<Result<_>>()?;
         Ok(HelperPlan { url: helper.url.clone(), addresses, ca_pem: Some(helper.ca_pem()?) })
@@ -210,7 +225,8 @@ impl Builder<'_> {
 
     async fn agree(&self, local: &Local, helper: &HelperPlan, spec: &TaskSpec) -> Result<LocalTask> {
         let credential = self.dir.join(format!("collector/{}.json", spec.file_stem()));
-        let [leader_admin, helper_admin] = [&local.leader, &local.helper].map(|side| side.admin().map(|admin| admin.with_patience(PATIENCE)));
+        let [leader_admin, helper_admin] = [&local.leader, &local.helper]
+            .map(|side| side.admin().map(|admin| admin.with_patience(PATIENCE)));
         let out = self.folder(Role::Leader).join("tasks");
         let proposal = setup::propose(&leader_admin?, spec, helper, &out, &credential).await?;
         setup::accept(&helper_admin?, &Offer::read(&proposal.offer_file)?, 1).await?;

@@ -91,9 +91,12 @@ pub struct ReadHealth {}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Health {
+    pub node: NodeId,
     pub version: String,
+    pub ready: bool,
+    pub disk_healthy: bool,
     pub replicas: Vec<cluster::ReplicaStatus>,
-    pub alarms: Vec<serde_json::Value>,
+    pub alarms: Vec<crate::Alarm>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -91,7 +91,9 @@ impl Admin {
             }
             // A node that was only just started gets a moment, but a cluster that is down is reported quickly.
             if started.elapsed() >= if later.is_some() { self.patience } else { self.patience / 6 } {
-                return Err(anyhow!(later.unwrap_or_else(|| format!("no node answers: {}", unreachable.join("; ")))));
+                return Err(anyhow!(
+                    later.unwrap_or_else(|| format!("no node answers: {}", unreachable.join("; ")))
+                ));
             }
             tokio::time::sleep(PAUSE).await;
         }
@@ -112,7 +114,9 @@ impl Admin {
         let status = response.status();
         if status.is_success() {
             let reply = serde_json::from_slice(response.body());
-            return reply.with_context(|| format!("{url} sent a reply that this version cannot read")).map_err(Attempt::Refused);
+            return reply
+                .with_context(|| format!("{url} sent a reply that this version cannot read"))
+                .map_err(Attempt::Refused);
         }
         match serde_json::from_slice(response.body()) {
             Ok(Failure { error }) if status.is_server_error() => Err(Attempt::Later(error)),

@@ -42,8 +42,14 @@ impl Session<'_> {
     }
 
     pub(super) async fn health(&self, _: api::ReadHealth) -> Outcome<api::Health> {
-        let alarms = self.node.alarms().iter().map(|alarm| serde_json::json!(alarm)).collect();
-        Ok(api::Health { version: env!("CARGO_PKG_VERSION").into(), replicas: self.host.status(), alarms })
+        Ok(api::Health {
+            node: self.node.id,
+            version: env!("CARGO_PKG_VERSION").into(),
+            ready: self.host.healthy() && self.node.is_ready(),
+            disk_healthy: self.host.healthy(),
+            replicas: self.host.replicas(),
+            alarms: self.node.alarms(),
+        })
     }
 
     pub(super) async fn backlog(&self, _: api::ReadBacklog) -> Outcome<Vec<api::LaneBacklog>> {

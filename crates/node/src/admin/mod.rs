@@ -20,7 +20,7 @@ use tokio::time::timeout;
 
 use self::api::Call;
 pub use self::client::{Admin, Profile};
-use crate::{Catalog, Node, Trouble, token_hash};
+use crate::{Catalog, Node, Trouble, api::bearer_token, token_hash};
 
 const MAX_BODY_BYTES: usize = 1 << 20;
 /// Shorter than the client's wait, so that it hears why.
@@ -43,11 +43,15 @@ type Outcome<T> = Result<T, Refusal>;
 
 pub async fn handle(node: &Arc<Node>, host: &cluster::Host, request: Request<Incoming>) -> Response<Bytes> {
     let outcome = timeout(CALL_TIMEOUT, serve(node, host, request)).await;
-    let response = Response::builder().header(header::CONTENT_TYPE, "application/json").header(header::CACHE_CONTROL, "no-store");
-    let response = match outcome.unwrap_or_else(|_| Err(Refusal::later("the cluster did not answer in time"))) {
+    let response = Response::builder()
+        .header(header::CONTENT_TYPE, "application/json")
+        .header(header::CACHE_CONTROL, "no-store");
+    let response = match outcome.unwrap_or_else(|_| Err(Refusal::later("the cluster did not answer in time")))
+    {
         Ok(body) => response.body(body),
         Err(Refusal(StatusCode::UNAUTHORIZED, error)) => {
-            let response = response.status(StatusCode::UNAUTHORIZED).header(header::WWW_AUTHENTICATE, "Bearer");
+            let response =
+                response.status(StatusCode::UNAUTHORIZED).header(header::WWW_AUTHENTICATE, "Bearer");
             response.body(json(&api::Failure { error }))
         }
         Err(Refusal(status, error)) => response.status(status).body(json(&api::Failure { error })),
@@ -57,8 +61,11 @@ pub async fn handle(node: &Arc<Node>, host: &cluster::Host, request: Request<Inc
 
 async fn serve(node: &Arc<Node>, host: &cluster::Host, request: Request<Incoming>) -> Outcome<Bytes> {
     let (head, body) = request.into_parts();
-    let token = bearer(&head.headers).ok_or_else(|| Refusal::unauthorized("the request has no bearer token"))?;
-    let name = head.uri.path().strip_prefix(api::PREFIX).filter(|_| head.method == Method::POST).unwrap_or("");
+    let token = bearer_token(&head.headers)
+        .map(token_hash)
+        .ok_or_else(|| Refusal::unauthorized("the request has no bearer token"))?;
+    let name =
+        head.uri.path().strip_prefix(api::PREFIX).filter(|_| head.method == Method::POST).unwrap_or("");
     let session = Session::open(node, host, token).await?;
     if name == api::Join::NAME {
         session.check_invitation().await?;
@@ -81,7 +88,8 @@ impl<'a> Session<'a> {
     async fn open(node: &'a Arc<Node>, host: &'a cluster::Host, token: TokenHash) -> Outcome<Self> {
         let fresh = timeout(REFRESH_TIMEOUT, node.refresh()).await.ok().and_then(Result::ok);
         let catalog = fresh.clone().or_else(|| node.catalog());
-        let catalog = catalog.ok_or_else(|| Refusal::later("the node has not yet reached its cluster's control group"))?;
+        let catalog = catalog
+            .ok_or_else(|| Refusal::later("the node has not yet reached its cluster's control group"))?;
         Ok(Self { node, host, catalog, fresh: fresh.is_some(), token })
     }
 
@@ -91,12 +99,16 @@ impl<'a> Session<'a> {
         match name {
             api::Invite::NAME => answer(body, |call| self.invite(call)).await,
             api::AddTask::NAME => answer(body, |call| self.add_task(call)).await,
-            _ => Err(Refusal(StatusCode::NOT_FOUND, "this version of splitsum has no such admin call".into())),
+            _ => {
+                Err(Refusal(StatusCode::NOT_FOUND, "this version of splitsum has no such admin call".into()))
+            }
         }
     }
 
     fn require_fresh(&self) -> Outcome<()> {
-        self.fresh.then_some(()).ok_or_else(|| Refusal::later("the node cannot reach a majority of the control group"))
+        self.fresh
+            .then_some(())
+            .ok_or_else(|| Refusal::later("the node cannot reach a majority of the control group"))
     }
 
     fn now(&self) -> Outcome<dap::Time> {
@@ -104,20 +116,18 @@ impl<'a> Session<'a> {
     }
 }
 
-fn bearer(headers: &http::HeaderMap) -> Option<TokenHash> {
-    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then(|| token_hash(token.trim().as_bytes()))
-}
-
 async fn answer<C: Call, F>(body: Incoming, serve: impl FnOnce(C) -> F) -> Outcome<Bytes>
 where
     F: Future<Output = Outcome<C::Reply>>,
 {
-    let body = Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(|error| match error.is::<LengthLimitError>() {
+    let body = Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(|error| match error
+        .is::<LengthLimitError>()
+    {
         true => Refusal(StatusCode::PAYLOAD_TOO_LARGE, "an admin call has at most 1 MB".into()),
         false => Refusal::invalid("the body was cut short"),
     })?;
-    let call = serde_json::from_slice(&body.to_bytes()).map_err(|error| Refusal::invalid(format!("{}: {error}", C::NAME)))?;
+    let call = serde_json::from_slice(&body.to_bytes())
+        .map_err(|error| Refusal::invalid(format!("{}: {error}", C::NAME)))?;
     Ok(json(&serve(call).await?))
 }
 

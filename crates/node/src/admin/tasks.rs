@@ -17,17 +17,24 @@ impl Session<'_> {
         let by_id = tasks().find(|(_, record)| word.parse() == Ok(record.settings.task.id));
         by_id.or_else(|| tasks().find(|(_, record)| record.settings.task.name == word)).ok_or_else(|| {
             let names: Vec<_> = tasks().map(|(_, record)| &record.settings.task.name).take(20).collect();
-            let unknown = Refusal(StatusCode::NOT_FOUND, format!("no task has the name or ID {word:?}; the tasks are {names:?}"));
+            let unknown = Refusal(
+                StatusCode::NOT_FOUND,
+                format!("no task has the name or ID {word:?}; the tasks are {names:?}"),
+            );
             self.require_fresh().err().unwrap_or(unknown)
         })
     }
 
     pub(super) async fn add_task(&self, api::AddTask(settings): api::AddTask) -> Outcome<()> {
-        check(&settings).with_context(|| format!("task {:?}", settings.task.name)).map_err(Refusal::invalid)?;
+        check(&settings)
+            .with_context(|| format!("task {:?}", settings.task.name))
+            .map_err(Refusal::invalid)?;
         let view = &self.catalog.view;
         if view.watermark.is_none() {
             let joined = view.members.len();
-            return Err(Refusal::later(format!("the cluster takes tasks once three nodes run, and {joined} have joined")));
+            return Err(Refusal::later(format!(
+                "the cluster takes tasks once three nodes run, and {joined} have joined"
+            )));
         }
         self.node.propose(GroupId::CONTROL, &control::AddTask(settings)).await??;
         Ok(())

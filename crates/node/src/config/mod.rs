@@ -88,7 +88,9 @@ impl Config {
         let absolute = std::path::absolute(path)?;
         let folder = absolute.parent().unwrap_or(&absolute);
         let public = self.public_tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        for path in [&mut self.data_dir, &mut self.keys_dir].into_iter().chain(&mut self.mark_dir).chain(public) {
+        for path in
+            [&mut self.data_dir, &mut self.keys_dir].into_iter().chain(&mut self.mark_dir).chain(public)
+        {
             *path = folder.join(&path).components().collect();
         }
         self.check().with_context(|| path.display().to_string())?;
@@ -107,8 +109,11 @@ impl Config {
             !self.mark_dir.as_deref().is_some_and(in_data),
             "mark_dir: it must lie outside data_dir, or an old copy of the data passes for the newest"
         );
-        for (key, address) in self.seeds.iter().map(|seed| ("seeds", seed)).chain([("address", &self.address)]) {
-            let has_port = address.parse::<http::uri::Authority>().is_ok_and(|address| address.port().is_some());
+        for (key, address) in
+            self.seeds.iter().map(|seed| ("seeds", seed)).chain([("address", &self.address)])
+        {
+            let has_port =
+                address.parse::<http::uri::Authority>().is_ok_and(|address| address.port().is_some());
             ensure!(has_port, "{key}: {address:?} is not host:port");
         }
         self.listen.check()
@@ -118,9 +123,14 @@ impl Config {
     pub fn cluster(&self) -> Result<cluster::Config> {
         let read = |file: KeyFile| files::read_text(&file.within(&self.keys_dir));
         let mut storage_key = [0; 32];
-        hex::decode_to_slice(read(KeyFile::StorageKey)?.trim(), &mut storage_key).ok().with_context(|| {
-            format!("{} must hold 64 hexadecimal digits", KeyFile::StorageKey.within(&self.keys_dir).display())
-        })?;
+        hex::decode_to_slice(read(KeyFile::StorageKey)?.trim(), &mut storage_key).ok().with_context(
+            || {
+                format!(
+                    "{} must hold 64 hexadecimal digits",
+                    KeyFile::StorageKey.within(&self.keys_dir).display()
+                )
+            },
+        )?;
         let mark_dir = self.mark_dir.clone().unwrap_or_else(|| default_mark_dir(&storage_key));
         files::create_private_dir(&mark_dir).context("mark_dir")?;
         Ok(cluster::Config {

@@ -21,7 +21,11 @@ pub fn directory(view: &View) -> Directory {
     let nodes_of = |group| placement.nodes(group).into_iter().map(|node| cluster::NodeId(node.0)).collect();
     Directory {
         version: view.version,
-        nodes: view.members.iter().map(|(id, member)| (cluster::NodeId(id.0), member.address.clone())).collect(),
+        nodes: view
+            .members
+            .iter()
+            .map(|(id, member)| (cluster::NodeId(id.0), member.address.clone()))
+            .collect(),
         groups: placement.groups.keys().map(|&group| (raft(group), nodes_of(group))).collect(),
         retired: placement.scrapped.iter().copied().map(raft).collect(),
     }
@@ -43,7 +47,10 @@ impl From<cluster::Error> for GroupError {
 impl Groups for Replicated {
     fn propose(&self, group: GroupId, entry: Entry, timeout: Duration) -> GroupReply<'_> {
         // Storage encrypts the head, and every key and sum is in a command.
-        self.0.propose(raft(group), cluster::Entry { head: entry.command, body: entry.body }, timeout).err_into().boxed()
+        self.0
+            .propose(raft(group), cluster::Entry { head: entry.command, body: entry.body }, timeout)
+            .err_into()
+            .boxed()
     }
 
     fn read(&self, group: GroupId, query: Bytes, timeout: Duration) -> GroupReply<'_> {

@@ -18,7 +18,12 @@ pub struct Machines;
 type Checkpoint<'a> = Option<(&'a [u8], &'a Path)>;
 
 impl cluster::Machines for Machines {
-    fn open(&self, group: cluster::GroupId, work_dir: &Path, from: Checkpoint<'_>) -> io::Result<Box<dyn cluster::Machine>> {
+    fn open(
+        &self,
+        group: cluster::GroupId,
+        work_dir: &Path,
+        from: Checkpoint<'_>,
+    ) -> io::Result<Box<dyn cluster::Machine>> {
         Ok(match GroupId(group.0).kind() {
             GroupKind::Control => Box::new(InMemory::<Control>::open(from, |_| None)?),
             GroupKind::Lane => Box::new(InMemory::open(from, Lane::oldest_needed)?),
@@ -90,7 +95,8 @@ impl cluster::Machine for OnDisk {
     }
 
     fn checkpoint(&mut self) -> Checkpointer {
-        let (accounts, ids, jobs) = (self.0.accounts.clone(), self.0.ids.checkpoint(), self.0.jobs.checkpoint());
+        let (accounts, ids, jobs) =
+            (self.0.accounts.clone(), self.0.ids.checkpoint(), self.0.jobs.checkpoint());
         Box::new(move |dir| {
             let checkpoint: ShardCheckpoint = (accounts, ids(dir)?, jobs(dir)?);
             Ok(state::save(&checkpoint))

@@ -14,12 +14,12 @@ use http::{HeaderValue, Request, Response, StatusCode, header::CONTENT_TYPE};
 use hyper::body::Incoming;
 use tokio::signal::unix::{SignalKind, signal};
 
-pub use self::{groups::directory, machines::Machines};
 use self::{
     groups::Replicated,
     platform::{Internet, ThisMachine},
     server::Servers,
 };
+pub use self::{groups::directory, machines::Machines};
 use crate::{Node, api, config::Config, world::World};
 
 /// How long requests under way may take to finish when the node is told to stop.
@@ -40,7 +40,8 @@ pub fn worker_threads() -> usize {
 pub async fn run(config: Config) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     platform::raise_file_limit()?;
-    let host = Host::start(config.cluster()?, Arc::new(Machines)).await.context("cannot open the data directory")?;
+    let host =
+        Host::start(config.cluster()?, Arc::new(Machines)).await.context("cannot open the data directory")?;
     let world = World {
         groups: Arc::new(Replicated(host.clone())),
         peer: Arc::new(Internet::default()),
@@ -70,7 +71,9 @@ pub async fn run(config: Config) -> Result<()> {
 
     let shared = (node.clone(), host.clone());
     let probes = move |request| probe(shared.0.clone(), shared.1.clone(), request);
-    servers.listen(listen.metrics, None, PRIVATE_CONNECTIONS, probes).with_context(cannot_listen(listen.metrics))?;
+    servers
+        .listen(listen.metrics, None, PRIVATE_CONNECTIONS, probes)
+        .with_context(cannot_listen(listen.metrics))?;
 
     tracing::info!(name = config.name, dap = %listen.dap, "serving");
     tokio::select! {
@@ -87,13 +90,15 @@ pub async fn run(config: Config) -> Result<()> {
 }
 
 async fn probe(node: Arc<Node>, host: Host, request: Request<Incoming>) -> Response<Bytes> {
-    let verdict = |is_good| api::empty(if is_good { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE });
+    let verdict =
+        |is_good| api::empty(if is_good { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE });
     match request.uri().path() {
         "/healthz" => verdict(host.healthy()),
         "/readyz" => verdict(host.healthy() && node.is_ready()),
         "/metrics" => {
             let mut reply = Response::new(node.metrics_page().await.into());
-            let format = HeaderValue::from_static("application/openmetrics-text; version=1.0.0; charset=utf-8");
+            let format =
+                HeaderValue::from_static("application/openmetrics-text; version=1.0.0; charset=utf-8");
             reply.headers_mut().insert(CONTENT_TYPE, format);
             reply
         }

@@ -1,6 +1,16 @@
 //! Accepts connections and serves HTTP/1.1 and HTTP/2 on them. A client's address is never read.
 
-use std::{convert::Infallible, io, net::SocketAddr, pin::pin, sync::{Arc, atomic::{AtomicU64, Ordering}}, time::Duration};
+use std::{
+    convert::Infallible,
+    io,
+    net::SocketAddr,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -24,7 +34,6 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
 /// A connection on which no request begins for one or two of these is closed.
 const IDLE: Duration = Duration::from_secs(40);
@@ -36,7 +45,10 @@ const MAX_STREAMS: u32 = 256;
 const WINDOW_BYTES: u32 = 1 << 20;
 
 pub(super) trait Handler: Send + Sync + 'static {
-    fn handle(&self, request: Request<Incoming>) -> impl Future<Output = Response<Bytes>> + Send + 'static + use<Self>;
+    fn handle(
+        &self,
+        request: Request<Incoming>,
+    ) -> impl Future<Output = Response<Bytes>> + Send + 'static + use<Self>;
 }
 
 impl<H, F> Handler for H
@@ -44,7 +56,10 @@ where
     H: Fn(Request<Incoming>) -> F + Send + Sync + 'static,
     F: Future<Output = Response<Bytes>> + Send + 'static,
 {
-    fn handle(&self, request: Request<Incoming>) -> impl Future<Output = Response<Bytes>> + Send + 'static + use<H, F> {
+    fn handle(
+        &self,
+        request: Request<Incoming>,
+    ) -> impl Future<Output = Response<Bytes>> + Send + 'static + use<H, F> {
         self(request)
     }
 }
@@ -125,11 +140,12 @@ impl Servers {
 }
 
 fn acceptor(certificate: Arc<dyn ResolvesServerCert>) -> TlsAcceptor {
-    let mut config = ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-        .with_safe_default_protocol_versions()
-        .expect("the provider supports its own defaults")
-        .with_no_client_auth()
-        .with_cert_resolver(certificate);
+    let mut config =
+        ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .expect("the provider supports its own defaults")
+            .with_no_client_auth()
+            .with_cert_resolver(certificate);
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
     // A resumed session would tell the operator that two uploads came from one install.
     config.session_storage = Arc::new(NoServerSessionStorage {});

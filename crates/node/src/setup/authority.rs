@@ -64,30 +64,47 @@ impl Application {
             );
         }
         let address = member.address.parse::<http::uri::Authority>();
-        ensure!(address.is_ok_and(|address| address.port().is_some()), "{:?} is not host:port", member.address);
-        let mut hosts = [&member.url, &member.admin_url, cluster_url].map(host_of).into_iter().collect::<Result<Vec<_>>>()?;
+        ensure!(
+            address.is_ok_and(|address| address.port().is_some()),
+            "{:?} is not host:port",
+            member.address
+        );
+        let mut hosts = [&member.url, &member.admin_url, cluster_url]
+            .map(host_of)
+            .into_iter()
+            .collect::<Result<Vec<_>>>()?;
         if hosts.iter().any(|host| host == "127.0.0.1") {
             hosts.push("localhost".into());
         }
         hosts.sort();
         hosts.dedup();
         let read = |pem| SubjectPublicKeyInfo::from_pem(pem).context("a public key is not in PEM");
-        Ok(Self { name: member.name.clone(), hosts, node_key: read(&keys.node)?, server_key: read(&keys.server)? })
+        Ok(Self {
+            name: member.name.clone(),
+            hosts,
+            node_key: read(&keys.node)?,
+            server_key: read(&keys.server)?,
+        })
     }
 
     pub fn sign(&self, authority: &Authority, id: NodeId) -> Result<Certificates> {
         let key = KeyPair::from_pem(str::from_utf8(authority.key_pem.expose())?)?;
         let issuer = Issuer::from_ca_cert_pem(&authority.cert_pem, key)?;
-        let sign = |key: &SubjectPublicKeyInfo, names, usages: &[ExtendedKeyUsagePurpose]| -> Result<String> {
-            let mut params = params(&format!("splitsum node {}", self.name), names, CERTIFICATE_LIFE)?;
-            params.is_ca = IsCa::ExplicitNoCa;
-            params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-            params.extended_key_usages = usages.into();
-            params.use_authority_key_identifier_extension = true;
-            Ok(params.signed_by(key, &issuer)?.pem())
-        };
+        let sign =
+            |key: &SubjectPublicKeyInfo, names, usages: &[ExtendedKeyUsagePurpose]| -> Result<String> {
+                let mut params = params(&format!("splitsum node {}", self.name), names, CERTIFICATE_LIFE)?;
+                params.is_ca = IsCa::ExplicitNoCa;
+                params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+                params.extended_key_usages = usages.into();
+                params.use_authority_key_identifier_extension = true;
+                Ok(params.signed_by(key, &issuer)?.pem())
+            };
         Ok(Certificates {
-            node: sign(&self.node_key, vec![cluster::node_name(cluster::NodeId(id.0))], &[ServerAuth, ClientAuth])?,
+            node: sign(
+                &self.node_key,
+                vec![cluster::node_name(cluster::NodeId(id.0))],
+                &[ServerAuth, ClientAuth],
+            )?,
             server: sign(&self.server_key, self.hosts.clone(), &[ServerAuth])?,
         })
     }
@@ -105,7 +122,8 @@ fn params(subject: &str, names: Vec<String>, life: Duration) -> Result<Certifica
 fn host_of(url: &str) -> Result<String> {
     ensure!(url.starts_with("https://"), "{url:?} must start with https://");
     let parsed: http::Uri = super::base_url(url)?.parse()?;
-    let host = parsed.host().unwrap_or_default().trim_matches(['[', ']']).trim_end_matches('.').to_ascii_lowercase();
+    let host =
+        parsed.host().unwrap_or_default().trim_matches(['[', ']']).trim_end_matches('.').to_ascii_lowercase();
     ensure!(ServerName::try_from(host.as_str()).is_ok(), "{host:?} is neither a host name nor an IP address");
     let without_digits = |name: &str| name.replace(|c: char| c.is_ascii_digit(), "");
     ensure!(

@@ -32,15 +32,27 @@ impl NodePlan {
     ///
     /// Metrics stay on loopback, and so does admin unless `host` is on a private network.
     pub fn new(name: &str, host: &str, port: u16) -> Result<Self> {
-        ensure!((1..=u16::MAX - 3).contains(&port), "the port must be from 1 to 65532, since a node uses four");
+        ensure!(
+            (1..=u16::MAX - 3).contains(&port),
+            "the port must be from 1 to 65532, since a node uses four"
+        );
         let host = host.trim().trim_matches(['[', ']']);
-        let addresses = (host, port).to_socket_addrs().with_context(|| format!("cannot resolve the host {host:?}"))?;
-        let ip = addresses.map(|address| address.ip()).min().with_context(|| format!("{host:?} has no address"))?;
-        ensure!(!ip.is_unspecified(), "the host must be an address at which other nodes reach this one, not {ip}");
+        let addresses =
+            (host, port).to_socket_addrs().with_context(|| format!("cannot resolve the host {host:?}"))?;
+        let ip = addresses
+            .map(|address| address.ip())
+            .min()
+            .with_context(|| format!("{host:?} has no address"))?;
+        ensure!(
+            !ip.is_unspecified(),
+            "the host must be an address at which other nodes reach this one, not {ip}"
+        );
         let loopback = IpAddr::from(Ipv4Addr::LOCALHOST);
-        let everywhere = if ip.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let everywhere =
+            if ip.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
         let bracketed = if host.contains(':') { format!("[{host}]") } else { host.into() };
-        let (admin_ip, admin_host) = if is_private(ip) { (ip, bracketed.clone()) } else { (loopback, loopback.to_string()) };
+        let (admin_ip, admin_host) =
+            if is_private(ip) { (ip, bracketed.clone()) } else { (loopback, loopback.to_string()) };
         Ok(Self {
             member: Member {
                 name: name.into(),
@@ -89,7 +101,11 @@ impl<'a> Unsigned<'a> {
     /// Finds what is wrong with `plan` before the cluster hears of the node.
     pub fn new(dir: &Path, plan: &'a NodePlan) -> Result<Self> {
         let path = std::path::absolute(plan.config_path(dir))?;
-        ensure!(!path.exists(), "{0} exists already: start that node with `splitsum node --config {0}`", path.display());
+        ensure!(
+            !path.exists(),
+            "{0} exists already: start that node with `splitsum node --config {0}`",
+            path.display()
+        );
         let config = Config {
             name: plan.member.name.clone(),
             id: 1,
@@ -103,7 +119,12 @@ impl<'a> Unsigned<'a> {
             settings: files::parse_toml(&plan.settings.to_string(), "[settings]")?,
         };
         let data_dir = config.clone().placed_at(&path)?.data_dir;
-        let is_used = data_dir.read_dir().into_iter().flatten().flatten().any(|entry| entry.file_name() != "lost+found");
+        let is_used = data_dir
+            .read_dir()
+            .into_iter()
+            .flatten()
+            .flatten()
+            .any(|entry| entry.file_name() != "lost+found");
         ensure!(!is_used, "{} is not empty, and a new node cannot read another's data", data_dir.display());
         plan.public_tls.iter().try_for_each(|tls| tls.read().map(drop))?;
         Ok(Self { plan, path, config, node_key: KeyPair::generate()?, server_key: KeyPair::generate()? })
@@ -119,7 +140,8 @@ impl<'a> Unsigned<'a> {
         let config = self.config.clone().placed_at(&self.path)?;
         files::create_private_dir(&config.keys_dir)?;
         files::create_private_dir(&config.data_dir)?;
-        let write = |file: KeyFile, text: &str, access| files::write(&file.within(&config.keys_dir), text, access);
+        let write =
+            |file: KeyFile, text: &str, access| files::write(&file.within(&config.keys_dir), text, access);
         write(KeyFile::Authority, ca_pem, Access::Public)?;
         write(KeyFile::NodeCertificate, &certificates.node, Access::Public)?;
         write(KeyFile::ServerCertificate, &certificates.server, Access::Public)?;

@@ -33,7 +33,10 @@ struct Token(#[serde(with = "files::token")] Secret);
 
 /// Adds a task in this cluster's role. A relative `helper_ca` starts at `folder`, and `floor` binds a Helper.
 pub async fn import(admin: &Admin, spec: &TaskSpec, folder: &Path, floor: u64) -> Result<Task> {
-    let agreed = spec.agreed.clone().context("it has no [task.agreed]: for a new task, use `splitsum task propose`")?;
+    let agreed = spec
+        .agreed
+        .clone()
+        .context("it has no [task.agreed]: for a new task, use `splitsum task propose`")?;
     let encoded = agreed.collector_hpke_config.expose();
     let list = [&(encoded.len() as u16).to_be_bytes(), encoded].concat();
     let collector = HpkeConfig::decode_list(&list).ok().and_then(|configs| <[_; 1]>::try_from(configs).ok());

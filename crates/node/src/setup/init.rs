@@ -14,7 +14,6 @@ use state::{
     GroupId, NodeId, Request,
     control::{Found, Identity, ReadView},
 };
-use tokio::time::Instant;
 
 use super::{
     NodePlan,
@@ -64,7 +63,8 @@ pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<
 
     let mut node = Unsigned::new(&dir, plan)?;
     let authority = authority::generate(cluster.role)?;
-    let certificates = Application::new(&plan.member, &url, &node.public_keys())?.sign(&authority, NodeId(1))?;
+    let certificates =
+        Application::new(&plan.member, &url, &node.public_keys())?.sign(&authority, NodeId(1))?;
     let (ca_pem, token) = (authority.cert_pem.clone(), new_token());
     let config = node.write_keys(NodeId(1), &ca_pem, &certificates)?;
     let secret = Secret::new(rand::random::<[u8; 32]>());
@@ -88,12 +88,14 @@ pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<
 async fn found_control(config: &Config, command: &Found) -> Result<()> {
     let host = cluster::Host::start(config.cluster()?, Arc::new(runtime::Machines)).await?;
     let outcome = async {
-        let (control, deadline) = (cluster::GroupId(GroupId::CONTROL.0), Instant::now() + FOUNDING_TIMEOUT);
+        let control = cluster::GroupId(GroupId::CONTROL.0);
         host.found(control).await?;
         let entry = cluster::Entry { head: command.encode().into(), ..Default::default() };
-        host.propose(control, entry, deadline).await?;
-        let view = host.read(control, ReadView { known: 0 }.encode().into(), deadline).await?;
-        host.set_directory(runtime::directory(&ReadView::decode_reply(&view)?.context("control is still empty")?));
+        host.propose(control, entry, FOUNDING_TIMEOUT).await?;
+        let view = host.read(control, ReadView { known: 0 }.encode().into(), FOUNDING_TIMEOUT).await?;
+        host.set_directory(runtime::directory(
+            &ReadView::decode_reply(&view)?.context("control is still empty")?,
+        ));
         Ok(())
     }
     .await;

@@ -38,7 +38,8 @@ impl FromStr for Invitation {
         let encoded = word.strip_prefix(PREFIX).with_context(|| {
             format!("an invitation starts with `{PREFIX}`, and comes from `splitsum member invite`")
         })?;
-        let profile = BASE64_URL_SAFE_NO_PAD.decode(encoded).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        let profile =
+            BASE64_URL_SAFE_NO_PAD.decode(encoded).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
         profile.map(Self).context("the invitation is cut short or damaged")
     }
 }

@@ -65,9 +65,24 @@ pub fn fingerprint(settings: &TaskSettings) -> String {
 }
 
 impl Offer {
-    pub(super) fn new(spec: &TaskSpec, task: Task, verify_key: Secret, collector: HpkeConfig, aggregator_token: Secret) -> Self {
-        let (max_report_age_secs, expire_after_secs) = (spec.max_report_age.as_secs(), spec.expire_after.as_secs());
-        Self { format: FORMAT, task, verify_key, collector, max_report_age_secs, expire_after_secs, aggregator_token }
+    pub(super) fn new(
+        spec: &TaskSpec,
+        task: Task,
+        verify_key: Secret,
+        collector: HpkeConfig,
+        aggregator_token: Secret,
+    ) -> Self {
+        let (max_report_age_secs, expire_after_secs) =
+            (spec.max_report_age.as_secs(), spec.expire_after.as_secs());
+        Self {
+            format: FORMAT,
+            task,
+            verify_key,
+            collector,
+            max_report_age_secs,
+            expire_after_secs,
+            aggregator_token,
+        }
     }
 
     pub fn read(path: &Path) -> Result<Self> {
@@ -77,8 +92,13 @@ impl Offer {
         }
         let file = path.display();
         let format = files::read_json::<Versioned>(path)?.format;
-        let format = format.with_context(|| format!("{file} is not an offer: ask the Leader for the file named *.offer.json"))?;
-        ensure!(format == FORMAT, "{file} has offer format {format}, and this splitsum reads format {FORMAT}");
+        let format = format.with_context(|| {
+            format!("{file} is not an offer: ask the Leader for the file named *.offer.json")
+        })?;
+        ensure!(
+            format == FORMAT,
+            "{file} has offer format {format}, and this splitsum reads format {FORMAT}"
+        );
         let offer: Self = files::read_json(path)?;
         check_task(&offer.task).with_context(|| file.to_string())?;
         Ok(offer)
@@ -101,7 +121,13 @@ impl Offer {
         }
     }
 
-    pub(super) fn for_leader(&self, spec: &TaskSpec, collector_token: &Secret, urls: Vec<String>, ca_pem: Option<String>) -> TaskSettings {
+    pub(super) fn for_leader(
+        &self,
+        spec: &TaskSpec,
+        collector_token: &Secret,
+        urls: Vec<String>,
+        ca_pem: Option<String>,
+    ) -> TaskSettings {
         TaskSettings {
             collect_early: spec.collect_early,
             tokens: vec![token_hash(collector_token.expose())],
@@ -116,28 +142,52 @@ impl Offer {
 ///
 /// The secrets are on disk before the cluster hears of them, and a second run takes them up again. So a
 /// run that was cut short can be repeated.
-pub async fn propose(admin: &Admin, spec: &TaskSpec, helper: &HelperPlan, out: &Path, collector_credential: &Path) -> Result<Proposal> {
-    ensure!(spec.agreed.is_none(), "task {:?} has [task.agreed], so add it with `splitsum task import`", spec.name);
+pub async fn propose(
+    admin: &Admin,
+    spec: &TaskSpec,
+    helper: &HelperPlan,
+    out: &Path,
+    collector_credential: &Path,
+) -> Result<Proposal> {
+    ensure!(
+        spec.agreed.is_none(),
+        "task {:?} has [task.agreed], so add it with `splitsum task import`",
+        spec.name
+    );
     let cluster = admin.call(&api::Describe {}).await?;
     ensure!(cluster.role == Role::Leader, "this profile is a Helper's, and only the Leader proposes a task");
     let with_path = |url: &String| Ok(base_url(url)? + spec.dap.path());
     let addresses = helper.addresses.iter().map(with_path).collect::<Result<_>>()?;
     let (leader_url, helper_url) = (with_path(&cluster.url)?, with_path(&helper.url)?);
-    ensure!(leader_url != helper_url, "{} is this cluster's own URL, and the Helper must be another", helper.url);
+    ensure!(
+        leader_url != helper_url,
+        "{} is this cluster's own URL, and the Helper must be another",
+        helper.url
+    );
 
-    let [task_file, offer_file] = ["task", "offer"].map(|kind| out.join(format!("{}.{kind}.json", spec.file_stem())));
+    let [task_file, offer_file] =
+        ["task", "offer"].map(|kind| out.join(format!("{}.{kind}.json", spec.file_stem())));
     let earlier = offer_file.exists().then(|| Offer::read(&offer_file)).transpose()?;
     let is_taken = cluster.tasks.iter().any(|other| other.task.name == spec.name);
-    ensure!(earlier.is_some() || !is_taken, "the cluster already has a task named {:?}, and a task never changes", spec.name);
+    ensure!(
+        earlier.is_some() || !is_taken,
+        "the cluster already has a task named {:?}, and a task never changes",
+        spec.name
+    );
     if earlier.is_none() && !collector_credential.exists() {
         files::write_json(collector_credential, &CollectorCredential::generate(), Access::Private)?;
     }
     let collector: CollectorCredential = files::read_json(collector_credential)?;
     let (id, verify_key, token) = match &earlier {
         Some(offer) => (offer.task.id, offer.verify_key.clone(), offer.aggregator_token.clone()),
-        None => (TaskId(rand::random()), Secret::new(&rand::random::<[u8; 32]>()[..verify::verify_key_len(spec.dap)]), new_token()),
+        None => (
+            TaskId(rand::random()),
+            Secret::new(&rand::random::<[u8; 32]>()[..verify::verify_key_len(spec.dap)]),
+            new_token(),
+        ),
     };
-    let offer = Offer::new(spec, spec.task(id, leader_url, helper_url), verify_key, collector.hpke_config(), token);
+    let offer =
+        Offer::new(spec, spec.task(id, leader_url, helper_url), verify_key, collector.hpke_config(), token);
     ensure!(
         earlier.is_none_or(|earlier| earlier.fingerprint() == offer.fingerprint()),
         "{} offers {:?} with other parameters, and a task never changes: choose a new name",
@@ -145,19 +195,33 @@ pub async fn propose(admin: &Admin, spec: &TaskSpec, helper: &HelperPlan, out: &
         spec.name
     );
     files::write_json(&offer_file, &offer, Access::Private)?;
-    admin.call(&api::AddTask(offer.for_leader(spec, collector.token(), addresses, helper.ca_pem.clone()))).await?;
+    admin
+        .call(&api::AddTask(offer.for_leader(spec, collector.token(), addresses, helper.ca_pem.clone())))
+        .await?;
     files::write_json(&task_file, &offer.task, Access::Public)?;
     let collector_credential = collector_credential.into();
-    Ok(Proposal { fingerprint: offer.fingerprint(), task: offer.task, task_file, offer_file, collector_credential })
+    Ok(Proposal {
+        fingerprint: offer.fingerprint(),
+        task: offer.task,
+        task_file,
+        offer_file,
+        collector_credential,
+    })
 }
 
 /// Adds an offered task to the Helper, unless its batches could be smaller than `floor`.
 pub async fn accept(admin: &Admin, offer: &Offer, floor: u64) -> Result<()> {
     let Task { name, min_batch_size, helper_url, draft, .. } = &offer.task;
-    ensure!(*min_batch_size >= floor, "task {name:?} has min_batch_size {min_batch_size}, which is below the floor of {floor}");
+    ensure!(
+        *min_batch_size >= floor,
+        "task {name:?} has min_batch_size {min_batch_size}, which is below the floor of {floor}"
+    );
     let cluster = admin.call(&api::Describe {}).await?;
     ensure!(cluster.role == Role::Helper, "this profile is a Leader's, and only the Helper accepts a task");
     let own_url = cluster.url + draft.path();
-    ensure!(base_url(helper_url)? == own_url, "task {name:?} names the Helper {helper_url}, but this cluster is {own_url}");
+    ensure!(
+        base_url(helper_url)? == own_url,
+        "task {name:?} names the Helper {helper_url}, but this cluster is {own_url}"
+    );
     admin.call(&api::AddTask(offer.for_helper())).await
 }

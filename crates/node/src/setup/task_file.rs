@@ -69,7 +69,9 @@ impl TaskSpec {
     }
 
     fn check(&self, earlier: &[Self]) -> Result<()> {
-        if let Some(other) = earlier.iter().find(|other| other.file_stem().eq_ignore_ascii_case(&self.file_stem())) {
+        if let Some(other) =
+            earlier.iter().find(|other| other.file_stem().eq_ignore_ascii_case(&self.file_stem()))
+        {
             bail!("name: it is too like that of the earlier task {:?}", other.name);
         }
         let durations = [
@@ -78,10 +80,14 @@ impl TaskSpec {
             ("expire_after", self.expire_after),
         ];
         for (key, duration) in durations {
-            ensure!(duration.subsec_nanos() == 0 && !duration.is_zero(), "{key}: it must be one or more whole seconds");
+            ensure!(
+                duration.subsec_nanos() == 0 && !duration.is_zero(),
+                "{key}: it must be one or more whole seconds"
+            );
         }
         ensure!(
-            self.expire_after.as_secs() >= self.max_report_age.as_secs().saturating_add(TaskSettings::ID_GRACE_SECS),
+            self.expire_after.as_secs()
+                >= self.max_report_age.as_secs().saturating_add(TaskSettings::ID_GRACE_SECS),
             "expire_after: it is {} days, and must be at least a day longer than max_report_age",
             self.expire_after.as_secs() / 86_400
         );
@@ -184,11 +190,14 @@ impl TryFrom<VdafTable> for VdafSpec {
 impl From<VdafSpec> for VdafTable {
     fn from(VdafSpec(vdaf): VdafSpec) -> Self {
         let of = |kind: &str| Self { r#type: kind.into(), ..Self::default() };
-        let vector = |kind, length, chunk| Self { length: Some(length), chunk_length: Some(chunk), ..of(kind) };
+        let vector =
+            |kind, length, chunk| Self { length: Some(length), chunk_length: Some(chunk), ..of(kind) };
         match vdaf {
             Vdaf::Count => of("count"),
             Vdaf::Sum { max } => Self { max: Some(max), ..of("sum") },
-            Vdaf::SumVec { length, max, chunk_length } => Self { max: Some(max), ..vector("sumvec", length, chunk_length) },
+            Vdaf::SumVec { length, max, chunk_length } => {
+                Self { max: Some(max), ..vector("sumvec", length, chunk_length) }
+            }
             Vdaf::Histogram { length, chunk_length } => vector("histogram", length, chunk_length),
             Vdaf::Multihot { length, max_weight, chunk_length } => {
                 Self { max_weight: Some(max_weight), ..vector("multihot", length, chunk_length) }

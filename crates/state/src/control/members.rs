@@ -9,6 +9,7 @@ use crate::{NodeId, message::requests};
 requests! {
     55: Command Invite => ();
     56: Command Join => Result<NodeId, Declined>;
+    57: Query IsInvited => bool;
 }
 
 /// The operator's certificate authority, which signs each node's certificates.
@@ -37,6 +38,13 @@ pub struct Invite {
     pub until: Time,
 }
 
+/// Asks whether a token lets a node join.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct IsInvited {
+    pub token: TokenHash,
+    pub now: Time,
+}
+
 /// Adds a node. Asking again for the very same member gives the same ID.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Join {
@@ -48,6 +56,10 @@ pub struct Join {
 impl Founded {
     pub(super) fn invite(&mut self, Invite { token, until }: Invite) {
         self.invitations.insert(token, until);
+    }
+
+    pub(super) fn is_invited(&self, IsInvited { token, now }: IsInvited) -> bool {
+        self.invitations.get(&token).is_some_and(|&until| until > now)
     }
 
     pub(super) fn join(&mut self, Join { token, now, member }: Join) -> Result<NodeId, Declined> {

@@ -18,7 +18,7 @@ pub use self::{
         Agenda, Ask, Batch, BatchError, Fail, Finish, Finished, Forget, Progress, ReadAgenda, ReadBatch,
         ReadProgress, Seal,
     },
-    members::{Authority, Invite, Join, Member},
+    members::{Authority, Invite, IsInvited, Join, Member},
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
     tasks::{AddTask, Advance, HelperLink, Key, KeyState, SetHelperLink, TaskRecord, TaskSettings},
 };
@@ -131,6 +131,7 @@ impl Machine for Control {
             ReadView::TAG => message.answer(|ReadView { known }| {
                 state.map(|state| &state.view).filter(|view| view.version != known).cloned()
             }),
+            IsInvited::TAG => message.answer(|query| state.is_some_and(|state| state.is_invited(query))),
             ReadProgress::TAG => message.answer(|query| state.and_then(|state| state.progress(query))),
             ReadBatch::TAG => message.answer(|query| state.map_or(Ok(None), |state| state.batch(query))),
             ReadAgenda::TAG => message.answer(|ReadAgenda| state.map(Founded::agenda).unwrap_or_default()),
