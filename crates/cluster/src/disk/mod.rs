@@ -103,22 +103,21 @@ impl Disk {
 
     /// A new directory to build something in before it is renamed into place.
     pub fn scratch(&self) -> io::Result<Scratch> {
-        let path = self.root.join("scratch").join(format!("{:016x}", rand::random::<u64>()));
-        fs::create_dir(&path)?;
-        Ok(Scratch { path, chores: self.chores.clone() })
+        let scratch = self.scratch_name();
+        fs::create_dir(&scratch.path)?;
+        Ok(scratch)
     }
 
-    /// Makes a directory vanish at once, and frees its space in the background.
-    pub fn discard(&self, dir: &Path) -> io::Result<()> {
-        let scratch = self.scratch();
-        match &scratch {
-            Ok(scratch) => files::rename(dir, &scratch.path),
-            // A full disk has no room even for a directory. Nothing reads a name that is not a number.
-            Err(_) => {
-                let aside = dir.with_extension("deleted");
-                fs::rename(dir, &aside).and_then(|()| fs::remove_dir_all(aside))
-            }
-        }
+    /// Makes a file or directory vanish at once, and frees its space in the background.
+    pub fn discard(&self, path: &Path) -> io::Result<()> {
+        let scratch = self.scratch_name();
+        fs::rename(path, &scratch.path).map_err(|error| files::at(path, error))?;
+        files::sync_dir(path.parent().expect("a path under the data directory"))
+    }
+
+    fn scratch_name(&self) -> Scratch {
+        let path = self.root.join("scratch").join(format!("{:016x}", rand::random::<u64>()));
+        Scratch { path, chores: self.chores.clone() }
     }
 
     pub fn healthy(&self) -> bool {
@@ -159,7 +158,7 @@ impl Disk {
     }
 }
 
-/// A directory that is deleted when dropped, unless it was renamed away.
+/// A path that is deleted when dropped, unless it was renamed away.
 pub struct Scratch {
     pub path: PathBuf,
     chores: Pool,
@@ -176,7 +175,7 @@ impl Drop for Scratch {
     fn drop(&mut self) {
         let path = std::mem::take(&mut self.path);
         // Whatever this leaves behind goes at the next start.
-        self.chores.spawn(move || drop(fs::remove_dir_all(path)));
+        self.chores.spawn(move || drop(fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path))));
     }
 }
 

@@ -161,12 +161,7 @@ impl Store {
         if self.synced == self.meta.purged && self.segments.newest().0 != (keep..keep) {
             self.start_segment()?;
         }
-        let paths = self.segments.release_before(keep);
-        if !paths.is_empty() {
-            // Whatever this leaves behind is released again at the next start.
-            self.disk.chores.spawn(move || paths.into_iter().for_each(|path| _ = fs::remove_file(path)));
-        }
-        Ok(())
+        self.segments.release_before(keep).iter().try_for_each(|path| self.disk.discard(path))
     }
 
     pub fn save(&mut self, meta: Meta) -> io::Result<()> {

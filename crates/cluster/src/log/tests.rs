@@ -1,1 +1,234 @@
+//! What the store finds after a crash, a torn write or damage.
 
+use std::fs;
+use std::path::PathBuf;
+
+use openraft::EntryPayload;
+use proptest::prelude::*;
+
+use super::*;
+use crate::disk::files::is_damage;
+use crate::raft::{ReplicaId, log_id};
+use crate::{Config, Entry, GroupId, NodeId, Timing};
+
+const GROUP: GroupId = GroupId(1);
+
+/// A store, and the entries that it should hold.
+struct Bench {
+    disk: Arc<Disk>,
+    store: Store,
+    entries: Vec<LogEntry>,
+    term: u64,
+    root: tempfile::TempDir,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let root = tempfile::tempdir().unwrap();
+        let config = Config {
+            node: NodeId(1),
+            listen: ([127, 0, 0, 1], 0).into(),
+            address: String::new(),
+            seeds: Vec::new(),
+            data_dir: root.path().join("data"),
+            mark_dir: root.path().join("marks"),
+            storage_key: [1; 32],
+            ca_pem: String::new(),
+            cert_pem: String::new(),
+            key_pem: String::new(),
+            timing: Timing::default(),
+        };
+        let disk = Disk::open(&config).unwrap();
+        Store::create(&disk, GROUP, ReplicaId::fresh(NodeId(1))).unwrap();
+        let (mut store, _) = Store::open(disk.clone(), GROUP).unwrap();
+        store.start_marking().unwrap();
+        Self { disk, store, entries: Vec::new(), term: 1, root }
+    }
+
+    /// Returns the newest segment's size.
+    fn append(&mut self, body_sizes: &[usize]) -> usize {
+        let entry = |(index, &size): (u64, &usize)| {
+            let body = (0..size).map(|at| (at as u64 + index) as u8 | 1).collect();
+            let entry = Entry { head: format!("{}-{index}", self.term).into(), body };
+            LogEntry { log_id: log_id(self.term, index), payload: EntryPayload::Normal(entry) }
+        };
+        let batch: Vec<_> = (self.store.synced.next_index()..).zip(body_sizes).map(entry).collect();
+        self.store.append(&batch).unwrap();
+        self.entries.extend(batch);
+        self.store.segments.newest().1 as usize
+    }
+
+    fn reopen(&mut self) -> io::Result<Continuity> {
+        let (store, continuity) = Store::open(self.disk.clone(), GROUP)?;
+        self.store = store;
+        Ok(continuity)
+    }
+
+    fn newest_segment(&self) -> PathBuf {
+        self.store.segments.path(self.store.segments.newest().0.start)
+    }
+
+    fn edit(path: PathBuf, edit: impl FnOnce(&mut Vec<u8>)) {
+        let mut bytes = fs::read(&path).unwrap();
+        edit(&mut bytes);
+        fs::write(path, bytes).unwrap();
+    }
+
+    /// Panics if the store returns anything but the expected entries, or an error.
+    fn verify(&self) -> io::Result<()> {
+        assert_eq!(
+            self.store.synced,
+            self.entries.last().map(|entry| entry.log_id).or(self.store.meta.purged)
+        );
+        for expected in &self.entries {
+            let found = self.store.read(expected.log_id.index)?;
+            assert_eq!(crate::disk::files::encode(&found), crate::disk::files::encode(expected));
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Append(Vec<usize>),
+    Truncate(usize),
+    Purge(u64),
+    Roll,
+    Reopen,
+}
+
+fn batch() -> impl Strategy<Value = Vec<usize>> {
+    prop::collection::vec(prop_oneof![0..100_usize, 3990..4100_usize, 0..20_000_usize], 1..4)
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        4 => batch().prop_map(Step::Append),
+        2 => (1..6_usize).prop_map(Step::Truncate),
+        1 => (0..6_u64).prop_map(Step::Purge),
+        1 => Just(Step::Roll),
+        2 => Just(Step::Reopen),
+    ]
+}
+
+fn settings() -> ProptestConfig {
+    let rng_seed = proptest::test_runner::RngSeed::Fixed(1);
+    ProptestConfig { rng_seed, failure_persistence: None, ..ProptestConfig::with_cases(64) }
+}
+
+proptest! {
+    #![proptest_config(settings())]
+
+    #[test]
+    fn a_reopened_log_holds_exactly_what_was_written(steps in prop::collection::vec(step(), 1..30)) {
+        let mut bench = Bench::new();
+        for step in steps.into_iter().chain([Step::Reopen]) {
+            match step {
+                Step::Append(sizes) => _ = bench.append(&sizes),
+                Step::Truncate(count) => {
+                    bench.entries.truncate(bench.entries.len().saturating_sub(count));
+                    let last = bench.entries.last().map(|entry| entry.log_id).or(bench.store.meta.purged);
+                    bench.store.truncate_after(last).unwrap();
+                    bench.term += 1;
+                }
+                Step::Purge(count) => {
+                    let index = bench.store.meta.purged.next_index() + count;
+                    let upto = bench.entries.get(count as usize).map_or(log_id(bench.term, index), |it| it.log_id);
+                    bench.store.purge(upto).unwrap();
+                    bench.entries.retain(|entry| entry.log_id.index > index);
+                }
+                Step::Roll => bench.store.roll().unwrap(),
+                Step::Reopen => {
+                    prop_assert_eq!(bench.reopen().unwrap(), Continuity::Proven);
+                    bench.store.start_marking().unwrap();
+                }
+            }
+            bench.verify().unwrap();
+        }
+    }
+
+    #[test]
+    fn a_torn_batch_is_dropped_whole_or_kept_whole(
+        synced in prop::collection::vec(batch(), 0..4),
+        torn in batch(),
+        lost_sectors: u64,
+        cut in prop::option::of(any::<prop::sample::Index>()),
+    ) {
+        let mut bench = Bench::new();
+        let start = synced.iter().map(|batch| bench.append(batch)).last().unwrap_or(0);
+        let (mark, kept) = (fs::read(bench.disk.mark_path(GROUP)).unwrap(), bench.entries.len());
+        let end = bench.append(&torn);
+        fs::write(bench.disk.mark_path(GROUP), mark).unwrap();
+        Bench::edit(bench.newest_segment(), |bytes| {
+            let sectors = bytes[start..].chunks_mut(512).enumerate();
+            sectors.filter(|(at, _)| lost_sectors.rotate_left(3 * *at as u32) & 7 == 0).for_each(|(_, it)| it.fill(0));
+            bytes.truncate(cut.map_or(end, |cut| start + cut.index(end - start)));
+        });
+        prop_assert_eq!(bench.reopen().unwrap(), Continuity::Proven);
+        if bench.store.synced.next_index() != bench.entries.len() as u64 {
+            bench.entries.truncate(kept);
+        }
+        bench.append(&[10]);
+        bench.reopen().unwrap();
+        bench.verify().unwrap();
+    }
+
+    #[test]
+    fn a_flipped_byte_before_the_last_batch_is_damage_or_padding(
+        batches in prop::collection::vec(batch(), 1..5),
+        in_older_segment: bool,
+        at: prop::sample::Index,
+    ) {
+        let mut bench = Bench::new();
+        let end = batches.iter().map(|batch| bench.append(batch)).last().unwrap();
+        let path = bench.newest_segment();
+        if in_older_segment {
+            bench.store.roll().unwrap();
+        }
+        bench.append(&[10]);
+        let mut may_be_padding = false;
+        Bench::edit(path, |bytes| {
+            may_be_padding = bytes[at.index(end)] == 0;
+            bytes[at.index(end)] ^= 0x10;
+        });
+        fs::remove_dir_all(bench.root.path().join("marks")).unwrap();
+        match bench.reopen().and_then(|_| bench.verify()) {
+            Ok(()) => prop_assert!(may_be_padding),
+            Err(error) => prop_assert!(is_damage(&error)),
+        }
+    }
+}
+
+#[test]
+fn the_mark_shows_that_a_synced_batch_is_gone() {
+    let mut bench = Bench::new();
+    let end = bench.append(&[10]);
+    bench.append(&[10]);
+    Bench::edit(bench.newest_segment(), |bytes| bytes[end + 50] ^= 1);
+    assert_eq!(bench.reopen().unwrap(), Continuity::Broken);
+    bench.store.remove_mark().unwrap();
+    assert_eq!(bench.reopen().unwrap(), Continuity::Unknown);
+}
+
+#[test]
+fn the_mark_shows_that_a_vote_is_gone() {
+    let mut bench = Bench::new();
+    let (path, meta) = (bench.store.dir().join("meta"), bench.store.meta);
+    let old = fs::read(&path).unwrap();
+    bench.store.save(Meta { vote: Some(Vote::new(3, meta.id)), ..meta }).unwrap();
+    fs::write(path, old).unwrap();
+    assert_eq!(bench.reopen().unwrap(), Continuity::Broken);
+}
+
+#[test]
+fn a_missing_segment_is_damage() {
+    for missing in 0..2 {
+        let mut bench = Bench::new();
+        for _ in 0..3 {
+            bench.store.roll().unwrap();
+            bench.append(&[10]);
+        }
+        fs::remove_file(bench.store.segments.path(missing)).unwrap();
+        assert!(is_damage(&bench.reopen().and_then(|_| bench.verify()).unwrap_err()));
+    }
+}
