@@ -21,7 +21,12 @@ struct Cli {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    Demo(demo::Args),
     Local(local::Args),
+    Upload(upload::Args),
+    Collect(collect::Args),
+    Fleet(fleet::Args),
+    Bench(bench::Args),
     Init(init::Args),
     Join(join::Args),
     Node(serve::Args),
@@ -40,6 +45,11 @@ impl Command {
     async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Local(args) => local::run(args).await,
+            Self::Demo(args) => demo::run(args).await,
+            Self::Upload(args) => upload::run(args).await,
+            Self::Collect(args) => collect::run(args).await,
+            Self::Fleet(args) => fleet::run(args).await,
+            Self::Bench(args) => bench::run(args).await,
             Self::Init(args) => init::run(args).await,
             Self::Join(args) => join::run(args).await,
             Self::Node(args) => serve::run(args).await,

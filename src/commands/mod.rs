@@ -1,5 +1,9 @@
 //! One module for each command: its arguments, and what it prints.
 
+pub mod bench;
+pub mod collect;
+pub mod demo;
+pub mod fleet;
 pub mod init;
 pub mod join;
 pub mod ledger;
@@ -10,6 +14,7 @@ pub mod recover;
 pub mod serve;
 pub mod status;
 pub mod task;
+pub mod upload;
 
 use std::path::PathBuf;
 

@@ -9,6 +9,7 @@
 //! connections (`link`) and keeps its own counts (`tally`).
 
 mod link;
+mod local;
 mod make;
 mod observe;
 mod plan;

@@ -87,12 +87,11 @@ impl Mode {
 }
 
 impl Operator {
-    /// This operator, for the client library.
-    pub fn aggregator(&self, path: &str) -> anyhow::Result<Aggregator> {
-        self.aggregator_on(Http::new(self.ca_pem.as_deref())?, path)
+    pub(super) fn http(&self) -> anyhow::Result<Http> {
+        Ok(Http::new(self.ca_pem.as_deref())?)
     }
 
-    fn aggregator_on(&self, http: Http, path: &str) -> anyhow::Result<Aggregator> {
+    pub(super) fn aggregator(&self, http: Http, path: &str) -> anyhow::Result<Aggregator> {
         Ok(Aggregator::new(http, self.urls.iter().map(|url| format!("{url}{path}")))?)
     }
 }
@@ -149,11 +148,10 @@ impl Plan {
 
     /// One client for each task, to fetch its keys.
     pub(super) fn clients(&self) -> anyhow::Result<Vec<Client>> {
-        let leader_http = Http::new(self.leader.ca_pem.as_deref())?;
-        let helper_http = Http::new(self.helper.ca_pem.as_deref())?;
+        let (leader_http, helper_http) = (self.leader.http()?, self.helper.http()?);
         let client = |Target { task, path, .. }: &Target| {
-            let leader = self.leader.aggregator_on(leader_http.clone(), path)?;
-            let helper = self.helper.aggregator_on(helper_http.clone(), path)?;
+            let leader = self.leader.aggregator(leader_http.clone(), path)?;
+            let helper = self.helper.aggregator(helper_http.clone(), path)?;
             Ok(Client::via(task.clone(), leader, helper)?)
         };
         self.targets.iter().map(client).collect()

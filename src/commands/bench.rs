@@ -1,0 +1,263 @@
+//! `splitsum bench`: what a report costs, from upload to an exact result, on two clusters of three nodes.
+//!
+//! The measured run starts and ends with no backlog, and its time and CPU include the draining. So every
+//! report that it counts was settled by both operators, and is checked in the collection that follows.
+
+mod backlog;
+mod figures;
+mod machine;
+mod yardstick;
+
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, ensure};
+use client::{CollectionJob, Collector, Progress, http::Http};
+use dap::{Interval, Time};
+use drill::{
+    fleet::{Fleet, Plan, Summary, When},
+    local::{Local, Options},
+};
+use node::setup::TaskSpec;
+use tokio::time::sleep;
+
+use self::{
+    backlog::{Backlog, Throttle},
+    figures::Figures,
+    machine::{Cores, Usage},
+};
+use super::{demo::scratch::with_clusters, fleet::Traffic, print};
+
+/// A rate is sustained if no report is ever pending for longer.
+const MAX_PENDING_SECS: f64 = 5.0;
+const SEARCH: Duration = Duration::from_secs(10);
+const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
+/// The longest wait for the backlog to drain, and for a result.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// Measure rate, CPU, latency, memory and disk on this machine. Fails if a total is wrong.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Cores for the six nodes together [default: 8, or all if there are fewer]
+    #[arg(long, value_name = "N")]
+    cores: Option<usize>,
+    /// Run the fleet on the nodes' cores, instead of on the others
+    #[arg(long)]
+    share_cores: bool,
+    /// Offer this many reports a second [default: the most that is sustained]
+    #[arg(long)]
+    rate: Option<f64>,
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
+    seconds: u32,
+    /// The DAP draft: 9 or 18
+    #[arg(long, default_value_t = 18)]
+    dap: u8,
+    /// page-load, errors, or a type as in a task file, such as '{ type = "sum", max = 255 }'; can be repeated
+    #[arg(long, default_value = "page-load")]
+    task: Vec<String>,
+    /// Use every task in this task file instead
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["dap", "task"])]
+    tasks: Option<PathBuf>,
+    #[command(flatten)]
+    traffic: Traffic,
+    /// Keep the nodes' data in a temporary folder under this one, which should be on a real disk
+    #[arg(long, value_name = "D", default_value_os_t = std::env::temp_dir())]
+    dir: PathBuf,
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let cores = Cores::divide(args.cores, args.share_cores)?;
+    let options = Options { tasks: Some(args.task_specs()?), ..Options::default() };
+    machine::pin(&cores.nodes)?;
+    let yardstick = yardstick::measure()?;
+    eprintln!("Starting 3 + 3 nodes on cores {:?}.", cores.nodes);
+    let figures = with_clusters(&args.dir, &options, async |local| {
+        machine::pin(&cores.fleet)?;
+        Bench { args: &args, local, cores: &cores, yardstick, http: Http::new(None)? }.run().await
+    });
+    print::report(args.json, &figures.await?, Figures::to_string)
+}
+
+impl Args {
+    fn task_specs(&self) -> anyhow::Result<Vec<TaskSpec>> {
+        if let Some(path) = &self.tasks {
+            return TaskSpec::read(path);
+        }
+        let entry = |(index, task): (usize, &String)| {
+            let (name, vdaf) = match task.as_str() {
+                "page-load" => (task.clone(), r#"{ type = "histogram", length = 32, chunk_length = 6 }"#),
+                "errors" => {
+                    (task.clone(), r#"{ type = "sumvec", length = 8, max = 255, chunk_length = 10 }"#)
+                }
+                vdaf => (format!("task-{index}"), vdaf),
+            };
+            let rest = "time_precision = \"1h\"\nmin_batch_size = 100";
+            format!("[[task]]\nname = \"{name}\"\ndap = {}\nvdaf = {vdaf}\n{rest}\n", self.dap)
+        };
+        TaskSpec::parse(&self.task.iter().enumerate().map(entry).collect::<String>(), "--task")
+    }
+}
+
+struct Bench<'a> {
+    args: &'a Args,
+    local: &'a Local,
+    cores: &'a Cores,
+    yardstick: Duration,
+    http: Http,
+}
+
+/// One run of the fleet, up to the end of its backlog.
+struct Load {
+    summary: Summary,
+    seconds: f64,
+    oldest_pending_secs: f64,
+    /// What was being settled each second when the schedule ended.
+    final_throughput: f64,
+}
+
+impl Bench<'_> {
+    async fn run(&self) -> anyhow::Result<Figures> {
+        let rate = match self.args.rate {
+            Some(rate) => rate,
+            None => self.search().await?,
+        };
+        eprintln!("Measuring for {} s, from {rate:.0} reports/s.", self.args.seconds);
+        let (time, duration) = (self.buckets_ago(2), Duration::from_secs(self.args.seconds.into()));
+        let plan = self.plan(rate, duration, time)?;
+        let fleet = Fleet::start(plan.clone()).await?;
+        let before = self.usage()?;
+        let load = self.load(&fleet, rate, duration).await?;
+        let seal_to_result = self.collect(&plan, time, &load.summary).await?;
+        let after = self.usage()?;
+        self.figures(&plan, &load, std::array::from_fn(|i| after[i].since(before[i])), seal_to_result)
+    }
+
+    /// Finds the rate to start from, in a bucket of its own.
+    async fn search(&self) -> anyhow::Result<f64> {
+        eprintln!("Finding the rate that is sustained.");
+        let rate = self.cores.nodes.len() as f64 / self.yardstick.as_secs_f64() / 2.0;
+        let fleet = Fleet::start(self.plan(rate, SEARCH, self.buckets_ago(4))?).await?;
+        Ok(self.load(&fleet, rate, SEARCH).await?.final_throughput)
+    }
+
+    fn buckets_ago(&self, buckets: u64) -> Time {
+        let longest = self.local.tasks.iter().map(|task| task.time_precision_secs).max();
+        client::now().minus(buckets * longest.unwrap_or_default())
+    }
+
+    fn plan(&self, rate: f64, duration: Duration, time: Time) -> anyhow::Result<Plan> {
+        let names: Vec<_> = self.local.tasks.iter().map(|task| &task.name).collect();
+        let plan = self.args.traffic.apply(self.local.plan(&names)?);
+        Ok(Plan { rate, duration: Some(duration), when: When::At(time), ..plan })
+    }
+
+    async fn load(&self, fleet: &Fleet, rate: f64, duration: Duration) -> anyhow::Result<Load> {
+        let urls: Vec<_> = self.local.leader.nodes.iter().map(|node| node.metrics_url.clone()).collect();
+        let (mut throttle, mut oldest_pending_secs, mut finished) = (Throttle::new(rate), 0.0_f64, None);
+        loop {
+            match finished {
+                None => {
+                    finished = tokio::time::timeout(SAMPLE_PERIOD, fleet.finish()).await.ok().transpose()?
+                }
+                Some(_) => sleep(SAMPLE_PERIOD / 5).await,
+            }
+            let (backlog, progress) = (Backlog::read(&self.http, &urls).await?, fleet.progress());
+            oldest_pending_secs = oldest_pending_secs.max(backlog.oldest_secs);
+            if self.args.rate.is_none() && progress.elapsed < duration {
+                fleet.set_rate(throttle.next_rate(&progress, backlog));
+            }
+            if let Some(summary) = finished.take_if(|_| backlog.reports == 0.0) {
+                let (seconds, final_throughput) = (progress.elapsed.as_secs_f64(), throttle.throughput());
+                return Ok(Load { summary, seconds, oldest_pending_secs, final_throughput });
+            }
+            ensure!(progress.elapsed < duration + PATIENCE, "{} reports are still pending", backlog.reports);
+        }
+    }
+
+    /// Checks every task's total, and returns the longest wait for one.
+    async fn collect(&self, plan: &Plan, time: Time, summary: &Summary) -> anyhow::Result<Duration> {
+        ensure!(summary.accepted == summary.sent, "not every upload was accepted: {:?}", summary.failures);
+        let mut longest = Duration::ZERO;
+        for task in plan.targets.iter().map(|target| &target.task) {
+            let (name, bucket) = (&task.name, task.bucket_of(time));
+            let (collector, truth) = (self.local.collector(name)?, summary.truth(task, bucket));
+            ensure!(truth.valid >= task.min_batch_size, "{name} got too few valid reports to be collected");
+            let asked = Instant::now();
+            let batch = tokio::time::timeout(PATIENCE, poll_eagerly(&collector, Interval::of(bucket))).await;
+            longest = longest.max(asked.elapsed());
+            let batch = batch.with_context(|| format!("no result for {name}"))??;
+            truth.check(&batch).with_context(|| format!("the total of {name} is wrong"))?;
+        }
+        Ok(longest)
+    }
+
+    /// Of the Leader, the Helper and the fleet.
+    fn usage(&self) -> anyhow::Result<[Usage; 3]> {
+        let [leader, helper] = [&self.local.leader, &self.local.helper].map(|operator| {
+            Usage::of(&operator.nodes.iter().filter_map(|node| node.pid).collect::<Vec<_>>())
+        });
+        Ok([leader?, helper?, Usage::of(&[std::process::id()])?])
+    }
+
+    fn figures(
+        &self,
+        plan: &Plan,
+        load: &Load,
+        usage: [Usage; 3],
+        seal: Duration,
+    ) -> anyhow::Result<Figures> {
+        let ([leader, helper, fleet], summary) = (usage, &load.summary);
+        let (reports, cores) = (summary.accepted as f64, self.cores.nodes.len());
+        let per_report_us = |cpu_secs: f64| 1e6 * cpu_secs / reports;
+        let workload = match &plan.targets[..] {
+            tasks @ ([_] | [_, _]) => {
+                let each =
+                    tasks.iter().map(|to| format!("DAP-{:02} {:?}", u8::from(to.task.draft), to.task.vdaf));
+                each.collect::<Vec<_>>().join(" and ")
+            }
+            tasks => format!("{} tasks", tasks.len()),
+        };
+        Ok(Figures {
+            processor: machine::processor()?,
+            workload: format!("{workload}, {:.0}% invalid", 100.0 * plan.invalid_share),
+            mode: plan.mode,
+            connections: plan.connections,
+            cores,
+            fleet_shares_cores: self.cores.fleet == self.cores.nodes,
+            reports: summary.accepted,
+            seconds: load.seconds,
+            reports_per_sec: reports / load.seconds,
+            reports_per_sec_per_core: reports / load.seconds / cores as f64,
+            sustained: load.oldest_pending_secs <= MAX_PENDING_SECS,
+            cpu_us_per_report: per_report_us(leader.cpu_secs + helper.cpu_secs),
+            leader_cpu_us_per_report: per_report_us(leader.cpu_secs),
+            helper_cpu_us_per_report: per_report_us(helper.cpu_secs),
+            fleet_cpu_us_per_report: per_report_us(fleet.cpu_secs),
+            busy_share: (leader.cpu_secs + helper.cpu_secs) / load.seconds / cores as f64,
+            fleet_was_the_limit: summary.is_starved(),
+            yardstick_us: 1e6 * self.yardstick.as_secs_f64(),
+            upload_latency: summary.latency,
+            first_try_acceptance: summary.first_try_acceptance,
+            oldest_pending_secs: load.oldest_pending_secs,
+            peak_memory_bytes: leader.peak_memory_bytes.max(helper.peak_memory_bytes),
+            disk_bytes_per_report: (leader.written_bytes + helper.written_bytes) as f64 / reports,
+            seal_to_result_secs: seal.as_secs_f64(),
+        })
+    }
+}
+
+/// Ignores `Retry-After`, so that the time measured is the Leader's and not the polling interval.
+async fn poll_eagerly(collector: &Collector, query: Interval) -> Result<client::Batch, client::Error> {
+    let mut job = CollectionJob::new(query);
+    loop {
+        match collector.poll(&mut job).await {
+            Ok(Progress::Ready(batch)) => return Ok(batch),
+            Err(error) if !error.is_transient() => return Err(error),
+            _ => sleep(Duration::from_millis(20)).await,
+        }
+    }
+}

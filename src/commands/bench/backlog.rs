@@ -1,0 +1,111 @@
+//! Watching the Leader's backlog, and steering the fleet's rate by it.
+
+use std::{collections::VecDeque, time::Duration};
+
+use anyhow::{Context, ensure};
+use client::http::Http;
+use drill::fleet::Progress;
+
+/// The queue that the throttle aims for, in seconds of work: enough that no node waits for work.
+const TARGET_QUEUE_SECS: f64 = 1.0;
+/// The time over which a queue of the wrong length is put right.
+const CORRECTION_SECS: f64 = 2.0;
+/// A report that waits for its reply counts this many times, so that the queue forms after the reply.
+const UPLOAD_WEIGHT: f64 = 5.0;
+/// Throughput is averaged over this time.
+const WINDOW: Duration = Duration::from_millis(1500);
+const LEAST_RATE: f64 = 200.0;
+
+/// Reports that the Leader has stored and not yet settled.
+#[derive(Clone, Copy, Default)]
+pub struct Backlog {
+    pub reports: f64,
+    pub oldest_secs: f64,
+}
+
+impl Backlog {
+    pub async fn read(http: &Http, metrics_urls: &[String]) -> anyhow::Result<Self> {
+        let mut backlog = Self::default();
+        for url in metrics_urls {
+            let request = http::Request::get(url).body(Default::default())?;
+            let response = http.send(request, Duration::from_secs(10)).await.with_context(|| url.clone())?;
+            let page = String::from_utf8_lossy(response.body());
+            backlog.reports += series(&page, "splitsum_pending_reports")?.iter().sum::<f64>();
+            let ages = series(&page, "splitsum_oldest_pending_seconds")?;
+            backlog.oldest_secs = ages.into_iter().fold(backlog.oldest_secs, f64::max);
+        }
+        Ok(backlog)
+    }
+}
+
+/// The values of one metric, whatever their labels. A metric that is missing must not read as no backlog.
+fn series(page: &str, name: &str) -> anyhow::Result<Vec<f64>> {
+    ensure!(page.contains(&format!("# TYPE {name} ")), "a Leader node has no metric {name}");
+    let samples =
+        page.lines().filter_map(|line| line.strip_prefix(name)).filter(|rest| rest.starts_with([' ', '{']));
+    samples.map(|rest| rest.rsplit(' ').next().unwrap_or(rest).parse().context(name.to_owned())).collect()
+}
+
+/// Offers what the clusters have lately settled, plus or minus what brings the queue to its target.
+pub struct Throttle {
+    rate: f64,
+    /// When, and how many reports had been settled by then.
+    samples: VecDeque<(Duration, f64)>,
+    throughput: f64,
+}
+
+impl Throttle {
+    pub fn new(rate: f64) -> Self {
+        Self { rate, samples: VecDeque::new(), throughput: rate }
+    }
+
+    /// The reports settled a second, lately.
+    pub fn throughput(&self) -> f64 {
+        self.throughput.max(LEAST_RATE)
+    }
+
+    pub fn next_rate(&mut self, progress: &Progress, backlog: Backlog) -> f64 {
+        let (now, settled) = (progress.elapsed, progress.accepted as f64 - backlog.reports);
+        self.samples.push_back((now, settled));
+        let (then, settled_then) = self.samples[0];
+        if now - then >= WINDOW {
+            self.samples.pop_front();
+            self.throughput = (settled - settled_then) / (now - then).as_secs_f64();
+        }
+        let throughput = self.throughput();
+        let uploading = progress.in_flight as f64 + progress.lag.as_secs_f64() * self.rate;
+        let queue = backlog.reports + UPLOAD_WEIGHT * uploading;
+        let rate = throughput + (TARGET_QUEUE_SECS * throughput - queue) / CORRECTION_SECS;
+        self.rate = rate.max(throughput / 2.0);
+        self.rate
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_throttle_finds_a_capacity_from_above_and_below_without_a_long_queue() {
+        for capacity in [15_000.0, 30_000.0, 250_000.0] {
+            let (mut throttle, mut rate) = (Throttle::new(30_000.0), 30_000.0);
+            let (mut accepted, mut queue) = (0.0, 0.0_f64);
+            for tick in 1..=150 {
+                accepted += rate / 10.0;
+                queue = (queue + (rate - capacity) / 10.0).max(0.0);
+                assert!(queue < 3.0 * capacity);
+                let elapsed = Duration::from_millis(100 * tick);
+                let progress = Progress { elapsed, accepted: accepted as u64, ..Progress::default() };
+                rate = throttle.next_rate(&progress, Backlog { reports: queue, oldest_secs: 0.0 });
+            }
+            assert!((rate / capacity - 1.0).abs() < 0.05, "{rate} for {capacity}");
+        }
+    }
+
+    #[test]
+    fn a_missing_metric_is_an_error_and_labels_are_ignored() {
+        let page = "# TYPE queue gauge\nqueue{lane=\"a b\"} 2\nqueue 3.5\nqueue_bytes 9\n";
+        assert_eq!(series(page, "queue").unwrap(), [2.0, 3.5]);
+        assert!(series(page, "other").is_err());
+    }
+}

@@ -1,0 +1,75 @@
+//! What a benchmark run prints.
+
+use std::fmt;
+
+use drill::fleet::{Latency, Mode};
+use serde::Serialize;
+
+#[derive(Serialize)]
+pub struct Figures {
+    pub processor: String,
+    pub workload: String,
+    pub mode: Mode,
+    pub connections: usize,
+    pub cores: usize,
+    pub fleet_shares_cores: bool,
+    /// Settled by both operators, invalid ones included.
+    pub reports: u64,
+    /// From the first upload until the backlog was gone.
+    pub seconds: f64,
+    pub reports_per_sec: f64,
+    pub reports_per_sec_per_core: f64,
+    pub sustained: bool,
+    pub cpu_us_per_report: f64,
+    pub leader_cpu_us_per_report: f64,
+    pub helper_cpu_us_per_report: f64,
+    pub fleet_cpu_us_per_report: f64,
+    /// The share of their cores' time that the nodes used.
+    pub busy_share: f64,
+    pub fleet_was_the_limit: bool,
+    pub yardstick_us: f64,
+    pub upload_latency: Latency,
+    pub first_try_acceptance: f64,
+    pub oldest_pending_secs: f64,
+    pub peak_memory_bytes: u64,
+    pub disk_bytes_per_report: f64,
+    /// From asking for the drained batch, which seals it, to holding the result.
+    pub seal_to_result_secs: f64,
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut row = |name: &str, value: fmt::Arguments<'_>| writeln!(f, "{name:<16}{value}");
+        let fleet = if self.fleet_shares_cores { "on the same cores" } else { "on other cores" };
+        let limit = if self.fleet_was_the_limit { ", and could not keep up" } else { "" };
+        let sustained = if self.sustained { "sustained" } else { "NOT SUSTAINED" };
+        let (leader, helper) = (self.leader_cpu_us_per_report, self.helper_cpu_us_per_report);
+        row("processor", format_args!("{}", self.processor))?;
+        row(
+            "workload",
+            format_args!("{}; {:?}, {} connections", self.workload, self.mode, self.connections),
+        )?;
+        row("nodes", format_args!("3 + 3 on {} cores, {:.0}% busy", self.cores, 100.0 * self.busy_share))?;
+        row("fleet", format_args!("{:.1} µs a report {fleet}{limit}", self.fleet_cpu_us_per_report))?;
+        row("total", format_args!("exact, after {} reports in {:.1} s", self.reports, self.seconds))?;
+        row("rate", format_args!("{:.0} reports/s, {sustained}", self.reports_per_sec))?;
+        row("rate per core", format_args!("{:.0} reports/s/core", self.reports_per_sec_per_core))?;
+        row(
+            "CPU",
+            format_args!(
+                "{:.1} µs a report (Leader {leader:.1}, Helper {helper:.1})",
+                self.cpu_us_per_report
+            ),
+        )?;
+        row("yardstick", format_args!("{:.1} µs", self.yardstick_us))?;
+        row("upload latency", format_args!("{}", self.upload_latency))?;
+        row("first try", format_args!("{:.3}% accepted", 100.0 * self.first_try_acceptance))?;
+        row("oldest pending", format_args!("{:.1} s", self.oldest_pending_secs))?;
+        row(
+            "peak memory",
+            format_args!("{:.0} MB in the largest node", self.peak_memory_bytes as f64 / 1e6),
+        )?;
+        row("disk written", format_args!("{:.0} bytes a report, all copies", self.disk_bytes_per_report))?;
+        row("seal to result", format_args!("{:.2} s", self.seal_to_result_secs))
+    }
+}

@@ -1,0 +1,59 @@
+//! Where `upload` and `collect` find a task, its operators and its credential.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use client::{Aggregator, Client, Collector, http::Http};
+use dap::Task;
+use drill::local::Local;
+use node::files::{read_json, read_text};
+
+#[derive(clap::Args)]
+pub struct Source {
+    /// A task's public JSON file, or with --dir a task's name or ID
+    task: String,
+    /// The folder of `local up`
+    #[arg(long, value_name = "D")]
+    dir: Option<PathBuf>,
+    /// Trust this certificate authority instead of the system's; repeat it for the other operator's
+    #[arg(long, value_name = "PEM", conflicts_with = "dir")]
+    ca: Vec<PathBuf>,
+}
+
+impl Source {
+    pub fn client(&self) -> anyhow::Result<Client> {
+        match &self.dir {
+            Some(dir) => Local::load(dir)?.client(&self.task),
+            None => Ok(Client::new(self.task_file()?, self.http()?)?),
+        }
+    }
+
+    pub fn collector(&self, credential: Option<&Path>) -> anyhow::Result<Collector> {
+        let (task, leader, credential) = match &self.dir {
+            Some(dir) => {
+                let local = Local::load(dir)?;
+                let Some(credential) = credential else { return local.collector(&self.task) };
+                (
+                    local.task(&self.task)?,
+                    local.leader.aggregator(&local.entry(&self.task)?.path)?,
+                    credential,
+                )
+            }
+            None => {
+                let task = self.task_file()?;
+                let leader = Aggregator::new(self.http()?, [&task.leader_url])?;
+                (task, leader, credential.context("a task from a file needs --credential")?)
+            }
+        };
+        Ok(Collector::via(task, leader, read_json(credential)?)?)
+    }
+
+    fn task_file(&self) -> anyhow::Result<Task> {
+        read_json(self.task.as_ref()).context("without --dir, the task is a file")
+    }
+
+    fn http(&self) -> anyhow::Result<Http> {
+        let authorities = self.ca.iter().map(|path| read_text(path)).collect::<Result<Vec<_>, _>>()?;
+        Http::new((!authorities.is_empty()).then(|| authorities.join("\n")).as_deref()).context("--ca")
+    }
+}

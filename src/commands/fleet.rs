@@ -1,0 +1,153 @@
+//! `splitsum fleet`: simulated installs.
+
+use std::{path::PathBuf, time::Duration};
+
+use dap::Time;
+use drill::{
+    fleet::{Fleet, Mode, Plan, Summary, When},
+    local::Local,
+};
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+
+use super::collect::times;
+
+/// Send fresh reports at a fixed rate, and say what the totals must be.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder of `local up`, or any file shaped like its local.json
+    #[arg(long, value_name = "D")]
+    dir: PathBuf,
+    /// Each install sends one report for each of these tasks [default: page-load and errors, or else all]
+    tasks: Vec<String>,
+    /// Reports a second, over all tasks
+    #[arg(long, default_value_t = 3000.0)]
+    rate: f64,
+    /// Stop after this long [default: 10, unless --installs is given]
+    #[arg(long)]
+    seconds: Option<u32>,
+    /// Stop after this many installs have reported
+    #[arg(long, value_name = "N")]
+    installs: Option<u64>,
+    /// Stamp reports with this time, such as "2h ago", so that they can be collected at once [default: now]
+    #[arg(long, value_name = "TIME", value_parser = times::parse)]
+    at: Option<Time>,
+    #[command(flatten)]
+    traffic: Traffic,
+    /// Print the summary as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// The options that `fleet` and `bench` share.
+#[derive(clap::Args)]
+pub struct Traffic {
+    #[arg(long, value_enum, default_value_t)]
+    mode: Mode,
+    /// Connections over all nodes [default: 2048, or 96 for http2 and bulk]
+    #[arg(long, value_name = "N")]
+    connections: Option<usize>,
+    /// Reports a request, with --mode bulk
+    #[arg(long, value_name = "N", default_value_t = 256)]
+    bulk_size: usize,
+    /// The share of reports that are invalid, from 0 to 1
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    invalid: f64,
+    /// The share of reports that are sent twice, from 0 to 1
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    repeated: f64,
+    /// Workers, each with a thread that makes reports and one that sends them [default: one a core, up to 16]
+    #[arg(long, value_name = "N")]
+    workers: Option<usize>,
+}
+
+impl Traffic {
+    pub fn apply(&self, plan: Plan) -> Plan {
+        Plan {
+            mode: self.mode,
+            connections: self.connections.unwrap_or(self.mode.default_connections()),
+            bulk_size: self.bulk_size,
+            invalid_share: self.invalid,
+            repeat_share: self.repeated,
+            workers: self.workers.unwrap_or(plan.workers),
+            ..plan
+        }
+    }
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let seconds = args.seconds.or(args.installs.is_none().then_some(10));
+    let plan = Plan {
+        rate: args.rate,
+        duration: seconds.map(|seconds| Duration::from_secs(seconds.into())),
+        installs: args.installs,
+        when: args.at.map_or(When::Now, When::At),
+        ..args.traffic.apply(Local::load(&args.dir)?.plan(&args.tasks)?)
+    };
+    let fleet = Fleet::start(plan).await?;
+    let summary = tokio::select! {
+        summary = watch(&fleet) => summary?,
+        never = stop_on_interrupt(&fleet) => match never? {},
+    };
+    if args.json {
+        println!("{}", serde_json::to_string(&summary)?);
+    } else {
+        print(&summary);
+    }
+    let lost = summary.sent - summary.accepted;
+    anyhow::ensure!(lost == 0, "{lost} of {} reports were refused or got no outcome", summary.sent);
+    Ok(())
+}
+
+/// Shows progress on standard error until the fleet has finished.
+pub async fn watch(fleet: &Fleet) -> anyhow::Result<Summary> {
+    let style = ProgressStyle::with_template("{spinner} {elapsed:>3} {human_pos} accepted, {msg}")?;
+    let bar = ProgressBar::no_length().with_style(style).with_finish(indicatif::ProgressFinish::AndClear);
+    loop {
+        if let Ok(summary) = tokio::time::timeout(Duration::from_millis(200), fleet.finish()).await {
+            return summary;
+        }
+        let progress = fleet.progress();
+        bar.set_position(progress.accepted);
+        let [rate, in_flight, resent] =
+            [bar.per_sec() as u64, progress.in_flight, progress.resent].map(HumanCount);
+        bar.set_message(format!("{rate}/s, {in_flight} in flight, {resent} sent again"));
+    }
+}
+
+async fn stop_on_interrupt(fleet: &Fleet) -> std::io::Result<std::convert::Infallible> {
+    tokio::signal::ctrl_c().await?;
+    eprintln!("waiting for the uploads under way; press Ctrl-C again to give them up");
+    fleet.stop();
+    tokio::signal::ctrl_c().await?;
+    fleet.abandon();
+    std::future::pending().await
+}
+
+fn print(summary: &Summary) {
+    let [sent, accepted, rate] =
+        [summary.sent, summary.accepted, summary.accepted_per_sec as u64].map(HumanCount);
+    println!("{accepted} of {sent} reports accepted in {:.1} s: {rate} a second", summary.seconds);
+    println!("{:.3}% at the first try; {}", 100.0 * summary.first_try_acceptance, summary.latency);
+    for node in &summary.nodes {
+        let (tries, percent) = (HumanCount(node.first_tries), 100.0 * node.first_try_acceptance);
+        println!("  {}  {tries} first tries, {percent:.3}% accepted; {}", node.url, node.latency);
+    }
+    for (cause, count) in &summary.failures {
+        println!("  {} failed tries: {cause}", HumanCount(*count));
+    }
+    if summary.is_starved() {
+        println!("The fleet could not make reports fast enough: give it more cores, or lower the rate.");
+    }
+    for (task, truth) in
+        summary.tasks.iter().flat_map(|task| task.buckets.iter().map(move |truth| (task, truth)))
+    {
+        let counts =
+            [truth.valid, truth.invalid.values().sum(), truth.repeated, truth.refused, truth.unknown];
+        let [valid, invalid, repeated, refused, unknown] = counts.map(HumanCount);
+        println!("{}, from {}:", task.name, super::print::time(truth.start));
+        println!(
+            "  {valid} valid, {invalid} invalid, {repeated} repeated, {refused} refused, {unknown} unknown"
+        );
+        println!("  true totals: {:?}", truth.totals);
+    }
+}
