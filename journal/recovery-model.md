@@ -29,11 +29,15 @@ ends in a new commit with every member recovered.
 - **"More than half, none recovering, or else everyone".** With four voters or fewer, more than half without the asker is
   already everyone.
 
-The other way to do without voiding is to sync before each answer, and use only the second round. The model passes that
-too (`Rules::SYNC_FIRST`), and it still needs both rounds. It was not chosen because an answer would wait on a disk.
+The other candidate for doing without voiding was to sync before each answer, and use only the second round
+(`Rules::SYNC_FIRST`). It passes the exhaustive search of a fixed group, given both rounds, and passed 150 million states of
+walks from a healthy group or a founder. A walk from one of the openings then broke it: a demoted leader commits on a lost
+acknowledgement and restarts between its two answers, and as a mere learner its second position does not count. Keeping
+the first round's answers is safe there, and waits on no disk.
 
 ## Each clause is needed
-Each row is a test: a scripted opening, then a search. *Steps* is the length of the counterexample after the opening.
+Each row is a test: a scripted opening, then a search. *Steps* is the length of the counterexample after the opening
+(0: the opening itself is a dead end).
 *States* is the size of the exhaustive search of the same opening and budget with the clause, which breaks nothing.
 A star marks a clause that the first rules lacked.
 
@@ -68,11 +72,11 @@ A star marks a clause that the first rules lacked.
 | Exhaustive: a write, an old disk, two elections | 3,179,496 |
 | Exhaustive: a write, a power cut of all three, an empty disk, an election | 448,844 |
 | Exhaustive: founding, a crash, an election | 3,055,868 |
-| Random walks of 200 steps with every fault: fixed group, replacements, founding; three sets of rules | 450 million |
-| The same from each of the 21 openings | 63 million |
+| Random walks of 200 steps with every fault: fixed group, replacements, founding; control and other groups | 300 million |
+| The same from each of the 21 openings | 42 million |
 
 Walks count repeated states, and test for dead ends at every tenth. `cargo test -p splitsum-cluster --test recovery_model`
-takes about 2 s on two cores. With `--release -- --ignored` it runs all of the above, in about 4 minutes on six cores of a
+takes about 2 s on two cores. With `--release -- --ignored` it runs all of the above, in about 3 minutes on six cores of a
 shared AMD EPYC machine.
 
 ## What still fails

@@ -36,7 +36,7 @@ impl Case {
 
     fn holds_with_the_clause(&self) {
         self.search(Rules::CONTROL, Promise::ALL).exhaust().assert_unbroken(self.clause);
-        for rules in [Rules::CONTROL, Rules::DATA, Rules::SYNC_FIRST] {
+        for rules in [Rules::CONTROL, Rules::DATA] {
             let search = Search::new((self.opening)(rules), Promise::ALL, Budget::AMPLE);
             search.walk(1, 1_000_000).assert_unbroken(("walks", self.clause));
         }
@@ -94,6 +94,13 @@ fn commit_forgotten(rules: Rules) -> Script {
 /// Replica 1 has acknowledged an entry that the leader has not synced, and has lost it.
 fn acknowledgement_forgotten(rules: Rules) -> Script {
     Script::new(rules, 3).then(Write(0)).send(0, &[1]).restore(1)
+}
+
+/// The leader is no longer a voter, and still counts an acknowledgement that replica 1 has lost.
+fn leader_demoted(rules: Rules) -> Script {
+    let script = with_learner(rules).change(0, Swap { old: 0, new: 3 }, &[1, 2, 3]);
+    let script = script.then(Change(0, LeaveJoint)).send(0, &[1, 2, 3]).then(Step::Backup(1));
+    script.then(Write(0)).then(Sync(0)).send(0, &[1]).restore(1).ask(1, &[2, 3])
 }
 
 /// Replica 3 is a learner, and every replica knows it.
@@ -176,12 +183,7 @@ fn asking_only_the_members_on_an_old_disk_elects_two_leaders() -> Case {
 }
 
 fn dropping_a_voter_without_demoting_it_loses_a_commit() -> Case {
-    // The leader has removed itself, and still counts an acknowledgement that replica 1 has lost.
-    Case::new(Clause::DemoteFirst, Promise::KeepsCommits, ONE_ELECTION, |rules| {
-        let script = with_learner(rules).change(0, Swap { old: 0, new: 3 }, &[1, 2, 3]);
-        let script = script.then(Change(0, LeaveJoint)).send(0, &[1, 2, 3]).then(Step::Backup(1));
-        script.then(Write(0)).then(Sync(0)).send(0, &[1]).restore(1).ask(1, &[2, 3])
-    })
+    Case::new(Clause::DemoteFirst, Promise::KeepsCommits, ONE_ELECTION, leader_demoted)
 }
 
 fn dropping_a_demoted_voter_that_may_still_stand_elects_two_leaders() -> Case {
@@ -250,12 +252,28 @@ fn waiting_for_a_learners_position_is_a_dead_end() -> Case {
 }
 
 #[test]
-fn syncing_before_each_answer_replaces_the_first_rounds_answers_but_not_the_round() {
+fn syncing_before_each_answer_serves_a_fixed_group_given_two_rounds() {
     let budget = Budget { restarts: 1, ..ONE_ELECTION };
     let search = |rules, promises| Search::new(acknowledgement_forgotten(rules), promises, budget);
     search(Rules::SYNC_FIRST, Promise::ALL).exhaust().assert_unbroken("syncing first");
     let one_round = Rules::SYNC_FIRST.without(Clause::SecondRound);
     assert!(search(one_round, &[Promise::KeepsCommits]).nearest_first().broken.is_some());
+}
+
+#[test]
+fn syncing_before_each_answer_loses_a_commit_that_a_demoted_leader_made() {
+    // After its restart the old leader is a mere learner, so only its first answer would have counted.
+    let search = |rules| {
+        let script = leader_demoted(rules)
+            .then(Step::Ask { from: 1, to: 0 })
+            .ask(1, &[2, 3])
+            .send(0, &[2])
+            .then(Step::Commit(0));
+        let script = script.then(Step::Restart { id: 0, reboot: false, restore: false });
+        Search::new(script, &[Promise::KeepsCommits], ONE_ELECTION)
+    };
+    assert!(search(Rules::SYNC_FIRST).nearest_first().broken.is_some());
+    search(Rules::CONTROL).exhaust().assert_unbroken("keeping the first round");
 }
 
 #[test]

@@ -13,7 +13,7 @@ fn exhaust(voters: u8, budget: Budget) {
 }
 
 fn walk(voters: u8, budget: Budget, states: usize) {
-    for (seed, rules) in [(1, Rules::CONTROL), (2, Rules::DATA), (3, Rules::SYNC_FIRST)] {
+    for (seed, rules) in [(1, Rules::CONTROL), (2, Rules::DATA)] {
         let search = Search::new(Script::new(rules, voters), Promise::ALL, budget);
         search.walk(seed, states).assert_unbroken((voters, budget.changes, rules));
     }
@@ -95,19 +95,19 @@ mod deep {
     }
 
     #[test]
-    #[ignore = "150 million states"]
+    #[ignore = "100 million states"]
     fn long_walks_in_a_fixed_group_break_no_promise() {
         walk(3, FIXED_MEMBERS, 50_000_000);
     }
 
     #[test]
-    #[ignore = "150 million states"]
+    #[ignore = "100 million states"]
     fn long_walks_through_replacements_break_no_promise() {
         walk(3, Budget::AMPLE, 50_000_000);
     }
 
     #[test]
-    #[ignore = "150 million states"]
+    #[ignore = "100 million states"]
     fn long_walks_from_founding_break_no_promise() {
         walk(1, Budget::AMPLE, 50_000_000);
     }

@@ -22,7 +22,7 @@ pub enum Clause {
     QuorumPresent,
     /// An answer's position includes unsynced entries.
     ReportUnsynced,
-    /// A replica answers without syncing first. This one is a choice: off, `KeepFirstRound` is not needed.
+    /// A replica answers without syncing first. Safety does not rest on this one.
     AnswerAtOnce,
     /// A replica that neither votes nor leads gives no position to reach.
     IgnoreLearnerPositions,
@@ -63,7 +63,7 @@ impl Rules {
     pub const DATA: Self = Self::ALL.without(Clause::NoRestoreBesideRemoved);
     /// For the control group.
     pub const CONTROL: Self = Self::ALL.without(Clause::ReadRecord);
-    /// The other sound way to answer.
+    /// Syncing before each answer, and using only the second round. Sound only while members are fixed.
     pub const SYNC_FIRST: Self = Self::CONTROL.without(Clause::AnswerAtOnce).without(Clause::KeepFirstRound);
 
     pub const fn without(self, clause: Clause) -> Self {
