@@ -1,0 +1,159 @@
+//! `upload`, `collect`, `fleet`, `demo` and `bench`, as a user runs them.
+
+use std::{
+    io::{BufRead, BufReader},
+    process::{Command, Stdio},
+};
+
+use serde_json::{Value, json};
+
+use super::{Clusters, SPLITSUM};
+
+const TASKS: &str = r#"
+[[task]]
+name = "page-load"
+dap = 18
+vdaf = { type = "histogram", length = 4 }
+time_precision = "1h"
+min_batch_size = 3
+
+[[task]]
+name = "errors"
+dap = 9
+vdaf = { type = "sumvec", length = 3, max = 255 }
+time_precision = "1h"
+min_batch_size = 3
+"#;
+
+fn command(folder: &std::path::Path, line: &str) -> Command {
+    let mut command = Command::new(SPLITSUM);
+    command.current_dir(folder).args(line.split(' '));
+    command
+}
+
+impl Clusters {
+    /// What a command prints: its output if it succeeds, and its complaint if not.
+    fn run(&self, line: &str) -> Result<String, String> {
+        let output = command(self.folder.path(), line).output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    }
+
+    fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.run(&format!("{line} --json")).unwrap()).unwrap()
+    }
+}
+
+/// The cases share one pair of clusters, and each has hours of its own.
+#[tokio::test]
+async fn the_client_commands_work_on_running_clusters() {
+    let clusters = Clusters::up(TASKS).await;
+    let this_hour = client::now().0 / 3600;
+    let hour = |ago: u64| (this_hour - ago) * 3600;
+    std::thread::scope(|scope| {
+        scope.spawn(|| a_short_batch_is_withheld_then_collected_in_every_format(&clusters, hour(2)));
+        scope.spawn(|| a_public_task_file_is_enough(&clusters, hour(3)));
+        scope.spawn(|| following_resumes_after_a_crash(&clusters, [hour(7), hour(6), hour(5)]));
+        for (mode, ago) in [("pooled", 10), ("http2", 11), ("new-connection", 12), ("bulk page-load", 13)] {
+            let clusters = &clusters;
+            scope.spawn(move || the_fleet_knows_the_true_totals(clusters, mode, hour(ago)));
+        }
+    });
+}
+
+fn a_short_batch_is_withheld_then_collected_in_every_format(clusters: &Clusters, hour: u64) {
+    let (upload, collect) =
+        (format!("upload --dir . page-load --at {hour}"), format!("collect --dir . page-load --at {hour}"));
+    clusters.run(&format!("{upload} 3 3")).unwrap();
+    assert!(clusters.run(&format!("{collect} --timeout 1s")).unwrap_err().contains("waiting"));
+    assert!(clusters.run(&format!("{upload} 0 4")).unwrap_err().contains("measurement 2"));
+    clusters.run(&format!("{upload} 1")).unwrap();
+
+    let collect = format!("{collect} --timeout 90s");
+    let expected =
+        json!({ "task": "page-load", "start": hour, "end": hour + 3600, "count": 3, "totals": [0, 1, 0, 2] });
+    assert_eq!(clusters.json(&collect), expected);
+    let csv = clusters.run(&format!("{collect} --format csv")).unwrap();
+    assert!(csv.starts_with("start,end,count,index,total\n") && csv.ends_with(",3,3,2\n"), "{csv}");
+    assert!(clusters.run(&collect).unwrap().contains("3  2 █"));
+    assert!(clusters.run(&format!("{upload} 1")).unwrap_err().contains("refused"));
+}
+
+fn a_public_task_file_is_enough(clusters: &Clusters, hour: u64) {
+    let task = serde_json::to_string(&clusters.local.task("errors").unwrap()).unwrap();
+    std::fs::write(clusters.folder.path().join("errors.json"), task).unwrap();
+    let source = format!("errors.json --ca leader/ca.pem --ca helper/ca.pem --at {hour}");
+    clusters.run(&format!("upload {source} 1,2,3 255,0,0 255,0,1")).unwrap();
+    let batch = clusters.json(&format!("collect {source} --credential collector/errors.json --timeout 90s"));
+    assert_eq!(batch["totals"], json!([511, 2, 4]));
+    let stranger =
+        clusters.run(&format!("collect {source} --credential collector/page-load.json --timeout 90s"));
+    assert!(stranger.unwrap_err().contains("refused"));
+}
+
+fn following_resumes_after_a_crash(clusters: &Clusters, hours: [u64; 3]) {
+    let upload = |hour: u64| clusters.run(&format!("upload --dir . page-load --at {hour} 0 1 2")).unwrap();
+    let follow_until = |last: u64| {
+        let line = format!(
+            "collect --dir . page-load --from {} --follow follow.json --json --timeout 90s",
+            hours[0]
+        );
+        let mut child = command(clusters.folder.path(), &line).stdout(Stdio::piped()).spawn().unwrap();
+        let mut starts = Vec::new();
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        while starts.last().is_none_or(|&start| start < last) {
+            let batch: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+            starts.push(batch["start"].as_u64().unwrap());
+        }
+        child.kill().and_then(|()| child.wait()).unwrap();
+        starts
+    };
+    upload(hours[0]);
+    upload(hours[1]);
+    assert_eq!(follow_until(hours[1]), hours[..2]);
+    upload(hours[2]);
+    // The batch that was printed just before the crash may come again.
+    let resumed = follow_until(hours[2]);
+    assert!(resumed == hours[1..] || resumed == hours[2..], "{resumed:?}");
+}
+
+fn the_fleet_knows_the_true_totals(clusters: &Clusters, mode: &str, hour: u64) {
+    let traffic = "--installs 150 --invalid 0.2 --repeated 0.2 --workers 1 --connections 12 --bulk-size 32";
+    let summary = clusters.json(&format!("fleet --dir . --mode {mode} --at {hour} {traffic}"));
+    assert!(summary["accepted"].as_u64().unwrap() >= 150);
+    for task in summary["tasks"].as_array().unwrap() {
+        let (name, truth) = (task["name"].as_str().unwrap(), &task["buckets"][0]);
+        let batch = clusters.json(&format!("collect --dir . {name} --at {hour} --timeout 90s"));
+        assert_eq!(
+            (&batch["count"], &batch["totals"]),
+            (&truth["valid"], &truth["totals"]),
+            "{name}, {mode}"
+        );
+    }
+}
+
+/// Runs a command that makes clusters of its own, and demands that it leaves no file behind.
+fn run_in_scratch(line: &str) -> String {
+    let folder = tempfile::tempdir().unwrap();
+    let output =
+        command(folder.path(), line).env("TMPDIR", folder.path()).stderr(Stdio::inherit()).output().unwrap();
+    assert!(output.status.success());
+    assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+#[ignore = "sends 24,000 reports on a fixed schedule"]
+fn the_demo_is_exact_and_cleans_up() {
+    assert!(run_in_scratch("demo").contains("Every total is exact"));
+}
+
+#[test]
+#[ignore = "runs clusters of its own under load"]
+fn the_benchmark_settles_what_it_offers_and_cleans_up() {
+    let figures: Value =
+        serde_json::from_str(&run_in_scratch("bench --rate 500 --seconds 2 --connections 48 --json"))
+            .unwrap();
+    assert!(figures["reports"].as_u64().unwrap() >= 100);
+    assert!(figures["cpu_us_per_report"].as_f64().unwrap() > 0.0);
+}
