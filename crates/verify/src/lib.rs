@@ -5,6 +5,7 @@
 
 mod field;
 pub mod hpke;
+pub mod lanes;
 mod measurement;
 pub mod prio3;
 mod shape;

@@ -1,0 +1,260 @@
+//! Vectors of 64-bit lanes, so that a kernel is written once and runs on several reports at a time.
+//!
+//! A kernel is generic over [`Lanes`] and needs no `unsafe`: the vector types are private to this module,
+//! and [`Backend::run`] hands one out only on a processor that has its instructions.
+//!
+//! Vector instructions are emitted only in code that is inlined into [`Kernel::run`] or [`Lanes::outline`].
+//! So every function and closure that computes on lanes is `#[inline(always)]`, and uses plain loops
+//! rather than `array::map` or iterator adapters. Forgetting that costs speed, never correctness.
+//!
+//! No operation branches on a lane's value, or takes an address from it.
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
+mod portable;
+#[cfg(test)]
+mod tests;
+
+use std::ops::{Add, BitAnd, BitOr, BitXor, Shl, Shr, Sub};
+use std::sync::LazyLock;
+
+/// The most lanes that any back end has.
+pub const MAX_LANES: usize = 8;
+
+/// The bits that [`Lanes::mul_add_low`] and [`Lanes::mul_add_high`] read from each factor.
+pub const MASK_52: u64 = (1 << 52) - 1;
+
+const CAP_VARIABLE: &str = "SPLITSUM_CPU";
+
+/// `N` unsigned 64-bit numbers. `+` and `-` wrap, and shifts are logical, by less than 64.
+///
+/// A *mask* is a vector whose lanes are each all ones or all zeros.
+pub trait Lanes:
+    Copy
+    + 'static
+    + Add<Output = Self>
+    + Sub<Output = Self>
+    + BitAnd<Output = Self>
+    + BitOr<Output = Self>
+    + BitXor<Output = Self>
+    + Shl<u32, Output = Self>
+    + Shr<u32, Output = Self>
+{
+    const N: usize;
+    const KIND: Kind;
+
+    /// Runs an `#[inline(always)]` closure as a function of its own, with this back end's instructions.
+    /// Wrap the body of a large function in it, so that the body is compiled once and not at every call.
+    fn outline<R>(body: impl FnOnce() -> R) -> R;
+
+    fn splat(value: u64) -> Self;
+
+    /// The first `N` values.
+    fn from_array(values: [u64; MAX_LANES]) -> Self;
+
+    /// The lanes, followed by zeros.
+    fn to_array(self) -> [u64; MAX_LANES];
+
+    /// Transposes 64 bytes from each lane's row: vector `i` holds every row's little-endian word `i`.
+    fn load_rows<'a>(row: impl FnMut(usize) -> &'a [u8; 64]) -> [Self; 8];
+
+    /// The inverse of [`Lanes::load_rows`]: hands each lane's row to `put`.
+    fn store_rows(words: [Self; 8], put: impl FnMut(usize, [u8; 64]));
+
+    /// `self & !other`.
+    fn and_not(self, other: Self) -> Self;
+
+    /// The mask of the lanes where `self < other`.
+    fn less_than(self, other: Self) -> Self;
+
+    /// The mask of the lanes where `self == other`.
+    fn equals(self, other: Self) -> Self;
+
+    /// Lane `i`'s top bit as bit `i`: for acting on a mask that is public.
+    fn top_bits(self) -> u32;
+
+    /// The product of each lane's low 32 bits.
+    fn mul_32(self, other: Self) -> Self;
+
+    /// Adds the low 52 bits of `(a & MASK_52) * (b & MASK_52)`.
+    fn mul_add_low(self, a: Self, b: Self) -> Self;
+
+    /// Adds the high 52 bits of `(a & MASK_52) * (b & MASK_52)`.
+    fn mul_add_high(self, a: Self, b: Self) -> Self;
+
+    /// Adds each 32-bit half on its own.
+    fn add_halves(self, other: Self) -> Self;
+
+    /// Shifts each 32-bit half on its own, by less than 32.
+    fn shr_halves(self, bits: u32) -> Self;
+
+    /// Rotates each 32-bit half on its own, by 1 to 31.
+    fn rotate_right_halves(self, bits: u32) -> Self;
+
+    #[inline(always)]
+    fn zero() -> Self {
+        Self::splat(0)
+    }
+
+    #[inline(always)]
+    fn from_fn(mut lane: impl FnMut(usize) -> u64) -> Self {
+        let mut values = [0; MAX_LANES];
+        for (index, value) in values[..Self::N].iter_mut().enumerate() {
+            *value = lane(index);
+        }
+        Self::from_array(values)
+    }
+
+    /// Rotates by 0 to 63.
+    #[inline(always)]
+    fn rotate_left(self, bits: u32) -> Self {
+        (self << bits) | (self >> ((64 - bits) % 64))
+    }
+
+    #[inline(always)]
+    fn xor3(self, b: Self, c: Self) -> Self {
+        self ^ b ^ c
+    }
+
+    /// `self ^ (!b & c)`, which is Keccak's χ.
+    #[inline(always)]
+    fn chi(self, b: Self, c: Self) -> Self {
+        self ^ c.and_not(b)
+    }
+
+    /// The bits of `set` where `self` has a one, and those of `clear` elsewhere.
+    #[inline(always)]
+    fn select(self, set: Self, clear: Self) -> Self {
+        clear ^ (self & (set ^ clear))
+    }
+}
+
+/// Work that can run on any back end.
+pub trait Kernel {
+    type Output;
+
+    /// Mark it `#[inline(always)]`.
+    fn run<L: Lanes>(self) -> Self::Output;
+}
+
+/// The back ends, slowest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// One lane, in ordinary registers.
+    Portable,
+    /// Four lanes, with AVX2 and FMA.
+    Avx2,
+    /// Eight lanes, with AVX-512 IFMA.
+    Ifma,
+}
+
+impl Kind {
+    const ALL: [Self; 3] = [Self::Portable, Self::Avx2, Self::Ifma];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Portable => "portable",
+            Self::Avx2 => "avx2",
+            Self::Ifma => "ifma",
+        }
+    }
+
+    fn is_supported(self) -> bool {
+        match self {
+            Self::Portable => true,
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2 => avx2::is_supported(),
+            #[cfg(target_arch = "x86_64")]
+            Self::Ifma => ifma::is_supported(),
+            #[cfg(not(target_arch = "x86_64"))]
+            _ => false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{CAP_VARIABLE} is {0:?}, but must be ifma, avx2 or portable")]
+pub struct UnknownBackend(String);
+
+/// A back end that this processor can run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Backend(Kind);
+
+impl Backend {
+    pub const PORTABLE: Self = Self(Kind::Portable);
+
+    /// The fastest back end that `SPLITSUM_CPU` allows, or the portable one if its value is unknown.
+    pub fn best() -> Self {
+        static BEST: LazyLock<Backend> =
+            LazyLock::new(|| Backend::from_environment().unwrap_or(Backend::PORTABLE));
+        *BEST
+    }
+
+    /// As [`Backend::best`], but reports an unknown value: for a program to call when it starts.
+    pub fn from_environment() -> Result<Self, UnknownBackend> {
+        Self::capped(&std::env::var_os(CAP_VARIABLE).unwrap_or_default().to_string_lossy())
+    }
+
+    /// Every back end of this processor, slowest first, whatever `SPLITSUM_CPU` says.
+    pub fn available() -> impl Iterator<Item = Self> {
+        Kind::ALL.into_iter().filter(|kind| kind.is_supported()).map(Self)
+    }
+
+    pub fn kind(self) -> Kind {
+        self.0
+    }
+
+    /// The back end's [`Lanes::N`].
+    pub fn lanes(self) -> usize {
+        match self.0 {
+            Kind::Portable => 1,
+            Kind::Avx2 => 4,
+            Kind::Ifma => 8,
+        }
+    }
+
+    pub fn run<K: Kernel>(self, kernel: K) -> K::Output {
+        match self.0 {
+            #[cfg(target_arch = "x86_64")]
+            Kind::Ifma => enter::<ifma::Ifma, K>(kernel),
+            #[cfg(target_arch = "x86_64")]
+            Kind::Avx2 => enter::<avx2::Avx2, K>(kernel),
+            _ => enter::<portable::Portable, K>(kernel),
+        }
+    }
+
+    fn capped(cap: &str) -> Result<Self, UnknownBackend> {
+        let named = |kind: &Kind| kind.name().eq_ignore_ascii_case(cap.trim());
+        let cap = match Kind::ALL.into_iter().find(named) {
+            Some(kind) => kind,
+            None if cap.trim().is_empty() => Kind::Ifma,
+            None => return Err(UnknownBackend(cap.into())),
+        };
+        Ok(Self::available().filter(|backend| backend.0 <= cap).last().unwrap_or(Self::PORTABLE))
+    }
+}
+
+fn enter<L: Lanes, K: Kernel>(kernel: K) -> K::Output {
+    L::outline(
+        #[inline(always)]
+        || kernel.run::<L>(),
+    )
+}
+
+/// Implements the operators that [`Lanes`] requires, from an expression for each.
+macro_rules! operators {
+    ($lanes:ident: $($operator:ident::$method:ident($a:ident, $b:ident: $right:ty) => $value:expr;)*) => {$(
+        impl std::ops::$operator<$right> for $lanes {
+            type Output = Self;
+
+            #[inline(always)]
+            fn $method(self, $b: $right) -> Self {
+                let $a = self;
+                $value
+            }
+        }
+    )*};
+}
+use operators;

@@ -1,0 +1,181 @@
+//! Four lanes, with AVX2. The 52-bit products come from the floating-point multiplier.
+#![allow(unsafe_code)]
+
+use std::arch::x86_64::*;
+use std::mem::transmute;
+
+use super::{Kind, Lanes, MASK_52, MAX_LANES, operators};
+
+pub(super) fn is_supported() -> bool {
+    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Avx2(__m256i);
+
+/// Evaluates intrinsics that touch no memory.
+macro_rules! avx2 {
+    ($value:expr) => {
+        // SAFETY: only `Backend::run` names `Avx2`, and only once `is_supported` has found the instructions.
+        unsafe { $value }
+    };
+}
+
+// The compiler turns a shift by a constant vector into a shift by an immediate.
+operators! { Avx2:
+    Add::add(a, b: Self) => Self(avx2!(_mm256_add_epi64(a.0, b.0)));
+    Sub::sub(a, b: Self) => Self(avx2!(_mm256_sub_epi64(a.0, b.0)));
+    BitAnd::bitand(a, b: Self) => Self(avx2!(_mm256_and_si256(a.0, b.0)));
+    BitOr::bitor(a, b: Self) => Self(avx2!(_mm256_or_si256(a.0, b.0)));
+    BitXor::bitxor(a, b: Self) => Self(avx2!(_mm256_xor_si256(a.0, b.0)));
+    Shl::shl(a, bits: u32) => Self(avx2!(_mm256_sllv_epi64(a.0, Self::splat(bits.into()).0)));
+    Shr::shr(a, bits: u32) => Self(avx2!(_mm256_srlv_epi64(a.0, Self::splat(bits.into()).0)));
+}
+
+const TWO_52: f64 = (1u64 << 52) as f64;
+const TWO_104: f64 = TWO_52 * TWO_52;
+
+impl Avx2 {
+    /// The low 52 bits, as doubles.
+    #[inline(always)]
+    fn to_doubles(self) -> __m256d {
+        let offset = (self & Self::splat(MASK_52)) | Self::splat(TWO_52.to_bits());
+        avx2!(_mm256_sub_pd(_mm256_castsi256_pd(offset.0), _mm256_set1_pd(TWO_52)))
+    }
+
+    /// Splits a 52-bit product as `high * 2^52 + low`, with `low` signed and at most 2^51 in size.
+    ///
+    /// Doubles from 2^104 to 2^105 are 2^52 apart, so adding 2^104 rounds the product to `high`, and a second
+    /// fused product recovers what was rounded off, exactly. Every value is an integer, so none is subnormal
+    /// and the time is constant. When a kernel asks for both halves, the compiler does this once.
+    #[inline(always)]
+    fn product_52(self, other: Self) -> (Self, Self) {
+        const MIDDLE: f64 = 1.5 * TWO_52;
+        let (a, b) = (self.to_doubles(), other.to_doubles());
+        let offset = avx2!(_mm256_set1_pd(TWO_104));
+        let high = avx2!(_mm256_fmadd_pd(a, b, offset));
+        let low =
+            avx2!(_mm256_add_pd(_mm256_fmadd_pd(a, b, _mm256_sub_pd(offset, high)), _mm256_set1_pd(MIDDLE)));
+        (
+            Self(avx2!(_mm256_castpd_si256(low))) - Self::splat(MIDDLE.to_bits()),
+            Self(avx2!(_mm256_castpd_si256(high))) - Self::splat(TWO_104.to_bits()),
+        )
+    }
+}
+
+#[inline(always)]
+fn transpose([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
+    avx2!({
+        let (ab_even, ab_odd) = (_mm256_unpacklo_epi64(a, b), _mm256_unpackhi_epi64(a, b));
+        let (cd_even, cd_odd) = (_mm256_unpacklo_epi64(c, d), _mm256_unpackhi_epi64(c, d));
+        [
+            _mm256_permute2x128_si256::<0x20>(ab_even, cd_even),
+            _mm256_permute2x128_si256::<0x20>(ab_odd, cd_odd),
+            _mm256_permute2x128_si256::<0x31>(ab_even, cd_even),
+            _mm256_permute2x128_si256::<0x31>(ab_odd, cd_odd),
+        ]
+    })
+}
+
+impl Lanes for Avx2 {
+    const N: usize = 4;
+    const KIND: Kind = Kind::Avx2;
+
+    #[inline(always)]
+    fn outline<R>(body: impl FnOnce() -> R) -> R {
+        #[inline(never)]
+        #[target_feature(enable = "avx2,fma")]
+        fn enabled<R>(body: impl FnOnce() -> R) -> R {
+            body()
+        }
+        avx2!(enabled(body))
+    }
+
+    #[inline(always)]
+    fn splat(value: u64) -> Self {
+        Self(avx2!(_mm256_set1_epi64x(value as i64)))
+    }
+
+    #[inline(always)]
+    fn from_array([a, b, c, d, ..]: [u64; MAX_LANES]) -> Self {
+        Self(avx2!(_mm256_setr_epi64x(a as i64, b as i64, c as i64, d as i64)))
+    }
+
+    #[inline(always)]
+    fn to_array(self) -> [u64; MAX_LANES] {
+        // SAFETY: the sizes agree, and both types admit every bit pattern.
+        unsafe { transmute::<[__m256i; 2], [u64; 8]>([self.0, Self::zero().0]) }
+    }
+
+    #[inline(always)]
+    fn load_rows<'a>(mut row: impl FnMut(usize) -> &'a [u8; 64]) -> [Self; 8] {
+        let rows = [*row(0), *row(1), *row(2), *row(3)];
+        // SAFETY: the sizes agree, and both types admit every bit pattern.
+        let [a, b, c, d] = unsafe { transmute::<[[u8; 64]; 4], [[__m256i; 2]; 4]>(rows) };
+        let [w0, w1, w2, w3] = transpose([a[0], b[0], c[0], d[0]]);
+        let [w4, w5, w6, w7] = transpose([a[1], b[1], c[1], d[1]]);
+        [Self(w0), Self(w1), Self(w2), Self(w3), Self(w4), Self(w5), Self(w6), Self(w7)]
+    }
+
+    #[inline(always)]
+    fn store_rows(words: [Self; 8], mut put: impl FnMut(usize, [u8; 64])) {
+        let first = transpose([words[0].0, words[1].0, words[2].0, words[3].0]);
+        let second = transpose([words[4].0, words[5].0, words[6].0, words[7].0]);
+        for lane in 0..4 {
+            // SAFETY: the sizes agree, and both types admit every bit pattern.
+            put(lane, unsafe { transmute::<[__m256i; 2], [u8; 64]>([first[lane], second[lane]]) });
+        }
+    }
+
+    #[inline(always)]
+    fn and_not(self, other: Self) -> Self {
+        Self(avx2!(_mm256_andnot_si256(other.0, self.0)))
+    }
+
+    #[inline(always)]
+    fn less_than(self, other: Self) -> Self {
+        let sign = Self::splat(1 << 63);
+        Self(avx2!(_mm256_cmpgt_epi64((other ^ sign).0, (self ^ sign).0)))
+    }
+
+    #[inline(always)]
+    fn equals(self, other: Self) -> Self {
+        Self(avx2!(_mm256_cmpeq_epi64(self.0, other.0)))
+    }
+
+    #[inline(always)]
+    fn top_bits(self) -> u32 {
+        avx2!(_mm256_movemask_pd(_mm256_castsi256_pd(self.0))) as u32
+    }
+
+    #[inline(always)]
+    fn mul_32(self, other: Self) -> Self {
+        Self(avx2!(_mm256_mul_epu32(self.0, other.0)))
+    }
+
+    #[inline(always)]
+    fn mul_add_low(self, a: Self, b: Self) -> Self {
+        self + (a.product_52(b).0 & Self::splat(MASK_52))
+    }
+
+    #[inline(always)]
+    fn mul_add_high(self, a: Self, b: Self) -> Self {
+        let (low, high) = a.product_52(b);
+        self + high - (low >> 63)
+    }
+
+    #[inline(always)]
+    fn add_halves(self, other: Self) -> Self {
+        Self(avx2!(_mm256_add_epi32(self.0, other.0)))
+    }
+
+    #[inline(always)]
+    fn shr_halves(self, bits: u32) -> Self {
+        Self(avx2!(_mm256_srlv_epi32(self.0, _mm256_set1_epi32(bits as i32))))
+    }
+
+    #[inline(always)]
+    fn rotate_right_halves(self, bits: u32) -> Self {
+        self.shr_halves(bits) | Self(avx2!(_mm256_sllv_epi32(self.0, _mm256_set1_epi32(32 - bits as i32))))
+    }
+}
