@@ -4,20 +4,25 @@
 
 mod keys;
 mod schedule;
+mod sha256;
 #[cfg(test)]
 mod tests;
+pub mod x25519;
 
 use std::fmt;
 use std::ops::Range;
 
-use aws_lc_rs::aead::Aad;
 use dap::{Ciphertext, HpkeConfig};
-use zeroize::Zeroizing;
 
 pub use self::keys::{Keyring, PrivateKey, Recipient, supports};
-use self::schedule::Schedule;
+use self::schedule::{Cipher, Exchange};
+use self::x25519::KeyPair;
+use crate::lanes::Backend;
 
 const TAG_BYTES: usize = 16;
+
+/// What an encoded ciphertext holds before its payload: an ID, a length, a public key and a length.
+const HEADER_BYTES: usize = 1 + 2 + 32 + 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -63,46 +68,85 @@ pub fn open(
 
 /// Encrypts each message under a fresh ephemeral key, and returns the encoded `HpkeCiphertext`s.
 pub fn seal_batch(recipient: &Recipient, info: &[u8], messages: &[Message<'_>]) -> Vec<Vec<u8>> {
-    let schedule = Schedule::new(info);
-    let seal = |message: &Message<'_>| {
-        let ephemeral = PrivateKey::generate();
-        let dh = ephemeral.agree(&recipient.public).expect("a recipient's key is not of low order");
-        let (key, nonce) = schedule.derive(&dh, ephemeral.public(), &recipient.public);
-        let mut payload = Vec::with_capacity(message.plaintext.len() + TAG_BYTES);
-        payload.extend(message.plaintext);
-        key.seal_in_place_append_tag(nonce, Aad::from(message.aad), &mut payload).expect("under 64 GB");
-        let mut out = Vec::new();
-        Ciphertext { config_id: recipient.id, enc: ephemeral.public(), payload: &payload }.encode(&mut out);
-        out
-    };
-    messages.iter().map(seal).collect()
+    seal_batch_on(Backend::best(), recipient, info, messages)
 }
 
 /// Decrypts each item with the key that its configuration ID names.
 pub fn open_batch(keys: &Keyring, info: &[u8], items: &[Sealed<'_>]) -> Plaintexts {
-    let schedule = Schedule::new(info);
-    let total = items.iter().map(|item| item.ciphertext.payload.len()).sum();
-    let mut bytes = Zeroizing::new(vec![0; total]);
-    let mut end = 0;
-    let open = |Sealed { aad, ciphertext }: &Sealed<'_>| {
-        let private = keys.get(ciphertext.config_id).ok_or(Error::UnknownKey)?;
-        let enc = ciphertext.enc.try_into().map_err(|_| Error::BadCiphertext)?;
-        let (body, tag) = ciphertext.payload.split_last_chunk::<TAG_BYTES>().ok_or(Error::BadCiphertext)?;
-        let dh = private.agree(enc).ok_or(Error::BadCiphertext)?;
-        let (key, nonce) = schedule.derive(&dh, enc, private.public());
-        let range = end..end + body.len();
-        key.open_separate_gather(nonce, Aad::from(aad), body, tag, &mut bytes[range.clone()])
-            .map_err(|_| Error::BadCiphertext)?;
+    open_batch_on(Backend::best(), keys, info, items)
+}
+
+/// [`seal_batch`] on a chosen back end.
+pub fn seal_batch_on(
+    backend: Backend,
+    recipient: &Recipient,
+    info: &[u8],
+    messages: &[Message<'_>],
+) -> Vec<Vec<u8>> {
+    let ephemerals = x25519::generate(backend, messages.len());
+    let shared = recipient.peer.agree(backend, &ephemerals);
+    let exchanges = ephemerals.iter().zip(shared.all());
+    let exchanges =
+        exchanges.map(|(key, dh)| Exchange { dh, enc: key.public(), recipient: &recipient.peer.public });
+    let ciphers = schedule::derive(backend, info, &Vec::from_iter(exchanges));
+
+    let mut payload = Vec::new();
+    let seal = |((message, ephemeral), cipher): ((&Message<'_>, &KeyPair), &Cipher)| {
+        payload.clear();
+        payload.extend(message.plaintext);
+        cipher.seal(message.aad, &mut payload);
+        let mut out = Vec::with_capacity(HEADER_BYTES + payload.len());
+        Ciphertext { config_id: recipient.id, enc: ephemeral.public(), payload: &payload }.encode(&mut out);
+        out
+    };
+    messages.iter().zip(&ephemerals).zip(&ciphers).map(seal).collect()
+}
+
+/// [`open_batch`] on a chosen back end.
+pub fn open_batch_on(backend: Backend, keys: &Keyring, info: &[u8], items: &[Sealed<'_>]) -> Plaintexts {
+    let parsed = Vec::from_iter(items.iter().map(|item| Parsed::new(keys, item)));
+    let pairs = Vec::from_iter(parsed.iter().flatten().map(|item| (item.key, item.enc)));
+    let shared = x25519::agree(backend, &pairs);
+    let exchanges = pairs.iter().zip(shared.all());
+    let exchanges = exchanges.map(|((key, enc), dh)| Exchange { dh, enc, recipient: key.public() });
+    let ciphers = schedule::derive(backend, info, &Vec::from_iter(exchanges));
+
+    let mut bytes = vec![0; parsed.iter().flatten().map(|item| item.body.len()).sum()];
+    let (mut ciphers, mut end) = (ciphers.iter().enumerate(), 0);
+    let open = |item: Result<Parsed<'_>, Error>| {
+        let item = item?;
+        let (index, cipher) = ciphers.next().expect("each parsed item has a cipher");
+        shared.get(index).ok_or(Error::BadCiphertext)?;
+        let range = end..end + item.body.len();
+        cipher.open(item.aad, item.body, item.tag, &mut bytes[range.clone()])?;
         end = range.end;
         Ok(range)
     };
-    let items = items.iter().map(open).collect();
+    let items = parsed.into_iter().map(open).collect();
     Plaintexts { bytes, items }
+}
+
+/// An item that is worth the public-key work.
+struct Parsed<'a> {
+    key: &'a KeyPair,
+    enc: &'a [u8; 32],
+    aad: &'a [u8],
+    body: &'a [u8],
+    tag: &'a [u8; TAG_BYTES],
+}
+
+impl<'a> Parsed<'a> {
+    fn new(keys: &'a Keyring, &Sealed { aad, ciphertext }: &Sealed<'a>) -> Result<Self, Error> {
+        let key = keys.get(ciphertext.config_id).ok_or(Error::UnknownKey)?;
+        let enc = ciphertext.enc.try_into().map_err(|_| Error::BadCiphertext)?;
+        let (body, tag) = ciphertext.payload.split_last_chunk().ok_or(Error::BadCiphertext)?;
+        Ok(Self { key, enc, aad, body, tag })
+    }
 }
 
 /// The outcome of each item of a batch, in order. The plaintexts share a buffer that is wiped on drop.
 pub struct Plaintexts {
-    bytes: Zeroizing<Vec<u8>>,
+    bytes: Vec<u8>,
     items: Vec<Result<Range<usize>, Error>>,
 }
 
@@ -113,6 +157,14 @@ impl Plaintexts {
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Result<&[u8], Error>> {
         (0..self.items.len()).map(|index| self.get(index))
+    }
+}
+
+impl Drop for Plaintexts {
+    /// `Zeroize` writes a byte at a time, which would cost more than decrypting.
+    fn drop(&mut self) {
+        self.bytes.fill(0);
+        zeroize::optimization_barrier(self.bytes.as_slice());
     }
 }
 

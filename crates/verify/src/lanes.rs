@@ -237,10 +237,17 @@ impl Backend {
 }
 
 fn enter<L: Lanes, K: Kernel>(kernel: K) -> K::Output {
-    L::outline(
-        #[inline(always)]
-        || kernel.run::<L>(),
-    )
+    outline!(L, kernel.run::<L>())
+}
+
+/// The compiler does not align a frame for spilled registers alone, and a spill that straddles a cache line
+/// or a page is slow. One aligned local makes it align them all.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn align_stack() {
+    #[repr(align(64))]
+    struct Aligned(#[expect(dead_code)] u8);
+    std::hint::black_box(&mut Aligned(0));
 }
 
 /// Implements the operators that [`Lanes`] requires, from an expression for each.
@@ -258,3 +265,14 @@ macro_rules! operators {
     )*};
 }
 use operators;
+
+/// [`Lanes::outline`] around an expression.
+macro_rules! outline {
+    ($lanes:ty, $body:expr) => {
+        <$lanes>::outline(
+            #[inline(always)]
+            || $body,
+        )
+    };
+}
+pub(crate) use outline;

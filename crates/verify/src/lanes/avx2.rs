@@ -1,6 +1,7 @@
 //! Four lanes, with AVX2. The 52-bit products come from the floating-point multiplier.
 #![allow(unsafe_code)]
 
+use std::arch::asm;
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
@@ -63,6 +64,25 @@ impl Avx2 {
     }
 }
 
+/// The compiler sees `_mm256_mul_epu32` as a masked 64-bit product. It drops masks that it can prove idle,
+/// loses the proof in a loop, and then emits three multiplications for one.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn mul_32(a: __m256i, b: __m256i) -> __m256i {
+    let product;
+    // SAFETY: the instruction is in AVX2, and touches only the registers named.
+    unsafe {
+        asm!(
+            "vpmuludq {}, {}, {}",
+            lateout(ymm_reg) product,
+            in(ymm_reg) a,
+            in(ymm_reg) b,
+            options(pure, nomem, nostack, preserves_flags),
+        );
+    }
+    product
+}
+
 #[inline(always)]
 fn transpose([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
     avx2!({
@@ -86,6 +106,7 @@ impl Lanes for Avx2 {
         #[inline(never)]
         #[target_feature(enable = "avx2,fma")]
         fn enabled<R>(body: impl FnOnce() -> R) -> R {
+            super::align_stack();
             body()
         }
         avx2!(enabled(body))
@@ -150,7 +171,7 @@ impl Lanes for Avx2 {
 
     #[inline(always)]
     fn mul_32(self, other: Self) -> Self {
-        Self(avx2!(_mm256_mul_epu32(self.0, other.0)))
+        Self(avx2!(mul_32(self.0, other.0)))
     }
 
     #[inline(always)]

@@ -63,6 +63,7 @@ impl Lanes for Ifma {
         #[inline(never)]
         #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512ifma")]
         fn enabled<R>(body: impl FnOnce() -> R) -> R {
+            super::align_stack();
             body()
         }
         ifma!(enabled(body))
