@@ -2,7 +2,7 @@
 
 use super::field::{Factor, Product, Words, invert_all};
 use super::table::Table;
-use crate::lanes::{Kernel, Lanes, outline};
+use crate::lanes::{Kernel, Kind, Lanes, outline};
 
 /// Vectors that share an inversion, which then costs about 1% of their ladders.
 const GROUP: usize = 16;
@@ -29,7 +29,11 @@ impl Kernel for Multiply<'_> {
     #[inline(always)]
     fn run<L: Lanes>(mut self) {
         for first in (0..self.results.len()).step_by(GROUP * L::N) {
-            self.group::<L, 5>(first);
+            if const { matches!(L::KIND, Kind::Avx2) } {
+                self.group::<L, 10>(first);
+            } else {
+                self.group::<L, 5>(first);
+            }
         }
     }
 }
