@@ -1,0 +1,38 @@
+# One lane trait for three processors
+
+Figures are from a shared AMD Zen 5 machine and Rust 1.95, for batches of 256. The AVX2 figures are that processor
+running the AVX2 back end; an older processor will be slower.
+
+## The problem
+Cryptography was 140 µs of a report's cost with stock libraries, and prototypes with one report in each AVX-512 lane did
+it in 8. The product must also run without AVX-512, from one binary, without three copies of every kernel.
+
+## What was chosen
+Kernels are generic over `Lanes`. The three vector types are private, and only `Backend::run` names them, after checking
+the processor. So holding a vector proves that its instructions exist, and `unsafe` stays in two files.
+
+Every back end offers IFMA's 52-bit products, bit for bit. AVX2 makes them from two fused multiply-adds and a
+correction, since changing the rounding mode is undefined behaviour in Rust. A limb width for each back end would have
+doubled the proof check's field code, which is a small share of the time. X25519 is most of the time, so it does
+have a second layout.
+
+| X25519 on AVX2 | µs |
+|---|---|
+| The library, one at a time | 18 |
+| Five 51-bit limbs with FMA (the commit "Run X25519 and the HPKE key schedule in lanes") | 17.2 |
+| Ten 25½-bit limbs with the 32-bit multiplier (chosen) | 11.5 |
+
+## What went wrong on the way
+The first ten-limb ladder took 40 µs, twice the library's time. Neither cause was in the arithmetic.
+
+| Step | µs | What the disassembly showed |
+|---|---|---|
+| `_mm256_mul_epu32` | 40 | 1,580 multiplications in a ladder step that needs about 810: the compiler had widened many to 64 bits |
+| The same instruction as inline assembly | 14.6 | spills to a frame that was not aligned |
+| One aligned local in each outlined function | 11.7 | |
+
+With unaligned spills, the time seemed to depend on where the stack lay: one variant took 48 µs with nearly the same
+instructions. These did not help, and were dropped:
+- Hiding the operands behind empty assembly, so that loads could fold into the multiplication: 16 µs at best, against 14.6.
+- Summing column by column instead of row by row: 16 against 14.6.
+- Multiplying and adding in one assembly block, to shorten lifetimes: 11.7 to 12.0, against 11.7.
