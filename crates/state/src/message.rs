@@ -75,7 +75,7 @@ impl<'a> Message<'a> {
     }
 
     pub fn unknown<T>(&self) -> io::Result<T> {
-        Err(invalid(format!("request {} is unknown to this version of splitsum", self.tag)))
+        Err(unsupported(format!("request {} is unknown to this version of splitsum", self.tag)))
     }
 }
 
@@ -92,7 +92,7 @@ pub fn load<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
 fn versioned(bytes: &[u8]) -> io::Result<&[u8]> {
     match bytes {
         [FORMAT, rest @ ..] => Ok(rest),
-        [other, ..] => Err(invalid(format!(
+        [other, ..] => Err(unsupported(format!(
             "this data has state format {other}, and this splitsum reads format {FORMAT}: run a newer version"
         ))),
         [] => Err(invalid("the data is empty")),
@@ -104,9 +104,14 @@ pub(crate) fn append(value: &impl Serialize, out: Vec<u8>) -> Vec<u8> {
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| invalid(format!("undecodable state: {error}")))
+    postcard::from_bytes(bytes).map_err(|error| unsupported(format!("undecodable state: {error}")))
 }
 
 pub(crate) fn invalid(message: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message.into())
+}
+
+/// The bytes passed their checksum, so they are not damaged, and replication must not rebuild the replica.
+fn unsupported(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::Unsupported, message)
 }
