@@ -1,0 +1,30 @@
+use dap::Reason;
+use drill::fleet::{Fleet, Plan};
+
+use crate::Clusters;
+
+/// 100,000 reports over both of Larkspur's tasks, with every kind of forgery and with replays.
+async fn hostile_traffic_gives_exact_totals(tasks: [&str; 2]) {
+    let clusters = Clusters::up().await;
+    let plan = Plan { invalid_share: 0.03, repeat_share: 0.02, ..clusters.plan(&tasks, 50_000, 20_000.0) };
+    let summary = Fleet::run(plan).await.unwrap();
+    assert_eq!(summary.sent, 100_000);
+    for name in tasks {
+        let (task, bucket) = clusters.task(name);
+        let truth = summary.truth(&task, bucket);
+        let reasons: Vec<_> = truth.invalid.keys().copied().collect();
+        assert_eq!(reasons, [Reason::HpkeDecryptError, Reason::VdafVerifyError, Reason::InvalidMessage]);
+        assert!(truth.repeated > 0);
+        clusters.assert_exact(name, &summary).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hostile_traffic_gives_exact_totals_under_dap_18() {
+    hostile_traffic_gives_exact_totals(["page-load", "errors"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hostile_traffic_gives_exact_totals_under_dap_09() {
+    hostile_traffic_gives_exact_totals(["page-load-09", "errors-09"]).await;
+}

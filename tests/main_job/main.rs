@@ -1,0 +1,98 @@
+//! Upload, verify, sum and collect, on real processes.
+
+mod batches;
+mod exact;
+mod outages;
+
+use std::{path::Path, time::Duration};
+
+use dap::{Bucket, Interval, Role, Task, Time};
+use drill::{
+    fleet::{Plan, Summary, When},
+    local::{Guard, Local, Options},
+};
+use node::{LedgerRow, admin::api::Ledger};
+use state::BucketState;
+
+const PATIENCE: Duration = Duration::from_secs(180);
+
+fn splitsum() -> &'static Path {
+    Path::new(env!("CARGO_BIN_EXE_splitsum"))
+}
+
+/// Both clusters with the default tasks, and an hour that has ended.
+struct Clusters {
+    local: Local,
+    time: Time,
+    _kill: Guard,
+    _folder: tempfile::TempDir,
+}
+
+impl Clusters {
+    async fn up() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let local = Local::up(splitsum(), folder.path(), &Options::default()).await.unwrap();
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        Self { _kill: local.kill_on_drop(), local, time: Time(now - 3 * 3600), _folder: folder }
+    }
+
+    fn plan(&self, tasks: &[&str], installs: u64, rate: f64) -> Plan {
+        let plan = self.local.plan(tasks).unwrap();
+        Plan {
+            installs: Some(installs),
+            rate,
+            when: When::At(self.time),
+            connections: 512,
+            patience: PATIENCE,
+            ..plan
+        }
+    }
+
+    fn task(&self, name: &str) -> (Task, Bucket) {
+        let task = self.local.task(name).unwrap();
+        let bucket = task.bucket_of(self.time);
+        (task, bucket)
+    }
+
+    async fn collect(&self, name: &str) -> client::Batch {
+        self.local.collector(name).unwrap().collect(Interval::of(self.task(name).1), PATIENCE).await.unwrap()
+    }
+
+    /// The one row of a task's ledger.
+    async fn ledger(&self, role: Role, name: &str) -> LedgerRow {
+        let admin = self.local.operator(role).admin().unwrap();
+        let rows = admin.call(&Ledger { task: name.into() }).await.unwrap();
+        let [row] = rows.try_into().unwrap();
+        row
+    }
+
+    /// Collects the hour, and checks the result and the ledger against what the fleet sent.
+    async fn assert_exact(&self, name: &str, summary: &Summary) {
+        let (task, bucket) = self.task(name);
+        let truth = summary.truth(&task, bucket);
+        assert_eq!((truth.refused, truth.unknown), (0, 0), "{name}");
+        truth.check(&self.collect(name).await).unwrap();
+
+        let LedgerRow { state, counts, .. } = self.ledger(Role::Leader, name).await;
+        assert_eq!(state, BucketState::Collected, "{name}");
+        assert_eq!((counts.aggregated, counts.pending, counts.expired), (truth.valid, 0, 0), "{name}");
+        assert_eq!(counts.rejected, truth.invalid, "{name}");
+        // Resent uploads and second offers also leave copies.
+        assert!(counts.duplicate >= truth.repeated, "{name}: {counts:?}");
+        assert_eq!(
+            counts.stored,
+            truth.valid + truth.invalid.values().sum::<u64>() + counts.duplicate,
+            "{name}"
+        );
+        assert_eq!(self.ledger(Role::Helper, name).await.counts.aggregated, truth.valid, "{name}");
+    }
+}
+
+async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let waiting = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, waiting).await.unwrap_or_else(|_| panic!("gave up waiting until {what}"));
+}

@@ -1,0 +1,43 @@
+use dap::Role;
+use drill::fleet::Fleet;
+
+use crate::{Clusters, splitsum, until};
+
+const TASKS: [&str; 2] = ["page-load", "errors-09"];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn totals_are_exact_after_a_node_is_killed_on_each_side() {
+    let clusters = Clusters::up().await;
+    let fleet = Fleet::start(clusters.plan(&TASKS, 20_000, 6_000.0)).await.unwrap();
+    until("the load is well under way", async || fleet.progress().accepted > 15_000).await;
+    // The first node of each side also leads control.
+    for role in [Role::Leader, Role::Helper] {
+        clusters.local.operator(role).nodes[0].kill().await.unwrap();
+    }
+    let summary = fleet.finish().await.unwrap();
+    for name in TASKS {
+        clusters.assert_exact(name, &summary).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "the outage lasts a minute"]
+async fn uploads_succeed_and_totals_are_exact_when_the_whole_helper_is_down_for_a_minute() {
+    let clusters = Clusters::up().await;
+    let fleet = Fleet::start(clusters.plan(&TASKS, 105_000, 3_000.0)).await.unwrap();
+    until("the load is under way", async || fleet.progress().accepted > 10_000).await;
+    for node in &clusters.local.helper.nodes {
+        node.kill().await.unwrap();
+    }
+    let went_down = fleet.progress().elapsed.as_secs();
+    until("a minute has passed", async || fleet.progress().elapsed.as_secs() > went_down + 60).await;
+    assert!(clusters.ledger(Role::Leader, TASKS[0]).await.counts.pending > 60_000);
+    for node in &clusters.local.helper.nodes {
+        clusters.local.start(splitsum(), &node.name).await.unwrap();
+    }
+    let summary = fleet.finish().await.unwrap();
+    assert_eq!(summary.first_try_acceptance, 1.0, "{:?}", summary.failures);
+    for name in TASKS {
+        clusters.assert_exact(name, &summary).await;
+    }
+}
