@@ -42,6 +42,9 @@ the curve's twist has no table, and takes the ladder.
 These three were timed together while the machine was busy. SHA-NI code of our own was not built: it would be a third
 implementation, for a gain of well under 1 µs on AVX2 alone.
 
+The same code hashes report IDs for the checksum: 20 ns each with AVX-512, against the library's 55. AVX2 took 48, which
+is too close to matter, so it keeps the library.
+
 **AES-GCM stays in the library.** Opening 1 KB under a fresh key takes 0.27 µs, and opening nothing takes 0.18. So the
 cheapest possible set-up would save under 0.2 µs of 35, which does not pay for a cipher of our own.
 

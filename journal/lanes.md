@@ -19,7 +19,7 @@ have a second layout.
 | X25519 on AVX2 | µs |
 |---|---|
 | The library, one at a time | 18 |
-| Five 51-bit limbs with FMA (the commit "Run X25519 and the HPKE key schedule in lanes") | 17.2 |
+| Five 51-bit limbs with FMA (commit 7753c0b) | 17.2 |
 | Ten 25½-bit limbs with the 32-bit multiplier (chosen) | 11.5 |
 
 ## What went wrong on the way

@@ -16,6 +16,7 @@ use dap::{Ciphertext, HpkeConfig};
 
 pub use self::keys::{Keyring, PrivateKey, Recipient, supports};
 use self::schedule::{Cipher, Exchange};
+pub use self::sha256::sha256_batch;
 use self::x25519::KeyPair;
 use crate::lanes::Backend;
 

@@ -1,6 +1,8 @@
-//! HMAC-SHA256 (FIPS 180-4, RFC 2104) on short messages of one shape, one in each 32-bit half of a lane.
+//! SHA-256 and HMAC (FIPS 180-4, RFC 2104) on short messages of one shape, one in each 32-bit half of a lane.
 
-use crate::lanes::{Lanes, outline};
+use aws_lc_rs::digest::{SHA256, digest};
+
+use crate::lanes::{Backend, Kernel, Kind, Lanes, outline};
 
 /// The first 32 fractional bits of the square roots of the first primes.
 const INITIAL: [u32; 8] =
@@ -18,15 +20,45 @@ const ROUNDS: [u32; 64] = [
     0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
 ];
 
+/// The SHA-256 digest of each report ID.
+pub fn sha256_batch(backend: Backend, ids: &[[u8; 16]]) -> Vec<[u8; 32]> {
+    if backend.kind() == Kind::Ifma && ids.len() >= 8 {
+        return backend.run(HashIds(ids));
+    }
+    ids.iter().map(|id| digest(&SHA256, id).as_ref().try_into().expect("a digest has 32 bytes")).collect()
+}
+
+struct HashIds<'a>(&'a [[u8; 16]]);
+
+impl Kernel for HashIds<'_> {
+    type Output = Vec<[u8; 32]>;
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) -> Self::Output {
+        let mut digests = vec![[0; 32]; self.0.len()];
+        for (ids, digests) in self.0.chunks(2 * L::N).zip(digests.chunks_mut(2 * L::N)) {
+            let (mut state, mut block) = (Digests(initial::<L>()), [L::zero(); 16]);
+            block[..8].copy_from_slice(&Digests::load(|index| &ids[index.min(ids.len() - 1)]).0);
+            (block[4], block[15]) = (both(1 << 31), both(8 * 16));
+            compress(&mut state.0, &block);
+            for (index, digest) in digests.iter_mut().enumerate() {
+                state.store(index, digest);
+            }
+        }
+        digests
+    }
+}
+
 /// 32 bytes for each of `2 * L::N` messages, as big-endian words.
 #[derive(Clone, Copy)]
 pub struct Digests<L>([L; 8]);
 
 impl<L: Lanes> Digests<L> {
+    /// A shorter value is followed by zeros.
     #[inline(always)]
-    pub fn load<'a>(value: impl Fn(usize) -> &'a [u8; 32]) -> Self {
+    pub fn load<'a, const BYTES: usize>(value: impl Fn(usize) -> &'a [u8; BYTES]) -> Self {
         let mut words = [L::zero(); 8];
-        for (index, word) in words.iter_mut().enumerate() {
+        for (index, word) in words[..BYTES / 4].iter_mut().enumerate() {
             let half = |message| u64::from(u32::from_be_bytes(value(message).as_chunks().0[index]));
             *word = L::from_fn(|lane| half(2 * lane) | half(2 * lane + 1) << 32);
         }
@@ -61,10 +93,9 @@ impl<L: Lanes> Keys<L> {
 
 #[inline(always)]
 fn absorb_key<L: Lanes>(key: &Digests<L>, pad: u32) -> [L; 8] {
-    let (mut state, mut block) = ([L::zero(); 8], [both::<L>(pad); 16]);
-    for index in 0..8 {
-        state[index] = both(INITIAL[index]);
-        block[index] = block[index] ^ key.0[index];
+    let (mut state, mut block) = (initial(), [both::<L>(pad); 16]);
+    for (word, key) in block.iter_mut().zip(key.0) {
+        *word = *word ^ key;
     }
     compress(&mut state, &block);
     state
@@ -138,6 +169,15 @@ fn round<L: Lanes>([a, b, c, d, e, f, g, h]: [L; 8], input: L) -> [L; 8] {
     let first = h.add_halves(input).add_halves(e.select(f, g)).add_halves(sigma_e);
     let majority = (a ^ b).select(c, b);
     [first.add_halves(sigma_a.add_halves(majority)), a, b, c, d.add_halves(first), e, f, g]
+}
+
+#[inline(always)]
+fn initial<L: Lanes>() -> [L; 8] {
+    let mut state = [L::zero(); 8];
+    for (word, value) in state.iter_mut().zip(INITIAL) {
+        *word = both(value);
+    }
+    state
 }
 
 #[inline(always)]

@@ -4,6 +4,7 @@ use ::hpke::aead::AesGcm128;
 use ::hpke::kdf::HkdfSha256;
 use ::hpke::kem::X25519HkdfSha256 as Kem;
 use ::hpke::{Deserializable, OpModeR, OpModeS, Serializable};
+use aws_lc_rs::digest;
 use rand::prelude::*;
 
 use super::x25519::tests::{SIZES, low_order_points};
@@ -179,4 +180,15 @@ fn unusable_keys_are_refused() {
     assert!(!supports(&HpkeConfig { public_key: vec![9; 31], ..config }));
     assert_eq!(seal(&HpkeConfig::x25519(1, [0; 32]), b"", b"", b""), Err(Error::UnsupportedConfig));
     assert_eq!(PrivateKey::from_secret(&dap::Secret::new([1; 31])).unwrap_err(), Error::BadPrivateKey);
+}
+
+#[test]
+fn report_ids_hash_as_in_the_library() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for size in SIZES {
+        let ids = Vec::from_iter((0..size).map(|_| rng.random()));
+        let expected = Vec::from_iter(ids.iter().map(|id: &[u8; 16]| digest::digest(&digest::SHA256, id)));
+        let expected = Vec::from_iter(expected.iter().map(AsRef::as_ref));
+        Backend::available().for_each(|backend| assert_eq!(sha256_batch(backend, &ids), expected));
+    }
 }
