@@ -22,18 +22,29 @@ pub enum Request {
     /// "I lead these groups." Answered with a `Result<Echo, Refusal>` for each.
     Beat(Vec<Claim>),
     /// Answered with the `Standing` of whichever replica of the group the node has.
-    Ask(GroupId),
+    Ask {
+        group: GroupId,
+        asker: NodeId,
+    },
     /// Makes an empty learner. Answered with its `ReplicaId`.
     Enlist(GroupId, Roster),
     /// The blobs are the entry's head and body. The reply's blob is the machine's.
-    Propose(GroupId, Duration),
+    Propose(Forward),
     /// The blob is the query. The reply's blob is the machine's.
-    Read(GroupId, Duration),
+    Read(Forward),
     Raft {
         group: GroupId,
         to: ReplicaId,
         message: RaftMessage,
     },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Forward {
+    pub group: GroupId,
+    pub timeout: Duration,
+    /// The newest membership in the sender's own replica, if it has one.
+    pub membership: Option<LogId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -107,6 +118,7 @@ pub struct Standing {
 pub struct Roster {
     pub at: Option<LogId>,
     pub members: Vec<ReplicaId>,
+    pub voters: usize,
 }
 
 /// An append without its entries' heads and bodies, which travel as blobs.

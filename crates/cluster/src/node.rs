@@ -216,7 +216,8 @@ impl Node {
             let directory = self.directory();
             let wanted = directory.wanted(group);
             let Some(&other) = wanted.first().filter(|_| !wanted.contains(&self.id)) else { continue };
-            if let Ok(Standing { roster, .. }) = message::call(&self.net, other, &Request::Ask(group)).await
+            if let Ok(Standing { roster, .. }) =
+                message::call(&self.net, other, &Request::Ask { group, asker: self.id }).await
                 && roster.members.len() >= wanted.len()
                 && roster.members.iter().all(|member| wanted.contains(&member.node))
             {

@@ -69,6 +69,10 @@ pub fn is_majority(voters: &BTreeSet<ReplicaId>, agree: impl Fn(&ReplicaId) -> b
     2 * voters.iter().filter(|id| agree(id)).count() > voters.len()
 }
 
+pub fn is_alone(stored: &StoredMembership, id: ReplicaId) -> bool {
+    is_quorum(stored.membership(), |voter| *voter == id)
+}
+
 pub fn is_voter(membership: &Membership, id: ReplicaId) -> bool {
     membership.get_joint_config().iter().any(|half| half.contains(&id))
 }

@@ -13,7 +13,7 @@ use crate::raft::{LogEntry, Membership, ReplicaId, Vote, log_id, term_of};
 use crate::{Config, GroupId, NodeId};
 
 /// Far more elections than the lost members can have held unseen, so that the forced log outranks theirs.
-const TERM_LEAP: u64 = 1 << 20;
+pub const TERM_LEAP: u64 = 1 << 20;
 
 /// What a forced replica was left with. Anything that the group committed after this entry is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::{Instant, timeout_at};
 
-use crate::message::{Refusal, Request, blob, decode_reply};
+use crate::message::{Forward, Refusal, Request, blob, decode_reply};
 use crate::net::{Class, Packet};
 use crate::node::Node;
 use crate::{Entry, Error, GroupId, NodeId};
@@ -86,11 +86,13 @@ async fn attempt(
         .map_err(|_| Refusal::NotSent)??;
     // The other node gives up a little sooner, so that a definite refusal arrives in time.
     let timeout = deadline.saturating_duration_since(Instant::now()).mul_f64(0.9);
+    let membership = node.replica(group).ok().and_then(|replica| *replica.log.standing().1.log_id());
+    let forward = Forward { group, timeout, membership };
     let request = match errand {
         Errand::Propose(Entry { head, body }) => {
-            Packet::new(&Request::Propose(group, timeout), vec![head.clone(), body.clone()])
+            Packet::new(&Request::Propose(forward), vec![head.clone(), body.clone()])
         }
-        Errand::Read(query) => Packet::new(&Request::Read(group, timeout), vec![query.clone()]),
+        Errand::Read(query) => Packet::new(&Request::Read(forward), vec![query.clone()]),
     };
     let late = |_| Refusal::Unknown(format!("node {target} did not answer in time"));
     let reply = timeout_at(deadline, slot.send(request)).await.map_err(late)??;

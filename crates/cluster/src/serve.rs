@@ -7,9 +7,11 @@ use bytes::Bytes;
 use tokio::time::Instant;
 
 use crate::Entry;
-use crate::message::{Claim, Refusal, Request, blob, reply};
+use crate::message::{Claim, Forward, Refusal, Request, blob, reply};
 use crate::net::Packet;
 use crate::node::Node;
+use crate::raft::is_alone;
+use crate::replica::Replica;
 
 pub async fn answer(node: Arc<Node>, request: Packet) -> Packet {
     dispatch(&node, request).await.unwrap_or_else(|refusal| reply::<()>(Err(refusal)))
@@ -29,16 +31,27 @@ async fn dispatch(node: &Arc<Node>, Packet { message, blobs }: Packet) -> Result
                 |claim: &Claim| node.replica_named(claim.group, claim.to)?.answer_claim(claim, healthy);
             Ok(reply(Ok(claims.iter().map(echo).collect::<Vec<_>>())))
         }
-        Request::Ask(group) => Ok(reply(Ok(node.replica(group)?.standing()))),
+        Request::Ask { group, asker } => Ok(reply(Ok(node.replica(group)?.answer_inquiry(asker)))),
         Request::Enlist(group, roster) => Ok(reply(Box::pin(node.enlist(group, roster)).await)),
-        Request::Propose(group, timeout) => {
+        Request::Propose(forward) => {
             let mut blobs = blobs.into_iter();
             let entry = Entry { head: blob(&mut blobs)?, body: blob(&mut blobs)? };
-            node.replica(group)?.propose(entry, Instant::now() + timeout).await.map(with_blob)
+            recipient(node, &forward)?.propose(entry, Instant::now() + forward.timeout).await.map(with_blob)
         }
-        Request::Read(group, timeout) => {
+        Request::Read(forward) => {
             let query = blob(&mut blobs.into_iter())?;
-            node.replica(group)?.read(query, Instant::now() + timeout).await.map(with_blob)
+            recipient(node, &forward)?.read(query, Instant::now() + forward.timeout).await.map(with_blob)
         }
+    }
+}
+
+/// A sole voter who is behind the sender's membership is the founder's old copy, and must not answer for the group.
+fn recipient(node: &Node, forward: &Forward) -> Result<Arc<Replica>, Refusal> {
+    let replica = node.replica(forward.group)?;
+    let own = replica.log.standing().1;
+    if is_alone(&own, replica.id) && *own.log_id() < forward.membership {
+        Err(Refusal::Unavailable)
+    } else {
+        Ok(replica)
     }
 }

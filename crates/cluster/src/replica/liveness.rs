@@ -12,8 +12,9 @@ use openraft::{LogIdOptionExt, ServerState};
 
 use super::Replica;
 use crate::NodeId;
+use crate::disk::files::damage;
 use crate::message::{Claim, Echo, Refusal};
-use crate::raft::{LogId, Raft, ReplicaId, Vote, is_quorum, is_voter, members, term_of};
+use crate::raft::{LogId, Raft, ReplicaId, Vote, is_alone, is_quorum, members, term_of};
 
 /// A follower that has heard its leader within this many ticks backs no other candidate.
 const LOYAL_TICKS: u32 = 4;
@@ -131,20 +132,28 @@ impl Replica {
     /// Starts the clock for the first election. A sole voter has nobody to wait for.
     pub(super) fn begin_following(&self, raft: &Raft) {
         *self.liveness.lock() = Liveness { heard_term: self.term(), ..Liveness::default() };
-        let membership = self.log.standing().1;
-        if is_voter(membership.membership(), self.id)
-            && is_quorum(membership.membership(), |id| *id == self.id)
-        {
+        if is_alone(&self.log.standing().1, self.id) {
             prod(raft.trigger().elect(false));
         }
     }
 
-    pub(super) fn heard_leader(&self, vote: &Vote) {
-        if vote.leader_id.term >= self.term() {
-            let mut liveness = self.liveness.lock();
-            liveness.leader = Some(vote.leader_id.voted_for.node);
+    /// Notes a message from a leader, and returns Raft if it may have that message.
+    pub(super) fn hear_leader(&self, vote: &Vote) -> Result<&Raft, Refusal> {
+        let leader = vote.leader_id.voted_for.node;
+        let (raft, term) = (self.running(leader)?, self.term());
+        let mut liveness = self.liveness.lock();
+        if liveness.reign.is_some() && is_alone(&self.log.standing().1, self.id) {
+            self.applier
+                .setting
+                .alarm
+                .raise(&damage("it is the founder's old copy, and the group has since grown"));
+            return Err(Refusal::Unavailable);
+        }
+        if vote.leader_id.term >= term {
+            liveness.leader = Some(leader);
             (liveness.silent_ticks, liveness.wait_until, liveness.heard_term) = (0, 0, vote.leader_id.term);
         }
+        Ok(raft)
     }
 
     /// Gives a candidate that this replica voted for the time to win.
@@ -195,8 +204,7 @@ impl Replica {
     }
 
     pub fn answer_claim(&self, claim: &Claim, healthy: bool) -> Result<Echo, Refusal> {
-        self.running(claim.vote.leader_id.voted_for.node)?;
-        self.heard_leader(&claim.vote);
+        self.hear_leader(&claim.vote)?;
         let follows = self.log.position().vote == Some(claim.vote);
         Ok(Echo { follows, fit: healthy && !self.is_recovering(), applied: self.applier.applied().index() })
     }

@@ -90,7 +90,8 @@ impl Leader<'_> {
 
     fn heir(&self, view: &View) -> Option<ReplicaId> {
         let is_ready = |one: &&Follower| {
-            view.voters.contains(&one.id) && one.fit_echoes > 0 && one.applied >= self.recent.index()
+            let has_caught_up = one.matched >= self.recent && one.applied >= self.recent.index();
+            view.voters.contains(&one.id) && one.fit_echoes > 0 && has_caught_up
         };
         let mut ready = view.followers.iter().filter(is_ready).filter(|_| self.recent.is_some());
         let must_go = !self.node.disk.healthy() || !view.voters.contains(&self.replica.id);

@@ -29,7 +29,8 @@ use crate::disk::{Alarm, Fault};
 use crate::log::{Continuity, Log, RaftLog, Store};
 use crate::message::{self, Request, Roster, Standing};
 use crate::node::Node;
-use crate::raft::{self, Raft, ReplicaId, Types, Vote, is_quorum, is_voter, members};
+use crate::raft::{self, Raft, ReplicaId, Types, Vote, is_alone, is_voter, members, term_of};
+use crate::rescue::TERM_LEAP;
 use crate::{GroupId, NodeId, ReplicaStatus, Timing};
 
 /// Proposals that a leader has taken and not yet answered. Past this, new ones wait.
@@ -49,7 +50,7 @@ pub struct Replica {
     raft: OnceLock<Raft>,
     phase: Mutex<Phase>,
     vote_at_start: Option<Vote>,
-    /// The nodes that sent Raft messages before this replica could take them.
+    /// The nodes that called before Raft ran.
     callers: Mutex<BTreeSet<NodeId>>,
     liveness: Mutex<Liveness>,
     admission: Semaphore,
@@ -95,7 +96,7 @@ impl Replica {
             _ if stored.effective().log_id().is_none() => {
                 return Err(damage("it holds nothing, and has no mark"));
             }
-            Continuity::Broken if is_quorum(stored.effective().membership(), |voter| *voter == id) => {
+            Continuity::Broken if is_alone(stored.effective(), id) => {
                 return Err(damage("it is a sole voter, and has lost entries that it had synced"));
             }
             _ => log.write(Store::remove_mark).await.map(|()| Phase::Inquiring)?,
@@ -169,13 +170,19 @@ impl Replica {
     async fn wait_for_removal(&self, node: &Node) {
         loop {
             tokio::time::sleep(ORPHAN_TICKS * self.timing.tick).await;
+            if self.silent_ticks() < ORPHAN_TICKS {
+                continue;
+            }
             let wanted = node.directory().wanted(self.group).to_vec();
-            if self.silent_ticks() >= ORPHAN_TICKS && !wanted.contains(&node.id) {
-                for other in wanted {
-                    let answer = message::call::<Standing>(&node.net, other, &Request::Ask(self.group)).await;
-                    if answer.is_ok_and(|standing| self.is_removed_by(&standing.roster)) {
-                        return;
-                    }
+            if wanted.contains(&node.id) {
+                node.seek_directory();
+                continue;
+            }
+            let ask = Request::Ask { group: self.group, asker: node.id };
+            for other in wanted {
+                let answer = message::call::<Standing>(&node.net, other, &ask).await;
+                if answer.is_ok_and(|standing| self.is_removed_by(&standing.roster)) {
+                    return;
                 }
             }
         }
@@ -184,8 +191,12 @@ impl Replica {
     /// Whether the group went on without this replica. A replica is promoted only once it holds the entry that
     /// added it, so an old roster can condemn a learner at worst.
     pub fn is_removed_by(&self, roster: &Roster) -> bool {
-        let is_newer = roster.at.is_some() && roster.at >= *self.log.standing().1.log_id();
-        is_newer && !roster.members.contains(&self.id) && self.leader().is_none()
+        let own = self.log.standing().1;
+        let Some(at) = roster.at.filter(|at| Some(*at) >= *own.log_id()) else { return false };
+        // A lone voter outranks a grown group only by the operator's order. Otherwise it is the founder's old copy.
+        let is_forced = term_of(&at) >= self.term() + TERM_LEAP / 2;
+        let is_credible = roster.voters > 1 || own.voter_ids().count() <= 1 || is_forced;
+        is_credible && !roster.members.contains(&self.id) && self.leader().is_none()
     }
 
     /// Hands over the lead, if this replica has it and another can take it.
@@ -227,10 +238,15 @@ impl Replica {
 
     fn roster(&self) -> Roster {
         let progress = self.applier.progress.lock();
-        Roster { at: progress.applied, members: members(progress.membership.membership()).collect() }
+        let membership = progress.membership.membership();
+        Roster {
+            at: progress.applied,
+            members: members(membership).collect(),
+            voters: membership.voter_ids().count(),
+        }
     }
 
-    pub fn standing(&self) -> Standing {
+    fn standing(&self) -> Standing {
         let (position, membership) = self.log.standing();
         let leads = |vote: Vote| vote.committed && vote.leader_id.voted_for == self.id;
         let has_led = position.vote != self.vote_at_start && position.vote.is_some_and(leads);

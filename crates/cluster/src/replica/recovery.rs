@@ -4,8 +4,9 @@
 //! their term and log position, in two rounds. It adopts that term and never votes in it. Until its own synced log
 //! reaches that position it acknowledges entries, but backs no candidate who is behind it, and never stands.
 //!
-//! Each round alone can miss an entry that was committed on an earlier life's acknowledgement: the first, because
-//! a follower may get the entry after answering; the second, because its holder may crash before syncing it.
+//! Both rounds count. Whatever an earlier life acknowledged, it told a leader. If that leader still leads when it
+//! answers the first round, its position covers the acknowledgement. If not, it has made its last commit, and the
+//! second round reaches the rest of that commit's quorum. `tests/recovery_model` checks these rules.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -18,7 +19,7 @@ use crate::NodeId;
 use crate::log::Store;
 use crate::message::{self, Refusal, Request, Standing};
 use crate::node::Node;
-use crate::raft::{LogId, ReplicaId, StoredMembership, is_quorum, members};
+use crate::raft::{LogId, ReplicaId, StoredMembership, is_alone, is_quorum, members};
 
 /// A replica that is catching up asks afresh when it has heard no leader for this long.
 const LEADERLESS_TICKS: u32 = 15;
@@ -42,6 +43,7 @@ type Round = BTreeMap<NodeId, Option<Standing>>;
 /// Runs before Raft starts.
 pub async fn begin(node: &Node, replica: &Replica) -> io::Result<()> {
     tracing::info!(group = %replica.group, "no mark vouches for this disk: asking the other members");
+    node.seek_directory();
     if is_alone(&replica.log.standing().1, replica.id) {
         tokio::time::sleep(LISTEN_TICKS * replica.timing.tick).await;
     }
@@ -123,7 +125,7 @@ async fn inquire(node: &Node, replica: &Replica) -> Learnt {
 
 async fn ask(node: &Node, replica: &Replica, nodes: impl Iterator<Item = NodeId>) -> Round {
     let nodes: BTreeSet<NodeId> = nodes.filter(|other| *other != node.id).collect();
-    let request = &Request::Ask(replica.group);
+    let request = &Request::Ask { group: replica.group, asker: node.id };
     let answers = nodes.into_iter().map(|other| async move {
         match message::call(&node.net, other, request).await {
             Ok(standing) => Some((other, Some(standing))),
@@ -149,11 +151,12 @@ fn conclude<'a>(answers: impl Iterator<Item = &'a Standing> + Clone) -> Learnt {
     }
 }
 
-fn is_alone(membership: &StoredMembership, me: ReplicaId) -> bool {
-    is_quorum(membership.membership(), |id| *id == me)
-}
-
 impl Replica {
+    pub fn answer_inquiry(&self, asker: NodeId) -> Standing {
+        _ = self.running(asker);
+        self.standing()
+    }
+
     pub fn is_recovering(&self) -> bool {
         !matches!(*self.phase.lock(), Phase::Recovered)
     }

@@ -85,9 +85,16 @@ impl Replica {
         let sender = |vote: &Vote| vote.leader_id.voted_for.node;
         match message {
             RaftMessage::Append(append) => {
-                let raft = self.running(sender(&append.vote))?;
-                self.heard_leader(&append.vote);
+                let raft = self.hear_leader(&append.vote)?;
+                let has_entries = !blobs.is_empty();
                 let result = raft.append_entries(append.join(blobs)?).await.map_err(stopped)?;
+                if has_entries
+                    && result.is_ok()
+                    && let Ok(mut incoming) = self.incoming.try_lock()
+                {
+                    // The log is enough again, so a snapshot that an earlier leader began will never be finished.
+                    *incoming = None;
+                }
                 Ok(reply::<StreamAppendResult<Types>>(Ok(result.map_err(Into::into))))
             }
             RaftMessage::PreVote(request) => {

@@ -8,9 +8,7 @@ fn heads_and_checkpoints_are_never_on_disk_in_the_clear() {
     rig.propose(1, "hold");
     rig.try_propose(1, "a-planted-secret", b"a-planted-body".into(), PATIENCE).unwrap();
     let index = rig.propose(1, "checkpoint");
-    until("all take a checkpoint", || {
-        (1..=3).all(|node| rig.group_dir(node).join(format!("checkpoints/{index}")).exists())
-    });
+    (1..=3).for_each(|node| rig.await_checkpoint(node, index));
     let files: Vec<_> = files_under(rig.root.path()).iter().flat_map(std::fs::read).collect();
     let copies =
         |text: &[u8]| files.iter().filter(|bytes| bytes.windows(text.len()).any(|it| it == text)).count();

@@ -1,6 +1,6 @@
 //! Founding, growing, routing, failover and restart.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use crate::rig::*;
 
@@ -141,4 +141,32 @@ fn a_group_moves_to_other_nodes_and_is_retired() {
     rig.directory.retired.insert(GROUP);
     rig.publish();
     until("all replicas are gone", || (3..=5).all(|node| !rig.group_dir(node).exists()));
+}
+
+#[test]
+#[ignore = "a measurement at the default timing: run it with --nocapture"]
+fn failover_after_each_kind_of_fault() {
+    for fault in ["kill", "pause", "cut", "shutdown"] {
+        let mut times: Vec<_> = (0..5).map(|_| time_failover(fault)).collect();
+        times.sort();
+        println!("{fault}: {times:.0?} until the next commit");
+    }
+}
+
+fn time_failover(fault: &str) -> Duration {
+    let mut rig = Rig::grown(3, Timing::default());
+    std::thread::sleep(Timing::default().tick.mul_f64(2.0 + rand::random::<f64>()));
+    rig.propose(2, "before");
+    let started = Instant::now();
+    let _paused = (fault == "pause").then(|| rig.pause(1));
+    match fault {
+        "kill" => rig.kill(1),
+        "cut" => rig.cut(&[(1, 2), (1, 3)]),
+        "shutdown" => rig.stop(1),
+        _ => {}
+    }
+    until("an entry commits", || rig.try_propose(2, "after", Vec::new(), Duration::from_millis(50)).is_ok());
+    let elapsed = started.elapsed();
+    assert!(rig.read(3).starts_with("before after"));
+    elapsed
 }

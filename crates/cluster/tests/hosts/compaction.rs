@@ -21,7 +21,7 @@ fn needed_entries_stay_and_the_rest_leave_the_disk_after_traffic_stops() {
     let held = rig.try_propose(1, "hold", b"queued body".into(), PATIENCE).unwrap();
     for _ in 0..3 {
         let index = rig.propose(1, "checkpoint");
-        until("a checkpoint is taken", || rig.group_dir(2).join(format!("checkpoints/{index}")).exists());
+        rig.await_checkpoint(2, index);
     }
     (1..=3).for_each(|node| assert_eq!(rig.entry(node, held).unwrap().unwrap().body, "queued body"));
     rig.propose(1, "release");
@@ -57,7 +57,7 @@ fn checkpoints_are_thinned_during_a_backlog() {
     let (held, checkpoints) = (rig.propose(1, "hold"), rig.group_dir(1).join("checkpoints"));
     for _ in 0..40 {
         let index = rig.propose(1, "checkpoint");
-        until("a checkpoint is taken", || checkpoints.join(index.to_string()).exists());
+        rig.await_checkpoint(1, index);
     }
     until("few are kept", || std::fs::read_dir(&checkpoints).unwrap().count() <= 32);
     rig.kill(1);

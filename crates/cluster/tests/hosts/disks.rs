@@ -1,11 +1,12 @@
-//! Disks that come back empty, damaged or torn.
+//! Disks that come back empty, damaged or torn, and disks that fail or hang.
 
 use std::fs;
+use std::time::Duration;
 
 use crate::rig::*;
 
-fn identity_file(rig: &Rig, node: u32) -> Vec<u8> {
-    fs::read(rig.configs[&node].mark_dir.join(format!("group-{GROUP}.mark"))).unwrap()[..10].to_vec()
+fn identity_of(rig: &Rig, node: u32) -> Vec<u8> {
+    fs::read(rig.mark_path(node)).unwrap()[..10].to_vec()
 }
 
 /// Shows that `node` is a working voter: the group commits with it and one other.
@@ -22,11 +23,11 @@ fn a_torn_tail_is_cut_off_and_the_replica_keeps_its_identity() {
     rig.propose(1, "kept");
     rig.await_state(3, "kept");
     rig.kill(3);
-    let (identity, path) = (identity_file(&rig, 3), rig.segments(3).pop().unwrap());
+    let (identity, path) = (identity_of(&rig, 3), rig.segments(3).pop().unwrap());
     fs::write(&path, [fs::read(&path).unwrap(), vec![0xab; 5000]].concat()).unwrap();
     rig.start(3);
     assert_votes(&mut rig, 3, "kept");
-    assert_eq!(identity_file(&rig, 3), identity);
+    assert_eq!(identity_of(&rig, 3), identity);
 }
 
 #[test]
@@ -37,11 +38,11 @@ fn damage_to_a_synced_entry_has_the_replica_rebuilt_under_a_new_identity() {
         rig.await_state(3, heads);
     }
     rig.kill(3);
-    let (identity, path) = (identity_file(&rig, 3), rig.segments(3).pop().unwrap());
+    let (identity, path) = (identity_of(&rig, 3), rig.segments(3).pop().unwrap());
     flip_byte(&path, fs::metadata(&path).unwrap().len() as usize - 2 * 4096 + 45);
     rig.start(3);
     assert_votes(&mut rig, 3, "one two three");
-    assert_ne!(identity_file(&rig, 3), identity);
+    assert_ne!(identity_of(&rig, 3), identity);
 }
 
 #[test]
@@ -49,9 +50,120 @@ fn an_empty_disk_is_filled_under_a_new_identity() {
     let mut rig = Rig::grown(3, timing());
     rig.propose(1, "kept");
     rig.kill(1);
-    let identity = identity_file(&rig, 1);
+    let identity = identity_of(&rig, 1);
     fs::remove_dir_all(&rig.configs[&1].data_dir).unwrap();
     rig.start(1);
     assert_votes(&mut rig, 1, "kept");
-    assert_ne!(identity_file(&rig, 1), identity);
+    assert_ne!(identity_of(&rig, 1), identity);
+}
+
+#[test]
+fn damage_in_an_old_segment_is_found_when_it_is_read() {
+    let mut rig = Rig::grown(3, timing());
+    let held = rig.try_propose(1, "hold", b"queued body".into(), PATIENCE).unwrap();
+    let index = rig.propose(1, "checkpoint");
+    rig.await_checkpoint(3, index);
+    rig.propose(1, "last");
+    rig.await_state(3, "hold checkpoint last");
+    let (identity, path) = (identity_of(&rig, 3), rig.segments(3).remove(0));
+    flip_byte(&path, fs::read(&path).unwrap().windows(6).position(|bytes| bytes == b"queued").unwrap());
+    assert!(rig.entry(3, held).is_err());
+    until("it is rebuilt", || rig.entry(3, held).is_ok());
+    assert_eq!(rig.entry(3, held).unwrap().unwrap().body, "queued body");
+    assert_votes(&mut rig, 3, "hold checkpoint last");
+    assert_ne!(identity_of(&rig, 3), identity);
+}
+
+#[test]
+fn a_damaged_vote_or_checkpoint_has_the_replica_rebuilt() {
+    let mut rig = Rig::grown(3, timing());
+    rig.propose(1, "attach");
+    for name in ["meta", "manifest", "state", "attachment"] {
+        let index = rig.propose(1, "checkpoint");
+        rig.await_checkpoint(3, index);
+        rig.await_voters(&[1, 2, 3]);
+        rig.kill(3);
+        let identity = identity_of(&rig, 3);
+        files_under(&rig.group_dir(3))
+            .iter()
+            .filter(|path| path.ends_with(name))
+            .for_each(|path| flip_byte(path, 9));
+        rig.start(3);
+        rig.await_state(3, &rig.read(1));
+        assert_ne!(identity_of(&rig, 3), identity, "{name}");
+    }
+}
+
+#[test]
+fn damaged_files_stay_while_no_quorum_can_replace_them() {
+    let mut rig = Rig::grown(3, timing());
+    rig.propose(1, "kept");
+    (2..=3).for_each(|node| rig.kill(node));
+    flip_byte(&rig.group_dir(3).join("meta"), 9);
+    rig.start(3);
+    assert!(rig.try_propose(3, "lost", Vec::new(), A_WHILE).is_err());
+    flip_byte(&rig.group_dir(3).join("meta"), 9);
+    rig.kill(3);
+    rig.start(3);
+    assert!(rig.read(3).starts_with("kept"));
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_leaves_service_and_returns_with_the_disk() {
+    let rig = Rig::grown(3, Timing { disk_timeout: Duration::from_secs(1), ..timing() });
+    // The purge after a checkpoint writes this file, and opening a pipe that nobody reads never returns.
+    let pipe = rig.group_dir(1).join("meta.next");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    rig.propose(1, "checkpoint");
+    until("the node is out of service", || !rig.host(1).healthy());
+    until("another leads", || rig.leads(2) || rig.leads(3));
+    rig.propose(1, "during");
+    let aside = rig.root.path().join("pipe");
+    fs::rename(&pipe, &aside).unwrap();
+    fs::read(aside).unwrap();
+    rig.await_leader(1);
+    assert!(rig.host(1).healthy());
+    assert_eq!(rig.peek(1).unwrap(), "checkpoint during");
+}
+
+#[test]
+fn a_leader_whose_writes_fail_leaves_service_and_returns_as_itself() {
+    let rig = Rig::grown(3, timing());
+    let (identity, scratch) = (identity_of(&rig, 1), rig.configs[&1].data_dir.join("scratch"));
+    // With a file in this directory's place, nothing new can be made on the disk.
+    fs::remove_dir_all(&scratch).unwrap();
+    fs::write(&scratch, "").unwrap();
+    _ = rig.try_propose(2, "checkpoint", Vec::new(), A_WHILE);
+    until("the node is out of service", || !rig.host(1).healthy());
+    until("another leads", || rig.leads(2) || rig.leads(3));
+    rig.propose(1, "during");
+    assert!(!rig.host(1).healthy());
+    fs::remove_file(&scratch).unwrap();
+    fs::create_dir(&scratch).unwrap();
+    rig.await_leader(1);
+    assert_eq!(rig.peek(1).unwrap(), "checkpoint during");
+    assert_eq!(identity_of(&rig, 1), identity);
+}
+
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must have under 100 MB free"]
+fn a_leader_whose_disk_fills_leaves_service_and_returns_when_there_is_room() {
+    let Some(small) = std::env::var_os("SPLITSUM_SMALL_DISK") else { panic!("set SPLITSUM_SMALL_DISK") };
+    let (small, mut rig) = (tempfile::tempdir_in(small).unwrap(), Rig::grown(3, timing()));
+    rig.kill(1);
+    rig.back_up(1);
+    rig.configs.get_mut(&1).unwrap().data_dir = small.path().join("data");
+    rig.restore(1);
+    rig.start(1);
+    rig.await_leader(1);
+    let (identity, ballast) = (identity_of(&rig, 1), small.path().join("ballast"));
+    assert_eq!(fs::write(&ballast, vec![1; 100 << 20]).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+    _ = rig.try_propose(1, "racing", vec![1; 1 << 20], A_WHILE);
+    until("another leads", || rig.leads(2) || rig.leads(3));
+    rig.propose(1, "during");
+    assert!(!rig.host(1).healthy());
+    fs::remove_file(ballast).unwrap();
+    rig.await_leader(1);
+    assert!(rig.peek(1).unwrap().ends_with("during"));
+    assert_eq!(identity_of(&rig, 1), identity);
 }

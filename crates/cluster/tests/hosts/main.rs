@@ -5,4 +5,6 @@ mod basics;
 mod compaction;
 mod disks;
 mod machine;
+mod recovery;
 mod rig;
+mod storm;

@@ -226,6 +226,33 @@ impl Rig {
         until("all voters agree on who votes", || voters.iter().all(agrees));
     }
 
+    /// Waits for a checkpoint that covers `index`.
+    #[track_caller]
+    pub fn await_checkpoint(&self, node: u32, index: u64) {
+        let covers = |dir: fs::DirEntry| dir.file_name().to_str().unwrap().parse::<u64>().unwrap() >= index;
+        let checkpoints =
+            || fs::read_dir(self.group_dir(node).join("checkpoints")).into_iter().flatten().flatten();
+        until("a checkpoint is taken", || checkpoints().any(covers));
+    }
+
+    /// Copies a node's data directory. The node must be stopped or idle.
+    pub fn back_up(&self, node: u32) {
+        copy_dir(&self.configs[&node].data_dir, &self.root.path().join(format!("backup-{node}")));
+    }
+
+    pub fn restore(&self, node: u32) {
+        copy_dir(&self.root.path().join(format!("backup-{node}")), &self.configs[&node].data_dir);
+    }
+
+    /// What a reboot does to a stopped node.
+    pub fn clear_marks(&self, node: u32) {
+        fs::remove_dir_all(&self.configs[&node].mark_dir).unwrap();
+    }
+
+    pub fn mark_path(&self, node: u32) -> PathBuf {
+        self.configs[&node].mark_dir.join(format!("group-{GROUP}.mark"))
+    }
+
     pub fn group_dir(&self, node: u32) -> PathBuf {
         self.configs[&node].data_dir.join("groups").join(GROUP.to_string())
     }
@@ -254,6 +281,11 @@ pub fn files_under(dir: &Path) -> Vec<PathBuf> {
         paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect();
     files.sort();
     files
+}
+
+fn copy_dir(from: &Path, to: &Path) {
+    _ = fs::remove_dir_all(to);
+    assert!(std::process::Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
 }
 
 pub fn flip_byte(path: &Path, offset: usize) {

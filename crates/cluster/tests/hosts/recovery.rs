@@ -1,0 +1,233 @@
+//! Disks restored from old copies, reboots, and the operator's last resort.
+
+use std::fs;
+
+use crate::rig::*;
+
+/// Only 1 and 3 hold the committed entry "fragile". Then 3 goes back to a copy from before it.
+fn rig_with_an_old_disk() -> Rig {
+    let mut rig = Rig::grown(3, timing());
+    rig.propose(1, "early");
+    (2..=3).for_each(|node| rig.await_state(node, "early"));
+    rig.back_up(3);
+    rig.cut(&[(1, 2)]);
+    rig.propose(1, "fragile");
+    rig.kill(3);
+    rig.restore(3);
+    rig
+}
+
+#[track_caller]
+fn assert_no_quorum(rig: &Rig, node: u32) {
+    let outcome = rig.try_read(node, A_WHILE);
+    assert!(outcome.is_err(), "{outcome:?}");
+}
+
+#[track_caller]
+fn assert_heals(rig: &Rig, heads: &str) {
+    rig.cut(&[]);
+    assert_eq!(rig.read(2), heads);
+    (1..=3).for_each(|node| rig.await_state(node, heads));
+    rig.await_voters(&[1, 2, 3]);
+}
+
+#[test]
+fn an_old_disk_takes_no_part_until_every_other_member_has_answered() {
+    for rebooted in [false, true] {
+        let mut rig = rig_with_an_old_disk();
+        if rebooted {
+            rig.clear_marks(3);
+        }
+        rig.cut(&[(1, 2), (1, 3)]);
+        rig.start(3);
+        assert_no_quorum(&rig, 2);
+        assert!(rig.status(3).unwrap().recovering);
+        assert_heals(&rig, "early fragile");
+    }
+}
+
+/// Node 3 learns the position from 1, which has restarted and so sends it no entries, and then loses 1.
+#[test]
+fn an_old_disk_neither_stands_nor_backs_a_candidate_who_is_behind_what_it_learnt() {
+    let mut rig = rig_with_an_old_disk();
+    rig.kill(1);
+    rig.configs.get_mut(&1).unwrap().timing.tick = PATIENCE;
+    rig.start(1);
+    rig.start(3);
+    assert_no_quorum(&rig, 2);
+    assert!(rig.status(3).unwrap().recovering);
+    // A second crash must not turn the old disk into a trusted one.
+    rig.kill(1);
+    rig.kill(3);
+    rig.start(3);
+    assert_no_quorum(&rig, 2);
+    rig.configs.get_mut(&1).unwrap().timing = timing();
+    rig.start(1);
+    assert_heals(&rig, "early fragile");
+}
+
+#[test]
+fn an_old_disk_adopts_the_learnt_term() {
+    let mut rig = Rig::grown(3, timing());
+    rig.back_up(3);
+    let old_term = rig.status(3).unwrap().term;
+    rig.place(&[2, 1, 3]);
+    rig.await_leader(2);
+    (1..=3).for_each(|node| rig.kill(node));
+    rig.restore(3);
+    for node in 1..=2 {
+        rig.configs.get_mut(&node).unwrap().timing.tick = PATIENCE;
+        rig.start(node);
+    }
+    rig.start(3);
+    until("it adopts the term", || rig.status(3).unwrap().term > old_term);
+    assert_eq!(rig.status(3).unwrap().term, rig.status(2).unwrap().term);
+}
+
+#[test]
+fn an_empty_disk_lends_no_vote() {
+    let mut rig = rig_with_an_old_disk();
+    fs::remove_dir_all(&rig.configs[&3].data_dir).unwrap();
+    rig.cut(&[(1, 2), (1, 3)]);
+    rig.start(3);
+    rig.publish();
+    assert_no_quorum(&rig, 2);
+    assert_heals(&rig, "early fragile");
+}
+
+#[test]
+fn a_mark_lets_a_restarted_node_serve_while_another_is_down() {
+    let mut rig = Rig::grown(3, timing());
+    rig.propose(1, "before");
+    (1..=3).for_each(|node| rig.kill(node));
+    (2..=3).for_each(|node| rig.start(node));
+    assert_eq!(rig.read(2), "before");
+}
+
+#[test]
+fn a_power_cut_heals_itself_even_with_one_disk_old_or_empty() {
+    for is_empty in [false, true] {
+        let mut rig = rig_with_an_old_disk();
+        (1..=2).for_each(|node| rig.kill(node));
+        (1..=3).for_each(|node| rig.clear_marks(node));
+        if is_empty {
+            fs::remove_dir_all(&rig.configs[&3].data_dir).unwrap();
+        }
+        (1..=3).for_each(|node| rig.start(node));
+        assert_heals(&rig, "early fragile");
+        assert!((1..=3).all(|node| rig.mark_path(node).exists()));
+    }
+}
+
+/// The leader's own answer set the position, and that unreplicated entry is then lost with the leader's disk.
+#[test]
+fn a_replica_asks_afresh_when_the_position_it_learnt_is_gone() {
+    let mut rig = Rig::grown(3, timing());
+    rig.propose(1, "early");
+    (2..=3).for_each(|node| rig.await_state(node, "early"));
+    (2..=3).for_each(|node| rig.kill(node));
+    until("an entry is stranded", || {
+        let outcome = rig.try_propose(1, "stranded", Vec::new(), timing().tick);
+        if matches!(outcome, Err(Error::Refused(_))) {
+            rig.start(2);
+            rig.read(1);
+            rig.kill(2);
+        }
+        matches!(outcome, Err(Error::Unknown(_)))
+    });
+    rig.kill(1);
+    rig.configs.get_mut(&1).unwrap().timing.tick = PATIENCE;
+    rig.clear_marks(3);
+    (1..=3).for_each(|node| rig.start(node));
+    assert_no_quorum(&rig, 2);
+    rig.kill(1);
+    fs::remove_dir_all(&rig.configs[&1].data_dir).unwrap();
+    rig.configs.get_mut(&1).unwrap().timing = timing();
+    rig.start(1);
+    assert_heals(&rig, "early");
+}
+
+#[test]
+fn an_old_disk_finds_a_group_whose_other_members_have_all_changed() {
+    let mut rig = Rig::grown(5, timing());
+    rig.back_up(3);
+    rig.place(&[4, 5, 3]);
+    until("the old replicas are gone", || (1..=2).all(|node| rig.status(node).is_none()));
+    rig.propose(4, "moved");
+    rig.kill(3);
+    rig.restore(3);
+    rig.start(3);
+    rig.await_state(3, "moved");
+    rig.await_voters(&[3, 4, 5]);
+}
+
+fn rig_with_the_founders_old_copy() -> Rig {
+    let mut rig = Rig::new(3, timing());
+    rig.start(1);
+    rig.on(1, |host| async move { host.found(GROUP).await }).unwrap();
+    rig.propose(1, "early");
+    rig.back_up(1);
+    (2..=3).for_each(|node| rig.start(node));
+    rig.place(&[1, 2, 3]);
+    rig.await_voters(&[1, 2, 3]);
+    rig.propose(1, "grown");
+    rig.kill(1);
+    rig.restore(1);
+    rig
+}
+
+#[test]
+fn the_founders_old_copy_does_not_lead_alone() {
+    let mut rig = rig_with_the_founders_old_copy();
+    rig.cut(&[(1, 2), (1, 3)]);
+    rig.start(1);
+    assert_no_quorum(&rig, 1);
+    assert_heals(&rig, "early grown");
+}
+
+#[test]
+fn the_founders_old_copy_that_did_lead_alone_yields_to_the_grown_group() {
+    let mut rig = rig_with_the_founders_old_copy();
+    rig.clear_marks(1);
+    rig.cut(&[(1, 2), (1, 3), (2, 3)]);
+    rig.start(1);
+    rig.await_leader(1);
+    // It now tries to enlist the real voters, while they have no leader.
+    rig.cut(&[(2, 3)]);
+    rig.publish();
+    assert_no_quorum(&rig, 2);
+    rig.cut(&[]);
+    (1..=3).for_each(|node| rig.await_state(node, "early grown"));
+}
+
+#[test]
+fn a_dead_voter_is_replaced_when_the_directory_says_so() {
+    let mut rig = Rig::grown(4, timing());
+    rig.propose(1, "before");
+    rig.kill(1);
+    rig.place(&[4, 2, 3]);
+    rig.await_voters(&[2, 3, 4]);
+    rig.await_leader(4);
+    rig.start(1);
+    until("the old replica deletes itself", || rig.status(1).is_none());
+    rig.kill(2);
+    assert_eq!(rig.read(1), "before");
+}
+
+#[test]
+fn the_operator_can_force_a_survivor_to_carry_on_and_the_group_grows_back() {
+    let mut rig = Rig::grown(4, timing());
+    let index = rig.propose(1, "before");
+    rig.await_state(3, "before");
+    (1..=2).for_each(|node| rig.kill(node));
+    assert_no_quorum(&rig, 3);
+    assert!(cluster::force_sole_voter(&rig.configs[&3], GROUP).is_err());
+    rig.stop(3);
+    assert_eq!(cluster::force_sole_voter(&rig.configs[&3], GROUP).unwrap().last_index, index);
+    rig.start(3);
+    rig.propose(3, "forced");
+    rig.start(2);
+    rig.place(&[3, 2, 4]);
+    rig.await_voters(&[2, 3, 4]);
+    rig.await_state(2, "before forced");
+}
