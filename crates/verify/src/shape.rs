@@ -128,6 +128,15 @@ impl Shape {
         self.wires + 2
     }
 
+    /// The test point. VDAF-18 draws a weight for each of the circuit's checks before it, if there are several.
+    pub fn query_rand_len(&self) -> usize {
+        1 + match (self.draft, self.vdaf) {
+            (Draft::V18, Vdaf::Sum { max: 2.. }) => self.calls,
+            (Draft::V18, Vdaf::Histogram { .. } | Vdaf::Multihot { .. }) => 2,
+            _ => 0,
+        }
+    }
+
     /// The size of a blind, a joint randomness part or the joint seed: zero if the type has none.
     pub fn part_bytes(&self) -> usize {
         if self.joint_rand_len > 0 { self.seed_bytes } else { 0 }

@@ -5,7 +5,7 @@ use dap::{HpkeConfig, Metadata, Reason, ReportId, ReportShare, Role, Task, Time,
 use crate::{
     ConfigError, Measurement, MeasurementError,
     hpke::{self, Message, Recipient},
-    prio3::{Prio3, Shares},
+    prio3::{Claim, Prio3, Shares},
     shape::Digits,
 };
 
@@ -61,14 +61,15 @@ impl Sharder {
 
     /// Makes an encoded report of each measurement, with fresh randomness.
     pub fn reports(&self, items: &[(ReportId, Time, Measurement)]) -> Result<Vec<Vec<u8>>, MeasurementError> {
-        let measurements: Vec<_> = items.iter().map(|(id, _, measurement)| (&id.0, measurement)).collect();
-        let shares = self.prio3.shard(&measurements)?;
+        let encode =
+            |(id, _, measurement): &(_, _, Measurement)| Ok((*id, measurement.digits(&self.task.vdaf)?));
+        let shares = self.shard(&items.iter().map(encode).collect::<Result<Vec<_>, _>>()?, false);
         Ok(self.seal(items.iter().map(|&(id, time, _)| (id, time)).zip(&shares)))
     }
 
     /// Makes a report that the aggregators must reject, if the task's type has such a forgery.
     pub fn forge(&self, id: ReportId, time: Time, forgery: Forgery) -> Option<Vec<u8>> {
-        let shape = &self.prio3.shape;
+        let shape = self.prio3.shape();
         let digits = match (forgery, shape.vdaf) {
             (Forgery::OutOfRange, _) => self.invalid_digits(),
             // With every digit set, the gadget gives zero whatever the joint randomness is.
@@ -76,9 +77,7 @@ impl Sharder {
             (Forgery::FalseJointRandomness, _) => return None,
             _ => self.valid_digits(),
         };
-        let mut random = vec![0; shape.random_bytes()];
-        aws_lc_rs::rand::fill(&mut random).expect("the system has randomness");
-        let mut shares = self.prio3.craft(&digits, &id.0, &random, forgery == Forgery::FalseJointRandomness);
+        let mut shares = self.shard(&[(id, digits)], forgery == Forgery::FalseJointRandomness).remove(0);
         match forgery {
             Forgery::BrokenProof => {
                 let last = shape.measurement_len + shape.proof_len() - 1;
@@ -98,8 +97,16 @@ impl Sharder {
         Some(report)
     }
 
+    fn shard(&self, items: &[(ReportId, Vec<u8>)], false_part: bool) -> Vec<Shares> {
+        let mut random = vec![0; items.len() * self.prio3.random_len()];
+        aws_lc_rs::rand::fill(&mut random).expect("the system has randomness");
+        let claims = items.iter().zip(random.chunks(self.prio3.random_len()));
+        let claims = claims.map(|((id, digits), random)| Claim { nonce: &id.0, digits, random });
+        self.prio3.shard(&Vec::from_iter(claims), false_part)
+    }
+
     fn valid_digits(&self) -> Vec<u8> {
-        let mut digits = vec![0; self.prio3.shape.measurement_len];
+        let mut digits = vec![0; self.prio3.shape().measurement_len];
         digits[0] = u8::from(matches!(self.task.vdaf, Vdaf::Histogram { .. }));
         digits
     }

@@ -27,7 +27,7 @@ pub struct Verifier {
 impl Verifier {
     pub fn new(task: &Task, verify_key: &Secret) -> Result<Self, ConfigError> {
         let prio3 = Prio3::for_task(task)?;
-        let (found, expected) = (verify_key.expose().len(), prio3.shape.seed_bytes);
+        let (found, expected) = (verify_key.expose().len(), prio3.shape().seed_bytes);
         let cause = format!("this draft needs {expected} bytes, not {found}");
         ConfigError::unless(found == expected, "verify_key", cause)?;
         Ok(Self { prio3, verify_key: verify_key.clone(), aad_prefix: task.aad_prefix() })
@@ -35,12 +35,12 @@ impl Verifier {
 
     /// The size of a well-formed upload of one report.
     pub fn report_len(&self) -> usize {
-        self.prio3.shape.report_bytes()
+        self.prio3.shape().report_bytes()
     }
 
     /// About how many bytes one report takes in a [`Leading`] or a [`Verified`].
     pub fn work(&self) -> usize {
-        let shape = &self.prio3.shape;
+        let shape = self.prio3.shape();
         shape.output_bytes() + shape.verifier_share_bytes() + shape.part_bytes() + 32
     }
 
@@ -61,7 +61,7 @@ impl Verifier {
     }
 
     fn verify(&self, keys: &Keyring, role: Role, inits: &[Init<'_>]) -> Verified {
-        let shape = self.prio3.shape;
+        let shape = *self.prio3.shape();
         let info = shape.draft.input_share_info(role);
         let mut batch = Batch::with_capacity(&shape, inits.len());
         let run_len = (RUN_BYTES / shape.input_share_bytes(role)).max(1).next_multiple_of(MIN_RUN);
@@ -95,7 +95,7 @@ impl Verifier {
         init: &'a Init<'_>,
         opened: Result<&'a [u8], hpke::Error>,
     ) -> Result<Input<'a>, Reason> {
-        let plaintext = opened.map_err(|error| match (error, self.prio3.shape.draft) {
+        let plaintext = opened.map_err(|error| match (error, self.prio3.shape().draft) {
             (hpke::Error::UnknownKey, Draft::V09) => Reason::HpkeUnknownConfigId,
             _ => Reason::HpkeDecryptError,
         })?;

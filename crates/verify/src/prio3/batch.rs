@@ -20,6 +20,16 @@ pub struct Input<'a> {
     pub message: &'a [u8],
 }
 
+/// One measurement before it is split.
+#[derive(Clone, Copy)]
+pub struct Claim<'a> {
+    pub nonce: &'a [u8; 16],
+    /// The encoded measurement.
+    pub digits: &'a [u8],
+    /// Secret, and never used twice.
+    pub random: &'a [u8],
+}
+
 /// One measurement as a client splits it.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Shares {

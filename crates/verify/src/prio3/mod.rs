@@ -1,48 +1,61 @@
-//! Prio3 for two aggregators, from bytes to bytes, below DAP's encryption.
+//! Prio3 for two aggregators, from bytes to bytes, with one report in each vector lane.
+//!
+//! `aggregator` and `client` hold the protocol's steps. They rest on `query` and `prove`, the two sides of
+//! the proof, and on `xof`. Below those are the field (`element`) and TurboSHAKE (`sponge`).
+//!
+//! No branch or address depends on a share, a seed or the verify key, except where the specification
+//! skips a random draw that is outside the field, and where a verdict is recorded.
 
+mod aggregator;
 mod batch;
-mod craft;
-mod stock;
+mod circuit;
+mod client;
+mod element;
+mod plan;
+mod polynomial;
+mod prove;
+mod query;
+mod rows;
+mod sponge;
+#[cfg(test)]
+mod tests;
+mod xof;
 
-pub use batch::{Batch, Input, Messages, Shares};
-pub(crate) use batch::{INITIALIZE, unframe};
+pub use batch::{Batch, Claim, Input, Messages, Shares};
 use dap::{Draft, Reason, Role, Task, Vdaf};
 
-use crate::{ConfigError, Measurement, MeasurementError, shape::Shape};
-
-/// What an output of the XOF is for. The values are the specification's.
-#[derive(Clone, Copy)]
-pub(crate) enum Usage {
-    MeasurementShare = 1,
-    ProofShare = 2,
-    JointRand = 3,
-    ProveRand = 4,
-    JointSeed = 6,
-    JointPart = 7,
-}
+use self::plan::Plan;
+use crate::{
+    ConfigError,
+    field::Field,
+    lanes::{Backend, Kernel, Lanes, MAX_LANES},
+    shape::Shape,
+};
 
 /// One Prio3 type under one draft and application context.
 pub struct Prio3 {
-    pub(crate) shape: Shape,
-    context: Vec<u8>,
-    stock: Box<dyn stock::Stock>,
+    plan: Plan,
+    backend: Backend,
 }
 
 impl Prio3 {
-    pub fn new(draft: Draft, vdaf: &Vdaf, context: &[u8]) -> Result<Self, ConfigError> {
-        let shape = Shape::new(draft, vdaf)?;
-        Ok(Self { shape, context: context.into(), stock: stock::new(&shape, context) })
+    pub fn new(draft: Draft, vdaf: &Vdaf, context: &[u8], backend: Backend) -> Result<Self, ConfigError> {
+        Ok(Self { plan: Plan::new(Shape::new(draft, vdaf)?, context), backend })
     }
 
     pub(crate) fn for_task(task: &Task) -> Result<Self, ConfigError> {
         task.check().map_err(|cause| ConfigError { key: "task", cause: cause.into() })?;
-        Self::new(task.draft, &task.vdaf, &task.vdaf_context())
+        Self::new(task.draft, &task.vdaf, &task.vdaf_context(), Backend::best())
+    }
+
+    pub(crate) fn shape(&self) -> &Shape {
+        &self.plan.shape
     }
 
     /// Verifies each report as far as `role` can: the Leader starts, and the Helper decides.
     /// A report that has already failed keeps its reason.
     pub fn verify(&self, key: &[u8], role: Role, inputs: &[Result<Input<'_>, Reason>]) -> Batch {
-        let mut batch = Batch::with_capacity(&self.shape, inputs.len());
+        let mut batch = Batch::with_capacity(self.shape(), inputs.len());
         self.verify_into(key, role, inputs, &mut batch);
         batch
     }
@@ -55,66 +68,91 @@ impl Prio3 {
         inputs: &[Result<Input<'_>, Reason>],
         out: &mut Batch,
     ) {
-        assert_eq!(key.len(), self.shape.seed_bytes, "the verify key's length was checked");
-        for input in inputs {
-            let verdict =
-                input.and_then(|input| self.stock.verify(key, role, &input, out, out.verdicts.len()));
-            out.verdicts.push(verdict);
-        }
+        assert_eq!(key.len(), self.shape().seed_bytes, "the verify key's length was checked");
+        self.run(aggregator::Verify { key, role, inputs, out });
     }
 
     /// The Helper's replies for reports that it accepted. It accepts a report only if the public share
     /// states both joint randomness parts truly (R9), so the reply follows from the public share alone.
     pub fn confirmations(&self, public_shares: &[&[u8]]) -> Messages {
-        let mut replies = Messages::confirmations(&self.shape, public_shares.len());
-        if self.shape.joint_rand_len > 0 {
-            for (i, public_share) in public_shares.iter().enumerate() {
-                replies.body_mut(i).copy_from_slice(&self.joint_seed(public_share));
-            }
+        let mut out = Messages::confirmations(self.shape(), public_shares.len());
+        if self.shape().joint_rand_len > 0 {
+            self.run(aggregator::Confirm { public_shares, out: &mut out });
         }
-        replies
+        out
     }
 
-    /// Splits each measurement, with fresh randomness.
-    pub fn shard(&self, items: &[(&[u8; 16], &Measurement)]) -> Result<Vec<Shares>, MeasurementError> {
-        let shard = |&(nonce, measurement): &(_, &Measurement)| {
-            measurement.check(&self.shape.vdaf)?;
-            Ok(self.stock.shard(measurement, nonce))
-        };
-        items.iter().map(shard).collect()
+    /// Splits and proves each claim, valid or not.
+    ///
+    /// With `false_part`, the public share misstates the Helper's joint randomness part. The aggregators
+    /// then use different joint randomness, and the proof is built on the wires that they will really see.
+    pub fn shard(&self, claims: &[Claim<'_>], false_part: bool) -> Vec<Shares> {
+        let sizes = (self.shape().measurement_len, self.random_len());
+        assert!(claims.iter().all(|claim| (claim.digits.len(), claim.random.len()) == sizes));
+        let mut out = Vec::with_capacity(claims.len());
+        self.run(client::Shard { claims, false_part, out: &mut out });
+        out
     }
 
-    /// The length of the randomness that [`Self::craft`] takes.
+    /// The length of a [`Claim`]'s randomness.
     pub fn random_len(&self) -> usize {
-        self.shape.random_bytes()
+        self.shape().random_bytes()
     }
 
-    /// Expands a seed with the XOF into `len` encoded elements of this type's field.
+    /// The draft's XOF on its own: expands a seed into `len` encoded elements of this type's field.
     pub fn expand(&self, seed: &[u8], tag: &[u8], binder: &[u8], len: usize) -> Vec<u8> {
-        self.shape.field.encode(&self.stock.expand(seed, tag, binder, len))
+        assert_eq!(seed.len(), self.shape().seed_bytes, "a seed has the draft's length");
+        let mut out = Vec::new();
+        self.run(Expand { seed, tag, binder, len, out: &mut out });
+        out
     }
 
-    fn joint_seed(&self, parts: &[u8]) -> Vec<u8> {
-        self.derive_seed(&[0; 32][..self.shape.seed_bytes], Usage::JointSeed, parts)
+    fn run(&self, work: impl Work) {
+        match self.shape().field {
+            Field::F64 => self.backend.run(InField::<_, 2>(&self.plan, work)),
+            Field::F128 => self.backend.run(InField::<_, 3>(&self.plan, work)),
+        }
     }
+}
 
-    fn derive_seed(&self, seed: &[u8], usage: Usage, binder: &[u8]) -> Vec<u8> {
-        self.stock.derive_seed(seed, &self.tag(usage), binder)
+/// Work that is written once for every back end and for both fields, whose elements have `K` limbs.
+trait Work {
+    fn run<L: Lanes, const K: usize>(self, plan: &Plan);
+}
+
+struct InField<'a, W, const K: usize>(&'a Plan, W);
+
+impl<W: Work, const K: usize> Kernel for InField<'_, W, K> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) {
+        self.1.run::<L, K>(self.0);
     }
+}
 
-    /// The domain separation tag.
-    fn tag(&self, usage: Usage) -> Vec<u8> {
-        let position = match self.shape.vdaf {
-            Vdaf::Count => 0,
-            Vdaf::Sum { .. } => 1,
-            Vdaf::SumVec { .. } => 2,
-            Vdaf::Histogram { .. } => 3,
-            Vdaf::Multihot { .. } => 4,
-        };
-        let (version, algorithm) = match self.shape.draft {
-            Draft::V09 => (8, position),
-            Draft::V18 => (18, position + 1),
-        };
-        [&[version, 0, 0, 0, 0, algorithm, 0, usage as u8], &self.context[..]].concat()
+struct Expand<'a> {
+    seed: &'a [u8],
+    tag: &'a [u8],
+    binder: &'a [u8],
+    len: usize,
+    out: &'a mut Vec<u8>,
+}
+
+impl Work for Expand<'_> {
+    #[inline(always)]
+    fn run<L: Lanes, const K: usize>(self, plan: &Plan) {
+        let (mut seed, mut words, mut rows) = (Vec::new(), Vec::new(), rows::Rows::default());
+        rows::load([self.seed; MAX_LANES], &mut seed);
+        xof::expand::<L, K>(
+            &plan::prefix(plan.shape.draft, self.tag),
+            &seed,
+            self.binder,
+            &[],
+            self.len,
+            &mut words,
+        );
+        rows.store(&words);
+        self.out.extend_from_slice(rows.get(L::N - 1));
     }
 }

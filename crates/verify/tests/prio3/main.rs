@@ -1,6 +1,8 @@
 //! Prio3 and its DAP wrapping, through the crate's public interface.
 
+mod differential;
 mod limits;
 mod pair;
 mod reports;
+mod stock;
 mod vectors;

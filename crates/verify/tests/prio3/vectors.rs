@@ -6,7 +6,8 @@ use dap::{Draft, Reason, Role, Vdaf};
 use serde_json::Value;
 use splitsum_verify::{
     Measurement,
-    prio3::{Batch, Input, Prio3},
+    lanes::Backend,
+    prio3::{Batch, Claim, Input, Prio3},
     unshard,
 };
 
@@ -27,9 +28,11 @@ fn published_vectors() {
         for path in list(&folder) {
             println!("{}", path.display());
             let file: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-            match path.file_stem().unwrap().to_str().unwrap().split('_').next().unwrap() {
-                "XofTurboShake128" => check_xof(draft, &file),
-                name => check_prio3(draft, vdaf(name, &file), &file),
+            for backend in Backend::available() {
+                match path.file_stem().unwrap().to_str().unwrap().split('_').next().unwrap() {
+                    "XofTurboShake128" => check_xof(backend, draft, &file),
+                    name => check_prio3(backend, draft, vdaf(name, &file), &file),
+                }
             }
             files += 1;
         }
@@ -80,20 +83,20 @@ fn measurement(vdaf: Vdaf, value: &Value) -> Measurement {
     }
 }
 
-fn check_xof(draft: Draft, file: &Value) {
-    let prio3 = Prio3::new(draft, &Vdaf::Histogram { length: 1, chunk_length: 1 }, &[]).unwrap();
+fn check_xof(backend: Backend, draft: Draft, file: &Value) {
+    let prio3 = Prio3::new(draft, &Vdaf::Histogram { length: 1, chunk_length: 1 }, &[], backend).unwrap();
     let [seed, tag, binder] = ["seed", "dst", "binder"].map(|key| bytes(&file[key]));
     let expanded = prio3.expand(&seed, &tag, &binder, numbers(&file["length"])[0] as usize);
     assert_eq!(expanded, bytes(&file["expanded_vec_field128"]));
     assert_eq!(expanded[..seed.len()], bytes(&file["derived_seed"]));
 }
 
-fn check_prio3(draft: Draft, vdaf: Vdaf, file: &Value) {
+fn check_prio3(backend: Backend, draft: Draft, vdaf: Vdaf, file: &Value) {
     let [reports, shares_key, messages_key] = match draft {
         Draft::V09 => ["prep", "prep_shares", "prep_messages"],
         Draft::V18 => ["reports", "verifier_shares", "verifier_messages"],
     };
-    let prio3 = Prio3::new(draft, &vdaf, &file.get("ctx").map(bytes).unwrap_or_default()).unwrap();
+    let prio3 = Prio3::new(draft, &vdaf, &file.get("ctx").map(bytes).unwrap_or_default(), backend).unwrap();
     let failure = file["operations"].as_array().into_iter().flatten().find(|step| step["success"] == false);
     let (mut totals, reports) = (Vec::new(), file[reports].as_array().unwrap());
     assert!(!reports.is_empty());
@@ -123,7 +126,12 @@ fn check_prio3(draft: Draft, vdaf: Vdaf, file: &Value) {
                     assert_eq!(side.expose_output(0), bytes(&report["out_shares"][i]));
                 }
                 let digits = measurement(vdaf, &report["measurement"]).digits(&vdaf).unwrap();
-                let shares = prio3.craft(&digits, &nonce, &bytes(&report["rand"]), false);
+                let shares = prio3
+                    .shard(
+                        &[Claim { nonce: &nonce, digits: &digits, random: &bytes(&report["rand"]) }],
+                        false,
+                    )
+                    .remove(0);
                 assert_eq!((&shares.public, &shares.inputs), (public_share, &inputs));
                 totals.push(unshard(
                     &task(draft, vdaf),

@@ -1,0 +1,92 @@
+//! The constants of one Prio3 type, computed once for a task.
+
+use dap::{Draft, Vdaf};
+
+use super::element::{Limbs, limbs};
+use crate::{
+    field::Field,
+    shape::{Digits, Shape},
+};
+
+/// What an output of the XOF is for. The values are the specification's.
+#[derive(Clone, Copy)]
+pub(super) enum Usage {
+    MeasurementShare = 1,
+    ProofShare = 2,
+    JointRand = 3,
+    ProveRand = 4,
+    QueryRand = 5,
+    JointSeed = 6,
+    JointPart = 7,
+}
+
+/// Every number here is a weight: it carries the factor `R` that a product divides by.
+pub(super) struct Plan {
+    pub shape: Shape,
+    pub one: Limbs,
+    pub half: Limbs,
+    pub minus_half: Limbs,
+    /// Turns a plain number into a weight.
+    pub radix: Limbs,
+    /// `1 / points`.
+    pub inverse_points: Limbs,
+    /// The powers of the root of unity of order `2 · points`.
+    pub roots: Vec<Limbs>,
+    /// What each digit of the type's integers weighs.
+    pub digit_weights: Vec<Limbs>,
+    prefixes: [Vec<u8>; 7],
+}
+
+impl Plan {
+    pub fn new(shape: Shape, context: &[u8]) -> Self {
+        let field = shape.field;
+        let radix = field.pow(2, if field == Field::F64 { 2 * 52 } else { 3 * 52 });
+        let weight = |value| limbs(field.mul(value, radix));
+        let digits = Digits::up_to(match shape.vdaf {
+            Vdaf::Sum { max } | Vdaf::SumVec { max, .. } | Vdaf::Multihot { max_weight: max, .. } => max,
+            Vdaf::Count | Vdaf::Histogram { .. } => 1,
+        });
+        let digit_weights = (0..digits.len - 1).map(|i| 1 << i).chain([digits.last_weight.into()]);
+        Self {
+            shape,
+            one: weight(1),
+            half: weight(field.inverse_of_order(2)),
+            minus_half: weight(field.modulus() / 2),
+            radix: weight(radix),
+            inverse_points: weight(field.inverse_of_order(shape.points)),
+            roots: field.roots(2 * shape.points).into_iter().map(weight).collect(),
+            digit_weights: digit_weights.map(weight).collect(),
+            prefixes: std::array::from_fn(|i| prefix(shape.draft, &tag(&shape, i as u8 + 1, context))),
+        }
+    }
+
+    /// What the XOF absorbs before its seed.
+    pub fn prefix(&self, usage: Usage) -> &[u8] {
+        &self.prefixes[usage as usize - 1]
+    }
+}
+
+/// The domain separation tag.
+fn tag(shape: &Shape, usage: u8, context: &[u8]) -> Vec<u8> {
+    let position = match shape.vdaf {
+        Vdaf::Count => 0,
+        Vdaf::Sum { .. } => 1,
+        Vdaf::SumVec { .. } => 2,
+        Vdaf::Histogram { .. } => 3,
+        Vdaf::Multihot { .. } => 4,
+    };
+    let (version, algorithm) = match shape.draft {
+        Draft::V09 => (8, position),
+        Draft::V18 => (18, position + 1),
+    };
+    [&[version, 0, 0, 0, 0, algorithm, 0, usage], context].concat()
+}
+
+/// Frames a tag as the draft's XOF does. VDAF-18 also states the length of the seed that follows.
+pub(super) fn prefix(draft: Draft, tag: &[u8]) -> Vec<u8> {
+    let len = u8::try_from(tag.len()).expect("DAP's context is short");
+    match draft {
+        Draft::V09 => [&[len], tag].concat(),
+        Draft::V18 => [&[len, 0], tag, &[32]].concat(),
+    }
+}
