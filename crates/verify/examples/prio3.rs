@@ -2,8 +2,6 @@
 //!
 //! `cargo run --release -p splitsum-verify --example prio3 [FILTER]`
 
-use std::{hint::black_box, time::Instant};
-
 use dap::{Draft, Role, Vdaf};
 use rand::Rng;
 use splitsum_verify::{
@@ -15,6 +13,9 @@ use splitsum_verify::{
 
 #[path = "../tests/prio3/stock.rs"]
 mod stock;
+mod timing;
+
+use timing::time;
 
 fn main() {
     let filter = std::env::args().nth(1).unwrap_or_default();
@@ -104,18 +105,6 @@ fn row(draft: Draft, vdaf: Vdaf, measurement: &Measurement) -> Vec<String> {
         cells.push(cell(verifying, time(count, || prio3.shard(&claims[..count], false))));
     }
     cells
-}
-
-/// The median µs a report, over at least five calls and 40 ms.
-fn time<T>(reports: usize, mut call: impl FnMut() -> T) -> f64 {
-    let (began, mut times) = (Instant::now(), Vec::new());
-    while times.len() < 5 || began.elapsed().as_millis() < 40 {
-        let start = Instant::now();
-        black_box(call());
-        times.push(start.elapsed());
-    }
-    times.sort();
-    times[times.len() / 2].as_secs_f64() * 1e6 / reports as f64
 }
 
 fn cell([leader, helper]: [f64; 2], client: f64) -> String {

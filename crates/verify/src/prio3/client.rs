@@ -77,7 +77,7 @@ impl<'a, L: Lanes, const K: usize> Group<'a, L, K> {
         }
 
         let digits = rows::of(claims, |claim| claim.digits);
-        for i in 0..shape.measurement_len {
+        for (i, _) in digits[0].iter().enumerate() {
             self.measurement.push(L::from_fn(|lane| digits[lane][i].into()));
             self.measurement.resize((i + 1) * Element::<L, K>::WORDS, L::zero());
         }

@@ -1,6 +1,6 @@
 //! Moves between each report's bytes and vectors of words that hold one report a lane.
 
-use crate::lanes::{Lanes, MAX_LANES};
+use crate::lanes::{Lanes, MAX_LANES, outline};
 
 /// Each lane's bytes. A lane with no report of its own repeats the group's first.
 #[inline(always)]
@@ -11,20 +11,17 @@ pub(super) fn of<'a, T>(group: &'a [T], bytes: impl Fn(&'a T) -> &'a [u8]) -> [&
 /// Replaces `words` with the rows, which have one length, a multiple of eight.
 #[inline(always)]
 pub(super) fn load<L: Lanes>(rows: [&[u8]; MAX_LANES], words: &mut Vec<L>) {
-    L::outline(
-        #[inline(always)]
-        || {
-            let len = rows[0].len();
-            words.clear();
-            words.reserve(len / 8);
-            for block in 0..len / 64 {
-                words.extend_from_slice(&L::load_rows(|lane| &rows[lane].as_chunks().0[block]));
-            }
-            for word in words.len()..len / 8 {
-                words.push(L::from_fn(|lane| u64::from_le_bytes(rows[lane].as_chunks().0[word])));
-            }
-        },
-    );
+    outline!(L, {
+        let len = rows[0].len();
+        words.clear();
+        words.reserve(len / 8);
+        for block in 0..len / 64 {
+            words.extend_from_slice(&L::load_rows(|lane| &rows[lane].as_chunks().0[block]));
+        }
+        for word in words.len()..len / 8 {
+            words.push(L::from_fn(|lane| u64::from_le_bytes(rows[lane].as_chunks().0[word])));
+        }
+    });
 }
 
 /// A buffer for turning words back into each lane's bytes.
@@ -37,21 +34,18 @@ pub(super) struct Rows {
 impl Rows {
     #[inline(always)]
     pub fn store<L: Lanes>(&mut self, words: &[L]) {
-        L::outline(
-            #[inline(always)]
-            || {
-                let stride = words.len().div_ceil(8);
-                self.len = 8 * words.len();
-                self.blocks.resize(self.blocks.len().max(L::N * stride), [0; 64]);
-                let (whole, rest) = words.as_chunks();
-                let mut last = [L::zero(); 8];
-                last[..rest.len()].copy_from_slice(rest);
-                for block in 0..stride {
-                    let words = *whole.get(block).unwrap_or(&last);
-                    L::store_rows(words, |lane, bytes| self.blocks[lane * stride + block] = bytes);
-                }
-            },
-        );
+        outline!(L, {
+            let stride = words.len().div_ceil(8);
+            self.len = 8 * words.len();
+            self.blocks.resize(self.blocks.len().max(L::N * stride), [0; 64]);
+            let (whole, rest) = words.as_chunks();
+            let mut last = [L::zero(); 8];
+            last[..rest.len()].copy_from_slice(rest);
+            for block in 0..stride {
+                let words = *whole.get(block).unwrap_or(&last);
+                L::store_rows(words, |lane, bytes| self.blocks[lane * stride + block] = bytes);
+            }
+        });
     }
 
     pub fn get(&self, lane: usize) -> &[u8] {

@@ -1,6 +1,6 @@
 //! TurboSHAKE128 (RFC 9861) in vector lanes. All lanes absorb and squeeze the same number of bytes.
 
-use crate::lanes::Lanes;
+use crate::lanes::{Lanes, outline};
 
 const RATE_WORDS: usize = 21;
 
@@ -122,24 +122,21 @@ macro_rules! five {
 /// Keccak-p[1600, 12].
 #[inline(always)]
 fn permute<L: Lanes>(state: &mut [L; 25]) {
-    L::outline(
-        #[inline(always)]
-        || {
-            let mut a = *state;
-            for constant in ROUND_CONSTANTS {
-                let (mut parity, mut turned, mut b) = ([L::zero(); 5], [L::zero(); 5], a);
-                five!(x => parity[x] = a[x].xor3(a[x + 5], a[x + 10]).xor3(a[x + 15], a[x + 20]));
-                five!(x => turned[x] = parity[(x + 1) % 5].rotate_left(1));
-                five!(y => five!(x => {
-                    let word = a[x + 5 * y].xor3(parity[(x + 4) % 5], turned[x]);
-                    b[y + 5 * ((2 * x + 3 * y) % 5)] = word.rotate_left(ROTATIONS[x + 5 * y]);
-                }));
-                five!(y => five!(x => {
-                    a[x + 5 * y] = b[x + 5 * y].chi(b[(x + 1) % 5 + 5 * y], b[(x + 2) % 5 + 5 * y]);
-                }));
-                a[0] = a[0] ^ L::splat(constant);
-            }
-            *state = a;
-        },
-    );
+    outline!(L, {
+        let mut a = *state;
+        for constant in ROUND_CONSTANTS {
+            let (mut parity, mut turned, mut b) = ([L::zero(); 5], [L::zero(); 5], a);
+            five!(x => parity[x] = a[x].xor3(a[x + 5], a[x + 10]).xor3(a[x + 15], a[x + 20]));
+            five!(x => turned[x] = parity[(x + 1) % 5].rotate_left(1));
+            five!(y => five!(x => {
+                let word = a[x + 5 * y].xor3(parity[(x + 4) % 5], turned[x]);
+                b[y + 5 * ((2 * x + 3 * y) % 5)] = word.rotate_left(ROTATIONS[x + 5 * y]);
+            }));
+            five!(y => five!(x => {
+                a[x + 5 * y] = b[x + 5 * y].chi(b[(x + 1) % 5 + 5 * y], b[(x + 2) % 5 + 5 * y]);
+            }));
+            a[0] = a[0] ^ L::splat(constant);
+        }
+        *state = a;
+    });
 }

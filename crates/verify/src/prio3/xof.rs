@@ -7,7 +7,7 @@ use super::{
     plan::{Plan, Usage},
     sponge::{Absorbing, Squeezing},
 };
-use crate::lanes::{Lanes, MAX_LANES};
+use crate::lanes::{Lanes, MAX_LANES, outline};
 
 /// Prio3 can repeat its proof, and binds the count into its randomness. DAP's types have one.
 const PROOFS: u8 = 1;
@@ -64,14 +64,11 @@ fn aggregator_id(role: Role) -> u8 {
 /// Derives a seed as long as `seed`. The binder is `label`, then `data`.
 #[inline(always)]
 fn derive<L: Lanes>(prefix: &[u8], seed: &[L], label: &[u8], data: [&[L]; 2], out: &mut Vec<L>) {
-    L::outline(
-        #[inline(always)]
-        || {
-            let mut sponge = Absorbing::new();
-            absorb(&mut sponge, prefix, seed, label, &data);
-            sponge.finish().words(seed.len(), out);
-        },
-    );
+    outline!(L, {
+        let mut sponge = Absorbing::new();
+        absorb(&mut sponge, prefix, seed, label, &data);
+        sponge.finish().words(seed.len(), out);
+    });
 }
 
 /// Derives `len` encoded elements. The binder is `label`, then `data`.
@@ -84,14 +81,11 @@ pub(super) fn expand<L: Lanes, const K: usize>(
     len: usize,
     out: &mut Vec<L>,
 ) {
-    L::outline(
-        #[inline(always)]
-        || {
-            let mut sponge = Absorbing::new();
-            absorb(&mut sponge, prefix, seed, label, &[data]);
-            sample::<L, K>(&mut sponge.finish(), len, out);
-        },
-    );
+    outline!(L, {
+        let mut sponge = Absorbing::new();
+        absorb(&mut sponge, prefix, seed, label, &[data]);
+        sample::<L, K>(&mut sponge.finish(), len, out);
+    });
 }
 
 #[inline(always)]

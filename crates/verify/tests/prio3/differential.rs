@@ -176,7 +176,7 @@ fn random_types_and_damaged_reports_match_prio() {
 }
 
 #[test]
-#[ignore = "takes about a minute"]
+#[ignore = "takes about half a minute"]
 fn many_more_random_types_and_damaged_reports_match_prio() {
     fuzz(600..20_000);
 }
@@ -206,7 +206,40 @@ fn long_vectors_and_lopsided_chunks_match_prio() {
     }
 }
 
-/// `prio` would take hours over these, so they are only checked to be accepted.
+#[test]
+fn a_seed_whose_stream_leaves_the_field_matches_prio_in_every_lane() {
+    let rng = &mut StdRng::seed_from_u64(4);
+    let rig = Rig::new(Draft::V18, Vdaf::Sum { max: 1 << 63 }, &[]);
+    // Found by search: draw 36 of this Helper's measurement share is outside Field64.
+    let seed = [&13_082_796_u64.to_le_bytes()[..], &[0; 24]].concat();
+    let in_field128 =
+        Prio3::new(Draft::V18, &Vdaf::Histogram { length: 1, chunk_length: 1 }, &[], Backend::best());
+    let stream = in_field128.unwrap().expand(&seed, &[18, 0, 0, 0, 0, 2, 0, 1], &[1], 19);
+    assert_eq!(stream[36 * 8 + 4..][..4], [0xff; 4]);
+    for lane in 0..9 {
+        let mut sources: Vec<_> = (0..9).map(|_| rig.source(rng)).collect();
+        sources[lane].2[..32].copy_from_slice(&seed);
+        rig.accept(&sources);
+    }
+}
+
+#[test]
+fn every_back_end_rejects_false_joint_randomness() {
+    let rng = &mut StdRng::seed_from_u64(5);
+    for draft in Draft::ALL {
+        let rig = Rig::new(draft, Vdaf::SumVec { length: 8, max: 255, chunk_length: 10 }, &[]);
+        for prio3 in &rig.backends {
+            let (nonce, _, random) = rig.source(rng);
+            let shares = prio3.shard(&[Claim { nonce: &nonce, digits: &[1; 64], random: &random }], true);
+            let sources = [(nonce, vec![], random)];
+            let message = rig.verify(Role::Leader, &sources, &shares, &[]).verifier_shares.get(0).into();
+            let helper = rig.verify(Role::Helper, &sources, &shares, &[message]);
+            assert_eq!(helper.verdicts, [Err(Reason::VdafVerifyError)]);
+        }
+    }
+}
+
+/// The first of these has more points than `prio` handles in reasonable time, so only totals are checked.
 #[test]
 #[ignore = "takes some seconds and some hundred megabytes"]
 fn the_largest_proofs_verify() {

@@ -100,8 +100,8 @@ impl Pair {
         }
     }
 
-    /// Valid reports, and their true totals.
-    pub fn reports(&self, count: usize, rng: &mut impl Rng) -> (Vec<Vec<u8>>, Vec<u128>) {
+    /// Valid measurements, and their true totals.
+    pub fn items(&self, count: usize, rng: &mut impl Rng) -> (Vec<(ReportId, Time, Measurement)>, Vec<u128>) {
         let (items, adds): (Vec<_>, Vec<_>) = (0..count)
             .map(|_| {
                 let (measurement, adds) = measurement(self.task.vdaf, rng);
@@ -109,6 +109,11 @@ impl Pair {
             })
             .unzip();
         let totals = (0..adds[0].len()).map(|i| adds.iter().map(|adds| adds[i]).sum()).collect();
+        (items, totals)
+    }
+
+    pub fn reports(&self, count: usize, rng: &mut impl Rng) -> (Vec<Vec<u8>>, Vec<u128>) {
+        let (items, totals) = self.items(count, rng);
         (self.sharder.reports(&items).unwrap(), totals)
     }
 
