@@ -15,6 +15,9 @@ use crate::{
     stock::{self, Accepted, Stock},
 };
 
+const P64: u128 = 0xffff_ffff_0000_0001;
+const P128: u128 = 0xffff_ffff_ffff_ffe4_0000_0000_0000_0001;
+
 /// How many reports ended with each role and verdict.
 type Outcomes = BTreeMap<(Role, Result<(), Reason>), usize>;
 
@@ -62,7 +65,7 @@ impl Rig {
         let inputs: Vec<_> = (0..sources.len()).map(|i| Ok(input(i))).collect();
         let mut batches: Vec<_> =
             self.backends.iter().map(|prio3| prio3.verify(&self.key, role, &inputs)).collect();
-        for i in 0..sources.len() {
+        for (i, Shares { public, .. }) in shares.iter().enumerate() {
             let expected = self.stock.verify(&self.key, role, &input(i));
             for (batch, prio3) in batches.iter().zip(&self.backends) {
                 let found = batch.verdicts[i].map(|()| Accepted {
@@ -72,7 +75,7 @@ impl Rig {
                 });
                 assert_eq!(found, expected, "{:?} {:?} {role} report {i}", self.draft, self.vdaf);
                 if let (Role::Helper, Ok(accepted)) = (role, &expected) {
-                    assert_eq!(prio3.confirmations(&[&shares[i].public]).body(0), accepted.joint_seed);
+                    assert_eq!(prio3.confirmations(&[public]).body(0), accepted.joint_seed);
                 }
             }
         }
@@ -122,8 +125,6 @@ fn random_bytes(len: usize, rng: &mut StdRng) -> Vec<u8> {
 
 /// Damages one input in `odds`. Field elements begin at `start`.
 fn damage(bytes: &mut Vec<u8>, start: usize, odds: u32, rng: &mut StdRng) {
-    const P64: u128 = 0xffff_ffff_0000_0001;
-    const P128: u128 = 0xffff_ffff_ffff_ffe4_0000_0000_0000_0001;
     if !rng.random_ratio(1, odds) {
         return;
     }
@@ -220,6 +221,23 @@ fn a_seed_whose_stream_leaves_the_field_matches_prio_in_every_lane() {
         let mut sources: Vec<_> = (0..9).map(|_| rig.source(rng)).collect();
         sources[lane].2[..32].copy_from_slice(&seed);
         rig.accept(&sources);
+    }
+}
+
+#[test]
+fn the_leaders_message_may_not_spell_zero_as_the_modulus() {
+    let rig = Rig::new(Draft::V18, Vdaf::Count, &[]);
+    let sources = [rig.source(&mut StdRng::seed_from_u64(6))];
+    let shares = rig.shard(&sources);
+    let honest = rig.verify(Role::Leader, &sources, &shares, &[]).verifier_shares.get(0).to_vec();
+    let own = rig.verify(Role::Helper, &sources, &shares, std::slice::from_ref(&honest)).verifier_shares;
+    let [output, a, b, gadget] =
+        [0, 1, 2, 3].map(|i| u128::from(u64::from_le_bytes(own.body(0).as_chunks().0[i])));
+    for (zero, verdict) in [(0, Ok(())), (P64, Err(Reason::VdafVerifyError))] {
+        // A verifier share with zero on both wires, which completes the Helper's.
+        let share = [P64 - output, zero, 0, (a * b + P64 - gadget) % P64].map(|x| (x as u64).to_le_bytes());
+        let message = [&honest[..5], share.as_flattened()].concat();
+        assert_eq!(rig.verify(Role::Helper, &sources, &shares, &[message]).verdicts, [verdict]);
     }
 }
 
