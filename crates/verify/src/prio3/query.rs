@@ -10,9 +10,6 @@ use super::{
 };
 use crate::lanes::Lanes;
 
-/// Wires are summed over this many calls at a time, so that a long measurement is read nearly in order.
-const CALLS_PER_BAND: usize = 16;
-
 /// One aggregator's encoded vectors.
 #[derive(Clone, Copy)]
 pub(super) struct Queried<'a, L> {
@@ -138,33 +135,23 @@ impl<'a, L: Lanes, const K: usize> Query<'a, L, K> {
         self.range.set(plan, input.joint_rand);
         let RangeWeights { starts: running, ratios } = &mut self.range;
         let weights = &self.weights[1..];
+        let minus_half = Element::splat(plan.minus_half).times(Element::small(L::splat(1)));
+        let mut halves = Products::new();
         for call in 0..shape.calls {
             running[call] = running[call].times(weights[call]);
+            halves.add(minus_half, weights[call]);
         }
-        let minus_half = Element::splat(plan.minus_half).times(Element::small(L::splat(1)));
-        for first in (0..shape.calls).step_by(CALLS_PER_BAND) {
-            let band = first..shape.calls.min(first + CALLS_PER_BAND);
-            let mut halves = Products::new();
-            for call in band.clone() {
-                halves.add(minus_half, weights[call]);
+        for (column, pair) in self.wires.chunks_exact_mut(2).enumerate() {
+            let (mut left, mut right) = (Products::new(), halves);
+            for (call, index) in (column..shape.measurement_len).step_by(shape.wires / 2).enumerate() {
+                let x = Element::read(input.measurement, index);
+                running[call] = running[call].times(ratios[call]);
+                left.add(x, running[call]);
+                right.add(x, weights[call]);
             }
-            // A wire holds its seed at first, and its sum so far after that.
-            let carried = if first == 0 { self.weights[0] } else { Element::splat(plan.one) };
-            for (column, pair) in self.wires.chunks_exact_mut(2).enumerate() {
-                let (mut left, mut right) = (Products::new(), halves);
-                for call in band.clone() {
-                    let index = call * (shape.wires / 2) + column;
-                    if index < shape.measurement_len {
-                        let x = Element::read(input.measurement, index);
-                        running[call] = running[call].times(ratios[call]);
-                        left.add(x, running[call]);
-                        right.add(x, weights[call]);
-                    }
-                }
-                left.add(pair[0], carried);
-                right.add(pair[1], carried);
-                (pair[0], pair[1]) = (left.reduce(), right.reduce());
-            }
+            left.add(pair[0], self.weights[0]);
+            right.add(pair[1], self.weights[0]);
+            (pair[0], pair[1]) = (left.reduce(), right.reduce());
         }
     }
 
