@@ -5,8 +5,8 @@
 //!
 //! `R` is at least 2^28 times the modulus `p`, and that room replaces most reductions. Sums are left
 //! unreduced, and a sum of products is reduced once, to below `2p`. That holds while the products add up
-//! to less than `2^28 p²`. The limit on a report's size keeps every sum under 2^18 terms, and the factors
-//! of a term under `2^9 p²`.
+//! to less than `2^28 p²`. The limit on a report's size keeps a sum under 2^18 terms, and each term of
+//! a long sum is under `2^7 p²`.
 
 use crate::{
     field::Field,
