@@ -30,7 +30,7 @@ With HPKE, in batches of 64 on IFMA, each aggregator takes about 4 µs and the c
   all the weights take two products each.
 - **VDAF-18's missing value.** Its proof leaves out one of the gadget polynomial's values. That the top coefficient is
   zero gives it in one weighted sum. Sum(32 bits) takes 4.9 µs in one lane, against 71 in `prio`.
-- **The checksum** uses the library's SHA-256, at 59 ns an ID: under 2% of an aggregator's cryptography.
+- **The checksum** hashes a tally's IDs together, on HPKE's SHA-256 lanes. The library took 59 ns an ID.
 
 ## Wrong guesses
 - **That long vectors need blocking for the cache.** A wire reads every `chunk_length`-th element of what may be 10 MB.

@@ -116,7 +116,7 @@ impl Sharder {
         let last = digits.len() - 1;
         match self.task.vdaf {
             Vdaf::Histogram { .. } => digits[last] += 1,
-            Vdaf::Multihot { length, max_weight, .. } if max_weight < length.into() => {
+            Vdaf::Multihot { length, max_weight, .. } if max_weight < u64::from(length) => {
                 digits[..=max_weight as usize].fill(1);
                 digits[length as usize..].fill(1);
             }

@@ -2,12 +2,13 @@
 //!
 //! Everything here is a pure function of the task, the keys and the reports' bytes.
 
-use aws_lc_rs::{constant_time::verify_slices_are_equal, digest};
+use aws_lc_rs::constant_time::verify_slices_are_equal;
 use dap::{Draft, Reason, ReportId, ReportShare, Role, Secret, Task, job::Init};
 
 use crate::{
     ConfigError, Messages, Tally,
     hpke::{self, Keyring, Sealed},
+    lanes::Backend,
     prio3::{Batch, Input, Prio3},
     shape::Shape,
 };
@@ -145,8 +146,9 @@ impl Verified {
             assert!(self.verdict(i).is_ok(), "a rejected report is never tallied");
             tally.count += 1;
             tally.add_share(self.batch.expose_output(i));
-            tally.add_checksum(digest::digest(&digest::SHA256, &self.ids[i].0).as_ref());
         }
+        let ids: Vec<_> = which.iter().map(|&i| self.ids[i].0).collect();
+        hpke::sha256_batch(Backend::best(), &ids).iter().for_each(|hash| tally.add_checksum(hash));
         tally
     }
 }
