@@ -20,7 +20,13 @@ use drill::{
     fleet::{Fleet, Plan, Summary, When},
     local::{Local, Options},
 };
-use node::setup::TaskSpec;
+use node::{
+    admin::{
+        Admin,
+        api::{Ledger, LedgerRow},
+    },
+    setup::TaskSpec,
+};
 use tokio::time::sleep;
 
 use self::{
@@ -30,7 +36,8 @@ use self::{
 };
 use super::{demo::scratch::with_clusters, fleet::Traffic, print};
 
-/// A rate is sustained if no report is ever pending for longer.
+/// A rate is sustained if no report is ever pending for longer. The gauge subtracts whole seconds, so only a
+/// lower reading proves it.
 const MAX_PENDING_SECS: f64 = 5.0;
 const SEARCH: Duration = Duration::from_secs(10);
 const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
@@ -77,7 +84,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     eprintln!("Starting 3 + 3 nodes on cores {:?}.", cores.nodes);
     let figures = with_clusters(&args.dir, &options, async |local| {
         machine::pin(&cores.fleet)?;
-        Bench { args: &args, local, cores: &cores, yardstick, http: Http::new(None)? }.run().await
+        Bench {
+            args: &args,
+            local,
+            cores: &cores,
+            yardstick,
+            http: Http::new(None)?,
+            admin: local.leader.admin()?,
+        }
+        .run()
+        .await
     });
     print::report(args.json, &figures.await?, Figures::to_string)
 }
@@ -108,6 +124,7 @@ struct Bench<'a> {
     cores: &'a Cores,
     yardstick: Duration,
     http: Http,
+    admin: Admin,
 }
 
 /// One run of the fleet, up to the end of its backlog.
@@ -151,7 +168,7 @@ impl Bench<'_> {
 
     fn plan(&self, rate: f64, duration: Duration, time: Time) -> anyhow::Result<Plan> {
         let names: Vec<_> = self.local.tasks.iter().map(|task| &task.name).collect();
-        let plan = self.args.traffic.apply(self.local.plan(&names)?);
+        let plan = self.args.traffic.apply(self.local.plan(&names)?, self.args.rate.unwrap_or(f64::INFINITY));
         Ok(Plan { rate, duration: Some(duration), when: When::At(time), ..plan })
     }
 
@@ -170,7 +187,12 @@ impl Bench<'_> {
             if self.args.rate.is_none() && progress.elapsed < duration {
                 fleet.set_rate(throttle.next_rate(&progress, backlog));
             }
-            if let Some(summary) = finished.take_if(|_| backlog.reports == 0.0) {
+            // The gauges leave out a lane that is between leaders, so the ledger has the last word.
+            if finished.is_some()
+                && backlog.reports == 0.0
+                && self.is_drained().await?
+                && let Some(summary) = finished.take()
+            {
                 let (seconds, final_throughput) = (progress.elapsed.as_secs_f64(), throttle.throughput());
                 return Ok(Load { summary, seconds, oldest_pending_secs, final_throughput });
             }
@@ -178,7 +200,20 @@ impl Bench<'_> {
         }
     }
 
-    /// Checks every task's total, and returns the longest wait for one.
+    async fn is_drained(&self) -> anyhow::Result<bool> {
+        for task in &self.local.tasks {
+            if self.ledger(&task.name).await?.iter().any(|row| row.counts.pending > 0) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn ledger(&self, task: &str) -> anyhow::Result<Vec<LedgerRow>> {
+        self.admin.call(&Ledger { task: task.into() }).await
+    }
+
+    /// Checks every task's total and rejections, and returns the longest wait for one.
     async fn collect(&self, plan: &Plan, time: Time, summary: &Summary) -> anyhow::Result<Duration> {
         ensure!(summary.accepted == summary.sent, "not every upload was accepted: {:?}", summary.failures);
         let mut longest = Duration::ZERO;
@@ -191,6 +226,9 @@ impl Bench<'_> {
             longest = longest.max(asked.elapsed());
             let batch = batch.with_context(|| format!("no result for {name}"))??;
             truth.check(&batch).with_context(|| format!("the total of {name} is wrong"))?;
+            let row = self.ledger(name).await?.into_iter().find(|row| row.start == truth.start);
+            let rejected = row.map(|row| row.counts.rejected).unwrap_or_default();
+            ensure!(rejected == truth.invalid, "{name}: {rejected:?} were rejected, not {:?}", truth.invalid);
         }
         Ok(longest)
     }
@@ -232,7 +270,7 @@ impl Bench<'_> {
             seconds: load.seconds,
             reports_per_sec: reports / load.seconds,
             reports_per_sec_per_core: reports / load.seconds / cores as f64,
-            sustained: load.oldest_pending_secs <= MAX_PENDING_SECS,
+            sustained: load.oldest_pending_secs < MAX_PENDING_SECS,
             cpu_us_per_report: per_report_us(leader.cpu_secs + helper.cpu_secs),
             leader_cpu_us_per_report: per_report_us(leader.cpu_secs),
             helper_cpu_us_per_report: per_report_us(helper.cpu_secs),
@@ -240,6 +278,7 @@ impl Bench<'_> {
             busy_share: (leader.cpu_secs + helper.cpu_secs) / load.seconds / cores as f64,
             fleet_was_the_limit: summary.is_starved(),
             yardstick_us: 1e6 * self.yardstick.as_secs_f64(),
+            uploads_per_sec: summary.accepted_per_sec,
             upload_latency: summary.latency,
             first_try_acceptance: summary.first_try_acceptance,
             oldest_pending_secs: load.oldest_pending_secs,

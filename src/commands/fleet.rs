@@ -55,20 +55,20 @@ pub struct Traffic {
     /// The share of reports that are sent twice, from 0 to 1
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
     repeated: f64,
-    /// Workers, each with a thread that makes reports and one that sends them [default: one a core, up to 16]
+    /// Threads that send [default: enough for the rate]
     #[arg(long, value_name = "N")]
     workers: Option<usize>,
 }
 
 impl Traffic {
-    pub fn apply(&self, plan: Plan) -> Plan {
+    pub fn apply(&self, plan: Plan, peak_rate: f64) -> Plan {
         Plan {
             mode: self.mode,
             connections: self.connections.unwrap_or(self.mode.default_connections()),
             bulk_size: self.bulk_size,
             invalid_share: self.invalid,
             repeat_share: self.repeated,
-            workers: self.workers.unwrap_or(plan.workers),
+            workers: self.workers.unwrap_or(self.mode.default_workers(peak_rate)),
             ..plan
         }
     }
@@ -81,7 +81,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         duration: seconds.map(|seconds| Duration::from_secs(seconds.into())),
         installs: args.installs,
         when: args.at.map_or(When::Now, When::At),
-        ..args.traffic.apply(Local::load(&args.dir)?.plan(&args.tasks)?)
+        ..args.traffic.apply(Local::load(&args.dir)?.plan(&args.tasks)?, args.rate)
     };
     let fleet = Fleet::start(plan).await?;
     let summary = tokio::select! {

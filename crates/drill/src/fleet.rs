@@ -4,8 +4,8 @@
 //! its latency counts from that time, so a slow server cannot hide a stall by slowing the fleet. Every
 //! report is fresh. An upload without an outcome is sent again, byte for byte, until it has one.
 //!
-//! The work is split between workers that share nothing on the per-report path. Each has one thread that
-//! makes reports ahead of their time (`make`), and one that sends them (`send`) over its own
+//! The work is split between workers that share nothing on the per-report path. Each has some threads
+//! that make reports ahead of their time (`make`), and one that sends them (`send`) over its own
 //! connections (`link`) and keeps its own counts (`tally`).
 
 mod link;
@@ -61,8 +61,8 @@ struct Shared {
     sharders: Vec<ArcSwap<Sharder>>,
     /// The bits of an `f64`.
     rate: AtomicU64,
-    installs_left: AtomicU64,
-    /// One for each worker.
+    /// One for each worker, here and below.
+    installs_left: Vec<AtomicU64>,
     tallies: Vec<Mutex<Tally>>,
     /// Ends the schedule.
     stop: CancellationToken,
@@ -85,24 +85,29 @@ impl Fleet {
         for client in &clients {
             sharders.push(ArcSwap::new(client.sharder().await.context("cannot get the operators' keys")?));
         }
+        let (installs, workers) = (plan.installs.unwrap_or(u64::MAX), plan.workers as u64);
         let abandon = CancellationToken::new();
         let shared = Arc::new(Shared {
             sharders,
             rate: plan.rate.to_bits().into(),
-            installs_left: plan.installs.unwrap_or(u64::MAX).into(),
+            installs_left: (0..workers)
+                .map(|i| (installs / workers + u64::from(i < installs % workers)).into())
+                .collect(),
             tallies: (0..plan.workers).map(|_| Mutex::new(Tally::new(&plan))).collect(),
             stop: abandon.child_token(),
             abandon,
             plan,
         });
 
-        let (fail, failures) = mpsc::channel(2 * shared.plan.workers);
+        let (fail, failures) = mpsc::channel(1);
         let (connecting, mut connected) = mpsc::channel(1);
         let (begin, began) = watch::channel(None);
         for worker in 0..shared.plan.workers {
             let (made, batches) = mpsc::channel(BATCHES_AHEAD);
             let start = send::Start { connecting: connecting.clone(), began: began.clone() };
-            spawn("fleet-make", &shared, &fail, move |shared| make::run(&shared, &made))?;
+            for made in std::iter::repeat_n(made, plan::cores().div_ceil(shared.plan.workers)) {
+                spawn("fleet-make", &shared, &fail, move |shared| make::run(&shared, worker, &made))?;
+            }
             spawn("fleet-send", &shared, &fail, move |shared| send::run(shared, worker, start, batches))?;
         }
         drop(connecting);

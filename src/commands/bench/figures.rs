@@ -28,6 +28,8 @@ pub struct Figures {
     pub busy_share: f64,
     pub fleet_was_the_limit: bool,
     pub yardstick_us: f64,
+    /// While the fleet ran, so without the draining.
+    pub uploads_per_sec: f64,
     pub upload_latency: Latency,
     pub first_try_acceptance: f64,
     pub oldest_pending_secs: f64,
@@ -62,9 +64,10 @@ impl fmt::Display for Figures {
             ),
         )?;
         row("yardstick", format_args!("{:.1} µs", self.yardstick_us))?;
+        row("uploads", format_args!("{:.0} a second, until the draining", self.uploads_per_sec))?;
         row("upload latency", format_args!("{}", self.upload_latency))?;
         row("first try", format_args!("{:.3}% accepted", 100.0 * self.first_try_acceptance))?;
-        row("oldest pending", format_args!("{:.1} s", self.oldest_pending_secs))?;
+        row("oldest pending", format_args!("{:.0} s", self.oldest_pending_secs))?;
         row(
             "peak memory",
             format_args!("{:.0} MB in the largest node", self.peak_memory_bytes as f64 / 1e6),

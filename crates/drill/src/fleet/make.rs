@@ -34,10 +34,10 @@ impl Upload {
 pub(super) type Visit = Vec<Upload>;
 
 /// Makes batches until the installs run out or the sender goes away.
-pub(super) fn run(shared: &Shared, made: &mpsc::Sender<Vec<Visit>>) -> anyhow::Result<()> {
+pub(super) fn run(shared: &Shared, worker: usize, made: &mpsc::Sender<Vec<Visit>>) -> anyhow::Result<()> {
     let plan = &shared.plan;
     loop {
-        let installs = take_installs(shared);
+        let installs = take_installs(shared, worker);
         if installs == 0 {
             return Ok(());
         }
@@ -61,14 +61,14 @@ pub(super) fn run(shared: &Shared, made: &mpsc::Sender<Vec<Visit>>) -> anyhow::R
 }
 
 /// A slow fleet takes small batches, so that reports stamped "now" are not made long before they are sent.
-fn take_installs(shared: &Shared) -> usize {
+fn take_installs(shared: &Shared, worker: usize) -> usize {
     let plan = &shared.plan;
     let per_worker_sec = f64::from_bits(shared.rate.load(Relaxed)) / plan.workers as f64;
     let wanted = match plan.mode {
         Mode::Bulk => plan.bulk_size,
         _ => ((per_worker_sec / 20.0) as usize).clamp(1, MAX_BATCH_INSTALLS),
     } as u64;
-    let before = shared.installs_left.update(Relaxed, Relaxed, |left| left.saturating_sub(wanted));
+    let before = shared.installs_left[worker].update(Relaxed, Relaxed, |left| left.saturating_sub(wanted));
     before.min(wanted) as usize
 }
 

@@ -34,6 +34,7 @@ pub struct Plan {
     pub timeout: Duration,
     /// How long an upload is sent again before it is left without an outcome.
     pub patience: Duration,
+    /// Threads that send. Reports are made on as many more as there are cores.
     pub workers: usize,
     pub observer: Option<Arc<dyn Observer>>,
 }
@@ -84,6 +85,17 @@ impl Mode {
             Self::Http2 | Self::Bulk => 96,
         }
     }
+
+    /// Enough for `rate` and no more, since a thread that wakes for one upload at a time costs more.
+    pub fn default_workers(self, rate: f64) -> usize {
+        let (each, most) =
+            if self == Self::NewConnection { (1500.0, cores()) } else { (10_000.0, cores().div_ceil(2)) };
+        ((rate / each).ceil() as usize).clamp(1, most)
+    }
+}
+
+pub(super) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 impl Operator {
@@ -121,7 +133,7 @@ impl Plan {
             repeat_share: 0.0,
             timeout: Duration::from_secs(10),
             patience: Duration::from_secs(120),
-            workers: std::thread::available_parallelism().map_or(1, usize::from).min(16),
+            workers: Mode::Pooled.default_workers(60_000.0),
             observer: None,
         }
     }
