@@ -110,7 +110,7 @@ fn aggregation_job_request() {
     let (report, message) = (report(&task()), encoded(message));
     let share = Report::decode_all(&task(), &report).unwrap()[0].share(Role::Helper);
     let init = Init { share, message: &message };
-    assert_eq!(written(|out| job::encode_request(Draft::V09, [init], out)), theirs);
+    assert_eq!(job::encode_request(Draft::V09, &[init]), theirs);
     assert_eq!(job::decode_request(&task(), &theirs).unwrap(), [init]);
 }
 

@@ -167,7 +167,7 @@ fn aggregation_job_request() {
     let report = report(&task());
     let share = Report::decode_all(&task(), &report).unwrap()[0].share(Role::Helper);
     let init = Init { share, message: &[0xF1, 0xF2] };
-    assert_eq!(written(|out| job::encode_request(Draft::V18, [init], out)), layout);
+    assert_eq!(job::encode_request(Draft::V18, &[init]), layout);
     assert_eq!(job::decode_request(&task(), &layout).unwrap(), [init]);
 }
 

@@ -47,9 +47,9 @@ fn codecs(task: &Task) -> Vec<(Recode, Vec<u8>)> {
         (
             |task, bytes| {
                 let inits = job::decode_request(task, bytes).ok()?;
-                Some(written(|out| job::encode_request(task.draft, inits, out)))
+                Some(job::encode_request(task.draft, &inits))
             },
-            written(|out| job::encode_request(task.draft, [init], out)),
+            job::encode_request(task.draft, &[init]),
         ),
         (
             |task, bytes| {
