@@ -138,7 +138,7 @@ impl Host {
         if tasks.is_empty() {
             return;
         }
-        join_all(node.open_replicas().iter().map(|replica| replica.step_down())).await;
+        join_all(node.open_replicas().iter().map(|replica| replica.step_down(node))).await;
         node.stop.cancel();
         join_all(tasks.drain(..)).await;
         let close = async {

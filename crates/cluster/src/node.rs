@@ -123,6 +123,13 @@ impl Node {
         self.slots.read().values().filter_map(open).collect()
     }
 
+    pub fn publish_leading(&self) {
+        self.leading.send_if_modified(|before| {
+            let leaders = self.open_replicas().into_iter().filter(|replica| replica.is_leading());
+            std::mem::replace(before, leaders.map(|replica| replica.group).collect()) != *before
+        });
+    }
+
     pub fn status(&self, group: GroupId) -> ReplicaStatus {
         let (voters, recovering) = (Vec::new(), true);
         let closed =
@@ -136,6 +143,7 @@ impl Node {
 
     fn set_state(&self, group: GroupId, state: State) {
         self.slots.write().get_mut(&group).expect("a slot outlives its task").state = state;
+        self.publish_leading();
     }
 
     /// Runs the replica that is on disk. The future resolves to how the first attempt to open it went.

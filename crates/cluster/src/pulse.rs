@@ -13,7 +13,7 @@ use crate::disk::files;
 use crate::message::{self, Claim, Echo, Refusal, Request, decode_reply};
 use crate::net::Packet;
 use crate::node::Node;
-use crate::{Directory, GroupId, NodeId};
+use crate::{Directory, NodeId};
 
 /// How many known nodes, and how many seeds, are asked for a directory at a time.
 const DIRECTORY_SOURCES: usize = 3;
@@ -38,11 +38,11 @@ async fn tick(node: &Node) {
                 node.net.tick();
                 let due = collect_claims(node).into_iter().filter(|(peer, _)| awaited.insert(*peer));
                 beats.extend(due.map(|(peer, claims)| beat(node, peer, claims)));
-                publish_leading(node);
+                node.publish_leading();
             }
             () = node.new_term.notified() => {
                 node.open_replicas().iter().for_each(|replica| replica.refresh());
-                publish_leading(node);
+                node.publish_leading();
             }
         }
     }
@@ -73,12 +73,6 @@ async fn beat(node: &Node, peer: NodeId, claims: Vec<Claim>) -> NodeId {
         }
     }
     peer
-}
-
-fn publish_leading(node: &Node) {
-    let leaders = node.open_replicas().into_iter().filter(|replica| replica.is_leading());
-    let leading: BTreeSet<GroupId> = leaders.map(|replica| replica.group).collect();
-    node.leading.send_if_modified(|before| std::mem::replace(before, leading) != *before);
 }
 
 /// The check runs among the log's writes, so a disk that hangs is noticed even when nothing is being written.

@@ -14,6 +14,7 @@ use super::Replica;
 use crate::NodeId;
 use crate::disk::files::damage;
 use crate::message::{Claim, Echo, Refusal};
+use crate::node::Node;
 use crate::raft::{LogId, Raft, ReplicaId, Vote, is_alone, is_quorum, members, term_of};
 
 /// A follower that has heard its leader within this many ticks backs no other candidate.
@@ -193,14 +194,16 @@ impl Replica {
     }
 
     /// Hands the lead to `heir`. If that fails, the beats have stopped, so an ordinary election follows.
-    pub(super) fn resign(&self, raft: &Raft, heir: ReplicaId) {
-        if let Some(reign) = &mut self.liveness.lock().reign {
-            tracing::info!(group = %self.group, %heir, "handing over the lead");
+    pub(super) fn resign(&self, node: &Node, raft: &Raft, heir: ReplicaId) {
+        {
+            let Some(reign) = &mut self.liveness.lock().reign else { return };
             reign.resigned = true;
             // Raft lets a leader whose transfer timed out stand again only by its own timer.
             raft.runtime_config().elect(true);
-            prod(raft.trigger().transfer_leader(heir));
         }
+        node.publish_leading();
+        tracing::info!(group = %self.group, %heir, "handing over the lead");
+        prod(raft.trigger().transfer_leader(heir));
     }
 
     pub fn answer_claim(&self, claim: &Claim, healthy: bool) -> Result<Echo, Refusal> {

@@ -76,7 +76,7 @@ impl Leader<'_> {
         let wanted = self.node.directory().wanted(self.replica.group).to_vec();
         let view = View { stored, voters, wanted, followers };
         if let Some(heir) = self.heir(&view) {
-            self.replica.resign(self.raft, heir);
+            self.replica.resign(self.node, self.raft, heir);
         } else if view.wanted.is_empty() {
             return false;
         } else if let Some(voters) = self.next_voters(&view) {

@@ -2,6 +2,7 @@
 
 mod applier;
 mod compaction;
+mod inquiry;
 mod liveness;
 mod membership;
 mod network;
@@ -200,7 +201,7 @@ impl Replica {
     }
 
     /// Hands over the lead, if this replica has it and another can take it.
-    pub async fn step_down(&self) {
+    pub async fn step_down(&self, node: &Node) {
         let Some(raft) = self.raft.get() else { return };
         let membership = self.log.standing().1;
         let fit = self.followers(raft).into_iter().filter(|one| one.fit_echoes > 0);
@@ -209,7 +210,7 @@ impl Replica {
         else {
             return;
         };
-        self.resign(raft, heir.id);
+        self.resign(node, raft, heir.id);
         let wait = raft.wait(Some(10 * self.timing.tick));
         _ = wait
             .metrics(|metrics| metrics.current_leader.is_some_and(|leader| leader != self.id), "heir")

@@ -3,23 +3,20 @@
 //! The replica takes no part until every other member of the newest membership that it can find has told it
 //! their term and log position, in two rounds. It adopts that term and never votes in it. Until its own synced log
 //! reaches that position it acknowledges entries, but backs no candidate who is behind it, and never stands.
-//!
-//! Both rounds count. Whatever an earlier life acknowledged, it told a leader. If that leader still leads when it
-//! answers the first round, its position covers the acknowledgement. If not, it has made its last commit, and the
-//! second round reaches the rest of that commit's quorum. `tests/recovery_model` checks these rules.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 
 use futures::future::join_all;
 use openraft::Vote;
 
 use super::Replica;
+use super::inquiry::{Inquiry, Learnt, Round, Verdict};
 use crate::NodeId;
 use crate::log::Store;
 use crate::message::{self, Refusal, Request, Standing};
 use crate::node::Node;
-use crate::raft::{LogId, ReplicaId, StoredMembership, is_alone, is_quorum, members};
+use crate::raft::{LogId, ReplicaId, is_alone};
 
 /// A replica that is catching up asks afresh when it has heard no leader for this long.
 const LEADERLESS_TICKS: u32 = 15;
@@ -31,14 +28,6 @@ pub enum Phase {
     CatchingUp(Option<LogId>),
     Recovered,
 }
-
-struct Learnt {
-    term: u64,
-    position: Option<LogId>,
-}
-
-/// Each node's answer, or `None` for "empty".
-type Round = BTreeMap<NodeId, Option<Standing>>;
 
 /// Runs before Raft starts.
 pub async fn begin(node: &Node, replica: &Replica) -> io::Result<()> {
@@ -93,33 +82,19 @@ async fn inquire_when_leaderless(node: &Node, replica: &Replica, mut ask_at: u32
 }
 
 async fn inquire(node: &Node, replica: &Replica) -> Learnt {
-    let own = replica.standing();
-    let mut best = (own.last, own.membership);
-    let mut previous: Option<Round> = None;
+    let mut inquiry = Inquiry::new(replica.standing());
     loop {
-        // A sole voter has nobody to vouch for it but the nodes that the directory or its callers point to.
         let mut hinted: BTreeSet<NodeId> = node.directory().wanted(replica.group).iter().copied().collect();
         hinted.extend(&*replica.callers.lock());
-        let round =
-            ask(node, replica, members(best.1.membership()).map(|id| id.node).chain(hinted.clone())).await;
-        for standing in round.values().flatten().filter(|standing| standing.membership.log_id().is_some()) {
-            if standing.last > best.0 {
-                best = (standing.last, standing.membership.clone());
-            }
-        }
-        let required = if is_alone(&best.1, replica.id) { hinted } else { BTreeSet::new() };
-        let is_complete = |round: &Round| is_complete(round, &best.1, &required, replica.id);
-        match previous.filter(is_complete) {
-            Some(first) if is_complete(&round) => {
-                return conclude(first.values().chain(round.values()).flatten());
-            }
-            _ if is_complete(&round) => {}
-            _ => {
+        let round = ask(node, replica, inquiry.members().chain(hinted.clone())).await;
+        match inquiry.take(round, &hinted) {
+            Verdict::Learnt(learnt) => return learnt,
+            Verdict::AskAgain => {}
+            Verdict::Incomplete => {
                 node.seek_directory();
                 tokio::time::sleep(2 * replica.timing.tick).await;
             }
         }
-        previous = Some(round);
     }
 }
 
@@ -134,21 +109,6 @@ async fn ask(node: &Node, replica: &Replica, nodes: impl Iterator<Item = NodeId>
         }
     });
     join_all(answers).await.into_iter().flatten().collect()
-}
-
-/// Every other member has answered, and those that are not empty make a quorum with the asker.
-fn is_complete(round: &Round, membership: &StoredMembership, also: &BTreeSet<NodeId>, me: ReplicaId) -> bool {
-    let mut nodes = members(membership.membership()).map(|id| id.node).chain(also.iter().copied());
-    let is_there = |id: &ReplicaId| *id == me || round.values().flatten().any(|standing| standing.id == *id);
-    nodes.all(|node| node == me.node || round.contains_key(&node))
-        && is_quorum(membership.membership(), is_there)
-}
-
-fn conclude<'a>(answers: impl Iterator<Item = &'a Standing> + Clone) -> Learnt {
-    Learnt {
-        term: answers.clone().map(|answer| answer.term).max().unwrap_or(0),
-        position: answers.filter(|answer| answer.counts).filter_map(|answer| answer.last).max(),
-    }
 }
 
 impl Replica {

@@ -231,3 +231,32 @@ fn the_operator_can_force_a_survivor_to_carry_on_and_the_group_grows_back() {
     rig.await_voters(&[2, 3, 4]);
     rig.await_state(2, "before forced");
 }
+
+#[test]
+fn a_replaced_voter_stays_a_learner_until_every_voter_knows() {
+    let mut rig = Rig::grown(4, timing());
+    rig.kill(2);
+    rig.place(&[1, 2, 4]);
+    until("the swap is committed", || rig.status(1).unwrap().voters == [1, 2, 4].map(NodeId));
+    let since = std::time::Instant::now();
+    while since.elapsed() < A_WHILE / 3 {
+        let index = rig.propose(1, "more");
+        until("the replaced voter applies it", || {
+            rig.status(3).is_some_and(|status| status.applied >= index)
+        });
+    }
+    rig.start(2);
+    until("it is dropped", || rig.status(3).is_none());
+}
+
+#[test]
+fn a_sole_voter_carries_on_after_a_reboot() {
+    let mut rig = Rig::new(1, timing());
+    rig.start(1);
+    rig.on(1, |host| async move { host.found(GROUP).await }).unwrap();
+    rig.propose(1, "kept");
+    rig.stop(1);
+    rig.clear_marks(1);
+    rig.start(1);
+    assert_eq!(rig.read(1), "kept");
+}

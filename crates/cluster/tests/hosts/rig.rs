@@ -135,6 +135,8 @@ impl Rig {
         self.running.remove(&node).unwrap();
         let lock = fs::File::open(self.configs[&node].data_dir.join("lock")).unwrap();
         until("the killed node's last write ends", || lock.try_lock().is_ok());
+        // Closing is not enough: another test's child process may share the descriptor for a moment.
+        lock.unlock().unwrap();
     }
 
     /// The node stands still until the guard is dropped.
