@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use node::{
     admin::{Admin, Profile, api},
     files, setup,
@@ -10,7 +10,7 @@ use node::{
 
 use super::{Operator, print};
 
-/// Invite nodes, and list them.
+/// Invite, list and remove nodes.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -29,6 +29,8 @@ enum Command {
         #[arg(long, value_name = "SPAN", value_parser = files::duration::parse, default_value = "1h")]
         valid_for: Duration,
     },
+    /// Forget a node that has been replaced, or that holds no group. Its certificates stay valid.
+    Remove { name: String },
 }
 
 pub async fn run(Args { operator, command }: Args) -> Result<()> {
@@ -37,6 +39,16 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
         Command::Invite { valid_for } => {
             let token = setup::invite(&admin, valid_for).await?.expose();
             operator.report(&serde_json::json!({ "token": token }), |_| token.clone())
+        }
+        Command::Remove { name } => {
+            let members = admin.call(&api::Describe {}).await?.members;
+            let gone = members.iter().find(|info| info.member.name == name);
+            let gone = gone.with_context(|| format!("no node is named {name:?}"))?;
+            admin
+                .call(&api::RemoveMember { id: gone.id })
+                .await
+                .with_context(|| format!("cannot remove {name}"))?;
+            operator.report(gone, |_| format!("{name} is no longer a member. Destroy its keys and its data."))
         }
         Command::List => operator.report(&learn_members(&operator, &admin).await?, |members| {
             let rows = members.iter().map(|api::MemberInfo { id, member }| {

@@ -6,6 +6,7 @@ pub mod demo;
 pub mod fleet;
 pub mod init;
 pub mod join;
+pub mod key;
 pub mod ledger;
 pub mod local;
 pub mod member;

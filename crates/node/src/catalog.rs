@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use dap::{HpkeConfig, Role, Task, TaskId};
+use dap::{HpkeConfig, Role, Task, TaskId, Time};
 use state::{
     Closed, GroupId, TaskKey,
     control::{KeyState, ReadView, TaskSettings, View},
@@ -38,11 +38,13 @@ pub struct Catalog {
     by_id: HashMap<TaskId, Arc<KnownTask>>,
 }
 
+#[derive(Clone)]
 pub(crate) struct KnownTask {
     pub key: TaskKey,
     pub settings: TaskSettings,
     /// As of the view. Buckets never reopen, so "closed" is certain and "open" is only a hint.
     pub closed: Closed,
+    pub ends_at: Option<Time>,
     pub verifier: Arc<Verifier>,
 }
 
@@ -63,8 +65,16 @@ impl Catalog {
                     Arc::new(Verifier::new(&settings.task, &settings.verify_key).map_err(Trouble::local)?)
                 }
             };
-            by_key
-                .insert(key, Arc::new(KnownTask { key, settings, closed: record.closed.clone(), verifier }));
+            by_key.insert(
+                key,
+                Arc::new(KnownTask {
+                    key,
+                    settings,
+                    closed: record.closed.clone(),
+                    ends_at: record.ends_at,
+                    verifier,
+                }),
+            );
         }
         let (mut keys, mut advertised) = (Vec::new(), Vec::new());
         for key in &view.keys {

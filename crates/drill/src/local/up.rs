@@ -14,7 +14,7 @@ use client::http::Http;
 use dap::Role;
 use futures::future::{try_join, try_join_all};
 use node::{
-    admin::Profile,
+    admin::{Profile, api::LinkTask},
     config::Config,
     files,
     setup::{self, ClusterPlan, HelperPlan, NodePlan, Offer, TaskSpec, VdafSpec},
@@ -38,7 +38,7 @@ pub enum Door {
 }
 
 /// Given a new node's name, a door and where the node listens, returns the address that others are told.
-/// It is called once for each, and the address must be on 127.0.0.1.
+/// The address must be on 127.0.0.1. Each is asked for once, but `Peer` again when tasks or Helpers are added.
 pub type Advertise = Arc<dyn Fn(&str, Door, SocketAddr) -> Result<SocketAddr> + Send + Sync>;
 
 /// What to set up. On an existing folder, nodes and tasks that are missing are added.
@@ -138,12 +138,18 @@ impl Builder<'_> {
     }
 
     async fn complete(&self, local: &mut Local, tasks: &[TaskSpec]) -> Result<()> {
+        let helpers_before = local.helper.nodes.len();
         let leader = self.run(Role::Leader, &mut local.leader, self.options.leaders);
         try_join(leader, self.run(Role::Helper, &mut local.helper, self.options.helpers)).await?;
-        if tasks.is_empty() {
+        let has_grown = local.helper.nodes.len() > helpers_before;
+        if tasks.is_empty() && !has_grown {
             return Ok(());
         }
         let helper = self.helper_plan(&local.helper)?;
+        for task in local.tasks.iter().filter(|_| has_grown) {
+            let (task, addresses) = (task.id.to_string(), helper.addresses.clone());
+            local.leader.admin()?.call(&LinkTask { task, addresses, ..LinkTask::default() }).await?;
+        }
         for task in try_join_all(tasks.iter().map(|spec| self.agree(local, &helper, spec))).await? {
             if local.tasks.iter().all(|other| other.id != task.id) {
                 local.tasks.push(task);

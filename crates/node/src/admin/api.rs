@@ -1,12 +1,14 @@
 //! The admin calls. Each is a JSON `POST` to its name below [`PREFIX`], and can safely be repeated.
+//! A `task` is a name or an ID.
 
-use dap::{Role, Task, Time};
+use dap::{JobId, Role, Secret, Task, Time};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{
     GroupId, GroupKind, NodeId,
-    control::{Member, TaskSettings, TokenHash},
+    control::{KeyState, Member, TaskSettings, TokenHash},
 };
 
+pub use crate::LedgerRow;
 use crate::setup::authority::{Certificates, PublicKeys};
 
 pub const PREFIX: &str = "/v1/";
@@ -33,6 +35,15 @@ calls! {
     "invite": Invite => ();
     "join": Join => Joined;
     "add-task": AddTask => ();
+    "remove-member": RemoveMember => ();
+    "check-task": CheckTask => Vec<Finding>;
+    "link-task": LinkTask => ();
+    "end-task": EndTask => ();
+    "list-jobs": ListJobs => Vec<JobInfo>;
+    "halve-job": HalveJob => bool;
+    "rotate-key": RotateKey => ();
+    "schedule-keys": ScheduleKeys => ();
+    "rotate-token": RotateToken => ();
 }
 
 /// The body of every reply but a success. After a 5xx the call may be tried again.
@@ -57,6 +68,16 @@ pub struct Cluster {
     pub members: Vec<MemberInfo>,
     pub groups: Vec<GroupInfo>,
     pub tasks: Vec<TaskInfo>,
+    /// The oldest first.
+    pub keys: Vec<KeyInfo>,
+    pub rotate_keys_every_secs: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct KeyInfo {
+    pub id: u8,
+    pub state: KeyState,
+    pub since: Option<Time>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -83,6 +104,7 @@ pub struct TaskInfo {
     pub fingerprint: String,
     pub max_report_age_secs: u64,
     pub expire_after_secs: u64,
+    pub ends_at: Option<Time>,
 }
 
 /// Asks one node about itself. It answers without the help of any other.
@@ -118,11 +140,8 @@ pub struct Waiting {
 
 #[derive(Serialize, Deserialize)]
 pub struct Ledger {
-    /// A name or an ID.
     pub task: String,
 }
-
-pub use crate::LedgerRow;
 
 #[derive(Serialize, Deserialize)]
 pub struct Invite {
@@ -147,3 +166,79 @@ pub struct Joined {
 
 #[derive(Serialize, Deserialize)]
 pub struct AddTask(pub TaskSettings);
+
+#[derive(Serialize, Deserialize)]
+pub struct RemoveMember {
+    pub id: NodeId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CheckTask {
+    pub task: String,
+}
+
+/// The result of one test of one of the Helper's addresses.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finding {
+    pub address: String,
+    pub subject: String,
+    pub ok: bool,
+    pub detail: String,
+}
+
+/// Changes the parts of the Helper link that are given.
+#[derive(Default, Serialize, Deserialize)]
+pub struct LinkTask {
+    pub task: String,
+    pub token: Option<Secret>,
+    pub ca_pem: Option<String>,
+    pub system_ca: bool,
+    /// Without the path of the task's Helper URL.
+    pub addresses: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct EndTask {
+    pub task: String,
+    pub after_secs: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ListJobs {
+    pub task: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobInfo {
+    pub id: JobId,
+    pub lane: GroupId,
+    pub reports: u64,
+    /// When its oldest report arrived.
+    pub since: Time,
+}
+
+/// The reply is false if the job is not open.
+#[derive(Serialize, Deserialize)]
+pub struct HalveJob {
+    pub task: String,
+    pub job: JobId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RotateKey {
+    /// The ID of the newest key that the caller knows.
+    pub after: u8,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ScheduleKeys {
+    pub every_secs: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RotateToken {
+    /// Without one, it is the admin token.
+    pub task: Option<String>,
+    pub token: TokenHash,
+    pub overlap_secs: u64,
+}

@@ -28,6 +28,7 @@ impl Session<'_> {
             fingerprint: fingerprint(&record.settings),
             max_report_age_secs: record.settings.max_report_age_secs,
             expire_after_secs: record.settings.expire_after_secs,
+            ends_at: record.ends_at,
         });
         Ok(api::Cluster {
             role: view.identity.role,
@@ -38,6 +39,12 @@ impl Session<'_> {
             members: members.collect(),
             groups: groups.collect(),
             tasks: tasks.collect(),
+            keys: view
+                .keys
+                .iter()
+                .map(|key| api::KeyInfo { id: key.id, state: key.state, since: key.since })
+                .collect(),
+            rotate_keys_every_secs: view.rotate_keys_every_secs,
         })
     }
 

@@ -1,4 +1,4 @@
-//! Invitations and joins.
+//! The calls that add and remove nodes.
 
 use state::{GroupId, control};
 
@@ -15,6 +15,10 @@ impl Session<'_> {
         }
         let until = self.now()?.plus(valid_secs);
         Ok(self.node.propose(GroupId::CONTROL, &control::Invite { token, until }).await?)
+    }
+
+    pub(super) async fn remove(&self, api::RemoveMember { id }: api::RemoveMember) -> Outcome<()> {
+        Ok(self.node.propose(GroupId::CONTROL, &control::Remove(id)).await??)
     }
 
     pub(super) async fn check_invitation(&self) -> Outcome<()> {

@@ -4,8 +4,11 @@
 //! that control confirms, while reading falls back on the cached view, so that `status` works in an outage.
 
 pub mod api;
+mod check;
 mod client;
 mod inspect;
+mod jobs;
+mod keys;
 mod members;
 mod tasks;
 
@@ -80,6 +83,8 @@ async fn serve(node: &Arc<Node>, host: &cluster::Host, request: Request<Incoming
         api::ReadHealth::NAME => answer(body, |call| session.health(call)).await,
         api::ReadBacklog::NAME => answer(body, |call| session.backlog(call)).await,
         api::Ledger::NAME => answer(body, |call| session.ledger(call)).await,
+        api::CheckTask::NAME => answer(body, |call| session.check(call)).await,
+        api::ListJobs::NAME => answer(body, |call| session.jobs(call)).await,
         _ => session.change(name, body).await,
     }
 }
@@ -99,6 +104,13 @@ impl<'a> Session<'a> {
         match name {
             api::Invite::NAME => answer(body, |call| self.invite(call)).await,
             api::AddTask::NAME => answer(body, |call| self.add_task(call)).await,
+            api::RemoveMember::NAME => answer(body, |call| self.remove(call)).await,
+            api::LinkTask::NAME => answer(body, |call| self.link_task(call)).await,
+            api::EndTask::NAME => answer(body, |call| self.end_task(call)).await,
+            api::HalveJob::NAME => answer(body, |call| self.halve(call)).await,
+            api::RotateKey::NAME => answer(body, |call| self.rotate_key(call)).await,
+            api::ScheduleKeys::NAME => answer(body, |call| self.schedule_keys(call)).await,
+            api::RotateToken::NAME => answer(body, |call| self.rotate_token(call)).await,
             _ => {
                 Err(Refusal(StatusCode::NOT_FOUND, "this version of splitsum has no such admin call".into()))
             }

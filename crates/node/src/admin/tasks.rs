@@ -8,7 +8,7 @@ use state::{
 };
 
 use super::{Outcome, Refusal, Session, api};
-use crate::setup::{base_url, task_file::check_task};
+use crate::setup::{base_url, helper_address, task_file::check_task};
 
 impl Session<'_> {
     /// Finds a task by its ID or, failing that, its name.
@@ -23,6 +23,35 @@ impl Session<'_> {
             );
             self.require_fresh().err().unwrap_or(unknown)
         })
+    }
+
+    /// Finds a task for a call that only a Leader serves.
+    pub(super) fn led_task(&self, word: &str) -> Outcome<(TaskKey, &HelperLink)> {
+        let (key, record) = self.task(word)?;
+        let link = record.settings.helper.as_ref();
+        Ok((
+            key,
+            link.ok_or_else(|| Refusal::invalid("this cluster is a Helper, and only the Leader sends jobs"))?,
+        ))
+    }
+
+    pub(super) async fn link_task(&self, call: api::LinkTask) -> Outcome<()> {
+        let (task, old) = self.led_task(&call.task)?;
+        let helper_url = &self.catalog.view.tasks[&task].settings.task.helper_url;
+        let urls = call.addresses.iter().map(|address| helper_address(address, helper_url));
+        let urls = urls.collect::<Result<Vec<_>>>().map_err(Refusal::invalid)?;
+        let link = HelperLink {
+            token: call.token.unwrap_or_else(|| old.token.clone()),
+            urls: if urls.is_empty() { old.urls.clone() } else { urls },
+            ca_pem: call.ca_pem.or_else(|| old.ca_pem.clone()).filter(|_| !call.system_ca),
+        };
+        check_link(&link).map_err(Refusal::invalid)?;
+        Ok(self.node.propose(GroupId::CONTROL, &control::SetHelperLink { task, link }).await??)
+    }
+
+    pub(super) async fn end_task(&self, api::EndTask { task, after_secs }: api::EndTask) -> Outcome<()> {
+        let command = control::EndTask { task: self.task(&task)?.0, at: self.now()?.plus(after_secs) };
+        Ok(self.node.propose(GroupId::CONTROL, &command).await??)
     }
 
     pub(super) async fn add_task(&self, api::AddTask(settings): api::AddTask) -> Outcome<()> {

@@ -17,6 +17,7 @@ use http::{
     },
 };
 use hyper::body::Body;
+use state::control::Key;
 
 pub(crate) use self::reply::{Refusal, Reply, empty, located, message};
 use self::route::{Action, Resource, Route};
@@ -128,6 +129,7 @@ async fn hpke_config(node: &Node, route: &Route) -> Result<Reply, Refusal> {
         find_task(&catalog, route.draft, id)?;
     }
     let mut reply = message(StatusCode::OK, route.draft, Media::HpkeConfigList, catalog.configs.clone());
+    const { assert!(Key::CACHE_SECS == 86_400) };
     reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("max-age=86400"));
     Ok(reply)
 }

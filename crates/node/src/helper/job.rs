@@ -114,6 +114,7 @@ impl Findings {
             let bucket = task.dap().bucket_of(time);
             let verdict = match task.closed.state(bucket) {
                 _ if time > now.plus(TaskSettings::MAX_LEAD_SECS) => Err(Reason::ReportTooEarly),
+                _ if task.ends_at.is_some_and(|end| time >= end) => Err(Reason::TaskExpired),
                 BucketState::Expired => Err(Reason::ReportDropped),
                 state => {
                     buckets.entry(bucket).or_default().push(at);

@@ -4,7 +4,7 @@ mod batch;
 pub(crate) mod collect;
 mod intake;
 mod lane;
-mod peer;
+pub(crate) mod peer;
 pub(crate) mod upload;
 
 pub(crate) use self::{

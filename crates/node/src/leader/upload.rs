@@ -69,7 +69,9 @@ fn admit(catalog: &Catalog, task: &KnownTask, now: Time, report: &Report<'_>) ->
     let bucket = task.dap().bucket_of(time);
     if report.metadata.has_extensions || report.bytes.len() > max_report_bytes(task) {
         Err(Reason::InvalidMessage)
-    } else if !catalog.keys.contains(report.leader_share.config_id) {
+    } else if task.ends_at.is_some_and(|end| time.max(now) >= end) {
+        Err(Reason::TaskExpired)
+    } else if !catalog.view.admits_key(report.leader_share.config_id) {
         Err(Reason::OutdatedConfig)
     } else if time > now.plus(TaskSettings::MAX_LEAD_SECS) {
         Err(Reason::ReportTooEarly)
@@ -99,6 +101,7 @@ fn problem(reason: Reason) -> Problem {
         Reason::ReportTooEarly => {
             (ProblemType::ReportTooEarly, "the timestamp is more than five minutes ahead")
         }
+        Reason::TaskExpired => (ProblemType::ReportRejected, "the task has ended"),
         Reason::BatchCollected => (ProblemType::ReportRejected, "the report's batch is closed"),
         Reason::ReportDropped => (ProblemType::ReportRejected, "the report is older than the task allows"),
         other => (ProblemType::InvalidMessage, other.name()),

@@ -48,6 +48,7 @@ pub async fn run(config: Config) -> Result<()> {
         platform: ThisMachine::watch(config.data_dir.clone(), config.settings.disk_reserve_mb)?,
     };
     let node = Node::start(state::NodeId(config.id), config.settings.clone(), world);
+    node.spawn(crate::setup::keep_certificates_fresh(node.clone(), config.keys_dir.clone().into()));
     let servers = Servers::default();
     let cannot_listen = |address: SocketAddr| move || format!("cannot listen on {address}");
 

@@ -20,7 +20,7 @@ use state::{
 use time::{Duration, OffsetDateTime};
 
 const AUTHORITY_LIFE: Duration = Duration::days(30 * 365);
-const CERTIFICATE_LIFE: Duration = Duration::days(10 * 365);
+pub(super) const CERTIFICATE_LIFE: Duration = Duration::days(10 * 365);
 
 /// The public halves of a node's two keys, in PEM.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,12 +7,14 @@ mod import;
 mod init;
 mod join;
 mod offer;
+mod renew;
 pub(crate) mod task_file;
 
 use anyhow::{Context, Result, ensure};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use dap::Secret;
 
+pub(crate) use self::renew::keep_certificates_fresh;
 pub use self::{
     folder::NodePlan,
     import::import,
@@ -34,4 +36,11 @@ pub fn base_url(text: &str) -> Result<String> {
     client::http::check_url(&url)?;
     ensure!(!text.contains(['?', '#', '@']), "{text:?} must have no user name, query or fragment");
     Ok(format!("{}/", text.trim_end_matches('/')))
+}
+
+/// The base URL that stands for `helper_url` at another address: that address, with the URL's path.
+pub(crate) fn helper_address(address: &str, helper_url: &str) -> Result<String> {
+    let (address, helper_url) = (base_url(address)?, base_url(helper_url)?.parse::<http::Uri>()?);
+    let host = address.strip_suffix(helper_url.path()).unwrap_or(address.trim_end_matches('/'));
+    Ok(format!("{host}{}", helper_url.path()))
 }

@@ -9,7 +9,7 @@ use dap::{HpkeConfig, Role, Secret, Task, TaskId};
 use serde::{Deserialize, Serialize};
 use state::control::{HelperLink, TaskSettings};
 
-use super::{TaskSpec, base_url, new_token, task_file::check_task};
+use super::{TaskSpec, base_url, helper_address, new_token, task_file::check_task};
 use crate::{
     admin::{Admin, api},
     files::{self, Access},
@@ -156,9 +156,10 @@ pub async fn propose(
     );
     let cluster = admin.call(&api::Describe {}).await?;
     ensure!(cluster.role == Role::Leader, "this profile is a Helper's, and only the Leader proposes a task");
-    let with_path = |url: &String| Ok(base_url(url)? + spec.dap.path());
-    let addresses = helper.addresses.iter().map(with_path).collect::<Result<_>>()?;
+    let with_path = |url: &String| anyhow::Ok(base_url(url)? + spec.dap.path());
     let (leader_url, helper_url) = (with_path(&cluster.url)?, with_path(&helper.url)?);
+    let addresses =
+        helper.addresses.iter().map(|address| helper_address(address, &helper_url)).collect::<Result<_>>()?;
     ensure!(
         leader_url != helper_url,
         "{} is this cluster's own URL, and the Helper must be another",

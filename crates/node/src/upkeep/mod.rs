@@ -2,6 +2,7 @@
 
 mod arrange;
 mod follow;
+mod keys;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -17,6 +18,7 @@ const HURRIED: Duration = Duration::from_millis(100);
 pub(crate) fn start(node: &Arc<Node>) {
     node.spawn(watch_control(node.clone()));
     node.spawn(watch_clocks(node.clone()));
+    node.spawn(keys::hold_keys(node.clone()));
     node.spawn(drive_led_groups(node.clone()));
 }
 
@@ -69,6 +71,7 @@ fn drive(node: &Arc<Node>, role: Role, group: GroupId) -> JoinSet<()> {
         GroupKind::Control => {
             tasks.spawn(arrange::arrange(node.clone()));
             tasks.spawn(arrange::advance_watermark(node.clone()));
+            tasks.spawn(keys::rotate_on_schedule(node.clone()));
             if role == Role::Leader {
                 tasks.spawn(leader::drive_batches(node.clone()));
             }

@@ -3,13 +3,14 @@
 use dap::{Secret, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Declined, Founded, TokenHash};
+use super::{Declined, Founded, Stage, TokenHash};
 use crate::{NodeId, message::requests};
 
 requests! {
     55: Command Invite => ();
     56: Command Join => Result<NodeId, Declined>;
     57: Query IsInvited => bool;
+    58: Command Remove => Result<(), Declined>;
 }
 
 /// The operator's certificate authority, which signs each node's certificates.
@@ -53,7 +54,25 @@ pub struct Join {
     pub member: Member,
 }
 
+/// Forgets a node on which no group depends any longer. Its ID is never used again.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Remove(pub NodeId);
+
 impl Founded {
+    pub(super) fn remove(&mut self, Remove(node): Remove) -> Result<(), Declined> {
+        let placement = &self.view.placement;
+        if placement.is_placed(node) {
+            Err(Declined(
+                "groups are placed on it: stop it, and wait until another node has replaced it".into(),
+            ))
+        } else if placement.groups.values().any(|group| group.stage != Stage::Settled) {
+            Err(Declined("some groups are still moving, and may need it".into()))
+        } else {
+            self.change_view().members.remove(&node);
+            Ok(())
+        }
+    }
+
     pub(super) fn invite(&mut self, Invite { token, until }: Invite) {
         self.invitations.insert(token, until);
     }

@@ -4,11 +4,16 @@
 //! batches and when the cache cannot explain a request.
 
 mod batches;
+mod keys;
 mod members;
 mod placement;
 mod tasks;
+mod tokens;
 
-use std::{collections::BTreeMap, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use dap::{Role, Secret, Time};
 use serde::{Deserialize, Serialize};
@@ -18,9 +23,11 @@ pub use self::{
         Agenda, Ask, Batch, BatchError, Fail, Finish, Finished, Forget, Progress, ReadAgenda, ReadBatch,
         ReadProgress, Seal,
     },
-    members::{Authority, Invite, IsInvited, Join, Member},
+    keys::{HoldKey, Key, KeyState, RotateKey, ScheduleKeys},
+    members::{Authority, Invite, IsInvited, Join, Member, Remove},
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
-    tasks::{AddTask, Advance, HelperLink, Key, KeyState, SetHelperLink, TaskRecord, TaskSettings},
+    tasks::{AddTask, Advance, EndTask, HelperLink, SetHelperLink, TaskRecord, TaskSettings},
+    tokens::{Bearer, RotateToken},
 };
 use crate::{
     Machine, NodeId, Request, TaskKey,
@@ -80,7 +87,9 @@ pub struct View {
     pub members: BTreeMap<NodeId, Member>,
     pub placement: Placement,
     pub tasks: BTreeMap<TaskKey, TaskRecord>,
+    /// The oldest first.
     pub keys: Vec<Key>,
+    pub rotate_keys_every_secs: Option<u64>,
     /// Cluster time, followed at a limited pace. IDs and buckets expire by this alone.
     pub watermark: Option<Time>,
 }
@@ -93,6 +102,10 @@ struct Founded {
     view: View,
     batches: batches::Batches,
     invitations: BTreeMap<TokenHash, Time>,
+    /// When each replaced token stops working.
+    lapsing: BTreeMap<(Bearer, TokenHash), Time>,
+    /// The nodes that hold the pending key.
+    key_holders: BTreeSet<NodeId>,
     last_node: NodeId,
     /// The index of the entry being applied.
     index: u64,
@@ -109,11 +122,17 @@ impl Machine for Control {
         match message.tag {
             Invite::TAG => message.answer(|command| state.invite(command)),
             Join::TAG => message.answer(|command| state.join(command)),
+            Remove::TAG => message.answer(|command| state.remove(command)),
             Arrange::TAG => message.answer(|command| state.arrange(command)),
             TakeOrder::TAG => message.answer(|command| state.take_order(command)),
             Settled::TAG => message.answer(|command| state.settled(command)),
             AddTask::TAG => message.answer(|command| state.add_task(command)),
             SetHelperLink::TAG => message.answer(|command| state.set_helper_link(command)),
+            EndTask::TAG => message.answer(|command| state.end_task(command)),
+            RotateKey::TAG => message.answer(|command| state.rotate_key(command)),
+            HoldKey::TAG => message.answer(|command| state.hold_key(command)),
+            ScheduleKeys::TAG => message.answer(|command| state.schedule_keys(command)),
+            RotateToken::TAG => message.answer(|command| state.rotate_token(command)),
             Advance::TAG => message.answer(|command| state.advance(command)),
             Ask::TAG => message.answer(|command| state.ask(command)),
             Forget::TAG => message.answer(|command| state.forget(command)),
@@ -158,13 +177,16 @@ impl Control {
             members: [(first, member)].into(),
             placement: Placement::new(first),
             tasks: BTreeMap::new(),
-            keys: vec![Key { id: 1, secret: hpke_key, state: KeyState::Advertised }],
+            keys: vec![Key { id: 1, secret: hpke_key, state: KeyState::Advertised, since: None }],
+            rotate_keys_every_secs: Some(Key::DEFAULT_ROTATION_SECS),
             watermark: None,
         };
         self.0 = Some(Founded {
             view,
             batches: Default::default(),
             invitations: BTreeMap::new(),
+            lapsing: BTreeMap::new(),
+            key_holders: BTreeSet::new(),
             last_node: first,
             index,
         });

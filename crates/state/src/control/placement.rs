@@ -107,6 +107,10 @@ impl Placement {
         })
     }
 
+    pub(super) fn is_placed(&self, node: NodeId) -> bool {
+        self.triples_of(node) > 0
+    }
+
     pub fn serves(&self, group: GroupId) -> bool {
         self.groups.get(&group).is_some_and(Group::serves)
     }

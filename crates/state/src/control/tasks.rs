@@ -1,4 +1,4 @@
-//! Tasks and keys, and the watermark by which a task's IDs and buckets expire.
+//! Tasks, and the watermark by which a task's IDs and buckets expire.
 
 use dap::{Bucket, HpkeConfig, Interval, Role, Secret, Task, Time};
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,7 @@ requests! {
     70: Command AddTask => Result<TaskKey, Declined>;
     71: Command SetHelperLink => Result<(), Declined>;
     72: Command Advance => ();
+    77: Command EndTask => Result<(), Declined>;
 }
 
 /// Adds a task. Asking again for the very same one succeeds and changes nothing.
@@ -21,6 +22,13 @@ pub struct AddTask(pub TaskSettings);
 pub struct SetHelperLink {
     pub task: TaskKey,
     pub link: HelperLink,
+}
+
+/// Makes a task take no reports from a time on. An end is only ever brought forward.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct EndTask {
+    pub task: TaskKey,
+    pub at: Time,
 }
 
 /// Moves the watermark toward cluster time, by at most [`Advance::MAX_STEP_SECS`].
@@ -116,20 +124,8 @@ impl TaskSettings {
 pub struct TaskRecord {
     pub settings: TaskSettings,
     pub closed: Closed,
-}
-
-/// One of the cluster's HPKE keys. Every node decrypts with all of them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Key {
-    pub id: u8,
-    pub secret: Secret,
-    pub state: KeyState,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum KeyState {
-    /// Clients are told to use it.
-    Advertised,
+    /// From then the Leader refuses uploads, and the Helper rejects later timestamps.
+    pub ends_at: Option<Time>,
 }
 
 impl Founded {
@@ -154,7 +150,7 @@ impl Founded {
         let key = TaskKey(self.view.tasks.last_key_value().map_or(1, |(key, _)| key.0 + 1));
         let mut closed = Closed::default();
         closed.expire_before(settings.expired_before(watermark));
-        self.change_view().tasks.insert(key, TaskRecord { settings, closed });
+        self.change_view().tasks.insert(key, TaskRecord { settings, closed, ends_at: None });
         Ok(key)
     }
 
@@ -168,11 +164,20 @@ impl Founded {
         Ok(())
     }
 
+    pub(super) fn end_task(&mut self, EndTask { task, at }: EndTask) -> Result<(), Declined> {
+        let record = self.change_view().tasks.get_mut(&task);
+        let ends_at = &mut record.ok_or_else(|| Declined("there is no such task".into()))?.ends_at;
+        *ends_at = Some(ends_at.map_or(at, |earlier| earlier.min(at)));
+        Ok(())
+    }
+
     pub(super) fn advance(&mut self, Advance { now }: Advance) {
         let view = self.change_view();
         // The first step is free: no task exists before it, so nothing can expire.
         let watermark = view.watermark.map_or(now, |last| now.clamp(last, last.plus(Advance::MAX_STEP_SECS)));
         view.watermark = Some(watermark);
+        self.age_keys(watermark, now);
+        self.lapse_tokens(now);
         for (&key, record) in &mut self.view.tasks {
             let before = record.settings.expired_before(watermark);
             if before > record.closed.expired_before() {

@@ -1,5 +1,7 @@
 //! `splitsum task`.
 
+mod tend;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -47,6 +49,8 @@ enum Command {
         #[command(flatten)]
         floor: Floor,
     },
+    #[command(flatten)]
+    Tend(tend::Command),
 }
 
 #[derive(clap::Args)]
@@ -81,24 +85,26 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
         Command::Review { offers } => review(&operator, &read_offers(&offers)?),
         Command::Accept { offers, floor } => accept(&operator, &read_offers(&offers)?, floor.floor).await,
         Command::Import { file, floor } => import(&operator, &file, floor.floor).await,
+        Command::Tend(command) => tend::run(&operator, command).await,
     }
 }
 
 async fn list(operator: &Operator) -> Result<()> {
     let tasks = operator.admin()?.call(&api::Describe {}).await?.tasks;
     operator.report(&tasks, |tasks| {
-        let rows = tasks.iter().map(|api::TaskInfo { task, fingerprint, .. }| {
+        let rows = tasks.iter().map(|api::TaskInfo { task, fingerprint, ends_at, .. }| {
             [
                 task.name.clone(),
                 u8::from(task.draft).to_string(),
                 VdafSpec(task.vdaf).to_string(),
                 print::span(task.time_precision_secs),
                 task.min_batch_size.to_string(),
+                ends_at.map_or("-".into(), print::time),
                 task.id.to_string(),
                 fingerprint.clone(),
             ]
         });
-        print::table(["name", "dap", "measurement", "bucket", "min batch", "id", "fingerprint"], rows)
+        print::table(["name", "dap", "measurement", "bucket", "min batch", "ends", "id", "fingerprint"], rows)
     })
 }
 

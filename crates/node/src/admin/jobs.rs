@@ -1,0 +1,50 @@
+//! The calls that list a task's open jobs, and halve one.
+
+use dap::JobId;
+use futures::future::try_join_all;
+use http::StatusCode;
+use state::{GroupId, TaskKey, lane};
+
+use super::{Outcome, Refusal, Session, api};
+
+const LISTED_A_LANE: usize = 100;
+
+impl Session<'_> {
+    pub(super) async fn jobs(&self, api::ListJobs { task }: api::ListJobs) -> Outcome<Vec<api::JobInfo>> {
+        let (task, _) = self.led_task(&task)?;
+        let lanes: Vec<_> = self.catalog.view.placement.lanes().collect();
+        let mut jobs: Vec<_> =
+            try_join_all(lanes.into_iter().map(|lane| self.jobs_in(lane, task))).await?.concat();
+        jobs.sort_by_key(|job| job.since);
+        Ok(jobs)
+    }
+
+    async fn jobs_in(&self, lane: GroupId, task: TaskKey) -> Outcome<Vec<api::JobInfo>> {
+        let mut work = self.node.read(lane, &lane::ReadWork { now: self.now()?, runs_per_task: 0 }).await?;
+        let jobs = work.remove(&task).unwrap_or_default().jobs;
+        let jobs =
+            try_join_all(jobs.into_iter().take(LISTED_A_LANE).map(|(id, _)| self.job(lane, id))).await?;
+        Ok(jobs.into_iter().flatten().map(|(_, info)| info).collect())
+    }
+
+    async fn job(&self, lane: GroupId, id: JobId) -> Outcome<Option<(TaskKey, api::JobInfo)>> {
+        Ok(self.node.read(lane, &lane::ReadJob(id)).await?.map(|job| {
+            let since = job.runs.iter().map(|run| run.since.time).min().unwrap_or_default();
+            (job.queue.task, api::JobInfo { id, lane, reports: job.count(), since })
+        }))
+    }
+
+    pub(super) async fn halve(&self, api::HalveJob { task, job }: api::HalveJob) -> Outcome<bool> {
+        let (task, _) = self.led_task(&task)?;
+        let lanes: Vec<_> = self.catalog.view.placement.lanes().collect();
+        let found = try_join_all(lanes.into_iter().map(|lane| self.job(lane, job))).await?;
+        let Some((_, info)) = found.into_iter().flatten().find(|(of, _)| *of == task) else {
+            return Ok(false);
+        };
+        if info.reports < 2 {
+            return Err(Refusal(StatusCode::CONFLICT, format!("job {job} has only one report")));
+        }
+        let halves = [(); 2].map(|()| JobId(rand::random()));
+        Ok(self.node.propose(info.lane, &lane::Halve { id: job, halves }).await?)
+    }
+}

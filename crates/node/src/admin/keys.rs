@@ -1,0 +1,35 @@
+//! The calls that rotate keys and tokens.
+
+use state::{
+    GroupId,
+    control::{self, Bearer},
+};
+
+use super::{Outcome, Session, api};
+
+impl Session<'_> {
+    pub(super) async fn rotate_key(&self, api::RotateKey { after }: api::RotateKey) -> Outcome<()> {
+        Ok(self.node.rotate_key(after).await??)
+    }
+
+    pub(super) async fn schedule_keys(
+        &self,
+        api::ScheduleKeys { every_secs }: api::ScheduleKeys,
+    ) -> Outcome<()> {
+        Ok(self.node.propose(GroupId::CONTROL, &control::ScheduleKeys { every_secs }).await??)
+    }
+
+    pub(super) async fn rotate_token(&self, call: api::RotateToken) -> Outcome<()> {
+        let bearer = match &call.task {
+            Some(task) => Bearer::Task(self.task(task)?.0),
+            None => Bearer::Admin,
+        };
+        let command = control::RotateToken {
+            bearer,
+            token: call.token,
+            now: self.now()?,
+            overlap_secs: call.overlap_secs,
+        };
+        Ok(self.node.propose(GroupId::CONTROL, &command).await??)
+    }
+}

@@ -1,0 +1,54 @@
+//! A node renews its own certificates, since control holds the authority.
+//!
+//! The server certificate takes effect at once. The node certificate does at the next start, for which
+//! the old one leaves years.
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, anyhow};
+use dap::Time;
+use rcgen::KeyPair;
+use state::{NodeId, control::View};
+
+use super::authority::{Application, CERTIFICATE_LIFE, PublicKeys};
+use crate::{
+    Node,
+    config::KeyFile,
+    files::{self, Access},
+};
+
+pub(crate) async fn keep_certificates_fresh(node: Arc<Node>, keys_dir: Arc<Path>) {
+    loop {
+        let Ok((catalog, now)) = node.bearings() else {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            continue;
+        };
+        let (id, keys_dir) = (node.id, keys_dir.clone());
+        let renewal = tokio::task::spawn_blocking(move || renew_if_due(&keys_dir, &catalog.view, id, now));
+        if let Ok(Err(error)) = renewal.await {
+            tracing::warn!("cannot renew this node's certificates: {error:#}");
+        }
+        tokio::time::sleep(Duration::from_secs(86_400)).await;
+    }
+}
+
+fn renew_if_due(keys_dir: &Path, view: &View, id: NodeId, now: Time) -> Result<()> {
+    let read = |file: KeyFile| files::read_text(&file.within(keys_dir));
+    let end = end_of(&read(KeyFile::NodeCertificate)?)?.min(end_of(&read(KeyFile::ServerCertificate)?)?);
+    if now.plus(CERTIFICATE_LIFE.unsigned_abs().as_secs() / 2) < end {
+        return Ok(());
+    }
+    let public = |file| anyhow::Ok(KeyPair::from_pem(&read(file)?)?.public_key_pem());
+    let keys = PublicKeys { node: public(KeyFile::NodeKey)?, server: public(KeyFile::ServerKey)? };
+    let member = view.members.get(&id).context("it is no longer a member")?;
+    let certificates = Application::new(member, &view.identity.url, &keys)?.sign(&view.authority, id)?;
+    files::write(&KeyFile::NodeCertificate.within(keys_dir), certificates.node, Access::Public)?;
+    files::write(&KeyFile::ServerCertificate.within(keys_dir), certificates.server, Access::Public)?;
+    tracing::info!("renewed this node's certificates");
+    Ok(())
+}
+
+fn end_of(pem: &str) -> Result<Time> {
+    let (_, pem) = x509_parser::pem::parse_x509_pem(pem.as_bytes()).map_err(|_| anyhow!("one is not PEM"))?;
+    Ok(Time(pem.parse_x509()?.validity().not_after.timestamp().try_into()?))
+}

@@ -1,0 +1,50 @@
+//! Each node's part in rotating the HPKE keys.
+
+use std::{sync::Arc, time::Duration};
+
+use dap::Secret;
+use state::{
+    GroupId,
+    control::{Declined, HoldKey, KeyState, RotateKey},
+};
+use tokio::time::sleep;
+
+use crate::{Node, Trouble};
+
+/// Tells control of each pending key that this node holds.
+pub(super) async fn hold_keys(node: Arc<Node>) {
+    let mut told = None;
+    loop {
+        if let Ok((catalog, now)) = node.bearings()
+            && let key = catalog.view.newest_key()
+            && key.state == KeyState::Pending
+            && told != Some(key.id)
+            && node.propose(GroupId::CONTROL, &HoldKey { node: node.id, id: key.id, now }).await.is_ok()
+        {
+            told = Some(key.id);
+        }
+        sleep(Duration::from_millis(500)).await;
+    }
+}
+
+/// Runs on control's leader.
+pub(super) async fn rotate_on_schedule(node: Arc<Node>) {
+    loop {
+        sleep(Duration::from_secs(60)).await;
+        if let Ok((catalog, now)) = node.bearings()
+            && catalog.view.is_rotation_due(now)
+        {
+            let outcome = node.rotate_key(catalog.view.newest_key().id).await;
+            tracing::info!(?outcome, "rotating the HPKE key, as scheduled");
+        }
+    }
+}
+
+impl Node {
+    /// Makes the key that follows the one with the ID `after`, unless that has been done.
+    pub async fn rotate_key(&self, after: u8) -> Result<Result<(), Declined>, Trouble> {
+        let secret = Secret::new([(); 2].map(|()| self.world.platform.random()).as_flattened());
+        let now = self.now().ok_or(Trouble::Starting)?;
+        self.propose(GroupId::CONTROL, &RotateKey { after, secret, now }).await
+    }
+}

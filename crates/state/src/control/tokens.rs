@@ -1,0 +1,68 @@
+//! Replacing a bearer token, with an overlap in which the old ones still work.
+
+use dap::Time;
+use serde::{Deserialize, Serialize};
+
+use super::{Declined, Founded, TokenHash};
+use crate::{TaskKey, message::requests};
+
+const MAX_TOKENS: usize = 16;
+
+requests! {
+    76: Command RotateToken => Result<(), Declined>;
+}
+
+/// Whose token it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Bearer {
+    Admin,
+    /// On the Leader a task's collector, and on the Helper its Leader.
+    Task(TaskKey),
+}
+
+/// Adds a token, and lets the older ones lapse. Adding one that is already there changes nothing.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RotateToken {
+    pub bearer: Bearer,
+    pub token: TokenHash,
+    pub now: Time,
+    pub overlap_secs: u64,
+}
+
+impl Founded {
+    pub(super) fn rotate_token(&mut self, command: RotateToken) -> Result<(), Declined> {
+        let RotateToken { bearer, token, now, overlap_secs } = command;
+        let tokens = self.tokens_of(bearer).ok_or_else(|| Declined("there is no such task".into()))?;
+        if tokens.contains(&token) {
+            return Ok(());
+        }
+        if tokens.len() >= MAX_TOKENS && overlap_secs > 0 {
+            return Err(Declined(format!(
+                "{MAX_TOKENS} tokens overlap already: wait, or rotate with no overlap"
+            )));
+        }
+        let (older, until) = (tokens.clone(), now.plus(overlap_secs));
+        tokens.push(token);
+        for old in older {
+            self.lapsing.entry((bearer, old)).and_modify(|at| *at = until.min(*at)).or_insert(until);
+        }
+        self.lapse_tokens(now);
+        Ok(())
+    }
+
+    /// The newest token never lapses.
+    pub(super) fn lapse_tokens(&mut self, now: Time) {
+        let lapsed: Vec<_> = self.lapsing.extract_if(.., |_, until| *until <= now).collect();
+        for ((bearer, old), _) in lapsed {
+            self.tokens_of(bearer).into_iter().for_each(|tokens| tokens.retain(|token| *token != old));
+        }
+    }
+
+    fn tokens_of(&mut self, bearer: Bearer) -> Option<&mut Vec<TokenHash>> {
+        let view = self.change_view();
+        match bearer {
+            Bearer::Admin => Some(&mut view.admin_tokens),
+            Bearer::Task(key) => Some(&mut view.tasks.get_mut(&key)?.settings.tokens),
+        }
+    }
+}

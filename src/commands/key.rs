@@ -1,0 +1,165 @@
+//! `splitsum key`.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use client::CollectorCredential;
+use dap::{Role, Secret};
+use node::{
+    admin::{Admin, Profile, api},
+    files::{self, Access, duration},
+    setup::new_token,
+    token_hash,
+};
+use serde_json::json;
+
+use super::{Operator, print};
+
+/// List and rotate the HPKE keys, and rotate credentials.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    operator: Operator,
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// List the HPKE keys. This is the default.
+    List,
+    /// Make a new HPKE key. It is advertised once every node holds it, and the old one stays in use.
+    Rotate,
+    /// Set how often the HPKE key rotates by itself.
+    Schedule {
+        /// Such as 30d, or `off`
+        every: String,
+    },
+    /// Replace the admin token, and write the new one into the profile.
+    RotateAdmin {
+        /// How long the old token still works
+        #[arg(long, value_name = "SPAN", value_parser = duration::parse, default_value = "1h")]
+        overlap: Duration,
+    },
+    /// As the Leader, replace a task's collector token. The collector's key stays the same.
+    RotateCollector {
+        #[command(flatten)]
+        token: TaskToken,
+        /// The collector's credential, which gets the new token
+        #[arg(long, value_name = "FILE")]
+        credential: PathBuf,
+    },
+    /// As the Helper, replace the token that the Leader presents. The Leader then runs `task link`.
+    RotatePeer {
+        #[command(flatten)]
+        token: TaskToken,
+        /// The file for the new token, which goes to the Leader alone
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+struct TaskToken {
+    /// The task's name or ID
+    #[arg(allow_hyphen_values = true)]
+    task: String,
+    /// How long the old token still works
+    #[arg(long, value_name = "SPAN", value_parser = duration::parse, default_value = "7d")]
+    overlap: Duration,
+}
+
+pub async fn run(Args { operator, command }: Args) -> Result<()> {
+    let admin = operator.admin()?;
+    let token = new_token();
+    let text = str::from_utf8(token.expose())?;
+    let (file, overlap) = match command.unwrap_or(Command::List) {
+        Command::List => return list(&operator, &admin).await,
+        Command::Rotate => {
+            let after =
+                admin.call(&api::Describe {}).await?.keys.last().context("the cluster has no key")?.id;
+            admin.call(&api::RotateKey { after }).await?;
+            return list(&operator, &admin).await;
+        }
+        Command::Schedule { every } => {
+            let every = (!every.eq_ignore_ascii_case("off")).then(|| duration::parse(&every)).transpose();
+            let every_secs = every.map_err(anyhow::Error::msg)?.map(|every| every.as_secs());
+            admin.call(&api::ScheduleKeys { every_secs }).await?;
+            return list(&operator, &admin).await;
+        }
+        Command::RotateAdmin { overlap } => {
+            let profile = toml::to_string(&Profile { token: token.clone(), ..admin.profile().clone() })?;
+            replace(&admin, rotation(None, &token, overlap), operator.profile()?, profile).await?;
+            (operator.profile()?.clone(), overlap)
+        }
+        Command::RotateCollector { token: TaskToken { task, overlap }, credential: file } => {
+            require_role(&admin, Role::Leader).await?;
+            let mut credential = json!(files::read_json::<CollectorCredential>(&file)?);
+            credential["token"] = text.into();
+            replace(&admin, rotation(Some(task), &token, overlap), &file, format!("{credential:#}\n"))
+                .await?;
+            (file, overlap)
+        }
+        Command::RotatePeer { token: TaskToken { task, overlap }, out } => {
+            require_role(&admin, Role::Helper).await?;
+            replace(&admin, rotation(Some(task), &token, overlap), &out, format!("{text}\n")).await?;
+            (out, overlap)
+        }
+    };
+    operator.report(&json!({ "file": file, "overlap_secs": overlap.as_secs() }), |_| {
+        format!(
+            "{} holds the new token. Older ones work for at most {}.",
+            file.display(),
+            print::span(overlap.as_secs())
+        )
+    })
+}
+
+async fn list(operator: &Operator, admin: &Admin) -> Result<()> {
+    let api::Cluster { keys, rotate_keys_every_secs: every, .. } = admin.call(&api::Describe {}).await?;
+    operator.report(&json!({ "keys": keys, "rotate_every_secs": every }), |_| {
+        let rows = keys.iter().map(|key| {
+            [
+                key.id.to_string(),
+                format!("{:?}", key.state).to_lowercase(),
+                key.since.map_or("-".into(), print::time),
+            ]
+        });
+        let schedule = every.map_or("only by command".into(), |secs| format!("every {}", print::span(secs)));
+        format!("{}\nThe key rotates {schedule}.", print::table(["id", "state", "since"], rows))
+    })
+}
+
+async fn require_role(admin: &Admin, role: Role) -> Result<()> {
+    ensure!(admin.call(&api::Describe {}).await?.role == role, "this command takes the {role}'s profile");
+    Ok(())
+}
+
+fn rotation(task: Option<String>, token: &Secret, overlap: Duration) -> api::RotateToken {
+    api::RotateToken { task, token: token_hash(token.expose()), overlap_secs: overlap.as_secs() }
+}
+
+/// Both tokens are on disk until the cluster has confirmed the new one, so no failure locks anybody out.
+async fn replace(admin: &Admin, call: api::RotateToken, path: &Path, contents: String) -> Result<()> {
+    let new = path.with_added_extension("new");
+    ensure!(
+        !new.exists(),
+        "{} is left from a rotation that was cut short: use it if it works, or delete it",
+        new.display()
+    );
+    if let Some(task) = &call.task {
+        let tasks = admin.call(&api::Describe {}).await?.tasks;
+        let is_known = tasks.iter().any(|info| info.task.name == *task || task.parse() == Ok(info.task.id));
+        ensure!(is_known, "no task has the name or ID {task:?}");
+    }
+    files::write(&new, contents, Access::Private)?;
+    admin
+        .call(&call)
+        .await
+        .with_context(|| format!("the token in {} may or may not be in force", new.display()))?;
+    std::fs::rename(&new, path)
+        .with_context(|| format!("the new token is in force, and is in {}", new.display()))
+}
