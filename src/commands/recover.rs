@@ -13,7 +13,7 @@ use super::print;
 /// It makes one stopped node's replica the group's only voter. When that node starts, the group grows again.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The stopped node whose replica has applied the most, as `splitsum status --json` showed
+    /// The configuration of the node that survives. It must be stopped
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// The groups, as `splitsum status` names them: control, lane-1, shard-8

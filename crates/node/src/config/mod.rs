@@ -116,6 +116,17 @@ impl Config {
                 address.parse::<http::uri::Authority>().is_ok_and(|address| address.port().is_some());
             ensure!(has_port, "{key}: {address:?} is not host:port");
         }
+        let settings = &self.settings;
+        // A Helper takes jobs of up to 16 MB, and a job can be larger than its reports.
+        for (key, value, most) in [
+            ("job_kb", settings.job_kb, 8192),
+            ("jobs_memory_mb", settings.jobs_memory_mb, 4095),
+            ("requests_memory_mb", settings.requests_memory_mb, 4095),
+            ("max_connections", settings.max_connections, 1 << 24),
+            ("replace_after_secs", settings.replace_after_secs, u32::MAX),
+        ] {
+            ensure!((1..=most).contains(&value), "settings.{key}: it must be from 1 to {most}, not {value}");
+        }
         self.listen.check()
     }
 

@@ -64,7 +64,7 @@ impl NodePlan {
             listen: Listen {
                 dap: SocketAddr::new(if ip.is_loopback() { ip } else { everywhere }, port),
                 admin: SocketAddr::new(admin_ip, port + 1),
-                metrics: SocketAddr::new(loopback, port + 2),
+                metrics: SocketAddr::new(if ip.is_loopback() { ip } else { loopback }, port + 2),
                 cluster: SocketAddr::new(ip, port + 3),
             },
             data_dir: None,

@@ -120,7 +120,7 @@ pub(crate) fn check_task(task: &Task) -> Result<()> {
     ensure!(!task.name.contains(char::is_control), "name: it must have no control characters");
     super::base_url(&task.leader_url).context("leader_url")?;
     super::base_url(&task.helper_url).context("helper_url")?;
-    verify::check(task.draft, &task.vdaf).context("vdaf")
+    Ok(verify::check(task.draft, &task.vdaf)?)
 }
 
 /// A [`Vdaf`] as task files write it: `{ type = "histogram", length = 32 }`.

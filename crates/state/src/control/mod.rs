@@ -7,6 +7,8 @@ mod batches;
 mod keys;
 mod members;
 mod placement;
+#[cfg(test)]
+mod rotation_tests;
 mod tasks;
 mod tokens;
 

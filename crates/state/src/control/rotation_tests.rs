@@ -1,0 +1,153 @@
+//! Keys and tokens over months of cluster time.
+
+use dap::{Draft, HpkeConfig, Task, TaskId, Vdaf};
+
+use super::{
+    KeyState::{Advertised, Closed, Pending, Retired},
+    *,
+};
+
+const START: Time = Time(1_800_000_000);
+const DAY: u64 = 86_400;
+
+/// A Helper of two nodes, with one task whose hourly buckets expire after 10 days.
+fn cluster() -> Founded {
+    let secret = || Secret::new([1; 32]);
+    let text = String::new;
+    let member = Member { name: text(), zone: text(), address: text(), url: text(), admin_url: text() };
+    let mut control = Control::default();
+    let command = Found {
+        identity: Identity { role: Role::Helper, url: text(), secret: secret(), shards: 1 },
+        admin_token: TokenHash([0; 32]),
+        authority: Authority { cert_pem: text(), key_pem: secret() },
+        member: member.clone(),
+        hpke_key: secret(),
+    };
+    control.found(1, command);
+    let mut state = control.0.unwrap();
+    state.view.members.insert(NodeId(2), member);
+    state.advance(Advance { now: START });
+    let settings = TaskSettings {
+        task: Task {
+            id: TaskId([0; 32]),
+            name: "task".into(),
+            draft: Draft::V18,
+            vdaf: Vdaf::Count,
+            leader_url: "l".into(),
+            helper_url: "h".into(),
+            time_precision_secs: 3600,
+            min_batch_size: 1,
+        },
+        verify_key: secret(),
+        collector: HpkeConfig::x25519(1, [9; 32]),
+        max_report_age_secs: DAY,
+        expire_after_secs: 10 * DAY,
+        collect_early: false,
+        tokens: Vec::new(),
+        helper: None,
+    };
+    state.add_task(AddTask(settings)).unwrap();
+    state
+}
+
+fn now(state: &Founded) -> Time {
+    state.view.watermark.unwrap()
+}
+
+fn pass(state: &mut Founded, secs: u64) {
+    for _ in 0..secs / Advance::EVERY_SECS {
+        state.advance(Advance { now: now(state).plus(Advance::EVERY_SECS) });
+    }
+}
+
+fn rotate(state: &mut Founded, after: u8) -> Result<(), Declined> {
+    state.rotate_key(RotateKey { after, secret: Secret::new([2; 32]), now: now(state) })
+}
+
+fn keys(state: &Founded) -> Vec<(u8, KeyState)> {
+    state.view.keys.iter().map(|key| (key.id, key.state)).collect()
+}
+
+#[test]
+fn a_key_is_advertised_once_every_member_holds_it() {
+    let mut state = cluster();
+    for new in [2, 3] {
+        rotate(&mut state, new - 1).unwrap();
+        rotate(&mut state, new - 1).unwrap();
+        state.hold_key(HoldKey { node: NodeId(2), id: new - 1, now: START });
+        state.hold_key(HoldKey { node: NodeId(1), id: new, now: START });
+        assert!(keys(&state).ends_with(&[(new - 1, Advertised), (new, Pending)]));
+        state.hold_key(HoldKey { node: NodeId(2), id: new, now: START });
+        rotate(&mut state, new - 1).unwrap();
+        assert!(keys(&state).ends_with(&[(new - 1, Retired), (new, Advertised)]));
+    }
+}
+
+#[test]
+fn a_key_outlives_caches_and_every_bucket_that_can_hold_its_reports() {
+    let mut state = cluster();
+    rotate(&mut state, 1).unwrap();
+    pass(&mut state, 60 + Key::CACHE_SECS);
+    assert_eq!(keys(&state), [(1, Retired), (2, Advertised)]);
+    assert!(state.view.admits_key(1));
+    pass(&mut state, Key::CACHE_SECS);
+    assert!(!state.view.admits_key(1));
+
+    let (task, latest) = (TaskKey(1), now(&state).plus(TaskSettings::MAX_LEAD_SECS));
+    let last_bucket = state.view.tasks[&task].settings.task.bucket_of(latest);
+    while state.view.tasks[&task].closed.expired_before() <= last_bucket {
+        assert_eq!(keys(&state)[0], (1, Closed));
+        pass(&mut state, 60);
+    }
+    pass(&mut state, 2 * DAY);
+    assert_eq!(keys(&state), [(2, Advertised)]);
+}
+
+#[test]
+fn a_time_that_leaps_ahead_neither_closes_nor_deletes_a_key() {
+    let mut state = cluster();
+    rotate(&mut state, 1).unwrap();
+    pass(&mut state, 60);
+    for _ in 0..3 {
+        state.advance(Advance { now: START.plus(1000 * DAY) });
+    }
+    assert_eq!(keys(&state), [(1, Retired), (2, Advertised)]);
+}
+
+#[test]
+fn the_schedule_falls_due_and_key_ids_wrap_without_a_clash() {
+    let mut state = cluster();
+    assert!(
+        !state.view.is_rotation_due(START.plus(29 * DAY)) && state.view.is_rotation_due(START.plus(30 * DAY))
+    );
+    assert!(state.schedule_keys(ScheduleKeys { every_secs: Some(3600) }).is_err());
+    state.schedule_keys(ScheduleKeys { every_secs: None }).unwrap();
+    assert!(!state.view.is_rotation_due(START.plus(900 * DAY)));
+
+    state.view.keys[0].id = 250;
+    let refused = (0..256).any(|_| {
+        pass(&mut state, 60);
+        let newest = state.view.newest_key().id;
+        rotate(&mut state, newest).is_err()
+    });
+    let ids: BTreeSet<_> = state.view.keys.iter().map(|key| key.id).collect();
+    assert!(refused && ids.len() == state.view.keys.len() && ids.contains(&0));
+}
+
+#[test]
+fn an_old_token_lapses_at_the_end_of_its_overlap_and_the_newest_never() {
+    let mut state = cluster();
+    let mut rotate = |byte, overlap_secs| {
+        let command =
+            RotateToken { bearer: Bearer::Admin, token: TokenHash([byte; 32]), now: START, overlap_secs };
+        state.rotate_token(command).unwrap();
+    };
+    rotate(1, 120);
+    rotate(2, 600);
+    rotate(2, 0);
+    let mut tokens_after = |secs| {
+        pass(&mut state, secs);
+        state.view.admin_tokens.iter().map(|token| token.0[0]).collect::<Vec<_>>()
+    };
+    assert_eq!([tokens_after(60), tokens_after(60), tokens_after(DAY)], [&[0, 1, 2][..], &[1, 2], &[2]]);
+}

@@ -1,0 +1,110 @@
+//! Who may use the admin endpoint, and what each certificate is good for.
+
+use std::{fs, sync::Arc, time::Duration};
+
+use client::http::{Http, tls_config};
+use node::{
+    admin::{Admin, Profile, api},
+    config::{Config, KeyFile},
+    setup::{self, NodePlan},
+    token_hash,
+};
+use rustls::{
+    RootCertStore,
+    pki_types::{CertificateDer, UnixTime, pem::PemObject},
+    server::WebPkiClientVerifier,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::{Clusters, PATIENCE, eventually, fails};
+
+#[tokio::test]
+async fn each_credential_opens_only_its_own_door() {
+    let clusters = Clusters::up().await;
+    calls_need_the_admin_token(&clusters).await;
+    the_token_is_checked_before_the_body_is_sent(&clusters).await;
+    an_invitation_is_good_for_joining_only_and_runs_out(&clusters).await;
+    a_server_certificate_is_useless_for_node_traffic(&clusters).await;
+    assert_eq!(clusters.json(&clusters.local.leader, "member list").await.as_array().unwrap().len(), 3);
+}
+
+async fn calls_need_the_admin_token(Clusters { local, .. }: &Clusters) {
+    let [own, other] = [&local.leader, &local.helper].map(|side| side.admin().unwrap().profile().clone());
+    let http = Http::new(Some(&own.ca)).unwrap();
+    let status = async |token: &[u8], name: &str, body: Vec<u8>| {
+        let mut request = http::Request::post(format!("{}v1/{name}", own.urls[1]));
+        if !token.is_empty() {
+            request = request.header("authorization", [b"Bearer ", token].concat());
+        }
+        http.send(request.body(body.into()).unwrap(), PATIENCE).await.unwrap().status().as_u16()
+    };
+    let collector = local.tasks[0].credential().unwrap();
+    for token in [b"", other.token.expose(), collector.token().expose()] {
+        for name in ["describe", "rotate-key", "join", "nothing"] {
+            assert_eq!(status(token, name, vec![]).await, 401, "{name}");
+        }
+    }
+    let token = own.token.expose();
+    assert_eq!(status(token, "describe", b"{}".into()).await, 200);
+    assert_eq!(status(token, "join", vec![]).await, 401);
+    assert_eq!(status(token, "nothing", vec![]).await, 404);
+    assert_eq!(status(token, "add-task", b"{\"task\": 3".into()).await, 400);
+    assert_eq!(status(token, "add-task", vec![b' '; (1 << 20) + 1]).await, 413);
+}
+
+async fn the_token_is_checked_before_the_body_is_sent(Clusters { local, .. }: &Clusters) {
+    let address = Config::load(&local.leader.nodes[0].config).unwrap().listen.admin;
+    let tls = tokio_rustls::TlsConnector::from(Arc::new(tls_config(Some(&local.ca_pem().unwrap())).unwrap()));
+    for name in ["add-task", "join"] {
+        let socket = tokio::net::TcpStream::connect(address).await.unwrap();
+        let mut stream = tls.connect(address.ip().into(), socket).await.unwrap();
+        let head = format!(
+            "POST /v1/{name} HTTP/1.1\r\nhost: x\r\nauthorization: Bearer no\r\ncontent-length: 9\r\n\r\n"
+        );
+        stream.write_all(head.as_bytes()).await.unwrap();
+        stream.flush().await.unwrap();
+        let mut reply = [0; 12];
+        stream.read_exact(&mut reply).await.unwrap();
+        assert_eq!(&reply, b"HTTP/1.1 401");
+    }
+}
+
+async fn an_invitation_is_good_for_joining_only_and_runs_out(clusters: &Clusters) {
+    let (admin, token) = (clusters.local.leader.admin().unwrap(), setup::new_token());
+    admin.call(&api::Invite { token: token_hash(token.expose()), valid_secs: 600 }).await.unwrap();
+    let invited = Admin::new(Profile { token, ..admin.profile().clone() }).unwrap();
+    assert!(invited.call(&api::Describe {}).await.unwrap_err().to_string().contains("admin token"));
+
+    let (dir, mut plan) =
+        (clusters.dir().join("joining"), NodePlan::new("leader-2", "127.0.0.1", 9000).unwrap());
+    let refusal = async |invitation, plan: &NodePlan| {
+        format!("{:#}", setup::join(&dir, invitation, plan).await.unwrap_err())
+    };
+    let brief = setup::invite(&admin, Duration::from_secs(1)).await.unwrap();
+    let lasting = setup::invite(&admin, Duration::from_secs(600)).await.unwrap();
+    assert!(refusal(&lasting, &plan).await.contains("already has that name"));
+    eventually("the invitation runs out", async || refusal(&brief, &plan).await.contains("run out")).await;
+    plan.member.url = "https://Node-1.splitsum.internal/".into();
+    assert!(refusal(&lasting, &plan).await.contains("nodes use among themselves"));
+    assert!(!dir.exists());
+}
+
+async fn a_server_certificate_is_useless_for_node_traffic(clusters: &Clusters) {
+    let node = &clusters.local.helper.nodes[2];
+    let keys = Config::load(&node.config).unwrap().keys_dir;
+    let read = |file: KeyFile| CertificateDer::from_pem_file(file.within(&keys)).unwrap();
+    let mut roots = RootCertStore::empty();
+    roots.add(read(KeyFile::Authority)).unwrap();
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider).build().unwrap();
+    let is_client = |file| verifier.verify_client_cert(&read(file), &[], UnixTime::now()).is_ok();
+    assert!(is_client(KeyFile::NodeCertificate) && !is_client(KeyFile::ServerCertificate));
+
+    node.kill().await.unwrap();
+    for (from, to) in
+        [(KeyFile::ServerCertificate, KeyFile::NodeCertificate), (KeyFile::ServerKey, KeyFile::NodeKey)]
+    {
+        fs::copy(from.within(&keys), to.within(&keys)).unwrap();
+    }
+    fails(clusters.dir(), "node --config helper/helper-3/node.toml", &["not valid for name"]).await;
+}

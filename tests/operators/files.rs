@@ -1,0 +1,113 @@
+//! Files as people type them, and files that cannot work.
+
+use std::fs;
+
+use node::setup::{NodePlan, TaskSpec};
+
+use crate::{fails, succeeds};
+
+const CLEAN: &str = r#"[[task]]
+name = "page-load"
+dap = 9
+vdaf = { type = "histogram", length = 32, chunk_length = 6 }
+time_precision = "1h"
+min_batch_size = 10000
+"#;
+
+#[test]
+fn a_task_file_as_people_type_it_reads_like_a_clean_one() {
+    let typed = "\u{feff}\r\n[[task]]\r\nname = 'page-load '\r\ndap = \"DAP-09\"\r\n\r\ntime_precision = \"60m\"\r\n\
+        min_batch_size = 10_000 # enough\r\nmax_report_age = \"7 Days\"\r\n[task.vdaf]\r\ntype = \"Histogram\"\r\n\
+        length = 32\r\nchunk_length = 6";
+    let utf16: Vec<_> = typed.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let folder = tempfile::tempdir().unwrap();
+    let read = |bytes: &[u8]| {
+        fs::write(folder.path().join("tasks.toml"), bytes).unwrap();
+        format!("{:?}", TaskSpec::read(&folder.path().join("tasks.toml")).unwrap())
+    };
+    assert_eq!(read(typed.as_bytes()), read(CLEAN.as_bytes()));
+    assert_eq!(read(&utf16), read(CLEAN.as_bytes()));
+}
+
+#[tokio::test]
+async fn a_wrong_task_file_is_named_with_its_key_and_cause_before_anything_starts() {
+    let histogram = "\"histogram\", length = 32, chunk_length = 6";
+    let cases: [(&str, &str, &[&str]); 16] = [
+        ("min_batch_size", "min_batchsize", &["tasks.toml:6", "min_batchsize", "unknown field"]),
+        ("min_batch_size = 10000", "", &["min_batch_size", "missing"]),
+        ("10000", "0", &["page-load", "min_batch_size", "at least 1"]),
+        ("10000", "10,000", &["tasks.toml:6", "min_batch_size"]),
+        ("dap = 9", "dap = 11", &["tasks.toml:3", "dap", "9 or 18"]),
+        ("\"1h\"", "3600", &["time_precision", "with its unit"]),
+        ("\"1h\"", "\"60M\"", &["time_precision", "ambiguous"]),
+        ("\"1h\"", "\"1500ms\"", &["time_precision", "whole seconds"]),
+        ("10000", "1\nmax_report_age = \"90d\"", &["expire_after", "longer than max_report_age"]),
+        ("histogram", "histgram", &["vdaf", "histgram", "none of"]),
+        ("length = 32", "length = 0", &["vdaf.length", "from 1"]),
+        ("length = 32", "length = 32, max = 3", &["vdaf", "has no `max`"]),
+        (histogram, "\"sum\", max = 100", &["vdaf.max"]),
+        (histogram, "\"sumvec\", length = 4294967295, max = 9223372036854775807", &["vdaf."]),
+        ("10000\n", &format!("1\n{CLEAN}"), &["name", "earlier task"]),
+        (CLEAN, "", &["no [[task]]"]),
+    ];
+    let folder = tempfile::tempdir().unwrap();
+    let _kill = drill::local::Guard::new(&folder.path().join("d"));
+    for (old, new, parts) in cases {
+        fs::write(folder.path().join("tasks.toml"), CLEAN.replace(old, new)).unwrap();
+        fails(folder.path(), "local up --dir d --tasks tasks.toml", &[&["tasks.toml"], parts].concat()).await;
+        assert!(!folder.path().join("d").exists());
+    }
+}
+
+#[tokio::test]
+async fn a_wrong_node_file_is_named_with_its_key_and_cause() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, file) = (folder.path(), folder.path().join("n/node.toml"));
+    let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+    let init = format!("init --role Leader --name n --host {host} --port 9000 --mark-dir marks");
+    succeeds(dir, &init).await;
+    fails(dir, &init, &["admin.toml", "already founded"]).await;
+    let clean = fs::read_to_string(&file).unwrap();
+    let cases: [(&str, &str, &[&str]); 7] = [
+        ("data_dir", "datadir", &["node.toml", "datadir", "unknown field"]),
+        ("[settings]", "[settings]\njob_kbs = 1", &["node.toml", "job_kbs", "unknown field"]),
+        ("[settings]", "[settings]\njob_kb = 0", &["node.toml", "settings.job_kb", "from 1"]),
+        (":9001", "", &["node.toml", "listen.admin", "socket address"]),
+        (":9001", ":9000", &["node.toml", "listen.admin", "listen.dap already uses"]),
+        ("\"keys\"", "\"data/keys\"", &["node.toml", "keys_dir", "outside data_dir"]),
+        ("\"keys\"", "\"elsewhere\"", &["elsewhere/storage.key", "No such file"]),
+    ];
+    for (old, new, parts) in cases {
+        fs::write(&file, clean.replace(old, new)).unwrap();
+        fails(dir, "node --config n/node.toml", parts).await;
+    }
+}
+
+#[tokio::test]
+async fn what_is_not_an_invitation_a_profile_or_an_offer_is_refused_without_being_quoted() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    fails(dir, "join hello --name n --host 127.0.0.1", &["member invite"]).await;
+    fails(dir, "join splitsum1.AAAA --name n --host 127.0.0.1", &["damaged"]).await;
+    fails(dir, "status", &["--profile"]).await;
+    fs::write(dir.join("admin.toml"), "urls = []\ntoken = 'hunter2'\nca = ''").unwrap();
+    fails(dir, "status --profile admin.toml", &["admin.toml:2", "token", "16 to"]).await;
+    assert!(
+        !String::from_utf8(crate::run(dir, "status --profile admin.toml").await.stderr)
+            .unwrap()
+            .contains("hunter2")
+    );
+    fs::write(dir.join("offer.json"), r#"{"format": 2, "novel": true}"#).unwrap();
+    fails(dir, "task review offer.json", &["offer.json", "format 2"]).await;
+}
+
+/// Planning binds and sends nothing.
+#[test]
+fn admin_and_metrics_do_not_listen_on_a_public_address_by_default() {
+    for (host, admin) in [("192.0.2.7", "127.0.0.1"), ("2001:db8::7", "127.0.0.1"), ("10.1.2.3", "10.1.2.3")]
+    {
+        let listen = NodePlan::new("n", host, 8443).unwrap().listen;
+        assert_eq!(listen.admin.ip().to_string(), admin);
+        assert!(listen.metrics.ip().is_loopback() && listen.dap.ip().is_unspecified());
+    }
+}

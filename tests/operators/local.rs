@@ -1,0 +1,91 @@
+//! `local up` and `local down`, replacing a member, and the last resort.
+
+use std::fs;
+
+use drill::local::{Local, Options};
+
+use crate::{Clusters, eventually, fails, succeeds};
+
+#[tokio::test]
+async fn up_starts_only_what_is_down_and_down_signals_only_nodes() {
+    let clusters = Clusters::up().await;
+    let (before, dir) = (&clusters.local, clusters.dir());
+    clusters.upload(&before.client("sums").unwrap(), 3).await;
+    let killed = before.node("leader-1").unwrap();
+    killed.kill().await.unwrap();
+    let status = clusters.json(&before.leader, "status").await;
+    assert!(status["healthy"] == false && status["problems"].to_string().contains("leader-1"), "{status}");
+
+    succeeds(dir, "local up --dir .").await;
+    let mut after = Local::load(dir).unwrap();
+    for (old, new) in before.nodes().zip(after.nodes()) {
+        assert_eq!((&old.url, new.pid), (&new.url, new.running()));
+        assert_eq!(old.pid != new.pid, old.name == killed.name);
+    }
+    assert_eq!(clusters.collect().await, (10, 30));
+
+    // The recorded ID has passed to a process that is no node.
+    let mut stranger = tokio::process::Command::new("sleep").arg("600").kill_on_drop(true).spawn().unwrap();
+    after.helper.nodes[0].pid = stranger.id();
+    fs::write(after.file(), serde_json::to_vec(&after).unwrap()).unwrap();
+    succeeds(dir, "local down --dir .").await;
+    assert!(after.nodes().all(|node| node.running().is_none()));
+    assert!(stranger.try_wait().unwrap().is_none());
+}
+
+#[tokio::test]
+async fn a_member_can_be_removed_only_once_it_has_been_replaced() {
+    let clusters = Clusters::up_with(Options {
+        settings: "replace_after_secs = 1".parse().unwrap(),
+        ..Options::default()
+    })
+    .await;
+    let (helper, dir) = (&clusters.local.helper, clusters.dir());
+    let remove = "member remove helper-2 --profile helper/admin.toml";
+    fails(dir, remove, &["groups are placed on it"]).await;
+    succeeds(dir, "local up --dir . --helpers 4").await;
+    helper.nodes[1].kill().await.unwrap();
+    eventually("helper-2 is replaced", async || crate::run(dir, remove).await.status.success()).await;
+    eventually("the Helper is whole", async || clusters.json(helper, "status").await["healthy"] == true)
+        .await;
+    clusters.upload(&clusters.local.client("sums").unwrap(), 3).await;
+    assert_eq!(clusters.collect().await, (10, 30));
+}
+
+#[tokio::test]
+async fn recover_says_what_it_risks_and_revives_groups_from_one_survivor() {
+    let clusters = Clusters::up().await;
+    let (local, dir) = (&clusters.local, clusters.dir());
+    clusters.upload(&local.client("sums").unwrap(), 3).await;
+    let mut groups = String::new();
+    eventually("every replica holds everything", async || {
+        let settled = clusters.json(&local.leader, "ledger sums").await[0]["aggregated"] == 10;
+        let status = clusters.json(&local.leader, "status").await;
+        let names = status["groups"].as_array().unwrap().iter().map(|group| group["name"].as_str().unwrap());
+        groups = names.collect::<Vec<_>>().join(" ");
+        let applied = |node: usize| {
+            let replicas = status["nodes"][node]["replicas"].as_array().unwrap().iter();
+            replicas.map(|replica| &replica["applied"]).collect::<Vec<_>>()
+        };
+        settled && applied(0) == applied(1) && applied(1) == applied(2)
+    })
+    .await;
+    let recover = format!("recover --config leader/leader-2/node.toml {groups}");
+    fails(dir, &format!("{recover} --accept-risk"), &["cannot recover control"]).await;
+
+    for node in &local.leader.nodes {
+        node.kill().await.unwrap();
+    }
+    for lost in [0, 2] {
+        fs::remove_dir_all(&local.leader.nodes[lost].data_dir).unwrap();
+    }
+    fails(dir, &recover, &["acknowledged reports may vanish", "count twice", "nothing was changed"]).await;
+    succeeds(dir, &format!("{recover} --accept-risk")).await;
+    succeeds(dir, "local up --dir .").await;
+    clusters.upload(&local.client("sums").unwrap(), 4).await;
+    assert_eq!(clusters.collect().await, (20, 70));
+    eventually("the Leader is whole", async || {
+        clusters.json(&local.leader, "status").await["healthy"] == true
+    })
+    .await;
+}

@@ -1,0 +1,107 @@
+//! Agreeing on tasks, and looking after them.
+
+use std::fs;
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use client::{Client, Collector, CollectorCredential, Measurement, http::Http};
+use dap::{HpkeConfig, Interval, Task, TaskId};
+use node::files::read_json;
+
+use crate::{Clusters, PATIENCE, eventually, fails, succeeds, sum_task};
+
+async fn total_of(clusters: &Clusters, task: Task, credential: CollectorCredential) -> u128 {
+    let (hour, http) =
+        (task.bucket_of(clusters.time), Http::new(Some(&clusters.local.ca_pem().unwrap())).unwrap());
+    Collector::new(task, http, credential)
+        .unwrap()
+        .collect(Interval::of(hour), PATIENCE)
+        .await
+        .unwrap()
+        .totals[0]
+}
+
+fn client_of(clusters: &Clusters, task: &Task) -> Client {
+    Client::new(task.clone(), Http::new(Some(&clusters.local.ca_pem().unwrap())).unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn reports_wait_for_the_helper_to_accept_and_a_refused_job_can_be_split() {
+    let clusters = Clusters::up().await;
+    let (local, dir) = (&clusters.local, clusters.dir());
+    fs::write(dir.join("tasks.toml"), sum_task("../late", 18)).unwrap();
+    let propose =
+        format!("task propose tasks.toml --helper-url {} --helper-ca helper/ca.pem", local.helper.url);
+    fails(dir, &format!("{propose} --profile helper/admin.toml"), &["only the Leader proposes"]).await;
+    let proposal = clusters.json(&local.leader, &propose).await;
+    assert_eq!(clusters.json(&local.leader, &propose).await, proposal);
+    fs::write(dir.join("tasks.toml"), sum_task("../late", 9)).unwrap();
+    fails(dir, &format!("{propose} --profile leader/admin.toml"), &["never changes"]).await;
+    fails(dir, "task check ../late --profile leader/admin.toml", &["does not know the task"]).await;
+
+    let task = read_json(&dir.join("___late.task.json")).unwrap();
+    clusters.upload(&client_of(&clusters, &task), 5).await;
+    eventually("an alarm is raised", async || {
+        clusters.json(&local.leader, "status").await["problems"]
+            .to_string()
+            .contains("job_refused for ../late")
+    })
+    .await;
+    let job = clusters.json(&local.leader, "task jobs ../late").await[0].take();
+    assert_eq!(job["reports"], 10);
+    let split = format!("task split ../late --job {}", job["id"].as_str().unwrap());
+    clusters.json(&local.leader, &split).await;
+    let halves = clusters.json(&local.leader, "task jobs ../late").await;
+    assert_eq!([&halves[0]["reports"], &halves[1]["reports"]], [5, 5]);
+    fails(dir, &format!("{split} --profile leader/admin.toml"), &["is not open"]).await;
+
+    fails(dir, "task accept ___late.offer.json --profile helper/admin.toml", &["below the floor of 100"])
+        .await;
+    clusters.json(&local.helper, "task accept ___late.offer.json --floor 10").await;
+    assert_eq!(clusters.json(&local.helper, "task list").await[1]["fingerprint"], proposal[0]["fingerprint"]);
+    succeeds(dir, "task check ../late --profile leader/admin.toml").await;
+    assert_eq!(total_of(&clusters, task, read_json(&dir.join("___late.collector.json")).unwrap()).await, 50);
+}
+
+#[tokio::test]
+async fn an_imported_task_sums_and_an_ended_one_can_still_be_collected() {
+    let clusters = Clusters::up().await;
+    let (local, dir) = (&clusters.local, clusters.dir());
+    let (id, credential) = (TaskId([0xf8; 32]), CollectorCredential::generate());
+    let text = format!(
+        "{}[task.agreed]\nid = '{id}'\nleader_url = '{}v09'\nhelper_url = '{}v09'\nverify_key = 'AAAAAAAAAAAAAAAAAAAAAA'\n\
+         collector_hpke_config = '{}'\naggregator_token = 'a-token-from-elsewhere'\ncollector_token = '{}'\n\
+         helper_ca = 'helper/ca.pem'\n",
+        sum_task("foreign", 9),
+        local.leader.url,
+        local.helper.url,
+        BASE64_URL_SAFE_NO_PAD.encode(&HpkeConfig::encode_list(&[credential.hpke_config()])[2..]),
+        str::from_utf8(credential.token().expose()).unwrap(),
+    );
+    fs::write(dir.join("agreed.toml"), text.replace("'AAAA", "'")).unwrap();
+    fails(
+        dir,
+        "task import agreed.toml --profile leader/admin.toml",
+        &["agreed.toml", "verify_key", "needs 16"],
+    )
+    .await;
+    fs::write(dir.join("agreed.toml"), text).unwrap();
+    clusters.json(&local.helper, "task import agreed.toml --floor 10").await;
+    let task: Task =
+        serde_json::from_value(clusters.json(&local.leader, "task import agreed.toml").await[1].take())
+            .unwrap();
+    clusters.json(&local.leader, "task check foreign").await;
+    let client = client_of(&clusters, &task);
+    clusters.upload(&client, 6).await;
+
+    // This ID starts with a hyphen.
+    for operator in [&local.leader, &local.helper] {
+        clusters.json(operator, &format!("task end {id}")).await;
+    }
+    eventually("uploads are refused", async || {
+        client.upload(&Measurement::Sum(1)).await.is_err_and(|error| error.to_string().contains("has ended"))
+    })
+    .await;
+    assert_eq!(total_of(&clusters, task, credential).await, 60);
+    assert_eq!(clusters.json(&local.leader, &format!("ledger {id}")).await[0]["aggregated"], 10);
+    fails(dir, "ledger nothing --profile leader/admin.toml", &["nothing", "foreign"]).await;
+}
