@@ -4,6 +4,7 @@ mod groups;
 mod machines;
 mod platform;
 mod server;
+mod tls;
 
 use std::{net::SocketAddr, num::NonZero, sync::Arc, time::Duration};
 
@@ -40,6 +41,7 @@ pub fn worker_threads() -> usize {
 pub async fn run(config: Config) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     platform::raise_file_limit()?;
+    let kernels = verify::lanes::Backend::from_environment()?.kind().name();
     let host =
         Host::start(config.cluster()?, Arc::new(Machines)).await.context("cannot open the data directory")?;
     let world = World {
@@ -76,7 +78,7 @@ pub async fn run(config: Config) -> Result<()> {
         .listen(listen.metrics, None, PRIVATE_CONNECTIONS, probes)
         .with_context(cannot_listen(listen.metrics))?;
 
-    tracing::info!(name = config.name, dap = %listen.dap, "serving");
+    tracing::info!(name = config.name, dap = %listen.dap, kernels, "serving");
     tokio::select! {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}

@@ -21,18 +21,16 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     server::conn::auto::Builder,
 };
-use rustls::{
-    ServerConfig,
-    server::{NoServerSessionStorage, ResolvesServerCert},
-};
+use rustls::{ServerConfig, server::ResolvesServerCert};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket},
     sync::Semaphore,
     time::{sleep, timeout},
 };
-use tokio_rustls::TlsAcceptor;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use super::tls;
 
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
 /// A connection on which no request begins for one or two of these is closed.
@@ -71,7 +69,7 @@ pub(super) struct Servers {
 }
 
 struct Server<H> {
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<ServerConfig>>,
     http: Builder<TokioExecutor>,
     handler: H,
 }
@@ -97,7 +95,7 @@ impl Servers {
             .max_header_list_size(MAX_HEADER_BYTES)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES);
-        let server = Arc::new(Server { tls: certificate.map(acceptor), http, handler });
+        let server = Arc::new(Server { tls: certificate.map(tls::server_config), http, handler });
         let accepting = self.clone().accept(socket.listen(4096)?, max_connections, server);
         tokio::spawn(self.draining.clone().run_until_cancelled_owned(accepting));
         Ok(())
@@ -127,8 +125,10 @@ impl Servers {
             self.connections.spawn(async move {
                 match &server.tls {
                     None => Box::pin(serve(server.clone(), stream, draining)).await,
-                    Some(tls) => {
-                        if let Ok(Ok(stream)) = timeout(HANDSHAKE_WITHIN, tls.accept(stream)).await {
+                    Some(config) => {
+                        if let Ok(Ok(stream)) =
+                            timeout(HANDSHAKE_WITHIN, tls::accept(config.clone(), stream)).await
+                        {
                             serve(server, stream, draining).await;
                         }
                     }
@@ -137,20 +137,6 @@ impl Servers {
             });
         }
     }
-}
-
-fn acceptor(certificate: Arc<dyn ResolvesServerCert>) -> TlsAcceptor {
-    let mut config =
-        ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-            .with_safe_default_protocol_versions()
-            .expect("the provider supports its own defaults")
-            .with_no_client_auth()
-            .with_cert_resolver(certificate);
-    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    // A resumed session would tell the operator that two uploads came from one install.
-    config.session_storage = Arc::new(NoServerSessionStorage {});
-    config.send_tls13_tickets = 0;
-    Arc::new(config).into()
 }
 
 async fn serve<S>(server: Arc<Server<impl Handler>>, stream: S, draining: CancellationToken)
