@@ -13,6 +13,8 @@ use crate::Node;
 
 /// A later answer is too old to count as a reading.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// Clocks this close to each other bear each other out.
+const AGREE_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct ClusterClock(ArcSwapOption<(Duration, Instant)>);
@@ -32,8 +34,10 @@ impl ClusterClock {
         let all_answered = readings.iter().all(Option::is_some);
         readings.sort_unstable_by(|a, b| b.cmp(a));
         let passed = (*readings.get(readings.len() / 2)?)?;
-        // With a voter missing, this may be the reading of a clock that is far behind.
-        if all_answered || self.since_epoch().is_none_or(|current| passed > current) {
+        // With a voter missing, this may be the reading of a clock that is far behind. A node that
+        // went by it would turn sound reports away as too early, so it had better have no time yet.
+        let agreed = readings[0].is_some_and(|latest| latest - passed <= AGREE_WITHIN);
+        if all_answered || agreed || self.since_epoch().is_some_and(|current| passed > current) {
             self.0.store(Some((passed, Instant::now()).into()));
         }
         Some(Time(passed.as_secs()))
@@ -48,7 +52,9 @@ impl Node {
             let time = self.world.groups.clock_of(voter, ANSWER_WITHIN).await?;
             Some(time.duration_since(UNIX_EPOCH).unwrap_or_default())
         }));
-        self.clock.set(readings.await)
+        let (asked, readings) = (Instant::now(), readings.await);
+        // If this process was paused meanwhile, the readings are as old as the pause.
+        (asked.elapsed() < 2 * ANSWER_WITHIN).then(|| self.clock.set(readings))?
     }
 }
 
@@ -66,8 +72,14 @@ mod tests {
     async fn one_wrong_clock_moves_nothing() {
         assert_eq!(after(&[[Some(1000), Some(9_999_999), Some(1000)]]), Some(1000));
         assert_eq!(after(&[[Some(1000), Some(5), Some(1000)]]), Some(1000));
-        assert_eq!(after(&[[None, Some(9_999_999), Some(1000)]]), Some(1000));
+        assert_eq!(after(&[[Some(1000); 3], [None, Some(9_999_999), Some(1000)]]), Some(1000));
         assert_eq!(after(&[[Some(1000); 3], [None, Some(5), Some(1000)]]), Some(1000));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn two_clocks_set_the_first_time_only_if_they_agree() {
+        assert_eq!(after(&[[None, Some(1001), Some(1000)]]), Some(1000));
+        assert_eq!(after(&[[None, Some(5), Some(1000)]]), None);
     }
 
     #[tokio::test(start_paused = true)]
