@@ -111,3 +111,32 @@ fn admin_and_metrics_do_not_listen_on_a_public_address_by_default() {
         assert!(listen.metrics.ip().is_loopback() && listen.dap.ip().is_unspecified());
     }
 }
+
+#[test]
+fn the_manual_has_working_examples_and_every_setting_with_its_default() {
+    let examples =
+        |page: &'static str| page.split("```toml\n").skip(1).map(|rest| rest.split("```").next().unwrap());
+    assert_eq!(
+        examples(include_str!("../../docs/tasks.md"))
+            .map(|text| TaskSpec::parse(text, "tasks.md").unwrap().len())
+            .sum::<usize>(),
+        3
+    );
+    let page = include_str!("../../docs/configuration.md");
+    node::files::parse_toml::<node::config::Config>(examples(page).next().unwrap(), "configuration.md")
+        .unwrap();
+    for (key, default) in toml::Table::try_from(node::Settings::default()).unwrap() {
+        assert!(
+            page.contains(&format!("| `{key}` | {default} |")),
+            "docs/configuration.md lacks {key} = {default}"
+        );
+    }
+}
+
+#[test]
+fn every_alarm_has_a_runbook_entry() {
+    for kind in node::AlarmKind::ALL {
+        let row = format!("| `{}` |", serde_json::json!(kind).as_str().unwrap());
+        assert!(include_str!("../../docs/operation.md").contains(&row), "docs/operation.md lacks {row}");
+    }
+}

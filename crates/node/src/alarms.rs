@@ -21,7 +21,7 @@ pub enum AlarmKind {
 }
 
 impl AlarmKind {
-    pub(crate) const ALL: [Self; 5] =
+    pub const ALL: [Self; 5] =
         [Self::HelperUnavailable, Self::JobRefused, Self::HelperDisagrees, Self::BatchRefused, Self::DiskLow];
 }
 
