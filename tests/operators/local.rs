@@ -3,6 +3,7 @@
 use std::fs;
 
 use drill::local::{Local, Options};
+use node::config::Config;
 
 use crate::{Clusters, eventually, fails, succeeds};
 
@@ -73,12 +74,13 @@ async fn recover_says_what_it_risks_and_revives_groups_from_one_survivor() {
     let recover = format!("recover --config leader/leader-2/node.toml {groups}");
     fails(dir, &format!("{recover} --accept-risk"), &["cannot recover control"]).await;
 
-    for node in &local.leader.nodes {
-        node.kill().await.unwrap();
+    for lost in [0, 2].map(|number| &local.leader.nodes[number]) {
+        lost.kill().await.unwrap();
+        fs::remove_dir_all(&lost.data_dir).unwrap();
     }
-    for lost in [0, 2] {
-        fs::remove_dir_all(&local.leader.nodes[lost].data_dir).unwrap();
-    }
+    let problems = clusters.json(&local.leader, "status").await["problems"].to_string();
+    assert!(problems.contains("control has no majority"), "{problems}");
+    local.leader.nodes[1].kill().await.unwrap();
     fails(dir, &recover, &["acknowledged reports may vanish", "count twice", "nothing was changed"]).await;
     succeeds(dir, &format!("{recover} --accept-risk")).await;
     succeeds(dir, "local up --dir .").await;
@@ -88,4 +90,31 @@ async fn recover_says_what_it_risks_and_revives_groups_from_one_survivor() {
         clusters.json(&local.leader, "status").await["healthy"] == true
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_new_machine_takes_over_a_lost_one_by_joining_under_its_name_and_address() {
+    let clusters = Clusters::up().await;
+    let (local, dir) = (&clusters.local, clusters.dir());
+    clusters.upload(&local.client("sums").unwrap(), 3).await;
+    let lost = local.node("leader-1").unwrap();
+    let port = Config::load(&lost.config).unwrap().listen.dap.port();
+    lost.kill().await.unwrap();
+    // The node's folder stays, since its ports are reserved for as long as that exists.
+    for folder in [&lost.data_dir, &lost.mark_dir, &lost.config.with_file_name("keys")] {
+        fs::remove_dir_all(folder).unwrap();
+    }
+    fs::remove_file(&lost.config).unwrap();
+
+    let token = succeeds(dir, "member invite --profile leader/admin.toml").await;
+    let place =
+        format!("--host 127.0.0.1 --port {port} --zone zone-1 --mark-dir {}", lost.mark_dir.display());
+    succeeds(dir, &format!("join {} --dir leader --name leader-1 {place}", token.trim())).await;
+    succeeds(dir, "local up --dir .").await;
+    eventually("the Leader is whole", async || {
+        clusters.json(&local.leader, "status").await["healthy"] == true
+    })
+    .await;
+    local.node("leader-2").unwrap().kill().await.unwrap();
+    assert_eq!(clusters.collect().await, (10, 30));
 }

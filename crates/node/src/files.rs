@@ -57,7 +57,7 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 }
 
 fn key_of(path: &serde_path_to_error::Path) -> Option<String> {
-    path.iter().next().map(|_| path.to_string())
+    path.iter().next().map(|_| path.to_string()).filter(|key| key != "?")
 }
 
 /// Replaces a file atomically and durably.

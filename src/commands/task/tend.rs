@@ -80,6 +80,7 @@ pub async fn run(operator: &Operator, command: Command) -> Result<()> {
                 addresses: changes.helper_address,
             };
             admin.call(&call).await?;
+            eprintln!("The link has been changed. Checking it:");
             check(operator, task).await
         }
         Command::End { named: Named { task }, after } => {

@@ -139,7 +139,8 @@ fn running_nodes() -> impl Iterator<Item = (u32, PathBuf)> {
 /// The file that a process was given as `node --config`.
 fn config_of(pid: u32) -> Option<PathBuf> {
     let line = fs::read(format!("/proc/{pid}/cmdline")).ok()?;
-    let path = match line.split(|&byte| byte == 0).collect::<Vec<_>>()[..] {
+    let path = match line.split(|&byte| byte == 0).filter(|word| word != b"--log-json").collect::<Vec<_>>()[..]
+    {
         [_, b"node", b"--config", path, ..] => path,
         [_, b"node", option, ..] => option.strip_prefix(b"--config=")?,
         _ => return None,

@@ -2,6 +2,7 @@
 
 use std::{
     path::Path,
+    sync::{Arc, atomic::{AtomicUsize, Ordering::Relaxed}},
     time::{Duration, Instant},
 };
 
@@ -19,6 +20,7 @@ use crate::{
 };
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(8);
+const NODE_TIMEOUT: Duration = Duration::from_secs(4);
 const PAUSE: Duration = Duration::from_millis(100);
 
 /// One operator's admin addresses, certificate authority and credential.
@@ -44,6 +46,8 @@ pub struct Admin {
     profile: Profile,
     http: Http,
     patience: Duration,
+    /// The node that answered last is asked first, so one that hangs delays only one call.
+    first: Arc<AtomicUsize>,
 }
 
 /// Why one attempt failed.
@@ -63,7 +67,7 @@ impl Admin {
         ensure!(!profile.urls.is_empty(), "urls: the list is empty");
         profile.urls = profile.urls.iter().map(|url| base_url(url)).collect::<Result<_>>().context("urls")?;
         let http = Http::new(Some(&profile.ca)).context("ca")?;
-        Ok(Self { profile, http, patience: Duration::from_secs(30) })
+        Ok(Self { profile, http, patience: Duration::from_secs(30), first: Arc::default() })
     }
 
     /// Sets how long a call waits for a cluster that cannot serve it yet.
@@ -81,9 +85,13 @@ impl Admin {
         let mut later = None;
         loop {
             let mut unreachable = Vec::new();
-            for url in &self.profile.urls {
-                match self.attempt(url, call).await {
-                    Ok(reply) => return Ok(reply),
+            let urls = &self.profile.urls;
+            for (at, url) in urls.iter().enumerate().cycle().skip(self.first.load(Relaxed)).take(urls.len()) {
+                match self.attempt(url, call, ATTEMPT_TIMEOUT).await {
+                    Ok(reply) => {
+                        self.first.store(at, Relaxed);
+                        return Ok(reply);
+                    }
                     Err(Attempt::Refused(error)) => return Err(error),
                     Err(Attempt::Later(cause)) => later = Some(cause),
                     Err(Attempt::Unreachable(cause)) => unreachable.push(format!("{url}: {cause}")),
@@ -99,17 +107,17 @@ impl Admin {
         }
     }
 
-    /// Asks one node, once.
+    /// Asks one node, once, for something that it knows by itself.
     pub async fn call_node<C: Call>(&self, url: &str, call: &C) -> Result<C::Reply> {
-        self.attempt(url, call).await.map_err(|attempt| match attempt {
+        self.attempt(url, call, NODE_TIMEOUT).await.map_err(|attempt| match attempt {
             Attempt::Refused(error) => error,
             Attempt::Later(cause) | Attempt::Unreachable(cause) => anyhow!(cause),
         })
     }
 
-    async fn attempt<C: Call>(&self, url: &str, call: &C) -> Result<C::Reply, Attempt> {
+    async fn attempt<C: Call>(&self, url: &str, call: &C, timeout: Duration) -> Result<C::Reply, Attempt> {
         let request = self.request(url, call).map_err(Attempt::Refused)?;
-        let response = self.http.send(request, ATTEMPT_TIMEOUT).await;
+        let response = self.http.send(request, timeout).await;
         let response = response.map_err(|error| Attempt::Unreachable(error.to_string()))?;
         let status = response.status();
         if status.is_success() {
