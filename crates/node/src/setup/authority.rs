@@ -36,8 +36,13 @@ pub struct Certificates {
     pub server: String,
 }
 
+/// Every new connection costs a signature, and P-256 is the cheapest that all browsers take.
+pub fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
+}
+
 pub fn generate(role: Role) -> Result<Authority> {
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     let name = format!("splitsum {role} {:08x}", rand::random::<u32>());
     let mut params = params(&name, Vec::new(), AUTHORITY_LIFE)?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));

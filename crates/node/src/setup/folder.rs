@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use rcgen::KeyPair;
 use state::{NodeId, control::Member};
 
-use super::authority::{Certificates, PublicKeys};
+use super::authority::{Certificates, PublicKeys, new_key};
 use crate::{
     config::{CertificateFiles, Config, KeyFile, Listen},
     files::{self, Access},
@@ -127,7 +127,7 @@ impl<'a> Unsigned<'a> {
             .any(|entry| entry.file_name() != "lost+found");
         ensure!(!is_used, "{} is not empty, and a new node cannot read another's data", data_dir.display());
         plan.public_tls.iter().try_for_each(|tls| tls.read().map(drop))?;
-        Ok(Self { plan, path, config, node_key: KeyPair::generate()?, server_key: KeyPair::generate()? })
+        Ok(Self { plan, path, config, node_key: new_key()?, server_key: new_key()? })
     }
 
     pub fn public_keys(&self) -> PublicKeys {
