@@ -23,4 +23,4 @@ pub use api::{
     ReplicaStatus, Timing, node_name,
 };
 pub use host::Host;
-pub use rescue::{Forced, force_sole_voter};
+pub use rescue::{Forced, force_sole_voter, stored_groups};

@@ -198,7 +198,11 @@ impl Node {
             match exit {
                 None | Some(Exit::Restart) => {}
                 Some(Exit::Removed) => return true,
-                Some(Exit::Fault(Fault::Failure)) => _ = stop.run_until_cancelled(self.wait_for_disk()).await,
+                Some(Exit::Fault(Fault::Failure)) => tokio::select! {
+                    () = stop.cancelled() => {}
+                    () = self.wait_for_disk() => {}
+                    () = self.wait_until_replaced(group) => return true,
+                },
                 Some(Exit::Fault(Fault::Damage)) => {
                     self.set_state(group, State::Damaged);
                     return stop.run_until_cancelled(self.wait_until_replaced(group)).await.is_some();

@@ -28,6 +28,13 @@ pub fn found(disk: Arc<Disk>, group: GroupId, node: NodeId) -> io::Result<()> {
     appoint(&mut Store::open(disk, group)?.0, id, 0)
 }
 
+/// The groups of which a stopped node has a replica.
+pub fn stored_groups(config: &Config) -> io::Result<Vec<GroupId>> {
+    let disk = Disk::open(config)?;
+    let groups = disk.groups()?;
+    disk.unlock().map(|()| groups)
+}
+
 /// Makes a stopped node's replica the only voter of `group`, under a new identity. When the node starts, the
 /// group grows again toward the directory.
 ///

@@ -17,8 +17,10 @@ use tokio::sync::watch;
 
 use crate::{Config, GroupId, NodeId};
 
-/// With less free space than this, the disk counts as full.
-const RESERVE_BYTES: u64 = 16 << 20;
+/// The disk counts as full when less than a hundredth of it is free, within these bounds. The rest is kept for the
+/// checkpoints and snapshots that let the log be deleted.
+const MIN_RESERVE_BYTES: u64 = 16 << 20;
+const MAX_RESERVE_BYTES: u64 = 1 << 30;
 
 pub struct Disk {
     root: PathBuf,
@@ -140,7 +142,8 @@ impl Disk {
 
     fn check_room(&self) -> io::Result<()> {
         let space = rustix::fs::statvfs(&self.root)?;
-        if space.f_bavail.saturating_mul(space.f_frsize) < RESERVE_BYTES {
+        let reserve = (space.f_blocks / 100 * space.f_frsize).clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
+        if space.f_bavail.saturating_mul(space.f_frsize) < reserve {
             return Err(io::ErrorKind::StorageFull.into());
         }
         Ok(())

@@ -17,6 +17,8 @@ const CHECKPOINTS: usize = 32;
 /// A follower that is alive but behind holds the log for this many checkpoint intervals. A silent one, which
 /// may only be restarting, holds it for half of one.
 const LAGGING_INTERVALS: u32 = 20;
+/// No follower holds a log that is larger than this many times `checkpoint_bytes`.
+const HELD_CHECKPOINTS: u64 = 8;
 
 pub async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
     let (applier, timing) = (&replica.applier, &replica.timing);
@@ -63,7 +65,8 @@ pub async fn take_checkpoint(applier: &Arc<Applier>) -> io::Result<()> {
 
 /// Makes the newest checkpoint that everyone is past the Raft snapshot, and purges the log up to it.
 async fn advance_snapshot(replica: &Replica, raft: &Raft) -> io::Result<()> {
-    let followers = replica.followers(raft);
+    let is_small = replica.log.size_bytes() / HELD_CHECKPOINTS <= replica.timing.checkpoint_bytes;
+    let followers = if is_small { replica.followers(raft) } else { Vec::new() };
     let interval = replica.timing.checkpoint_interval;
     let is_held = |checkpoint: &Checkpoint| {
         followers.iter().filter(|follower| follower.matched < Some(checkpoint.manifest.last)).any(

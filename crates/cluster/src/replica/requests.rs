@@ -87,6 +87,9 @@ impl Replica {
             RaftMessage::Append(append) => {
                 let raft = self.hear_leader(&append.vote)?;
                 let has_entries = !blobs.is_empty();
+                if has_entries && !self.applier.setting.disk.healthy() {
+                    return Err(Refusal::Unavailable);
+                }
                 let result = raft.append_entries(append.join(blobs)?).await.map_err(stopped)?;
                 if has_entries
                     && result.is_ok()

@@ -1,6 +1,6 @@
 //! Checkpoints, deletion of the log, and snapshots.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::rig::*;
 
@@ -63,4 +63,41 @@ fn checkpoints_are_thinned_during_a_backlog() {
     rig.kill(1);
     rig.start(1);
     assert_eq!(rig.entry(1, held).unwrap().unwrap().head, "hold");
+}
+
+#[test]
+fn a_lagging_follower_does_not_hold_a_large_log() {
+    let mut rig =
+        Rig::grown(3, Timing { checkpoint_bytes: 10_000, checkpoint_interval: 10 * PATIENCE, ..timing() });
+    rig.kill(3);
+    let missed = rig.try_propose(1, "large", vec![1; 100_000], PATIENCE).unwrap();
+    until("the log is purged", || rig.entry(1, missed).is_err());
+}
+
+#[test]
+#[ignore = "a measurement that writes 6 GB: run it with --nocapture"]
+fn a_backlog_is_restarted_read_back_and_copied_to_a_new_replica() {
+    const ENTRIES: u64 = 4000;
+    const BODY_BYTES: usize = 500_000;
+    let rate = |since: Instant| ENTRIES as f64 * BODY_BYTES as f64 / 1e6 / since.elapsed().as_secs_f64();
+    let mut rig = Rig::grown(3, Timing::default());
+    rig.kill(3);
+    rig.propose(1, "hold");
+    let propose = |number: u64| rig.try_propose(1, "bulk", vec![number as u8; BODY_BYTES], PATIENCE).unwrap();
+    let indexes: Vec<u64> = (0..ENTRIES).map(propose).collect();
+    rig.kill(1);
+    let started = Instant::now();
+    rig.start(1);
+    println!("restart: {:.0?}", started.elapsed());
+    let heads = rig.read(1);
+    rig.await_state(1, &heads);
+    let started = Instant::now();
+    for (number, index) in indexes.into_iter().enumerate() {
+        assert_eq!(rig.entry(1, index).unwrap().unwrap().body[BODY_BYTES - 1], number as u8);
+    }
+    println!("reading one entry at a time: {:.0} MB/s", rate(started));
+    let started = Instant::now();
+    rig.start(3);
+    rig.await_state(3, &heads);
+    println!("catching up: {:.0} MB/s", rate(started));
 }

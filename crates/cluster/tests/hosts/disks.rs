@@ -145,17 +145,22 @@ fn a_leader_whose_writes_fail_leaves_service_and_returns_as_itself() {
     assert_eq!(identity_of(&rig, 1), identity);
 }
 
-#[test]
-#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must have under 100 MB free"]
-fn a_leader_whose_disk_fills_leaves_service_and_returns_when_there_is_room() {
+fn rig_with_a_small_disk(timing: Timing) -> (Rig, tempfile::TempDir) {
     let Some(small) = std::env::var_os("SPLITSUM_SMALL_DISK") else { panic!("set SPLITSUM_SMALL_DISK") };
-    let (small, mut rig) = (tempfile::tempdir_in(small).unwrap(), Rig::grown(3, timing()));
+    let (small, mut rig) = (tempfile::tempdir_in(small).unwrap(), Rig::grown(3, timing));
     rig.kill(1);
     rig.back_up(1);
     rig.configs.get_mut(&1).unwrap().data_dir = small.path().join("data");
     rig.restore(1);
     rig.start(1);
     rig.await_leader(1);
+    (rig, small)
+}
+
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+fn a_leader_whose_disk_fills_leaves_service_and_returns_when_there_is_room() {
+    let (rig, small) = rig_with_a_small_disk(timing());
     let (identity, ballast) = (identity_of(&rig, 1), small.path().join("ballast"));
     assert_eq!(fs::write(&ballast, vec![1; 100 << 20]).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
     _ = rig.try_propose(1, "racing", vec![1; 1 << 20], A_WHILE);
@@ -166,4 +171,21 @@ fn a_leader_whose_disk_fills_leaves_service_and_returns_when_there_is_room() {
     rig.await_leader(1);
     assert!(rig.peek(1).unwrap().ends_with("during"));
     assert_eq!(identity_of(&rig, 1), identity);
+}
+
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+fn a_disk_that_the_log_fills_frees_itself_once_the_log_is_settled() {
+    let (rig, _small) =
+        rig_with_a_small_disk(Timing { checkpoint_bytes: 1 << 20, ..crate::compaction::eager() });
+    rig.propose(1, "hold");
+    for _ in 0..80 {
+        _ = rig.try_propose(2, "bulk", vec![1; 1 << 20], PATIENCE);
+        std::thread::sleep(timing().tick);
+    }
+    assert!(!rig.host(1).healthy());
+    rig.propose(2, "release");
+    rig.await_leader(1);
+    assert!(rig.host(1).healthy());
+    assert_eq!(rig.peek(1).unwrap(), rig.read(2));
 }

@@ -223,6 +223,7 @@ fn the_operator_can_force_a_survivor_to_carry_on_and_the_group_grows_back() {
     assert_no_quorum(&rig, 3);
     assert!(cluster::force_sole_voter(&rig.configs[&3], GROUP).is_err());
     rig.stop(3);
+    assert_eq!(cluster::stored_groups(&rig.configs[&3]).unwrap(), [GROUP]);
     assert_eq!(cluster::force_sole_voter(&rig.configs[&3], GROUP).unwrap().last_index, index);
     rig.start(3);
     rig.propose(3, "forced");
@@ -235,8 +236,11 @@ fn the_operator_can_force_a_survivor_to_carry_on_and_the_group_grows_back() {
 #[test]
 fn a_replaced_voter_stays_a_learner_until_every_voter_knows() {
     let mut rig = Rig::grown(4, timing());
+    let before = rig.propose(1, "before");
     rig.kill(2);
     rig.place(&[1, 2, 4]);
+    // The learner is added, the joint membership is entered and left, and the result is committed once more.
+    until("four changes are committed", || rig.status(1).unwrap().applied >= before + 4);
     until("the swap is committed", || rig.status(1).unwrap().voters == [1, 2, 4].map(NodeId));
     let since = std::time::Instant::now();
     while since.elapsed() < A_WHILE / 3 {
