@@ -20,7 +20,8 @@ const PLANES: usize = FRONT_PLANES + BACK_PLANES;
 const BLOCK_SLOTS: usize = 64;
 const SEGMENT_KEYS: usize = 8192;
 /// How many probes have their memory fetched together.
-const PROBES_AHEAD: usize = 64;
+const PROBES_AHEAD: usize = 128;
+const CACHE_LINE_WORDS: usize = 8;
 
 pub(crate) struct Filter {
     /// Each segment's first block, then the number of blocks.
@@ -59,25 +60,11 @@ impl Filter {
 
     /// The positions in `keys` of those that may be stored.
     pub fn candidates(&self, keys: &[u128]) -> Vec<usize> {
-        let mut candidates = Vec::new();
-        for (chunk, keys) in keys.chunks(PROBES_AHEAD).enumerate() {
-            let mut slots = [0; PROBES_AHEAD];
-            for (slot, &key) in slots.iter_mut().zip(keys) {
-                *slot = self.first_slot(key);
-            }
-            let slots = &slots[..keys.len()];
-            touch(&self.front, slots.iter().copied());
-
-            let mut passed = [0; PROBES_AHEAD];
-            let mut count = 0;
-            for (at, (&slot, &key)) in slots.iter().zip(keys).enumerate() {
-                passed[count] = at;
-                count += usize::from(is_even(&self.front, slot, key));
-            }
-            let passed = passed[..count].iter().filter(|&&at| is_even(&self.back, slots[at], keys[at]));
-            candidates.extend(passed.map(|at| chunk * PROBES_AHEAD + at));
-        }
-        candidates
+        let probe = |(at, &key)| Probe { at, slot: self.first_slot(key), subset: subset(key) };
+        let mut probes = keys.iter().enumerate().map(probe).collect();
+        sieve(&self.front, &mut probes);
+        sieve(&self.back, &mut probes);
+        probes.iter().map(|probe| probe.at).collect()
     }
 
     fn first_slot(&self, key: u128) -> usize {
@@ -88,14 +75,40 @@ impl Filter {
     }
 }
 
-/// Loads the slots' blocks in a loop so short that the cache misses overlap.
-fn touch<const N: usize>(blocks: &[[u64; N]], slots: impl Iterator<Item = usize>) {
-    let ends = |slot: usize| blocks[slot / BLOCK_SLOTS][0] ^ blocks[slot / BLOCK_SLOTS + 1][N - 1];
-    black_box(slots.map(ends).fold(0, u64::wrapping_add));
+#[derive(Clone, Copy)]
+struct Probe {
+    at: usize,
+    slot: usize,
+    subset: u64,
 }
 
-fn is_even<const N: usize>(blocks: &[[u64; N]], slot: usize, key: u128) -> bool {
-    let subset = u128::from(subset(key)) << (slot % BLOCK_SLOTS);
+/// Keeps the probes that pass the given planes.
+fn sieve<const N: usize>(blocks: &[[u64; N]], probes: &mut Vec<Probe>) {
+    let mut kept = 0;
+    for start in (0..probes.len()).step_by(PROBES_AHEAD) {
+        let chunk = start..probes.len().min(start + PROBES_AHEAD);
+        touch(blocks, &probes[chunk.clone()]);
+        for at in chunk {
+            // The outcome is random, so a branch on it would often be mispredicted.
+            let probe = probes[at];
+            probes[kept] = probe;
+            kept += usize::from(is_even(blocks, probe));
+        }
+    }
+    probes.truncate(kept);
+}
+
+/// Loads a word of every cache line that the probes need, in a loop so short that the misses overlap.
+fn touch<const N: usize>(blocks: &[[u64; N]], probes: &[Probe]) {
+    let lines = |probe: &Probe| {
+        let words = blocks[probe.slot / BLOCK_SLOTS..][..2].as_flattened();
+        words.iter().step_by(CACHE_LINE_WORDS).fold(words[2 * N - 1], |sum, word| sum ^ word)
+    };
+    black_box(probes.iter().map(lines).fold(0, u64::wrapping_add));
+}
+
+fn is_even<const N: usize>(blocks: &[[u64; N]], Probe { slot, subset, .. }: Probe) -> bool {
+    let subset = u128::from(subset) << (slot % BLOCK_SLOTS);
     let (low, high) = (&blocks[slot / BLOCK_SLOTS], &blocks[slot / BLOCK_SLOTS + 1]);
     let odd = |plane: usize| parity((low[plane] & subset as u64) ^ (high[plane] & (subset >> 64) as u64));
     (0..N).fold(0, |any, plane| any | odd(plane)) == 0
