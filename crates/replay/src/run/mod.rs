@@ -216,3 +216,26 @@ impl Drop for WorkFile {
         let _ = fs::remove_file(&self.0);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::table::{self, Table};
+
+    #[test]
+    fn finds_keys_that_share_a_place_across_several_pages() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder { work_dir: dir.path().into(), name: "ids".into() };
+        let keys: Vec<u128> = (0..1200).map(|number| (number % 3) << 64 | number).collect();
+        let mut table = Table::default();
+        for &key in &keys {
+            table.insert(Record { key, value: key as u64, expires: 1 }, 0);
+        }
+        let run = table::flush(&[Arc::new(table)], 0, &folder).unwrap().unwrap();
+        let mut owners = vec![None; keys.len()];
+        run.find(&keys, 0, &mut owners).unwrap();
+        assert_eq!(owners, (0..1200).map(Some).collect::<Vec<_>>());
+    }
+}

@@ -11,7 +11,7 @@ fn answers_match_the_model() {
 }
 
 #[test]
-#[ignore = "takes about a minute"]
+#[ignore = "takes a minute or two"]
 fn answers_match_the_model_for_many_seeds() {
     (12..400).for_each(check);
 }
