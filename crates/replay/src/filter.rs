@@ -7,27 +7,34 @@
 //! The key space is cut into equal *segments* that are solved one by one, so building takes little memory.
 //! Four planes are kept apart from the rest, so that 15 probes in 16 touch only 64 adjacent bytes.
 
-use std::{array, hint::black_box};
+use std::{
+    array,
+    hint::black_box,
+    io::{self, Read},
+    iter,
+};
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use serde::{Deserialize, Serialize};
 
-use crate::key;
+use crate::{invalid, key};
 
 const FRONT_PLANES: usize = 4;
 const BACK_PLANES: usize = 12;
 const PLANES: usize = FRONT_PLANES + BACK_PLANES;
 const BLOCK_SLOTS: usize = 64;
-const SEGMENT_KEYS: usize = 8192;
+const SEGMENT_KEYS: usize = 16_384;
 /// How many probes have their memory fetched together.
 const PROBES_AHEAD: usize = 128;
 const CACHE_LINE_WORDS: usize = 8;
 
+#[derive(Default)]
 pub(crate) struct Filter {
-    /// Each segment's first block, then the number of blocks.
-    starts: Vec<u32>,
-    front: Vec<[u64; FRONT_PLANES]>,
-    back: Vec<[u64; BACK_PLANES]>,
+    /// How many blocks of 64 slots each segment has.
+    sizes: Vec<u32>,
+    /// Every block's front planes, then every block's back planes. Each segment is its own allocation, so that
+    /// a merged run's filter fits in the holes that earlier ones left in the heap.
+    segments: Vec<Box<[u64]>>,
 }
 
 /// What must be known to read a filter back.
@@ -37,81 +44,97 @@ pub(crate) struct Shape {
     blocks: usize,
 }
 
+impl Shape {
+    pub fn bytes(&self) -> usize {
+        self.segments * size_of::<u32>() + self.blocks * size_of::<[u64; PLANES]>()
+    }
+}
+
 impl Filter {
-    pub fn zeroed(Shape { segments, blocks }: Shape) -> Self {
-        Self {
-            starts: vec![0; segments + 1],
-            front: vec![[0; FRONT_PLANES]; blocks],
-            back: vec![[0; BACK_PLANES]; blocks],
+    /// Reads what [`Self::parts`] gave. The caller checks the contents.
+    pub fn read(shape: Shape, source: &mut impl Read) -> io::Result<Self> {
+        let mut filter =
+            Self { sizes: vec![0; shape.segments], segments: Vec::with_capacity(shape.segments) };
+        source.read_exact(cast_slice_mut(&mut filter.sizes))?;
+        if filter.shape().blocks != shape.blocks {
+            return Err(invalid("the replay index file's filter is damaged".into()));
         }
+        for &blocks in &filter.sizes {
+            let mut words = vec![0; blocks as usize * PLANES];
+            source.read_exact(cast_slice_mut(&mut words))?;
+            filter.segments.push(words.into());
+        }
+        Ok(filter)
     }
 
     pub fn shape(&self) -> Shape {
-        Shape { segments: self.starts.len() - 1, blocks: self.front.len() }
+        Shape { segments: self.sizes.len(), blocks: self.sizes.iter().map(|&blocks| blocks as usize).sum() }
     }
 
-    pub fn bytes(&self) -> [&[u8]; 3] {
-        [cast_slice(&self.starts), cast_slice(&self.front), cast_slice(&self.back)]
-    }
-
-    pub fn bytes_mut(&mut self) -> [&mut [u8]; 3] {
-        [cast_slice_mut(&mut self.starts), cast_slice_mut(&mut self.front), cast_slice_mut(&mut self.back)]
+    pub fn parts(&self) -> impl Iterator<Item = &[u8]> {
+        iter::once(cast_slice(&self.sizes)).chain(self.segments.iter().map(|words| cast_slice(words)))
     }
 
     /// The positions in `keys` of those that may be stored.
     pub fn candidates(&self, keys: &[u128]) -> Vec<usize> {
-        let probe = |(at, &key)| Probe { at, slot: self.first_slot(key), subset: subset(key) };
+        let probe = |(at, &key)| {
+            let (number, fraction) = key::scale(key::place(key), self.segments.len() as u64);
+            let segment = &*self.segments[number as usize];
+            Probe {
+                at,
+                segment,
+                slot: slot_in_segment(fraction, segment.len() / PLANES),
+                subset: subset(key),
+            }
+        };
         let mut probes = keys.iter().enumerate().map(probe).collect();
-        sieve(&self.front, &mut probes);
-        sieve(&self.back, &mut probes);
+        sieve::<0, FRONT_PLANES>(&mut probes);
+        sieve::<FRONT_PLANES, BACK_PLANES>(&mut probes);
         probes.iter().map(|probe| probe.at).collect()
     }
-
-    fn first_slot(&self, key: u128) -> usize {
-        let (segment, fraction) = key::scale(key::place(key), self.starts.len() as u64 - 1);
-        let (start, end) =
-            (self.starts[segment as usize] as usize, self.starts[segment as usize + 1] as usize);
-        start * BLOCK_SLOTS + slot_in_segment(fraction, end - start)
-    }
 }
 
-#[derive(Clone, Copy)]
-struct Probe {
-    at: usize,
-    slot: usize,
-    subset: u64,
-}
-
-/// Keeps the probes that pass the given planes.
-fn sieve<const N: usize>(blocks: &[[u64; N]], probes: &mut Vec<Probe>) {
+/// Keeps the probes that pass `N` planes, starting at `FIRST`.
+fn sieve<const FIRST: usize, const N: usize>(probes: &mut Vec<Probe>) {
     let mut kept = 0;
     for start in (0..probes.len()).step_by(PROBES_AHEAD) {
         let chunk = start..probes.len().min(start + PROBES_AHEAD);
-        touch(blocks, &probes[chunk.clone()]);
+        // Loading a word of each cache line, in a loop this short, makes the misses overlap.
+        let touch = |probe: &Probe| {
+            let words = probe.words::<FIRST, N>();
+            words.iter().step_by(CACHE_LINE_WORDS).fold(words[2 * N - 1], |sum, word| sum ^ word)
+        };
+        black_box(probes[chunk.clone()].iter().map(touch).fold(0, u64::wrapping_add));
         for at in chunk {
             // The outcome is random, so a branch on it would often be mispredicted.
             let probe = probes[at];
             probes[kept] = probe;
-            kept += usize::from(is_even(blocks, probe));
+            kept += usize::from(probe.is_even::<FIRST, N>());
         }
     }
     probes.truncate(kept);
 }
 
-/// Loads a word of every cache line that the probes need, in a loop so short that the misses overlap.
-fn touch<const N: usize>(blocks: &[[u64; N]], probes: &[Probe]) {
-    let lines = |probe: &Probe| {
-        let words = blocks[probe.slot / BLOCK_SLOTS..][..2].as_flattened();
-        words.iter().step_by(CACHE_LINE_WORDS).fold(words[2 * N - 1], |sum, word| sum ^ word)
-    };
-    black_box(probes.iter().map(lines).fold(0, u64::wrapping_add));
+#[derive(Clone, Copy)]
+struct Probe<'a> {
+    at: usize,
+    segment: &'a [u64],
+    slot: usize,
+    subset: u64,
 }
 
-fn is_even<const N: usize>(blocks: &[[u64; N]], Probe { slot, subset, .. }: Probe) -> bool {
-    let subset = u128::from(subset) << (slot % BLOCK_SLOTS);
-    let (low, high) = (&blocks[slot / BLOCK_SLOTS], &blocks[slot / BLOCK_SLOTS + 1]);
-    let odd = |plane: usize| parity((low[plane] & subset as u64) ^ (high[plane] & (subset >> 64) as u64));
-    (0..N).fold(0, |any, plane| any | odd(plane)) == 0
+impl Probe<'_> {
+    /// The given planes of the two blocks that hold the key's slots.
+    fn words<const FIRST: usize, const N: usize>(&self) -> &[u64] {
+        &self.segment[self.segment.len() / PLANES * FIRST + self.slot / BLOCK_SLOTS * N..][..2 * N]
+    }
+
+    fn is_even<const FIRST: usize, const N: usize>(&self) -> bool {
+        let subset = u128::from(self.subset) << (self.slot % BLOCK_SLOTS);
+        let (low, high) = self.words::<FIRST, N>().split_at(N);
+        let odd = |plane: usize| parity((low[plane] & subset as u64) ^ (high[plane] & (subset >> 64) as u64));
+        (0..N).fold(0, |any, plane| any | odd(plane)) == 0
+    }
 }
 
 /// No key starts in a segment's last block, so its 64 slots never cross into the next segment.
@@ -135,16 +158,12 @@ pub(crate) struct Builder {
 
 impl Builder {
     pub fn new(most_keys: usize) -> Self {
-        let segments = most_keys.div_ceil(SEGMENT_KEYS).max(1);
-        let blocks = blocks_for(most_keys) + 2 * segments;
-        let filter =
-            Filter { starts: vec![0], front: Vec::with_capacity(blocks), back: Vec::with_capacity(blocks) };
-        Self { filter, segments }
+        Self { filter: Filter::default(), segments: most_keys.div_ceil(SEGMENT_KEYS).max(1) }
     }
 
     /// The last [`key::place`] of the next segment, until all have been pushed.
     pub fn next_segment_end(&self) -> Option<u64> {
-        let (number, segments) = (self.filter.starts.len() as u128, self.segments as u128);
+        let (number, segments) = (self.filter.sizes.len() as u128 + 1, self.segments as u128);
         (number <= segments).then(|| ((number << 64).div_ceil(segments) - 1) as u64)
     }
 
@@ -155,16 +174,17 @@ impl Builder {
             let (_, fraction) = key::scale(key::place(key), self.segments as u64);
             eliminate(&mut rows, slot_in_segment(fraction, blocks), subset(key));
         }
-        for planes in solve(&rows) {
-            self.filter.front.push(array::from_fn(|plane| planes[plane]));
-            self.filter.back.push(array::from_fn(|plane| planes[FRONT_PLANES + plane]));
+        let mut words = vec![0; blocks * PLANES];
+        let (front, back) = words.split_at_mut(blocks * FRONT_PLANES);
+        for (block, planes) in solve(&rows).iter().enumerate() {
+            front[block * FRONT_PLANES..][..FRONT_PLANES].copy_from_slice(&planes[..FRONT_PLANES]);
+            back[block * BACK_PLANES..][..BACK_PLANES].copy_from_slice(&planes[FRONT_PLANES..]);
         }
-        self.filter.starts.push(self.filter.front.len().try_into().expect("a run has under 2^37 records"));
+        self.filter.segments.push(words.into());
+        self.filter.sizes.push(blocks.try_into().expect("a segment has under 2^37 keys"));
     }
 
-    pub fn finish(mut self) -> Filter {
-        self.filter.front.shrink_to_fit();
-        self.filter.back.shrink_to_fit();
+    pub fn finish(self) -> Filter {
         self.filter
     }
 }
@@ -240,7 +260,7 @@ mod tests {
     #[test]
     fn passes_keys_that_crowd_the_edges_of_segments() {
         let edges = [0, u64::MAX / 3, u64::MAX / 3 + 1, u64::MAX / 3 * 2, u64::MAX / 3 * 2 + 1, u64::MAX];
-        let crowd = |edge| (0..4000).map(move |low| u128::from(edge) << 64 | low);
+        let crowd = |edge| (0..8000).map(move |low| u128::from(edge) << 64 | low);
         let mut keys: Vec<_> = edges.into_iter().flat_map(crowd).collect();
         let filter = build(&mut keys);
         assert_eq!(filter.shape().segments, 3);

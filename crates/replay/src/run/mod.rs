@@ -57,7 +57,7 @@ impl Run {
         let mut run = Self {
             description,
             file: folder.new_file(),
-            filter: Filter::zeroed(description.filter),
+            filter: Filter::default(),
             fences: vec![0; description.records.div_ceil(PAGE_RECORDS)],
         };
         fs::hard_link(&source, &run.file.0).and_then(|()| run.read_summary()).map_err(|error| {
@@ -75,10 +75,9 @@ impl Run {
         }
         file.seek(SeekFrom::Start(self.description.format.size(self.description.records)))?;
         let mut tag = [0; TAG.len()];
-        let [starts, front, back] = self.filter.bytes_mut();
-        for part in [&mut tag, starts, front, back, cast_slice_mut(&mut self.fences)] {
-            file.read_exact(part)?;
-        }
+        file.read_exact(&mut tag)?;
+        self.filter = Filter::read(self.description.filter, &mut file)?;
+        file.read_exact(cast_slice_mut(&mut self.fences))?;
         if tag != TAG || checksum(summary(&self.filter, &self.fences)) != self.description.summary_checksum {
             return Err(invalid("the replay index file's summary is damaged".into()));
         }
@@ -113,7 +112,7 @@ impl Run {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        summary(&self.filter, &self.fences).iter().map(|part| part.len() as u64).sum()
+        (TAG.len() + self.description.filter.bytes() + size_of_val(&self.fences[..])) as u64
     }
 
     pub fn disk_bytes(&self) -> u64 {
@@ -121,14 +120,13 @@ impl Run {
     }
 }
 
-fn summary<'a>(filter: &'a Filter, fences: &'a [u64]) -> [&'a [u8]; 5] {
-    let [starts, front, back] = filter.bytes();
-    [&TAG, starts, front, back, cast_slice(fences)]
+fn summary<'a>(filter: &'a Filter, fences: &'a [u64]) -> impl Iterator<Item = &'a [u8]> {
+    [&TAG[..]].into_iter().chain(filter.parts()).chain([cast_slice(fences)])
 }
 
-fn checksum(summary: [&[u8]; 5]) -> u32 {
+fn checksum<'a>(summary: impl Iterator<Item = &'a [u8]>) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
-    summary.iter().for_each(|part| hasher.update(part));
+    summary.for_each(|part| hasher.update(part));
     hasher.finalize()
 }
 

@@ -87,12 +87,11 @@ impl Writer {
     fn finish(self) -> io::Result<Run> {
         let Self { name, mut file, format, filter, fences, records, median_expiry, .. } = self;
         let filter = filter.finish();
-        let summary = summary(&filter, &fences);
-        for part in summary {
+        for part in summary(&filter, &fences) {
             file.write_all(part)?;
         }
         file.sync_data()?;
-        let summary_checksum = checksum(summary);
+        let summary_checksum = checksum(summary(&filter, &fences));
         let description =
             Description { format, records, median_expiry, filter: filter.shape(), summary_checksum };
         Ok(Run { description, file: name, filter, fences })
