@@ -3,7 +3,6 @@
 //!
 //! `cargo run --release -p splitsum-replay --example index_bench -- --millions 100`
 
-mod fjall_node;
 mod node;
 mod usage;
 
@@ -19,7 +18,7 @@ use clap::Parser;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use splitsum_replay::{Record, Store};
 
-use crate::{fjall_node::FjallNode, node::Node, usage::Meter};
+use crate::{node::Node, usage::Meter};
 
 const DAY: u64 = 24 * 60 * 60;
 const REPLAYS: u64 = 200_000;
@@ -43,34 +42,14 @@ struct Options {
     /// Where to make the temporary directory.
     #[arg(long, default_value = "target")]
     dir: PathBuf,
-    /// Use fjall.
-    #[arg(long)]
-    fjall: bool,
-}
-
-/// All the indexes of one node.
-trait Engine: Sized {
-    fn create(dir: &Path, indexes: usize) -> Result<Self>;
-    fn indexes(&mut self) -> &mut [impl Store];
-    /// Waits for background work, and makes everything durable.
-    fn settle(&mut self) -> Result<()>;
-    fn restart(self) -> Result<Self>;
-    /// Forgets, and gives back the disk space.
-    fn expire(&mut self, watermark: u32) -> Result<()>;
-    /// Copies the first index into `dir` and opens it there.
-    fn replicate(&self, dir: &Path) -> Result<impl Store + use<Self>>;
 }
 
 fn main() -> Result<()> {
-    let options = Options::parse();
-    if options.fjall { run::<FjallNode>(&options) } else { run::<Node>(&options) }
-}
-
-fn run<E: Engine>(options: &Options) -> Result<()> {
+    let options = &Options::parse();
     let dir = tempfile::tempdir_in(&options.dir)?;
     let _cap = usage::cap_page_cache(dir.path(), options.memory_mb * 1_000_000);
     let load = Load { options, each: options.millions * 1_000_000 / options.indexes };
-    let mut node = E::create(&dir.path().join("node"), options.indexes as usize)?;
+    let mut node = Node::create(&dir.path().join("node"), options.indexes as usize)?;
     let total = load.each * options.indexes;
 
     let whole = Meter::start()?;
@@ -121,7 +100,7 @@ struct Load<'a> {
 }
 
 impl Load<'_> {
-    fn insert_new(&self, node: &mut impl Engine, numbers: &Range<u64>) -> Result<()> {
+    fn insert_new(&self, node: &mut Node, numbers: &Range<u64>) -> Result<()> {
         let mut indexes: Vec<_> = (0..).zip(node.indexes()).collect();
         let share = self.options.indexes.div_ceil(self.options.threads) as usize;
         thread::scope(|scope| {
@@ -143,7 +122,7 @@ impl Load<'_> {
         Ok(())
     }
 
-    fn replay(&self, node: &mut impl Engine, numbers: Range<u64>) -> Result<()> {
+    fn replay(&self, node: &mut Node, numbers: Range<u64>) -> Result<()> {
         const CALL: usize = 100;
         let mut rng = rand::rng();
         for index in (0..self.options.indexes).cycle().take(REPLAYS as usize / CALL) {

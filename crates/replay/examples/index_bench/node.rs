@@ -12,8 +12,6 @@ use anyhow::Result;
 use splitsum_replay::{Index, Record, Store};
 use tempfile::TempDir;
 
-use crate::Engine;
-
 pub struct Node {
     dir: PathBuf,
     shards: Vec<Shard>,
@@ -75,19 +73,20 @@ impl Store for Shard {
     }
 }
 
-impl Engine for Node {
-    fn create(dir: &Path, indexes: usize) -> Result<Self> {
+impl Node {
+    pub fn create(dir: &Path, indexes: usize) -> Result<Self> {
         Ok(Self {
             dir: dir.into(),
             shards: (0..indexes).map(|_| Shard::open(dir, None)).collect::<Result<_>>()?,
         })
     }
 
-    fn indexes(&mut self) -> &mut [impl Store] {
+    pub fn indexes(&mut self) -> &mut [impl Store] {
         &mut self.shards
     }
 
-    fn settle(&mut self) -> Result<()> {
+    /// Waits for merges, and saves everything.
+    pub fn settle(&mut self) -> Result<()> {
         for shard in &mut self.shards {
             shard.finish_saving()?;
             while shard.index.stats().merging {
@@ -99,18 +98,20 @@ impl Engine for Node {
         Ok(())
     }
 
-    fn restart(self) -> Result<Self> {
+    pub fn restart(self) -> Result<Self> {
         let saved: Vec<_> = self.shards.into_iter().map(|shard| shard.saved).collect();
         let shards = saved.into_iter().map(|saved| Shard::open(&self.dir, saved)).collect::<Result<_>>()?;
         Ok(Self { dir: self.dir, shards })
     }
 
-    fn expire(&mut self, watermark: u32) -> Result<()> {
+    /// Forgets, and gives back the disk space.
+    pub fn expire(&mut self, watermark: u32) -> Result<()> {
         self.shards.iter_mut().for_each(|shard| shard.forget_through(watermark));
         self.settle()
     }
 
-    fn replicate(&self, dir: &Path) -> Result<impl Store + use<>> {
+    /// Copies the first index into `dir` and opens it there.
+    pub fn replicate(&self, dir: &Path) -> Result<Index> {
         let saved = self.shards[0].saved.as_ref().expect("the node has settled");
         fs::create_dir(dir)?;
         for file in fs::read_dir(&saved.dir)? {
