@@ -1,7 +1,7 @@
-//! A run's filter: 18 bits a key, no false negatives, and about one false positive in 50,000.
+//! A run's filter: 17 bits a key, no false negatives, and about one false positive in 30,000.
 //!
 //! It is a homogeneous Ribbon filter (Dillinger and Walzer, *Ribbon filter: practically smaller than Bloom and
-//! Xor*, 2021). A key picks 64 adjacent slots and a random subset of them. Each of 16 *planes* holds one bit a
+//! Xor*, 2021). A key picks 64 adjacent slots and a random subset of them. Each of 15 *planes* holds one bit a
 //! slot, chosen so that every stored key's subset has even parity. Any other key passes a plane half the time.
 //!
 //! The key space is cut into equal *segments* that are solved one by one, so building takes little memory.
@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::{invalid, key};
 
 const FRONT_PLANES: usize = 4;
-const BACK_PLANES: usize = 12;
+const BACK_PLANES: usize = 11;
 const PLANES: usize = FRONT_PLANES + BACK_PLANES;
 const BLOCK_SLOTS: usize = 64;
 const SEGMENT_KEYS: usize = 16_384;

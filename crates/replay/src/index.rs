@@ -23,7 +23,7 @@ use crate::{
     table::{self, Table},
 };
 
-/// A [`Store`] for billions of records, with about 2.3 bytes of memory for each.
+/// A [`Store`] for billions of records, with about 2.2 bytes of memory for each.
 pub struct Index {
     table: Table,
     shared: Arc<Shared>,
