@@ -6,12 +6,7 @@
 mod node;
 mod usage;
 
-use std::{
-    ops::Range,
-    path::{Path, PathBuf},
-    thread,
-    time::Instant,
-};
+use std::{ops::Range, path::PathBuf, thread, time::Instant};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
