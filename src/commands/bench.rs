@@ -264,6 +264,7 @@ impl Bench<'_> {
             workload: format!("{workload}, {:.0}% invalid", 100.0 * plan.invalid_share),
             mode: plan.mode,
             connections: plan.connections,
+            queued_share: summary.queued_share,
             cores,
             fleet_shares_cores: self.cores.fleet == self.cores.nodes,
             reports: summary.accepted,

@@ -135,6 +135,9 @@ fn print(summary: &Summary) {
     for (cause, count) in &summary.failures {
         println!("  {} failed tries: {cause}", HumanCount(*count));
     }
+    if summary.queued_share > 0.01 {
+        println!("{:.0}% of uploads waited for a free connection.", 100.0 * summary.queued_share);
+    }
     if summary.is_starved() {
         println!("The fleet could not make reports fast enough: give it more cores, or lower the rate.");
     }

@@ -54,6 +54,7 @@ async fn the_client_commands_work_on_running_clusters() {
         scope.spawn(|| a_short_batch_is_withheld_then_collected_in_every_format(&clusters, hour(2)));
         scope.spawn(|| a_public_task_file_is_enough(&clusters, hour(3)));
         scope.spawn(|| following_resumes_after_a_crash(&clusters, [hour(7), hour(6), hour(5)]));
+        scope.spawn(|| the_fleet_trusts_only_the_named_authority(&clusters));
         for (mode, ago) in [("pooled", 10), ("http2", 11), ("new-connection", 12), ("bulk page-load", 13)] {
             let clusters = &clusters;
             scope.spawn(move || the_fleet_knows_the_true_totals(clusters, mode, hour(ago)));
@@ -130,6 +131,16 @@ fn the_fleet_knows_the_true_totals(clusters: &Clusters, mode: &str, hour: u64) {
             "{name}, {mode}"
         );
     }
+}
+
+/// The Helper's nodes are listed after the Leader's, under the Leader's authority.
+fn the_fleet_trusts_only_the_named_authority(clusters: &Clusters) {
+    let mut mixed = clusters.local.clone();
+    mixed.leader.nodes.extend(mixed.helper.nodes.clone());
+    std::fs::write(clusters.folder.path().join("mixed.json"), serde_json::to_vec(&mixed).unwrap()).unwrap();
+    let summary = clusters.json("fleet --dir mixed.json errors --installs 30 --workers 1 --connections 6");
+    let causes: Vec<_> = summary["failures"].as_object().unwrap().keys().collect();
+    assert!(causes.iter().any(|cause| cause.contains("invalid peer certificate")), "{causes:?}");
 }
 
 /// Runs a command that makes clusters of its own, and demands that it leaves no file behind.

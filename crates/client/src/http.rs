@@ -80,6 +80,24 @@ impl Http {
 
 /// A TLS configuration that trusts only the authorities in `ca_pem`, or else the system's.
 pub fn tls_config(ca_pem: Option<&str>) -> Result<rustls::ClientConfig, Error> {
+    roots(ca_pem).map(tls_config_with)
+}
+
+/// Prefers AES-128 with SHA-256, as browsers do. Processors have instructions for SHA-256, but not for SHA-384.
+pub fn tls_config_with(roots: Arc<rustls::RootCertStore>) -> rustls::ClientConfig {
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    provider
+        .cipher_suites
+        .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    rustls::ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .expect("the provider supports the default versions")
+        .with_root_certificates(roots)
+        .with_no_client_auth()
+}
+
+/// The authorities in `ca_pem`, or else the system's.
+pub fn roots(ca_pem: Option<&str>) -> Result<Arc<rustls::RootCertStore>, Error> {
     let mut roots = rustls::RootCertStore::empty();
     match ca_pem {
         Some(pem) => {
@@ -94,12 +112,7 @@ pub fn tls_config(ca_pem: Option<&str>) -> Result<rustls::ClientConfig, Error> {
         }
         None => _ = roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs),
     }
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    Ok(rustls::ClientConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .expect("the provider supports the default versions")
-        .with_root_certificates(roots)
-        .with_no_client_auth())
+    Ok(roots.into())
 }
 
 /// Allows `https://` to any host, and `http://` only to loopback.

@@ -17,6 +17,7 @@ mod send;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod tls;
 
 use std::{
     sync::{

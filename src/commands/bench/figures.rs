@@ -11,6 +11,8 @@ pub struct Figures {
     pub workload: String,
     pub mode: Mode,
     pub connections: usize,
+    /// The share of uploads that waited for a free connection.
+    pub queued_share: f64,
     pub cores: usize,
     pub fleet_shares_cores: bool,
     /// Settled by both operators, invalid ones included.
@@ -47,10 +49,9 @@ impl fmt::Display for Figures {
         let sustained = if self.sustained { "sustained" } else { "NOT SUSTAINED" };
         let (leader, helper) = (self.leader_cpu_us_per_report, self.helper_cpu_us_per_report);
         row("processor", format_args!("{}", self.processor))?;
-        row(
-            "workload",
-            format_args!("{}; {:?}, {} connections", self.workload, self.mode, self.connections),
-        )?;
+        row("workload", format_args!("{}; {:?}", self.workload, self.mode))?;
+        let waited = 100.0 * self.queued_share;
+        row("connections", format_args!("{}; {waited:.0}% of uploads waited for one", self.connections))?;
         row("nodes", format_args!("3 + 3 on {} cores, {:.0}% busy", self.cores, 100.0 * self.busy_share))?;
         row("fleet", format_args!("{:.1} µs a report {fleet}{limit}", self.fleet_cpu_us_per_report))?;
         row("total", format_args!("exact, after {} reports in {:.1} s", self.reports, self.seconds))?;

@@ -58,16 +58,8 @@ pub(super) enum Connection {
     Two(http2::SendRequest<Full<Bytes>>),
 }
 
-/// Every handshake is a full one, as with an install that reports once.
-pub(super) fn connector(plan: &Plan) -> anyhow::Result<TlsConnector> {
-    let mut config = client::http::tls_config(plan.leader.ca_pem.as_deref())?;
-    config.resumption = rustls::client::Resumption::disabled();
-    config.alpn_protocols = vec![if plan.mode == Mode::Http2 { "h2" } else { "http/1.1" }.into()];
-    Ok(Arc::new(config).into())
-}
-
 impl Link {
-    pub fn new(plan: &Plan, url: &str, tls: &TlsConnector) -> anyhow::Result<Self> {
+    pub fn new(plan: &Plan, url: &str, roots: &Arc<rustls::RootCertStore>) -> anyhow::Result<Self> {
         let base: Uri = url.parse()?;
         client::http::check_url(&base)?;
         let authority = base.authority().context("a node's URL has no host")?;
@@ -85,7 +77,7 @@ impl Link {
             host: authority.host().trim_matches(['[', ']']).into(),
             port: authority.port_u16().unwrap_or(if is_tls { 443 } else { 80 }),
             authority: authority.as_str().parse()?,
-            tls: is_tls.then(|| tls.clone()),
+            tls: is_tls.then(|| super::tls::connector(plan, roots)).transpose()?,
             resources: resources.collect::<Result<_, _>>()?,
             connections,
             slots: Semaphore::new(connections * streams),
@@ -124,6 +116,11 @@ impl Link {
                 true
             }
         }
+    }
+
+    /// Whether a request would have to wait for a connection.
+    pub fn is_full(&self) -> bool {
+        self.slots.available_permits() == 0
     }
 
     /// Makes one try. `own` holds the connection of an install that opens its own, between its requests.

@@ -20,7 +20,7 @@ use tokio::{
 
 use super::{
     Attempt, Report, Shared,
-    link::{self, Connection, Link},
+    link::{Connection, Link},
     make::{Upload, Visit},
     tally::Tally,
 };
@@ -61,8 +61,8 @@ pub(super) fn run(
     batches: mpsc::Receiver<Vec<Visit>>,
 ) -> anyhow::Result<()> {
     let plan = &shared.plan;
-    let tls = link::connector(plan)?;
-    let links = plan.leader.urls.iter().map(|url| Link::new(plan, url, &tls)).collect::<Result<_, _>>()?;
+    let roots = client::http::roots(plan.leader.ca_pem.as_deref())?;
+    let links = plan.leader.urls.iter().map(|url| Link::new(plan, url, &roots)).collect::<Result<_, _>>()?;
     let max_in_flight = MAX_IN_FLIGHT / plan.workers;
     let worker = Rc::new(Worker { shared, index, links, turn: index.into(), max_in_flight });
 
@@ -174,6 +174,9 @@ impl Worker {
             let began = Instant::now();
             if number > 0 || session.connection.is_none() {
                 *session = Session { node: self.choose_node(began), connection: None };
+            }
+            if self.links[session.node].is_full() {
+                self.tally().queued += upload.reports.len() as u64;
             }
             let response = self.links[session.node].send(upload, &mut session.connection, plan.timeout).await;
             let status = response.as_ref().ok().map(|response| response.status().as_u16());

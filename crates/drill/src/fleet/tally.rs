@@ -21,6 +21,7 @@ pub(super) struct Tally {
     pub due: Option<Instant>,
     pub starved: Duration,
     pub sent: u64,
+    pub queued: u64,
     accepted: u64,
     settled: u64,
     resent: u64,
@@ -43,6 +44,7 @@ impl Tally {
             due: None,
             starved: Duration::ZERO,
             sent: 0,
+            queued: 0,
             accepted: 0,
             settled: 0,
             resent: 0,
@@ -152,6 +154,8 @@ pub struct Summary {
     pub latency: Latency,
     /// The share of the run in which the fleet had no report ready.
     pub starved_share: f64,
+    /// Tries that had to wait for a free connection, over the reports sent.
+    pub queued_share: f64,
     /// Failed tries, by cause.
     pub failures: BTreeMap<String, u64>,
     pub nodes: Vec<NodeSummary>,
@@ -262,6 +266,7 @@ impl Summary {
             resent: sum(&|tally| tally.resent),
             latency: Latency::of(tallies.iter().map(|tally| &tally.latency_us)),
             starved_share: ratio(starved.as_secs_f64(), seconds * tallies.len() as f64),
+            queued_share: ratio(sum(&|tally| tally.queued) as f64, sent as f64),
             failures,
             nodes: plan.leader.urls.iter().enumerate().map(node).collect(),
             tasks: plan

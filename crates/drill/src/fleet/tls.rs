@@ -1,0 +1,75 @@
+//! The fleet's TLS: full handshakes, as with installs that report once.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustls::{
+    DigitallySignedStruct, Error, SignatureScheme,
+    client::{
+        Resumption, WebPkiServerVerifier,
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    },
+    pki_types::{CertificateDer, ServerName, UnixTime},
+};
+use tokio_rustls::TlsConnector;
+
+use super::{Mode, Plan};
+
+/// A connector for one worker and one node.
+pub(super) fn connector(plan: &Plan, roots: &Arc<rustls::RootCertStore>) -> anyhow::Result<TlsConnector> {
+    let mut config = client::http::tls_config_with(roots.clone());
+    let full = WebPkiServerVerifier::builder_with_provider(roots.clone(), config.crypto_provider().clone());
+    let verifier = ChainOnce { full: full.build()?, verified: Mutex::default() };
+    config.dangerous().set_certificate_verifier(Arc::new(verifier));
+    config.resumption = Resumption::disabled();
+    config.alpn_protocols = vec![if plan.mode == Mode::Http2 { "h2" } else { "http/1.1" }.into()];
+    Ok(Arc::new(config).into())
+}
+
+/// Checks the chain of a certificate only when the certificate or the name changes. That halves the
+/// fleet's signature checks, and the server cannot tell. Each handshake's own signature is checked.
+#[derive(Debug)]
+struct ChainOnce {
+    full: Arc<WebPkiServerVerifier>,
+    verified: Mutex<Option<(CertificateDer<'static>, ServerName<'static>)>>,
+}
+
+impl ServerCertVerifier for ChainOnce {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let mut verified = self.verified.lock();
+        if !verified.as_ref().is_some_and(|known| known.0 == *certificate && known.1 == *name) {
+            self.full.verify_server_cert(certificate, intermediates, name, ocsp, now)?;
+            *verified = Some((certificate.clone().into_owned(), name.to_owned()));
+        }
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.full.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.full.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.full.supported_verify_schemes()
+    }
+}
