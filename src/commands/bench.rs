@@ -62,7 +62,7 @@ pub struct Args {
     #[arg(long, default_value_t = 18)]
     dap: u8,
     /// page-load, errors, or a type as in a task file, such as '{ type = "sum", max = 255 }'; can be repeated
-    #[arg(long, default_value = "page-load")]
+    #[arg(long, default_value = "page-load", value_parser = task_choice)]
     task: Vec<String>,
     /// Use every task in this task file instead
     #[arg(long, value_name = "FILE", conflicts_with_all = ["dap", "task"])]
@@ -96,6 +96,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         .await
     });
     print::report(args.json, &figures.await?, Figures::to_string)
+}
+
+fn task_choice(text: &str) -> anyhow::Result<String> {
+    let is_known = matches!(text, "page-load" | "errors") || text.trim().starts_with('{');
+    ensure!(is_known, r#"expected page-load, errors, or a type such as '{{ type = "count" }}'"#);
+    Ok(text.into())
 }
 
 impl Args {
