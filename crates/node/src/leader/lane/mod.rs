@@ -121,7 +121,7 @@ impl Driver {
             // One task leaves a quarter of the memory to the others.
             let pace =
                 self.paces.entry(plan.task).or_insert_with(|| Pace::new(self.node.jobs.size() / 4 * 3));
-            if !pace.has_room() {
+            if !pace.has_room(plan.charge()) {
                 continue;
             }
             let Some(memory) = self.node.jobs.try_take(plan.charge()) else {

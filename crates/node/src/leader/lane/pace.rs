@@ -45,8 +45,9 @@ impl Pace {
         Self { in_flight: 0, window: widest, widest, backoff: Backoff::default() }
     }
 
-    pub fn has_room(&self) -> bool {
-        self.backoff.is_over() && self.in_flight <= self.window
+    /// One job may always be in flight, however narrow the window is.
+    pub fn has_room(&self, bytes: u64) -> bool {
+        self.backoff.is_over() && (self.in_flight == 0 || self.in_flight + bytes <= self.window)
     }
 
     pub fn begin(&mut self, bytes: u64) {
