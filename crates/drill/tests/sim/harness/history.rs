@@ -1,0 +1,228 @@
+//! What clients, the Leader and the Helper said to each other, checked as it is said.
+//!
+//! Nothing here looks inside a node or a group. [`super::audit`] judges results and ledgers against it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use dap::{
+    Bucket, Draft, Interval, Problem, ProblemType, Reason, ReportId, Time,
+    collect::ShareRequest,
+    job::{Answer, decode_request, decode_response},
+};
+use http::{Request, Response};
+use parking_lot::Mutex;
+use state::{NodeId, TaskKey, control::TaskSettings};
+
+use super::{Env, Mark, Report, Sent, TaskInfo};
+
+/// Cluster time is read within a second and counted in whole seconds, so it may trail by this.
+pub const CLOCK_SLACK_SECS: u64 = 4;
+
+/// Two reports may share an ID if their buckets differ.
+pub type ReportKey = (TaskKey, ReportId, Bucket);
+/// A request's path and body.
+type JobKey = (String, Bytes);
+
+pub struct Fate {
+    pub report: Arc<Report>,
+    pub acknowledged: bool,
+    /// Uploads that got no answer or a 503, or are still waiting.
+    pub open_uploads: u32,
+    /// The latest job that held it.
+    job: Option<JobKey>,
+    /// The Helper's time when the Leader first sent it.
+    first_sent: Option<Time>,
+    pub verdict: Option<Result<(), Reason>>,
+}
+
+impl Fate {
+    pub fn may_be_stored(&self) -> bool {
+        self.acknowledged || self.open_uploads > 0
+    }
+
+    pub fn was_sent(&self) -> bool {
+        self.job.is_some()
+    }
+
+    pub fn is_accepted(&self) -> bool {
+        self.verdict == Some(Ok(()))
+    }
+}
+
+#[derive(Default)]
+struct Job {
+    senders: BTreeSet<NodeId>,
+    called_invalid: bool,
+    reply: Option<Bytes>,
+}
+
+#[derive(Default)]
+pub struct Record {
+    pub tasks: Vec<Arc<TaskInfo>>,
+    pub fates: BTreeMap<ReportKey, Fate>,
+    jobs: BTreeMap<JobKey, Job>,
+    /// Under DAP-09, the body that went to each job's path.
+    bodies: BTreeMap<String, Bytes>,
+    shares: BTreeMap<(TaskKey, Interval), Bytes>,
+    pub asked: BTreeSet<(TaskKey, Interval)>,
+    pub results: BTreeMap<(TaskKey, Interval), Bytes>,
+}
+
+impl Record {
+    pub fn fate(&mut self, report: &Report) -> &mut Fate {
+        self.fates.get_mut(&(report.task.key, report.id, report.bucket())).expect("the report was made here")
+    }
+
+    pub fn fates_in(&self, task: TaskKey, interval: Interval) -> impl Iterator<Item = &Fate> {
+        let within = move |key: &ReportKey| key.0 == task && interval.contains(key.2);
+        self.fates.iter().filter(move |(key, _)| within(key)).map(|(_, fate)| fate)
+    }
+
+    /// The other reports with this one's ID.
+    pub fn twins(&self, report: &Report) -> impl Iterator<Item = &Fate> {
+        let with = |bucket| (report.task.key, report.id, Bucket(bucket));
+        let all = self.fates.range(with(0)..=with(u64::MAX));
+        all.filter(|(key, _)| key.2 != report.bucket()).map(|(_, fate)| fate)
+    }
+
+    fn keys_of(&self, task: &TaskInfo, body: &[u8]) -> Vec<ReportKey> {
+        let inits = decode_request(&task.dap, body).expect("the Leader's jobs are well formed");
+        let key = |metadata: dap::Metadata<'_>| (task.key, metadata.id, task.dap.bucket_of(metadata.time));
+        inits.iter().map(|init| key(init.share.metadata)).collect()
+    }
+}
+
+pub struct History {
+    env: Arc<Env>,
+    pub record: Mutex<Record>,
+}
+
+fn job_key(request: &Request<Bytes>) -> JobKey {
+    (request.uri().path().into(), request.body().clone())
+}
+
+impl History {
+    pub fn new(env: &Arc<Env>) -> Arc<Self> {
+        Arc::new(Self { env: env.clone(), record: Mutex::default() })
+    }
+
+    pub fn report_made(&self, report: &Arc<Report>) {
+        let (report, key) = (report.clone(), (report.task.key, report.id, report.bucket()));
+        let fate =
+            Fate { report, acknowledged: false, open_uploads: 0, job: None, first_sent: None, verdict: None };
+        assert!(self.record.lock().fates.insert(key, fate).is_none(), "a run makes each report once");
+    }
+
+    /// `times` are the Leader's and the Helper's.
+    pub fn leader_sent(&self, from: NodeId, times: [Time; 2], request: Request<Bytes>) -> Sent {
+        let record = &mut *self.record.lock();
+        let (path, body) = job_key(&request);
+        let task = record.tasks.iter().find(|task| path.contains(&task.dap.id.to_string())).unwrap().clone();
+        if path.ends_with("aggregate_shares") {
+            let ShareRequest { count, .. } = ShareRequest::decode(&task.dap, &body).unwrap();
+            assert!(count >= task.dap.min_batch_size, "P3: the Leader asks for a share of {count} reports");
+            return Sent { task, reports: Vec::new(), request };
+        }
+        if task.dap.draft == Draft::V09 {
+            let first = record.bodies.entry(path).or_insert(body.clone());
+            assert!(*first == body, "R4: two sends of one job differ");
+        }
+        let (key, reports) = (job_key(&request), record.keys_of(&task, &body));
+        if let Some(job) = record.jobs.get(&key) {
+            self.env.mark(if job.senders.contains(&from) {
+                Mark::JobResent
+            } else {
+                Mark::JobResentByAnotherNode
+            });
+        } else {
+            for report in &reports {
+                let fate = record.fates.get_mut(report).expect("the Leader sends only what clients made");
+                assert!(fate.may_be_stored(), "R2: a report that was only ever refused is in a job");
+                assert!(fate.report.time <= times[0], "the Leader sends a report before its time");
+                let earlier = fate.job.replace(key.clone());
+                assert!(
+                    earlier.is_none_or(|earlier| record.jobs[&earlier].called_invalid),
+                    "R4, R5: report {} is in a second job, though the Helper never called the first invalid",
+                    report.1
+                );
+                fate.first_sent.get_or_insert(times[1]);
+            }
+        }
+        record.jobs.entry(key).or_default().senders.insert(from);
+        Sent { task, reports: reports.into_iter().map(|(_, id, _)| id).collect(), request }
+    }
+
+    pub fn helper_refused(&self, sent: &Sent, problem: &Problem) {
+        if let Some(job) = self.record.lock().jobs.get_mut(&job_key(&sent.request)) {
+            job.called_invalid |= problem.is(ProblemType::InvalidMessage);
+        }
+    }
+
+    /// A reply from one of the Helper's nodes, whether or not it reaches the Leader.
+    pub fn helper_answered(&self, sent: &Sent, now: Time, reply: &Response<Bytes>) {
+        if reply.status().is_server_error() {
+            return;
+        }
+        if sent.reports.is_empty() {
+            return self.share_answered(sent, now, reply);
+        }
+        assert!(reply.status().is_success(), "R8: the Helper refuses a sound job: {reply:?}");
+        let (record, task) = (&mut *self.record.lock(), &sent.task);
+        let reports = record.keys_of(task, sent.request.body());
+        let job = record.jobs.get_mut(&job_key(&sent.request)).expect("the job was sent");
+        if let Some(first) = &job.reply {
+            self.env.mark(Mark::ReplyRepeated);
+            let is_expired = now >= task.settings.expires_at(reports[0].2);
+            return assert!(first == reply.body() || is_expired, "R6: two replies to one job differ");
+        }
+        job.reply = Some(reply.body().clone());
+        let answers = decode_response(task.dap.draft, reply.body()).unwrap();
+        assert!(answers.iter().map(|(id, _)| id).eq(&sent.reports), "the Helper answers for other reports");
+        for (key, (_, answer)) in reports.iter().zip(answers) {
+            let verdict = if let Answer::Reject(reason) = answer { Err(reason) } else { Ok(()) };
+            self.check_verdict(record, &record.fates[key], now, verdict);
+            record.fates.get_mut(key).unwrap().verdict = Some(verdict);
+        }
+    }
+
+    fn check_verdict(&self, record: &Record, fate: &Fate, now: Time, verdict: Result<(), Reason>) {
+        let Fate { report, first_sent, .. } = fate;
+        let is_forgotten = |report: &Report| now >= report.task.settings.remembers_until(report.bucket());
+        let twin_counts =
+            || record.twins(report).any(|twin| twin.is_accepted() && !is_forgotten(&twin.report));
+        let is_right = match verdict {
+            Ok(()) => report.forgery.is_none() && report.time <= now.plus(300) && !twin_counts(),
+            Err(Reason::ReportTooEarly) => {
+                self.env.mark(Mark::HelperSaidTooEarly);
+                report.time.plus(CLOCK_SLACK_SECS) > first_sent.unwrap().plus(TaskSettings::MAX_LEAD_SECS)
+            }
+            Err(Reason::ReportDropped) => is_forgotten(report),
+            // The Leader may forget an ID before the Helper does.
+            Err(Reason::ReportReplayed) => record.twins(report).any(Fate::was_sent),
+            Err(reason) => report.forgery.is_some_and(|forgery| forgery.reason() == reason),
+        };
+        assert!(
+            is_right,
+            "P1, P2: at {now:?} the Helper says {verdict:?} of report {} from {:?}, forged as {:?}",
+            report.id, report.time, report.forgery
+        );
+    }
+
+    fn share_answered(&self, sent: &Sent, now: Time, reply: &Response<Bytes>) {
+        let (mut record, task) = (self.record.lock(), &sent.task);
+        let ShareRequest { batch, count, .. } = ShareRequest::decode(&task.dap, sent.request.body()).unwrap();
+        if !reply.status().is_success() {
+            let accepted = record.fates_in(task.key, batch).filter(|fate| fate.is_accepted()).count() as u64;
+            let has_cause = now >= task.settings.expires_at(batch.start) || accepted != count;
+            return assert!(has_cause, "the Helper refuses a sound batch: {reply:?}");
+        }
+        if let Some(first) = record.shares.insert((task.key, batch), reply.body().clone()) {
+            self.env.mark(Mark::ShareAskedTwice);
+            assert!(first == reply.body(), "R14: the Helper gives two shares of one batch");
+        }
+    }
+}

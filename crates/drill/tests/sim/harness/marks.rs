@@ -1,0 +1,76 @@
+//! Coverage marks: rare branches, as they show at the seams. The node does not know of them.
+
+use state::{
+    BucketState, FORMAT, Request,
+    control::{Fail, Finish, Seal},
+    lane::{Fix, Halve, Move, NotStarted, Refused, Settle, Source, Store},
+    shard::{Claimed, Claims},
+};
+
+macro_rules! marks {
+    ($($name:ident),* $(,)?) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Mark { $($name),* }
+
+        impl Mark {
+            pub const ALL: &[Self] = &[$(Self::$name),*];
+        }
+    };
+}
+
+marks! {
+    // Replication
+    TailDropped, OrphanCommitted, CommittedAfterTimeout, StaleLeaderDrove, EntryUnavailable, LogPurged,
+    CheckpointRestored, SnapshotInstalled, GroupMoved, GroupScrapped,
+    // Uploads
+    LaneNotStarted, StoreFoundBucketClosed, UploadDeferred, UploadRefusedAsLate,
+    // Jobs
+    ClaimLost, ClaimTooOld, FixFoundReportsTaken, SettledTwice, SettledLocally, JobHalved, RefusedAlone,
+    RunMoved, JobMoved, JobResent, JobResentByAnotherNode, ReplyRepeated, AnswerPolled, HelperSaidTooEarly,
+    // Collection
+    SealDeclined, ShareAskedTwice, SecondResultIgnored, BatchFailed, BatchOverlapped, BatchExpired,
+}
+
+/// A command and its reply, if the command is an `R`.
+pub fn decode<R: Request>(command: &[u8], reply: &[u8]) -> Option<(R, R::Reply)> {
+    let fields = command.strip_prefix(&[FORMAT, R::TAG])?;
+    Some((state::load(&[&[FORMAT], fields].concat()).unwrap(), R::decode_reply(reply).unwrap()))
+}
+
+/// The mark that a committed entry earns.
+pub fn of_entry(command: &[u8], reply: &[u8]) -> Option<Mark> {
+    match command[1] {
+        Store::TAG => match Store::decode_reply(reply).unwrap() {
+            Err(NotStarted) => Some(Mark::LaneNotStarted),
+            Ok(states) => {
+                states.iter().any(|state| *state != BucketState::Open).then_some(Mark::StoreFoundBucketClosed)
+            }
+        },
+        Claims::TAG => Claims::decode_reply(reply).unwrap().into_iter().find_map(|claimed| match claimed {
+            Claimed::Won => None,
+            Claimed::Lost => Some(Mark::ClaimLost),
+            Claimed::TooOld => Some(Mark::ClaimTooOld),
+        }),
+        Fix::TAG => decode::<Fix>(command, reply).and_then(|(fix, job)| {
+            (job.is_none() && fix.lost.is_empty()).then_some(Mark::FixFoundReportsTaken)
+        }),
+        Settle::TAG => match decode::<Settle>(command, reply)? {
+            (_, false) => Some(Mark::SettledTwice),
+            (settle, true) => (!settle.answered).then_some(Mark::SettledLocally),
+        },
+        Halve::TAG => Halve::decode_reply(reply).unwrap().then_some(Mark::JobHalved),
+        Refused::TAG => Refused::decode_reply(reply).unwrap().then_some(Mark::RefusedAlone),
+        Move::TAG => match decode::<Move>(command, reply)? {
+            (Move { source: Source::Run(..), .. }, true) => Some(Mark::RunMoved),
+            (Move { source: Source::Job(_), .. }, true) => Some(Mark::JobMoved),
+            (_, false) => None,
+        },
+        Seal::TAG => (!Seal::decode_reply(reply).unwrap()).then_some(Mark::SealDeclined),
+        Fail::TAG => Some(Mark::BatchFailed),
+        Finish::TAG => {
+            let (finish, stored) = decode::<Finish>(command, reply)?;
+            stored.is_ok_and(|first| first != finish.result).then_some(Mark::SecondResultIgnored)
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,291 @@
+//! Both operators' production nodes and state machines, on one thread, in virtual time.
+//!
+//! Everything below the node's seams is simulated: [`group`] stands for Raft, [`cluster`] for machines
+//! and [`wire`] for the path between the operators. [`users`] upload and collect, [`history`] checks
+//! what is said, and [`audit`] checks results and ledgers. A check fails by panicking, in any task.
+
+mod audit;
+mod cluster;
+mod env;
+mod foreign;
+mod group;
+mod history;
+mod marks;
+mod seams;
+mod task;
+mod users;
+mod wire;
+
+use std::{
+    cell::RefCell,
+    collections::BTreeSet,
+    panic::{self, AssertUnwindSafe},
+    sync::{Arc, Once},
+    time::Duration,
+};
+
+use dap::{Draft, Interval, Role, Time};
+use node::Settings;
+use parking_lot::Mutex;
+use state::{
+    TaskKey,
+    control::{AddTask, Advance},
+};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::{EnvFilter, util::SubscriberInitExt};
+
+pub use self::{
+    cluster::Cluster,
+    env::{Env, Weather},
+    foreign::{ForeignLeader, Verdicts},
+    marks::Mark,
+    seams::{Hold, Leg},
+    task::{COLLECTOR_TOKEN, LEADER_TOKEN, Report, TaskInfo, TaskSpec},
+    users::{Refusal, Upload, problem},
+    wire::Act,
+};
+use self::{
+    history::History,
+    wire::{Sent, Wire},
+};
+
+/// How long anything may take in a cluster without faults. It covers the longest back-offs, in a row.
+const PATIENCE: Duration = Duration::from_secs(900);
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// The Leader's, then the Helper's.
+    pub nodes: [u32; 2],
+    pub shards: [u16; 2],
+    pub clock_error_secs: [i64; 2],
+    pub settings: Settings,
+    pub tasks: Vec<TaskSpec>,
+}
+
+impl Setup {
+    pub fn new(tasks: impl Into<Vec<TaskSpec>>) -> Self {
+        let tasks = tasks.into();
+        // A DAP-18 job's home shard follows from its ciphertexts, which no seed fixes. With one
+        // shard to choose from, a run still replays exactly.
+        let homes = if tasks.iter().any(|task| task.draft == Draft::V18) { 1 } else { 3 };
+        Self {
+            nodes: [3; 2],
+            shards: [3, homes],
+            clock_error_secs: [0; 2],
+            settings: Settings::default(),
+            tasks,
+        }
+    }
+}
+
+pub struct Sim {
+    pub env: Arc<Env>,
+    pub leader: Arc<Cluster>,
+    pub helper: Arc<Cluster>,
+    pub wire: Arc<Wire>,
+    pub history: Arc<History>,
+    /// The latest time that either operator's clocks had shown when they were last set.
+    high_time: Mutex<Time>,
+}
+
+impl Sim {
+    /// Founds both clusters. Their lanes and shards may not exist yet.
+    pub async fn found(env: &Arc<Env>, setup: &Setup) -> Arc<Self> {
+        let (helper, history) = (Cluster::new(Role::Helper, env, &setup.settings, None), History::new(env));
+        let wire = Wire::new(&helper, &history);
+        let leader = Cluster::new(Role::Leader, env, &setup.settings, Some(wire.clone()));
+        let sim =
+            Arc::new(Self { env: env.clone(), leader, helper, wire, history, high_time: Mutex::default() });
+        for (side, cluster) in [&sim.leader, &sim.helper].into_iter().enumerate() {
+            cluster.machines.lock().clock_error_secs = setup.clock_error_secs[side];
+            cluster.found(setup.nodes[side], setup.shards[side]).await;
+        }
+        sim
+    }
+
+    /// Founds both clusters, adds the tasks, and waits until every group serves.
+    pub async fn start(env: &Arc<Env>, setup: &Setup) -> Arc<Self> {
+        let sim = Self::found(env, setup).await;
+        for spec in &setup.tasks {
+            sim.add_task(spec).await;
+        }
+        until("every node is ready", async || sim.leader.is_ready() && sim.helper.is_ready()).await;
+        sleep(Duration::from_secs(3)).await;
+        sim
+    }
+
+    pub async fn add_task(&self, spec: &TaskSpec) -> Arc<TaskInfo> {
+        let key = TaskKey(self.tasks().len() as u32 + 1);
+        let task = Arc::new(TaskInfo::new(&self.env, key, spec, &self.leader, &self.helper));
+        let settings = [task.settings.clone(), task.leader_settings(&self.helper)];
+        for (cluster, add) in [&self.helper, &self.leader].into_iter().zip(settings.map(AddTask)) {
+            assert_eq!(until("a task is added", async || cluster.order(&add).await.ok()).await, key);
+        }
+        self.history.record.lock().tasks.push(task.clone());
+        task
+    }
+
+    pub fn tasks(&self) -> Vec<Arc<TaskInfo>> {
+        self.history.record.lock().tasks.clone()
+    }
+
+    pub fn task(&self, number: usize) -> Arc<TaskInfo> {
+        self.tasks().remove(number)
+    }
+
+    /// A time, and its bucket, that ended a few minutes ago, so that a batch need not wait for its end.
+    pub fn past(&self, task: &TaskInfo) -> (Time, Interval) {
+        let time = self.leader.time().minus(5 * task.dap.time_precision_secs);
+        (time, Interval::of(task.dap.bucket_of(time)))
+    }
+
+    /// The latest time that either operator can have believed in.
+    pub fn latest_time(&self) -> Time {
+        self.leader.time().max(self.helper.time()).max(*self.high_time.lock())
+    }
+
+    /// Sets all of one operator's clocks.
+    pub fn set_clocks(&self, cluster: &Cluster, error_secs: i64) {
+        let latest = self.latest_time();
+        *self.high_time.lock() = latest;
+        cluster.machines.lock().clock_error_secs = error_secs;
+    }
+
+    /// Lets a long time pass cheaply: every machine sleeps for one step of the watermark, runs briefly, and so on.
+    pub async fn skip(&self, time: Duration) {
+        let end = Instant::now() + time;
+        while Instant::now() < end {
+            let trails =
+                |cluster: &Arc<Cluster>| cluster.watermark().plus(Advance::MAX_STEP_SECS) < cluster.time();
+            let has_caught_up = !trails(&self.leader) && !trails(&self.helper);
+            let step = secs(if has_caught_up { Advance::MAX_STEP_SECS - 30 } else { Advance::EVERY_SECS });
+            tokio::time::advance(step.min(end - Instant::now())).await;
+            sleep(Duration::from_millis(150)).await;
+        }
+        // Each group hears of the last step.
+        sleep(secs(3)).await;
+    }
+}
+
+impl Drop for Sim {
+    /// Nodes and their clusters refer to each other.
+    fn drop(&mut self) {
+        for cluster in [&self.leader, &self.helper] {
+            drop(std::mem::take(&mut cluster.machines.lock().hosts));
+        }
+    }
+}
+
+/// A condition that holds, or a value that has come.
+pub trait Reached {
+    type Value;
+    fn value(self) -> Option<Self::Value>;
+}
+
+impl Reached for bool {
+    type Value = ();
+    fn value(self) -> Option<()> {
+        self.then_some(())
+    }
+}
+
+impl<T> Reached for Option<T> {
+    type Value = T;
+    fn value(self) -> Self {
+        self
+    }
+}
+
+/// Demands progress.
+pub async fn until<R: Reached>(what: &str, mut look: impl AsyncFnMut() -> R) -> R::Value {
+    let mut looks = 0;
+    let start = Instant::now();
+    loop {
+        if let Some(value) = look().await.value() {
+            return value;
+        }
+        looks += 1;
+        // Many looks show that the time passed in waiting, not in one skip.
+        assert!(start.elapsed() < PATIENCE || looks < 100, "no progress: never true that {what}");
+        sleep((start.elapsed() / 8).clamp(Duration::from_millis(10), Duration::from_secs(1))).await;
+    }
+}
+
+/// What a run that passed leaves behind.
+pub struct Trace {
+    pub digest: u64,
+    pub marks: BTreeSet<Mark>,
+}
+
+thread_local! {
+    /// The first panic in any task of this thread's run, and the signal that ends the run.
+    static FAILURE: RefCell<(Option<String>, CancellationToken)> = RefCell::default();
+}
+
+/// Runs `story` on a runtime of its own. With `RUST_LOG` set, the trace and the nodes' logs are printed.
+pub fn run(seed: u64, story: impl AsyncFnOnce(Arc<Env>)) -> Result<Trace, String> {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            FAILURE.with_borrow_mut(|(first, failed)| {
+                first.get_or_insert(panic.to_string());
+                failed.cancel();
+            });
+            usual(panic);
+        }));
+        if let Ok(filter) = EnvFilter::try_from_default_env() {
+            tracing_subscriber::fmt()
+                .with_env_filter(filter)
+                .without_time()
+                .with_test_writer()
+                .finish()
+                .init();
+        }
+    });
+    let failed = CancellationToken::new();
+    FAILURE.set((None, failed.clone()));
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+    let tasks = tokio::task::LocalSet::new();
+    let whole = failed.run_until_cancelled(async {
+        let env = Arc::new(Env::new(seed));
+        story(env.clone()).await;
+        Trace { digest: env.digest(), marks: env.marks() }
+    });
+    let trace = panic::catch_unwind(AssertUnwindSafe(|| tasks.block_on(&runtime, whole)));
+    match FAILURE.take().0 {
+        Some(failure) => Err(failure),
+        None => Ok(trace.ok().flatten().expect("only a panic ends a run early")),
+    }
+}
+
+/// Runs a scenario in clusters that are ready.
+pub fn scenario(setup: Setup, story: impl AsyncFnOnce(&Arc<Sim>)) {
+    let outcome = run(0, async |env| story(&Sim::start(&env, &setup).await).await);
+    outcome.unwrap_or_else(|failure| panic!("{setup:?}\n{failure}"));
+}
+
+/// Runs a scenario under each draft, with one task.
+pub fn each_draft(story: impl AsyncFn(&Arc<Sim>, &Arc<TaskInfo>)) {
+    each_draft_with(|_| {}, story);
+}
+
+pub fn each_draft_with(adjust: fn(&mut TaskSpec), story: impl AsyncFn(&Arc<Sim>, &Arc<TaskInfo>)) {
+    for mut task in Draft::ALL.map(TaskSpec::new) {
+        adjust(&mut task);
+        scenario(Setup::new([task]), async |sim| story(sim, &sim.task(0)).await);
+    }
+}
+
+/// IDs are forgotten after a day and an hour, and buckets expire three hours later.
+pub fn short_lived(task: &mut TaskSpec) {
+    (task.max_age_secs, task.expire_after_secs) = (3600, DAY_SECS + 4 * 3600);
+}
+
+pub const DAY_SECS: u64 = 86_400;
+
+pub fn secs(secs: u64) -> Duration {
+    Duration::from_secs(secs)
+}

@@ -1,0 +1,332 @@
+//! The world as one node sees it.
+
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use http::{Request, Response};
+use node::world::{Entry, GroupError, GroupReply, Groups, Peer, Platform};
+use state::{GroupId, NodeId, control::View};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::{
+    Cluster, Mark,
+    cluster::Machines,
+    env::pass,
+    group::{Group, Links},
+    until,
+};
+
+const LOOK_FOR_LEADER_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Leg {
+    Request,
+    Reply,
+}
+
+/// Catches messages between nodes and groups, so that a scenario can choose their order.
+pub struct Snare {
+    leg: Leg,
+    tag: u8,
+    group: Option<GroupId>,
+    node: Option<NodeId>,
+    room: usize,
+    caught: CancellationToken,
+    released: CancellationToken,
+}
+
+/// The messages that it has caught go on when it is dropped, however late that is.
+pub struct Hold {
+    caught: CancellationToken,
+    _release: DropGuard,
+}
+
+impl Hold {
+    pub async fn caught(&self) {
+        until("a message is caught", async || self.caught.is_cancelled()).await;
+    }
+}
+
+impl Cluster {
+    /// Holds every `R`, or every reply to one, that is for `group` or else for any.
+    pub fn hold<R: state::Request>(&self, leg: Leg, group: Option<GroupId>) -> Hold {
+        self.snare(leg, R::TAG, (group, None), usize::MAX)
+    }
+
+    pub fn hold_from<R: state::Request>(&self, leg: Leg, node: NodeId) -> Hold {
+        self.snare(leg, R::TAG, (None, Some(node)), usize::MAX)
+    }
+
+    pub fn hold_next<R: state::Request>(&self, leg: Leg) -> Hold {
+        self.snare(leg, R::TAG, (None, None), 1)
+    }
+
+    pub fn sent<R: state::Request>(&self) -> u64 {
+        self.machines.lock().requests.get(&R::TAG).copied().unwrap_or(0)
+    }
+
+    fn snare(
+        &self,
+        leg: Leg,
+        tag: u8,
+        (group, node): (Option<GroupId>, Option<NodeId>),
+        room: usize,
+    ) -> Hold {
+        let (caught, released) = (CancellationToken::new(), CancellationToken::new());
+        let hold = Hold { caught: caught.clone(), _release: released.clone().drop_guard() };
+        self.machines.lock().snares.push(Snare { leg, tag, group, node, room, caught, released });
+        hold
+    }
+
+    async fn pass_snares(&self, leg: Leg, node: NodeId, group: GroupId, tag: u8) {
+        let catches = |snare: &&mut Snare| {
+            (snare.leg, snare.tag) == (leg, tag)
+                && snare.group.is_none_or(|only| only == group)
+                && snare.node.is_none_or(|only| only == node)
+                && snare.room > 0
+                && !snare.released.is_cancelled()
+        };
+        let released = self.machines.lock().snares.iter_mut().find(catches).map(|snare| {
+            snare.room -= 1;
+            snare.caught.cancel();
+            snare.released.clone()
+        });
+        if let Some(released) = released {
+            released.cancelled().await;
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Seams {
+    pub cluster: Arc<Cluster>,
+    pub me: NodeId,
+}
+
+#[derive(Clone)]
+enum Errand {
+    Propose(Entry),
+    Read(Bytes),
+}
+
+enum Outcome {
+    Answered(Bytes),
+    /// No leader took the errand, so it is safe to look for one again.
+    NotTaken,
+    LeaderChanged,
+}
+
+impl Seams {
+    async fn run(&self, group: GroupId, errand: Errand, patience: Duration) -> Result<Bytes, GroupError> {
+        let deadline = Instant::now() + patience;
+        let outcome = loop {
+            self.cluster.resumed(self.me).await;
+            if self.reaches_leader(group) {
+                let (sender, receiver) = oneshot::channel();
+                // The message outlives its sender's patience, and its sender.
+                tokio::spawn(self.clone().deliver(group, errand.clone(), sender));
+                match timeout_at(deadline, or_never(receiver)).await {
+                    Ok(Outcome::Answered(reply)) => break Ok(reply),
+                    Ok(Outcome::NotTaken) => {}
+                    Ok(Outcome::LeaderChanged) => {
+                        break Err(GroupError::Unknown("the leader changed".into()));
+                    }
+                    Err(_) => break Err(GroupError::Unknown("no answer in time".into())),
+                }
+            }
+            if Instant::now() + LOOK_FOR_LEADER_EVERY >= deadline {
+                break Err(GroupError::Refused("no leader".into()));
+            }
+            sleep(LOOK_FOR_LEADER_EVERY).await;
+        };
+        self.cluster.resumed(self.me).await;
+        outcome
+    }
+
+    fn reaches_leader(&self, group: GroupId) -> bool {
+        let machines = self.cluster.machines.lock();
+        machines
+            .groups
+            .get(&group)
+            .and_then(Group::leader)
+            .is_some_and(|it| machines.links.joins(self.me, it))
+    }
+
+    async fn deliver(self, group: GroupId, errand: Errand, sender: oneshot::Sender<Outcome>) {
+        let (cluster, env) = (&self.cluster, &self.cluster.env);
+        let (Errand::Propose(Entry { command: request, .. }) | Errand::Read(request)) = &errand;
+        let tag = request[1];
+        *cluster.machines.lock().requests.entry(tag).or_default() += 1;
+        cluster.pass_snares(Leg::Request, self.me, group, tag).await;
+        if !env.transit().await {
+            return;
+        }
+        let outcome = match errand {
+            Errand::Propose(entry) => self.append(group, entry, &sender).await,
+            Errand::Read(query) => self
+                .with_group(group, |group, links| group.read(links, &query))
+                .flatten()
+                .map_or(Outcome::NotTaken, Outcome::Answered),
+        };
+        cluster.pass_snares(Leg::Reply, self.me, group, tag).await;
+        if env.transit().await {
+            _ = sender.send(outcome);
+        }
+    }
+
+    async fn append(&self, id: GroupId, entry: Entry, sender: &oneshot::Sender<Outcome>) -> Outcome {
+        let (env, sync) = (&self.cluster.env, self.cluster.env.delay());
+        let append = |group: &mut Group| group.leader().map(|_| group.append(entry, Instant::now() + sync));
+        let Some(reply) = self.cluster.group(id, append) else { return Outcome::NotTaken };
+        pass(sync).await;
+        self.with_group(id, |group, links| group.commit_synced(env, links));
+        let Ok(reply) = reply.await else { return Outcome::LeaderChanged };
+        if sender.is_closed() {
+            env.mark(Mark::CommittedAfterTimeout);
+        }
+        Outcome::Answered(reply)
+    }
+
+    fn with_group<T>(&self, id: GroupId, with: impl FnOnce(&mut Group, &Links) -> T) -> Option<T> {
+        let Machines { groups, links, .. } = &mut *self.cluster.machines.lock();
+        Some(with(groups.get_mut(&id)?, links))
+    }
+
+    async fn ask_clock(&self, node: NodeId) -> SystemTime {
+        let env = &self.cluster.env;
+        let mut arrives = node == self.me || env.transit().await;
+        let time = {
+            let machines = self.cluster.machines.lock();
+            arrives &= machines.links.joins(self.me, node);
+            let (time, error) =
+                (env.true_time(), machines.clock_error_secs + machines.hosts[&node].clock_error_secs);
+            Duration::new(time.as_secs().saturating_add_signed(error), time.subsec_nanos())
+        };
+        if !(arrives && (node == self.me || env.transit().await)) {
+            std::future::pending::<()>().await;
+        }
+        UNIX_EPOCH + time
+    }
+}
+
+/// Whoever waits for a lost message cannot tell that it is lost.
+pub async fn or_never<T>(receiver: oneshot::Receiver<T>) -> T {
+    match receiver.await {
+        Ok(message) => message,
+        Err(_) => std::future::pending().await,
+    }
+}
+
+impl Groups for Seams {
+    fn propose(&self, group: GroupId, entry: Entry, timeout: Duration) -> GroupReply<'_> {
+        self.run(group, Errand::Propose(entry), timeout).boxed()
+    }
+
+    fn read(&self, group: GroupId, query: Bytes, timeout: Duration) -> GroupReply<'_> {
+        self.run(group, Errand::Read(query), timeout).boxed()
+    }
+
+    fn peek(&self, group: GroupId, query: Bytes) -> GroupReply<'_> {
+        Box::pin(async move {
+            let reply =
+                self.with_group(group, |group, links| group.peek(&self.cluster.env, links, self.me, &query));
+            self.cluster.resumed(self.me).await;
+            reply.flatten().ok_or_else(|| GroupError::Refused("this node has no replica".into()))
+        })
+    }
+
+    fn entry(&self, group: GroupId, index: u64) -> BoxFuture<'_, io::Result<Option<Entry>>> {
+        Box::pin(async move {
+            pass(self.cluster.env.delay() / 4).await;
+            self.cluster.resumed(self.me).await;
+            let entry =
+                self.with_group(group, |group, links| group.entry(&self.cluster.env, links, self.me, index));
+            entry.expect("a node reads only the logs of groups that it has led")
+        })
+    }
+
+    fn leading(&self) -> BTreeSet<GroupId> {
+        let machines = self.cluster.machines.lock();
+        machines
+            .groups
+            .iter()
+            .filter(|(_, group)| group.believes_it_leads(self.me))
+            .map(|(&id, _)| id)
+            .collect()
+    }
+
+    fn voters(&self, group: GroupId) -> BTreeSet<NodeId> {
+        self.cluster.group(group, |group| group.voters())
+    }
+
+    fn found(&self, id: GroupId) -> BoxFuture<'_, io::Result<()>> {
+        Box::pin(async move {
+            pass(self.cluster.env.delay()).await;
+            let group = Group::found(&self.cluster.env, id, self.me);
+            assert!(
+                self.cluster.machines.lock().groups.insert(id, group).is_none(),
+                "{id} was founded twice"
+            );
+            Ok(())
+        })
+    }
+
+    fn place(&self, view: &View) {
+        if !view.placement.scrapped.is_empty() {
+            self.cluster.env.mark(Mark::GroupScrapped);
+        }
+        self.cluster.host(self.me, |host| host.directory = Some(view.placement.clone()));
+    }
+
+    fn clock_of(&self, node: NodeId, patience: Duration) -> BoxFuture<'_, Option<SystemTime>> {
+        Box::pin(async move {
+            let time = timeout(patience, self.ask_clock(node)).await.ok();
+            self.cluster.resumed(self.me).await;
+            time
+        })
+    }
+}
+
+impl Peer for Seams {
+    fn send<'a>(
+        &'a self,
+        _: Option<&'a str>,
+        request: Request<Bytes>,
+        patience: Duration,
+    ) -> BoxFuture<'a, Result<Response<Bytes>, client::http::Error>> {
+        Box::pin(async move {
+            let wire = self.cluster.wire.as_ref().expect("a Helper never calls its Leader");
+            let reply = timeout(patience, wire.send(self.me, self.cluster.time(), request)).await;
+            self.cluster.resumed(self.me).await;
+            reply.unwrap_or(Err(client::http::Error::Timeout(patience)))
+        })
+    }
+}
+
+impl Platform for Seams {
+    fn compute(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            pass(self.cluster.env.delay()).await;
+            self.cluster.resumed(self.me).await;
+            work();
+        })
+    }
+
+    fn random(&self) -> [u8; 16] {
+        self.cluster.env.bytes()
+    }
+
+    fn has_room(&self) -> bool {
+        !self.cluster.host(self.me, |host| host.disk_is_full)
+    }
+}

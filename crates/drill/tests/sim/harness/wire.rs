@@ -1,0 +1,140 @@
+//! The path from the Leader to the Helper. A script can make it lossy, or make the Helper a foreign one.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use client::http::Error;
+use dap::{Draft, Problem, ProblemType, ReportId, Time};
+use http::{Request, Response, StatusCode};
+use parking_lot::Mutex;
+use state::NodeId;
+use tokio::sync::oneshot;
+
+use super::{Cluster, History, Mark, TaskInfo, seams::or_never};
+
+/// A request of the Leader's.
+pub struct Sent {
+    pub task: Arc<TaskInfo>,
+    /// Empty if it asks for a share.
+    pub reports: Vec<ReportId>,
+    pub request: Request<Bytes>,
+}
+
+/// What becomes of a request.
+pub enum Act {
+    Pass,
+    Lose,
+    LoseReply,
+    /// Two more nodes get it too.
+    Repeat,
+    /// Under DAP-18 the answer comes later, at another location.
+    Defer,
+    /// The Helper's nodes never see it.
+    Refuse(Problem),
+    /// Changes the body of a successful reply.
+    Rewrite(Box<dyn FnOnce(Bytes) -> Bytes + Send>),
+}
+
+type Script = Box<dyn FnMut(&Sent) -> Act + Send>;
+type Reply = Result<Response<Bytes>, Error>;
+
+pub struct Wire {
+    helper: Arc<Cluster>,
+    history: Arc<History>,
+    script: Mutex<Option<Script>>,
+    /// The Helper calls every job that holds one of these invalid. That depends on the bytes alone, so never heals.
+    pub poison: Mutex<BTreeSet<ReportId>>,
+    /// Deferred answers by their path, once they are ready.
+    deferred: Mutex<BTreeMap<String, Option<Reply>>>,
+}
+
+impl Wire {
+    pub fn new(helper: &Arc<Cluster>, history: &Arc<History>) -> Arc<Self> {
+        let (helper, history) = (helper.clone(), history.clone());
+        let (script, poison, deferred) = Default::default();
+        Arc::new(Self { helper, history, script, poison, deferred })
+    }
+
+    pub fn script(&self, script: impl FnMut(&Sent) -> Act + Send + 'static) {
+        *self.script.lock() = Some(Box::new(script));
+    }
+
+    pub fn heal(&self) {
+        *self.script.lock() = None;
+    }
+
+    pub(super) async fn send(self: &Arc<Self>, from: NodeId, now: Time, request: Request<Bytes>) -> Reply {
+        let env = &self.helper.env;
+        if let Some(answer) = self.deferred.lock().get(request.uri().path()) {
+            env.mark(Mark::AnswerPolled);
+            return answer.clone().unwrap_or_else(|| Ok(Response::default()));
+        }
+        let sent = Arc::new(self.history.leader_sent(from, [now, self.helper.time()], request));
+        let act = if sent.reports.iter().any(|id| self.poison.lock().contains(id)) {
+            Act::Refuse(Problem::new(sent.task.dap.draft, ProblemType::InvalidMessage, "poison"))
+        } else {
+            self.script.lock().as_mut().map_or(Act::Pass, |script| script(&sent))
+        };
+        let host = sent.request.uri().host().and_then(|host| host.strip_prefix("helper-")?.parse().ok());
+        let to = NodeId(host.expect("the Leader uses the addresses that it was given"));
+        match act {
+            Act::Lose => std::future::pending().await,
+            Act::LoseReply => {
+                _ = self.exchange(to, &sent).await;
+                std::future::pending().await
+            }
+            Act::Repeat => {
+                for _ in 0..2 {
+                    tokio::spawn(self.clone().deliver(self.helper.any_id(), sent.clone()));
+                }
+                self.exchange(to, &sent).await
+            }
+            Act::Defer if sent.task.dap.draft == Draft::V18 => Ok(self.defer(to, sent)),
+            Act::Refuse(problem) => {
+                self.history.helper_refused(&sent, &problem);
+                super::env::pass(env.delay()).await;
+                let reply = Response::builder().status(problem.status).header("retry-after", "1");
+                Ok(reply.body(serde_json::to_vec(&problem).unwrap().into()).unwrap())
+            }
+            Act::Rewrite(change) => {
+                let reply = self.exchange(to, &sent).await?;
+                Ok(if reply.status().is_success() { reply.map(change) } else { reply })
+            }
+            Act::Pass | Act::Defer => self.exchange(to, &sent).await,
+        }
+    }
+
+    /// When the Leader hangs up, the Helper may drop the request wherever it stands, or finish it.
+    async fn exchange(self: &Arc<Self>, to: NodeId, sent: &Arc<Sent>) -> Reply {
+        let delivery = self.clone().deliver(to, sent.clone());
+        if self.helper.env.chance(0.5) {
+            return delivery.await;
+        }
+        let (sender, receiver) = oneshot::channel();
+        tokio::spawn(async move { sender.send(delivery.await) });
+        or_never(receiver).await
+    }
+
+    async fn deliver(self: Arc<Self>, to: NodeId, sent: Arc<Sent>) -> Reply {
+        let broken = || Error::Broken("reset".into());
+        self.helper.env.transit().await.then_some(()).ok_or_else(broken)?;
+        let reply = self.helper.serve(to, sent.request.clone()).await.ok_or_else(broken)?;
+        self.history.helper_answered(&sent, self.helper.time(), &reply);
+        self.helper.env.transit().await.then_some(reply).ok_or_else(broken)
+    }
+
+    fn defer(self: &Arc<Self>, to: NodeId, sent: Arc<Sent>) -> Response<Bytes> {
+        let (wire, path) = (self.clone(), format!("/later/{}", self.deferred.lock().len()));
+        let reply = Response::builder().status(StatusCode::ACCEPTED).header("location", &path);
+        self.deferred.lock().insert(path.clone(), None);
+        tokio::spawn(async move {
+            tokio::time::sleep(wire.helper.env.millis(0..1500)).await;
+            let answer = wire.clone().deliver(to, sent).await;
+            wire.deferred.lock().insert(path, Some(answer));
+        });
+        reply.body(Bytes::new()).unwrap()
+    }
+}

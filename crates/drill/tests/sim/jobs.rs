@@ -1,0 +1,362 @@
+//! The Leader's aggregation jobs. The history checks on every send that it is byte-identical.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use dap::{
+    Draft, Problem, ProblemType, Reason,
+    job::{Answer, decode_response, encode_response},
+};
+use node::AlarmKind;
+use state::{
+    NodeId,
+    lane::{Fix, Halve, Settle},
+    shard::{Claims, Commit},
+};
+use tokio::time::sleep;
+use verify::Forgery;
+
+use crate::harness::*;
+
+/// Treats every request alike, and counts them.
+fn always(sim: &Sim, act: impl Fn() -> Act + Send + 'static) -> impl Fn() -> u64 {
+    let sends = Arc::new(AtomicU64::new(0));
+    let counter = sends.clone();
+    sim.wire.script(move |_| {
+        counter.fetch_add(1, Ordering::Relaxed);
+        act()
+    });
+    move || sends.load(Ordering::Relaxed)
+}
+
+fn fail_over(sim: &Sim) {
+    sim.leader.ids().into_iter().for_each(|id| sim.leader.wipe(id));
+    sim.leader.heal();
+}
+
+#[test]
+fn a_job_whose_replies_are_lost_for_twenty_minutes_counts_once() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 3).await;
+        sim.drain(task).await;
+        sim.wire.script(|_| Act::LoseReply);
+        sim.store(task, time, 5).await;
+        let mut job = sim.collection(task, batch);
+        sim.keeps_waiting(&mut job, secs(5)).await;
+        sleep(secs(20 * 60)).await;
+        assert_eq!(sim.counts(&sim.helper, task).await.aggregated, 8);
+        assert!(sim.poll(&mut job).await.is_none() && sim.leader.has_alarm(AlarmKind::HelperUnavailable));
+        sim.heal();
+        assert_eq!(sim.wait(&mut job).await.unwrap().count, 8);
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn a_job_is_resent_unchanged_after_failover_key_rotation_and_ageing() {
+    each_draft_with(short_lived, async |sim, task| {
+        let (time, batch) = sim.past(task);
+        let sends = always(sim, || Act::LoseReply);
+        sim.store(task, time, 5).await;
+        until("the Helper has the job", async || sim.counts(&sim.helper, task).await.aggregated == 5).await;
+        for cluster in [&sim.leader, &sim.helper] {
+            cluster.any_node().unwrap().rotate_key(1).await.unwrap().unwrap();
+        }
+        fail_over(sim);
+        sim.skip(secs(DAY_SECS + 7200)).await;
+        assert!(sim.helper.watermark() > task.settings.remembers_until(batch.start) && sends() > 10);
+        fail_over(sim);
+        sim.heal();
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 5);
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn pending_falls_to_zero_whenever_uploads_stop() {
+    each_draft(async |sim, task| {
+        // The last upload lands at each stage of the job before it.
+        for gap_ms in (0..900).step_by(45) {
+            for _ in 0..2 {
+                sim.upload(NodeId(1), &sim.reports(task, sim.past(task).0, 1)).await;
+                sleep(Duration::from_millis(gap_ms)).await;
+            }
+            sleep(secs(2)).await;
+            assert_eq!(sim.counts(&sim.leader, task).await.pending, 0);
+        }
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn clean_up_between_any_two_steps_of_a_job_changes_no_count() {
+    each_draft(async |sim, task| {
+        let steps: [&dyn Fn(Leg) -> Hold; 5] = [
+            &|leg| sim.leader.hold::<Claims>(leg, None),
+            &|leg| sim.leader.hold::<Fix>(leg, None),
+            &|leg| sim.helper.hold::<Claims>(leg, None),
+            &|leg| sim.helper.hold::<Commit>(leg, None),
+            &|leg| sim.leader.hold::<Settle>(leg, None),
+        ];
+        for (step, leg) in steps.iter().flat_map(|step| [(step, Leg::Request), (step, Leg::Reply)]) {
+            let ((time, batch), held) = (sim.past(task), step(leg));
+            sim.store(task, time, 4).await;
+            held.caught().await;
+            // The watermarks move, and every replica is rebuilt from a checkpoint and a purged log.
+            sim.skip(secs(1200)).await;
+            for cluster in [&sim.leader, &sim.helper] {
+                cluster.ids().into_iter().for_each(|id| cluster.wipe(id));
+                cluster.heal();
+            }
+            sleep(secs(3)).await;
+            drop(held);
+            sim.drain(task).await;
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+        }
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn entries_from_a_former_leader_change_nothing() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        let (fix, settle) =
+            (sim.leader.hold_next::<Fix>(Leg::Request), sim.leader.hold_next::<Settle>(Leg::Request));
+        sim.store(task, time, 4).await;
+        fix.caught().await;
+        fail_over(sim);
+        settle.caught().await;
+        drop(fix);
+        until("the old entry lands", async || sim.leader.committed::<Fix>().len() == 2).await;
+        fail_over(sim);
+        sim.drain(task).await;
+        drop(settle);
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+        assert!(sim.env.marks().is_superset(&[Mark::FixFoundReportsTaken, Mark::SettledTwice].into()));
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn invalid_reports_are_rejected_alone_by_reason() {
+    each_draft_with(
+        |task| task.vdaf = TaskSpec::SUM_VEC,
+        async |sim, task| {
+            let (time, batch) = sim.past(task);
+            let mut reasons = BTreeMap::<Reason, u64>::new();
+            for forgery in Forgery::ALL {
+                // One job holds it among valid reports, and another holds nothing else.
+                for valid in [2, 0] {
+                    sim.deliver(
+                        &[sim.reports(task, time, valid), vec![sim.forged(task, time, forgery)]].concat(),
+                    )
+                    .await;
+                    sim.drain(task).await;
+                    *reasons.entry(forgery.reason()).or_default() += 1;
+                }
+            }
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 12);
+            assert_eq!(sim.counts(&sim.leader, task).await.rejected, reasons);
+            sim.finish().await;
+        },
+    );
+}
+
+#[test]
+fn a_job_with_nothing_to_send_settles_without_the_helper() {
+    each_draft(async |sim, task| {
+        let sends = always(sim, || Act::Lose);
+        sim.deliver(&[sim.forged(task, sim.leader.time(), Forgery::LeaderUndecryptable)]).await;
+        sim.drain(task).await;
+        assert_eq!(sends(), 0);
+    });
+}
+
+#[test]
+fn a_job_that_the_helper_calls_invalid_is_halved_down_to_the_report() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        let reports = sim.reports(task, time, 16);
+        sim.wire.poison.lock().insert(reports[5].id);
+        sim.deliver(&reports).await;
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 15);
+        assert_eq!(sim.leader.committed::<Halve>().len(), 4);
+        assert_eq!(sim.counts(&sim.leader, task).await.rejected, [(Reason::InvalidMessage, 1)].into());
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn a_helper_that_calls_everything_invalid_costs_no_report() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        // Neither a job accepted before the refusals nor one settled locally shows that the Helper works.
+        sim.upload(NodeId(1), &sim.reports(task, time, 1)).await;
+        sim.drain(task).await;
+        sim.wire.script(|_| Act::Refuse(Problem::new(Draft::V09, ProblemType::InvalidMessage, "no")));
+        sim.upload(NodeId(1), &sim.reports(task, time, 4)).await;
+        sleep(secs(5)).await;
+        sim.upload(NodeId(1), &[sim.forged(task, time, Forgery::LeaderUndecryptable)]).await;
+        sleep(secs(60)).await;
+        assert_eq!(sim.counts(&sim.leader, task).await.pending, 4);
+        assert!(sim.leader.has_alarm(AlarmKind::JobRefused));
+        sim.heal();
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 5);
+    });
+}
+
+#[test]
+fn any_other_refusal_raises_an_alarm_and_the_job_is_resent_whole_and_slowly() {
+    for status in [400, 413] {
+        each_draft(async |sim, task| {
+            let (time, batch) = sim.past(task);
+            let sends = always(sim, move || Act::Refuse(Problem::plain(status, "no")));
+            sim.store(task, time, 4).await;
+            sleep(secs(60)).await;
+            assert!((3..=7).contains(&sends()), "{} sends", sends());
+            assert!(
+                sim.leader.has_alarm(AlarmKind::JobRefused) && sim.leader.committed::<Halve>().is_empty()
+            );
+            sim.heal();
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+            until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::JobRefused)).await;
+        });
+    }
+}
+
+#[test]
+fn a_reply_that_cannot_be_decoded_is_a_failed_attempt() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        let sends = always(sim, || Act::Rewrite(Box::new(|body| body.slice(..body.len() - 1))));
+        sim.store(task, time, 4).await;
+        until("the job is resent", async || sends() > 3).await;
+        sim.heal();
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+    });
+}
+
+#[test]
+fn a_helper_that_answers_later_is_polled() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let (task, sends) = (sim.task(0), always(sim, || Act::Defer));
+        let (time, batch) = sim.past(&task);
+        sim.store(&task, time, 4).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+        assert_eq!(sends(), 2, "the job and the request for a share are each sent once");
+    });
+}
+
+/// Changes the answers in each reply to a job.
+fn tamper(sim: &Sim, change: fn(&mut Vec<(dap::ReportId, Answer<'_>)>)) {
+    sim.wire.script(move |sent| {
+        let draft = sent.task.dap.draft;
+        let rewrite = move |body: Bytes| {
+            let mut answers = decode_response(draft, &body).unwrap();
+            change(&mut answers);
+            encode_response(draft, answers).into()
+        };
+        if sent.reports.is_empty() { Act::Pass } else { Act::Rewrite(Box::new(rewrite)) }
+    });
+}
+
+#[test]
+fn the_leader_rejects_what_a_foreign_helper_wrongly_accepts() {
+    each_draft_with(
+        |task| task.vdaf = TaskSpec::SUM_VEC,
+        async |sim, task| {
+            let (time, batch) = sim.past(task);
+            tamper(sim, |answers| {
+                let (_, accepted) =
+                    *answers.iter().find(|(_, answer)| matches!(answer, Answer::Continue(_))).unwrap();
+                answers
+                    .iter_mut()
+                    .filter(|it| matches!(it.1, Answer::Reject(_)))
+                    .for_each(|it| it.1 = accepted);
+            });
+            let forged = sim.forged(task, time, Forgery::FalseJointRandomness);
+            sim.deliver(&[sim.reports(task, time, 2), vec![forged]].concat()).await;
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 2);
+            assert!(sim.leader.has_alarm(AlarmKind::HelperDisagrees));
+            sim.finish().await;
+        },
+    );
+}
+
+#[test]
+fn answers_for_other_ids_are_rejected_and_the_helpers_count_decides_the_batch() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        tamper(sim, |answers| answers[0].0.0[0] ^= 1);
+        sim.store(task, time, 3).await;
+        assert!(sim.collect(task, batch).await.unwrap_err().is(ProblemType::BatchMismatch));
+        assert!(
+            sim.leader.has_alarm(AlarmKind::HelperDisagrees) && sim.leader.has_alarm(AlarmKind::BatchRefused)
+        );
+        let counts = sim.counts(&sim.leader, task).await;
+        assert_eq!((counts.aggregated, counts.rejected), (2, [(Reason::ReportDropped, 1)].into()));
+    });
+}
+
+#[test]
+fn a_stuck_task_neither_holds_up_another_nor_pins_its_log() {
+    for draft in Draft::ALL {
+        let mut setup = Setup::new([TaskSpec::new(draft); 2]);
+        (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (0, 1);
+        scenario(setup, async |sim| {
+            let (stuck, busy) = (sim.task(0), sim.task(1));
+            let (key, (time, batch), lane) = (stuck.key, sim.past(&stuck), sim.leader.lanes()[0]);
+            let node = sim.leader.leader_of(lane);
+            sim.store(&stuck, time, 2).await;
+            sim.drain(&stuck).await;
+            sim.wire.script(move |sent| if sent.task.key == key { Act::Lose } else { Act::Pass });
+            // More jobs than the node has memory for, so some reports are in jobs and some still queue.
+            let reports = sim.reports(&stuck, time, 12);
+            for report in reports.chunks(1) {
+                sim.upload(node, report).await;
+            }
+            let mut job = sim.collection(&stuck, batch);
+            sim.keeps_waiting(&mut job, secs(2)).await;
+            sim.upload(node, &sim.reports(&busy, time, 100)).await;
+            sleep(secs(4)).await;
+            assert_eq!(sim.counts(&sim.leader, &busy).await.aggregated, 100);
+            let unsettled = 12 * reports[0].bytes.len();
+            until("the log shrinks", async || {
+                sim.leader.group(lane, |it| it.pinned_bytes()) <= 4 * unsettled
+            })
+            .await;
+            assert!(sim.env.marks().is_superset(&[Mark::JobMoved, Mark::RunMoved].into()));
+            assert_eq!(sim.counts(&sim.leader, &stuck).await.stored, 14);
+            fail_over(sim);
+            sim.heal();
+            assert_eq!(sim.wait(&mut job).await.unwrap().count, 14);
+            sim.finish().await;
+        });
+    }
+}
+
+#[test]
+fn a_report_that_has_moved_still_owns_its_claim() {
+    let mut setup = Setup::new([TaskSpec::new(Draft::V09)]);
+    setup.settings.job_kb = 0;
+    scenario(setup, async |sim| {
+        let (task, time) = (sim.task(0), sim.leader.time());
+        let fix = sim.leader.hold_next::<Fix>(Leg::Request);
+        sim.upload(NodeId(1), &sim.reports(&task, time, 1)).await;
+        fix.caught().await;
+        sim.upload(NodeId(1), &sim.reports(&task, time, 10)).await;
+        sim.drain(&task).await;
+        assert!(sim.env.marks().contains(&Mark::RunMoved));
+        drop(fix);
+        sim.finish().await;
+    });
+}

@@ -1,0 +1,13 @@
+//! The simulator: both operators' production drivers and state machines, under faults, in virtual time.
+//!
+//! [`seeds`] draws runs at random. The other modules are named scenarios on the same [`harness`], whose
+//! checks apply to them too: `finish` heals, demands progress, and accounts for every report.
+
+mod collection;
+mod harness;
+mod helper;
+mod jobs;
+mod requests;
+mod seeds;
+mod time;
+mod uploads;
