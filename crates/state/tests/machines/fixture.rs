@@ -1,0 +1,122 @@
+//! Typed access to a machine, and a small cluster to start from.
+
+use std::collections::BTreeSet;
+
+use dap::{
+    Bucket, Draft, HpkeConfig, Interval, Role, Secret, Task, TaskId, Time, Vdaf, collect::ShareRequest,
+};
+use splitsum_state::{
+    Command, GroupId, GroupKind, Machine, NodeId, Query, TaskKey,
+    books::Close,
+    control::*,
+    lane::{QueueKey, Section, Store},
+};
+use verify::Tally;
+
+pub const TASK: TaskKey = TaskKey(1);
+pub const BUCKET: Bucket = Bucket(500_000);
+pub const BATCH: Interval = Interval { start: BUCKET, end: Bucket(BUCKET.0 + 1) };
+pub const QUEUE: QueueKey = QueueKey { task: TASK, bucket: BUCKET, due: Time(0) };
+/// The first moment at which the batch may be sealed.
+pub const NOW: Time = Time(BATCH.end.0 * 3600 + 60);
+pub const EXPIRE_AFTER_SECS: u64 = 86_400;
+
+pub trait Typed: Machine {
+    fn run_at<C: Command>(&mut self, index: u64, command: &C) -> C::Reply {
+        C::decode_reply(&self.apply(index, &command.encode()).unwrap()).unwrap()
+    }
+
+    /// For a command whose index means nothing here.
+    fn run<C: Command>(&mut self, command: &C) -> C::Reply {
+        self.run_at(1, command)
+    }
+
+    fn ask<Q: Query>(&self, query: &Q) -> Q::Reply {
+        Q::decode_reply(&self.query(&query.encode()).unwrap()).unwrap()
+    }
+}
+
+impl<M: Machine> Typed for M {}
+
+/// A cluster of three with one task. Its lanes have been ordered, and none serves yet.
+pub fn control(role: Role, min_batch_size: u64) -> Control {
+    let (secret, token) = (|| Secret::new([1; 32]), TokenHash([0; 32]));
+    let member = |name: &str| {
+        let text = || name.to_owned();
+        Member { name: text(), zone: text(), address: text(), url: text(), admin_url: text() }
+    };
+    let mut control = Control::default();
+    control.run(&Found {
+        identity: Identity { role, url: String::new(), secret: secret(), shards: 1 },
+        admin_token: token,
+        authority: Authority { cert_pem: String::new(), key_pem: secret() },
+        member: member("a"),
+        hpke_key: secret(),
+    });
+    control.run(&Invite { token, until: NOW.plus(1) });
+    for name in ["b", "c"] {
+        control.run(&Join { token, now: NOW, member: member(name) }).unwrap();
+    }
+    control.run(&Arrange { now: NOW, silent: BTreeSet::new(), lost: BTreeSet::new() });
+    control.run(&Advance { now: NOW });
+    let task = Task {
+        id: TaskId([0; 32]),
+        name: "task".into(),
+        draft: Draft::V18,
+        vdaf: Vdaf::Count,
+        leader_url: "leader".into(),
+        helper_url: "helper".into(),
+        time_precision_secs: 3600,
+        min_batch_size,
+    };
+    let settings = TaskSettings {
+        task,
+        verify_key: secret(),
+        collector: HpkeConfig::x25519(1, [9; 32]),
+        max_report_age_secs: 0,
+        expire_after_secs: EXPIRE_AFTER_SECS,
+        collect_early: false,
+        tokens: Vec::new(),
+        helper: (role == Role::Leader).then(|| HelperLink {
+            token: secret(),
+            urls: Vec::new(),
+            ca_pem: None,
+        }),
+    };
+    assert_eq!(control.run(&AddTask(settings)), Ok(TASK));
+    control
+}
+
+pub fn view(control: &Control) -> View {
+    control.ask(&ReadView { known: 0 }).unwrap()
+}
+
+pub fn lane_id(control: &Control, number: usize) -> GroupId {
+    view(control).placement.groups.into_keys().filter(|id| id.kind() == GroupKind::Lane).nth(number).unwrap()
+}
+
+pub fn let_lane_serve(control: &mut Control, number: usize) {
+    control.run(&Settled { group: lane_id(control, number), voters: [1, 2, 3].map(NodeId).into() });
+}
+
+/// A whole copy of control's decisions, for a lane or a shard.
+pub fn decisions(control: &Control) -> Close {
+    let view = view(control);
+    Close { tasks: vec![(TASK, view.tasks[&TASK].closed.clone())], watermark: view.watermark }
+}
+
+pub fn one_report() -> Store {
+    Store { now: NOW, run_bytes: 0, sections: vec![Section { queue: QUEUE, count: 1, bytes: 1 }] }
+}
+
+/// The tally of one report. Reports are single bits, so a checksum lists them.
+pub fn tally(report: u8) -> Tally {
+    let mut tally = Tally::default();
+    (tally.count, tally.checksum[0]) = (1, report);
+    tally
+}
+
+pub fn finish(tally: &Tally, body: &'static [u8]) -> Finish {
+    let request = ShareRequest { query: BATCH, batch: BATCH, count: tally.count, checksum: tally.checksum };
+    Finish { task: TASK, result: Finished { request, body: body.into() } }
+}

@@ -1,0 +1,143 @@
+//! Checks that a machine makes again although a sound driver has made them, since a driver may be stale.
+
+use dap::{JobId, Role, Time};
+use replay::Memory;
+use splitsum_state::{
+    books::{Gone, ReadLedger, ReadSums},
+    control::*,
+    lane::{Fix, Lane, ReadWork, Settle},
+    shard::{Accounts, Commit, Expiry, JobKey, Part, Shard},
+};
+use verify::Tally;
+
+use crate::fixture::*;
+
+const JOB: JobId = JobId([0; 16]);
+const SUMS: ReadSums = ReadSums { task: TASK, interval: BATCH };
+
+fn asked(min_batch_size: u64) -> Control {
+    let mut control = control(Role::Leader, min_batch_size);
+    control.run(&Ask { task: TASK, job: JOB, interval: BATCH }).unwrap();
+    control
+}
+
+fn seal(aggregated: u64, now: Time) -> Seal {
+    Seal { task: TASK, interval: BATCH, aggregated, now }
+}
+
+fn let_batch_expire(control: &mut Control) {
+    while view(control).watermark < Some(NOW.plus(EXPIRE_AFTER_SECS)) {
+        control.run(&Advance { now: Time(u64::MAX) });
+    }
+}
+
+/// A lane whose one report is in an open job.
+fn lane_with_job(control: &Control) -> Lane {
+    let mut lane = Lane::default();
+    lane.run(&decisions(control));
+    lane.run_at(2, &one_report()).unwrap();
+    let runs = lane.ask(&ReadWork { now: NOW, runs_per_task: 1 })[&TASK].queues[0].runs.clone();
+    lane.run(&Fix { id: JOB, queue: QUEUE, runs, lost: Vec::new(), encoding: 1 }).unwrap();
+    lane
+}
+
+fn settle(tally: Tally) -> Settle {
+    Settle { id: JOB, tally, rejected: Vec::new(), answered: true }
+}
+
+#[test]
+fn a_seal_needs_the_minimum_and_the_end_of_the_grace_period() {
+    let mut control = asked(5);
+    assert!(!control.run(&seal(4, NOW)) && !control.run(&seal(5, NOW.minus(1))));
+    assert!(view(&control).tasks[&TASK].closed.is_open(BUCKET));
+    assert!(control.run(&seal(5, NOW)));
+}
+
+#[test]
+fn a_seal_needs_a_request_and_is_made_once() {
+    let mut control = asked(1);
+    control.run(&Forget { task: TASK, job: JOB });
+    assert!(!control.run(&seal(1, NOW)));
+    let mut control = asked(1);
+    assert!(control.run(&seal(1, NOW)));
+    let_lane_serve(&mut control, 0);
+    assert!(!control.run(&seal(1, NOW)));
+    let batch = control.ask(&ReadBatch { task: TASK, interval: BATCH });
+    assert_eq!(batch, Ok(Some(Batch::Sealed { lanes: Vec::new(), failure: None })));
+}
+
+#[test]
+fn no_result_is_stored_below_the_minimum_or_for_an_expired_batch() {
+    assert_eq!(control(Role::Helper, 2).run(&finish(&tally(1), b"")), Err(BatchError::TooSmall));
+    let mut control = asked(1);
+    control.run(&seal(1, NOW));
+    let_batch_expire(&mut control);
+    assert_eq!(control.run(&finish(&tally(1), b"")), Err(BatchError::Expired));
+}
+
+#[test]
+fn the_watermark_never_moves_back_in_control_or_in_a_copy() {
+    let mut control = asked(1);
+    let (old, mut lane) = (decisions(&control), lane_with_job(&control));
+    control.run(&Advance { now: Time(0) });
+    assert_eq!(view(&control).watermark, Some(NOW));
+    let_batch_expire(&mut control);
+    lane.run(&decisions(&control));
+    lane.run(&old);
+    assert_eq!(lane.ask(&splitsum_state::books::ReadRevisions).watermark, view(&control).watermark);
+    assert_eq!(lane.run(&one_report()), Ok(vec![splitsum_state::BucketState::Expired]));
+}
+
+#[test]
+fn sums_that_are_gone_are_an_error_and_never_zero() {
+    let ends: [fn(&mut Control); 2] =
+        [let_batch_expire, |control| drop(control.run(&finish(&tally(1), b"")))];
+    for end in ends {
+        let mut control = asked(1);
+        let mut lane = lane_with_job(&control);
+        lane.run(&settle(tally(1)));
+        control.run(&seal(1, NOW));
+        lane.run(&decisions(&control));
+        assert_eq!(lane.ask(&SUMS).unwrap().tally, tally(1));
+        end(&mut control);
+        lane.run(&decisions(&control));
+        assert_eq!(lane.ask(&SUMS).err(), Some(Gone));
+    }
+}
+
+#[test]
+fn sums_are_unsettled_until_the_lane_has_applied_the_seal() {
+    let mut control = asked(1);
+    let mut lane = Lane::default();
+    assert!(lane.ask(&SUMS).unwrap().unsettled);
+    lane.run(&decisions(&control));
+    assert!(lane.ask(&SUMS).unwrap().unsettled);
+    control.run(&seal(1, NOW));
+    lane.run(&decisions(&control));
+    assert!(!lane.ask(&SUMS).unwrap().unsettled);
+}
+
+#[test]
+fn an_outcome_applies_only_if_it_accounts_for_each_report_of_a_live_job() {
+    let mut control = asked(1);
+    let mut lane = lane_with_job(&control);
+    assert!(!lane.run(&settle(Tally::default())));
+    let_batch_expire(&mut control);
+    lane.run(&decisions(&control));
+    assert!(!lane.run(&settle(tally(1))));
+    let (_, counts) = &lane.ask(&ReadLedger { task: TASK })[0];
+    assert_eq!((counts.stored, counts.expired, lane.oldest_needed()), (1, 1, None));
+}
+
+#[test]
+fn a_job_whose_record_would_be_forgotten_at_once_is_not_committed() {
+    let mut shard = Shard { accounts: Accounts::default(), ids: Memory::default(), jobs: Memory::default() };
+    shard.run(&decisions(&control(Role::Helper, 1)));
+    let (key, parts) =
+        (JobKey { id: 1, body: 1 }, vec![Part { bucket: BUCKET, positions: vec![0], tally: tally(1) }]);
+    assert_eq!(
+        shard.run(&Commit { key, task: TASK, expiry: Expiry::at(NOW), rejected: [].into(), parts }),
+        None
+    );
+    assert_eq!(shard.ask(&SUMS).unwrap().tally.count, 0);
+}

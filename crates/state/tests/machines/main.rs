@@ -1,0 +1,5 @@
+//! The state machines on their own: each guard, and a model of jobs racing a collection.
+
+mod fixture;
+mod guards;
+mod race;
