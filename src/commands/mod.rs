@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod collect;
 pub mod demo;
+pub mod drill;
 pub mod fleet;
 pub mod init;
 pub mod join;

@@ -4,6 +4,7 @@
 //! proposals and reads for any group to that group's leader. `docs/replication.md` describes the whole.
 
 mod api;
+mod audit;
 mod checkpoint;
 mod disk;
 mod host;
@@ -22,5 +23,6 @@ pub use api::{
     Checkpointer, Config, Directory, Entry, Error, GroupId, MAX_ENTRY_BYTES, Machine, Machines, NodeId,
     ReplicaStatus, Timing, node_name,
 };
+pub use audit::unseal;
 pub use host::Host;
 pub use rescue::{Forced, force_sole_voter, stored_groups};

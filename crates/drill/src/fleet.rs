@@ -44,8 +44,6 @@ pub use self::{
 
 /// How often the operators' keys are fetched again, so that a run follows a rotation.
 const KEY_REFRESH: Duration = Duration::from_secs(30);
-/// How many batches a worker makes ahead.
-const BATCHES_AHEAD: usize = 16;
 
 /// A running fleet. Dropping it ends the run without waiting for outcomes.
 pub struct Fleet {
@@ -104,7 +102,7 @@ impl Fleet {
         let (connecting, mut connected) = mpsc::channel(1);
         let (begin, began) = watch::channel(None);
         for worker in 0..shared.plan.workers {
-            let (made, batches) = mpsc::channel(BATCHES_AHEAD);
+            let (made, batches) = mpsc::channel(shared.plan.batches_ahead);
             let start = send::Start { connecting: connecting.clone(), began: began.clone() };
             for made in std::iter::repeat_n(made, plan::cores().div_ceil(shared.plan.workers)) {
                 spawn("fleet-make", &shared, &fail, move |shared| make::run(&shared, worker, &made))?;

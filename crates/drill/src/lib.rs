@@ -1,4 +1,9 @@
 //! Tools that exercise running clusters from outside.
 
+pub mod check;
+pub mod faults;
 pub mod fleet;
+pub mod history;
 pub mod local;
+pub mod run;
+pub mod scenario;

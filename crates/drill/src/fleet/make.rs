@@ -36,10 +36,11 @@ pub(super) type Visit = Vec<Upload>;
 /// Makes batches until the installs run out or the sender goes away.
 pub(super) fn run(shared: &Shared, worker: usize, made: &mpsc::Sender<Vec<Visit>>) -> anyhow::Result<()> {
     let plan = &shared.plan;
-    loop {
+    // A batch has its place before it is stamped, so a waiting thread holds no ageing reports.
+    while let Ok(place) = futures::executor::block_on(made.reserve()) {
         let installs = take_installs(shared, worker);
         if installs == 0 {
-            return Ok(());
+            break;
         }
         let mut uploads = Vec::new();
         for (task, target) in plan.targets.iter().enumerate() {
@@ -54,10 +55,9 @@ pub(super) fn run(shared: &Shared, worker: usize, made: &mpsc::Sender<Vec<Visit>
                 uploads.push((0, Upload::new(task, reports)));
             }
         }
-        if made.blocking_send(into_visits(plan.mode, uploads)).is_err() {
-            return Ok(());
-        }
+        place.send(into_visits(plan.mode, uploads));
     }
+    Ok(())
 }
 
 /// A slow fleet takes small batches, so that reports stamped "now" are not made long before they are sent.

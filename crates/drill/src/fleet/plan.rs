@@ -36,6 +36,8 @@ pub struct Plan {
     pub patience: Duration,
     /// Threads that send. Reports are made on as many more as there are cores.
     pub workers: usize,
+    /// How many batches of reports a worker makes ahead. Each makes a stamp of "now" about 0.1 s older.
+    pub batches_ahead: usize,
     pub observer: Option<Arc<dyn Observer>>,
 }
 
@@ -134,6 +136,7 @@ impl Plan {
             timeout: Duration::from_secs(10),
             patience: Duration::from_secs(120),
             workers: Mode::Pooled.default_workers(60_000.0),
+            batches_ahead: 16,
             observer: None,
         }
     }

@@ -32,6 +32,11 @@ impl LocalNode {
 
     /// Starts the node unless it runs. It outlives this process, and inherits this thread's CPU affinity.
     pub async fn start(&self, binary: &Path) -> Result<u32> {
+        self.start_with(binary, &[]).await
+    }
+
+    /// [`Self::start`], with further environment variables.
+    pub async fn start_with(&self, binary: &Path, environment: &[(&str, String)]) -> Result<u32> {
         if let Some(pid) = self.running() {
             return Ok(pid);
         }
@@ -40,6 +45,7 @@ impl LocalNode {
         let mut child = Command::new(binary)
             .args(["node", "--config"])
             .arg(&self.config)
+            .envs(environment.iter().cloned())
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)

@@ -1,0 +1,267 @@
+//! Faults, all from outside the nodes: signals, files, mounts, a preloaded clock and proxies.
+//!
+//! Faults begin in order of time, and may overlap. One waits while another has its node. A bad disk or a
+//! wrong clock also waits until the last in its cluster has been recovered from, so that a drill stays within
+//! what the promises cover.
+
+mod disk;
+mod draw;
+mod net;
+mod rig;
+mod tap;
+
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use dap::Role;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use tokio::{
+    sync::{Mutex, MutexGuard},
+    time::{sleep, sleep_until},
+};
+
+pub(crate) use self::disk::files_within;
+pub use self::{draw::schedule, rig::Rig};
+use crate::{
+    fleet::Fleet,
+    history::{Event, Promise, Recorder},
+    local::LocalNode,
+    scenario::{Fault, Kind, Scenario},
+};
+
+const WATCH_EVERY: Duration = Duration::from_millis(500);
+const SQUEEZE_EVERY: Duration = Duration::from_millis(250);
+
+pub struct Injector<'a> {
+    scenario: &'a Scenario,
+    rig: Option<&'a Rig>,
+    fleets: &'a [Fleet],
+    recorder: &'a Recorder,
+    progress: &'a dyn Fn(&str),
+    /// Held by the fault that controls a node's process.
+    nodes: BTreeMap<&'a str, Mutex<()>>,
+    /// Held while one of a cluster's nodes has a bad disk or clock.
+    minority: BTreeMap<Role, Mutex<()>>,
+    rate: Mutex<()>,
+}
+
+/// A fault that may begin.
+struct Turn<'a> {
+    fault: &'a Fault,
+    during: Vec<MutexGuard<'a, ()>>,
+    until_recovered: Vec<MutexGuard<'a, ()>>,
+}
+
+impl<'a> Injector<'a> {
+    pub fn new(
+        scenario: &'a Scenario,
+        rig: Option<&'a Rig>,
+        fleets: &'a [Fleet],
+        recorder: &'a Recorder,
+        progress: &'a dyn Fn(&str),
+    ) -> Self {
+        let nodes = rig.iter().flat_map(|rig| rig.local.nodes());
+        let nodes = nodes.map(|node| (node.name.as_str(), Mutex::default())).collect();
+        let minority = [Role::Leader, Role::Helper].map(|role| (role, Mutex::default())).into();
+        Self { scenario, rig, fleets, recorder, progress, nodes, minority, rate: Mutex::default() }
+    }
+
+    /// Returns once every fault has ended. A fault that has to wait puts off the later ones too.
+    pub async fn inject(&self, schedule: &[Fault]) -> Result<()> {
+        let turns = stream::unfold((schedule.iter(), Instant::now()), async |(mut faults, began)| {
+            let fault = faults.next()?;
+            sleep_until((began + fault.at).into()).await;
+            let turn = self.wait_for_turn(fault).await;
+            Some((turn, (faults, Instant::now() - fault.at)))
+        });
+        turns.map(Ok).try_for_each_concurrent(None, |turn| self.take(turn)).await
+    }
+
+    /// Notes and restarts any node that ends by itself. Returns only if that fails.
+    pub async fn watch(&self) -> anyhow::Error {
+        loop {
+            sleep(WATCH_EVERY).await;
+            let Some(rig) = self.rig else { continue };
+            for node in rig.local.nodes() {
+                let Ok(_held) = self.nodes[node.name.as_str()].try_lock() else { continue };
+                if node.running().is_none() {
+                    self.ended_by_itself(node);
+                    if let Err(error) = node.start(&rig.binary).await {
+                        return error;
+                    }
+                }
+            }
+        }
+    }
+
+    fn ended_by_itself(&self, node: &LocalNode) {
+        self.breach(format!("{} ended by itself. {}", node.name, node.log_tail()));
+    }
+
+    fn breach(&self, what: String) {
+        (self.progress)(&what);
+        self.recorder.breach(Promise::P5, format!("at {:.1} s: {what}", self.recorder.now() as f64 / 1e6));
+    }
+
+    async fn wait_for_turn<'t>(&'t self, fault: &'t Fault) -> Turn<'t> {
+        let mut turn = Turn { fault, during: Vec::new(), until_recovered: Vec::new() };
+        for (role, minority) in self.minority.iter().filter(|_| fault.kind.is_minority_only()) {
+            if fault.nodes.iter().any(|name| rig::role_of(name) == *role) {
+                turn.until_recovered.push(minority.lock().await);
+            }
+        }
+        for name in fault.nodes.iter().filter(|_| !fault.kind.is_network()) {
+            turn.during.push(self.nodes[name.as_str()].lock().await);
+        }
+        if fault.kind == Kind::Burst {
+            turn.during.push(self.rate.lock().await);
+        }
+        turn
+    }
+
+    async fn take(&self, Turn { fault, during, until_recovered }: Turn<'_>) -> Result<()> {
+        (self.progress)(&fault.to_string());
+        self.recorder.record(Event::Fault { at: self.recorder.now(), what: fault.to_string() });
+        self.recorder.count(&format!("faults: {}", fault.kind), 1);
+        let rig = match (fault.kind, self.rig) {
+            (Kind::Burst, _) => return self.burst(fault).await,
+            (Kind::Command, _) => return command(fault).await,
+            (kind, Some(rig)) if kind.is_network() => return rig.network.impose(fault).await,
+            (_, rig) => rig.expect("only the drill's own clusters are scheduled other faults"),
+        };
+        let nodes = fault.nodes.iter().map(|name| rig.local.node(name)).collect::<Result<Vec<_>>>()?;
+        let struck = try_join_all(nodes.iter().map(|node| self.strike(rig, node, fault))).await;
+        struck.with_context(|| fault.to_string())?;
+        drop(during);
+        for node in nodes.iter().filter(|_| !until_recovered.is_empty()) {
+            let began = Instant::now();
+            match rig.recovered(node, self.scenario.patience).await {
+                Ok(()) => (self.progress)(&format!("{} recovered in {:.1?}", node.name, began.elapsed())),
+                Err(error) => {
+                    self.breach(format!("{} did not recover from {fault}: {error:#}", node.name));
+                    // Another bad disk would now be one too many.
+                    anyhow::bail!("{} did not recover from {fault}: {error:#}", node.name);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies a fault to one node, and leaves the node running.
+    async fn strike(&self, rig: &Rig, node: &LocalNode, fault: &Fault) -> Result<()> {
+        let kill = async || {
+            if node.running().is_none() {
+                self.ended_by_itself(node);
+            }
+            node.kill().await?;
+            let reboots = fault.reboot || matches!(fault.kind, Kind::Reboot | Kind::PowerCut);
+            if reboots { disk::empty(&node.mark_dir) } else { Ok(()) }
+        };
+        match fault.kind {
+            Kind::Pause => {
+                node.pause()?;
+                sleep(fault.lasts).await;
+                return node.resume();
+            }
+            Kind::FullDisk => {
+                let began = Instant::now();
+                while began.elapsed() <= fault.lasts {
+                    disk::squeeze(&node.data_dir).await?;
+                    sleep(SQUEEZE_EVERY).await;
+                }
+                return disk::release(&node.data_dir).await;
+            }
+            Kind::OldDisk => {
+                node.pause()?;
+                let copy = disk::Copy::of(&node.data_dir).await;
+                node.resume()?;
+                sleep(fault.lasts).await;
+                kill().await?;
+                copy?.restore().await?;
+            }
+            Kind::DamagedDisk => {
+                kill().await?;
+                let damage = disk::Damage::inflict(&node.data_dir)?;
+                (self.progress)(&format!("{} is damaged in {damage}", node.name));
+                node.start(&rig.binary).await?;
+                sleep(fault.lasts).await;
+                // Damage that nothing has read would otherwise stay, and add to the next bad disk.
+                return damage.undo();
+            }
+            Kind::FastClock | Kind::SlowClock => {
+                kill().await?;
+                let pid = node.start_with(&rig.binary, &wrong_clock(fault)?).await?;
+                sleep(fault.lasts).await;
+                kill().await?;
+                // The library leaves these behind when its process is killed.
+                for name in ["faketime_shm", "sem.faketime_sem"] {
+                    _ = std::fs::remove_file(format!("/dev/shm/{name}_{pid}"));
+                }
+            }
+            Kind::Stop => {
+                node.stop().await?;
+                sleep(fault.lasts).await;
+            }
+            kind => {
+                kill().await?;
+                if kind == Kind::EmptyDisk {
+                    disk::empty(&node.data_dir)?;
+                }
+                sleep(fault.lasts).await;
+            }
+        }
+        node.start(&rig.binary).await.map(drop)
+    }
+
+    async fn burst(&self, fault: &Fault) -> Result<()> {
+        let fleets = || self.fleets.iter().zip(&self.scenario.fleet);
+        fleets().for_each(|(fleet, load)| fleet.set_rate(load.rate * fault.times.unwrap_or(1.0)));
+        sleep(fault.lasts).await;
+        fleets().for_each(|(fleet, load)| fleet.set_rate(load.rate));
+        Ok(())
+    }
+}
+
+async fn command(fault: &Fault) -> Result<()> {
+    for (line, pause) in [(&fault.run, fault.lasts), (&fault.undo, Duration::ZERO)] {
+        if let Some(line) = line {
+            run(tokio::process::Command::new("sh").args(["-c", line])).await?;
+        }
+        sleep(pause).await;
+    }
+    Ok(())
+}
+
+async fn run(command: &mut tokio::process::Command) -> Result<()> {
+    let output = command.kill_on_drop(true).output().await;
+    let output = output.with_context(|| format!("cannot run {:?}", command.as_std()))?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(
+        output.status.success(),
+        "{:?} ended in {}: {}",
+        command.as_std(),
+        output.status,
+        complaint.trim()
+    );
+    Ok(())
+}
+
+/// The environment under which a process sees a wrong wall clock.
+fn wrong_clock(fault: &Fault) -> Result<Vec<(&'static str, String)>> {
+    let sign = if fault.kind == Kind::FastClock { '+' } else { '-' };
+    Ok(vec![
+        ("LD_PRELOAD", faketime()?.display().to_string()),
+        ("FAKETIME", format!("{sign}{}", fault.by.as_secs())),
+        ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
+    ])
+}
+
+fn faketime() -> Result<PathBuf> {
+    let path = format!("/usr/lib/{}-linux-gnu/faketime/libfaketime.so.1", std::env::consts::ARCH);
+    ensure!(std::fs::exists(&path)?, "a wrong clock needs {path}, from the package libfaketime");
+    Ok(path.into())
+}

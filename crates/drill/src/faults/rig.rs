@@ -1,0 +1,140 @@
+//! Both clusters on this machine, with proxies between their nodes.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use dap::Role;
+use node::{admin::api, config::Config, setup::TaskSpec};
+use tokio_util::sync::DropGuard;
+
+use super::{
+    disk::OwnDisk,
+    net::Network,
+    tap::{self, Traffic},
+};
+use crate::{
+    history::Recorder,
+    local::{Door, Guard, Local, LocalNode, Options},
+    scenario::Scenario,
+};
+
+const POLL: Duration = Duration::from_millis(200);
+/// A replica that was replaced counts as faulty until control has recorded it, which its node cannot show.
+const STEADY: Duration = Duration::from_secs(1);
+
+/// Dropping it kills the nodes.
+pub struct Rig {
+    pub local: Local,
+    pub(super) binary: PathBuf,
+    pub(super) network: Arc<Network>,
+    traffic: Arc<Traffic>,
+    _nodes: Guard,
+    _disks: Vec<OwnDisk>,
+    _proxies: DropGuard,
+}
+
+pub(super) fn role_of(name: &str) -> Role {
+    if name.starts_with("leader") { Role::Leader } else { Role::Helper }
+}
+
+impl Rig {
+    /// `planted` are further tasks, whose messages between the operators are kept.
+    pub async fn up(scenario: &Scenario, planted: &[TaskSpec], binary: &Path, dir: &Path) -> Result<Self> {
+        let (network, traffic) = (Arc::<Network>::default(), Arc::<Traffic>::default());
+        let proxies = network.closed.clone().drop_guard();
+        let shared = (network.clone(), traffic.clone(), dir.join("helper"));
+        let advertise = move |name: &str, door, listen| {
+            let (network, traffic, helper) = &shared;
+            match door {
+                Door::Dap => Ok(listen),
+                Door::Cluster => Ok(network.proxy(name, listen)?),
+                Door::Peer => {
+                    tap::open(network, traffic.clone(), &Config::load(&helper.join(name).join("node.toml"))?)
+                }
+            }
+        };
+        let clusters = &scenario.clusters;
+        let options = Options {
+            leaders: clusters.leaders,
+            helpers: clusters.helpers,
+            tasks: Some([&scenario.task, planted].concat()),
+            shards: clusters.shards,
+            settings: clusters.settings.clone(),
+            advertise: Some(Arc::new(advertise)),
+            ..Options::default()
+        };
+        ensure!(!dir.join("local.json").exists(), "{} already holds clusters", dir.display());
+        let local = Local::up(binary, dir, &options).await?;
+        let nodes = local.kill_on_drop();
+        let named =
+            |node: &LocalNode| Ok(((role_of(&node.name), Config::load(&node.config)?.id), node.name.clone()));
+        _ = network.names.set(local.nodes().map(named).collect::<Result<_>>()?);
+        let path = |spec: &TaskSpec| Ok(format!("/tasks/{}/", local.entry(&spec.name)?.id));
+        traffic.keep(planted.iter().map(path).collect::<Result<_>>()?);
+        let mut rig = Self {
+            local,
+            binary: binary.into(),
+            network,
+            traffic,
+            _nodes: nodes,
+            _disks: Vec::new(),
+            _proxies: proxies,
+        };
+        for node in rig.local.nodes() {
+            if clusters
+                .own_disks
+                .iter()
+                .any(|word| *word == node.name || *word == role_of(&node.name).to_string())
+            {
+                node.stop().await?;
+                rig._disks.push(OwnDisk::mount(&node.data_dir).await?);
+                node.start(binary).await?;
+            }
+        }
+        let steady = rig.local.nodes().map(|node| rig.recovered(node, scenario.patience));
+        futures::future::try_join_all(steady).await.context("the clusters did not form")?;
+        Ok(rig)
+    }
+
+    /// Waits until a node is a full member of every group that it should be in.
+    pub(super) async fn recovered(&self, node: &LocalNode, patience: Duration) -> Result<()> {
+        let admin = self.local.operator(role_of(&node.name)).admin()?;
+        let url = format!("https://{}/", Config::load(&node.config)?.listen.admin);
+        let examine = async || {
+            let health = admin.call_node(&url, &api::ReadHealth {}).await?;
+            let cluster = admin.call_node(&url, &api::Describe {}).await?;
+            ensure!(health.ready && cluster.fresh && cluster.formed, "it is not ready");
+            for group in cluster.groups.iter().filter(|group| group.nodes.contains(&health.node)) {
+                let replica = health.replicas.iter().find(|replica| replica.group.0 == group.id.0);
+                let is_whole =
+                    replica.is_some_and(|replica| !replica.recovering && replica.voters.len() == 3);
+                ensure!(is_whole && group.stage == "settled", "{group:?} has {replica:?}");
+            }
+            Ok(())
+        };
+        let (began, mut good_since) = (Instant::now(), None);
+        loop {
+            match examine().await {
+                Ok(()) if good_since.get_or_insert_with(Instant::now).elapsed() >= STEADY => return Ok(()),
+                Ok(()) => {}
+                Err(error) if began.elapsed() > patience => return Err(error),
+                Err(_) => good_since = None,
+            }
+            tokio::time::sleep(POLL).await;
+        }
+    }
+
+    pub fn kept_messages(&self) -> Vec<Bytes> {
+        self.traffic.kept()
+    }
+
+    /// Records what the proxies saw.
+    pub fn report(&self, recorder: &Recorder) {
+        self.traffic.report(recorder);
+    }
+}

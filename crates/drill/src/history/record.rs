@@ -1,0 +1,166 @@
+//! Writing a history while a drill runs.
+
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{self, BufWriter, Write},
+    path::Path,
+    sync::Arc,
+    time::{Instant, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result};
+use client::{Error, Measurement};
+use dap::{Bucket, ProblemType, Reason, ReportId, Task};
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use super::{Answer, Event, Header, MAGIC, Moment, Promise, Sent, Turn, Upload, VERSION, Value};
+use crate::fleet::{Attempt, Content, Observer, Report};
+
+pub struct Recorder {
+    pub header: Header,
+    began: Instant,
+    /// After a failed write it holds the error, and takes no more.
+    file: Mutex<io::Result<BufWriter<File>>>,
+    /// For each task and bucket that a fleet has sent to, the reports that have no outcome yet.
+    under_way: Mutex<BTreeMap<(usize, Bucket), u64>>,
+}
+
+impl Recorder {
+    pub fn create(path: &Path, nodes: Vec<String>, tasks: Vec<Task>) -> Result<Arc<Self>> {
+        let file = File::create_new(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let mut file = BufWriter::with_capacity(256 << 10, file);
+        file.write_all(&[&MAGIC[..], &[VERSION]].concat())?;
+        let header = Header { began_unix_us: UNIX_EPOCH.elapsed()?.as_micros() as u64, nodes, tasks };
+        let recorder =
+            Self { header, began: Instant::now(), file: Ok(file).into(), under_way: Mutex::default() };
+        recorder.write(&recorder.header);
+        Ok(Arc::new(recorder))
+    }
+
+    pub fn moment(&self, instant: Instant) -> Moment {
+        instant.saturating_duration_since(self.began).as_micros() as u64
+    }
+
+    pub fn now(&self) -> Moment {
+        self.moment(Instant::now())
+    }
+
+    pub fn record(&self, event: Event) {
+        self.write(&event);
+    }
+
+    pub fn breach(&self, promise: Promise, what: String) {
+        self.record(Event::Breach { promise, what });
+    }
+
+    pub fn count(&self, what: &str, amount: u64) {
+        self.record(Event::Count { what: what.into(), amount });
+    }
+
+    /// Notes a bucket that something other than a fleet has sent to.
+    pub fn touch(&self, task: usize, bucket: Bucket) {
+        self.under_way.lock().entry((task, bucket)).or_default();
+    }
+
+    /// The buckets of a task that fleets have sent to, from `first` on.
+    pub fn buckets(&self, task: usize, first: Bucket) -> Vec<Bucket> {
+        let under_way = self.under_way.lock();
+        under_way.range((task, first)..(task + 1, Bucket(0))).map(|(&(_, bucket), _)| bucket).collect()
+    }
+
+    pub fn has_uploads_under_way(&self, task: usize, bucket: Bucket) -> bool {
+        self.under_way.lock().get(&(task, bucket)) > Some(&0)
+    }
+
+    /// Ends the history, and reports any write that failed.
+    pub fn finish(&self) -> Result<()> {
+        self.record(Event::End);
+        let file = std::mem::replace(&mut *self.file.lock(), Err(io::Error::other("it has ended")));
+        file.and_then(|mut file| file.flush()).context("cannot write the history")
+    }
+
+    fn write(&self, value: &impl Serialize) {
+        let mut frame = Vec::with_capacity(64);
+        frame.extend([0; 4]);
+        let mut frame = postcard::to_extend(value, frame).expect("events always encode");
+        let length = (frame.len() - 4) as u32;
+        frame[..4].copy_from_slice(&length.to_le_bytes());
+        let mut file = self.file.lock();
+        if let Ok(Err(error)) = file.as_mut().map(|file| file.write_all(&frame)) {
+            *file = Err(error);
+        }
+    }
+}
+
+/// Records one fleet.
+pub struct FleetRecorder {
+    pub recorder: Arc<Recorder>,
+    /// The position in the history of each of the fleet's tasks.
+    pub tasks: Vec<usize>,
+}
+
+impl Observer for FleetRecorder {
+    fn report(&self, task: usize, report: &Report) {
+        *self.recorder.under_way.lock().entry((self.tasks[task], report.bucket)).or_default() += 1;
+    }
+
+    fn attempt(&self, attempt: &Attempt<'_>) {
+        let sent = |report: &Report| {
+            let outcome = match attempt.reply {
+                Ok(refused) => refused.get(&report.sealed.id).map(|&reason| Error::Rejected(reason)),
+                Err(error) => Some(error.clone()),
+            };
+            Sent::new(report.sealed.id, report.bucket, &report.content, outcome.as_ref())
+        };
+        self.recorder.record(Event::Upload(Upload {
+            task: self.tasks[attempt.task],
+            node: Some(attempt.node),
+            turn: match (attempt.is_repeat, attempt.number) {
+                (true, _) => Turn::Repeat,
+                (false, 0) => Turn::First,
+                (false, _) => Turn::Resend,
+            },
+            scheduled: self.recorder.moment(attempt.scheduled),
+            waited_us: (attempt.began - attempt.scheduled).as_micros() as u64,
+            took_us: (attempt.ended - attempt.began).as_micros() as u64,
+            status: attempt.status,
+            has_retry_after: attempt.reply.as_ref().is_err_and(|error| error.retry_after().is_some()),
+            reports: attempt.reports.iter().map(sent).collect(),
+        }));
+    }
+
+    fn outcome(&self, task: usize, report: &Report, _: &Result<ReportId, Error>) {
+        *self.recorder.under_way.lock().entry((self.tasks[task], report.bucket)).or_default() -= 1;
+    }
+}
+
+impl Sent {
+    pub fn new(id: ReportId, bucket: Bucket, content: &Content, error: Option<&Error>) -> Self {
+        let answer = match error {
+            None => Answer::Accepted,
+            Some(Error::Rejected(Reason::BatchCollected)) => Answer::Closed,
+            Some(Error::Refused(problem)) if problem.is(ProblemType::ReportRejected) => Answer::Closed,
+            Some(Error::Retry { .. }) => Answer::NotTaken,
+            Some(Error::Unknown { .. }) => Answer::Unknown,
+            Some(other) => Answer::Refused(other.to_string()),
+        };
+        let value = match content {
+            Content::Valid(measurement) => Value::Valid(addends(measurement)),
+            Content::Forged(forgery) => Value::Invalid(forgery.reason()),
+        };
+        Self { id: *id.0.first_chunk().expect("an ID has 16 bytes"), bucket, value, answer }
+    }
+}
+
+fn addends(measurement: &Measurement) -> Vec<(u32, u64)> {
+    let values = match measurement {
+        Measurement::Histogram(position) => return vec![(*position as u32, 1)],
+        Measurement::Count(flag) => vec![u64::from(*flag)],
+        Measurement::Sum(value) => vec![*value],
+        Measurement::SumVec(values) => values.clone(),
+        Measurement::Multihot(flags) => flags.iter().map(|&flag| flag.into()).collect(),
+    };
+    (0..).zip(values).filter(|&(_, value)| value > 0).collect()
+}

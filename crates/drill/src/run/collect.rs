@@ -1,0 +1,194 @@
+//! Collectors: they race the uploads, collect again, ask for overlapping batches and send late reports.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use client::{Aggregator, Client, Collector, Error, Measurement, SealedReport, http::Http};
+use dap::{Bucket, Interval, Role, Task, Vdaf};
+use futures::{StreamExt, stream};
+use node::admin::api;
+use rand::seq::IndexedRandom;
+use state::BucketState;
+use tokio::{task::JoinSet, time::sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    fleet::Content,
+    history::{Collection, Event, Promise, Recorder, Released, Reply, Sent, Turn, Upload},
+    local::Local,
+};
+
+const POLL: Duration = Duration::from_millis(200);
+/// A batch that takes longer during the run is left for the end.
+const PATIENCE_DURING: Duration = Duration::from_secs(30);
+/// Some batches below their minimum are asked for this long at the end.
+const PATIENCE_SHORT: Duration = Duration::from_secs(3);
+/// Fleets make their reports ahead of time, so a bucket's last are sent after its end.
+const STRAGGLER_SECS: u64 = 2;
+const AT_ONCE: usize = 32;
+
+/// Collects one task.
+pub(super) struct Collectors {
+    pub position: usize,
+    task: Task,
+    /// Each begins at another node.
+    collectors: Vec<Collector>,
+    pub client: Client,
+    recorder: Arc<Recorder>,
+}
+
+impl Collectors {
+    pub async fn new(local: &Local, position: usize, recorder: Arc<Recorder>) -> Result<Arc<Self>> {
+        let task = recorder.header.tasks[position].clone();
+        let (entry, http) = (local.entry(&task.name)?, Http::new(Some(&local.leader.ca_pem()?))?);
+        let url =
+            |node: &crate::local::LocalNode| format!("{}/{}", node.url.trim_end_matches('/'), entry.path);
+        let mut urls: Vec<_> = local.leader.nodes.iter().map(url).collect();
+        let mut collectors = Vec::new();
+        for _ in 0..urls.len() {
+            let leader = Aggregator::new(http.clone(), &urls)?;
+            collectors.push(Collector::via(task.clone(), leader, entry.credential()?)?);
+            urls.rotate_left(1);
+        }
+        let client = local.client(&task.name)?;
+        client.sharder().await?;
+        Ok(Arc::new(Self { position, task, collectors, client, recorder }))
+    }
+
+    /// Collects each bucket that the fleets send to, until `stop`.
+    pub async fn follow(self: Arc<Self>, race: f64, stop: CancellationToken) {
+        let (mut next, mut batches) = (Bucket(0), JoinSet::new());
+        while stop.run_until_cancelled(sleep(POLL)).await.is_some() {
+            for bucket in self.recorder.buckets(self.position, next) {
+                next = bucket.next();
+                let (this, stop) = (self.clone(), stop.clone());
+                batches.spawn(async move {
+                    if !rand::random_bool(race) {
+                        stop.run_until_cancelled(this.uploads_ended(bucket)).await;
+                    }
+                    this.examine(bucket, PATIENCE_DURING, &stop).await;
+                });
+            }
+            while batches.try_join_next().is_some() {}
+        }
+        batches.join_all().await;
+    }
+
+    async fn uploads_ended(&self, bucket: Bucket) {
+        let end = self.task.start_of(bucket.next()).plus(STRAGGLER_SECS);
+        while client::now() < end || self.recorder.has_uploads_under_way(self.position, bucket) {
+            sleep(POLL).await;
+        }
+    }
+
+    /// Once the clusters are whole: waits for `buckets` to drain, collects each, and records the ledgers.
+    pub async fn settle(&self, local: &Local, buckets: Interval, patience: Duration) -> Result<()> {
+        let (deadline, never) = (Instant::now() + patience, CancellationToken::new());
+        let ledger = async |role| {
+            let admin = local.operator(role).admin()?.with_patience(patience);
+            let mut rows = admin.call(&api::Ledger { task: self.task.id.to_string() }).await?;
+            rows.retain(|row| buckets.contains(self.task.bucket_of(row.start)));
+            anyhow::Ok(rows)
+        };
+        let mut rows = ledger(Role::Leader).await?;
+        while rows.iter().any(|row| row.counts.pending > 0) && Instant::now() < deadline {
+            sleep(POLL).await;
+            rows = ledger(Role::Leader).await?;
+        }
+        let deadline =
+            deadline.max(Instant::now()) + Duration::from_secs(self.task.time_precision_secs.min(600));
+        let is_due = |row: &api::LedgerRow| {
+            row.counts.aggregated >= self.task.min_batch_size || row.state != BucketState::Open
+        };
+        let (due, short): (Vec<_>, Vec<_>) = rows.into_iter().partition(is_due);
+        let rows = short.into_iter().take(AT_ONCE / 2).chain(due);
+        let examine = |row: api::LedgerRow| {
+            let is_due = is_due(&row);
+            let left = deadline.saturating_duration_since(Instant::now()).max(PATIENCE_SHORT);
+            self.examine(self.task.bucket_of(row.start), if is_due { left } else { PATIENCE_SHORT }, &never)
+        };
+        stream::iter(rows).for_each_concurrent(AT_ONCE, examine).await;
+        for role in [Role::Leader, Role::Helper] {
+            match ledger(role).await {
+                Ok(rows) => {
+                    self.recorder.record(Event::ledger(
+                        self.recorder.now(),
+                        role,
+                        self.position,
+                        &self.task,
+                        rows,
+                    ));
+                }
+                Err(error) => {
+                    self.recorder.breach(Promise::P5, format!("the {role} has no ledger: {error:#}"))
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Collects a bucket, and then tries in each way to change or widen its result.
+    async fn examine(&self, bucket: Bucket, patience: Duration, stop: &CancellationToken) {
+        let batch = Interval::of(bucket);
+        if self.collect(batch, patience, stop).await {
+            self.send_late(bucket).await;
+            self.collect(Interval { end: batch.end.next(), ..batch }, PATIENCE_SHORT, stop).await;
+            self.collect(batch, patience, stop).await;
+        }
+    }
+
+    /// Returns whether the batch was released.
+    async fn collect(&self, interval: Interval, patience: Duration, stop: &CancellationToken) -> bool {
+        let collector = self.collectors.choose(&mut rand::rng()).expect("a Leader has nodes");
+        let began = self.recorder.now();
+        let reply = match stop.run_until_cancelled(collector.collect(interval, patience)).await {
+            Some(Ok(client::Batch { count, span, totals })) => {
+                Reply::Released(Released { count, span, totals })
+            }
+            Some(Err(Error::Reply(cause))) => Reply::Unusable(cause),
+            Some(Err(error)) if !error.is_transient() => Reply::Refused(error.to_string()),
+            _ => Reply::Waiting,
+        };
+        let is_released = matches!(reply, Reply::Released(_));
+        let (task, ended) = (self.position, self.recorder.now());
+        self.recorder.record(Event::Collection(Collection { task, interval, began, ended, reply }));
+        is_released
+    }
+
+    async fn send_late(&self, bucket: Bucket) {
+        let measurement = match self.task.vdaf {
+            Vdaf::Count => Measurement::Count(true),
+            Vdaf::Sum { max } => Measurement::Sum(max),
+            Vdaf::SumVec { length, max, .. } => Measurement::SumVec(vec![max; length as usize]),
+            Vdaf::Histogram { .. } => Measurement::Histogram(0),
+            Vdaf::Multihot { length, .. } => Measurement::Multihot((0..length).map(|at| at == 0).collect()),
+        };
+        let sealed = self.client.seal(std::slice::from_ref(&measurement), self.task.start_of(bucket)).await;
+        if let Ok(mut reports) = sealed {
+            self.send(reports.remove(0), bucket, &Content::Valid(measurement)).await;
+            self.recorder.count("late reports sent", 1);
+        }
+    }
+
+    /// Uploads one report, and records its outcome over all tries.
+    pub async fn send(&self, report: SealedReport, bucket: Bucket, content: &Content) {
+        let (scheduled, id) = (self.recorder.now(), report.id);
+        let outcome = self.client.send(&[report]).await.remove(0);
+        let sent = Sent::new(id, bucket, content, outcome.as_ref().err());
+        self.recorder.touch(self.position, bucket);
+        self.recorder.record(Event::Upload(Upload {
+            task: self.position,
+            node: None,
+            turn: Turn::First,
+            scheduled,
+            waited_us: 0,
+            took_us: self.recorder.now() - scheduled,
+            status: None,
+            has_retry_after: false,
+            reports: vec![sent],
+        }));
+    }
+}
