@@ -66,7 +66,7 @@ pub struct NodeArgs {
 
 #[derive(clap::Args)]
 pub struct SettingArgs {
-    /// One of a new node's [settings], such as replace_after_secs=600
+    /// One of a new node's settings, such as replace_after_secs=600
     #[arg(long = "set", value_name = "KEY=VALUE")]
     lines: Vec<String>,
 }

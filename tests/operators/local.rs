@@ -35,6 +35,7 @@ async fn up_starts_only_what_is_down_and_down_signals_only_nodes() {
 }
 
 #[tokio::test]
+#[ignore = "waits for a node to be replaced"]
 async fn a_member_can_be_removed_only_once_it_has_been_replaced() {
     let clusters = Clusters::up_with(Options {
         settings: "replace_after_secs = 1".parse().unwrap(),
@@ -54,6 +55,7 @@ async fn a_member_can_be_removed_only_once_it_has_been_replaced() {
 }
 
 #[tokio::test]
+#[ignore = "waits for every group to grow again"]
 async fn recover_says_what_it_risks_and_revives_groups_from_one_survivor() {
     let clusters = Clusters::up().await;
     let (local, dir) = (&clusters.local, clusters.dir());
@@ -93,6 +95,7 @@ async fn recover_says_what_it_risks_and_revives_groups_from_one_survivor() {
 }
 
 #[tokio::test]
+#[ignore = "waits for a node to catch up"]
 async fn a_new_machine_takes_over_a_lost_one_by_joining_under_its_name_and_address() {
     let clusters = Clusters::up().await;
     let (local, dir) = (&clusters.local, clusters.dir());

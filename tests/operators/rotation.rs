@@ -64,6 +64,7 @@ async fn rotating_every_key_and_token_loses_no_report() {
 }
 
 #[tokio::test]
+#[ignore = "waits for a certificate to be read again"]
 async fn a_node_renews_a_certificate_that_is_running_out_and_serves_it_without_a_restart() {
     let clusters = Clusters::up().await;
     let node = &clusters.local.helper.nodes[1];

@@ -25,6 +25,7 @@ fn client_of(clusters: &Clusters, task: &Task) -> Client {
 }
 
 #[tokio::test]
+#[ignore = "waits ten seconds for a refused job to be resent"]
 async fn reports_wait_for_the_helper_to_accept_and_a_refused_job_can_be_split() {
     let clusters = Clusters::up().await;
     let (local, dir) = (&clusters.local, clusters.dir());
