@@ -12,6 +12,11 @@ time: 0.7 to 1.1 s, or 3% of a 30 s run. The upload rate is printed beside it.
 The first version took "drained" from the pending gauges. Reading their code showed that a lane between leaders reads as
 zero, and that the age subtracts whole seconds. Now the ledger must agree, and only an age below 5 counts as sustained.
 
+An overloaded run then printed "sustained" with uploads that had waited 28 s: the queue was in the fleet, where no gauge sees
+it. Upload latency and the share of the schedule that was sent now count too. The same run showed a collapse in the fleet's own
+design: one timeout covered both the wait for a connection and the reply, so behind a long queue requests timed out just after
+being sent, and took their connections with them. Each wait now has its own limit.
+
 Finding the most that is sustained by bisection would take a 30 s run for each step. A throttle that offers what was lately
 settled, corrected towards one second of queue, needs one search of 10 s. Bisection was not built.
 

@@ -277,7 +277,9 @@ impl Bench<'_> {
             seconds: load.seconds,
             reports_per_sec: reports / load.seconds,
             reports_per_sec_per_core: reports / load.seconds / cores as f64,
-            sustained: load.oldest_pending_secs < MAX_PENDING_SECS,
+            // An upload that waits for its reply is a backlog too.
+            sustained: load.oldest_pending_secs.max(summary.latency.max_ms / 1e3) < MAX_PENDING_SECS
+                && self.args.rate.is_none_or(|rate| reports >= 0.99 * rate * f64::from(self.args.seconds)),
             cpu_us_per_report: per_report_us(leader.cpu_secs + helper.cpu_secs),
             leader_cpu_us_per_report: per_report_us(leader.cpu_secs),
             helper_cpu_us_per_report: per_report_us(helper.cpu_secs),

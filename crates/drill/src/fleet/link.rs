@@ -20,7 +20,6 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
     sync::{Mutex, Semaphore},
-    time::timeout_at,
 };
 use tokio_rustls::TlsConnector;
 
@@ -130,14 +129,11 @@ impl Link {
         own: &mut Option<Connection>,
         timeout: Duration,
     ) -> Result<Response<Bytes>, Error> {
-        let mut may_have_arrived = false;
         let exchange = async {
-            let _slot = self.slots.acquire().await.expect("the semaphore is never closed");
             let mut connection = match own.take() {
                 Some(connection) => connection,
                 None => self.take().await?,
             };
-            may_have_arrived = true;
             let response = connection.exchange(self.request(upload)).await;
             let response = response.map_err(|error| Error::Broken(error.to_string()))?;
             match self.mode {
@@ -148,12 +144,15 @@ impl Link {
             Ok(response)
         };
         self.load.update(|load| load + upload.reports.len());
-        let result = timeout_at(tokio::time::Instant::now() + timeout, exchange).await;
+        // Each wait has its own limit. With one for both, a long queue would leave every request too little
+        // time, and each would take its connection down with it.
+        let result = match tokio::time::timeout(timeout, self.slots.acquire()).await {
+            Ok(_slot) => {
+                tokio::time::timeout(timeout, exchange).await.unwrap_or(Err(Error::Timeout(timeout)))
+            }
+            Err(_) => Err(Error::Connect("no connection came free in time".into())),
+        };
         self.load.update(|load| load - upload.reports.len());
-        let result = result.unwrap_or_else(|_| match may_have_arrived {
-            true => Err(Error::Timeout(timeout)),
-            false => Err(Error::Connect("no connection came free in time".into())),
-        });
         self.next_probe.set(result.is_err().then(|| Instant::now() + PROBE_PERIOD));
         result
     }

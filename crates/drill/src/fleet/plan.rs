@@ -30,7 +30,7 @@ pub struct Plan {
     pub invalid_share: f64,
     /// The share of reports that are sent once more after they were accepted, on top of the rate.
     pub repeat_share: f64,
-    /// The longest wait for one try.
+    /// The longest wait for a free connection, and then for the reply.
     pub timeout: Duration,
     /// How long an upload is sent again before it is left without an outcome.
     pub patience: Duration,

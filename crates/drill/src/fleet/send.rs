@@ -175,7 +175,7 @@ impl Worker {
             if number > 0 || session.connection.is_none() {
                 *session = Session { node: self.choose_node(began), connection: None };
             }
-            if self.links[session.node].is_full() {
+            if number == 0 && !is_repeat && self.links[session.node].is_full() {
                 self.tally().queued += upload.reports.len() as u64;
             }
             let response = self.links[session.node].send(upload, &mut session.connection, plan.timeout).await;

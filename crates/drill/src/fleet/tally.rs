@@ -154,7 +154,7 @@ pub struct Summary {
     pub latency: Latency,
     /// The share of the run in which the fleet had no report ready.
     pub starved_share: f64,
-    /// Tries that had to wait for a free connection, over the reports sent.
+    /// The share of first tries that had to wait for a free connection.
     pub queued_share: f64,
     /// Failed tries, by cause.
     pub failures: BTreeMap<String, u64>,

@@ -129,6 +129,19 @@ async fn latency_counts_from_the_schedule_so_a_slow_server_cannot_hide_its_queue
     assert!(Fleet::run(plan).await.unwrap().latency.max_ms > 190.0);
 }
 
+#[tokio::test]
+async fn waiting_for_a_connection_does_not_use_up_the_time_for_a_reply() {
+    let server = StandIn::start(|_, _| {
+        std::thread::sleep(Duration::from_millis(30));
+        reply(200, "")
+    });
+    let server = server.await;
+    let timeout = Duration::from_millis(1000);
+    let plan = Plan { connections: 1, workers: 1, timeout, ..plan(&server, &[Draft::V18], 50) };
+    assert!(Fleet::run(plan).await.unwrap().resent > 0, "the queue must outlast the limit");
+    assert_eq!(arrivals(&server).into_values().collect::<Vec<_>>(), [1; 50]);
+}
+
 #[test]
 fn the_check_fails_on_a_wrong_count_a_wrong_total_or_an_unknown_outcome() {
     let truth = BucketTruth { valid: 3, totals: vec![1, 2], ..BucketTruth::default() };
