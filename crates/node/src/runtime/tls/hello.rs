@@ -1,0 +1,55 @@
+//! Finds the X25519 key in a ClientHello (RFC 8446, section 4.1.2).
+//!
+//! The answer is only a forecast of the key that rustls will choose, so nothing here is validated.
+
+use rustls::{ContentType, HandshakeType, NamedGroup};
+
+const KEY_SHARE_EXTENSION: u16 = 51;
+
+/// The hybrid share's X25519 half, or else the plain share. `start` is what has arrived of the connection.
+pub(super) fn x25519_share(start: &[u8]) -> Option<[u8; 32]> {
+    let mut shares = key_shares(start)?;
+    let mut plain = None;
+    while let Some((group, share)) = shares.entry() {
+        match NamedGroup::from(group) {
+            NamedGroup::X25519MLKEM768 => return share.0.last_chunk().copied(),
+            NamedGroup::X25519 => plain = share.0.try_into().ok(),
+            _ => {}
+        }
+    }
+    plain
+}
+
+fn key_shares(start: &[u8]) -> Option<Fields<'_>> {
+    let mut fields = Fields(start);
+    let (record, message) = (fields.take(5)?, fields.take(4)?);
+    if (record[0].into(), message[0].into()) != (ContentType::Handshake, HandshakeType::ClientHello) {
+        return None;
+    }
+    let _version_and_random = fields.take(2 + 32)?;
+    let (_session, _suites, _compression) = (fields.vector(1)?, fields.vector(2)?, fields.vector(1)?);
+    let _extensions_length = fields.take(2)?;
+    std::iter::from_fn(|| fields.entry()).find(|(kind, _)| *kind == KEY_SHARE_EXTENSION)?.1.vector(2)
+}
+
+struct Fields<'a>(&'a [u8]);
+
+impl<'a> Fields<'a> {
+    fn take(&mut self, length: usize) -> Option<&'a [u8]> {
+        self.0.split_off(..length)
+    }
+
+    fn number(&mut self, width: usize) -> Option<u16> {
+        Some(self.take(width)?.iter().fold(0, |number, &byte| number << 8 | u16::from(byte)))
+    }
+
+    fn vector(&mut self, length_width: usize) -> Option<Self> {
+        let length = self.number(length_width)?;
+        self.take(length.into()).map(Self)
+    }
+
+    /// An extension or a key share: its type, and its body.
+    fn entry(&mut self) -> Option<(u16, Self)> {
+        Some((self.number(2)?, self.vector(2)?))
+    }
+}
