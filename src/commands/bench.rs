@@ -4,6 +4,7 @@
 //! report that it counts was settled by both operators, and is checked in the collection that follows.
 
 mod backlog;
+mod bare;
 mod figures;
 mod machine;
 mod yardstick;
@@ -17,7 +18,7 @@ use anyhow::{Context, ensure};
 use client::{CollectionJob, Collector, Progress, http::Http};
 use dap::{Interval, Time};
 use drill::{
-    fleet::{Fleet, Plan, Summary, When},
+    fleet::{Fleet, Mode, Plan, Summary, When},
     local::{Local, Options},
 };
 use node::{
@@ -81,6 +82,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let options = Options { tasks: Some(args.task_specs()?), ..Options::default() };
     machine::pin(&cores.nodes)?;
     let yardstick = yardstick::measure()?;
+    let bare_connection = match args.traffic.mode {
+        Mode::NewConnection => Some(bare::measure().await.context("cannot time a bare connection")?),
+        _ => None,
+    };
     eprintln!("Starting 3 + 3 nodes on cores {:?}.", cores.nodes);
     let figures = with_clusters(&args.dir, &options, async |local| {
         machine::pin(&cores.fleet)?;
@@ -89,6 +94,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             local,
             cores: &cores,
             yardstick,
+            bare_connection,
             http: Http::new(None)?,
             admin: local.leader.admin()?,
         }
@@ -129,6 +135,7 @@ struct Bench<'a> {
     local: &'a Local,
     cores: &'a Cores,
     yardstick: Duration,
+    bare_connection: Option<Duration>,
     http: Http,
     admin: Admin,
 }
@@ -287,6 +294,7 @@ impl Bench<'_> {
             busy_share: (leader.cpu_secs + helper.cpu_secs) / load.seconds / cores as f64,
             fleet_was_the_limit: summary.is_starved(),
             yardstick_us: 1e6 * self.yardstick.as_secs_f64(),
+            bare_connection_us: self.bare_connection.map(|cpu| 1e6 * cpu.as_secs_f64()),
             uploads_per_sec: summary.accepted_per_sec,
             upload_latency: summary.latency,
             first_try_acceptance: summary.first_try_acceptance,

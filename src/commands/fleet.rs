@@ -42,7 +42,7 @@ pub struct Args {
 #[derive(clap::Args)]
 pub struct Traffic {
     #[arg(long, value_enum, default_value_t)]
-    mode: Mode,
+    pub mode: Mode,
     /// Connections over all nodes [default: 2048, or 96 for http2 and bulk]
     #[arg(long, value_name = "N")]
     connections: Option<usize>,

@@ -30,6 +30,8 @@ pub struct Figures {
     pub busy_share: f64,
     pub fleet_was_the_limit: bool,
     pub yardstick_us: f64,
+    /// A stock `rustls` server's CPU for one connection, when the fleet opens new ones.
+    pub bare_connection_us: Option<f64>,
     /// While the fleet ran, so without the draining.
     pub uploads_per_sec: f64,
     pub upload_latency: Latency,
@@ -65,6 +67,13 @@ impl fmt::Display for Figures {
             ),
         )?;
         row("yardstick", format_args!("{:.1} µs", self.yardstick_us))?;
+        if let Some(bare) = self.bare_connection_us {
+            let more = self.cpu_us_per_report - bare;
+            row(
+                "bare connection",
+                format_args!("{bare:.1} µs with stock rustls; a report is {more:+.1} µs"),
+            )?;
+        }
         row("uploads", format_args!("{:.0} a second, until the draining", self.uploads_per_sec))?;
         row("upload latency", format_args!("{}", self.upload_latency))?;
         row("first try", format_args!("{:.3}% accepted", 100.0 * self.first_try_acceptance))?;
