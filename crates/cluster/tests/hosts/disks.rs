@@ -113,7 +113,7 @@ fn a_leader_whose_disk_hangs_leaves_service_and_returns_with_the_disk() {
     let rig = Rig::grown(3, Timing { disk_timeout: Duration::from_secs(1), ..timing() });
     // The purge after a checkpoint writes this file, and opening a pipe that nobody reads never returns.
     let pipe = rig.group_dir(1).join("meta.next");
-    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
     rig.propose(1, "checkpoint");
     until("the node is out of service", || !rig.host(1).healthy());
     until("another leads", || rig.leads(2) || rig.leads(3));

@@ -135,8 +135,6 @@ impl Rig {
         self.running.remove(&node).unwrap();
         let lock = fs::File::open(self.configs[&node].data_dir.join("lock")).unwrap();
         until("the killed node's last write ends", || lock.try_lock().is_ok());
-        // Closing is not enough: another test's child process may share the descriptor for a moment.
-        lock.unlock().unwrap();
     }
 
     /// The node stands still until the guard is dropped.
@@ -285,9 +283,17 @@ pub fn files_under(dir: &Path) -> Vec<PathBuf> {
     files
 }
 
+/// No test starts a process: until its `exec`, a child would hold other tests' ports and locks.
 fn copy_dir(from: &Path, to: &Path) {
     _ = fs::remove_dir_all(to);
-    assert!(std::process::Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
+    fs::create_dir(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        if file.path().is_dir() {
+            copy_dir(&file.path(), &to.join(file.file_name()));
+        } else {
+            fs::copy(file.path(), to.join(file.file_name())).unwrap();
+        }
+    }
 }
 
 pub fn flip_byte(path: &Path, offset: usize) {
