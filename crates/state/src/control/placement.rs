@@ -139,7 +139,7 @@ impl Placement {
         next.replace_lost(&view.members, &usable, &command.lost);
         next.form_triples(view, &usable, command.now);
         if next.triples[0].len() == 3 {
-            while next.shards.len() < view.identity.shards.into() {
+            while next.shards.len() < usize::from(view.identity.shards) {
                 let (triple, turn) = next.place_for_shard();
                 let shard = next.order(GroupKind::Shard, triple, turn, command.now);
                 next.shards.push(shard);
