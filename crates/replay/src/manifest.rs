@@ -21,16 +21,20 @@ impl Manifest {
         bytes
     }
 
+    /// Another version is `Unsupported`, not `InvalidData`: the caller rebuilds a replica that is damaged.
     pub fn decode(bytes: &[u8]) -> io::Result<Self> {
         let damaged = || invalid("the replay index's manifest is damaged".into());
         let (body, checksum) = bytes.split_last_chunk().ok_or_else(damaged)?;
         match body {
             _ if crc32fast::hash(body) != u32::from_le_bytes(*checksum) => Err(damaged()),
             [VERSION, contents @ ..] => postcard::from_bytes(contents).map_err(|_| damaged()),
-            [version, ..] => Err(invalid(format!(
-                "the replay index has format version {version}, but this splitsum reads only version \
+            [version, ..] => Err(io::Error::new(
+                io::ErrorKind::Unsupported,
+                format!(
+                    "the replay index has format version {version}, but this splitsum reads only version \
                  {VERSION}: upgrade it"
-            ))),
+                ),
+            )),
             [] => Err(damaged()),
         }
     }

@@ -95,9 +95,11 @@ fn a_changed_or_short_manifest_is_refused() {
 }
 
 #[test]
-fn a_newer_format_is_refused_by_name() {
+fn a_newer_format_is_refused_by_name_and_is_not_called_damage() {
     let disk = Disk::new();
     let (mut saved, ..) = saved_file(&disk, &records(0..10, 9));
     saved.manifest = [&[2][..], &crc32fast::hash(&[2]).to_le_bytes()].concat();
-    assert!(disk.open(&saved).err().unwrap().to_string().contains("format version 2"));
+    let error = disk.open(&saved).err().unwrap();
+    assert_eq!(error.kind(), ErrorKind::Unsupported);
+    assert!(error.to_string().contains("format version 2"));
 }
