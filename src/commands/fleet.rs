@@ -33,6 +33,9 @@ pub struct Args {
     at: Option<Time>,
     #[command(flatten)]
     traffic: Traffic,
+    /// The Helper is not splitsum: send no report with false joint randomness, which it would count
+    #[arg(long)]
+    foreign_helper: bool,
     /// Print the summary as JSON
     #[arg(long)]
     json: bool,
@@ -80,6 +83,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         rate: args.rate,
         duration: seconds.map(|seconds| Duration::from_secs(seconds.into())),
         installs: args.installs,
+        foreign_helper: args.foreign_helper,
         when: args.at.map_or(When::Now, When::At),
         ..args.traffic.apply(Local::load(&args.dir)?.plan(&args.tasks)?, args.rate)
     };

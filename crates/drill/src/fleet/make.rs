@@ -111,6 +111,9 @@ fn make_reports(shared: &Shared, task: usize, count: usize) -> anyhow::Result<Ve
     // Not every type has every forgery, so a draw can come to nothing.
     while reports.len() < count {
         let (id, forgery) = (ReportId(rng.random()), Forgery::ALL[rng.random_range(..Forgery::ALL.len())]);
+        if plan.foreign_helper && forgery == Forgery::FalseJointRandomness {
+            continue;
+        }
         if let Some(bytes) = sharder.forge(id, time, forgery) {
             reports.push(report(id, bytes, Content::Forged(forgery)));
             let last = reports.len() - 1;

@@ -28,6 +28,8 @@ pub struct Plan {
     pub bulk_size: usize,
     /// The share of reports that are forged, each in one of the ways that its task allows.
     pub invalid_share: f64,
+    /// Leaves out the forgery that only splitsum's Helper rejects (R9), and that costs another Helper the batch.
+    pub foreign_helper: bool,
     /// The share of reports that are sent once more after they were accepted, on top of the rate.
     pub repeat_share: f64,
     /// The longest wait for a free connection, and then for the reply.
@@ -132,6 +134,7 @@ impl Plan {
             connections: Mode::Pooled.default_connections(),
             bulk_size: 256,
             invalid_share: 0.0,
+            foreign_helper: false,
             repeat_share: 0.0,
             timeout: Duration::from_secs(10),
             patience: Duration::from_secs(120),

@@ -6,7 +6,7 @@ mod stand_in;
 use std::collections::{BTreeMap, BTreeSet};
 
 use dap::{Bucket, Draft, ReportId, Time};
-use verify::Measurement;
+use verify::{Forgery, Measurement};
 
 use self::stand_in::{StandIn, dead_url, reply};
 use super::*;
@@ -88,6 +88,22 @@ async fn a_repeat_is_sent_twice_and_counted_once() {
     assert_eq!(arrivals(&server).into_values().collect::<Vec<_>>(), [2; 50]);
     let truth = summary.truth(&server.task(Draft::V18), Bucket(0));
     assert_eq!((truth.valid, truth.repeated, truth.totals.iter().sum()), (50, 50, 50));
+}
+
+#[tokio::test]
+async fn a_foreign_helper_is_sent_every_forgery_but_false_joint_randomness() {
+    for foreign_helper in [false, true] {
+        let (server, recorder) = (StandIn::start(|_, _| reply(200, "")).await, Arc::new(Recorder::default()));
+        let observer = Some(recorder.clone() as _);
+        let mut plan =
+            Plan { invalid_share: 1.0, foreign_helper, observer, ..plan(&server, &[Draft::V09], 200) };
+        plan.targets[0].task.vdaf = dap::Vdaf::SumVec { length: 2, max: 3, chunk_length: 2 };
+        Fleet::run(plan).await.unwrap();
+        for forgery in Forgery::ALL {
+            let was_sent = recorder.reports.lock().values().any(|it| *it == Content::Forged(forgery));
+            assert_eq!(was_sent, !foreign_helper || forgery != Forgery::FalseJointRandomness, "{forgery:?}");
+        }
+    }
 }
 
 #[tokio::test]
