@@ -1,6 +1,7 @@
 //! Clients and collectors against running clusters: Janus's own, unmodified, and this project's commands.
 
 mod commands;
+mod helper;
 mod janus;
 
 use std::path::Path;

@@ -175,18 +175,23 @@ fn a_wrong_count_or_checksum_releases_nothing_and_changes_nothing() {
         let (leader, (time, batch)) = (ForeignLeader::new(sim, task), sim.past(task));
         let reports = sim.reports(task, time, 4);
         let (_, mut tally) = leader.aggregate(&reports[..3]).await;
-        let refuses_others = async |tally: &Tally| {
+        let refuses_others = async |tally: &Tally, kind| {
             for change in [|it: &mut Tally| it.count += 1, |it: &mut Tally| it.checksum[0] ^= 1] {
                 let mut wrong = tally.clone();
                 change(&mut wrong);
                 let reply = leader.send(&leader.share_request(batch, &wrong)).await;
-                assert!(problem(&reply).is(ProblemType::BatchMismatch));
+                assert!(problem(&reply).is(kind));
             }
         };
-        refuses_others(&tally).await;
+        refuses_others(&tally, ProblemType::BatchMismatch).await;
         tally.add(&leader.aggregate(&reports[3..]).await.1);
         assert_eq!(leader.totals(batch, &tally).await, Ok(leader.truth(&reports)));
-        refuses_others(&tally).await;
+        // DAP-18 checks for a collected batch before it compares counts.
+        let once_collected = match task.dap.draft {
+            Draft::V09 => ProblemType::BatchMismatch,
+            Draft::V18 => ProblemType::BatchOverlap,
+        };
+        refuses_others(&tally, once_collected).await;
     });
 }
 

@@ -110,9 +110,8 @@ async fn serve_task<B: Body<Data = Bytes> + Unpin>(
             let (body, _memory) = read(Media::JobRequest, helper::job::MAX_BODY_BYTES).await?;
             Box::pin(helper::job::run(node, task, job, body)).await
         }
-        Action::Continue => {
-            Err(Problem::new(route.draft, ProblemType::StepMismatch, "Prio3 finishes in its first step")
-                .into())
+        Action::Continue(job) => {
+            Err(Box::pin(helper::job::refuse_to_continue(node, task, job)).await?.into())
         }
         Action::Share => {
             let (body, _memory) = read(Media::ShareRequest, SMALL_BODY_BYTES).await?;
@@ -170,7 +169,7 @@ impl Action {
     fn role(self) -> Role {
         match self {
             Self::Upload | Self::Collect(_) | Self::Poll(_) | Self::Abandon(_) => Role::Leader,
-            Self::Job(_) | Self::Continue | Self::Share | Self::Discard => Role::Helper,
+            Self::Job(_) | Self::Continue(_) | Self::Share | Self::Discard => Role::Helper,
         }
     }
 }

@@ -28,7 +28,7 @@ pub(super) enum Action {
     Poll(JobId),
     Abandon(JobId),
     Job(Option<JobId>),
-    Continue,
+    Continue(JobId),
     Share,
     /// A Helper deletes nothing: sums, IDs and results all outlive their resources.
     Discard,
@@ -87,12 +87,16 @@ impl Route {
                 pick(&[("GET", Action::Poll(id)), ("DELETE", Action::Abandon(id))], "GET, DELETE")
             }
             (V09, Jobs(Some(id))) => pick(
-                &[("PUT", Action::Job(Some(id))), ("POST", Action::Continue), ("DELETE", Action::Discard)],
+                &[
+                    ("PUT", Action::Job(Some(id))),
+                    ("POST", Action::Continue(id)),
+                    ("DELETE", Action::Discard),
+                ],
                 "PUT, POST, DELETE",
             ),
             (V18, Jobs(None)) => pick(&[("POST", Action::Job(None))], "POST"),
-            (V18, Jobs(Some(_))) => {
-                pick(&[("POST", Action::Continue), ("DELETE", Action::Discard)], "POST, DELETE")
+            (V18, Jobs(Some(id))) => {
+                pick(&[("POST", Action::Continue(id)), ("DELETE", Action::Discard)], "POST, DELETE")
             }
             (_, Shares(None)) => pick(&[("POST", Action::Share)], "POST"),
             (V18, Shares(Some(_))) => pick(&[("DELETE", Action::Discard)], "DELETE"),

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use dap::{
-    Bucket, JobId, Media, Problem, Reason, Role, Time,
+    Bucket, JobId, Media, Problem, ProblemType, Reason, Role, Time,
     job::{Answer, Init},
 };
 use http::StatusCode;
@@ -66,6 +66,18 @@ pub(crate) async fn run(
     } else {
         located(reply, task.dap(), Role::Helper, format!("aggregation_jobs/{name}"))
     })
+}
+
+/// Prio3 finishes in its first step, so a request to continue names no report that is waiting for one.
+pub(crate) async fn refuse_to_continue(node: &Node, task: &KnownTask, id: JobId) -> Result<Problem, Trouble> {
+    let catalog = node.catalog_with(|catalog| catalog.is_ready).await?;
+    let (_, key) = catalog.hasher.job(task.key, Some(id), &[]);
+    let home = catalog.shards()?[catalog.shard_number(key.id)];
+    let (kind, detail) = match node.read(home, &ReadDecided(key)).await? {
+        Some(_) => (ProblemType::InvalidMessage, "every report of this job finished in its first step"),
+        None => (ProblemType::UnrecognizedAggregationJob, "there is no such aggregation job"),
+    };
+    Ok(Problem::new(task.dap().draft, kind, detail))
 }
 
 async fn examine(

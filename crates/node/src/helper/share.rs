@@ -20,7 +20,8 @@ pub(crate) async fn release(node: &Node, task: &KnownTask, body: &[u8]) -> Resul
     let shards = catalog.shards()?;
     let result = decide(node, task, shards, request).await?.and_then(|result| match result.request {
         first if first == request => Ok(result),
-        first if first.query == request.query => Err(BatchError::Mismatch),
+        // DAP-09 lets a batch be asked for again, and DAP-18 only with the very same bytes.
+        first if first.query == request.query && task.dap().draft == Draft::V09 => Err(BatchError::Mismatch),
         _ => Err(BatchError::Overlap),
     });
     let result = result.map_err(|error| batch_problem(task, error))?;
