@@ -6,7 +6,12 @@ use std::{io::IsTerminal, process::ExitCode};
 
 use clap::{CommandFactory, Parser};
 use commands::*;
+use tokio::runtime::Builder;
 use tracing_subscriber::EnvFilter;
+
+/// Buffers are made on one thread and freed on another, which is slow in the system's allocator.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// A replicated DAP aggregator: exact totals from two clusters that never see a measurement.
 #[derive(Parser)]
@@ -91,12 +96,10 @@ fn main() -> ExitCode {
 }
 
 fn run(Cli { command, log_json }: Cli) -> anyhow::Result<()> {
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let mut level = "warn,openraft=off";
-    if command.runs_a_node() {
-        runtime.worker_threads(node::worker_threads());
-        level = "info,openraft=off";
-    }
+    let (mut runtime, level) = match command.runs_a_node() {
+        true => (Builder::new_current_thread(), "info,openraft=off"),
+        false => (Builder::new_multi_thread(), "warn,openraft=off"),
+    };
     let filter = EnvFilter::try_new(std::env::var("SPLITSUM_LOG").as_deref().unwrap_or(level));
     let filter = filter.map_err(|error| anyhow::anyhow!("SPLITSUM_LOG: {error}"))?;
     // A log that cannot be written, as on a full disk, must not stop a node.

@@ -2,6 +2,7 @@
 
 mod batches;
 mod exact;
+mod framing;
 mod outages;
 
 use std::{path::Path, time::Duration};

@@ -160,7 +160,8 @@ impl Node {
     ) -> Result<Arc<Catalog>, Trouble> {
         match self.catalog().ok_or(Trouble::Starting)? {
             catalog if suffices(&catalog) => Ok(catalog),
-            _ => self.refresh().await,
+            // Boxed, because this is rare and every request's future would carry it.
+            _ => Box::pin(self.refresh()).await,
         }
     }
 

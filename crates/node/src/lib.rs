@@ -32,6 +32,6 @@ pub use self::{
     hash::token_hash,
     ledger::LedgerRow,
     node::{Node, Trouble},
-    runtime::{run, worker_threads},
+    runtime::run,
     settings::Settings,
 };

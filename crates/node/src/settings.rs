@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    /// How many threads serve requests, and how many verify. Zero means one for each core.
+    pub cores: u16,
     /// The reports in one aggregation job, in kilobytes as uploaded.
     pub job_kb: u32,
     /// The reports in all jobs under way, in megabytes.
@@ -20,6 +22,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            cores: 0,
             job_kb: 2048,
             jobs_memory_mb: 96,
             requests_memory_mb: 64,
@@ -31,6 +34,13 @@ impl Default for Settings {
 }
 
 impl Settings {
+    pub fn cores(&self) -> usize {
+        match self.cores {
+            0 => std::thread::available_parallelism().map_or(1, usize::from),
+            cores => cores.into(),
+        }
+    }
+
     pub(crate) fn job_bytes(&self) -> u64 {
         u64::from(self.job_kb) << 10
     }

@@ -19,10 +19,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use adapter::RaftLog;
-pub use record::Codec;
 use openraft::storage::IOFlushed;
 use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
+pub use record::Codec;
 use segments::Segments;
 pub use store::{Continuity, Meta, Store};
 use tail::Tail;

@@ -203,7 +203,10 @@ impl Builder<'_> {
         plan.member.address = self.advertise(&name, Door::Cluster, plan.listen.cluster)?.to_string();
         plan.member.url = format!("https://{}/", self.advertise(&name, Door::Dap, plan.listen.dap)?);
         plan.mark_dir = Some(reservation.mark_dir.clone());
-        plan.settings = self.options.settings.clone();
+        let nodes = self.options.leaders.unwrap_or(3) + self.options.helpers.unwrap_or(3);
+        plan.settings
+            .insert("cores".into(), (node::Settings::default().cores().div_ceil(nodes) as i64).into());
+        plan.settings.extend(self.options.settings.clone());
         plan.settings.extend(self.options.node_settings.get(&name).cloned().unwrap_or_default());
         let node = LocalNode {
             url: plan.member.url.clone(),

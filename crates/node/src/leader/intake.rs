@@ -178,10 +178,10 @@ impl Intake {
 
 impl Batch for Uploads {
     type Outcome = Result<Applied, Trouble>;
-    const PERIOD: Duration = Duration::from_millis(3);
+    const PERIOD: Duration = Duration::from_millis(4);
 
     fn is_full(&self) -> bool {
-        self.bytes >= 512 << 10
+        self.bytes >= 256 << 10
     }
 
     async fn send(self, node: &Arc<Node>) -> Self::Outcome {

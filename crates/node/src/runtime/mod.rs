@@ -1,19 +1,24 @@
 //! Runs a node as a process: real groups, sockets, disks and threads.
 
+mod activity;
+mod direct;
 mod groups;
 mod machines;
 mod platform;
 mod server;
 mod tls;
 
-use std::{net::SocketAddr, num::NonZero, sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use cluster::Host;
 use http::{HeaderValue, Request, Response, StatusCode, header::CONTENT_TYPE};
 use hyper::body::Incoming;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{
+    runtime::Builder,
+    signal::unix::{SignalKind, signal},
+};
 
 use self::{
     groups::Replicated,
@@ -28,17 +33,17 @@ const DRAIN: Duration = Duration::from_secs(5);
 /// For the admin and metrics addresses.
 const PRIVATE_CONNECTIONS: u32 = 256;
 
-fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, NonZero::get)
-}
-
-/// How many threads should run a node's async work. `TOKIO_WORKER_THREADS` is not consulted.
-pub fn worker_threads() -> usize {
-    cores().div_ceil(2).max(2)
-}
-
-/// Runs the node until SIGTERM or SIGINT. Then it finishes its requests and hands over its groups.
+/// Runs the node, on threads of its own, until SIGTERM or SIGINT. Then it finishes its requests and hands
+/// over its groups.
 pub async fn run(config: Config) -> Result<()> {
+    let threads = Builder::new_multi_thread().worker_threads(config.settings.cores()).enable_all().build()?;
+    let outcome = threads.spawn(serve(config)).await;
+    // A thread that waits for a hung disk must not keep the process alive.
+    threads.shutdown_background();
+    outcome?
+}
+
+async fn serve(config: Config) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     platform::raise_file_limit()?;
     let kernels = verify::lanes::Backend::from_environment()?.kind().name();
@@ -47,7 +52,7 @@ pub async fn run(config: Config) -> Result<()> {
     let world = World {
         groups: Arc::new(Replicated(host.clone())),
         peer: Arc::new(Internet::default()),
-        platform: ThisMachine::watch(config.data_dir.clone(), config.settings.disk_reserve_mb)?,
+        platform: ThisMachine::watch(config.data_dir.clone(), &config.settings)?,
     };
     let node = Node::start(state::NodeId(config.id), config.settings.clone(), world);
     node.spawn(crate::setup::keep_certificates_fresh(node.clone(), config.keys_dir.clone().into()));
@@ -60,7 +65,7 @@ pub async fn run(config: Config) -> Result<()> {
         async move { api::handle(&node, request).await }
     };
     servers
-        .listen(listen.dap, Some(config.dap_tls()?), config.settings.max_connections, dap)
+        .listen(listen.dap, Some(config.dap_tls()?), config.settings.max_connections, dap, Some(node.clone()))
         .with_context(cannot_listen(listen.dap))?;
 
     let shared = (node.clone(), host.clone());
@@ -69,13 +74,13 @@ pub async fn run(config: Config) -> Result<()> {
         async move { crate::admin::handle(&node, &host, request).await }
     };
     servers
-        .listen(listen.admin, Some(config.admin_tls()?), PRIVATE_CONNECTIONS, admin)
+        .listen(listen.admin, Some(config.admin_tls()?), PRIVATE_CONNECTIONS, admin, None)
         .with_context(cannot_listen(listen.admin))?;
 
     let shared = (node.clone(), host.clone());
     let probes = move |request| probe(shared.0.clone(), shared.1.clone(), request);
     servers
-        .listen(listen.metrics, None, PRIVATE_CONNECTIONS, probes)
+        .listen(listen.metrics, None, PRIVATE_CONNECTIONS, probes, None)
         .with_context(cannot_listen(listen.metrics))?;
 
     tracing::info!(name = config.name, dap = %listen.dap, kernels, "serving");

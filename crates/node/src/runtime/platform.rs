@@ -3,6 +3,7 @@
 use std::{
     collections::HashMap,
     io,
+    mem::ManuallyDrop,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -17,10 +18,14 @@ use futures::{FutureExt, future::BoxFuture};
 use http::{Request, Response};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::{sync::Semaphore, task::spawn_blocking};
+use tokio::runtime::{Builder, Runtime};
 
-use crate::world::{Peer, Platform};
+use crate::{
+    Settings,
+    world::{Peer, Platform},
+};
 
+const VERIFY_NICENESS: i32 = 3;
 const DISK_CHECK_GAP: Duration = Duration::from_millis(500);
 
 /// Each connection takes a file descriptor, and the usual soft limit is 1,024.
@@ -30,17 +35,25 @@ pub(super) fn raise_file_limit() -> io::Result<()> {
 }
 
 pub(super) struct ThisMachine {
-    cores: Arc<Semaphore>,
+    /// Only its blocking threads are used. They start when needed, and end when idle.
+    verifiers: ManuallyDrop<Runtime>,
     has_room: AtomicBool,
 }
 
 impl ThisMachine {
-    pub fn watch(data_dir: PathBuf, reserve_mb: u32) -> io::Result<Arc<Self>> {
+    pub fn watch(data_dir: PathBuf, settings: &Settings) -> io::Result<Arc<Self>> {
+        let reserve_mb = settings.disk_reserve_mb;
         let has_room = move |dir: &Path| {
             rustix::fs::statvfs(dir).map(|disk| disk.f_bavail * disk.f_frsize >= u64::from(reserve_mb) << 20)
         };
-        let cores = Arc::new(Semaphore::new(super::cores()));
-        let machine = Arc::new(Self { cores, has_room: has_room(&data_dir)?.into() });
+        let verifiers = Builder::new_current_thread()
+            .thread_name("verify")
+            .max_blocking_threads(settings.cores())
+            // A client waits for each upload, and nobody for a job, so these threads give way.
+            .on_thread_start(|| _ = rustix::process::nice(VERIFY_NICENESS))
+            .build()?;
+        let machine =
+            Arc::new(Self { verifiers: ManuallyDrop::new(verifiers), has_room: has_room(&data_dir)?.into() });
         let watched = Arc::downgrade(&machine);
         tokio::spawn(async move {
             while let Some(machine) = watched.upgrade() {
@@ -54,19 +67,7 @@ impl ThisMachine {
 
 impl Platform for ThisMachine {
     fn compute(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
-        Box::pin(async move {
-            let core = self.cores.clone().acquire_owned().await;
-            let ended = spawn_blocking(move || {
-                work();
-                drop(core);
-            });
-            match ended.await.map_err(|error| error.try_into_panic()) {
-                Ok(()) => {}
-                Err(Ok(panic)) => std::panic::resume_unwind(panic),
-                // The runtime is shutting down, and drops this task next.
-                Err(Err(_)) => std::future::pending().await,
-            }
-        })
+        self.verifiers.spawn_blocking(work).map(|ended| ended.expect("verification does not panic")).boxed()
     }
 
     fn random(&self) -> [u8; 16] {

@@ -2,13 +2,10 @@
 
 use std::{
     convert::Infallible,
-    io,
+    io::{self, Cursor},
     net::SocketAddr,
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::Arc,
     time::Duration,
 };
 
@@ -23,18 +20,20 @@ use hyper_util::{
 };
 use rustls::{ServerConfig, server::ResolvesServerCert};
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::{TcpListener, TcpSocket},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite},
+    net::{TcpListener, TcpSocket, TcpStream},
     sync::Semaphore,
     time::{sleep, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-use super::tls;
+use super::{
+    activity::{Activity, IDLE},
+    direct, tls,
+};
+use crate::Node;
 
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
-/// A connection on which no request begins for one or two of these is closed.
-const IDLE: Duration = Duration::from_secs(40);
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// The most that one read takes, and so the most that a connection buffers.
 const READ_BUFFER_BYTES: usize = 128 << 10;
@@ -72,6 +71,8 @@ struct Server<H> {
     tls: Option<Arc<ServerConfig>>,
     http: Builder<TokioExecutor>,
     handler: H,
+    /// Takes the commonest uploads in place of `handler`.
+    uploads: Option<Arc<Node>>,
 }
 
 impl Servers {
@@ -81,6 +82,7 @@ impl Servers {
         certificate: Option<Arc<dyn ResolvesServerCert>>,
         max_connections: u32,
         handler: impl Handler,
+        uploads: Option<Arc<Node>>,
     ) -> io::Result<()> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
@@ -95,7 +97,7 @@ impl Servers {
             .max_header_list_size(MAX_HEADER_BYTES)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES);
-        let server = Arc::new(Server { tls: certificate.map(tls::server_config), http, handler });
+        let server = Arc::new(Server { tls: certificate.map(tls::server_config), http, handler, uploads });
         let accepting = self.clone().accept(socket.listen(4096)?, max_connections, server);
         tokio::spawn(self.draining.clone().run_until_cancelled_owned(accepting));
         Ok(())
@@ -123,48 +125,56 @@ impl Servers {
             let Ok(slot) = slots.clone().try_acquire_owned() else { continue };
             let (server, draining) = (server.clone(), self.draining.child_token());
             self.connections.spawn(async move {
-                match &server.tls {
-                    None => Box::pin(serve(server.clone(), stream, draining)).await,
-                    Some(config) => {
-                        if let Ok(Ok(stream)) =
-                            timeout(HANDSHAKE_WITHIN, tls::accept(config.clone(), stream)).await
-                        {
-                            serve(server, stream, draining).await;
-                        }
-                    }
-                }
+                server.serve(stream, &draining).await;
                 drop(slot);
             });
         }
     }
 }
 
-async fn serve<S>(server: Arc<Server<impl Handler>>, stream: S, draining: CancellationToken)
-where
-    S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
-{
-    let begun = AtomicU64::new(0);
-    let service = service_fn(|request| {
-        begun.fetch_add(1, Ordering::Relaxed);
-        server.handler.handle(request).map(|reply| Ok::<_, Infallible>(reply.map(Full::new)))
-    });
-    // One timer for the connection costs less than one for each request's headers.
-    let idle = async {
-        let mut seen = 0;
-        loop {
-            sleep(IDLE).await;
-            if std::mem::replace(&mut seen, begun.load(Ordering::Relaxed)) == seen {
-                break;
-            }
+impl<H: Handler> Server<H> {
+    async fn serve(&self, stream: TcpStream, draining: &CancellationToken) -> Option<()> {
+        let Some(config) = self.tls.clone() else {
+            return Box::pin(self.serve_any(stream, draining)).await;
+        };
+        let mut stream = Box::pin(timeout(HANDSHAKE_WITHIN, tls::accept(config, stream))).await.ok()?.ok()?;
+        let mut unread = Vec::new();
+        if let Some(node) = &self.uploads
+            && stream.get_ref().1.alpn_protocol() != Some(b"h2")
+        {
+            let activity = Activity::default();
+            let mut uploads = pin!(direct::serve(node, &mut stream, &activity));
+            unread = tokio::select! {
+                biased;
+                ended = &mut uploads => ended.ok()??,
+                () = activity.closing(draining) => {
+                    return timeout(IDLE, activity.is_busy().then_some(uploads)?).await.ok().map(drop);
+                }
+            };
         }
-    };
-    let mut connection = pin!(server.http.serve_connection(TokioIo::new(stream), service));
-    tokio::select! {
-        biased;
-        _ = connection.as_mut() => return,
-        () = draining.cancelled() => {}
-        () = idle => {}
+        Box::pin(async {
+            let (reader, writer) = tokio::io::split(stream);
+            self.serve_any(tokio::io::join(Cursor::new(unread).chain(reader), writer), draining).await
+        })
+        .await
     }
-    connection.as_mut().graceful_shutdown();
-    drop(timeout(IDLE, connection).await);
+
+    async fn serve_any<S>(&self, stream: S, draining: &CancellationToken) -> Option<()>
+    where
+        S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    {
+        let activity = Activity::default();
+        let service = service_fn(|request| {
+            activity.begin();
+            self.handler.handle(request).map(|reply| Ok::<_, Infallible>(reply.map(Full::new)))
+        });
+        let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
+        tokio::select! {
+            biased;
+            ended = connection.as_mut() => return ended.ok(),
+            () = activity.closing(draining) => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        timeout(IDLE, connection).await.ok()?.ok()
+    }
 }
