@@ -33,6 +33,11 @@ impl Job {
         (self.positions.len() - self.skipped.len()) as u64
     }
 
+    /// Whether the Helper has called it, or a job that it is half of, invalid.
+    pub fn was_refused(&self) -> bool {
+        self.accepted_when_refused.is_some()
+    }
+
     /// The bytes that must be read to send it.
     pub fn bytes(&self) -> u64 {
         self.runs.iter().map(|run| run.bytes).sum()

@@ -40,6 +40,7 @@ requests! {
     16: Query ReadWork => BTreeMap<TaskKey, TaskWork>;
     17: Query ReadJob => Option<Job>;
     18: Query ReadBacklog => Backlog;
+    19: Query ReadAccepted => u64;
 }
 
 /// Uploaded reports. The reply is the state of each section's bucket; only open ones took the reports.
@@ -89,7 +90,15 @@ pub struct Halve {
 /// The Helper called a job invalid. The reply says whether it has accepted another job of the task
 /// since it first did so, which shows that the fault lies with the job.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Refused(pub JobId);
+pub struct Refused {
+    pub id: JobId,
+    /// [`ReadAccepted`], added up over every lane. This one may never get another job of the task.
+    pub accepted: u64,
+}
+
+/// Asks how many of the lane's jobs of a task the Helper has answered.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadAccepted(pub TaskKey);
 
 /// Copies stuck reports to the end of the log, so that the entries before can be deleted. It is no
 /// upload: origins, positions and counts stay as they were. The reply says whether they were still there.
@@ -136,6 +145,9 @@ impl Machine for Lane {
         match message.tag {
             ReadWork::TAG => message.answer(|query| self.work(query)),
             ReadJob::TAG => message.answer(|ReadJob(id)| self.jobs.get(&id).cloned()),
+            ReadAccepted::TAG => {
+                message.answer(|ReadAccepted(task)| self.accepted.get(&task).map_or(0, |&n| n))
+            }
             ReadBacklog::TAG => message.answer(|query| self.backlog(query)),
             ReadRevisions::TAG => message.answer(|query| self.books.revisions(query)),
             ReadSums::TAG => message.answer(|query| self.books.sums(query)),
@@ -222,11 +234,10 @@ impl Lane {
         true
     }
 
-    fn refused(&mut self, Refused(id): Refused) -> bool {
-        self.jobs.get_mut(&id).is_some_and(|job| {
-            let accepted = self.accepted.get(&job.queue.task).copied().unwrap_or(0);
-            accepted > *job.accepted_when_refused.get_or_insert(accepted)
-        })
+    fn refused(&mut self, Refused { id, accepted }: Refused) -> bool {
+        self.jobs
+            .get_mut(&id)
+            .is_some_and(|job| accepted > *job.accepted_when_refused.get_or_insert(accepted))
     }
 
     fn move_forward(&mut self, index: u64, Move { source, sections }: Move) -> bool {

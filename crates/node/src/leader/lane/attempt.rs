@@ -10,10 +10,11 @@ use dap::{
     Draft, JobId, Media, ProblemType, Reason, Report, ReportId, Role,
     job::{Answer, Init},
 };
+use futures::future::try_join_all;
 use http::Method;
 use state::{
     GroupId, TaskKey,
-    lane::{Fix, Halve, Job, QueueKey, ReadJob, Refused, Run, Settle},
+    lane::{Fix, Halve, Job, QueueKey, ReadAccepted, ReadJob, Refused, Run, Settle},
     shard::{Claim, Claimed, Expiry},
 };
 use verify::Leading;
@@ -75,6 +76,7 @@ impl Attempt {
             None => self.recall().await?,
         };
         let Some((job, reports)) = fixed else { return Ok(()) };
+        let was_refused = job.was_refused();
         let prepared = self.prepare(&task, job, reports).await?;
         if prepared.sent.is_empty() {
             return self.settle(prepared.outcome(self.id, &[], Vec::new(), false)).await;
@@ -82,7 +84,7 @@ impl Attempt {
         let outcome = match self.send(&task, &prepared).await {
             Ok(response) => self.judge(&task, prepared, response).await,
             Err(PeerError::Refused(problem)) if problem.is(ProblemType::InvalidMessage) => {
-                self.narrow_down(prepared, PeerError::Refused(problem)).await
+                self.narrow_down(prepared, was_refused, PeerError::Refused(problem)).await
             }
             Err(error) => Err(error.into()),
         };
@@ -163,9 +165,15 @@ impl Attempt {
     }
 
     /// The Helper called the bytes invalid, so it has counted none of them and never will.
-    async fn narrow_down(&self, prepared: Prepared, refusal: PeerError) -> Result<(), Failure> {
-        let others_pass = self.node.propose(self.lane, &Refused(self.id)).await?;
-        if prepared.sent.len() > 1 {
+    async fn narrow_down(
+        &self,
+        prepared: Prepared,
+        was_refused: bool,
+        refusal: PeerError,
+    ) -> Result<(), Failure> {
+        let is_alone = prepared.sent.len() == 1;
+        let others_pass = (is_alone || !was_refused) && self.note_refusal().await?;
+        if !is_alone {
             let halves = [(); 2].map(|()| JobId(self.node.world.platform.random()));
             self.node.propose(self.lane, &Halve { id: self.id, halves }).await?;
             Ok(())
@@ -174,6 +182,14 @@ impl Attempt {
         } else {
             Err(refusal.into())
         }
+    }
+
+    /// Returns whether the Helper has accepted a job of the task, in any lane, since this one's first refusal.
+    async fn note_refusal(&self) -> Result<bool, Trouble> {
+        let (lanes, query) =
+            (Vec::from_iter(self.node.refresh().await?.view.placement.lanes()), ReadAccepted(self.task));
+        let counts = try_join_all(lanes.into_iter().map(|lane| self.node.read(lane, &query))).await?;
+        self.node.propose(self.lane, &Refused { id: self.id, accepted: counts.into_iter().sum() }).await
     }
 
     async fn settle(&self, outcome: Settle) -> Result<(), Failure> {
