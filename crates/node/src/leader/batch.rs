@@ -38,8 +38,14 @@ pub(crate) async fn drive_batches(node: Arc<Node>) {
             drivers.retain(|item, _| agenda.contains(item));
             for (task, interval) in agenda {
                 drivers.entry((task, interval)).or_insert_with(|| {
-                    let driver =
-                        Driver { node: node.clone(), task, interval, lanes: None, since: Instant::now() };
+                    let driver = Driver {
+                        node: node.clone(),
+                        task,
+                        interval,
+                        lanes: None,
+                        alarm: None,
+                        since: Instant::now(),
+                    };
                     AbortOnDropHandle::new(tokio::spawn(driver.run(steps.clone())))
                 });
             }
@@ -56,6 +62,17 @@ struct Driver {
     lanes: Option<Vec<GroupId>>,
     /// When the present wait began. The longer it has lasted, the less often the driver looks.
     since: Instant,
+    /// The task's name, once this driver has raised an alarm for it.
+    alarm: Option<String>,
+}
+
+impl Drop for Driver {
+    /// The batch has a result or has expired, or control's next leader drives it.
+    fn drop(&mut self) {
+        if let Some(name) = &self.alarm {
+            self.node.alarms.clear(AlarmKind::BatchRefused, Some(name));
+        }
+    }
 }
 
 impl Driver {
@@ -112,7 +129,7 @@ impl Driver {
         Ok(Some(lanes))
     }
 
-    async fn finish(&self, task: &KnownTask, sums: Sums) -> Result<Duration, Trouble> {
+    async fn finish(&mut self, task: &KnownTask, sums: Sums) -> Result<Duration, Trouble> {
         let (node, interval, name) = (&self.node, self.interval, Some(task.dap().name.as_str()));
         let request = ShareRequest {
             query: interval,
@@ -129,6 +146,7 @@ impl Driver {
                     name,
                     format!("the batch that starts at {start}: {error}"),
                 );
+                self.alarm = name.map(Into::into);
                 let PeerError::Refused(problem) = error else { return Ok(Duration::from_secs(1)) };
                 if let Some(cause) = batch_error(&problem) {
                     node.propose(GroupId::CONTROL, &Fail { task: self.task, interval, cause }).await?;
@@ -136,7 +154,6 @@ impl Driver {
                 return Ok(ASK_REFUSED_AFTER);
             }
         };
-        node.alarms.clear(AlarmKind::BatchRefused, name);
         let leader_share = seal_share(task, Role::Leader, interval, &sums.tally)?;
         let collection = Collection {
             count: request.count,

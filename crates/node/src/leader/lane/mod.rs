@@ -70,6 +70,8 @@ struct Driver {
     busy_runs: BTreeSet<RunName>,
     paces: BTreeMap<TaskKey, Pace>,
     failed_jobs: BTreeMap<JobId, Backoff>,
+    /// The tasks for which an attempt may have raised an alarm.
+    troubled: BTreeSet<TaskKey>,
     lingering: BTreeMap<RunName, Instant>,
     /// The first task to take its turn next time.
     turn: TaskKey,
@@ -84,6 +86,7 @@ pub(crate) async fn drive_lane(node: Arc<Node>, lane: GroupId) {
         busy_runs: BTreeSet::new(),
         paces: BTreeMap::new(),
         failed_jobs: BTreeMap::new(),
+        troubled: BTreeSet::new(),
         lingering: BTreeMap::new(),
         turn: TaskKey(0),
     };
@@ -101,18 +104,20 @@ pub(crate) async fn drive_lane(node: Arc<Node>, lane: GroupId) {
 
 impl Driver {
     async fn schedule(&mut self) -> Result<(), Trouble> {
-        let (catalog, now) = self.node.bearings()?;
+        let (_, now) = self.node.bearings()?;
         let work = self.node.peek(self.lane, &ReadWork { now, runs_per_task: 512 }).await?;
         let open: BTreeSet<_> = work.values().flat_map(|work| &work.jobs).map(|(id, _)| *id).collect();
         self.failed_jobs.retain(|id, _| open.contains(id));
-        for task in self.paces.keys() {
-            let mut jobs = work.get(task).into_iter().flat_map(|work| &work.jobs);
-            if !jobs.any(|(id, _)| self.failed_jobs.contains_key(id)) {
-                let name = catalog.view.tasks.get(task).map(|record| record.settings.task.name.as_str());
-                self.node.alarms.clear(AlarmKind::JobRefused, name);
-                self.node.alarms.clear(AlarmKind::HelperUnavailable, name);
-            }
-        }
+        let is_failing = |task: &TaskKey| {
+            work.get(task)
+                .into_iter()
+                .flat_map(|work| &work.jobs)
+                .any(|(id, _)| self.failed_jobs.contains_key(id))
+        };
+        // Alarms are the node's, so a lane that has had no trouble must not end another's.
+        self.troubled
+            .extract_if(.., |task| !is_failing(task))
+            .for_each(|task| clear_alarms(&self.node, task));
         let lingered = std::mem::take(&mut self.lingering);
         let in_turn = work.range(self.turn..).chain(work.range(..self.turn));
         let mut plans: VecDeque<_> = in_turn.map(|(&task, work)| self.plan(task, work, &lingered)).collect();
@@ -195,8 +200,24 @@ impl Driver {
                 tracing::debug!(lane = %self.lane, job = %plan.id, %failure, "a job must be attempted again");
                 self.node.metrics.job_attempts_failed.inc();
                 pace.fail(plan.charge(), failure.task_wait());
+                self.troubled.insert(plan.task);
                 self.failed_jobs.entry(plan.id).or_default().fail(failure.job_wait());
             }
         }
+    }
+}
+
+impl Drop for Driver {
+    /// The lane's next leader raises them again, if they still have cause.
+    fn drop(&mut self) {
+        self.paces.keys().for_each(|&task| clear_alarms(&self.node, task));
+    }
+}
+
+fn clear_alarms(node: &Node, task: TaskKey) {
+    let catalog = node.catalog();
+    let record = catalog.as_ref().and_then(|catalog| catalog.view.tasks.get(&task));
+    for kind in [AlarmKind::JobRefused, AlarmKind::HelperUnavailable] {
+        node.alarms.clear(kind, record.map(|record| record.settings.task.name.as_str()));
     }
 }
