@@ -235,3 +235,20 @@ fn a_group_whose_founding_is_lost_is_scrapped_and_no_seal_waits_for_it() {
         sim.finish().await;
     });
 }
+
+#[test]
+fn a_lost_node_is_replaced_and_the_cluster_then_outlives_the_loss_of_another() {
+    scenario(Setup { nodes: [4; 2], ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
+        let task = sim.task(0);
+        for lost in [NodeId(1), NodeId(2)] {
+            let (time, batch) = sim.past(&task);
+            sim.upload(lost, &sim.reports(&task, time, 2)).await;
+            for cluster in [&sim.leader, &sim.helper] {
+                cluster.crash(lost);
+            }
+            sim.store(&task, time, 2).await;
+            assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+            sleep(secs(620)).await;
+        }
+    });
+}

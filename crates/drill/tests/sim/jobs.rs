@@ -1,40 +1,18 @@
 //! The Leader's aggregation jobs. The history checks on every send that it is byte-identical.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
-use bytes::Bytes;
-use dap::{
-    Draft, Problem, ProblemType, Reason,
-    job::{Answer, decode_response, encode_response},
-};
+use dap::{Draft, JobId, Reason};
 use node::AlarmKind;
 use state::{
     NodeId,
-    lane::{Fix, Halve, Settle},
+    lane::{Fix, QueueWork, ReadWork, Settle},
     shard::{Claims, Commit},
 };
 use tokio::time::sleep;
 use verify::Forgery;
 
 use crate::harness::*;
-
-/// Treats every request alike, and counts them.
-fn always(sim: &Sim, act: impl Fn() -> Act + Send + 'static) -> impl Fn() -> u64 {
-    let sends = Arc::new(AtomicU64::new(0));
-    let counter = sends.clone();
-    sim.wire.script(move |_| {
-        counter.fetch_add(1, Ordering::Relaxed);
-        act()
-    });
-    move || sends.load(Ordering::Relaxed)
-}
 
 fn fail_over(sim: &Sim) {
     sim.leader.ids().into_iter().for_each(|id| sim.leader.wipe(id));
@@ -64,7 +42,7 @@ fn a_job_whose_replies_are_lost_for_twenty_minutes_counts_once() {
 fn a_job_is_resent_unchanged_after_failover_key_rotation_and_ageing() {
     each_draft_with(short_lived, async |sim, task| {
         let (time, batch) = sim.past(task);
-        let sends = always(sim, || Act::LoseReply);
+        let sends = sim.wire.always(|| Act::LoseReply);
         sim.store(task, time, 5).await;
         until("the Helper has the job", async || sim.counts(&sim.helper, task).await.aggregated == 5).await;
         for cluster in [&sim.leader, &sim.helper] {
@@ -174,136 +152,10 @@ fn invalid_reports_are_rejected_alone_by_reason() {
 #[test]
 fn a_job_with_nothing_to_send_settles_without_the_helper() {
     each_draft(async |sim, task| {
-        let sends = always(sim, || Act::Lose);
+        let sends = sim.wire.always(|| Act::Lose);
         sim.deliver(&[sim.forged(task, sim.leader.time(), Forgery::LeaderUndecryptable)]).await;
         sim.drain(task).await;
         assert_eq!(sends(), 0);
-    });
-}
-
-#[test]
-fn a_job_that_the_helper_calls_invalid_is_halved_down_to_the_report() {
-    each_draft(async |sim, task| {
-        let (time, batch) = sim.past(task);
-        let reports = sim.reports(task, time, 16);
-        sim.wire.poison.lock().insert(reports[5].id);
-        sim.deliver(&reports).await;
-        assert_eq!(sim.collect(task, batch).await.unwrap().count, 15);
-        assert_eq!(sim.leader.committed::<Halve>().len(), 4);
-        assert_eq!(sim.counts(&sim.leader, task).await.rejected, [(Reason::InvalidMessage, 1)].into());
-        sim.finish().await;
-    });
-}
-
-#[test]
-fn a_helper_that_calls_everything_invalid_costs_no_report() {
-    each_draft(async |sim, task| {
-        let (time, batch) = sim.past(task);
-        // Neither a job accepted before the refusals nor one settled locally shows that the Helper works.
-        sim.upload(NodeId(1), &sim.reports(task, time, 1)).await;
-        sim.drain(task).await;
-        sim.wire.script(|_| Act::Refuse(Problem::new(Draft::V09, ProblemType::InvalidMessage, "no")));
-        sim.upload(NodeId(1), &sim.reports(task, time, 4)).await;
-        sleep(secs(5)).await;
-        sim.upload(NodeId(1), &[sim.forged(task, time, Forgery::LeaderUndecryptable)]).await;
-        sleep(secs(60)).await;
-        assert_eq!(sim.counts(&sim.leader, task).await.pending, 4);
-        assert!(sim.leader.has_alarm(AlarmKind::JobRefused));
-        sim.heal();
-        assert_eq!(sim.collect(task, batch).await.unwrap().count, 5);
-    });
-}
-
-#[test]
-fn any_other_refusal_raises_an_alarm_and_the_job_is_resent_whole_and_slowly() {
-    for status in [400, 413] {
-        each_draft(async |sim, task| {
-            let (time, batch) = sim.past(task);
-            let sends = always(sim, move || Act::Refuse(Problem::plain(status, "no")));
-            sim.store(task, time, 4).await;
-            sleep(secs(60)).await;
-            assert!((3..=7).contains(&sends()), "{} sends", sends());
-            assert!(
-                sim.leader.has_alarm(AlarmKind::JobRefused) && sim.leader.committed::<Halve>().is_empty()
-            );
-            sim.heal();
-            assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
-            until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::JobRefused)).await;
-        });
-    }
-}
-
-#[test]
-fn a_reply_that_cannot_be_decoded_is_a_failed_attempt() {
-    each_draft(async |sim, task| {
-        let (time, batch) = sim.past(task);
-        let sends = always(sim, || Act::Rewrite(Box::new(|body| body.slice(..body.len() - 1))));
-        sim.store(task, time, 4).await;
-        until("the job is resent", async || sends() > 3).await;
-        sim.heal();
-        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
-    });
-}
-
-#[test]
-fn a_helper_that_answers_later_is_polled() {
-    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
-        let (task, sends) = (sim.task(0), always(sim, || Act::Defer));
-        let (time, batch) = sim.past(&task);
-        sim.store(&task, time, 4).await;
-        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
-        assert_eq!(sends(), 2, "the job and the request for a share are each sent once");
-    });
-}
-
-/// Changes the answers in each reply to a job.
-fn tamper(sim: &Sim, change: fn(&mut Vec<(dap::ReportId, Answer<'_>)>)) {
-    sim.wire.script(move |sent| {
-        let draft = sent.task.dap.draft;
-        let rewrite = move |body: Bytes| {
-            let mut answers = decode_response(draft, &body).unwrap();
-            change(&mut answers);
-            encode_response(draft, answers).into()
-        };
-        if sent.reports.is_empty() { Act::Pass } else { Act::Rewrite(Box::new(rewrite)) }
-    });
-}
-
-#[test]
-fn the_leader_rejects_what_a_foreign_helper_wrongly_accepts() {
-    each_draft_with(
-        |task| task.vdaf = TaskSpec::SUM_VEC,
-        async |sim, task| {
-            let (time, batch) = sim.past(task);
-            tamper(sim, |answers| {
-                let (_, accepted) =
-                    *answers.iter().find(|(_, answer)| matches!(answer, Answer::Continue(_))).unwrap();
-                answers
-                    .iter_mut()
-                    .filter(|it| matches!(it.1, Answer::Reject(_)))
-                    .for_each(|it| it.1 = accepted);
-            });
-            let forged = sim.forged(task, time, Forgery::FalseJointRandomness);
-            sim.deliver(&[sim.reports(task, time, 2), vec![forged]].concat()).await;
-            assert_eq!(sim.collect(task, batch).await.unwrap().count, 2);
-            assert!(sim.leader.has_alarm(AlarmKind::HelperDisagrees));
-            sim.finish().await;
-        },
-    );
-}
-
-#[test]
-fn answers_for_other_ids_are_rejected_and_the_helpers_count_decides_the_batch() {
-    each_draft(async |sim, task| {
-        let (time, batch) = sim.past(task);
-        tamper(sim, |answers| answers[0].0.0[0] ^= 1);
-        sim.store(task, time, 3).await;
-        assert!(sim.collect(task, batch).await.unwrap_err().is(ProblemType::BatchMismatch));
-        assert!(
-            sim.leader.has_alarm(AlarmKind::HelperDisagrees) && sim.leader.has_alarm(AlarmKind::BatchRefused)
-        );
-        let counts = sim.counts(&sim.leader, task).await;
-        assert_eq!((counts.aggregated, counts.rejected), (2, [(Reason::ReportDropped, 1)].into()));
     });
 }
 
@@ -358,5 +210,32 @@ fn a_report_that_has_moved_still_owns_its_claim() {
         assert!(sim.env.marks().contains(&Mark::RunMoved));
         drop(fix);
         sim.finish().await;
+    });
+}
+
+#[test]
+fn a_job_that_a_newer_version_fixed_is_kept_and_not_sent() {
+    each_draft(async |sim, task| {
+        let (sends, claims) = (sim.wire.always(|| Act::Pass), sim.leader.hold::<Claims>(Leg::Request, None));
+        let (lane, now) = (sim.leader.lanes()[0], sim.leader.time());
+        sim.upload(sim.leader.leader_of(lane), &sim.reports(task, now, 1)).await;
+        let work = sim.leader.group(lane, |lane| lane.ask(&ReadWork { now, runs_per_task: 1 }));
+        let QueueWork { key, runs, .. } = &work[&task.key].queues[0];
+        let fix =
+            Fix { id: JobId([1; 16]), queue: *key, runs: runs.clone(), lost: Vec::new(), encoding: u8::MAX };
+        sim.leader.any_node().unwrap().propose(lane, &fix).await.unwrap().unwrap();
+        drop(claims);
+        sleep(secs(10)).await;
+        assert_eq!((sends(), sim.counts(&sim.leader, task).await.pending), (0, 1));
+    });
+}
+
+#[test]
+fn a_job_is_not_sent_until_it_is_fixed() {
+    each_draft(async |sim, task| {
+        let (sends, _fixes) = (sim.wire.always(|| Act::Pass), sim.leader.hold::<Fix>(Leg::Request, None));
+        sim.store(task, sim.leader.time(), 1).await;
+        sleep(secs(20)).await;
+        assert!(sends() == 0 && sim.leader.sent::<Fix>() > 1);
     });
 }

@@ -4,6 +4,7 @@
 //! checks apply to them too: `finish` heals, demands progress, and accounts for every report.
 
 mod collection;
+mod foreign_helper;
 mod harness;
 mod helper;
 mod jobs;

@@ -24,6 +24,8 @@ use verify::Forgery;
 use crate::harness::*;
 
 const MAX_THREADS: usize = 8;
+/// One seed in this many is run twice, to show that it replays.
+const REPLAY_EVERY: u64 = 20;
 const MAX_AGE_SECS: u64 = 3600;
 
 fn draw_setup(env: &Env) -> Setup {
@@ -40,6 +42,7 @@ fn draw_setup(env: &Env) -> Setup {
     Setup {
         nodes: [(); 2].map(|()| env.one_of([3, 3, 3, 4, 6])),
         clock_error_secs: env.one_of([[0, 0], [0, 0], [0, 0], [0, 0], [0, 600], [600, 0]]),
+        founder_error_secs: [(); 2].map(|()| if env.chance(0.15) { clock_error(env) } else { 0 }),
         settings: Settings {
             job_kb: env.one_of([0, 0, 6, 2048]),
             jobs_memory_mb: env.one_of([1, 96]),
@@ -48,6 +51,10 @@ fn draw_setup(env: &Env) -> Setup {
         },
         ..Setup::new(Vec::from_iter((0..env.number(1..3)).map(task)))
     }
+}
+
+fn clock_error(env: &Env) -> i64 {
+    env.one_of([-1, 1]) * env.one_of([400, 100_000, 900_000_000])
 }
 
 async fn story(env: Arc<Env>) {
@@ -61,10 +68,9 @@ async fn story(env: Arc<Env>) {
     for spec in &setup.tasks {
         sim.add_task(spec).await;
     }
-    for cluster in [&sim.leader, &sim.helper] {
-        if env.chance(0.3) {
-            let error = env.one_of([-1, 1]) * env.one_of([400, 100_000, 900_000_000]);
-            cluster.host(cluster.any_id(), |host| host.clock_error_secs = error);
+    for (cluster, founders) in [&sim.leader, &sim.helper].into_iter().zip(setup.founder_error_secs) {
+        if founders == 0 && env.chance(0.3) {
+            cluster.host(cluster.any_id(), |host| host.clock_error_secs = clock_error(&env));
         }
     }
     let traffic = Traffic { sim: sim.clone(), start: sim.leader.time(), has_poison: env.chance(0.15) };
@@ -72,6 +78,7 @@ async fn story(env: Arc<Env>) {
     with_faults(&sim, traffic.run(&mut users, env.millis(5000..25_000))).await;
     if env.chance(if setup.clock_error_secs[1] > 0 { 0.3 } else { 0.05 }) {
         age(&traffic, &mut users).await;
+        use_newest_keys(&sim);
         with_faults(&sim, traffic.run(&mut users, secs(5))).await;
     }
     until("every user has an answer", async || {
@@ -143,7 +150,7 @@ async fn break_things(sim: Arc<Sim>) {
 async fn fault(sim: Arc<Sim>, cluster: Arc<Cluster>) {
     let (env, id) = (&sim.env, cluster.any_id());
     let time = env.millis(0..env.one_of([200, 3000, 15_000]));
-    match env.number(0..20) {
+    match env.number(0..21) {
         0..6 => {
             if env.chance(0.2) {
                 cluster.wipe(id)
@@ -179,12 +186,22 @@ async fn fault(sim: Arc<Sim>, cluster: Arc<Cluster>) {
             sleep(time).await;
             misbehave(&sim);
         }
+        16 => {
+            if let Some(node) = cluster.any_node() {
+                _ = node.rotate_key(cluster.view().newest_key().id).await;
+                use_newest_keys(&sim);
+            }
+        }
         _ => {
             for group in cluster.group_ids().into_iter().filter(|_| env.chance(0.5)) {
                 cluster.group(group, |group| group.depose(env));
             }
         }
     }
+}
+
+fn use_newest_keys(sim: &Sim) {
+    sim.tasks().iter().for_each(|task| task.use_newest_keys(&sim.leader, &sim.helper));
 }
 
 #[derive(Clone)]
@@ -282,6 +299,12 @@ fn run_all(seeds: Range<u64>) -> BTreeMap<Mark, u64> {
             && seed < seeds.end
         {
             match run(seed, story) {
+                Ok(trace)
+                    if seed % REPLAY_EVERY == 0
+                        && run(seed, story).map(|it| it.digest) != Ok(trace.digest) =>
+                {
+                    failures.lock().insert(seed, "a second run differs from the first".into());
+                }
                 Ok(trace) => {
                     trace.marks.iter().for_each(|mark| *reached.lock().entry(*mark).or_default() += 1)
                 }

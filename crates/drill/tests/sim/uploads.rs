@@ -5,7 +5,7 @@ use std::{slice, time::Duration};
 use dap::{Draft, TaskId};
 use futures::future::join_all;
 use node::AlarmKind;
-use state::{NodeId, control::ReadView, lane::Store};
+use state::{NodeId, books::Close, control::ReadView, lane::Store};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
@@ -183,5 +183,62 @@ fn requests_for_unknown_tasks_share_few_reads_of_control() {
         }))
         .await;
         assert!(sim.leader.sent::<ReadView>() - before < 20 && start.elapsed() < secs(2));
+    });
+}
+
+#[test]
+fn a_key_that_a_nodes_cache_lacks_costs_no_report() {
+    each_draft(async |sim, task| {
+        let stale = |id| sim.leader.hold_from::<ReadView>(Leg::Request, NodeId(id));
+        let (at_upload, at_job) = (stale(1), [stale(2), stale(3)]);
+        let at_helper = sim.helper.hold::<ReadView>(Leg::Request, None);
+        for cluster in [&sim.leader, &sim.helper] {
+            cluster.any_node().unwrap().rotate_key(1).await.unwrap().unwrap();
+        }
+        task.use_newest_keys(&sim.leader, &sim.helper);
+        let reports = sim.reports(task, sim.leader.time(), 1);
+        let release = async |held, after| {
+            sleep(after).await;
+            drop::<Vec<Hold>>(held);
+        };
+        let upload = sim.upload(NodeId(1), &reports);
+        assert_eq!(tokio::join!(upload, release(vec![at_upload], secs(1))).0, [Upload::Stored]);
+        sim.leader.crash(NodeId(1));
+        release(at_job.into(), secs(8)).await;
+        release(vec![at_helper], secs(8)).await;
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn copies_of_one_id_in_two_sections_of_one_entry_have_different_owners() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let (task, time) = (sim.task(0), sim.leader.time());
+        let first = sim.reports(&task, time, 1).remove(0);
+        let twin = sim.make(&task, first.id, time.minus(3600), None);
+        sim.deliver(&[first, twin]).await;
+        sim.drain(&task).await;
+        assert_eq!(sim.counts(&sim.leader, &task).await.duplicate, 1);
+    });
+}
+
+#[test]
+fn a_refusal_is_not_definite_after_an_attempt_with_an_unknown_outcome() {
+    each_draft(async |sim, task| {
+        let ((time, batch), lane) = (sim.past(task), sim.leader.lanes()[1]);
+        let node = sim.leader.leader_of(lane);
+        sim.store(task, time, 2).await;
+        sim.drain(task).await;
+        // This node and its lane have yet to hear of the seal, which the other lanes have applied.
+        let unaware = (
+            sim.leader.hold_from::<ReadView>(Leg::Request, node),
+            sim.leader.hold::<Close>(Leg::Request, Some(lane)),
+        );
+        let mut job = sim.collection(task, batch);
+        sim.keeps_waiting(&mut job, secs(2)).await;
+        let _first_reply = sim.leader.hold_next::<Store>(Leg::BrokenReply);
+        assert_eq!(sim.upload(node, &sim.reports(task, time, 1)).await, [Upload::Unknown]);
+        drop(unaware);
+        assert_eq!(sim.wait(&mut job).await.unwrap().count, 3);
     });
 }

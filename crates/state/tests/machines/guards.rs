@@ -1,12 +1,12 @@
 //! Checks that a machine makes again although a sound driver has made them, since a driver may be stale.
 
-use dap::{JobId, Role, Time};
+use dap::{JobId, Reason, Role, Time};
 use replay::Memory;
 use splitsum_state::{
     books::{Gone, ReadLedger, ReadSums},
     control::*,
     lane::{Fix, Lane, ReadWork, Settle},
-    shard::{Accounts, Commit, Expiry, JobKey, Part, Shard},
+    shard::{Accounts, Commit, Decided, Expiry, JobKey, Part, Shard},
 };
 use verify::Tally;
 
@@ -129,15 +129,25 @@ fn an_outcome_applies_only_if_it_accounts_for_each_report_of_a_live_job() {
     assert_eq!((counts.stored, counts.expired, lane.oldest_needed()), (1, 1, None));
 }
 
+fn commit_one_report(control: &Control, kept_until: Time) -> (Shard<Memory>, Option<Decided>) {
+    let mut shard = Shard { accounts: Accounts::default(), ids: Memory::default(), jobs: Memory::default() };
+    shard.run(&decisions(control));
+    let (key, expiry) = (JobKey { id: 1, body: 1 }, Expiry::at(kept_until));
+    let parts = vec![Part { bucket: BUCKET, positions: vec![0], tally: tally(1) }];
+    let decided = shard.run(&Commit { key, task: TASK, expiry, rejected: [].into(), parts });
+    (shard, decided)
+}
+
 #[test]
 fn a_job_whose_record_would_be_forgotten_at_once_is_not_committed() {
-    let mut shard = Shard { accounts: Accounts::default(), ids: Memory::default(), jobs: Memory::default() };
-    shard.run(&decisions(&control(Role::Helper, 1)));
-    let (key, parts) =
-        (JobKey { id: 1, body: 1 }, vec![Part { bucket: BUCKET, positions: vec![0], tally: tally(1) }]);
-    assert_eq!(
-        shard.run(&Commit { key, task: TASK, expiry: Expiry::at(NOW), rejected: [].into(), parts }),
-        None
-    );
-    assert_eq!(shard.ask(&SUMS).unwrap().tally.count, 0);
+    let (shard, decided) = commit_one_report(&control(Role::Helper, 1), NOW);
+    assert_eq!((decided, shard.ask(&SUMS).unwrap().tally.count), (None, 0));
+}
+
+#[test]
+fn a_job_adds_nothing_to_a_bucket_that_expired_while_it_was_verified() {
+    let mut control = control(Role::Helper, 1);
+    let_batch_expire(&mut control);
+    let (_, decided) = commit_one_report(&control, Time(u64::MAX));
+    assert_eq!(decided, Some(Decided::Rejected(vec![(0, Reason::ReportDropped)])));
 }

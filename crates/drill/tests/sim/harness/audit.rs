@@ -6,7 +6,7 @@ use bytes::Bytes;
 use client::Batch;
 use dap::{Bucket, Interval, Problem, ProblemType, Reason};
 use futures::future::join_all;
-use node::LedgerRow;
+use node::{AlarmKind, LedgerRow};
 use state::{BucketState, books::Counts};
 use tokio::time::{Instant, sleep};
 use verify::Forgery;
@@ -28,6 +28,12 @@ impl Sim {
         );
         join_all(unsure.iter().map(|report| self.deliver(report))).await;
         join_all(self.tasks().iter().map(|task| self.finish_task(task))).await;
+        // A batch that has expired at the Helper alone is refused until it expires here too.
+        let lasting = [AlarmKind::JobRefused, AlarmKind::HelperUnavailable, AlarmKind::BatchRefused];
+        until("alarms end with their causes", async || {
+            !lasting.into_iter().any(|kind| self.leader.has_alarm(kind))
+        })
+        .await;
         let results = self.history.record.lock().results.clone();
         for ((key, interval), body) in results {
             self.check_result(&self.task(key.0 as usize - 1), interval, &body);
@@ -85,7 +91,7 @@ impl Sim {
             if ledger.iter().all(|row| row.counts.pending == 0) {
                 return Some(ledger);
             }
-            // A report that is refused alone stays until its lane sees the Helper accept another job.
+            // A report that is refused alone stays until the Helper accepts another job.
             if !self.wire.poison.lock().is_empty() && prompted.elapsed() > Duration::from_secs(12) {
                 prompted = Instant::now();
                 for id in self.leader.ids() {

@@ -84,8 +84,9 @@ impl Cluster {
     }
 
     /// Does what the set-up commands do, and returns once control has three voters.
-    pub async fn found(self: &Arc<Self>, nodes: u32, shards: u16) {
+    pub async fn found(self: &Arc<Self>, nodes: u32, shards: u16, founder_error_secs: i64) {
         let first = self.boot();
+        self.host(first, |host| host.clock_error_secs = founder_error_secs);
         let control = Group::found(&self.env, GroupId::CONTROL, first);
         self.machines.lock().groups.insert(GroupId::CONTROL, control);
         tokio::spawn(self.clone().replicate());

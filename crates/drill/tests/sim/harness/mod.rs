@@ -59,6 +59,8 @@ pub struct Setup {
     pub nodes: [u32; 2],
     pub shards: [u16; 2],
     pub clock_error_secs: [i64; 2],
+    /// That of each cluster's first node, on top of its operator's.
+    pub founder_error_secs: [i64; 2],
     pub settings: Settings,
     pub tasks: Vec<TaskSpec>,
 }
@@ -73,6 +75,7 @@ impl Setup {
             nodes: [3; 2],
             shards: [3, homes],
             clock_error_secs: [0; 2],
+            founder_error_secs: [0; 2],
             settings: Settings::default(),
             tasks,
         }
@@ -99,7 +102,7 @@ impl Sim {
             Arc::new(Self { env: env.clone(), leader, helper, wire, history, high_time: Mutex::default() });
         for (side, cluster) in [&sim.leader, &sim.helper].into_iter().enumerate() {
             cluster.machines.lock().clock_error_secs = setup.clock_error_secs[side];
-            cluster.found(setup.nodes[side], setup.shards[side]).await;
+            cluster.found(setup.nodes[side], setup.shards[side], setup.founder_error_secs[side]).await;
         }
         sim
     }

@@ -8,7 +8,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture},
+};
 use http::{Request, Response};
 use node::world::{Entry, GroupError, GroupReply, Groups, Peer, Platform};
 use state::{GroupId, NodeId, control::View};
@@ -32,6 +35,8 @@ const LOOK_FOR_LEADER_EVERY: Duration = Duration::from_millis(100);
 pub enum Leg {
     Request,
     Reply,
+    /// The reply is not held, but replaced at once by word that the outcome is unknown.
+    BrokenReply,
 }
 
 /// Catches messages between nodes and groups, so that a scenario can choose their order.
@@ -88,7 +93,8 @@ impl Cluster {
         hold
     }
 
-    async fn pass_snares(&self, leg: Leg, node: NodeId, group: GroupId, tag: u8) {
+    /// If a snare catches this message, the signal that releases it.
+    fn catch(&self, leg: Leg, node: NodeId, group: GroupId, tag: u8) -> Option<CancellationToken> {
         let catches = |snare: &&mut Snare| {
             (snare.leg, snare.tag) == (leg, tag)
                 && snare.group.is_none_or(|only| only == group)
@@ -96,14 +102,11 @@ impl Cluster {
                 && snare.room > 0
                 && !snare.released.is_cancelled()
         };
-        let released = self.machines.lock().snares.iter_mut().find(catches).map(|snare| {
+        self.machines.lock().snares.iter_mut().find(catches).map(|snare| {
             snare.room -= 1;
             snare.caught.cancel();
             snare.released.clone()
-        });
-        if let Some(released) = released {
-            released.cancelled().await;
-        }
+        })
     }
 }
 
@@ -167,7 +170,8 @@ impl Seams {
         let (Errand::Propose(Entry { command: request, .. }) | Errand::Read(request)) = &errand;
         let tag = request[1];
         *cluster.machines.lock().requests.entry(tag).or_default() += 1;
-        cluster.pass_snares(Leg::Request, self.me, group, tag).await;
+        let catch = |leg| cluster.catch(leg, self.me, group, tag);
+        OptionFuture::from(catch(Leg::Request).map(CancellationToken::cancelled_owned)).await;
         if !env.transit().await {
             return;
         }
@@ -178,7 +182,8 @@ impl Seams {
                 .flatten()
                 .map_or(Outcome::NotTaken, Outcome::Answered),
         };
-        cluster.pass_snares(Leg::Reply, self.me, group, tag).await;
+        let outcome = catch(Leg::BrokenReply).map_or(outcome, |_| Outcome::LeaderChanged);
+        OptionFuture::from(catch(Leg::Reply).map(CancellationToken::cancelled_owned)).await;
         if env.transit().await {
             _ = sender.send(outcome);
         }

@@ -12,6 +12,7 @@ use dap::{
 };
 use http::{Method, Request};
 use node::token_hash;
+use parking_lot::Mutex;
 use state::{
     TaskKey,
     control::{HelperLink, TaskSettings},
@@ -75,7 +76,7 @@ pub struct TaskInfo {
     /// As the Helper holds them.
     pub settings: TaskSettings,
     collector: hpke::PrivateKey,
-    sharder: Sharder,
+    sharder: Mutex<Sharder>,
     made: AtomicUsize,
 }
 
@@ -102,7 +103,7 @@ impl TaskInfo {
             tokens: vec![token_hash(LEADER_TOKEN.as_bytes())],
             helper: None,
         };
-        let sharder = Sharder::new(&dap, leader.key.config(1), helper.key.config(1)).unwrap();
+        let sharder = Sharder::new(&dap, leader.key.config(1), helper.key.config(1)).unwrap().into();
         Self { key, dap, settings, collector, sharder, made: AtomicUsize::new(0) }
     }
 
@@ -113,6 +114,14 @@ impl TaskInfo {
             helper: Some(HelperLink { token: Secret::new(LEADER_TOKEN), urls, ca_pem: None }),
             ..self.settings.clone()
         }
+    }
+
+    /// Makes later reports with each operator's newest key, whether or not every node has heard of it.
+    pub fn use_newest_keys(&self, leader: &Cluster, helper: &Cluster) {
+        let [leader, helper] = [leader.view(), helper.view()].map(|view| {
+            hpke::PrivateKey::from_secret(&view.newest_key().secret).unwrap().config(view.newest_key().id)
+        });
+        *self.sharder.lock() = Sharder::new(&self.dap, leader, helper).unwrap();
     }
 
     pub fn counters(&self) -> usize {
@@ -132,10 +141,10 @@ impl TaskInfo {
             }
             _ => Measurement::Count(true),
         };
-        let forged = forgery.and_then(|forgery| self.sharder.forge(id, time, forgery));
+        let forged = forgery.and_then(|forgery| self.sharder.lock().forge(id, time, forgery));
         let forgery = forgery.filter(|_| forged.is_some());
-        let bytes =
-            forged.unwrap_or_else(|| self.sharder.reports(&[(id, time, measurement)]).unwrap().remove(0));
+        let bytes = forged
+            .unwrap_or_else(|| self.sharder.lock().reports(&[(id, time, measurement)]).unwrap().remove(0));
         let time = dap::Report::decode_all(&self.dap, &bytes).unwrap()[0].metadata.time;
         Report { task: self.clone(), id, time, counter, forgery, bytes: bytes.into() }
     }

@@ -97,6 +97,7 @@ impl Sim {
                     vec![(reports[0].id, Reason::ReportTooEarly)]
                 }
                 late if late.is(ProblemType::ReportRejected) => vec![(reports[0].id, Reason::ReportDropped)],
+                old if old.is(ProblemType::OutdatedConfig) => vec![(reports[0].id, Reason::OutdatedConfig)],
                 other => panic!("R8: a sound upload gets {other}"),
             },
             Draft::V18 => {
@@ -127,6 +128,7 @@ impl Sim {
                 self.env.mark(Mark::UploadRefusedAsLate);
                 Refusal::TooLate
             }
+            Reason::OutdatedConfig if is_old => Refusal::TooLate,
             _ => panic!("R8: at {sent_at:?} a report from {:?} is refused as {reason}", report.time),
         }
     }

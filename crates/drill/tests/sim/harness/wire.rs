@@ -62,6 +62,17 @@ impl Wire {
         *self.script.lock() = Some(Box::new(script));
     }
 
+    /// Treats every request alike. The function that it returns counts them.
+    pub fn always<F: Fn() -> Act + Send + 'static>(&self, act: F) -> impl Fn() -> u64 + use<F> {
+        let sends = Arc::new(Mutex::new(0));
+        let counter = sends.clone();
+        self.script(move |_| {
+            *counter.lock() += 1;
+            act()
+        });
+        move || *sends.lock()
+    }
+
     pub fn heal(&self) {
         *self.script.lock() = None;
     }

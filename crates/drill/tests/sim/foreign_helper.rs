@@ -1,0 +1,188 @@
+//! The Leader, facing a Helper that runs other software.
+
+use bytes::Bytes;
+use dap::{
+    Draft, Problem, ProblemType, Reason,
+    job::{Answer, decode_response, encode_response},
+};
+use node::AlarmKind;
+use state::{
+    NodeId,
+    lane::{Fix, Halve},
+};
+use tokio::time::sleep;
+use verify::Forgery;
+
+use crate::harness::*;
+
+#[test]
+fn a_job_that_the_helper_calls_invalid_is_halved_down_to_the_report() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        let reports = sim.reports(task, time, 16);
+        sim.wire.poison.lock().insert(reports[5].id);
+        sim.deliver(&reports).await;
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 15);
+        assert_eq!(sim.leader.committed::<Halve>().len(), 4);
+        assert_eq!(sim.counts(&sim.leader, task).await.rejected, [(Reason::InvalidMessage, 1)].into());
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn a_helper_that_calls_everything_invalid_costs_no_report() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        // Neither a job accepted before the refusals nor one settled locally shows that the Helper works.
+        sim.upload(NodeId(1), &sim.reports(task, time, 1)).await;
+        sim.drain(task).await;
+        sim.wire.script(|_| Act::Refuse(Problem::new(Draft::V09, ProblemType::InvalidMessage, "no")));
+        sim.upload(NodeId(1), &sim.reports(task, time, 4)).await;
+        sleep(secs(5)).await;
+        sim.upload(NodeId(1), &[sim.forged(task, time, Forgery::LeaderUndecryptable)]).await;
+        sleep(secs(60)).await;
+        assert_eq!(sim.counts(&sim.leader, task).await.pending, 4);
+        assert!(sim.leader.has_alarm(AlarmKind::JobRefused));
+        sim.heal();
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 5);
+    });
+}
+
+#[test]
+fn any_other_refusal_raises_an_alarm_and_the_job_is_resent_whole_and_slowly() {
+    for status in [400, 413] {
+        each_draft(async |sim, task| {
+            let (time, batch) = sim.past(task);
+            let sends = sim.wire.always(move || Act::Refuse(Problem::plain(status, "no")));
+            sim.store(task, time, 4).await;
+            sleep(secs(60)).await;
+            assert!((3..=7).contains(&sends()), "{} sends", sends());
+            assert!(
+                sim.leader.has_alarm(AlarmKind::JobRefused) && sim.leader.committed::<Halve>().is_empty()
+            );
+            sim.heal();
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+            until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::JobRefused)).await;
+        });
+    }
+}
+
+#[test]
+fn a_reply_that_cannot_be_decoded_is_a_failed_attempt() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        let sends = sim.wire.always(|| Act::Rewrite(Box::new(|body| body.slice(..body.len() - 1))));
+        sim.store(task, time, 4).await;
+        until("the job is resent", async || sends() > 3).await;
+        sim.heal();
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+    });
+}
+
+#[test]
+fn a_helper_that_answers_later_is_polled() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let (task, sends) = (sim.task(0), sim.wire.always(|| Act::Defer));
+        let (time, batch) = sim.past(&task);
+        sim.store(&task, time, 4).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+        assert_eq!(sends(), 2, "the job and the request for a share are each sent once");
+    });
+}
+
+/// Changes the answers in each reply to a job.
+fn tamper(sim: &Sim, change: fn(&mut Vec<(dap::ReportId, Answer<'_>)>)) {
+    sim.wire.script(move |sent| {
+        let draft = sent.task.dap.draft;
+        let rewrite = move |body: Bytes| {
+            let mut answers = decode_response(draft, &body).unwrap();
+            change(&mut answers);
+            encode_response(draft, answers).into()
+        };
+        if sent.reports.is_empty() { Act::Pass } else { Act::Rewrite(Box::new(rewrite)) }
+    });
+}
+
+#[test]
+fn the_leader_rejects_what_a_foreign_helper_wrongly_accepts() {
+    each_draft_with(
+        |task| task.vdaf = TaskSpec::SUM_VEC,
+        async |sim, task| {
+            let (time, batch) = sim.past(task);
+            tamper(sim, |answers| {
+                let (_, accepted) =
+                    *answers.iter().find(|(_, answer)| matches!(answer, Answer::Continue(_))).unwrap();
+                answers
+                    .iter_mut()
+                    .filter(|it| matches!(it.1, Answer::Reject(_)))
+                    .for_each(|it| it.1 = accepted);
+            });
+            let forged = sim.forged(task, time, Forgery::FalseJointRandomness);
+            sim.deliver(&[sim.reports(task, time, 2), vec![forged]].concat()).await;
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 2);
+            assert!(sim.leader.has_alarm(AlarmKind::HelperDisagrees));
+            sim.finish().await;
+        },
+    );
+}
+
+#[test]
+fn answers_for_other_ids_are_rejected_and_the_helpers_count_decides_the_batch() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        tamper(sim, |answers| answers[0].0.0[0] ^= 1);
+        sim.store(task, time, 3).await;
+        assert!(sim.collect(task, batch).await.unwrap_err().is(ProblemType::BatchMismatch));
+        assert!(
+            sim.leader.has_alarm(AlarmKind::HelperDisagrees) && sim.leader.has_alarm(AlarmKind::BatchRefused)
+        );
+        let counts = sim.counts(&sim.leader, task).await;
+        assert_eq!((counts.aggregated, counts.rejected), (2, [(Reason::ReportDropped, 1)].into()));
+    });
+}
+
+#[test]
+fn a_reply_with_an_answer_too_many_is_believed_in_nothing() {
+    each_draft(async |sim, task| {
+        tamper(sim, |answers| answers.push(answers[0]));
+        sim.store(task, sim.leader.time(), 2).await;
+        sim.drain(task).await;
+        assert_eq!(sim.counts(&sim.leader, task).await.rejected, [(Reason::ReportDropped, 2)].into());
+        assert!(sim.leader.has_alarm(AlarmKind::HelperDisagrees));
+    });
+}
+
+#[test]
+fn a_report_refused_alone_is_rejected_once_a_job_is_accepted_in_any_lane() {
+    each_draft(async |sim, task| {
+        let ((time, batch), lanes) = (sim.past(task), sim.leader.lanes());
+        let poison = sim.reports(task, time, 1);
+        sim.wire.poison.lock().insert(poison[0].id);
+        sim.upload(sim.leader.leader_of(lanes[0]), &poison).await;
+        until("the job is refused", async || sim.leader.has_alarm(AlarmKind::JobRefused)).await;
+        sim.upload(sim.leader.leader_of(lanes[1]), &sim.reports(task, time, 2)).await;
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 2);
+    });
+}
+
+#[test]
+fn an_alarm_lasts_though_another_lane_of_the_node_has_no_trouble() {
+    each_draft(async |sim, task| {
+        let time = sim.leader.time();
+        for id in sim.leader.ids() {
+            sim.upload(id, &sim.reports(task, time, 1)).await;
+        }
+        sim.drain(task).await;
+        // Each lane has had a job of the task, and after the crash one node leads two of them.
+        let lost = sim.leader.lanes()[0];
+        let fix = sim.leader.hold_next::<Fix>(Leg::Request);
+        sim.upload(sim.leader.leader_of(lost), &sim.reports(task, time, 1)).await;
+        fix.caught().await;
+        sim.leader.crash(sim.leader.leader_of(lost));
+        sim.wire.script(|_| Act::Refuse(Problem::plain(403, "no")));
+        until("the job is refused", async || sim.leader.has_alarm(AlarmKind::JobRefused)).await;
+        sleep(secs(2)).await;
+        assert!(sim.leader.has_alarm(AlarmKind::JobRefused));
+        sim.finish().await;
+    });
+}
