@@ -10,7 +10,9 @@ use http::{Method, Request, Response, StatusCode};
 use state::{NodeId, control::TaskSettings};
 use verify::Forgery;
 
-use super::{COLLECTOR_TOKEN, Mark, Report, Sim, TaskInfo, history::CLOCK_SLACK_SECS, until};
+use super::{
+    COLLECTOR_TOKEN, DAY_SECS, Mark, Report, Sim, TaskInfo, env::EPOCH_SECS, history::CLOCK_SLACK_SECS, until,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Upload {
@@ -23,7 +25,7 @@ pub enum Upload {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Refusal {
     TooEarly,
-    /// The report is too old, or its batch is closed. DAP-09 has one word for both.
+    /// The report is too old, or its batch or its key is closed.
     TooLate,
 }
 
@@ -128,9 +130,15 @@ impl Sim {
                 self.env.mark(Mark::UploadRefusedAsLate);
                 Refusal::TooLate
             }
-            Reason::OutdatedConfig if is_old => Refusal::TooLate,
+            Reason::OutdatedConfig if self.has_closed_key(report) => Refusal::TooLate,
             _ => panic!("R8: at {sent_at:?} a report from {:?} is refused as {reason}", report.time),
         }
+    }
+
+    /// A key is closed two days after it is retired, so never in a run's first two days.
+    fn has_closed_key(&self, report: &Report) -> bool {
+        let id = dap::Report::decode_all(&report.task.dap, &report.bytes).unwrap()[0].leader_share.config_id;
+        !self.leader.view().admits_key(id) && self.leader.time() >= Time(EPOCH_SECS + 2 * DAY_SECS)
     }
 
     /// The node's reply, unless it is down or asks for the request to be sent again.
