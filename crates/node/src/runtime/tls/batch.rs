@@ -2,30 +2,15 @@
 //!
 //! Every agreement has a private key of its own, which is wiped before the agreement is handed out.
 
-use std::{
-    cell::RefCell,
-    mem,
-    time::{Duration, Instant},
-};
+use std::mem;
 
 use parking_lot::Mutex;
 use tokio::{sync::oneshot, task::yield_now};
-use verify::{
-    hpke::x25519::{self, KeyPair},
-    lanes::{Backend, Kind},
-};
+use verify::{hpke::x25519, lanes::Backend};
 use zeroize::Zeroizing;
-
-const KEYS_MADE_AT_ONCE: usize = 32;
-/// Older keys are never used, so an image of the node's memory reveals nothing of later connections.
-const KEY_LIFE: Duration = Duration::from_secs(1);
 
 /// Holds at most one entry for each connection.
 static WAITING: Mutex<Vec<Waiter>> = Mutex::new(Vec::new());
-
-thread_local! {
-    static UNUSED: RefCell<Keys> = RefCell::new(Keys { pairs: Vec::new(), made: Instant::now() });
-}
 
 pub(super) struct Agreement {
     pub peer: [u8; 32],
@@ -37,11 +22,6 @@ pub(super) struct Agreement {
 struct Waiter {
     peer: [u8; 32],
     reply: oneshot::Sender<Option<Agreement>>,
-}
-
-struct Keys {
-    pairs: Vec<KeyPair>,
-    made: Instant,
 }
 
 /// Agrees with `peer` beside every handshake that is ready now. It never waits for more to arrive.
@@ -63,24 +43,10 @@ pub(super) async fn join(peer: [u8; 32]) -> Option<Agreement> {
 /// Gives `None` for a peer's key of low order.
 pub(super) fn agree(peers: &[[u8; 32]]) -> Vec<Option<Agreement>> {
     let backend = Backend::best();
-    UNUSED.with_borrow_mut(|unused| {
-        if unused.pairs.len() < peers.len() || unused.made.elapsed() > KEY_LIFE {
-            let pairs = x25519::generate(backend, peers.len().max(KEYS_MADE_AT_ONCE));
-            *unused = Keys { pairs, made: Instant::now() };
-        }
-        // Keys are used and dropped in place, as moving one out would leave its bytes behind.
-        let kept = unused.pairs.len() - peers.len();
-        let keys = &unused.pairs[kept..];
-        let mut pairs = Vec::from_iter(keys.iter().zip(peers));
-        if let ([lone], Kind::Ifma) = (&pairs[..], backend.kind()) {
-            // A lone pair would go to the library, which first computes the public key again.
-            pairs.push(*lone);
-        }
-        let secrets = x25519::agree(backend, &pairs);
-        let agreements = Vec::from_iter(keys.iter().zip(peers).enumerate().map(|(index, (key, &peer))| {
-            Some(Agreement { peer, public: *key.public(), secret: secrets.get(index)?.to_vec().into() })
-        }));
-        unused.pairs.truncate(kept);
-        agreements
-    })
+    let keys = x25519::generate(backend, peers.len());
+    let pairs = Vec::from_iter(keys.iter().zip(peers));
+    let secrets = x25519::agree(backend, &pairs);
+    Vec::from_iter(pairs.into_iter().enumerate().map(|(index, (key, &peer))| {
+        Some(Agreement { peer, public: *key.public(), secret: secrets.get(index)?.to_vec().into() })
+    }))
 }
