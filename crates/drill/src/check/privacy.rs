@@ -74,6 +74,10 @@ impl Secrets {
         Ok(Self { needles, views, keyrings })
     }
 
+    pub fn view(&self, role: Role) -> &View {
+        &self.views[usize::from(role == Role::Helper)]
+    }
+
     /// Adds the shares of a report. Returns whether either operator's keys open the other's.
     pub fn plant(&mut self, task: &Task, report: &[u8]) -> Result<bool> {
         let report = Report::decode_all(task, report)?.pop().context("a planted report is empty")?;

@@ -1,0 +1,86 @@
+//! Scenario files, as they are shipped and as people type them.
+
+use std::path::Path;
+
+use drill::scenario::{Kind, Scenario};
+
+use super::splitsum;
+
+const FLEET: &str = "[[fleet]]\nrate = 100\n";
+
+#[test]
+fn the_shipped_scenarios_are_sound_and_a_seed_repeats_its_faults() {
+    let read =
+        |name| Scenario::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("scenarios/{name}.toml")));
+    for name in ["burst", "helper-outage", "mid-job", "random", "running"] {
+        read(name).unwrap();
+    }
+    let mut scenario = read("ci").unwrap();
+    let faults = drill::faults::schedule(&scenario, false).unwrap();
+    assert_eq!(drill::faults::schedule(&scenario, false).unwrap(), faults);
+    let random = scenario.random.as_mut().unwrap();
+    assert!(random.kinds.iter().all(|&kind| faults.iter().any(|fault| fault.kind == kind)));
+    random.seed += 1;
+    assert_ne!(drill::faults::schedule(&scenario, false).unwrap(), faults);
+}
+
+#[test]
+fn a_scenario_reads_as_it_was_typed() {
+    let text =
+        format!("{FLEET}\n\n[[faults]]\nat = \"1 MIN\"\nkind = \" Power_Cut\"\nnodes = [\"Helper \"]\n");
+    let scenario = Scenario::parse(&text.replace('\n', "\r\n"), "typed").unwrap();
+    let fault = drill::faults::schedule(&scenario, false).unwrap().remove(0);
+    assert_eq!((fault.kind, fault.at.as_secs(), fault.nodes.len()), (Kind::PowerCut, 60, 3));
+}
+
+#[tokio::test]
+async fn a_mistake_is_named_before_any_node_starts() {
+    let dir = tempfile::tempdir().unwrap();
+    for (fault, message) in [
+        (
+            "kind = 'crush'\nnodes = ['leader-1']",
+            "drill.toml:5: fault[0].kind: \"crush\" is none of crash, stop",
+        ),
+        ("kind = 'crash'\nnodes = ['leader-4']", "fault[0]: nodes: \"leader-4\" is none of leader-1"),
+        ("kind = 'delay'\nnodes = ['leader-1']", "fault[0]: by: a delay fault needs it"),
+        ("kind = 'crash'\nnodes = ['leader-1']\nfor = 5", "fault[0].for: invalid type"),
+        ("kind = 'full-disk'\nnodes = ['helper-1']", "only those in clusters.own_disks"),
+        ("kind = 'partition'\nnodes = ['helper']", "others: name the far end"),
+    ] {
+        std::fs::write(dir.path().join("drill.toml"), format!("{FLEET}[[fault]]\nat = '1s'\n{fault}"))
+            .unwrap();
+        let output = splitsum(dir.path(), "drill drill.toml --dir out").output().await.unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(1) && said.contains(message), "{fault}: {said}");
+        assert!(!dir.path().join("out/leader").exists());
+    }
+}
+
+#[tokio::test]
+#[ignore = "it runs two drills and a judge, for half a minute"]
+async fn two_drills_against_running_clusters_hold_together_and_not_alone() {
+    let clusters = super::Clusters::up(&super::task("sums", 18, "2s", 20), "info", &[]).await;
+    let dir = clusters.dir.path();
+    let pid = clusters.local.leader.nodes[1].running().unwrap();
+    let pause = format!(
+        "[[fault]]\nat = '2s'\nfor = '2s'\nkind = 'command'\nrun = 'kill -STOP {pid}'\nundo = 'kill -CONT {pid}'"
+    );
+    let record = async |name: &str, faults: &str| {
+        std::fs::write(dir.join(format!("{name}.toml")), format!("duration = '6s'\n{FLEET}{faults}"))
+            .unwrap();
+        let line = format!("drill {name}.toml --clusters local.json --record-only --dir {name}");
+        assert!(splitsum(dir, &line).output().await.unwrap().status.success());
+    };
+    tokio::join!(record("a", &pause), record("b", ""));
+
+    let judge = async |histories| {
+        splitsum(dir, &format!("drill judge {histories} --settle local.json")).output().await
+    };
+    let together = judge("a/drill.history b/drill.history").await.unwrap();
+    assert!(together.status.success(), "{together:?}");
+    let alone = judge("b/drill.history").await.unwrap();
+    assert!(
+        !alone.status.success() && String::from_utf8_lossy(&alone.stdout).contains("P1 BROKEN"),
+        "{alone:?}"
+    );
+}
