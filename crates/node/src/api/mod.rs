@@ -20,7 +20,10 @@ use hyper::body::Body;
 use state::control::Key;
 
 pub(crate) use self::reply::{Refusal, Reply, empty, located, message};
-use self::route::{Action, Resource, Route};
+use self::{
+    body::Sender,
+    route::{Action, Resource, Route},
+};
 use crate::{Catalog, Node, catalog::KnownTask, helper, leader, token_hash};
 
 /// Requests about a batch are a few dozen bytes, and extensions could add this much.
@@ -91,7 +94,8 @@ async fn serve_task<B: Body<Data = Bytes> + Unpin>(
                     .with_status(415)
                     .into());
             }
-            body::read(node, body, limit).await
+            let sender = if action == Action::Upload { Sender::Anyone } else { Sender::Authorized };
+            body::read(node, body, limit, sender).await
         }
     };
     // The rare actions are boxed, so that an upload's future stays small.
