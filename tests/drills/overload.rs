@@ -19,7 +19,7 @@ use rustix::{
 
 use super::{Clusters, SPLITSUM, eventually, metric, task};
 
-/// A node's logs cache up to 256 MB, and the rest is small under these settings.
+/// A node's logs cache up to 96 MB and its jobs take as much, and the allocator keeps some more.
 const MAX_MEMORY_MB: u64 = 384;
 const SETTINGS: [&str; 2] = ["requests_memory_mb=1", "job_kb=1024"];
 
