@@ -12,6 +12,7 @@ use drill::{
     run::Drill,
     scenario::Scenario,
 };
+use futures::FutureExt;
 use rustix::{
     process::{Pid, Signal, kill_process},
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
@@ -48,7 +49,7 @@ async fn each_operator_sheds_three_times_its_capacity_and_stays_exact() {
                 progress: &|line| println!("{role}, offered {rate:.0} a second: {line}"),
             };
             tokio::select! {
-                outcome = drill.run() => outcome.unwrap(),
+                outcome = drill.run().boxed_local() => outcome.unwrap(),
                 () = keep_fetching_keys(&clusters, role) => {}
             }
             is_throttled.store(false, Relaxed);
