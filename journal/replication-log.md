@@ -21,7 +21,24 @@ In the `cost` example, with 500 KB entries and the `O_DIRECT` flag as the only c
 
 `fallocate` gains nothing, since each write still converts an extent. Overwriting saves about 20 µs a sync, or 60 of an entry's
 400. It needs either zeroing first, which doubles the bytes written, or reused segments, which keep settled reports on disk.
-It was not built.
+It was not built at first, and then was, for another reason.
+
+## Reusing segments
+Uploads at 50,000/s on a machine that ran nothing else had a median of 6 ms and a 99th percentile of 120 to 160 ms. With the
+data in memory that was 10 ms, so the disk was the cause. A trace showed `unlink` calls of 20 to 90 ms, from all replicas at
+once, with every sync waiting behind them. The filesystem was mounted with `discard`; without it the percentile was 12 to
+21 ms. Cloud images commonly mount that way, so a mount option is no answer.
+
+A busy log now writes over its purged segments. On three 8-core Zen 5 machines, 25 s each, the 99th percentile in ms:
+
+| | Machine 1 | Machine 2 | Machine 3 |
+|---|---|---|---|
+| Delete | 375 | 173 | 54 |
+| Write over | 36 | 18 | 16 |
+
+CPU did not change measurably, though the table above promised 60 µs an entry. The price is that settled reports, still
+encrypted as their clients sent them, stay on disk until they are overwritten or the log goes quiet. Segments went from
+64 MB to 16, so that a lane at 1,000 reports/s counts as busy.
 
 ## Where the CPU goes
 With 1 KB entries, 47% is the kernel under the three syncs, 19% the kernel under sockets and wake-ups, and 22% our code and
@@ -41,7 +58,7 @@ so does the aligned buffer), AES-GCM (7%), pinning pages (5%) and the checksum (
 ## Wrong guesses
 - That bytes would dominate. The fixed cost of an entry equals that of 200 KB, and doubles on idle cores, where each wake-up is
   dear. Replication reaches 4 µs a report only with about 300 reports in an entry.
-- That deleting segments caused the stalls of 30 to 160 ms seen on this disk. With deletion off, the 99th percentile was 60,
-  196 and 32 ms, against 75, 98 and 428 with it. The noise from other work hides any difference.
+- That deleting segments had nothing to do with the stalls on this disk. A first trial on a busy machine showed no difference
+  (60, 196 and 32 ms without deletion, against 75, 98 and 428 with it). The noise hid it.
 - That purged segments could be unlinked in the background under their own names. A property test reopened the log during
   that, and the vanishing file read as damage. They are now renamed away first.

@@ -112,9 +112,15 @@ impl Disk {
 
     /// Makes a file or directory vanish at once, and frees its space in the background.
     pub fn discard(&self, path: &Path) -> io::Result<()> {
+        self.set_aside(path).map(drop)
+    }
+
+    /// As [`Self::discard`], but the deletion waits until the result is dropped.
+    pub fn set_aside(&self, path: &Path) -> io::Result<Scratch> {
         let scratch = self.scratch_name();
         fs::rename(path, &scratch.path).map_err(|error| files::at(path, error))?;
-        files::sync_dir(path.parent().expect("a path under the data directory"))
+        files::sync_dir(path.parent().expect("a path under the data directory"))?;
+        Ok(scratch)
     }
 
     fn scratch_name(&self) -> Scratch {

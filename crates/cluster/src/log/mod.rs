@@ -8,6 +8,7 @@ mod adapter;
 mod mark;
 mod record;
 mod segments;
+mod spares;
 mod store;
 mod tail;
 #[cfg(test)]

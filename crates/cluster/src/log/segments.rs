@@ -55,14 +55,18 @@ impl Segments {
         let path = segments.path(first);
         let file = File::options().read(true).write(true).open(&path)?;
         let scan = scan(codec, &file, first, true)?;
+        // A file that is being written over still holds records with lower indexes.
+        let index = first + scan.offsets.len() as u64;
         for offset in (scan.end + BLOCK_BYTES..*size).step_by(BLOCK_BYTES as usize) {
-            if codec.header(&file, offset)?.is_some_and(|header| header.opens_batch) {
-                let index = first + scan.offsets.len() as u64;
+            if codec
+                .header(&file, offset)?
+                .is_some_and(|header| header.opens_batch && header.id.index >= index)
+            {
                 return Err(files::at(&path, damage(format!("synced entries from {index} on are damaged"))));
             }
         }
         if scan.end != *size {
-            tracing::warn!(path = %path.display(), offset = scan.end, "cutting off a torn tail");
+            tracing::info!(path = %path.display(), offset = scan.end, "cutting off what follows the last whole batch");
             file.set_len(scan.end)?;
         }
         // A process that was killed may have written what it never synced.
@@ -100,14 +104,17 @@ impl Segments {
     }
 
     /// Makes an empty segment the newest, dropping every entry from `first` on. A crash on the way leaves a
-    /// log that this replica once had.
-    pub fn start(&self, first: u64) -> io::Result<()> {
+    /// log that this replica once had. Its file is `spare`, whose records must all be before `first`, or a new one.
+    pub fn start(&self, first: u64, spare: Option<&Path>) -> io::Result<()> {
         let later: Vec<u64> = self.table.lock().sizes.range(first + 1..).map(|(&first, _)| first).collect();
         for &later in later.iter().rev() {
             fs::remove_file(self.path(later))?;
             files::sync_dir(&self.dir)?;
         }
-        File::create(self.path(first))?.sync_all()?;
+        match spare {
+            Some(spare) => fs::rename(spare, self.path(first))?,
+            None => File::create(self.path(first))?.sync_all()?,
+        }
         files::sync_dir(&self.dir)?;
         let mut table = self.table.lock();
         let offsets = std::mem::take(&mut table.newest);
@@ -119,13 +126,13 @@ impl Segments {
         Ok(())
     }
 
-    /// Forgets the segments that hold nothing from `index` on, and returns their files for deletion.
-    pub fn release_before(&self, index: u64) -> Vec<PathBuf> {
+    /// Forgets the segments that hold nothing from `index` on, and returns their first indexes.
+    pub fn release_before(&self, index: u64) -> Vec<u64> {
         let mut table = self.table.lock();
         let Some((&keep, _)) = table.sizes.range(..=index).next_back() else { return Vec::new() };
         let kept = table.sizes.split_off(&keep);
         table.older.retain(|(first, _)| *first >= keep);
-        std::mem::replace(&mut table.sizes, kept).into_keys().map(|first| self.path(first)).collect()
+        std::mem::replace(&mut table.sizes, kept).into_keys().collect()
     }
 
     /// Reads at least one entry from the start of `range`, and stops at a segment's end or past `limit_bytes`.

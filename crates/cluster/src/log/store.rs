@@ -6,6 +6,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
@@ -13,12 +14,13 @@ use serde::{Deserialize, Serialize};
 use super::mark::Mark;
 use super::record::{BLOCK_BYTES, Codec};
 use super::segments::{self, Segments};
+use super::spares::Spares;
 use crate::GroupId;
 use crate::disk::Disk;
 use crate::disk::files::{self, damage};
 use crate::raft::{LogEntry, LogId, ReplicaId, Vote};
 
-const SEGMENT_BYTES: u64 = 64 << 20;
+pub(super) const SEGMENT_BYTES: u64 = 16 << 20;
 const WRITE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -49,6 +51,7 @@ pub struct Store {
     /// The newest segment, open for writing.
     file: Option<File>,
     mark: Option<File>,
+    spares: Spares,
 }
 
 impl Store {
@@ -74,7 +77,16 @@ impl Store {
             return Err(files::at(&dir, damage("the oldest log segment is missing")));
         }
         let segments = Arc::new(segments);
-        let mut store = Self { disk, group, meta, segments, synced: meta.purged, file: None, mark: None };
+        let mut store = Self {
+            disk,
+            group,
+            meta,
+            segments,
+            synced: meta.purged,
+            file: None,
+            mark: None,
+            spares: Spares::default(),
+        };
         let end = store.segments.newest().0.end;
         if end > meta.purged.next_index() {
             store.synced = Some(store.read(end - 1)?.log_id);
@@ -111,8 +123,10 @@ impl Store {
     pub fn append(&mut self, entries: &[LogEntry]) -> io::Result<()> {
         let Some(last) = entries.last() else { return Ok(()) };
         assert_eq!(entries[0].log_id.index, self.synced.next_index(), "a log has no gaps");
-        if self.segments.newest().1 >= SEGMENT_BYTES {
-            self.roll()?;
+        if let (indexes, SEGMENT_BYTES..) = self.segments.newest() {
+            self.file = None;
+            let spare = self.spares.after_filling(indexes.start);
+            self.segments.start(indexes.end, spare.as_ref().map(|spare| &*spare.path))?;
         }
         let (indexes, start) = self.segments.newest();
         let file = match self.file.take() {
@@ -128,19 +142,29 @@ impl Store {
     }
 
     pub fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        // The records that are cut off stay in their file, and the log will use their indexes again.
+        self.spares = Spares::default();
         self.synced = last;
         self.raise_mark()?;
         self.start_segment()
     }
 
-    /// Ends the newest segment, so that it can be deleted once a checkpoint covers it.
-    pub fn roll(&mut self) -> io::Result<()> {
-        if self.segments.newest().0.is_empty() { Ok(()) } else { self.start_segment() }
+    /// If no segment has filled up within `quiet`, deletes the spares and ends the newest segment, so that it
+    /// can be deleted once a checkpoint covers it.
+    pub fn tidy(&mut self, quiet: Duration) -> io::Result<()> {
+        if !self.spares.is_quiet_for(quiet) {
+            return Ok(());
+        }
+        self.spares = Spares::default();
+        if !self.segments.newest().0.is_empty() {
+            self.start_segment()?;
+        }
+        self.release_segments()
     }
 
     fn start_segment(&mut self) -> io::Result<()> {
         self.file = None;
-        self.segments.start(self.synced.next_index())
+        self.segments.start(self.synced.next_index(), None)
     }
 
     /// Drops every entry up to `upto`, which a checkpoint must cover. It may be past the log's end.
@@ -161,7 +185,10 @@ impl Store {
         if self.synced == self.meta.purged && self.segments.newest().0 != (keep..keep) {
             self.start_segment()?;
         }
-        self.segments.release_before(keep).iter().try_for_each(|path| self.disk.discard(path))
+        for first in self.segments.release_before(keep) {
+            self.spares.take_or_delete(&self.disk, first, &self.segments.path(first))?;
+        }
+        Ok(())
     }
 
     pub fn save(&mut self, meta: Meta) -> io::Result<()> {

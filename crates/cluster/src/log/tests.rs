@@ -137,7 +137,7 @@ proptest! {
                     bench.store.purge(upto).unwrap();
                     bench.entries.retain(|entry| entry.log_id.index > index);
                 }
-                Step::Roll => bench.store.roll().unwrap(),
+                Step::Roll => bench.store.tidy(std::time::Duration::ZERO).unwrap(),
                 Step::Reopen => {
                     prop_assert_eq!(bench.reopen().unwrap(), Continuity::Proven);
                     bench.store.start_marking().unwrap();
@@ -183,7 +183,7 @@ proptest! {
         let end = batches.iter().map(|batch| bench.append(batch)).last().unwrap();
         let path = bench.newest_segment();
         if in_older_segment {
-            bench.store.roll().unwrap();
+            bench.store.tidy(std::time::Duration::ZERO).unwrap();
         }
         bench.append(&[10]);
         let mut may_be_padding = false;
@@ -225,10 +225,60 @@ fn a_missing_segment_is_damage() {
     for missing in 0..2 {
         let mut bench = Bench::new();
         for _ in 0..3 {
-            bench.store.roll().unwrap();
+            bench.store.tidy(std::time::Duration::ZERO).unwrap();
             bench.append(&[10]);
         }
         fs::remove_file(bench.store.segments.path(missing)).unwrap();
         assert!(is_damage(&bench.reopen().and_then(|_| bench.verify()).unwrap_err()));
+    }
+}
+
+/// A log whose newest segment lies over an old one, with two short batches. Returns where each ends.
+fn written_over() -> (Bench, [usize; 2]) {
+    let mut bench = Bench::new();
+    let fill = |bench: &mut Bench| while bench.append(&[4000; 64]) < store::SEGMENT_BYTES as usize {};
+    fill(&mut bench);
+    fill(&mut bench);
+    let purged = bench.store.segments.newest().0.start as usize;
+    bench.store.purge(bench.entries[purged - 1].log_id).unwrap();
+    bench.entries.drain(..purged);
+    let ends = [bench.append(&[5000]), bench.append(&[5000])];
+    assert!(
+        fs::metadata(bench.newest_segment()).unwrap().len() >= store::SEGMENT_BYTES,
+        "the file is not an old one"
+    );
+    (bench, ends)
+}
+
+#[test]
+fn old_records_in_a_reused_segment_are_neither_entries_nor_damage() {
+    let (mut bench, _) = written_over();
+    assert_eq!(bench.reopen().unwrap(), Continuity::Proven);
+    bench.verify().unwrap();
+}
+
+#[test]
+fn a_reused_segment_still_tells_a_torn_tail_from_damage() {
+    let (mut bench, [first_end, _]) = written_over();
+    Bench::edit(bench.newest_segment(), |bytes| bytes[first_end + 100] ^= 1);
+    bench.entries.pop();
+    bench.reopen().unwrap();
+    bench.verify().unwrap();
+
+    let (mut bench, _) = written_over();
+    Bench::edit(bench.newest_segment(), |bytes| bytes[100] ^= 1);
+    assert!(is_damage(&bench.reopen().unwrap_err()));
+}
+
+#[test]
+fn a_quiet_log_keeps_nothing_that_was_purged() {
+    let (mut bench, _) = written_over();
+    bench.store.purge(bench.store.synced.unwrap()).unwrap();
+    bench.store.tidy(std::time::Duration::ZERO).unwrap();
+    assert_eq!(bench.store.segments.size_bytes(), 0);
+    let (scratch, began) = (bench.root.path().join("data/scratch"), std::time::Instant::now());
+    while fs::read_dir(&scratch).unwrap().next().is_some() {
+        assert!(began.elapsed().as_secs() < 30, "a spare is never deleted");
+        std::thread::yield_now();
     }
 }

@@ -9,7 +9,6 @@ use openraft::async_runtime::WatchReceiver;
 
 use super::{Applier, Replica};
 use crate::checkpoint::{Checkpoint, Draft};
-use crate::log::Store;
 use crate::raft::Raft;
 
 /// During a backlog, the log is freed in about this many steps.
@@ -28,7 +27,7 @@ pub async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
     loop {
         _ = tokio::time::timeout(10 * timing.tick, applier.checkpoint_due.notified()).await;
         if applier.progress.lock().wants_checkpoint || Instant::now() >= due {
-            take_checkpoint(applier).await?;
+            take_checkpoint(applier, timing.checkpoint_interval).await?;
             due = next();
         }
         advance_snapshot(replica, raft).await?;
@@ -36,7 +35,7 @@ pub async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
     }
 }
 
-pub async fn take_checkpoint(applier: &Arc<Applier>) -> io::Result<()> {
+pub async fn take_checkpoint(applier: &Arc<Applier>, quiet: Duration) -> io::Result<()> {
     let exclusive = applier.exclusive.clone().lock_owned().await;
     let frozen = applier.with_machine(|applier, machine| {
         let mut progress = applier.progress.lock();
@@ -47,9 +46,10 @@ pub async fn take_checkpoint(applier: &Arc<Applier>) -> io::Result<()> {
         drop(progress);
         Ok(news.map(|last| (last, membership, machine.checkpoint())))
     });
-    let Some((last, membership, checkpointer)) = frozen.await? else { return Ok(()) };
+    let frozen = frozen.await?;
     // This also waits until the log is synced as far as the checkpoint reaches.
-    applier.setting.log.write(Store::roll).await?;
+    applier.setting.log.write(move |store| store.tidy(quiet)).await?;
+    let Some((last, membership, checkpointer)) = frozen else { return Ok(()) };
     let this = applier.clone();
     let write = move || {
         let (disk, _exclusive) = (&this.setting.disk, exclusive);
