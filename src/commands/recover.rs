@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use node::config::Config;
 use state::{GroupId, GroupKind};
 
@@ -17,8 +17,11 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// The groups, as `splitsum status` names them: control, lane-1, shard-8
-    #[arg(required = true, value_parser = parse_group)]
+    #[arg(required_unless_present = "all", value_parser = parse_group)]
     groups: Vec<GroupId>,
+    /// Every group of which this node has a replica
+    #[arg(long, conflicts_with = "groups")]
+    all: bool,
     /// Go ahead. Without this, the command only says what it risks
     #[arg(long)]
     accept_risk: bool,
@@ -32,8 +35,9 @@ pub(super) fn parse_group(word: &str) -> Result<GroupId> {
 
 pub fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
+    let groups = if args.all { stored_groups(&config)? } else { args.groups };
     eprintln!("Whatever these groups committed that {} lacks will be lost:", config.name);
-    for group in &args.groups {
+    for group in &groups {
         eprintln!("  {group}: {}", risk(group.kind()));
     }
     eprintln!(
@@ -43,7 +47,7 @@ pub fn run(args: Args) -> Result<()> {
     if !args.accept_risk {
         bail!("nothing was changed: add --accept-risk to go ahead");
     }
-    for group in args.groups {
+    for group in groups {
         let forced = cluster::force_sole_voter(&config.cluster()?, cluster::GroupId(group.0));
         let forced = forced.with_context(|| format!("cannot recover {group} on {}", config.name))?;
         print::text(format!(
@@ -52,6 +56,13 @@ pub fn run(args: Args) -> Result<()> {
         ))?;
     }
     print::text(format!("Now start the node:\n  splitsum node --config {}", args.config.display()))
+}
+
+fn stored_groups(config: &Config) -> Result<Vec<GroupId>> {
+    let stored = cluster::stored_groups(&config.cluster()?);
+    let stored = stored.with_context(|| format!("cannot list the groups on {}", config.name))?;
+    ensure!(!stored.is_empty(), "{} has no replica in {}", config.name, config.data_dir.display());
+    Ok(stored.into_iter().map(|group| GroupId(group.0)).collect())
 }
 
 fn risk(kind: GroupKind) -> &'static str {
