@@ -95,6 +95,29 @@ async fn recover_says_what_it_risks_and_revives_groups_from_one_survivor() {
 }
 
 #[tokio::test]
+#[ignore = "waits for a node to give up"]
+async fn a_founder_that_reboots_before_others_join_stops_until_it_is_recovered() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, host) =
+        (folder.path(), format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>()));
+    succeeds(dir, &format!("init --role helper --name h1 --host {host} --mark-dir marks")).await;
+    fs::remove_dir_all(dir.join("marks")).unwrap();
+    fails(
+        dir,
+        "node --config h1/node.toml",
+        &["its mark is gone", "splitsum recover", "set the cluster up again"],
+    )
+    .await;
+    let said = succeeds(dir, "recover --config h1/node.toml --all --accept-risk").await;
+    assert!(said.starts_with("control goes on"), "{said}");
+    let invites = async || crate::run(dir, "member invite --profile admin.toml").await.status.success();
+    tokio::select! {
+        ended = crate::run(dir, "node --config h1/node.toml") => panic!("{ended:?}"),
+        () = eventually("control commits again", invites) => {}
+    }
+}
+
+#[tokio::test]
 #[ignore = "waits for a node to catch up"]
 async fn a_new_machine_takes_over_a_lost_one_by_joining_under_its_name_and_address() {
     let clusters = Clusters::up().await;

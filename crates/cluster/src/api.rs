@@ -95,7 +95,8 @@ pub trait Machines: Send + Sync + 'static {
     ) -> io::Result<Box<dyn Machine>>;
 }
 
-/// Where nodes are, and where groups should be. Safety never depends on it being fresh.
+/// Where nodes are, and where groups should be. A recovery that its group's own members cannot vouch for relies
+/// on it too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directory {
     pub version: u64,
@@ -105,6 +106,10 @@ pub struct Directory {
     pub groups: BTreeMap<GroupId, Vec<NodeId>>,
     /// Groups whose replicas are deleted.
     pub retired: BTreeSet<GroupId>,
+    /// Groups whose voters are known to be the wanted ones.
+    pub settled: BTreeSet<GroupId>,
+    /// The group that the directory is read from, and whose recovery therefore cannot wait for a fresh one.
+    pub source: Option<GroupId>,
 }
 
 impl Directory {

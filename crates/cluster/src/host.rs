@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Release;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -74,9 +75,11 @@ impl Host {
         tokio::spawn(found).await?
     }
 
-    /// Ignores a version older than the one that this node has.
+    /// Takes a directory that was read from its source since this host started. After a power cut, other groups
+    /// wait for the first one. A version older than the one that this node has is ignored.
     pub fn set_directory(&self, directory: Directory) {
         self.node.set_directory(directory);
+        self.node.directory_is_fresh.store(true, Release);
     }
 
     pub fn directory(&self) -> Arc<Directory> {
@@ -116,6 +119,13 @@ impl Host {
 
     pub fn replicas(&self) -> Vec<ReplicaStatus> {
         self.node.groups().into_iter().map(|group| self.node.status(group)).collect()
+    }
+
+    /// Whether this node's replica is a sole voter that started without its mark. It never resumes by itself. If
+    /// the group has in fact grown, its leader rebuilds the replica. If not, only
+    /// [`force_sole_voter`](crate::force_sole_voter) revives it.
+    pub fn is_stranded(&self, group: GroupId) -> bool {
+        self.node.is_stranded(group)
     }
 
     /// A node's wall clock.

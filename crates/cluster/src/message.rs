@@ -43,8 +43,6 @@ pub enum Request {
 pub struct Forward {
     pub group: GroupId,
     pub timeout: Duration,
-    /// The newest membership in the sender's own replica, if it has one.
-    pub membership: Option<LogId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,6 +108,8 @@ pub struct Standing {
     pub membership: StoredMembership,
     /// Whether it votes or leads. A mere learner's log proves nothing about what was committed.
     pub counts: bool,
+    /// Whether its own disk may be an old copy.
+    pub recovering: bool,
     pub roster: Roster,
 }
 
@@ -118,7 +118,6 @@ pub struct Standing {
 pub struct Roster {
     pub at: Option<LogId>,
     pub members: Vec<ReplicaId>,
-    pub voters: usize,
 }
 
 /// An append without its entries' heads and bodies, which travel as blobs.

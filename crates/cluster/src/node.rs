@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::{fs, io};
 
 use parking_lot::{Mutex, RwLock};
@@ -29,6 +30,8 @@ pub struct Node {
     pub new_term: Arc<Notify>,
     pub directory_changed: Notify,
     pub directory_wanted: Notify,
+    /// Whether the directory is at least as new as this process. The one on disk may be part of an old copy.
+    pub directory_is_fresh: AtomicBool,
     pub saving_directory: Arc<tokio::sync::Mutex<()>>,
     pub stop: CancellationToken,
     directory: RwLock<Arc<Directory>>,
@@ -51,6 +54,8 @@ enum State {
     Closed,
     /// It answers "empty". Its files stay until a leader orders it rebuilt, as they may be the last copy.
     Damaged,
+    /// The same, but its files are whole: it is a sole voter without a mark.
+    Stranded,
 }
 
 impl Node {
@@ -68,6 +73,7 @@ impl Node {
             new_term: Arc::default(),
             directory_changed: Notify::new(),
             directory_wanted: Notify::new(),
+            directory_is_fresh: AtomicBool::new(false),
             saving_directory: Arc::default(),
             stop,
             directory: RwLock::default(),
@@ -105,7 +111,7 @@ impl Node {
         match self.state(group) {
             Some(State::Open(replica)) => Ok(replica),
             Some(State::Closed) => Err(Refusal::Unavailable),
-            Some(State::Damaged) | None => Err(Refusal::Empty),
+            Some(State::Damaged | State::Stranded) | None => Err(Refusal::Empty),
         }
     }
 
@@ -135,6 +141,10 @@ impl Node {
         let closed =
             ReplicaStatus { group, leader: None, voters, term: 0, applied: 0, log_bytes: 0, recovering };
         self.replica(group).map_or(closed, |replica| replica.status())
+    }
+
+    pub fn is_stranded(&self, group: GroupId) -> bool {
+        matches!(self.state(group), Some(State::Stranded))
     }
 
     fn state(&self, group: GroupId) -> Option<State> {
@@ -203,8 +213,11 @@ impl Node {
                     () = self.wait_for_disk() => {}
                     () = self.wait_until_replaced(group) => return true,
                 },
-                Some(Exit::Fault(Fault::Damage)) => {
-                    self.set_state(group, State::Damaged);
+                Some(Exit::Fault(fault @ (Fault::Damage | Fault::Stranded))) => {
+                    self.set_state(
+                        group,
+                        if fault == Fault::Damage { State::Damaged } else { State::Stranded },
+                    );
                     return stop.run_until_cancelled(self.wait_until_replaced(group)).await.is_some();
                 }
             }
@@ -242,7 +255,7 @@ impl Node {
     pub async fn enlist(self: &Arc<Self>, group: GroupId, roster: Roster) -> Result<ReplicaId, Refusal> {
         let _lifecycle = self.lifecycle.lock().await;
         let may_replace = match self.state(group) {
-            None | Some(State::Damaged) => true,
+            None | Some(State::Damaged | State::Stranded) => true,
             Some(State::Open(replica)) => replica.is_removed_by(&roster),
             Some(State::Closed) => false,
         };

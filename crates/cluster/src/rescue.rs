@@ -13,7 +13,7 @@ use crate::raft::{LogEntry, Membership, ReplicaId, Vote, log_id, term_of};
 use crate::{Config, GroupId, NodeId};
 
 /// Far more elections than the lost members can have held unseen, so that the forced log outranks theirs.
-pub const TERM_LEAP: u64 = 1 << 20;
+const TERM_LEAP: u64 = 1 << 20;
 
 /// What a forced replica was left with. Anything that the group committed after this entry is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +36,7 @@ pub fn stored_groups(config: &Config) -> io::Result<Vec<GroupId>> {
 }
 
 /// Makes a stopped node's replica the only voter of `group`, under a new identity. When the node starts, the
-/// group grows again toward the directory.
+/// group grows again toward the directory. Until then the replica depends on its mark, as any sole voter does.
 ///
 /// This is for a group that has lost its majority for good, and it is not safe: committed entries that this
 /// replica lacks are lost, and uncommitted ones that it holds are committed. If a majority of the old members

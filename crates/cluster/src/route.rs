@@ -86,8 +86,7 @@ async fn attempt(
         .map_err(|_| Refusal::NotSent)??;
     // The other node gives up a little sooner, so that a definite refusal arrives in time.
     let timeout = deadline.saturating_duration_since(Instant::now()).mul_f64(0.9);
-    let membership = node.replica(group).ok().and_then(|replica| *replica.log.standing().1.log_id());
-    let forward = Forward { group, timeout, membership };
+    let forward = Forward { group, timeout };
     let request = match errand {
         Errand::Propose(Entry { head, body }) => {
             Packet::new(&Request::Propose(forward), vec![head.clone(), body.clone()])

@@ -7,11 +7,9 @@ use bytes::Bytes;
 use tokio::time::Instant;
 
 use crate::Entry;
-use crate::message::{Claim, Forward, Refusal, Request, blob, reply};
+use crate::message::{Claim, Refusal, Request, blob, reply};
 use crate::net::Packet;
 use crate::node::Node;
-use crate::raft::is_alone;
-use crate::replica::Replica;
 
 pub async fn answer(node: Arc<Node>, request: Packet) -> Packet {
     dispatch(&node, request).await.unwrap_or_else(|refusal| reply::<()>(Err(refusal)))
@@ -36,22 +34,11 @@ async fn dispatch(node: &Arc<Node>, Packet { message, blobs }: Packet) -> Result
         Request::Propose(forward) => {
             let mut blobs = blobs.into_iter();
             let entry = Entry { head: blob(&mut blobs)?, body: blob(&mut blobs)? };
-            recipient(node, &forward)?.propose(entry, Instant::now() + forward.timeout).await.map(with_blob)
+            node.replica(forward.group)?.propose(entry, Instant::now() + forward.timeout).await.map(with_blob)
         }
         Request::Read(forward) => {
             let query = blob(&mut blobs.into_iter())?;
-            recipient(node, &forward)?.read(query, Instant::now() + forward.timeout).await.map(with_blob)
+            node.replica(forward.group)?.read(query, Instant::now() + forward.timeout).await.map(with_blob)
         }
-    }
-}
-
-/// A sole voter who is behind the sender's membership is the founder's old copy, and must not answer for the group.
-fn recipient(node: &Node, forward: &Forward) -> Result<Arc<Replica>, Refusal> {
-    let replica = node.replica(forward.group)?;
-    let own = replica.log.standing().1;
-    if is_alone(&own, replica.id) && *own.log_id() < forward.membership {
-        Err(Refusal::Unavailable)
-    } else {
-        Ok(replica)
     }
 }

@@ -195,7 +195,14 @@ pub enum Fault {
     Damage,
     /// An operation failed. It is opened again once the disk works.
     Failure,
+    /// See [`Stranded`].
+    Stranded,
 }
+
+/// A sole voter may be an old copy of a founder whose group has since grown, and has nobody to ask.
+#[derive(Debug, thiserror::Error)]
+#[error("it is its group's only voter, and no mark vouches for its disk")]
+pub struct Stranded;
 
 /// Where the parts of one replica report the first error that stops it.
 #[derive(Clone)]
@@ -210,19 +217,22 @@ impl Alarm {
         Self { group, disk, fault: watch::Sender::new(None) }
     }
 
-    pub fn raise(&self, error: &io::Error) -> Fault {
-        let fault = if files::is_damage(error) { Fault::Damage } else { Fault::Failure };
+    pub fn raise(&self, error: &io::Error) {
+        let fault = match error.get_ref() {
+            Some(cause) if cause.is::<Stranded>() => Fault::Stranded,
+            _ if files::is_damage(error) => Fault::Damage,
+            _ => Fault::Failure,
+        };
         if self.fault.send_if_modified(|first| first.is_none() && first.replace(fault).is_none()) {
             tracing::error!(group = %self.group, %error, ?fault, "a replica stops");
             if fault == Fault::Failure {
                 self.disk.fail(error);
             }
         }
-        fault
     }
 
     pub fn check<T>(&self, result: io::Result<T>) -> io::Result<T> {
-        result.inspect_err(|error| _ = self.raise(error))
+        result.inspect_err(|error| self.raise(error))
     }
 
     /// Ignores the errors that closing a replica causes, and returns the fault that came before.

@@ -72,6 +72,8 @@ impl Store {
     pub fn open(disk: Arc<Disk>, group: GroupId) -> io::Result<(Self, Continuity)> {
         let dir = disk.group_dir(group);
         let meta: Meta = files::read(&disk.cipher, &dir.join("meta"))?;
+        // A process that was killed may have renamed what it never synced.
+        [&dir, &dir.join("checkpoints")].into_iter().try_for_each(|dir| files::sync_dir(dir))?;
         let segments = Segments::open(dir.join("log"), Codec { cipher: &disk.cipher, salt: meta.salt })?;
         if segments.first_index() > meta.purged.next_index() {
             return Err(files::at(&dir, damage("the oldest log segment is missing")));

@@ -3,18 +3,25 @@
 //! It needs two complete rounds in a row, and both count. Whatever an earlier life acknowledged, it told a leader.
 //! If that leader still leads when it answers the first round, its position covers the acknowledgement. If not, it
 //! has made its last commit, and the second round reaches the rest of that commit's quorum.
+//!
+//! A majority of the voters acknowledged whatever membership came after theirs, so one of them would tell of it,
+//! unless that one is now empty or an old copy itself. So if a voter is empty or recovering, the membership is *in
+//! doubt*: the rest may be replicas that were removed long ago. Then the directory must have the group settled on
+//! these very voters, or else every node in it must answer.
+//!
 //! `tests/recovery_model` checks these rules against Raft.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::NodeId;
 use crate::message::Standing;
-use crate::raft::{LogId, ReplicaId, is_alone, is_quorum, members};
+use crate::raft::{LogId, ReplicaId, is_quorum, members};
+use crate::{Directory, GroupId, NodeId};
 
 /// Each answering node's standing, or `None` for "empty".
 pub type Round = BTreeMap<NodeId, Option<Standing>>;
 
 pub struct Inquiry {
+    group: GroupId,
     me: ReplicaId,
     /// The furthest log heard of. Its membership says who must answer.
     best: Standing,
@@ -35,26 +42,33 @@ pub struct Learnt {
 }
 
 impl Inquiry {
-    pub fn new(own: Standing) -> Self {
-        Self { me: own.id, best: own, previous: Round::new() }
+    pub fn new(group: GroupId, own: Standing) -> Self {
+        Self { group, me: own.id, best: own, previous: Round::new() }
     }
 
-    /// The nodes that must answer the next round: those of voters and of learners, who may still lead.
-    pub fn members(&self) -> impl Iterator<Item = NodeId> {
-        members(self.best.membership.membership()).map(|id| id.node)
+    /// The nodes that the next round should ask.
+    pub fn to_ask(&self, directory: Option<&Directory>) -> BTreeSet<NodeId> {
+        let is_all_that_lacks = self.is_complete(&self.previous) && self.is_in_doubt(&self.previous);
+        let witnesses = directory.filter(|_| is_all_that_lacks).map(|directory| self.witnesses(directory));
+        self.members().chain(witnesses.into_iter().flatten()).collect()
     }
 
-    /// Takes a round that was sent after the previous one ended. `hinted` nodes may hold the group too.
-    pub fn take(&mut self, round: Round, hinted: &BTreeSet<NodeId>) -> Verdict {
+    /// Takes a round that was sent after the previous one ended. `directory` is `None` until one can be relied on.
+    pub fn take(&mut self, round: Round, directory: Option<&Directory>) -> Verdict {
         let informed = round.values().flatten().filter(|answer| answer.membership.log_id().is_some());
         if let Some(further) =
             informed.filter(|answer| answer.last > self.best.last).max_by_key(|answer| answer.last)
         {
             self.best = further.clone();
         }
-        let verdict = if !self.is_complete(&round, hinted) {
+        let is_in_doubt = self.is_in_doubt(&round) || self.is_in_doubt(&self.previous);
+        let suffices = |round: &Round| {
+            let bears_out = |directory| self.have_answered(round, self.witnesses(directory));
+            self.is_complete(round) && (!is_in_doubt || directory.is_some_and(bears_out))
+        };
+        let verdict = if !suffices(&round) {
             Verdict::Incomplete
-        } else if !self.is_complete(&self.previous, hinted) {
+        } else if !suffices(&self.previous) {
             Verdict::AskAgain
         } else {
             let answers = self.previous.values().chain(round.values()).flatten();
@@ -67,14 +81,37 @@ impl Inquiry {
         verdict
     }
 
+    /// The nodes of voters and of learners, who may still lead.
+    fn members(&self) -> impl Iterator<Item = NodeId> {
+        members(self.best.membership.membership()).map(|id| id.node)
+    }
+
     /// Every other member has answered, and those that are not empty make a quorum with the asker.
-    fn is_complete(&self, round: &Round, hinted: &BTreeSet<NodeId>) -> bool {
-        // A sole voter has nobody to vouch for it but the hinted nodes.
-        let witnesses = hinted.iter().copied().filter(|_| is_alone(&self.best.membership, self.me));
+    fn is_complete(&self, round: &Round) -> bool {
         let is_there =
             |id: &ReplicaId| *id == self.me || round.values().flatten().any(|answer| answer.id == *id);
-        self.members().chain(witnesses).all(|node| node == self.me.node || round.contains_key(&node))
-            && is_quorum(self.best.membership.membership(), is_there)
+        self.have_answered(round, self.members()) && is_quorum(self.best.membership.membership(), is_there)
+    }
+
+    fn have_answered(&self, round: &Round, mut nodes: impl Iterator<Item = NodeId>) -> bool {
+        nodes.all(|node| node == self.me.node || round.contains_key(&node))
+    }
+
+    fn is_in_doubt(&self, round: &Round) -> bool {
+        let may_have_forgotten = |id: ReplicaId| match round.get(&id.node) {
+            Some(Some(answer)) => answer.id != id || answer.recovering,
+            Some(None) => true,
+            None => id.node == self.me.node && id != self.me,
+        };
+        self.best.membership.voter_ids().any(may_have_forgotten)
+    }
+
+    /// The nodes that must answer too while the membership is in doubt.
+    fn witnesses<'a>(&self, directory: &'a Directory) -> impl Iterator<Item = NodeId> + use<'a> {
+        let votes = |node: &NodeId| self.best.membership.voter_ids().any(|id| id.node == *node);
+        let agrees =
+            directory.settled.contains(&self.group) && directory.wanted(self.group).iter().all(votes);
+        directory.nodes.keys().copied().filter(move |_| !agrees)
     }
 }
 
@@ -97,7 +134,8 @@ mod tests {
             last: Some(log_id(1, last)),
             membership: StoredMembership::new(Some(log_id(1, 0)), membership),
             counts: voters.contains(&node),
-            roster: Roster { at: None, members: Vec::new(), voters: 0 },
+            recovering: false,
+            roster: Roster { at: None, members: Vec::new() },
         }
     }
 
@@ -105,10 +143,25 @@ mod tests {
         standing(node, last, &[1, 2, 3], &[])
     }
 
-    fn take(inquiry: &mut Inquiry, answers: &[Standing], empty: &[u32]) -> Verdict {
+    const GROUP: GroupId = GroupId(1);
+
+    /// Five nodes.
+    fn directory(wanted: [u32; 3], is_settled: bool) -> Directory {
+        Directory {
+            nodes: (1..=5).map(|node| (NodeId(node), String::new())).collect(),
+            groups: [(GROUP, wanted.map(NodeId).into())].into(),
+            settled: is_settled.then_some(GROUP).into_iter().collect(),
+            ..Directory::default()
+        }
+    }
+
+    fn round(answers: &[Standing], empty: &[u32]) -> Round {
         let answers = answers.iter().map(|answer| (answer.id.node, Some(answer.clone())));
-        inquiry
-            .take(answers.chain(empty.iter().map(|&node| (NodeId(node), None))).collect(), &BTreeSet::new())
+        answers.chain(empty.iter().map(|&node| (NodeId(node), None))).collect()
+    }
+
+    fn take(inquiry: &mut Inquiry, answers: &[Standing], empty: &[u32]) -> Verdict {
+        inquiry.take(round(answers, empty), Some(&directory([1, 2, 3], true)))
     }
 
     fn learnt(term: u64, index: u64) -> Verdict {
@@ -118,7 +171,7 @@ mod tests {
     #[test]
     fn two_complete_rounds_in_a_row_are_needed_and_both_count() {
         for (first, second) in [(9, 5), (5, 9)] {
-            let mut inquiry = Inquiry::new(voter(1, 1));
+            let mut inquiry = Inquiry::new(GROUP, voter(1, 1));
             assert_eq!(take(&mut inquiry, &[voter(2, 5)], &[]), Verdict::Incomplete);
             assert_eq!(take(&mut inquiry, &[voter(2, first), voter(3, 5)], &[]), Verdict::AskAgain);
             assert_eq!(take(&mut inquiry, &[voter(2, second), voter(3, 5)], &[]), learnt(9, 9));
@@ -127,7 +180,7 @@ mod tests {
 
     #[test]
     fn empty_is_an_answer_but_no_part_of_a_quorum() {
-        let mut inquiry = Inquiry::new(voter(1, 1));
+        let mut inquiry = Inquiry::new(GROUP, voter(1, 1));
         let reborn = Standing { id: ReplicaId { nonce: 2, ..id(2) }, ..voter(2, 1) };
         assert_eq!(take(&mut inquiry, &[reborn], &[3]), Verdict::Incomplete);
         assert_eq!(take(&mut inquiry, &[voter(2, 5)], &[3]), Verdict::AskAgain);
@@ -136,7 +189,7 @@ mod tests {
 
     #[test]
     fn the_furthest_logs_learners_must_answer_but_their_positions_do_not_count() {
-        let mut inquiry = Inquiry::new(voter(1, 1));
+        let mut inquiry = Inquiry::new(GROUP, voter(1, 1));
         let answers = [voter(2, 4), standing(3, 5, &[1, 2, 3], &[4]), standing(4, 8, &[1, 2, 3], &[4])];
         assert_eq!(take(&mut inquiry, &answers[..2], &[]), Verdict::Incomplete);
         assert!(inquiry.members().any(|node| node == NodeId(4)));
@@ -145,10 +198,25 @@ mod tests {
     }
 
     #[test]
-    fn a_sole_voter_waits_for_every_hinted_node() {
-        let mut inquiry = Inquiry::new(standing(1, 1, &[1], &[]));
-        let hinted = BTreeSet::from([NodeId(1), NodeId(2)]);
-        assert_eq!(inquiry.take(Round::new(), &hinted), Verdict::Incomplete);
-        assert_eq!(inquiry.take([(NodeId(2), None)].into(), &hinted), Verdict::AskAgain);
+    fn voters_that_are_all_there_and_recovered_need_no_directory() {
+        let mut inquiry = Inquiry::new(GROUP, voter(1, 1));
+        let mut take = || inquiry.take(round(&[voter(2, 5), voter(3, 5)], &[]), None);
+        assert_eq!([take(), take()], [Verdict::AskAgain, learnt(5, 5)]);
+    }
+
+    #[test]
+    fn beside_an_empty_or_recovering_voter_the_directory_must_agree_or_every_node_answer() {
+        let recovering = Standing { recovering: true, ..voter(3, 5) };
+        for doubtful in [round(&[voter(2, 5)], &[3]), round(&[voter(2, 5), recovering], &[])] {
+            for directory in [directory([1, 4, 5], true), directory([1, 2, 3], false)] {
+                let mut inquiry = Inquiry::new(GROUP, voter(1, 1));
+                let everyone: Round = doubtful.clone().into_iter().chain(round(&[], &[4, 5])).collect();
+                assert_eq!(inquiry.take(everyone.clone(), None), Verdict::Incomplete);
+                assert_eq!(inquiry.take(doubtful.clone(), Some(&directory)), Verdict::Incomplete);
+                assert_eq!(inquiry.to_ask(Some(&directory)).len(), 5);
+                assert_eq!(inquiry.take(everyone.clone(), Some(&directory)), Verdict::AskAgain);
+                assert_eq!(inquiry.take(everyone, Some(&directory)), learnt(5, 5));
+            }
+        }
     }
 }

@@ -12,7 +12,6 @@ use openraft::{LogIdOptionExt, ServerState};
 
 use super::Replica;
 use crate::NodeId;
-use crate::disk::files::damage;
 use crate::message::{Claim, Echo, Refusal};
 use crate::node::Node;
 use crate::raft::{LogId, Raft, ReplicaId, Vote, is_alone, is_quorum, members, term_of};
@@ -143,13 +142,6 @@ impl Replica {
         let leader = vote.leader_id.voted_for.node;
         let (raft, term) = (self.running(leader)?, self.term());
         let mut liveness = self.liveness.lock();
-        if liveness.reign.is_some() && is_alone(&self.log.standing().1, self.id) {
-            self.applier
-                .setting
-                .alarm
-                .raise(&damage("it is the founder's old copy, and the group has since grown"));
-            return Err(Refusal::Unavailable);
-        }
         if vote.leader_id.term >= term {
             liveness.leader = Some(leader);
             (liveness.silent_ticks, liveness.wait_until, liveness.heard_term) = (0, 0, vote.leader_id.term);

@@ -2,7 +2,8 @@
 //!
 //! 1. A wanted node with no member gets a new, empty learner.
 //! 2. A learner that has caught up is promoted, in place of one unwanted voter if the group is full. So a group
-//!    has at most four voters, counting both halves of a joint membership.
+//!    has at most four voters, counting both halves of a joint membership. It never shrinks: a directory that
+//!    wants fewer is from before the group grew.
 //! 3. The demoted voter stays as a learner, since it may not know of its demotion, and recoveries must ask it.
 //! 4. The same membership is committed once more. Once *every* voter holds that entry, unwanted learners are
 //!    dropped, and may delete their data. Any sooner, a lagging voter and one restored from an old copy could
@@ -120,13 +121,9 @@ impl Leader<'_> {
         let is_alive = |id: ReplicaId| view.follower(id).is_none_or(|follower| follower.alive);
         let unwanted = || view.voters.iter().copied().filter(|id| !view.is_wanted(*id));
         let least_useful = unwanted().min_by_key(|id| (is_alive(*id), *id == self.replica.id))?;
-        if voters.len() > view.wanted.len() {
-            voters.remove(&least_useful);
-        } else {
-            let learner = learners().find(has_caught_up)?;
-            voters.remove(&unwanted().find(|id| id.node == learner.node).unwrap_or(least_useful));
-            voters.insert(learner);
-        }
+        let learner = learners().find(has_caught_up)?;
+        voters.remove(&unwanted().find(|id| id.node == learner.node).unwrap_or(least_useful));
+        voters.insert(learner);
         is_majority(&voters, |id| is_alive(*id)).then_some(voters)
     }
 
@@ -155,8 +152,10 @@ impl Leader<'_> {
         if spare.is_empty() || !view.voters.contains(&self.replica.id) {
             return;
         }
-        let holds_it =
-            |id: &ReplicaId| view.follower(*id).is_none_or(|one| !one.empty && one.matched >= self.repeated);
+        let holds_it = |id: &ReplicaId| match view.follower(*id) {
+            Some(follower) => !follower.empty && follower.matched >= self.repeated,
+            None => self.replica.log.position().synced >= self.repeated,
+        };
         if self.repeated != *view.stored.log_id() {
             self.repeated =
                 self.change(&view.stored, ChangeMembers::ReplaceAllVoters(view.voters.clone())).await;

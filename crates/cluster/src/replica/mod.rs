@@ -26,12 +26,11 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::checkpoint::Checkpoint;
 use crate::disk::files::damage;
-use crate::disk::{Alarm, Fault};
+use crate::disk::{Alarm, Fault, Stranded};
 use crate::log::{Continuity, Log, RaftLog, Store};
 use crate::message::{self, Request, Roster, Standing};
 use crate::node::Node;
-use crate::raft::{self, Raft, ReplicaId, Types, Vote, is_alone, is_voter, members, term_of};
-use crate::rescue::TERM_LEAP;
+use crate::raft::{self, Raft, ReplicaId, Types, Vote, is_alone, is_voter, members};
 use crate::{GroupId, NodeId, ReplicaStatus, Timing};
 
 /// Proposals that a leader has taken and not yet answered. Past this, new ones wait.
@@ -97,9 +96,7 @@ impl Replica {
             _ if stored.effective().log_id().is_none() => {
                 return Err(damage("it holds nothing, and has no mark"));
             }
-            Continuity::Broken if is_alone(stored.effective(), id) => {
-                return Err(damage("it is a sole voter, and has lost entries that it had synced"));
-            }
+            _ if is_alone(stored.effective(), id) => return Err(io::Error::other(Stranded)),
             _ => log.write(Store::remove_mark).await.map(|()| Phase::Inquiring)?,
         };
         Ok(Arc::new(Self {
@@ -193,11 +190,8 @@ impl Replica {
     /// added it, so an old roster can condemn a learner at worst.
     pub fn is_removed_by(&self, roster: &Roster) -> bool {
         let own = self.log.standing().1;
-        let Some(at) = roster.at.filter(|at| Some(*at) >= *own.log_id()) else { return false };
-        // A lone voter outranks a grown group only by the operator's order. Otherwise it is the founder's old copy.
-        let is_forced = term_of(&at) >= self.term() + TERM_LEAP / 2;
-        let is_credible = roster.voters > 1 || own.voter_ids().count() <= 1 || is_forced;
-        is_credible && !roster.members.contains(&self.id) && self.leader().is_none()
+        let is_newer = roster.at.is_some() && roster.at >= *own.log_id();
+        is_newer && !roster.members.contains(&self.id) && self.leader().is_none()
     }
 
     /// Hands over the lead, if this replica has it and another can take it.
@@ -240,14 +234,12 @@ impl Replica {
     fn roster(&self) -> Roster {
         let progress = self.applier.progress.lock();
         let membership = progress.membership.membership();
-        Roster {
-            at: progress.applied,
-            members: members(membership).collect(),
-            voters: membership.voter_ids().count(),
-        }
+        Roster { at: progress.applied, members: members(membership).collect() }
     }
 
     fn standing(&self) -> Standing {
+        // Read first, so that a replica that says it has recovered also gives the position that it recovered to.
+        let recovering = self.is_recovering();
         let (position, membership) = self.log.standing();
         let leads = |vote: Vote| vote.committed && vote.leader_id.voted_for == self.id;
         let has_led = position.vote != self.vote_at_start && position.vote.is_some_and(leads);
@@ -256,6 +248,7 @@ impl Replica {
             term: position.vote.map_or(0, |vote| vote.leader_id.term),
             last: position.last,
             counts: has_led || is_voter(membership.membership(), self.id),
+            recovering,
             membership,
             roster: self.roster(),
         }

@@ -4,24 +4,23 @@
 //! their term and log position, in two rounds. It adopts that term and never votes in it. Until its own synced log
 //! reaches that position it acknowledges entries, but backs no candidate who is behind it, and never stands.
 
-use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Acquire;
 
 use futures::future::join_all;
 use openraft::Vote;
 
 use super::Replica;
 use super::inquiry::{Inquiry, Learnt, Round, Verdict};
-use crate::NodeId;
 use crate::log::Store;
 use crate::message::{self, Refusal, Request, Standing};
 use crate::node::Node;
-use crate::raft::{LogId, ReplicaId, is_alone};
+use crate::raft::{LogId, ReplicaId};
+use crate::{Directory, GroupId, NodeId};
 
 /// A replica that is catching up asks afresh when it has heard no leader for this long.
 const LEADERLESS_TICKS: u32 = 15;
-/// A sole voter listens this long for a leader who shows that the group has since grown.
-const LISTEN_TICKS: u32 = 30;
 
 pub enum Phase {
     Inquiring,
@@ -33,9 +32,6 @@ pub enum Phase {
 pub async fn begin(node: &Node, replica: &Replica) -> io::Result<()> {
     tracing::info!(group = %replica.group, "no mark vouches for this disk: asking the other members");
     node.seek_directory();
-    if is_alone(&replica.log.standing().1, replica.id) {
-        tokio::time::sleep(LISTEN_TICKS * replica.timing.tick).await;
-    }
     let learnt = inquire(node, replica).await;
     if learnt.term > replica.term() {
         replica.log.save_vote(Vote::new(learnt.term, ReplicaId::NOBODY)).await?;
@@ -82,12 +78,15 @@ async fn inquire_when_leaderless(node: &Node, replica: &Replica, mut ask_at: u32
 }
 
 async fn inquire(node: &Node, replica: &Replica) -> Learnt {
-    let mut inquiry = Inquiry::new(replica.standing());
+    let (group, mut inquiry) = (replica.group, Inquiry::new(replica.group, replica.standing()));
     loop {
-        let mut hinted: BTreeSet<NodeId> = node.directory().wanted(replica.group).iter().copied().collect();
-        hinted.extend(&*replica.callers.lock());
-        let round = ask(node, replica, inquiry.members().chain(hinted.clone())).await;
-        match inquiry.take(round, &hinted) {
+        let mut asked = inquiry.to_ask(usable_directory(node, group).as_deref());
+        asked.extend(node.directory().wanted(group));
+        asked.extend(&*replica.callers.lock());
+        asked.remove(&node.id);
+        let answers = join_all(asked.into_iter().map(|other| ask(node, group, other))).await;
+        let round: Round = answers.into_iter().flatten().collect();
+        match inquiry.take(round, usable_directory(node, group).as_deref()) {
             Verdict::Learnt(learnt) => return learnt,
             Verdict::AskAgain => {}
             Verdict::Incomplete => {
@@ -98,17 +97,23 @@ async fn inquire(node: &Node, replica: &Replica) -> Learnt {
     }
 }
 
-async fn ask(node: &Node, replica: &Replica, nodes: impl Iterator<Item = NodeId>) -> Round {
-    let nodes: BTreeSet<NodeId> = nodes.filter(|other| *other != node.id).collect();
-    let request = &Request::Ask { group: replica.group, asker: node.id };
-    let answers = nodes.into_iter().map(|other| async move {
-        match message::call(&node.net, other, request).await {
-            Ok(standing) => Some((other, Some(standing))),
-            Err(Refusal::Empty) => Some((other, None)),
-            Err(_) => None,
-        }
-    });
-    join_all(answers).await.into_iter().flatten().collect()
+/// The directory's own source has to make do with the newest that its answerers hold.
+fn usable_directory(node: &Node, group: GroupId) -> Option<Arc<Directory>> {
+    let is_fresh = node.directory_is_fresh.load(Acquire);
+    Some(node.directory()).filter(|directory| is_fresh || directory.source == Some(group))
+}
+
+async fn ask(node: &Node, group: GroupId, other: NodeId) -> Option<(NodeId, Option<Standing>)> {
+    let standing = match message::call(&node.net, other, &Request::Ask { group, asker: node.id }).await {
+        Ok(standing) => Some(standing),
+        Err(Refusal::Empty) => None,
+        Err(_) => return None,
+    };
+    if node.directory().source == Some(group) {
+        // A node deletes its replica only under a directory that says where the group went.
+        node.set_directory(message::call(&node.net, other, &Request::Directory).await.ok()?);
+    }
+    Some((other, standing))
 }
 
 impl Replica {

@@ -186,18 +186,84 @@ fn the_founders_old_copy_does_not_lead_alone() {
 }
 
 #[test]
-fn the_founders_old_copy_that_did_lead_alone_yields_to_the_grown_group() {
+fn the_founders_old_copy_does_not_lead_alone_after_a_reboot_either() {
     let mut rig = rig_with_the_founders_old_copy();
     rig.clear_marks(1);
     rig.cut(&[(1, 2), (1, 3), (2, 3)]);
     rig.start(1);
-    rig.await_leader(1);
-    // It now tries to enlist the real voters, while they have no leader.
+    assert!(matches!(rig.try_propose(1, "forked", Vec::new(), 2 * A_WHILE), Err(Error::Refused(_))));
+    // It now hears from the real voters, while they have no leader.
     rig.cut(&[(2, 3)]);
     rig.publish();
     assert_no_quorum(&rig, 2);
+    assert_heals(&rig, "early grown");
+}
+
+#[test]
+fn a_directory_from_before_the_group_grew_does_not_shrink_it() {
+    let mut rig = Rig::grown(3, timing());
+    rig.place(&[1]);
+    std::thread::sleep(A_WHILE);
+    assert_eq!(rig.status(1).unwrap().voters.len(), 3);
+}
+
+/// The group has moved from 1, 2 and 3 to 3, 4 and 5. Node 1 never heard of it, and 2 has deleted its replica.
+/// Then 3 goes back to a copy from before, and all three are stopped and cut off from the group.
+fn rig_with_an_old_disk_beside_a_removed_replica(source: Option<GroupId>) -> Rig {
+    let mut rig = Rig::grown(5, timing());
+    (rig.directory.source, rig.directory.settled) = (source, [GROUP].into());
+    rig.publish();
+    rig.propose(1, "early");
+    rig.await_state(3, "early");
+    rig.stop(3);
+    rig.back_up(3);
+    rig.start(3);
+    rig.stop(1);
+    rig.place(&[3, 2, 4]);
+    rig.await_voters(&[2, 3, 4]);
+    rig.place(&[4, 5, 3]);
+    until("the second replaced replica is gone", || rig.status(2).is_none());
+    rig.propose(4, "moved");
+    (2..=3).for_each(|node| rig.stop(node));
+    rig.restore(3);
+    rig.cut(&[(1, 4), (1, 5), (2, 4), (2, 5), (3, 4), (3, 5)]);
+    rig
+}
+
+#[track_caller]
+fn assert_the_old_members_elect_nobody(mut rig: Rig) {
+    (1..=3).for_each(|node| rig.start(node));
+    assert!(matches!(rig.try_propose(3, "forked", Vec::new(), 2 * A_WHILE), Err(Error::Refused(_))));
     rig.cut(&[]);
-    (1..=3).for_each(|node| rig.await_state(node, "early grown"));
+    rig.await_state(3, "early moved");
+    rig.await_voters(&[3, 4, 5]);
+    until("the removed replica deletes itself", || rig.status(1).is_none());
+}
+
+#[test]
+fn an_old_disk_beside_a_removed_replica_hears_of_the_move_from_the_node_that_deleted_its_own() {
+    assert_the_old_members_elect_nobody(rig_with_an_old_disk_beside_a_removed_replica(Some(GROUP)));
+}
+
+#[test]
+fn an_old_disk_beside_a_removed_replica_and_an_empty_disk_waits_for_a_fresh_directory() {
+    let rig = rig_with_an_old_disk_beside_a_removed_replica(None);
+    fs::remove_dir_all(&rig.configs[&2].data_dir).unwrap();
+    assert_the_old_members_elect_nobody(rig);
+}
+
+#[test]
+fn after_a_power_cut_a_settled_group_needs_a_fresh_directory_and_no_other_node() {
+    let mut rig = Rig::grown(4, timing());
+    (rig.directory.source, rig.directory.settled) = (None, [GROUP].into());
+    rig.publish();
+    rig.propose(1, "kept");
+    (1..=4).for_each(|node| rig.stop(node));
+    (1..=3).for_each(|node| rig.clear_marks(node));
+    (1..=3).for_each(|node| rig.start(node));
+    assert_no_quorum(&rig, 2);
+    rig.publish();
+    assert_heals(&rig, "kept");
 }
 
 #[test]
@@ -254,13 +320,18 @@ fn a_replaced_voter_stays_a_learner_until_every_voter_knows() {
 }
 
 #[test]
-fn a_sole_voter_carries_on_after_a_reboot() {
+fn a_sole_voter_without_its_mark_carries_on_only_when_the_operator_says_so() {
     let mut rig = Rig::new(1, timing());
     rig.start(1);
     rig.on(1, |host| async move { host.found(GROUP).await }).unwrap();
     rig.propose(1, "kept");
     rig.stop(1);
     rig.clear_marks(1);
+    rig.start(1);
+    assert_no_quorum(&rig, 1);
+    assert!(rig.host(1).is_stranded(GROUP) && rig.host(1).healthy());
+    rig.stop(1);
+    cluster::force_sole_voter(&rig.configs[&1], GROUP).unwrap();
     rig.start(1);
     assert_eq!(rig.read(1), "kept");
 }

@@ -73,7 +73,8 @@ impl Rig {
             runtime: runtime(),
             configs: BTreeMap::new(),
             authority: Authority::new(),
-            directory: Directory::default(),
+            // Like control, the group has to heal with no fresh directory.
+            directory: Directory { source: Some(GROUP), ..Directory::default() },
             cuts: watch::Sender::default(),
             root: tempfile::tempdir().unwrap(),
         };

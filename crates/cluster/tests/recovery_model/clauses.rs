@@ -276,11 +276,59 @@ fn syncing_before_each_answer_loses_a_commit_that_a_demoted_leader_made() {
     search(Rules::CONTROL).exhaust().assert_unbroken("keeping the first round");
 }
 
+/// Control has yet to record either replacement.
+fn removed_replica_lingers_unrecorded(rules: Rules) -> Script {
+    Script::new(rules, 3).swap(0, 1, 2).swap(0, 2, 3).then(Delete(2))
+}
+
+/// Replica 2 is empty because its node has lost its disk, directory and all.
+fn removed_replica_lingers_beside_an_empty_disk(rules: Rules) -> Script {
+    Script::new(rules, 3).replace(0, 1, 2).replace(0, 2, 3).then(Wipe(2))
+}
+
+/// Replica 1 is not empty, but has gone back to a copy from before replica 2 was replaced.
+fn removed_replica_lingers_beside_an_old_copy(rules: Rules) -> Script {
+    Script::new(rules, 3).replace(0, 2, 1).replace(0, 1, 3).restore(1)
+}
+
+const LINGERING: [fn(Rules) -> Script; 4] = [
+    removed_replica_lingers,
+    removed_replica_lingers_unrecorded,
+    removed_replica_lingers_beside_an_empty_disk,
+    removed_replica_lingers_beside_an_old_copy,
+];
+
+fn restoring_beside(opening: fn(Rules) -> Script, rules: Rules, promises: &[Promise]) -> Search {
+    Search::new(opening(rules).restore(0), promises, ONE_ELECTION)
+}
+
 #[test]
-fn the_record_protects_other_groups_from_a_removed_replica() {
-    let script = removed_replica_lingers(Rules::DATA).restore(0);
-    // Eight steps lose a commit in the control group.
-    Search::new(script, Promise::ALL, ONE_ELECTION).exhaust_to(8).assert_unbroken("with the record");
+fn the_directory_protects_other_groups_from_a_removed_replica() {
+    for opening in LINGERING {
+        // Eight steps lose a commit with a directory as old as the disk.
+        restoring_beside(opening, Rules::DATA, Promise::ALL).exhaust_to(8).assert_unbroken("fresh");
+    }
+}
+
+#[test]
+fn control_is_protected_from_a_removed_replica_only_by_a_node_that_kept_its_directory() {
+    let search = |opening| restoring_beside(opening, Rules::CONTROL_UNAIDED, &[Promise::KeepsCommits]);
+    let (kept, lost) = LINGERING.split_at(2);
+    kept.iter().for_each(|&opening| search(opening).exhaust_to(8).assert_unbroken("kept"));
+    assert!(lost.iter().all(|&opening| search(opening).exhaust_to(8).broken.is_some()));
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn no_schedule_or_walk_gets_a_removed_replica_past_the_directory() {
+    for opening in LINGERING {
+        restoring_beside(opening, Rules::DATA, Promise::ALL).exhaust().assert_unbroken("fresh");
+        let search = Search::new(opening(Rules::DATA), Promise::ALL, Budget::AMPLE);
+        search.walk(1, 2_000_000).assert_unbroken("fresh, walks");
+    }
+    for &opening in &LINGERING[..2] {
+        restoring_beside(opening, Rules::CONTROL_UNAIDED, Promise::ALL).exhaust().assert_unbroken("kept");
+    }
 }
 
 #[test]

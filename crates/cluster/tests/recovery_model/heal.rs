@@ -47,6 +47,7 @@ impl World {
         if matches!(self[id].status, Status::Ready | Status::Empty) {
             return;
         }
+        self[id].directory = self.directory(rules);
         if self[id].status == Status::Asking || rules.has(Clause::AskAfresh) {
             self.take(rules, Step::AskAfresh(id));
         }
@@ -54,7 +55,8 @@ impl World {
             |peer: Id| self[peer].role != Role::Follower && self[peer].membership().members().has(id);
         let callers = Set::of(self.ids().filter(|&peer| contacts(peer)));
         while let Some(inquiry) = self[id].inquiry {
-            let unheard = inquiry.must_answer(rules, id).union(callers).minus(inquiry.answered(rules, id));
+            let asked = inquiry.must_answer(rules, id).union(callers).union(inquiry.directory.nodes);
+            let unheard = asked.without(id).minus(inquiry.answered(rules, id));
             let Some(to) = unheard.iter().next() else { return };
             self.take(rules, Step::Ask { from: id, to });
             if self[id].inquiry == Some(inquiry) {

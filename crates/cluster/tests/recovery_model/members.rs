@@ -1,7 +1,8 @@
 //! Growing a group and replacing its members (R15).
 //!
 //! A replacement is five membership entries: add a learner, joint, new voters with the old one as a learner,
-//! the same again, and drop the learner. Control then records it, and only then is the old replica deleted.
+//! the same again, and drop the learner. Control then records it. Under `Clause::HeedDirectory` the old replica
+//! may be deleted before that, as it is in the crate.
 
 use crate::log::{Id, Membership, Set};
 use crate::recovery::Mark;
@@ -24,7 +25,7 @@ pub enum Change {
 
 impl World {
     pub fn change_steps(&self, rules: Rules, id: Id, steps: &mut Vec<Step>) {
-        if self.retired.has(id) {
+        if self.retired.has(id) || rules.has(Clause::HeedDirectory) && self.dropped().has(id) {
             steps.push(Step::Delete(id));
         }
         let log = &self[id].disk.log;
@@ -102,10 +103,21 @@ impl World {
     pub fn record(&mut self) {
         let (len, membership) =
             self.committed.memberships().next().expect("a group begins with a membership");
-        let ever = self.committed.memberships().fold(Set::NONE, |ever, (_, each)| ever.union(each.members()));
         self.record = (self.committed.position_at(len), membership);
-        self.retired = ever.minus(membership.members());
+        self.retired = self.dropped();
         self.faulty = self.faulty.minus(self.retired);
+    }
+
+    fn dropped(&self) -> Set {
+        let ever = self.committed.memberships().fold(Set::NONE, |ever, (_, each)| ever.union(each.members()));
+        ever.minus(self.committed.membership().members())
+    }
+
+    pub fn delete(&mut self, rules: Rules, id: Id) {
+        self.erase(id);
+        if !rules.has(Clause::FreshDirectory) {
+            self[id].directory = self.directory(rules);
+        }
     }
 
     pub fn is_recorded(&self) -> bool {

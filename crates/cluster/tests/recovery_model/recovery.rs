@@ -26,18 +26,28 @@ impl Mark {
     }
 }
 
+/// What a node knows of control's placement. Each replica stands for a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Directory {
+    version: u8,
+    /// The recorded voters, unless a change has begun since.
+    settled: Option<Set>,
+    pub nodes: Set,
+}
+
 /// One attempt to learn where the group stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Inquiry {
     first_round: Set,
     second_round: Set,
     empty: Set,
-    /// Those who answered while recovering. Kept only without `Clause::AskEveryone`.
+    /// Those who answered while recovering. Kept only where the rules look at it.
     recovering: Set,
     term: u8,
     learnt: Position,
     /// The furthest log heard of, and the membership in force at its end.
     furthest: (Position, Membership),
+    pub directory: Directory,
 }
 
 impl Inquiry {
@@ -55,6 +65,14 @@ impl Inquiry {
         membership.members() != Set::NONE
             && answered.covers(self.must_answer(rules, asker))
             && (membership.is_quorum(present.with(asker)) || !rules.has(Clause::QuorumPresent))
+            && (self.is_borne_out(answered.with(asker)) || !rules.has(Clause::HeedDirectory))
+    }
+
+    fn is_borne_out(&self, answered: Set) -> bool {
+        let voters = self.furthest.1.voters();
+        voters.minus(self.empty).minus(self.recovering) == voters
+            || self.directory.settled.is_some_and(|settled| voters.covers(settled))
+            || answered.covers(self.directory.nodes)
     }
 
     fn is_complete(&self, rules: Rules, asker: Id) -> bool {
@@ -79,10 +97,15 @@ impl Inquiry {
 
     fn hear(&mut self, rules: Rules, id: Id, peer: &Replica) {
         if peer.status == Status::Empty {
+            if !rules.has(Clause::FreshDirectory) && peer.directory.version > self.directory.version {
+                self.directory = peer.directory;
+            }
             self.empty = self.empty.with(id);
             return;
         }
-        if peer.status != Status::Ready && !rules.has(Clause::AskEveryone) {
+        if peer.status != Status::Ready
+            && (rules.has(Clause::HeedDirectory) || !rules.has(Clause::AskEveryone))
+        {
             self.recovering = self.recovering.with(id);
         }
         let disk = &peer.disk;
@@ -127,16 +150,34 @@ impl World {
         } else {
             replica.status = Status::Asking;
             replica.mark = None;
+            if rules.has(Clause::FreshDirectory) {
+                self[id].directory = self.directory(rules);
+            } else if rules.has(Clause::HeedDirectory) {
+                let own = replica.membership();
+                replica.directory = Directory { version: 0, settled: Some(own.new), nodes: own.members() };
+            }
             self.begin_inquiry(rules, id);
+        }
+    }
+
+    /// Control orders a change before it begins, so the real directory says "settled" no longer than this does.
+    pub fn directory(&self, rules: Rules) -> Directory {
+        if !rules.has(Clause::HeedDirectory) {
+            return Directory::default();
+        }
+        let (position, recorded) = self.record;
+        let is_moving = self.committed.membership() != recorded;
+        Directory {
+            version: 2 * position.len + u8::from(is_moving),
+            settled: (!is_moving).then_some(recorded.new),
+            nodes: Set::of(self.ids()),
         }
     }
 
     pub fn begin_inquiry(&mut self, rules: Rules, id: Id) {
         let mut inquiry = self[id].old_answers.unwrap_or_default();
         inquiry.hear_of((self[id].disk.log.position(), self[id].membership()));
-        if rules.has(Clause::ReadRecord) {
-            inquiry.hear_of(self.record);
-        }
+        inquiry.directory = self[id].directory;
         self.advance(rules, id, inquiry);
     }
 
@@ -186,7 +227,7 @@ impl World {
             if let Status::CatchingUp { learnt } = replica.status {
                 if replica.disk.synced_position() >= learnt {
                     replica.status = Status::Ready;
-                    replica.inquiry = None;
+                    (replica.inquiry, replica.directory) = (None, Directory::default());
                 }
                 if replica.status == Status::Ready || !rules.has(Clause::NoMarkWhileRecovering) {
                     replica.mark = Some(Mark::of(&replica.disk));

@@ -44,9 +44,13 @@ pub enum Clause {
     RepeatBeforeDrop,
     /// Every voter has synced the membership before learners are dropped.
     AllSyncedBeforeDrop,
-    /// Recovery starts from the membership that control has recorded. Control itself has no such record.
-    ReadRecord,
-    /// An assumption, needed only without `ReadRecord`: once two voters have been replaced, no disk is
+    /// If a voter is empty or recovering, the directory must have the group settled on these voters, or else
+    /// every replica in it must answer.
+    HeedDirectory,
+    /// The directory was read since the replica started. Off, as for control itself: it is as old as the disk,
+    /// unless an answerer deleted its replica under a newer one.
+    FreshDirectory,
+    /// An assumption, needed only without `FreshDirectory`: once two voters have been replaced, no disk is
     /// restored while a removed replica still has its data.
     NoRestoreBesideRemoved,
 }
@@ -61,8 +65,10 @@ impl Rules {
     const ALL: Self = Self { off: 0 };
     /// For lanes and shards.
     pub const DATA: Self = Self::ALL.without(Clause::NoRestoreBesideRemoved);
-    /// For the control group.
-    pub const CONTROL: Self = Self::ALL.without(Clause::ReadRecord);
+    /// Less than the control group does: the rules that need no directory, under the assumption.
+    pub const CONTROL: Self = Self::ALL.without(Clause::HeedDirectory).without(Clause::FreshDirectory);
+    /// All that the control group does, with no assumption.
+    pub const CONTROL_UNAIDED: Self = Self::DATA.without(Clause::FreshDirectory);
     /// Syncing before each answer, and using only the second round. Sound only while members are fixed.
     pub const SYNC_FIRST: Self = Self::CONTROL.without(Clause::AnswerAtOnce).without(Clause::KeepFirstRound);
 

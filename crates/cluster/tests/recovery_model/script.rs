@@ -36,6 +36,11 @@ impl Script {
 
     /// A whole replacement of `old`, which hears nothing of it. The newcomer is the next identity.
     pub fn replace(self, leader: Id, old: Id, staying: Id) -> Self {
+        self.swap(leader, old, staying).then(Step::Record)
+    }
+
+    /// The same, short of control's record.
+    pub fn swap(self, leader: Id, old: Id, staying: Id) -> Self {
         let new = self.world.ids().end;
         [
             Change::AddLearner,
@@ -46,7 +51,6 @@ impl Script {
         ]
         .into_iter()
         .fold(self, |script, change| script.change(leader, change, &[staying, new]))
-        .then(Step::Record)
     }
 
     /// The founder grows its group to three voters.

@@ -9,7 +9,7 @@ use std::ops::{Index, IndexMut};
 
 use crate::log::{Choice, Disk, Entry, Id, Log, Membership, Position, Set, Vote};
 use crate::members::Change;
-use crate::recovery::{Inquiry, Mark};
+use crate::recovery::{Directory, Inquiry, Mark};
 use crate::rules::Rules;
 
 pub const MAX_REPLICAS: usize = 6;
@@ -21,6 +21,8 @@ pub struct Replica {
     pub status: Status,
     pub inquiry: Option<Inquiry>,
     pub mark: Option<Mark>,
+    /// The directory that it began to recover with, or was deleted under.
+    pub directory: Directory,
     /// The copy that a restore brings back.
     pub backup: Disk,
     /// What an earlier life learnt. Kept only without `Clause::FreshAnswers`.
@@ -175,7 +177,7 @@ impl World {
             Step::AskAfresh(id) => self.begin_inquiry(rules, id),
             Step::Change(id, change) => self.change(rules, id, change),
             Step::Record => self.record(),
-            Step::Delete(id) => self.erase(id),
+            Step::Delete(id) => self.delete(rules, id),
             Step::Backup(id) => self[id].backup = self[id].disk.durable(),
             Step::Restart { id, reboot, restore } => self.restart(rules, id, reboot, restore),
             Step::PowerCut => self.power_cut(rules),

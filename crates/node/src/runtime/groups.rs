@@ -9,9 +9,15 @@ use std::{
 use bytes::Bytes;
 use cluster::{Directory, Host};
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use state::{GroupId, NodeId, control::View};
+use state::{
+    GroupId, NodeId,
+    control::{Stage, View},
+};
 
 use crate::world::{Entry, GroupError, GroupReply, Groups};
+
+/// A group that has grown needs less than this to rebuild its founder's old copy.
+const REBUILT_WITHIN: Duration = Duration::from_secs(5);
 
 pub(super) struct Replicated(pub Host);
 
@@ -19,6 +25,7 @@ pub(super) struct Replicated(pub Host);
 pub fn directory(view: &View) -> Directory {
     let placement = &view.placement;
     let nodes_of = |group| placement.nodes(group).into_iter().map(|node| cluster::NodeId(node.0)).collect();
+    let settled = placement.groups.iter().filter(|(_, group)| group.stage == Stage::Settled);
     Directory {
         version: view.version,
         nodes: view
@@ -28,7 +35,25 @@ pub fn directory(view: &View) -> Directory {
             .collect(),
         groups: placement.groups.keys().map(|&group| (raft(group), nodes_of(group))).collect(),
         retired: placement.scrapped.iter().copied().map(raft).collect(),
+        settled: settled.map(|(&group, _)| raft(group)).collect(),
+        source: Some(raft(GroupId::CONTROL)),
     }
+}
+
+/// Resolves if this node is control's only voter and has lost its mark, which nothing in the cluster can repair.
+pub(super) async fn stranded_founder(host: &Host) -> anyhow::Error {
+    tokio::time::sleep(REBUILT_WITHIN).await;
+    if !host.is_stranded(raft(GroupId::CONTROL)) {
+        return std::future::pending().await;
+    }
+    anyhow::anyhow!(
+        "this node is control's only voter, and its mark is gone: the machine has rebooted, mark_dir is not the \
+         one that `init` or `recover` used, or data_dir is an old copy.\n\
+         If the cluster has never had three nodes, or not since `recover`, run\n  \
+         splitsum recover --config FILE --all --accept-risk\n\
+         or set the cluster up again. Otherwise do neither: start this node when the others can reach it, and \
+         they rebuild it"
+    )
 }
 
 fn raft(group: GroupId) -> cluster::GroupId {

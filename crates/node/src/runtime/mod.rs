@@ -84,17 +84,18 @@ async fn serve(config: Config) -> Result<()> {
         .with_context(cannot_listen(listen.metrics))?;
 
     tracing::info!(name = config.name, dap = %listen.dap, kernels, "serving");
-    tokio::select! {
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
-    }
+    let outcome = tokio::select! {
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+        error = groups::stranded_founder(&host) => Err(error),
+    };
     tracing::info!("stopping");
     if tokio::time::timeout(DRAIN, servers.drain()).await.is_err() {
         tracing::warn!("some requests did not finish in time");
     }
     node.stop();
     host.shutdown().await;
-    Ok(())
+    outcome
 }
 
 async fn probe(node: Arc<Node>, host: Host, request: Request<Incoming>) -> Response<Bytes> {
