@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use dap::{HpkeConfig, Role, Task, TaskId, Time};
 use state::{
-    Closed, GroupId, TaskKey,
+    Closed, GroupId, NodeId, TaskKey,
     control::{KeyState, ReadView, TaskSettings, View},
 };
 use tokio::{sync::Mutex, time::Instant};
@@ -30,6 +30,8 @@ const REFRESH_GAP: Duration = Duration::from_millis(100);
 pub struct Catalog {
     pub view: View,
     pub(crate) is_ready: bool,
+    /// The lanes that this node offers uploads to.
+    pub(crate) lanes: Vec<GroupId>,
     pub(crate) keys: Keyring,
     /// The body of `hpke_config`.
     pub(crate) configs: Bytes,
@@ -55,7 +57,7 @@ impl KnownTask {
 }
 
 impl Catalog {
-    fn new(view: View, last: Option<&Self>) -> Result<Self, Trouble> {
+    fn new(node: NodeId, view: View, last: Option<&Self>) -> Result<Self, Trouble> {
         let mut by_key = BTreeMap::new();
         for (&key, record) in &view.tasks {
             let settings = record.settings.clone();
@@ -84,6 +86,7 @@ impl Catalog {
         }
         Ok(Self {
             is_ready: view.placement.is_ready(view.identity.role),
+            lanes: view.placement.lanes_near(node),
             keys: keys.into_iter().collect(),
             configs: HpkeConfig::encode_list(&advertised).into(),
             hasher: Hasher::new(&view.identity.secret),
@@ -147,7 +150,7 @@ impl Node {
         let Some(view) = self.read(GroupId::CONTROL, &ReadView { known }).await? else {
             return cached.ok_or(Trouble::Starting);
         };
-        let catalog = Arc::new(Catalog::new(view, cached.as_deref())?);
+        let catalog = Arc::new(Catalog::new(self.id, view, cached.as_deref())?);
         self.world.groups.place(&catalog.view);
         self.catalog.store(Some(catalog.clone()));
         Ok(catalog)

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 /// A node's local tuning. No value here affects a result.
@@ -17,6 +19,9 @@ pub struct Settings {
     pub max_connections: u32,
     /// A member that is silent for this long is replaced, if another can take its place.
     pub replace_after_secs: u32,
+    /// How often nodes exchange beats, in milliseconds. Failover, idle work and the wait for a fuller job all
+    /// scale with it. Every node of a cluster needs the same value.
+    pub tick_ms: Tick,
 }
 
 impl Default for Settings {
@@ -29,11 +34,37 @@ impl Default for Settings {
             disk_reserve_mb: 1024,
             max_connections: 16_000,
             replace_after_secs: 600,
+            tick_ms: Tick::USUAL,
         }
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u32")]
+pub struct Tick(u32);
+
+impl Tick {
+    const USUAL: Self = Self(100);
+}
+
+impl TryFrom<u32> for Tick {
+    type Error = &'static str;
+
+    fn try_from(ms: u32) -> Result<Self, Self::Error> {
+        (50..=1000).contains(&ms).then_some(Self(ms)).ok_or("tick_ms must be from 50 to 1000")
+    }
+}
+
 impl Settings {
+    pub(crate) fn tick(&self) -> Duration {
+        Duration::from_millis(self.tick_ms.0.into())
+    }
+
+    /// A wait that was chosen for the usual tick, at this node's.
+    pub(crate) fn paced(&self, usual: Duration) -> Duration {
+        usual * self.tick_ms.0 / Tick::USUAL.0
+    }
+
     pub fn cores(&self) -> usize {
         match self.cores {
             0 => std::thread::available_parallelism().map_or(1, usize::from),

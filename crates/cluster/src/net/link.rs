@@ -19,7 +19,6 @@ const SUSPECT_TICKS: u32 = 5;
 const DEAD_TICKS: u32 = 15;
 /// A distant node needs four round trips to connect.
 const DIAL_TICKS: u32 = 30;
-const IDLE_TICKS: u32 = 600;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
@@ -117,12 +116,12 @@ impl Link {
         Ok(Slot { link: self, permit })
     }
 
-    pub fn tick(&self) {
+    pub fn tick(&self, idle_limit: u32) {
         let calls = self.calls.lock();
         let (ticks, limit) = match (self.has_connected(), calls.waiting.is_empty()) {
             (false, _) => (&self.silent_ticks, DIAL_TICKS),
             (true, false) => (&self.silent_ticks, DEAD_TICKS),
-            (true, true) => (&self.idle_ticks, IDLE_TICKS),
+            (true, true) => (&self.idle_ticks, idle_limit),
         };
         if ticks.fetch_add(1, Relaxed) >= limit {
             self.closed.cancel();

@@ -36,6 +36,8 @@ pub struct Net {
     addresses: Mutex<HashMap<NodeId, String>>,
     inbound: Mutex<Vec<Arc<Inbound>>>,
     seed_links: Mutex<Vec<Arc<Link>>>,
+    /// An unused connection is closed after this many: a minute's worth.
+    idle_ticks: u32,
     stop: CancellationToken,
 }
 
@@ -54,6 +56,7 @@ impl Net {
             addresses: Mutex::default(),
             inbound: Mutex::default(),
             seed_links: Mutex::default(),
+            idle_ticks: (60.0 / config.timing.tick.as_secs_f64()).min(600.0) as u32,
             stop,
         }))
     }
@@ -120,12 +123,12 @@ impl Net {
     pub fn tick(&self) {
         self.peers.lock().retain(|_, peer| {
             let was_in_use = peer.links.iter().any(Option::is_some);
-            peer.links.iter().flatten().for_each(|link| link.tick());
+            peer.links.iter().flatten().for_each(|link| link.tick(self.idle_ticks));
             peer.forget_closed_links();
             was_in_use || peer.down
         });
         self.seed_links.lock().retain(|link| {
-            link.tick();
+            link.tick(self.idle_ticks);
             !link.closed.is_cancelled()
         });
         self.inbound.lock().retain(|inbound| {

@@ -41,15 +41,21 @@ impl Ports {
         Ok(Self { dir, _lock: lock })
     }
 
-    /// Reserves a free block for the node whose folder is `owner`.
-    pub fn reserve(&self, owner: &Path) -> Result<Reservation> {
+    /// Reserves a free block for each of the nodes whose folders are `owners`.
+    pub fn reserve(&self, owners: &[PathBuf]) -> Result<Vec<Reservation>> {
         for entry in fs::read_dir(&self.dir)? {
             let path = entry?.path();
-            if !fs::read_link(path.join("owner")).is_ok_and(|other| other.exists() && other != owner) {
+            if !fs::read_link(path.join("owner"))
+                .is_ok_and(|other| other.exists() && !owners.contains(&other))
+            {
                 // A node that has lost its folder may still be writing marks. The next sweep tries again.
                 _ = fs::remove_dir_all(path);
             }
         }
+        owners.iter().map(|owner| self.reserve_one(owner)).collect()
+    }
+
+    fn reserve_one(&self, owner: &Path) -> Result<Reservation> {
         let can_bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
         let is_free =
             |&port: &u16| !self.dir.join(port.to_string()).exists() && (port..port + BLOCK).all(can_bind);

@@ -1,7 +1,7 @@
 //! A local node's process.
 //!
 //! A recorded process ID may have been reused, and a node may have been restarted by hand. So a node's
-//! process is always found afresh, as the one that runs `node --config` on that node's own file.
+//! process is always checked or found afresh, as the one that runs `node --config` on that node's own file.
 
 use std::{
     ffi::OsStr,
@@ -27,7 +27,8 @@ impl LocalNode {
     /// The ID of the process that runs this node now.
     pub fn running(&self) -> Option<u32> {
         let own = self.config.canonicalize().ok()?;
-        running_nodes().find(|(_, config)| *config == own).map(|(pid, _)| pid)
+        let recorded = self.pid.filter(|&pid| config_of(pid).as_ref() == Some(&own));
+        recorded.or_else(|| running_nodes().find(|(_, config)| *config == own).map(|(pid, _)| pid))
     }
 
     /// Starts the node unless it runs. It outlives this process, and inherits this thread's CPU affinity.
@@ -37,9 +38,14 @@ impl LocalNode {
 
     /// [`Self::start`], with further environment variables.
     pub async fn start_with(&self, binary: &Path, environment: &[(&str, String)]) -> Result<u32> {
-        if let Some(pid) = self.running() {
-            return Ok(pid);
+        match self.running() {
+            Some(pid) => Ok(pid),
+            None => self.spawn(binary, environment).await,
         }
+    }
+
+    /// Starts a node that is known not to run.
+    pub(super) async fn spawn(&self, binary: &Path, environment: &[(&str, String)]) -> Result<u32> {
         let log = fs::File::options().create(true).append(true).open(&self.log);
         let log = log.with_context(|| format!("cannot open {}", self.log.display()))?;
         let mut child = Command::new(binary)
@@ -107,7 +113,7 @@ impl LocalNode {
     /// Asks the node to hand over and drain, and kills it if that takes too long.
     pub async fn stop(&self) -> Result<()> {
         let Some(pid) = self.signal(Signal::TERM)? else { return Ok(()) };
-        self.resume()?;
+        _ = send(pid, Signal::CONT);
         if ends_within(pid, DRAIN_TIMEOUT).await { Ok(()) } else { self.kill().await }
     }
 
@@ -136,7 +142,7 @@ fn send(pid: u32, signal: Signal) -> rustix::io::Result<()> {
     kill_process(Pid::from_raw(pid as i32).expect("no process has the ID 0"), signal)
 }
 
-fn running_nodes() -> impl Iterator<Item = (u32, PathBuf)> {
+pub(super) fn running_nodes() -> impl Iterator<Item = (u32, PathBuf)> {
     let pids = fs::read_dir("/proc").into_iter().flatten().flatten();
     pids.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
         .filter_map(|pid| Some((pid, config_of(pid)?)))
@@ -162,8 +168,9 @@ fn has_ended(pid: u32) -> bool {
 
 async fn ends_within(pid: u32, timeout: Duration) -> bool {
     let ended = async {
+        let started = Instant::now();
         while !has_ended(pid) {
-            tokio::time::sleep(POLL / 4).await;
+            tokio::time::sleep((POLL / 4).max(started.elapsed() / 8)).await;
         }
     };
     tokio::time::timeout(timeout, ended).await.is_ok()

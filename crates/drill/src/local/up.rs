@@ -4,27 +4,44 @@ use std::{
     collections::BTreeMap,
     fs,
     net::SocketAddr,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use client::http::Http;
 use dap::Role;
-use futures::future::{try_join, try_join_all};
+use futures::{
+    StreamExt,
+    future::{try_join, try_join_all},
+    stream,
+};
 use node::{
-    admin::{Profile, api::LinkTask},
+    admin::{
+        Profile,
+        api::{Describe, LinkTask},
+    },
     config::Config,
     files,
     setup::{self, ClusterPlan, HelperPlan, NodePlan, Offer, TaskSpec, VdafSpec},
 };
+use state::GroupKind;
 
-use super::{FILE_NAME, Guard, Local, LocalNode, LocalTask, Operator, ports::Ports};
+use super::{
+    FILE_NAME, Guard, Local, LocalNode, LocalTask, Operator,
+    ports::{Ports, Reservation},
+    process::running_nodes,
+};
 
 /// Larkspur's two tasks, under each draft.
 pub const DEFAULT_TASKS: &str = include_str!("tasks.toml");
 const PATIENCE: Duration = Duration::from_secs(120);
+const MAX_NODES: usize = 1000;
+const JOINS_AT_ONCE: usize = 32;
+/// More nodes than this to a core are given a longer tick, so that idling leaves the cores free for work.
+const NODES_A_CORE: usize = 12;
 
 /// A way into a node, in front of which a drill can put a proxy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -63,8 +80,8 @@ impl Local {
     pub async fn up(binary: &Path, dir: &Path, options: &Options) -> Result<Self> {
         for (role, count) in [("Leader", options.leaders), ("Helper", options.helpers)] {
             ensure!(
-                count.is_none_or(|count| (3..=64).contains(&count)),
-                "a local {role} has from 3 to 64 nodes"
+                count.is_none_or(|count| (3..=MAX_NODES).contains(&count)),
+                "a local {role} has from 3 to {MAX_NODES} nodes"
             );
         }
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
@@ -106,7 +123,25 @@ impl Local {
 impl Operator {
     async fn ready(&self) -> Result<()> {
         let http = Http::new(Some(&self.ca_pem()?))?;
-        try_join_all(self.nodes.iter().map(|node| node.ready(&http))).await.map(drop)
+        for node in &self.nodes {
+            node.ready(&http).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until every node of a new Leader that is in a triple has its lane.
+    async fn founded(&self) -> Result<()> {
+        let (admin, started) = (self.admin()?, Instant::now());
+        loop {
+            let groups = admin.call(&Describe {}).await?.groups;
+            let serving = groups.iter().filter(|group| group.stage != "founding");
+            let lanes = serving.filter(|group| group.kind == GroupKind::Lane).count();
+            if lanes >= self.nodes.len() / 3 * 3 {
+                return Ok(());
+            }
+            ensure!(started.elapsed() < PATIENCE, "only {lanes} lanes serve after {PATIENCE:?}");
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
     }
 }
 
@@ -132,6 +167,9 @@ impl Builder<'_> {
         let (leader, helper) = try_join(self.found(Role::Leader), self.found(Role::Helper)).await?;
         let mut local = Local { leader, helper, tasks: Vec::new(), dir: self.dir.into() };
         self.complete(&mut local, self.options.tasks.as_ref().unwrap_or(&defaults)).await?;
+        if local.leader.nodes.len() > 3 {
+            local.leader.founded().await?;
+        }
         local.save()?;
         std::mem::forget(guard);
         Ok(local)
@@ -159,7 +197,7 @@ impl Builder<'_> {
     }
 
     async fn found(&self, role: Role) -> Result<Operator> {
-        let (plan, node) = self.plan(role, 1)?;
+        let (plan, node) = self.plans(role, 1..=1, None)?.remove(0);
         let cluster = ClusterPlan {
             role,
             url: None,
@@ -171,10 +209,14 @@ impl Builder<'_> {
 
     /// Starts an operator's nodes, and joins more until there are `count`.
     async fn run(&self, role: Role, operator: &mut Operator, count: Option<usize>) -> Result<()> {
+        let running: BTreeMap<_, _> = running_nodes().map(|(pid, config)| (config, pid)).collect();
         for node in &mut operator.nodes {
             let folder = node.config.parent().context("a node has no configuration")?;
             Ports::lock()?.keep(Config::load(&node.config)?.listen.dap.port(), folder)?;
-            node.pid = Some(node.start(self.binary).await?);
+            node.pid = match running.get(&node.config.canonicalize()?) {
+                Some(&pid) => Some(pid),
+                None => Some(node.spawn(self.binary, &[]).await?),
+            };
         }
         let missing = operator.nodes.len() + 1..=count.unwrap_or(3);
         if !missing.is_empty() {
@@ -182,31 +224,66 @@ impl Builder<'_> {
             let invitation =
                 setup::invite(&admin, PATIENCE).await.with_context(|| operator.nodes[0].log_tail())?;
             let mut profile: Profile = admin.profile().clone();
-            for number in missing {
-                let (plan, mut node) = self.plan(role, number)?;
-                setup::join(&self.folder(role), &invitation, &plan).await?;
-                node.pid = Some(node.start(self.binary).await?);
-                operator.nodes.push(node);
-                profile.urls.push(plan.member.admin_url);
+            let first = Config::load(&operator.nodes[0].config)?;
+            let plans = self.plans(role, missing, Some(&first))?;
+            // Nodes are numbered as they join, so those of a small cluster join in order.
+            let at_once = if plans.len() > JOINS_AT_ONCE { JOINS_AT_ONCE } else { 1 };
+            let (folder, invitation) = (&self.folder(role), &invitation);
+            let joins: Vec<_> = plans.iter().map(|(plan, _)| setup::join(folder, invitation, plan)).collect();
+            let outcomes: Vec<_> = stream::iter(joins).buffered(at_once).collect().await;
+            let mut failure = None;
+            for ((plan, mut node), outcome) in plans.into_iter().zip(outcomes) {
+                failure = failure.or(outcome.err());
+                if failure.is_none() {
+                    node.pid = Some(node.spawn(self.binary, &[]).await?);
+                    operator.nodes.push(node);
+                    profile.urls.push(plan.member.admin_url);
+                }
             }
             profile.write(&operator.profile)?;
+            failure.map_or(Ok(()), Err)?;
         }
         operator.ready().await
     }
 
-    fn plan(&self, role: Role, number: usize) -> Result<(NodePlan, LocalNode)> {
+    /// Plans nodes, which take their tick from the cluster's `first` node if it has one.
+    fn plans(
+        &self,
+        role: Role,
+        numbers: RangeInclusive<usize>,
+        first: Option<&Config>,
+    ) -> Result<Vec<(NodePlan, LocalNode)>> {
+        let nodes = self.options.leaders.unwrap_or(3) + self.options.helpers.unwrap_or(3);
+        let cores = node::Settings::default().cores();
+        let crowding = (nodes / NODES_A_CORE / cores).clamp(1, 10);
+        let tick_ms = match first {
+            Some(first) => toml::Value::try_from(first.settings.tick_ms)?,
+            None => toml::Value::Integer(100 * crowding as i64),
+        };
+        let mut settings = toml::Table::from_iter([("tick_ms".into(), tick_ms)]);
+        settings.insert("cores".into(), (cores.div_ceil(nodes) as i64).into());
+        settings.extend(self.options.settings.clone());
+        let folders: Vec<_> =
+            numbers.clone().map(|number| self.folder(role).join(format!("{role}-{number}"))).collect();
+        let reservations = Ports::lock()?.reserve(&folders)?;
+        numbers.zip(reservations).map(|(number, ports)| self.plan(role, number, ports, &settings)).collect()
+    }
+
+    fn plan(
+        &self,
+        role: Role,
+        number: usize,
+        reservation: Reservation,
+        settings: &toml::Table,
+    ) -> Result<(NodePlan, LocalNode)> {
         let name = format!("{role}-{number}");
         let folder = self.folder(role).join(&name);
-        let reservation = Ports::lock()?.reserve(&folder)?;
         let mut plan = NodePlan::new(&name, "127.0.0.1", reservation.port)?;
         plan.member.zone = format!("zone-{}", (number - 1) % 3 + 1);
         plan.member.address = self.advertise(&name, Door::Cluster, plan.listen.cluster)?.to_string();
         plan.member.url = format!("https://{}/", self.advertise(&name, Door::Dap, plan.listen.dap)?);
         plan.mark_dir = Some(reservation.mark_dir.clone());
-        let nodes = self.options.leaders.unwrap_or(3) + self.options.helpers.unwrap_or(3);
-        plan.settings
-            .insert("cores".into(), (node::Settings::default().cores().div_ceil(nodes) as i64).into());
-        plan.settings.extend(self.options.settings.clone());
+        plan.settings = settings.clone();
         plan.settings.extend(self.options.node_settings.get(&name).cloned().unwrap_or_default());
         let node = LocalNode {
             url: plan.member.url.clone(),

@@ -155,7 +155,7 @@ impl Config {
             ca_pem: read(KeyFile::Authority)?,
             cert_pem: read(KeyFile::NodeCertificate)?,
             key_pem: read(KeyFile::NodeKey)?,
-            timing: cluster::Timing::default(),
+            timing: cluster::Timing { tick: self.settings.tick(), ..Default::default() },
         })
     }
 

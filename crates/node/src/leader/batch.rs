@@ -85,7 +85,8 @@ impl Driver {
             });
             drop(turn);
             let wait = (self.since.elapsed() / 8).clamp(Duration::from_millis(50), Duration::from_secs(2));
-            sleep(wait.max(at_least)).await;
+            // A step reads every lane.
+            sleep(self.node.spaced(wait, 48).max(at_least)).await;
         }
     }
 

@@ -1,11 +1,13 @@
 //! Gathers uploads into log entries, and finds a lane that will take each.
 //!
-//! An entry goes to a lane that this node leads. If that fails or is slow it goes to another too, and
-//! claims later remove the copy. A report is refused for good only if no attempt can have stored it.
+//! An entry goes to a lane that this node leads or, while its traffic is light, to one that it shares
+//! with its neighbours. If that fails or is slow it goes to another too, and claims later remove the
+//! copy. A report is refused for good only if no attempt can have stored it.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use dap::Time;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use state::{
@@ -29,6 +31,11 @@ const RETRY_GAP: Duration = Duration::from_millis(10);
 const DETOUR: Duration = Duration::from_secs(1);
 /// Second offers may add a tenth to the bytes stored, in bursts of this. Under overload they add little.
 const SECOND_OFFER_BURST_BYTES: usize = 16 << 20;
+/// A job costs an entry on every shard however few its reports are. So nodes that take less than this in a
+/// second share one lane, and fill its jobs together.
+const LIGHT_BYTES: f64 = 256_000.0;
+/// The shared lane changes this often, so that every node comes to store its part.
+const SHARED_LANE_SECS: u64 = 10;
 
 pub(crate) struct Intake {
     gather: Gather<Uploads>,
@@ -39,6 +46,16 @@ pub(crate) struct Intake {
 struct Routing {
     detour: Option<(GroupId, Instant)>,
     second_offer_bytes: usize,
+    /// About a second's worth of the bytes stored, and when that was so.
+    recent_bytes: (f64, Instant),
+}
+
+impl Routing {
+    fn is_light_after(&mut self, bytes: usize) -> bool {
+        let (before, at) = self.recent_bytes;
+        self.recent_bytes = (before * (-at.elapsed().as_secs_f64()).exp() + bytes as f64, Instant::now());
+        self.recent_bytes.0 < LIGHT_BYTES
+    }
 }
 
 #[derive(Default)]
@@ -71,7 +88,11 @@ impl Intake {
         Self {
             gather: Gather::default(),
             waiting: Budget::megabytes(settings.requests_memory_mb),
-            routing: Mutex::new(Routing { detour: None, second_offer_bytes: SECOND_OFFER_BURST_BYTES }),
+            routing: Mutex::new(Routing {
+                detour: None,
+                second_offer_bytes: SECOND_OFFER_BURST_BYTES,
+                recent_bytes: (0.0, Instant::now()),
+            }),
         }
     }
 
@@ -105,14 +126,18 @@ impl Intake {
         Ok(Some(receipt))
     }
 
-    /// Lanes in the order to try them. After the first they differ by node, so that detours spread.
-    fn lanes(&self, node: &Node, catalog: &Catalog, bytes: usize) -> Vec<GroupId> {
-        let mut lanes: Vec<_> = catalog.view.placement.lanes().collect();
-        let leading = node.world.groups.leading();
-        let own = lanes.iter().position(|lane| leading.contains(lane));
-        let first = own.or((node.id.0 as usize).checked_rem(lanes.len()));
-        lanes.rotate_left(first.unwrap_or(0));
+    /// Lanes in the order to try them. A busy node's differ from its neighbours', so that detours spread.
+    fn lanes(&self, node: &Node, catalog: &Catalog, now: Time, bytes: usize) -> Vec<GroupId> {
+        let (mut lanes, leading) = (catalog.lanes.clone(), node.world.groups.leading());
         let mut routing = self.routing.lock();
+        // One triple's lanes make too few jobs to be worth the extra hop.
+        let first = if routing.is_light_after(bytes) && lanes.len() > 3 {
+            (now.0 / SHARED_LANE_SECS) as usize
+        } else {
+            lanes.iter().position(|lane| leading.contains(lane)).unwrap_or(node.id.0 as usize)
+        };
+        let first = first.checked_rem(lanes.len()).unwrap_or(0);
+        lanes.rotate_left(first);
         routing.second_offer_bytes = (routing.second_offer_bytes + bytes / 10).min(SECOND_OFFER_BURST_BYTES);
         routing.detour.take_if(|(_, until)| *until <= Instant::now());
         if let Some(at) = routing.detour.and_then(|(detour, _)| lanes.iter().position(|&lane| lane == detour))
@@ -134,7 +159,7 @@ impl Intake {
         command: &Store,
         body: Bytes,
     ) -> Result<Applied, Trouble> {
-        let deadline = Instant::now() + MAX_WAIT;
+        let (deadline, patience) = (Instant::now() + MAX_WAIT, node.settings.paced(PATIENCE));
         let mut untried = lanes.iter().copied().cycle();
         let offer = |lane| {
             let body = body.clone();
@@ -142,7 +167,7 @@ impl Intake {
         };
         let mut attempts: FuturesUnordered<_> = untried.next().map(offer).into_iter().collect();
         let (mut next_offer, mut any_unknown, mut trouble) =
-            (Instant::now() + PATIENCE, false, Trouble::Starting);
+            (Instant::now() + patience, false, Trouble::Starting);
         loop {
             tokio::select! {
                 biased;
@@ -150,7 +175,7 @@ impl Intake {
                     match outcome {
                         Ok(Ok(states)) => {
                             if lane != lanes[0] {
-                                self.routing.lock().detour = Some((lane, Instant::now() + DETOUR));
+                                self.routing.lock().detour = Some((lane, Instant::now() + node.settings.paced(DETOUR)));
                             }
                             let states = command.sections.iter().map(|section| section.queue).zip(states).collect();
                             return Ok(Applied { states, is_only_attempt: !any_unknown && attempts.is_empty() });
@@ -169,7 +194,7 @@ impl Intake {
                         node.metrics.second_offers.inc_by(is_second.into());
                         attempts.extend(untried.next().map(offer));
                     }
-                    next_offer = Instant::now() + PATIENCE;
+                    next_offer = Instant::now() + patience;
                 }
             }
         }
@@ -192,7 +217,7 @@ impl Batch for Uploads {
             body.extend(reports);
         }
         let command = Store { now, run_bytes: node.settings.job_bytes() / 2, sections };
-        let lanes = node.intake.lanes(node, &catalog, self.bytes);
+        let lanes = node.intake.lanes(node, &catalog, now, self.bytes);
         let outcome = node.intake.store(node, &lanes, &command, body.into()).await;
         drop(self.memory);
         outcome

@@ -9,13 +9,15 @@ use http::{
     header::{AUTHORIZATION, CONTENT_TYPE, LOCATION},
 };
 use parking_lot::Mutex;
-use state::control::HelperLink;
+use state::{NodeId, control::HelperLink};
 use tokio::time::{Instant, sleep};
 
 use crate::{Node, catalog::KnownTask};
 
 /// An address that failed is used only as a last resort for this long.
 const SHUN: Duration = Duration::from_secs(5);
+/// A node keeps to this many of the Helper's addresses while they work, so its connections are few.
+const NEAR_ADDRESSES: usize = 4;
 const POLL_GAP: Duration = Duration::from_millis(250);
 
 #[derive(Debug, thiserror::Error)]
@@ -37,7 +39,7 @@ impl PeerError {
 #[derive(Default)]
 pub(crate) struct Addresses(Mutex<BTreeMap<String, Address>>);
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Address {
     in_flight: usize,
     last_used: Option<Instant>,
@@ -50,16 +52,18 @@ struct InUse<'a> {
 }
 
 impl Addresses {
-    /// The least busy address, so a node that hangs soon gets no more requests.
-    fn pick<'a>(&'a self, urls: &'a [String]) -> InUse<'a> {
+    /// The least busy of the addresses near `node`, so one that hangs soon gets no more requests.
+    fn pick<'a>(&'a self, node: NodeId, urls: &'a [String]) -> InUse<'a> {
         let (mut known, now) = (self.0.lock(), Instant::now());
-        let load = |url: &&String| {
-            known
-                .get(*url)
-                .map(|at| (at.shunned_until > Some(now), at.in_flight, at.last_used))
-                .unwrap_or_default()
+        let load = |&(place, url): &(usize, &String)| {
+            let at = known.get(url).copied().unwrap_or_default();
+            // A far address is worth a connection once each near one has two requests.
+            let in_flight = at.in_flight + if place < NEAR_ADDRESSES { 0 } else { 2 };
+            (at.shunned_until > Some(now), in_flight, place / NEAR_ADDRESSES, at.last_used)
         };
-        let url = urls.iter().min_by_key(load).expect("a task has a Helper URL");
+        let start = if urls.len() > NEAR_ADDRESSES { node.0 as usize % urls.len() } else { 0 };
+        let in_order = urls[start..].iter().chain(&urls[..start]).enumerate();
+        let (_, url) = in_order.min_by_key(load).expect("a task has a Helper URL");
         let address = known.entry(url.clone()).or_default();
         (address.in_flight, address.last_used) = (address.in_flight + 1, Some(now));
         InUse { addresses: self, url }
@@ -98,7 +102,7 @@ impl Call<'_> {
             if link.urls.is_empty() { std::slice::from_ref(&self.task.dap().helper_url) } else { &link.urls };
         let mut tries_left = urls.len().min(3);
         loop {
-            let address = node.addresses.pick(urls);
+            let address = node.addresses.pick(node.id, urls);
             let outcome = self.send_to(node, link, address.url).await;
             tries_left -= 1;
             if !matches!(outcome, Err(PeerError::Unavailable { .. })) {

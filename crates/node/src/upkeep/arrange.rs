@@ -1,45 +1,81 @@
 //! What control's leader does for the whole cluster: it places groups, and moves the watermark.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use state::{
     GroupId, NodeId,
-    control::{Advance, Arrange, Placement},
+    control::{Advance, Arrange, Placement, Stage, View},
 };
 use tokio::time::{Instant, sleep};
 
-use super::{HURRIED, rest};
+use super::HURRIED;
 use crate::{Node, Trouble};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+/// How many of the members that last answered are asked again in a round, in turn.
+const ASKED_A_ROUND: usize = 12;
 
-pub(super) async fn arrange(node: Arc<Node>) {
-    let mut silent_since = BTreeMap::new();
-    loop {
-        if let Err(trouble) = arrange_once(&node, &mut silent_since).await {
-            tracing::debug!(%trouble, "cannot place groups");
+/// What control's leader last heard from each member.
+#[derive(Default)]
+struct Roll {
+    answered: BTreeMap<NodeId, Instant>,
+    silent_since: BTreeMap<NodeId, Instant>,
+}
+
+impl Roll {
+    /// Asks every member that is new or silent, and those that answered longest ago.
+    async fn call(&mut self, node: &Node, view: &View) {
+        self.answered.retain(|id, _| view.members.contains_key(id));
+        self.silent_since.retain(|id, _| view.members.contains_key(id));
+        let mut due: Vec<_> = view.members.keys().copied().collect();
+        due.sort_by_key(|id| self.answered.get(id));
+        due.truncate(due.len() - self.answered.len() + ASKED_A_ROUND);
+        let answers = join_all(due.iter().map(|&id| node.world.groups.clock_of(id, ANSWER_WITHIN))).await;
+        for (id, answer) in due.into_iter().zip(answers) {
+            if answer.is_some() {
+                self.silent_since.remove(&id);
+                self.answered.insert(id, Instant::now());
+            } else {
+                self.answered.remove(&id);
+                self.silent_since.entry(id).or_insert_with(Instant::now);
+            }
         }
-        rest(&node, Duration::from_secs(3)).await;
+    }
+
+    fn silent_for(&self, span: Duration) -> BTreeSet<NodeId> {
+        self.silent_since.iter().filter(|(_, since)| since.elapsed() >= span).map(|(&id, _)| id).collect()
     }
 }
 
-async fn arrange_once(node: &Node, silent_since: &mut BTreeMap<NodeId, Instant>) -> Result<(), Trouble> {
-    let (catalog, now) = node.bearings()?;
-    let members: Vec<_> = catalog.view.members.keys().copied().collect();
-    let answers =
-        join_all(members.iter().map(|&member| node.world.groups.clock_of(member, ANSWER_WITHIN))).await;
-    let silent = members.into_iter().zip(answers).filter(|(_, answer)| answer.is_none());
-    *silent_since =
-        silent.map(|(id, _)| (id, silent_since.get(&id).copied().unwrap_or_else(Instant::now))).collect();
+pub(super) async fn arrange(node: Arc<Node>) {
+    let mut roll = Roll::default();
+    loop {
+        let is_busy = arrange_once(&node, &mut roll).await.unwrap_or_else(|trouble| {
+            tracing::debug!(%trouble, "cannot place groups");
+            false
+        });
+        let usual = Duration::from_secs(if is_busy { 1 } else { 3 });
+        sleep(if node.is_ready() { usual } else { node.settings.tick() }).await;
+    }
+}
+
+/// Returns whether groups are being founded or moved.
+async fn arrange_once(node: &Node, roll: &mut Roll) -> Result<bool, Trouble> {
+    let catalog = node.refresh().await?;
+    let now = node.now().ok_or(Trouble::Starting)?;
+    roll.call(node, &catalog.view).await;
     let patience = Duration::from_secs(node.settings.replace_after_secs.into());
-    let lost =
-        silent_since.iter().filter(|(_, since)| since.elapsed() >= patience).map(|(&id, _)| id).collect();
-    let command = Arrange { now, silent: silent_since.keys().copied().collect(), lost };
-    if Placement::arranged(&catalog.view, &command) != catalog.view.placement {
+    let command = Arrange { now, silent: roll.silent_for(Duration::ZERO), lost: roll.silent_for(patience) };
+    let next = Placement::arranged(&catalog.view, &command);
+    if next != catalog.view.placement {
         node.propose(GroupId::CONTROL, &command).await?;
     }
-    Ok(())
+    Ok(next.groups.values().any(|group| group.stage != Stage::Settled))
 }
 
 /// Each step is bounded and each wait is on the monotonic clock, which bounds how fast anything expires.

@@ -9,7 +9,7 @@ use state::{
     control::{Settled, Stage, TakeOrder},
 };
 
-use super::rest;
+use super::{HURRIED, rest};
 use crate::{Catalog, Node, Trouble};
 
 /// Founds the groups that control has ordered from this node.
@@ -30,6 +30,10 @@ pub(super) async fn found_ordered(node: &Node, catalog: &Catalog) {
 
 /// Runs on a group's leader.
 pub(super) async fn follow(node: Arc<Node>, group: GroupId) {
+    // A leader whose view is older than the group's move would move it back.
+    if node.catalog().is_some_and(|catalog| !catalog.view.placement.nodes(group).contains(&node.id)) {
+        _ = node.refresh().await;
+    }
     let mut followed = None;
     loop {
         if let Some(catalog) = node.catalog().filter(|catalog| followed != Some(catalog.view.version)) {
@@ -39,7 +43,7 @@ pub(super) async fn follow(node: Arc<Node>, group: GroupId) {
                 Err(trouble) => tracing::debug!(%group, %trouble, "cannot follow control"),
             }
         }
-        rest(&node, Duration::from_millis(500)).await;
+        rest(&node, if followed.is_some() { Duration::from_millis(500) } else { HURRIED }).await;
     }
 }
 

@@ -23,7 +23,7 @@ pub(super) async fn hold_keys(node: Arc<Node>) {
         {
             told = Some(key.id);
         }
-        sleep(Duration::from_millis(500)).await;
+        sleep(node.settings.paced(Duration::from_millis(500))).await;
     }
 }
 

@@ -22,8 +22,18 @@ pub(crate) fn start(node: &Arc<Node>) {
     node.spawn(drive_led_groups(node.clone()));
 }
 
+/// Waits between two rounds of work that stays on this node.
 async fn rest(node: &Node, usual: Duration) {
-    sleep(if node.is_ready() { usual } else { HURRIED }).await;
+    sleep(node.settings.paced(if node.is_ready() { usual } else { HURRIED })).await;
+}
+
+impl Node {
+    /// The wait between two rounds of work that every member brings to control, or control to every member.
+    /// Past `members` it grows with the cluster, so that control's work does not.
+    pub(crate) fn spaced(&self, usual: Duration, members: u32) -> Duration {
+        let size = self.catalog().map_or(0, |catalog| catalog.view.members.len() as u32);
+        usual * size.max(members) / members
+    }
 }
 
 async fn watch_control(node: Arc<Node>) {
@@ -37,14 +47,25 @@ async fn watch_control(node: Arc<Node>) {
         } else {
             node.alarms.raise(AlarmKind::DiskLow, None, "free space is below disk_reserve_mb");
         }
-        rest(&node, Duration::from_secs(1)).await;
+        let is_changing = node.catalog().is_some_and(|catalog| catalog.view.placement.is_changing(node.id));
+        let wait = match (node.is_ready(), is_changing) {
+            (false, _) => node.spaced(HURRIED, 32),
+            (true, true) => node.spaced(Duration::from_secs(1), 256),
+            (true, false) => node.spaced(Duration::from_secs(1), 48),
+        };
+        sleep(wait).await;
     }
 }
 
 async fn watch_clocks(node: Arc<Node>) {
     loop {
-        node.read_clocks().await;
-        rest(&node, Duration::from_secs(5)).await;
+        let usual = Duration::from_secs(5);
+        let wait = match (node.read_clocks().await, node.is_ready()) {
+            (Some(_), true) => node.spaced(usual, 24),
+            (None, true) => usual,
+            (_, false) => node.spaced(HURRIED, 24),
+        };
+        sleep(wait).await;
     }
 }
 
@@ -60,7 +81,7 @@ async fn drive_led_groups(node: Arc<Node>) {
                 drivers.entry(group).or_insert_with(|| drive(&node, catalog.role(), group));
             }
         }
-        sleep(HURRIED).await;
+        sleep(node.settings.tick()).await;
     }
 }
 

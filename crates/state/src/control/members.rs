@@ -1,4 +1,6 @@
-//! The cluster's nodes, and how one joins.
+//! The cluster's nodes, and how one joins and leaves.
+
+use std::collections::BTreeSet;
 
 use dap::{Secret, Time};
 use serde::{Deserialize, Serialize};
@@ -6,11 +8,14 @@ use serde::{Deserialize, Serialize};
 use super::{Declined, Founded, Stage, TokenHash};
 use crate::{NodeId, message::requests};
 
+const TOO_FEW: &str = "fewer than three nodes would be left: join others first";
+
 requests! {
     55: Command Invite => ();
     56: Command Join => Result<NodeId, Declined>;
     57: Query IsInvited => bool;
     58: Command Remove => Result<(), Declined>;
+    59: Command Drain => Result<(), Declined>;
 }
 
 /// The operator's certificate authority, which signs each node's certificates.
@@ -58,17 +63,40 @@ pub struct Join {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Remove(pub NodeId);
 
+/// Moves every group off some nodes, or with `undo` lets them hold groups again.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Drain {
+    pub nodes: BTreeSet<NodeId>,
+    pub undo: bool,
+}
+
 impl Founded {
+    pub(super) fn drain(&mut self, Drain { nodes, undo }: Drain) -> Result<(), Declined> {
+        let (members, before) = (&self.view.members, &self.view.placement.draining);
+        if let Some(stranger) = nodes.iter().find(|node| !members.contains_key(node)) {
+            return Err(Declined(format!("node {} is not a member", stranger.0)));
+        }
+        let draining = if undo { before - &nodes } else { before | &nodes };
+        if !undo && members.len() - draining.len() < 3 {
+            return Err(Declined(TOO_FEW.into()));
+        }
+        self.change_view().placement.draining = draining;
+        Ok(())
+    }
+
     pub(super) fn remove(&mut self, Remove(node): Remove) -> Result<(), Declined> {
-        let placement = &self.view.placement;
+        let (members, placement) = (&self.view.members, &self.view.placement);
+        let stays = |other: &&NodeId| **other != node && !placement.draining.contains(other);
         if placement.is_placed(node) {
-            Err(Declined(
-                "groups are placed on it: stop it, and wait until another node has replaced it".into(),
-            ))
+            Err(Declined("groups are placed on it: drain it first".into()))
         } else if placement.groups.values().any(|group| group.stage != Stage::Settled) {
             Err(Declined("some groups are still moving, and may need it".into()))
+        } else if members.keys().filter(stays).count() < 3 {
+            Err(Declined(TOO_FEW.into()))
         } else {
-            self.change_view().members.remove(&node);
+            let view = self.change_view();
+            view.members.remove(&node);
+            view.placement.draining.remove(&node);
             Ok(())
         }
     }

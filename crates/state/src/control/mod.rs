@@ -26,7 +26,7 @@ pub use self::{
         ReadProgress, Seal,
     },
     keys::{HoldKey, Key, KeyState, RotateKey, ScheduleKeys},
-    members::{Authority, Invite, IsInvited, Join, Member, Remove},
+    members::{Authority, Drain, Invite, IsInvited, Join, Member, Remove},
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
     tasks::{AddTask, Advance, EndTask, HelperLink, SetHelperLink, TaskRecord, TaskSettings},
     tokens::{Bearer, RotateToken},
@@ -124,6 +124,7 @@ impl Machine for Control {
         match message.tag {
             Invite::TAG => message.answer(|command| state.invite(command)),
             Join::TAG => message.answer(|command| state.join(command)),
+            Drain::TAG => message.answer(|command| state.drain(command)),
             Remove::TAG => message.answer(|command| state.remove(command)),
             Arrange::TAG => message.answer(|command| state.arrange(command)),
             TakeOrder::TAG => message.answer(|command| state.take_order(command)),

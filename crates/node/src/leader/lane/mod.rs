@@ -98,7 +98,8 @@ pub(crate) async fn drive_lane(node: Arc<Node>, lane: GroupId) {
         if let Err(trouble) = driver.schedule().await {
             tracing::debug!(%lane, %trouble, "cannot read the lane's work");
         }
-        sleep(if driver.attempts.is_empty() { IDLE_TICK } else { BUSY_TICK }).await;
+        let is_idle = driver.attempts.is_empty();
+        sleep(if is_idle { driver.node.settings.paced(IDLE_TICK) } else { BUSY_TICK }).await;
     }
 }
 
@@ -153,7 +154,7 @@ impl Driver {
         if waiting.len() >= MAX_WAITING_JOBS {
             return plans;
         }
-        let job_bytes = self.node.settings.job_bytes();
+        let (job_bytes, linger) = (self.node.settings.job_bytes(), self.node.settings.paced(LINGER));
         for QueueWork { key, sealed, runs } in &work.queues {
             let mut free =
                 runs.iter().filter(|run| !self.busy_runs.contains(&(*key, run.name()))).copied().peekable();
@@ -168,7 +169,7 @@ impl Driver {
                     .lingering
                     .entry(name)
                     .or_insert(lingered.get(&name).copied().unwrap_or_else(Instant::now));
-                if *sealed || bytes > job_bytes / 2 || free.peek().is_some() || since.elapsed() >= LINGER {
+                if *sealed || bytes > job_bytes / 2 || free.peek().is_some() || since.elapsed() >= linger {
                     let id = JobId(self.node.world.platform.random());
                     plans.push_back(Plan { task, id, runs: Some((*key, runs)), bytes });
                 }

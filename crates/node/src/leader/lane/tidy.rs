@@ -22,7 +22,7 @@ pub(crate) async fn tidy_lane(node: Arc<Node>, lane: GroupId) {
             false
         });
         if !moved {
-            tokio::time::sleep(Duration::from_secs(2)).await;
+            tokio::time::sleep(node.settings.paced(Duration::from_secs(2))).await;
         }
     }
 }

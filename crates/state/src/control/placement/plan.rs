@@ -1,0 +1,296 @@
+//! One round of placement. It keeps no memory of its own: each step follows from the view alone.
+//!
+//! A lost node is replaced at once, since its groups are one fault from stopping. Every other move waits
+//! until few groups are moving.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use dap::Role;
+
+use super::{Arrange, Group, Placement, Stage};
+use crate::{GroupId, GroupKind, NodeId, control::View};
+
+/// A group that does not have three voters by then is scrapped.
+const FOUNDING_SECS: u64 = 120;
+/// A move begins only while fewer groups than this are changing their voters, and one more for every
+/// `TRIPLES_A_MOVE` triples.
+pub(super) const MAX_MOVING: usize = 4;
+const TRIPLES_A_MOVE: usize = 16;
+
+struct Round<'a> {
+    next: Placement,
+    view: &'a View,
+    command: &'a Arrange,
+    /// The members that answer and are not draining, with how many triples each is in.
+    usable: BTreeMap<NodeId, usize>,
+    /// A cluster with three zones waits for a node in each, so that losing a zone stops no group.
+    spans_zones: bool,
+}
+
+impl Placement {
+    /// The placement that `command` leads to. A driver proposes it only if this differs.
+    pub fn arranged(view: &View, command: &Arrange) -> Self {
+        let staying = view.members.iter().filter(|(id, _)| !view.placement.draining.contains(id));
+        let zones: BTreeSet<_> = staying.clone().map(|(_, member)| &member.zone).collect();
+        let usable = staying.filter(|(id, _)| !command.silent.contains(id)).map(|(&id, _)| (id, 0)).collect();
+        let mut round =
+            Round { next: view.placement.clone(), view, command, usable, spans_zones: zones.len() >= 3 };
+        view.placement.triples.iter().flatten().for_each(|&node| round.count(node, 1));
+        round.replace_lost();
+        if round.is_founded() {
+            round.mend_triples();
+        }
+        round.form_triples();
+        if round.is_founded() {
+            round.open_lanes();
+            round.order_shards();
+            round.scrap_stalled();
+            round.dissolve_triples();
+            round.spread_shards();
+        }
+        round.next
+    }
+}
+
+impl Round<'_> {
+    fn is_founded(&self) -> bool {
+        self.next.nodes(GroupId::CONTROL).len() == 3
+    }
+
+    fn count(&mut self, node: NodeId, triples: isize) {
+        self.usable.entry(node).and_modify(|count| *count = count.saturating_add_signed(triples));
+    }
+
+    fn is_whole(&self, triple: usize) -> bool {
+        !self.next.triples[triple].iter().any(|node| self.command.silent.contains(node))
+    }
+
+    fn is_leaving(&self, triple: usize) -> bool {
+        self.next.triples[triple].iter().any(|node| self.next.draining.contains(node))
+    }
+
+    fn staying(&self) -> impl Iterator<Item = usize> {
+        let triples = 0..self.next.triples.len();
+        triples.filter(|&triple| self.next.triples[triple].len() == 3 && !self.is_leaving(triple))
+    }
+
+    /// A move toward a silent node may never end, so it holds up no other.
+    fn may_move(&self) -> bool {
+        let groups = self.next.groups.values();
+        let moving = groups.filter(|group| group.stage == Stage::Moving && self.is_whole(group.triple));
+        moving.count() < MAX_MOVING + self.next.triples.len() / TRIPLES_A_MOVE
+    }
+
+    fn shares_zone(&self, node: NodeId, others: impl IntoIterator<Item = NodeId>) -> bool {
+        let zone = |node| &self.view.members[&node].zone;
+        others.into_iter().any(|other| zone(other) == zone(node))
+    }
+
+    /// The best node to take `old`'s place: whether it shares a zone with the other two, in how many triples it
+    /// already is, and which it is.
+    fn successor(&self, triple: usize, old: NodeId, most_triples: usize) -> Option<(bool, usize, NodeId)> {
+        let triple = &self.next.triples[triple];
+        let others = || triple.iter().copied().filter(|&node| node != old);
+        let free =
+            self.usable.iter().filter(|&(node, &count)| count <= most_triples && !triple.contains(node));
+        free.map(|(&node, &count)| (self.shares_zone(node, others()), count, node)).min()
+    }
+
+    fn replace(&mut self, triple: usize, old: NodeId, new: NodeId) {
+        self.next.triples[triple].iter_mut().filter(|node| **node == old).for_each(|node| *node = new);
+        self.count(old, -1);
+        self.count(new, 1);
+        let moved = self.next.groups.values_mut().filter(|group| group.triple == triple && group.serves());
+        moved.for_each(|group| group.stage = Stage::Moving);
+    }
+
+    fn replace_lost(&mut self) {
+        for triple in 0..self.next.triples.len() {
+            if let Some(&old) = self.next.triples[triple].iter().find(|node| self.command.lost.contains(node))
+                && let Some((_, _, new)) = self.successor(triple, old, usize::MAX)
+            {
+                self.replace(triple, old, new);
+            }
+        }
+    }
+
+    /// Gives a spare the place of a node that is draining, shares its zone with another, or is in two triples.
+    fn mend_triples(&mut self) {
+        for triple in 0..self.next.triples.len() {
+            let nodes = self.next.triples[triple].clone();
+            let swap = nodes.iter().find_map(|&old| Some((old, self.better_than(triple, old)?)));
+            let is_steady =
+                || self.next.groups.values().all(|it| it.triple != triple || it.stage == Stage::Settled);
+            if let Some((old, new)) = swap.filter(|_| is_steady() && self.may_move()) {
+                self.replace(triple, old, new);
+            }
+        }
+    }
+
+    fn better_than(&self, triple: usize, old: NodeId) -> Option<NodeId> {
+        if self.next.draining.contains(&old) {
+            // With no triple to dissolve into, one is made whole from the nodes that stay.
+            let is_last_resort = self.staying().next().is_none();
+            let (shares, _, new) =
+                self.successor(triple, old, if is_last_resort { usize::MAX } else { 0 })?;
+            return (is_last_resort || !(shares && self.spans_zones)).then_some(new);
+        }
+        let others = self.next.triples[triple].iter().copied().filter(|&node| node != old);
+        let flaws = (self.shares_zone(old, others), *self.usable.get(&old)? - 1);
+        if flaws == (false, 0) || self.is_leaving(triple) || !self.is_whole(triple) {
+            return None;
+        }
+        self.successor(triple, old, 0)
+            .filter(|&(shares, count, _)| (shares, count) < flaws)
+            .map(|(.., new)| new)
+    }
+
+    fn form_triples(&mut self) {
+        let mut spare: Vec<_> =
+            self.usable.iter().filter(|(_, count)| **count == 0).map(|(&node, _)| node).collect();
+        loop {
+            let triples = &self.next.triples;
+            let slot = triples.iter().position(|triple| triple.len() < 3).unwrap_or(triples.len());
+            let mut triple = triples.get(slot).cloned().unwrap_or_default();
+            while triple.len() < 3 {
+                let best = spare.iter().position(|&node| !self.shares_zone(node, triple.iter().copied()));
+                match best.or((!self.spans_zones && !spare.is_empty()).then_some(0)) {
+                    Some(best) => triple.push(spare.remove(best)),
+                    None => return,
+                }
+            }
+            self.next.triples.resize(self.next.triples.len().max(slot + 1), Vec::new());
+            self.next.triples[slot] = triple;
+        }
+    }
+
+    fn order(&mut self, kind: GroupKind, (triple, turn): (usize, usize)) -> GroupId {
+        let id = GroupId::new(kind, self.next.serial);
+        self.next.serial += 1;
+        self.next
+            .groups
+            .insert(id, Group { triple, turn, stage: Stage::Ordered(self.command.now), dormant: false });
+        id
+    }
+
+    fn send(&mut self, id: GroupId, (triple, turn): (usize, usize), dormant: bool) {
+        self.next.groups.insert(id, Group { triple, turn, stage: Stage::Moving, dormant });
+    }
+
+    fn of_kind(&self, kind: GroupKind) -> impl Iterator<Item = (GroupId, Group)> {
+        self.next.groups.iter().filter(move |(id, _)| id.kind() == kind).map(|(&id, &group)| (id, group))
+    }
+
+    /// Gives each node of each triple a lane to lead. Dormant lanes go first, so there are never more lanes than
+    /// the cluster needed at its largest.
+    fn open_lanes(&mut self) {
+        if self.view.identity.role != Role::Leader {
+            return;
+        }
+        let (mut dormant, open): (Vec<_>, Vec<_>) =
+            self.of_kind(GroupKind::Lane).partition(|(_, lane)| lane.dormant);
+        let taken: BTreeSet<_> = open.iter().map(|(_, lane)| (lane.triple, lane.turn)).collect();
+        let places = self.staying().flat_map(|triple| (0..3).map(move |turn| (triple, turn)));
+        for place in places.filter(|place| !taken.contains(place)).collect::<Vec<_>>() {
+            match dormant.pop() {
+                None => _ = self.order(GroupKind::Lane, place),
+                Some((id, lane)) if lane.stage == Stage::Settled && self.may_move() => {
+                    self.send(id, place, false)
+                }
+                Some(_) => {}
+            }
+        }
+    }
+
+    /// How many groups of a kind each node of each triple should lead.
+    fn counts(&self, kind: GroupKind) -> Vec<[usize; 3]> {
+        let mut counts = vec![[0; 3]; self.next.triples.len()];
+        self.of_kind(kind).for_each(|(_, group)| counts[group.triple][group.turn] += 1);
+        counts
+    }
+
+    /// The triple, and the turn in it, with the fewest groups of a kind.
+    fn place_for(&self, kind: GroupKind) -> Option<(usize, usize)> {
+        let counts = self.counts(kind);
+        let triples = self.staying().filter(|&triple| self.is_whole(triple));
+        let places = triples.flat_map(|triple| (0..3).map(move |turn| (triple, turn)));
+        places.min_by_key(|&(triple, turn)| (counts[triple].iter().sum::<usize>(), counts[triple][turn]))
+    }
+
+    fn order_shards(&mut self) {
+        while self.next.shards.len() < usize::from(self.view.identity.shards)
+            && let Some(place) = self.place_for(GroupKind::Shard)
+        {
+            let shard = self.order(GroupKind::Shard, place);
+            self.next.shards.push(shard);
+        }
+    }
+
+    fn scrap_stalled(&mut self) {
+        for (id, group) in self.next.groups.clone() {
+            let (Stage::Ordered(since) | Stage::Founding(since)) = group.stage else { continue };
+            // A new ID helps only once the whole triple is there to take it.
+            if id != GroupId::CONTROL
+                && self.is_whole(group.triple)
+                && self.command.now > since.plus(FOUNDING_SECS)
+            {
+                self.next.groups.remove(&id);
+                self.next.scrapped.insert(id);
+                let new = self.order(id.kind(), (group.triple, group.turn));
+                self.next.shards.iter_mut().filter(|shard| **shard == id).for_each(|shard| *shard = new);
+            }
+        }
+    }
+
+    /// Empties each triple with a draining node that no spare can replace. Its other nodes become spares.
+    fn dissolve_triples(&mut self) {
+        for triple in 0..self.next.triples.len() {
+            let mut draining =
+                self.next.triples[triple].iter().filter(|node| self.next.draining.contains(node));
+            if !draining.any(|&node| self.better_than(triple, node).is_none()) {
+                continue;
+            }
+            let groups = self.next.groups.iter().filter(|(_, group)| group.triple == triple);
+            for (id, stage) in groups.map(|(&id, group)| (id, group.stage)).collect::<Vec<_>>() {
+                if stage == Stage::Settled
+                    && self.may_move()
+                    && let Some(place) = self.place_for(id.kind())
+                {
+                    self.send(id, place, id.kind() == GroupKind::Lane);
+                }
+            }
+            if self.next.groups.values().all(|group| group.triple != triple) {
+                self.next.triples[triple].clear();
+            }
+        }
+    }
+
+    /// Evens out the shards between triples, and then their leaders within each.
+    fn spread_shards(&mut self) {
+        while self.may_move()
+            && let Some((triple, turn)) = self.place_for(GroupKind::Shard)
+        {
+            let counts = self.counts(GroupKind::Shard);
+            let total = |triple: usize| counts[triple].iter().sum::<usize>();
+            let movable = self.of_kind(GroupKind::Shard).filter(|(_, from)| {
+                from.stage == Stage::Settled
+                    && total(from.triple) > total(triple) + 1
+                    && self.is_whole(from.triple)
+            });
+            let busiest =
+                movable.max_by_key(|(_, from)| (total(from.triple), counts[from.triple][from.turn]));
+            let Some((id, _)) = busiest else { break };
+            self.send(id, (triple, turn), false);
+        }
+        let mut counts = self.counts(GroupKind::Shard);
+        let shards = self.next.groups.iter_mut().filter(|(id, _)| id.kind() == GroupKind::Shard);
+        for (_, shard) in shards.filter(|(_, shard)| shard.stage == Stage::Settled) {
+            let leads = &mut counts[shard.triple];
+            if let Some(turn) = (0..3).find(|&turn| leads[turn] + 1 < leads[shard.turn]) {
+                leads[shard.turn] -= 1;
+                leads[turn] += 1;
+                shard.turn = turn;
+            }
+        }
+    }
+}
