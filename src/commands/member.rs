@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use indicatif::{ProgressBar, ProgressFinish};
 use node::{
     admin::{Admin, Profile, api},
     files, setup,
 };
+use state::control::Member;
 
 use super::{Operator, print};
 
-/// Invite, list and remove nodes.
+/// Invite, list, drain and remove nodes.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -29,8 +31,22 @@ enum Command {
         #[arg(long, value_name = "SPAN", value_parser = files::duration::parse, default_value = "1h")]
         valid_for: Duration,
     },
-    /// Forget a node that has been replaced, or that holds no group. Its certificates stay valid.
-    Remove { name: String },
+    /// Move every group off some nodes, while they go on serving, and wait until that is done.
+    Drain {
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+        /// Return at once; `member list` shows how far it has come
+        #[arg(long)]
+        no_wait: bool,
+        /// Let the nodes hold groups again
+        #[arg(long)]
+        undo: bool,
+    },
+    /// Forget nodes that have been drained or replaced. Their certificates stay valid.
+    Remove {
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+    },
 }
 
 pub async fn run(Args { operator, command }: Args) -> Result<()> {
@@ -40,38 +56,83 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
             let token = setup::invite(&admin, valid_for).await?.expose();
             operator.report(&serde_json::json!({ "token": token }), |_| token.clone())
         }
-        Command::Remove { name } => {
-            let members = admin.call(&api::Describe {}).await?.members;
-            let gone = members.iter().find(|info| info.member.name == name);
-            let gone = gone.with_context(|| format!("no node is named {name:?}"))?;
-            admin
-                .call(&api::RemoveMember { id: gone.id })
-                .await
-                .with_context(|| format!("cannot remove {name}"))?;
-            operator.report(gone, |_| format!("{name} is no longer a member. Destroy its keys and its data."))
+        Command::Drain { names, no_wait, undo } => {
+            let ids = named(&admin, &names).await?.iter().map(|info| info.id).collect();
+            admin.call(&api::DrainMembers { ids, undo }).await.context("cannot drain")?;
+            learn_members(&operator, &admin).await?;
+            if !no_wait && !undo {
+                wait_until_drained(&admin, &names).await?;
+            }
+            operator.report(&named(&admin, &names).await?, |members| table(members))
         }
-        Command::List => operator.report(&learn_members(&operator, &admin).await?, |members| {
-            let rows = members.iter().map(|api::MemberInfo { id, member }| {
-                [
-                    id.0.to_string(),
-                    member.name.clone(),
-                    member.zone.clone(),
-                    member.address.clone(),
-                    member.url.clone(),
-                ]
-            });
-            print::table(["id", "name", "zone", "address", "url"], rows)
-        }),
+        Command::Remove { names } => {
+            let gone = named(&admin, &names).await?;
+            for api::MemberInfo { id, member, .. } in &gone {
+                let outcome = admin.call(&api::RemoveMember { id: *id }).await;
+                outcome.with_context(|| format!("cannot remove {}", member.name))?;
+            }
+            let is_gone = |url: &String| gone.iter().any(|info| info.member.admin_url == *url);
+            let urls = admin.profile().urls.iter().filter(|url| !is_gone(url)).cloned().collect();
+            complete_profile(&operator, &admin, urls, &admin.call(&api::Describe {}).await?.members)?;
+            operator.report(&gone, |_| {
+                format!("Removed {}. Stop each, and destroy its keys and its data.", names.join(", "))
+            })
+        }
+        Command::List => operator.report(&learn_members(&operator, &admin).await?, |members| table(members)),
+    }
+}
+
+fn table(members: &[api::MemberInfo]) -> String {
+    let rows = members.iter().map(|api::MemberInfo { id, member, duty }| {
+        let Member { name, zone, address, url, .. } = member.clone();
+        [id.0.to_string(), name, zone, format!("{duty:?}").to_lowercase(), address, url]
+    });
+    print::table(["id", "name", "zone", "duty", "address", "url"], rows)
+}
+
+async fn named(admin: &Admin, names: &[String]) -> Result<Vec<api::MemberInfo>> {
+    let mut members = admin.call(&api::Describe {}).await?.members;
+    members.retain(|info| names.contains(&info.member.name));
+    match names.iter().find(|name| members.iter().all(|info| info.member.name != **name)) {
+        Some(name) => bail!("no node is named {name:?}"),
+        None => Ok(members),
+    }
+}
+
+async fn wait_until_drained(admin: &Admin, names: &[String]) -> Result<()> {
+    let bar = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+    loop {
+        let cluster = admin.call(&api::Describe {}).await?;
+        let members = cluster.members.iter().filter(|info| names.contains(&info.member.name));
+        let left: Vec<_> = members.filter(|info| info.duty != api::Duty::Drained).collect();
+        if let Some(info) = left.iter().find(|info| cluster.fresh && info.duty != api::Duty::Draining) {
+            bail!("the drain of {} has been undone", info.member.name);
+        } else if left.is_empty() {
+            return Ok(());
+        }
+        let moving = cluster.groups.iter().filter(|group| group.stage == "moving").count();
+        bar.set_message(format!("{} nodes are draining, and {moving} groups are moving", left.len()));
+        tokio::time::sleep(Duration::from_millis(500)).await;
     }
 }
 
 /// Adds members' addresses to the profile, so that it still works when the first node is down.
 pub(super) async fn learn_members(operator: &Operator, admin: &Admin) -> Result<Vec<api::MemberInfo>> {
-    const ENOUGH: usize = 9;
     let members = admin.call(&api::Describe {}).await?.members;
-    let mut urls = admin.profile().urls.clone();
-    for api::MemberInfo { member, .. } in &members {
-        if urls.len() < ENOUGH && !urls.contains(&member.admin_url) {
+    complete_profile(operator, admin, admin.profile().urls.clone(), &members)?;
+    Ok(members)
+}
+
+fn complete_profile(
+    operator: &Operator,
+    admin: &Admin,
+    mut urls: Vec<String>,
+    members: &[api::MemberInfo],
+) -> Result<()> {
+    const ENOUGH: usize = 9;
+    let staying = members.iter().filter(|info| matches!(info.duty, api::Duty::Placed | api::Duty::Spare));
+    for api::MemberInfo { member, .. } in staying.take(ENOUGH) {
+        if !urls.contains(&member.admin_url) {
             urls.push(member.admin_url.clone());
         }
     }
@@ -80,5 +141,5 @@ pub(super) async fn learn_members(operator: &Operator, admin: &Admin) -> Result<
     {
         eprintln!("warning: the profile does not list every node: {error:#}");
     }
-    Ok(members)
+    Ok(())
 }

@@ -1,7 +1,9 @@
 //! `splitsum status`.
 
+mod outlook;
+
 use anyhow::Result;
-use futures::future::{join, join_all};
+use futures::{StreamExt, future::join, stream};
 use node::admin::{
     Admin,
     api::{self, Health, MemberInfo},
@@ -9,7 +11,11 @@ use node::admin::{
 use serde::Serialize;
 use state::{GroupKind, NodeId};
 
+use self::outlook::Outlook;
 use super::{Operator, print};
+
+/// Each node that is asked reads control.
+const NODES_AT_ONCE: usize = 64;
 
 /// Show a cluster's nodes, groups, backlog and alarms.
 #[derive(clap::Args)]
@@ -29,6 +35,8 @@ struct Status {
     nodes: Vec<NodeStatus>,
     groups: Vec<GroupStatus>,
     backlog: Vec<api::LaneBacklog>,
+    /// Where the backlog is heading. Absent while the lanes keep up.
+    outlook: Option<Outlook>,
     tasks: Vec<api::TaskInfo>,
 }
 
@@ -67,9 +75,15 @@ impl Status {
                 });
             NodeStatus { info, error: health.as_ref().err().map(ToString::to_string), health: health.ok() }
         };
-        let (nodes, backlog) =
-            join(join_all(cluster.members.into_iter().map(ask)), admin.call(&api::ReadBacklog {})).await;
+        let (nodes, backlog) = join(
+            stream::iter(cluster.members).map(ask).buffered(NODES_AT_ONCE).collect::<Vec<_>>(),
+            admin.call(&api::ReadBacklog {}),
+        )
+        .await;
         let groups: Vec<_> = cluster.groups.into_iter().map(|info| GroupStatus::new(info, &nodes)).collect();
+
+        let backlog = backlog?;
+        let outlook = Outlook::measure(admin, cluster.time, &backlog, &nodes, &groups).await?;
 
         let mut problems = Vec::new();
         if !cluster.fresh {
@@ -108,7 +122,8 @@ impl Status {
             problems,
             nodes,
             groups,
-            backlog: backlog?,
+            backlog,
+            outlook,
             tasks,
         })
     }
@@ -122,7 +137,7 @@ impl Status {
             self.url,
             if self.healthy { "healthy" } else { "NEEDS ATTENTION" },
             print::table(
-                ["node", "zone", "url", "state", "version", "replicas", "leads", "log"],
+                ["node", "zone", "url", "state", "version", "replicas", "leads", "log", "room"],
                 self.nodes.iter().map(|node| self.cells(node))
             ),
             count(GroupKind::Lane),
@@ -132,13 +147,21 @@ impl Status {
         if self.role == dap::Role::Leader {
             text += &format!("backlog  {}\n", self.describe_backlog());
         }
+        if let Some(outlook) = &self.outlook {
+            text += &format!("outlook  {outlook}\n");
+        }
         self.problems.iter().fold(text + "\n", |text, problem| format!("{text}! {problem}\n"))
     }
 
-    fn cells(&self, NodeStatus { info, health, .. }: &NodeStatus) -> [String; 8] {
+    fn cells(&self, NodeStatus { info, health, .. }: &NodeStatus) -> [String; 9] {
         let of = |cell: fn(&Health) -> String| health.as_ref().map_or("-".into(), cell);
-        let state =
-            health.as_ref().map_or("no answer", |health| if health.ready { "ready" } else { "not ready" });
+        let state = match (health, info.duty) {
+            (None, _) => "no answer",
+            (Some(health), _) if !health.ready => "not ready",
+            (_, api::Duty::Draining) => "draining",
+            (_, api::Duty::Drained) => "drained",
+            _ => "ready",
+        };
         [
             info.member.name.clone(),
             info.member.zone.clone(),
@@ -148,6 +171,9 @@ impl Status {
             of(|health| health.replicas.len().to_string()),
             self.groups.iter().filter(|group| group.leader == Some(info.id)).count().to_string(),
             of(|health| megabytes(health.replicas.iter().map(|replica| replica.log_bytes).sum())),
+            of(|health| {
+                health.room_bytes.map_or("-".into(), |bytes| format!("{:.1} GB", bytes as f64 / 1e9))
+            }),
         ]
     }
 

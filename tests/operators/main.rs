@@ -2,6 +2,7 @@
 
 mod access;
 mod deployment;
+mod elastic;
 mod files;
 mod local;
 mod rotation;

@@ -142,6 +142,11 @@ impl Host {
         self.node.disk.healthy()
     }
 
+    /// The disk's free space when it was last examined.
+    pub fn free_bytes(&self) -> Option<u64> {
+        *self.node.disk.free_bytes.lock()
+    }
+
     /// Hands over leaderships, stops, and unlocks the data directory. It does not outwait a hung disk.
     pub async fn shutdown(&self) {
         let (node, mut tasks) = (&self.node, self.tasks.lock().await);

@@ -36,6 +36,7 @@ pub struct Disk {
     /// Bytes of entries that all logs together hold in memory.
     pub cached_bytes: AtomicUsize,
     failing: AtomicBool,
+    pub free_bytes: parking_lot::Mutex<Option<u64>>,
     timeout: Duration,
 }
 
@@ -59,6 +60,7 @@ impl Disk {
             chores: Pool::new("disk-chore", 2)?,
             cached_bytes: AtomicUsize::new(0),
             failing: AtomicBool::new(false),
+            free_bytes: Default::default(),
             timeout: config.timing.disk_timeout,
             root,
         };
@@ -149,7 +151,9 @@ impl Disk {
     fn check_room(&self) -> io::Result<()> {
         let space = rustix::fs::statvfs(&self.root)?;
         let reserve = (space.f_blocks / 100 * space.f_frsize).clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
-        if space.f_bavail.saturating_mul(space.f_frsize) < reserve {
+        let free = space.f_bavail.saturating_mul(space.f_frsize);
+        *self.free_bytes.lock() = Some(free);
+        if free < reserve {
             return Err(io::ErrorKind::StorageFull.into());
         }
         Ok(())

@@ -219,7 +219,9 @@ fn a_job_that_a_newer_version_fixed_is_kept_and_not_sent() {
         let (sends, claims) = (sim.wire.always(|| Act::Pass), sim.leader.hold::<Claims>(Leg::Request, None));
         let (lane, now) = (sim.leader.lanes()[0], sim.leader.time());
         sim.upload(sim.leader.leader_of(lane), &sim.reports(task, now, 1)).await;
-        let work = sim.leader.group(lane, |lane| lane.ask(&ReadWork { now, runs_per_task: 1 }));
+        let work = sim
+            .leader
+            .group(lane, |lane| lane.ask(&ReadWork { now, runs_per_task: 1, asked: Default::default() }));
         let QueueWork { key, runs, .. } = &work[&task.key].queues[0];
         let fix =
             Fix { id: JobId([1; 16]), queue: *key, runs: runs.clone(), lost: Vec::new(), encoding: u8::MAX };

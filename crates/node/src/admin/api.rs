@@ -35,6 +35,7 @@ calls! {
     "invite": Invite => ();
     "join": Join => Joined;
     "add-task": AddTask => ();
+    "drain-members": DrainMembers => ();
     "remove-member": RemoveMember => ();
     "check-task": CheckTask => Vec<Finding>;
     "link-task": LinkTask => ();
@@ -85,6 +86,18 @@ pub struct MemberInfo {
     pub id: NodeId,
     #[serde(flatten)]
     pub member: Member,
+    pub duty: Duty,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Duty {
+    /// It is in a triple, and holds that triple's groups.
+    Placed,
+    Spare,
+    Draining,
+    /// No group needs it any longer, so it can be removed.
+    Drained,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -95,6 +108,8 @@ pub struct GroupInfo {
     pub stage: String,
     /// Where it should be, its preferred leader first.
     pub nodes: Vec<NodeId>,
+    /// A lane that is offered no uploads, and only answers for what it holds.
+    pub dormant: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -117,6 +132,8 @@ pub struct Health {
     pub version: String,
     pub ready: bool,
     pub disk_healthy: bool,
+    /// How much more its disk takes before uploads are refused.
+    pub room_bytes: Option<u64>,
     pub replicas: Vec<cluster::ReplicaStatus>,
     pub alarms: Vec<crate::Alarm>,
 }
@@ -166,6 +183,12 @@ pub struct Joined {
 
 #[derive(Serialize, Deserialize)]
 pub struct AddTask(pub TaskSettings);
+
+#[derive(Serialize, Deserialize)]
+pub struct DrainMembers {
+    pub ids: Vec<NodeId>,
+    pub undo: bool,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct RemoveMember {

@@ -14,14 +14,29 @@ const LANE_TIMEOUT: Duration = Duration::from_secs(2);
 impl Session<'_> {
     pub(super) async fn describe(&self, _: api::Describe) -> Outcome<api::Cluster> {
         let view = &self.catalog.view;
-        let members = view.members.iter().map(|(&id, member)| api::MemberInfo { id, member: member.clone() });
+        let is_steady = view.placement.is_steady();
+        let members = view.members.iter().map(|(&id, member)| {
+            let duty = match (view.placement.draining.contains(&id), view.placement.is_placed(id)) {
+                (false, true) => api::Duty::Placed,
+                (false, false) => api::Duty::Spare,
+                (true, false) if is_steady => api::Duty::Drained,
+                (true, _) => api::Duty::Draining,
+            };
+            api::MemberInfo { id, member: member.clone(), duty }
+        });
         let groups = view.placement.groups.iter().map(|(&id, group)| {
             let stage = match group.stage {
                 Stage::Ordered(_) | Stage::Founding(_) => "founding",
                 Stage::Settled => "settled",
                 Stage::Moving => "moving",
             };
-            api::GroupInfo { id, kind: id.kind(), stage: stage.into(), nodes: view.placement.nodes(id) }
+            api::GroupInfo {
+                id,
+                kind: id.kind(),
+                stage: stage.into(),
+                nodes: view.placement.nodes(id),
+                dormant: group.dormant,
+            }
         });
         let tasks = view.tasks.values().map(|record| api::TaskInfo {
             task: record.settings.task.clone(),
@@ -49,11 +64,13 @@ impl Session<'_> {
     }
 
     pub(super) async fn health(&self, _: api::ReadHealth) -> Outcome<api::Health> {
+        let reserve_bytes = u64::from(self.node.settings.disk_reserve_mb) << 20;
         Ok(api::Health {
             node: self.node.id,
             version: env!("CARGO_PKG_VERSION").into(),
             ready: self.host.healthy() && self.node.is_ready(),
             disk_healthy: self.host.healthy(),
+            room_bytes: self.host.free_bytes().map(|free| free.saturating_sub(reserve_bytes)),
             replicas: self.host.replicas(),
             alarms: self.node.alarms(),
         })

@@ -20,7 +20,10 @@ impl Session<'_> {
     }
 
     async fn jobs_in(&self, lane: GroupId, task: TaskKey) -> Outcome<Vec<api::JobInfo>> {
-        let mut work = self.node.read(lane, &lane::ReadWork { now: self.now()?, runs_per_task: 0 }).await?;
+        let mut work = self
+            .node
+            .read(lane, &lane::ReadWork { now: self.now()?, runs_per_task: 0, asked: Default::default() })
+            .await?;
         let jobs = work.remove(&task).unwrap_or_default().jobs;
         let jobs =
             try_join_all(jobs.into_iter().take(LISTED_A_LANE).map(|(id, _)| self.job(lane, id))).await?;

@@ -1,4 +1,4 @@
-//! The calls that add and remove nodes.
+//! The calls that add, drain and remove nodes.
 
 use state::{GroupId, control};
 
@@ -15,6 +15,11 @@ impl Session<'_> {
         }
         let until = self.now()?.plus(valid_secs);
         Ok(self.node.propose(GroupId::CONTROL, &control::Invite { token, until }).await?)
+    }
+
+    pub(super) async fn drain(&self, api::DrainMembers { ids, undo }: api::DrainMembers) -> Outcome<()> {
+        let command = control::Drain { nodes: ids.into_iter().collect(), undo };
+        Ok(self.node.propose(GroupId::CONTROL, &command).await??)
     }
 
     pub(super) async fn remove(&self, api::RemoveMember { id }: api::RemoveMember) -> Outcome<()> {

@@ -104,6 +104,7 @@ impl<'a> Session<'a> {
         match name {
             api::Invite::NAME => answer(body, |call| self.invite(call)).await,
             api::AddTask::NAME => answer(body, |call| self.add_task(call)).await,
+            api::DrainMembers::NAME => answer(body, |call| self.drain(call)).await,
             api::RemoveMember::NAME => answer(body, |call| self.remove(call)).await,
             api::LinkTask::NAME => answer(body, |call| self.link_task(call)).await,
             api::EndTask::NAME => answer(body, |call| self.end_task(call)).await,

@@ -9,7 +9,7 @@ use std::{
 use futures::future::join_all;
 use state::{
     GroupId, NodeId,
-    control::{Advance, Arrange, Placement, Stage, View},
+    control::{Advance, Arrange, Placement, View},
 };
 use tokio::time::{Instant, sleep};
 
@@ -75,7 +75,7 @@ async fn arrange_once(node: &Node, roll: &mut Roll) -> Result<bool, Trouble> {
     if next != catalog.view.placement {
         node.propose(GroupId::CONTROL, &command).await?;
     }
-    Ok(next.groups.values().any(|group| group.stage != Stage::Settled))
+    Ok(!next.is_steady())
 }
 
 /// Each step is bounded and each wait is on the monotonic clock, which bounds how fast anything expires.

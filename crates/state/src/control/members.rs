@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use dap::{Secret, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Declined, Founded, Stage, TokenHash};
+use super::{Declined, Founded, TokenHash};
 use crate::{NodeId, message::requests};
 
 const TOO_FEW: &str = "fewer than three nodes would be left: join others first";
@@ -89,7 +89,7 @@ impl Founded {
         let stays = |other: &&NodeId| **other != node && !placement.draining.contains(other);
         if placement.is_placed(node) {
             Err(Declined("groups are placed on it: drain it first".into()))
-        } else if placement.groups.values().any(|group| group.stage != Stage::Settled) {
+        } else if !placement.is_steady() {
             Err(Declined("some groups are still moving, and may need it".into()))
         } else if members.keys().filter(stays).count() < 3 {
             Err(Declined(TOO_FEW.into()))

@@ -119,6 +119,11 @@ impl Placement {
         self.triples.iter().any(|triple| triple.contains(&node))
     }
 
+    /// Whether every group has the voters that it should.
+    pub fn is_steady(&self) -> bool {
+        self.groups.values().all(|group| group.stage == Stage::Settled)
+    }
+
     /// Whether a group that belongs on `node` is being founded or moved.
     pub fn is_changing(&self, node: NodeId) -> bool {
         let mut changing = self.groups.values().filter(|group| group.stage != Stage::Settled);

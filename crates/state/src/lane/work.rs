@@ -3,24 +3,26 @@
 
 use std::collections::BTreeMap;
 
-use dap::{Bucket, JobId, Time};
+use dap::{Bucket, Interval, JobId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{Lane, QueueKey, Run, Source};
-use crate::{BucketState, TaskKey};
+use crate::{BucketState, TaskKey, control::Agenda};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadWork {
     pub now: Time,
     /// The most runs to list for each task.
     pub runs_per_task: usize,
+    /// What collectors wait for.
+    pub asked: Agenda,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct TaskWork {
     /// Every open job, with its size in bytes.
     pub jobs: Vec<(JobId, u64)>,
-    /// The queues that are due: those of sealed buckets first, then the oldest bucket first.
+    /// The queues that are due: those of sealed buckets, then those asked for, then the rest, oldest first.
     pub queues: Vec<QueueWork>,
 }
 
@@ -51,7 +53,10 @@ pub struct Backlog {
 }
 
 impl Lane {
-    pub(super) fn work(&self, ReadWork { now, runs_per_task }: ReadWork) -> BTreeMap<TaskKey, TaskWork> {
+    pub(super) fn work(
+        &self,
+        ReadWork { now, runs_per_task, asked }: ReadWork,
+    ) -> BTreeMap<TaskKey, TaskWork> {
         let mut work = BTreeMap::<TaskKey, TaskWork>::new();
         for (&id, job) in &self.jobs {
             work.entry(job.queue.task).or_default().jobs.push((id, job.bytes()));
@@ -61,17 +66,20 @@ impl Lane {
         while let Some((&QueueKey { task, .. }, _)) = self.queues.range(start_of(next)..).next() {
             next = TaskKey(task.0 + 1);
             let due = self.queues.range(start_of(task)..start_of(next)).filter(|(key, _)| key.due <= now);
+            let is_sealed = |key: &QueueKey| self.books.state(task, key.bucket) == BucketState::Sealed;
+            let is_asked = |key: &QueueKey| {
+                asked.iter().any(|(of, interval)| *of == task && interval.overlaps(&Interval::of(key.bucket)))
+            };
+            let mut due: Vec<_> = due.collect();
+            due.sort_by_cached_key(|(key, _)| (!is_sealed(key), !is_asked(key)));
             let mut room = runs_per_task;
-            for sealed in [true, false] {
-                let is_sealed = |key: &QueueKey| self.books.state(task, key.bucket) == BucketState::Sealed;
-                for (&key, queue) in due.clone().filter(|(key, _)| is_sealed(key) == sealed) {
-                    if room == 0 {
-                        break;
-                    }
-                    let runs: Vec<_> = queue.runs().take(room).copied().collect();
-                    room -= runs.len();
-                    work.entry(task).or_default().queues.push(QueueWork { key, sealed, runs });
+            for (&key, queue) in due {
+                if room == 0 {
+                    break;
                 }
+                let runs: Vec<_> = queue.runs().take(room).copied().collect();
+                room -= runs.len();
+                work.entry(task).or_default().queues.push(QueueWork { key, sealed: is_sealed(&key), runs });
             }
         }
         work

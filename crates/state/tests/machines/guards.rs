@@ -36,7 +36,9 @@ fn lane_with_job(control: &Control) -> Lane {
     let mut lane = Lane::default();
     lane.run(&decisions(control));
     lane.run_at(2, &one_report()).unwrap();
-    let runs = lane.ask(&ReadWork { now: NOW, runs_per_task: 1 })[&TASK].queues[0].runs.clone();
+    let runs = lane.ask(&ReadWork { now: NOW, runs_per_task: 1, asked: Default::default() })[&TASK].queues[0]
+        .runs
+        .clone();
     lane.run(&Fix { id: JOB, queue: QUEUE, runs, lost: Vec::new(), encoding: 1 }).unwrap();
     lane
 }
@@ -150,4 +152,18 @@ fn a_job_adds_nothing_to_a_bucket_that_expired_while_it_was_verified() {
     let_batch_expire(&mut control);
     let (_, decided) = commit_one_report(&control, Time(u64::MAX));
     assert_eq!(decided, Some(Decided::Rejected(vec![(0, Reason::ReportDropped)])));
+}
+
+#[test]
+fn a_bucket_that_is_asked_for_drains_before_an_older_one() {
+    let mut lane = Lane::default();
+    lane.run(&decisions(&control(Role::Leader, 1)));
+    let mut store = one_report();
+    lane.run_at(2, &store).unwrap();
+    let later = BATCH.end;
+    store.sections[0].queue.bucket = later;
+    lane.run_at(3, &store).unwrap();
+    let first = |asked| lane.ask(&ReadWork { now: NOW, runs_per_task: 1, asked })[&TASK].queues[0].key.bucket;
+    assert_eq!(first(Agenda::new()), BUCKET);
+    assert_eq!(first([(TASK, dap::Interval::of(later))].into()), later);
 }

@@ -162,7 +162,9 @@ impl Race {
                 if is_open { Copy::Stored(index) } else { Copy::Done }
             }
             Copy::Stored(index) => {
-                let work = world.lanes[lane].ask(&ReadWork { now: NOW, runs_per_task: 9 }).remove(&TASK)?;
+                let work = world.lanes[lane]
+                    .ask(&ReadWork { now: NOW, runs_per_task: 9, asked: Default::default() })
+                    .remove(&TASK)?;
                 let runs = work.queues[0].runs.iter().copied().filter(|run| run.first == index).collect();
                 let claimed = self.claim(&mut world.shards[0], report, copy as u64);
                 let lost = Vec::from_iter((claimed != Claimed::Won).then_some((0, claimed)));

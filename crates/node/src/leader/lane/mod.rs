@@ -4,6 +4,7 @@
 //! Tasks take turns at the node's memory for jobs. Each has its own window and back-off, so a task
 //! whose Helper is slow or down holds up no other.
 
+mod asked;
 mod attempt;
 mod pace;
 mod reports;
@@ -27,6 +28,7 @@ use tokio::{
 
 pub(crate) use self::tidy::tidy_lane;
 use self::{
+    asked::Asked,
     attempt::{Attempt, Failure},
     pace::{Backoff, Pace},
 };
@@ -73,6 +75,7 @@ struct Driver {
     /// The tasks for which an attempt may have raised an alarm.
     troubled: BTreeSet<TaskKey>,
     lingering: BTreeMap<RunName, Instant>,
+    asked: Asked,
     /// The first task to take its turn next time.
     turn: TaskKey,
 }
@@ -88,6 +91,7 @@ pub(crate) async fn drive_lane(node: Arc<Node>, lane: GroupId) {
         failed_jobs: BTreeMap::new(),
         troubled: BTreeSet::new(),
         lingering: BTreeMap::new(),
+        asked: Asked::default(),
         turn: TaskKey(0),
     };
     loop {
@@ -106,7 +110,10 @@ pub(crate) async fn drive_lane(node: Arc<Node>, lane: GroupId) {
 impl Driver {
     async fn schedule(&mut self) -> Result<(), Trouble> {
         let (_, now) = self.node.bearings()?;
-        let work = self.node.peek(self.lane, &ReadWork { now, runs_per_task: 512 }).await?;
+        let work = self
+            .node
+            .peek(self.lane, &ReadWork { now, runs_per_task: 512, asked: self.asked.current() })
+            .await?;
         let open: BTreeSet<_> = work.values().flat_map(|work| &work.jobs).map(|(id, _)| *id).collect();
         self.failed_jobs.retain(|id, _| open.contains(id));
         let is_failing = |task: &TaskKey| {
@@ -128,9 +135,11 @@ impl Driver {
             let pace =
                 self.paces.entry(plan.task).or_insert_with(|| Pace::new(self.node.jobs.size() / 4 * 3));
             if !pace.has_room(plan.charge()) {
+                self.asked.update(&self.node);
                 continue;
             }
             let Some(memory) = self.node.jobs.try_take(plan.charge()) else {
+                self.asked.update(&self.node);
                 self.turn = plan.task;
                 break;
             };

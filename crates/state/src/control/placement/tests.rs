@@ -1,1 +1,172 @@
+use dap::Secret;
 
+use super::{plan::MAX_MOVING, *};
+use crate::control::{Authority, Control, Drain, Found, Identity, Member, Remove, TokenHash};
+
+/// A Leader's control group, with node `n` in zone `n % 3`.
+struct Cluster {
+    state: Founded,
+    down: BTreeSet<NodeId>,
+    /// The most groups that have been moving at once.
+    most_moving: usize,
+}
+
+fn member(number: u32) -> Member {
+    let name = format!("node-{number}");
+    let zone = format!("zone-{}", number % 3);
+    Member { zone, address: name.clone(), url: String::new(), admin_url: String::new(), name }
+}
+
+fn ids(numbers: impl IntoIterator<Item = u32>) -> BTreeSet<NodeId> {
+    numbers.into_iter().map(NodeId).collect()
+}
+
+impl Cluster {
+    fn of(size: u32) -> Self {
+        let (mut control, secret) = (Control::default(), || Secret::new([7; 32]));
+        let found = Found {
+            identity: Identity { role: Role::Leader, url: String::new(), secret: secret(), shards: 16 },
+            admin_token: TokenHash([0; 32]),
+            authority: Authority { cert_pem: String::new(), key_pem: secret() },
+            member: member(1),
+            hpke_key: secret(),
+        };
+        control.found(1, found);
+        let mut cluster = Self { state: control.0.unwrap(), down: BTreeSet::new(), most_moving: 0 };
+        cluster.join(2..=size);
+        cluster
+    }
+
+    fn placement(&self) -> &Placement {
+        &self.state.view.placement
+    }
+
+    fn join(&mut self, numbers: impl IntoIterator<Item = u32>) {
+        self.state.view.members.extend(numbers.into_iter().map(|number| (NodeId(number), member(number))));
+        self.settle();
+    }
+
+    fn drain(&mut self, numbers: impl IntoIterator<Item = u32>, undo: bool) {
+        self.state.drain(Drain { nodes: ids(numbers), undo }).unwrap();
+    }
+
+    fn arrange(&mut self) {
+        self.state.arrange(Arrange { now: Time(1), silent: self.down.clone(), lost: self.down.clone() });
+        let moving = self.placement().groups.values().filter(|group| group.stage == Stage::Moving).count();
+        self.most_moving = self.most_moving.max(moving);
+    }
+
+    /// Arranges, and lets every group do as it is told, until nothing changes.
+    fn settle(&mut self) {
+        for _ in 0..1000 {
+            let before = self.placement().clone();
+            self.arrange();
+            for group in self.placement().groups.clone().into_keys() {
+                let voters = self.placement().nodes(group).into_iter().collect();
+                self.state.settled(Settled { group, voters });
+            }
+            if *self.placement() == before {
+                return;
+            }
+        }
+        panic!("the placement never comes to rest");
+    }
+
+    /// Exactly these nodes hold groups. Each leads one open lane and its part of the shards, and each group
+    /// spans three zones.
+    fn assert_even_over(&self, numbers: impl IntoIterator<Item = u32>) {
+        let (placement, nodes) = (self.placement(), ids(numbers));
+        let mut leads: BTreeMap<_, _> = nodes.iter().map(|&node| (node, (0, 0))).collect();
+        for (&id, group) in &placement.groups {
+            let voters = placement.nodes(id);
+            assert!(voters.iter().all(|node| nodes.contains(node)), "{id} is on {voters:?}");
+            assert_eq!(voters.iter().map(|node| node.0 % 3).collect::<BTreeSet<_>>().len(), 3, "{voters:?}");
+            let (lanes, shards) = leads.get_mut(&voters[0]).unwrap();
+            *lanes += usize::from(id.kind() == GroupKind::Lane && !group.dormant);
+            *shards += usize::from(id.kind() == GroupKind::Shard);
+        }
+        let fair = 16 / nodes.len()..=16_usize.div_ceil(nodes.len());
+        assert!(leads.values().all(|(lanes, shards)| *lanes == 1 && fair.contains(shards)), "{leads:?}");
+    }
+}
+
+#[test]
+fn doubling_and_halving_spread_groups_evenly_a_few_at_a_time_and_keep_every_lane() {
+    let mut cluster = Cluster::of(6);
+    cluster.join(7..=12);
+    cluster.assert_even_over(1..=12);
+    let lanes: Vec<_> = cluster.placement().lanes().collect();
+
+    cluster.drain(1..=6, false);
+    cluster.settle();
+    cluster.assert_even_over(7..=12);
+    assert_eq!(cluster.placement().lanes_near(NodeId(1)).len(), 6);
+    (1..=6).for_each(|node| cluster.state.remove(Remove(NodeId(node))).unwrap());
+
+    cluster.join(13..=18);
+    cluster.assert_even_over(7..=18);
+    assert_eq!(cluster.placement().lanes().collect::<Vec<_>>(), lanes);
+    assert_eq!(cluster.most_moving, MAX_MOVING);
+}
+
+#[test]
+fn any_three_of_nine_nodes_in_three_zones_can_be_kept() {
+    for choice in 0..27 {
+        let kept = [1 + choice % 3 * 3, 2 + choice / 3 % 3 * 3, 3 + choice / 9 * 3];
+        let mut cluster = Cluster::of(9);
+        cluster.drain((1..=9).filter(|node| !kept.contains(node)), false);
+        cluster.settle();
+        cluster.assert_even_over(kept);
+    }
+}
+
+#[test]
+fn a_spare_in_the_same_zone_takes_a_drained_nodes_place() {
+    let mut cluster = Cluster::of(8);
+    cluster.drain([2], false);
+    cluster.settle();
+    cluster.assert_even_over([1, 8, 3, 4, 5, 6]);
+}
+
+#[test]
+fn a_drain_that_is_undone_halfway_leaves_the_cluster_even() {
+    let mut cluster = Cluster::of(6);
+    cluster.drain([4], false);
+    cluster.arrange();
+    assert!(!cluster.placement().is_steady());
+    cluster.drain([4], true);
+    cluster.settle();
+    cluster.assert_even_over(1..=6);
+}
+
+#[test]
+fn a_lost_zone_is_replaced_and_takes_its_share_again_when_it_returns() {
+    let mut cluster = Cluster::of(12);
+    cluster.down = ids([1, 4, 7, 10]);
+    cluster.settle();
+    assert!(!cluster.down.iter().any(|&node| cluster.placement().is_placed(node)));
+    cluster.down.clear();
+    cluster.settle();
+    cluster.assert_even_over(1..=12);
+}
+
+#[test]
+fn the_last_three_nodes_and_those_that_hold_groups_must_stay() {
+    let mut cluster = Cluster::of(6);
+    assert!(cluster.state.drain(Drain { nodes: ids(1..=4), undo: false }).is_err());
+    assert!(cluster.state.drain(Drain { nodes: ids([99]), undo: false }).is_err());
+    cluster.drain(4..=6, false);
+    assert!(cluster.state.remove(Remove(NodeId(4))).is_err());
+}
+
+#[test]
+fn a_node_offers_uploads_to_few_lanes_among_which_is_its_own() {
+    let cluster = Cluster::of(150);
+    let placement = cluster.placement();
+    for node in ids(1..=150) {
+        let leaders: Vec<_> =
+            placement.lanes_near(node).into_iter().map(|lane| placement.nodes(lane)).collect();
+        assert!(leaders.len() <= 3 * NEIGHBOURHOOD_TRIPLES && leaders.iter().any(|nodes| nodes[0] == node));
+        assert!(leaders.windows(2).all(|pair| !pair[0].contains(&pair[1][0])));
+    }
+}

@@ -1,0 +1,143 @@
+//! When a backlog will be gone, or the first disk full, if it goes on changing as it does now.
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use indicatif::HumanDuration;
+use node::admin::{Admin, api};
+use serde::Serialize;
+use state::GroupId;
+
+use super::{GroupStatus, NodeStatus, megabytes};
+
+/// Reports that have waited less than this are only on their way through.
+const BEHIND_SECS: u64 = 10;
+/// The time between the two readings of the backlog.
+const WATCH: Duration = Duration::from_secs(2);
+
+#[derive(Debug, PartialEq, Serialize)]
+pub struct Outlook {
+    /// Negative while the backlog shrinks.
+    growth_bytes_per_sec: f64,
+    /// When the slowest lane that is behind will have caught up. Absent unless they all shrink.
+    ends_in_secs: Option<u64>,
+    /// Absent if the backlog grows on no node.
+    first_full: Option<Full>,
+}
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+struct Full {
+    in_secs: u64,
+    node: String,
+}
+
+struct Trend {
+    bytes: u64,
+    growth_bytes_per_sec: f64,
+    is_behind: bool,
+}
+
+/// A node's name, its room in bytes, and the groups that it stores.
+type Disk = (String, u64, Vec<GroupId>);
+
+impl Outlook {
+    pub(super) async fn measure(
+        admin: &Admin,
+        now: Option<dap::Time>,
+        before: &[api::LaneBacklog],
+        nodes: &[NodeStatus],
+        groups: &[GroupStatus],
+    ) -> Result<Option<Self>> {
+        let is_behind = |waiting: &api::Waiting| {
+            waiting.since.zip(now).is_some_and(|(since, now)| since.plus(BEHIND_SECS) <= now)
+        };
+        if !before.iter().filter_map(|lane| lane.waiting.as_ref()).any(is_behind) {
+            return Ok(None);
+        }
+        // The caller's reading may be seconds old by now.
+        let before = admin.call(&api::ReadBacklog {}).await?;
+        let started = Instant::now();
+        tokio::time::sleep(WATCH).await;
+        let after = admin.call(&api::ReadBacklog {}).await?;
+        let secs = started.elapsed().as_secs_f64();
+        let trends = after.iter().filter_map(|after| {
+            let before = before.iter().find(|before| before.lane == after.lane)?.waiting?;
+            let now = after.waiting?;
+            let growth_bytes_per_sec = (now.bytes as f64 - before.bytes as f64) / secs;
+            Some((after.lane, Trend { bytes: now.bytes, growth_bytes_per_sec, is_behind: is_behind(&now) }))
+        });
+        let disks = nodes.iter().filter_map(|NodeStatus { info, health, .. }| {
+            let stored = groups.iter().filter(|group| group.info.nodes.contains(&info.id));
+            Some((
+                info.member.name.clone(),
+                health.as_ref()?.room_bytes?,
+                stored.map(|group| group.info.id).collect(),
+            ))
+        });
+        Ok(Some(Self::new(&trends.collect(), disks)))
+    }
+
+    fn new(trends: &BTreeMap<GroupId, Trend>, disks: impl Iterator<Item = Disk>) -> Self {
+        let ends = trends.values().filter(|lane| lane.is_behind).map(|lane| {
+            (lane.growth_bytes_per_sec < 0.0).then(|| (lane.bytes as f64 / -lane.growth_bytes_per_sec) as u64)
+        });
+        let fulls = disks.filter_map(|(node, room_bytes, groups)| {
+            let growth: f64 =
+                groups.iter().filter_map(|id| trends.get(id)).map(|lane| lane.growth_bytes_per_sec).sum();
+            (growth > 0.0).then(|| Full { in_secs: (room_bytes as f64 / growth) as u64, node })
+        });
+        Self {
+            growth_bytes_per_sec: trends.values().map(|lane| lane.growth_bytes_per_sec).sum(),
+            ends_in_secs: ends.into_iter().try_fold(0, |latest, end| Some(end?.max(latest))),
+            first_full: fulls.min(),
+        }
+    }
+}
+
+impl fmt::Display for Outlook {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let about = |secs| HumanDuration(Duration::from_secs(secs));
+        let verb = if self.growth_bytes_per_sec < 0.0 { "shrinking" } else { "growing" };
+        write!(f, "{verb} by {}/s; ", megabytes(self.growth_bytes_per_sec.abs() as u64))?;
+        match self.ends_in_secs {
+            Some(secs) => write!(f, "gone in about {}", about(secs))?,
+            None => write!(f, "no end in sight")?,
+        }
+        match &self.first_full {
+            Some(Full { in_secs, node }) => write!(f, "; {node}'s disk lasts about {}", about(*in_secs)),
+            None => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Lanes 0 and 1 are on node a, and lane 2 on node b. Each holds 600 MB.
+    fn outlook(megabytes_per_sec: [f64; 3]) -> String {
+        let trend =
+            |rate: f64| Trend { bytes: 600_000_000, growth_bytes_per_sec: rate * 1e6, is_behind: true };
+        let trends = (0..).map(GroupId).zip(megabytes_per_sec.map(trend)).collect();
+        let disks = [
+            ("a".into(), 72_000_000_000, vec![GroupId(0), GroupId(1)]),
+            ("b".into(), 54_000_000_000, vec![GroupId(2)]),
+        ];
+        Outlook::new(&trends, disks.into_iter()).to_string()
+    }
+
+    #[test]
+    fn a_backlog_ends_with_its_slowest_lane() {
+        assert_eq!(outlook([-10.0, -2.0, -5.0]), "shrinking by 17.0 MB/s; gone in about 5 minutes");
+        assert_eq!(outlook([-10.0, 0.0, -5.0]), "shrinking by 15.0 MB/s; no end in sight");
+    }
+
+    #[test]
+    fn a_disk_fills_with_every_lane_that_it_stores() {
+        assert_eq!(outlook([5.0; 3]), "growing by 15.0 MB/s; no end in sight; a's disk lasts about 2 hours");
+    }
+}
