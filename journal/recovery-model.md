@@ -20,6 +20,8 @@ ends in a new commit with every member recovered.
    backs no candidate who is behind. If it hears no leader, it asks afresh.
 5. A replacement adds a learner, swaps it in, keeps the old voter as a learner, commits that membership once more, waits
    until every voter has synced it, and drops the learner. Only then is the old replica deleted.
+6. For lanes and shards, [the directory](#the-directory) must bear the membership out if a voter is empty or recovering.
+   With that, the old replica may be deleted before control has recorded anything.
 
 ## What was removed
 - **Life numbers, the challenge and voiding.** Whatever an earlier life acknowledged, it told a leader. If that leader
@@ -60,7 +62,7 @@ A star marks a clause that the first rules lacked.
 | Keeping the old voter as a learner ★ | a commit | 5 | 250,733 |
 | Committing the membership once more ★ | one leader | 6 | 764,607 |
 | Waiting for every voter before the drop ★ | a commit | 7 | 226,306 |
-| Control's record, or no removed replica running ★ | a commit | 8 | 112,498 |
+| The directory, or no removed replica running ★ | a commit | 8 | 112,498 |
 | "Empty" as an answer | recovery | 0 | 99 |
 | Asking afresh | recovery | 5 | 1,508 |
 | Ignoring a learner's position ★ | recovery | 0 | 50,625 |
@@ -76,16 +78,29 @@ A star marks a clause that the first rules lacked.
 | The same from each of the 21 openings | 42 million |
 
 Walks count repeated states, and test for dead ends at every tenth. `cargo test -p splitsum-cluster --test recovery_model`
-takes about 2 s on two cores. With `--release -- --ignored` it runs all of the above, in about 3 minutes on six cores of a
-shared AMD EPYC machine.
+takes about 2 s on two cores. With `-- --ignored` it runs every search on this page, which takes minutes. CI runs all but those
+named `long_`.
+
+## The directory
+Two voters have been replaced, one of them never heard of it and still runs, and the third is restored from before both. It
+cannot tell this from a power cut with one empty disk. So if a voter is empty or recovering, the directory must have the group
+settled on these voters, or else every node must answer. Each opening was searched exhaustively, with one election:
+
+| The other replaced voter | Directory read since the start | Directory as old as the disk (control) |
+|---|--:|--:|
+| Deleted its replica | 72,342 states | 72,342 states |
+| The same, before control recorded anything | 144,684 | 182,887 |
+| Lost its disk | 72,342 | loses a commit |
+| Is an old copy too | 13,180,313 | loses a commit |
+
+Walks of 2 million states from each found nothing in the first column. The model has one node for each replica.
 
 ## What still fails
 - **A dead end in Raft itself**, found by a walk. A voter that was meant to stay is lost while another is being swapped
   out. The newcomer holds a later leader's entries but not the joint membership, so it refuses the others and cannot
   stand. Nothing is lost, but the operator's command is needed. The dead-end check exempts this state, and a test pins it.
-- **An old disk beside a removed replica.** Two voters have been replaced, one of them never heard of it and still runs,
-  and the third is restored from before both. It cannot tell this from a power cut with one empty disk. Starting the
-  inquiry from control's record of the membership closes the gap, but control itself has no such record.
+- **An old disk beside a removed replica, for control**, in the two cases above, which a test pins. Every node that it can
+  reach is then as old as itself, or empty.
 - **A member that never answers** blocks every start without a mark until the others drop it. The dead-end check assumes
   that every host comes back, if only to say "empty".
 - A lost replica counts as faulty until its replacement is recorded.

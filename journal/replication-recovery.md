@@ -3,22 +3,41 @@
 [The model](recovery-model.md) settled the rules. This is where the code departs from them, and how it is tested.
 
 ## A sole voter without a mark
-The model has it give up its identity: it may be an old copy of a founder whose group has grown. But setting up in one
-container and running in another looks the same from inside, as does a reboot before the second node joins, and both would
-need the operator's last resort. So it listens for 3 s, waits for every node that its directory names or that calls it, and
-then carries on. That is a timing assumption, and four guards narrow it:
+It may be an old copy of a founder whose group has grown. But setting up in one container and running in another looks the
+same from inside, as does a reboot before the second node joins.
 
-- With a mark that shows lost entries, it counts as damaged.
-- It gives up as soon as another leader addresses it.
-- Its order to rebuild does not wipe a replica of a grown group. The operator's command is told apart by a leap in the term.
-- It refuses requests from a node that holds a newer membership. The first three left that open: a test read the old copy's
-  state through a real voter.
+| Option | Result |
+|---|---|
+| Listen for 3 s, then carry on, with four guards against the fork (commit 265e3e9) | Cut off for those 3 s, the old copy led alone. What it acknowledged was later discarded. A test even pinned that. |
+| Never resume, as the model has it | No fork, and the guards go. A founder that reboots before three nodes have joined needs `splitsum recover`. |
 
-Until another member reaches it, its own node's requests still get answers from the old copy.
+The second is kept: a cluster of one node serves nothing, so little is at stake when it stops. The replica keeps its files, and
+the node runs for 5 s before it gives up, so that a group that has grown can rebuild it. Safety does not rest on that wait.
 
-## No record from control
-The model starts an inquiry from control's record of the membership. The crate has only the directory, whose nodes are asked
-but need not answer. So "an old disk beside a removed replica that still runs" is a limit for every group, not only control.
+## An old disk beside a removed replica
+The model first closed this by starting each inquiry from control's record of the membership. But control records nodes, not
+replicas or log positions, and a restored disk brings back an old directory too. Asking the directory's nodes without
+requiring an answer, as the crate did, forked the group in a test of five hosts.
+
+A majority acknowledged each change of members, so the trail goes cold only at a voter that is empty or is an old copy itself.
+Only then is the directory consulted, and an ordinary reboot still depends on neither control nor any other node.
+
+| Option, all by reasoning but the last | Why not |
+|---|---|
+| Require the wanted nodes to answer | Just after a move is ordered, none of them holds the group. |
+| A deleted replica leaves a note of its successors | An empty disk leaves none. |
+| Require every node to answer | One dead node anywhere would block every group after a power cut. |
+| Settled on these voters, or else every node answers | Kept, and checked in [the model](recovery-model.md#the-directory). |
+
+A first draft doubted only empty voters. A voter that was restored, and replaced before it recovered, hides the trail as well.
+
+## What a model-made review found
+- A leader with a directory from before its group grew shrank the group to the founder alone. Groups no longer shrink.
+- A leader dropped a learner once every *other* voter had synced the repeated membership. The model includes the leader.
+- Opening a replica synced its log, but not a rename of its vote or a checkpoint that a killed process had left unsynced.
+
+The last two have no test, as the rig cannot lose unsynced writes. `openraft` 0.10.2 was read for the rest: it answers
+`ForwardToLeader` only before an append, applies only what was given to the log, and purges only behind an installed snapshot.
 
 ## Each rule has a test that fails without it
 Each was removed from the code in turn.
@@ -37,7 +56,11 @@ Each was removed from the code in turn.
 | Keeping a replaced voter as a learner | `a_replaced_voter_stays_a_learner_until_every_voter_knows` |
 | Waiting for every voter before dropping it | the same |
 | Committing the membership once more | the same |
-| Distrusting a lone voter's order | `the_founders_old_copy_that_did_lead_alone_yields_to_the_grown_group` |
+| A sole voter never resuming without its mark | `the_founders_old_copy_does_not_lead_alone_after_a_reboot_either` |
+| Never shrinking a group | `a_directory_from_before_the_group_grew_does_not_shrink_it` |
+| Consulting the directory when a voter is empty or recovering | both tests named `an_old_disk_beside_a_removed_replica_…` |
+| Waiting for a fresh directory | `…_and_an_empty_disk_waits_for_a_fresh_directory` |
+| Control taking its answerers' directories | `…_hears_of_the_move_from_the_node_that_deleted_its_own` |
 | Never proposing again after an unknown outcome | `a_few_random_faults_lose_and_repeat_nothing` |
 | Confirming the lead before a read | `a_paused_leader_never_answers_from_its_old_state` |
 

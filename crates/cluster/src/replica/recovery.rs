@@ -21,6 +21,8 @@ use crate::{Directory, GroupId, NodeId};
 
 /// A replica that is catching up asks afresh when it has heard no leader for this long.
 const LEADERLESS_TICKS: u32 = 15;
+/// An inquiry that is stuck says what it waits for once in this many rounds.
+const ROUNDS_A_WARNING: u32 = 50;
 
 pub enum Phase {
     Inquiring,
@@ -79,17 +81,25 @@ async fn inquire_when_leaderless(node: &Node, replica: &Replica, mut ask_at: u32
 
 async fn inquire(node: &Node, replica: &Replica) -> Learnt {
     let (group, mut inquiry) = (replica.group, Inquiry::new(replica.group, replica.standing()));
+    let mut failed_rounds = 0_u32;
     loop {
         let mut asked = inquiry.to_ask(usable_directory(node, group).as_deref());
         asked.extend(node.directory().wanted(group));
         asked.extend(&*replica.callers.lock());
         asked.remove(&node.id);
-        let answers = join_all(asked.into_iter().map(|other| ask(node, group, other))).await;
+        let answers = join_all(asked.iter().map(|&other| ask(node, group, other))).await;
         let round: Round = answers.into_iter().flatten().collect();
-        match inquiry.take(round, usable_directory(node, group).as_deref()) {
+        asked.retain(|other| !round.contains_key(other));
+        let directory = usable_directory(node, group);
+        match inquiry.take(round, directory.as_deref()) {
             Verdict::Learnt(learnt) => return learnt,
             Verdict::AskAgain => {}
             Verdict::Incomplete => {
+                failed_rounds += 1;
+                if failed_rounds.is_multiple_of(ROUNDS_A_WARNING) {
+                    let has_directory = directory.is_some();
+                    tracing::warn!(%group, silent = ?asked, has_directory, "a recovery is still waiting");
+                }
                 node.seek_directory();
                 tokio::time::sleep(2 * replica.timing.tick).await;
             }

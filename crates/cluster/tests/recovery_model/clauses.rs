@@ -318,17 +318,25 @@ fn control_is_protected_from_a_removed_replica_only_by_a_node_that_kept_its_dire
     assert!(lost.iter().all(|&opening| search(opening).exhaust_to(8).broken.is_some()));
 }
 
+fn assert_the_directory_holds(opening: fn(Rules) -> Script) {
+    restoring_beside(opening, Rules::DATA, Promise::ALL).exhaust().assert_unbroken("fresh");
+    let search = Search::new(opening(Rules::DATA), Promise::ALL, Budget::AMPLE);
+    search.walk(1, 2_000_000).assert_unbroken("fresh, walks");
+}
+
 #[test]
 #[ignore = "millions of states"]
 fn no_schedule_or_walk_gets_a_removed_replica_past_the_directory() {
-    for opening in LINGERING {
-        restoring_beside(opening, Rules::DATA, Promise::ALL).exhaust().assert_unbroken("fresh");
-        let search = Search::new(opening(Rules::DATA), Promise::ALL, Budget::AMPLE);
-        search.walk(1, 2_000_000).assert_unbroken("fresh, walks");
-    }
+    LINGERING[..3].iter().copied().for_each(assert_the_directory_holds);
     for &opening in &LINGERING[..2] {
         restoring_beside(opening, Rules::CONTROL_UNAIDED, Promise::ALL).exhaust().assert_unbroken("kept");
     }
+}
+
+#[test]
+#[ignore = "two inquiries at once: takes minutes"]
+fn long_searches_get_no_old_copy_of_a_removed_replica_past_the_directory() {
+    assert_the_directory_holds(removed_replica_lingers_beside_an_old_copy);
 }
 
 #[test]
