@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks that the unmodified @divviup/dap client gets exact totals from two running clusters.
+# Checks two running clusters against @divviup/dap, Chromium and Prometheus. Further arguments name tests in src/.
 set -euo pipefail
 SPLITSUM=$(realpath "${1:?usage: interop/run.sh PATH_TO_SPLITSUM}")
 cd "$(dirname "$0")"
@@ -12,4 +12,9 @@ LOCAL_DIR=$(mktemp -d)
 trap '"$SPLITSUM" local down --dir "$LOCAL_DIR"; rm -rf "$LOCAL_DIR"' EXIT
 "$SPLITSUM" local up --dir "$LOCAL_DIR" --tasks tasks.toml
 cat "$LOCAL_DIR"/{leader,helper}/ca.pem >"$LOCAL_DIR/both.pem"
-SPLITSUM=$SPLITSUM LOCAL_DIR=$LOCAL_DIR NODE_EXTRA_CA_CERTS=$LOCAL_DIR/both.pem node --test dist/divviup.test.js
+export SPLITSUM LOCAL_DIR NODE_EXTRA_CA_CERTS=$LOCAL_DIR/both.pem
+shift
+# The status test comes last, since it stops nodes.
+for name in ${*:-divviup monitoring browser status}; do
+  node --test "dist/$name.test.js"
+done

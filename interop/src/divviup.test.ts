@@ -1,26 +1,13 @@
 // Uploads with @divviup/dap to the clusters that run.sh has started, and collects with `splitsum collect`.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { readFileSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
 import { DAPError, type ReportOptions, Task } from "@divviup/dap";
-
-interface Local {
-  leader: { url: string };
-  helper: { url: string };
-  tasks: { name: string; id: string; path: string; time_precision_secs: number }[];
-}
+import { collect, parameters } from "./local.js";
 
 interface Sender<Measurement> {
   sendMeasurement(measurement: Measurement, options: ReportOptions): Promise<void>;
 }
-
-const { SPLITSUM, LOCAL_DIR } = process.env;
-assert(SPLITSUM && LOCAL_DIR, "start this through run.sh");
-const [splitsum, localDir] = [SPLITSUM, LOCAL_DIR];
-const local: Local = JSON.parse(readFileSync(join(localDir, "local.json"), "utf8"));
 
 // Only an hour that has ended can be collected.
 const timestamp = new Date(Date.now() - 2 * 3600 * 1000);
@@ -34,17 +21,6 @@ function sum(values: number[]): number {
   return values.reduce((total, value) => total + value, 0);
 }
 
-function parameters(name: string) {
-  const task = local.tasks.find((task) => task.name === name);
-  assert(task, `tasks.toml has no task ${name}`);
-  return {
-    id: task.id,
-    leader: local.leader.url + task.path,
-    helper: local.helper.url + task.path,
-    timePrecisionSeconds: task.time_precision_secs,
-  };
-}
-
 function refusedAs(shortType: string) {
   return (error: unknown) => error instanceof DAPError && error.shortType === shortType;
 }
@@ -54,9 +30,7 @@ async function check<M>(name: string, task: Sender<M>, measure: (install: number
   for (const install of installs) {
     await task.sendMeasurement(measure(install), { timestamp });
   }
-  const options = ["--dir", localDir, "--at", timestamp.toISOString(), "--timeout", "60s", "--json"];
-  const batch = JSON.parse(execFileSync(splitsum, ["collect", name, ...options], { encoding: "utf8" }));
-  assert.deepEqual([batch.count, batch.totals], [installs.length, totals]);
+  assert.deepEqual(collect(name, "--at", timestamp.toISOString()), [installs.length, totals]);
   await assert.rejects(task.sendMeasurement(measure(0), { timestamp }), refusedAs("reportRejected"));
 }
 

@@ -23,6 +23,10 @@ pub enum AlarmKind {
 impl AlarmKind {
     pub const ALL: [Self; 5] =
         [Self::HelperUnavailable, Self::JobRefused, Self::HelperDisagrees, Self::BatchRefused, Self::DiskLow];
+
+    pub fn name(self) -> String {
+        serde_json::json!(self).as_str().expect("a kind is written as its name").into()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -31,6 +31,8 @@ calls! {
     "describe": Describe => Cluster;
     "health": ReadHealth => Health;
     "backlog": ReadBacklog => Vec<LaneBacklog>;
+    "recent": ReadRecent => Vec<Sample>;
+    "overview": ReadOverview => Overview;
     "ledger": Ledger => Vec<LedgerRow>;
     "invite": Invite => ();
     "join": Join => Joined;
@@ -153,6 +155,46 @@ pub struct Waiting {
     pub reports: u64,
     pub bytes: u64,
     pub since: Option<Time>,
+}
+
+/// Asks one node for its last quarter of an hour, the oldest sample first.
+#[derive(Serialize, Deserialize)]
+pub struct ReadRecent {}
+
+/// What happened each second, on average, in the step that ended at `time`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sample {
+    pub time: Time,
+    pub stored: f32,
+    pub aggregated: f32,
+    pub rejected: f32,
+    /// Requests that got 503.
+    pub deferred: f32,
+    /// Not a rate: the reports that waited at `time`.
+    pub pending: u64,
+}
+
+impl Sample {
+    pub const STEP_SECS: u64 = 5;
+
+    pub(super) fn add(&mut self, other: &Self) {
+        self.stored += other.stored;
+        self.aggregated += other.aggregated;
+        self.rejected += other.rejected;
+        self.deferred += other.deferred;
+        self.pending += other.pending;
+    }
+}
+
+/// Asks one node to ask all of them.
+#[derive(Serialize, Deserialize)]
+pub struct ReadOverview {}
+
+#[derive(Serialize, Deserialize)]
+pub struct Overview {
+    pub status: super::status::Status,
+    /// The sum over the nodes that answered.
+    pub recent: Vec<Sample>,
 }
 
 #[derive(Serialize, Deserialize)]

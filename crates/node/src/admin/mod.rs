@@ -10,6 +10,8 @@ mod inspect;
 mod jobs;
 mod keys;
 mod members;
+mod page;
+pub mod status;
 mod tasks;
 
 use std::{sync::Arc, time::Duration};
@@ -27,7 +29,7 @@ use crate::{Catalog, Node, Trouble, api::bearer_token, token_hash};
 
 const MAX_BODY_BYTES: usize = 1 << 20;
 /// Shorter than the client's wait, so that it hears why.
-const CALL_TIMEOUT: Duration = Duration::from_secs(6);
+const CALL_TIMEOUT: Duration = Duration::from_secs(7);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a call is served with.
@@ -45,6 +47,11 @@ struct Refusal(StatusCode, String);
 type Outcome<T> = Result<T, Refusal>;
 
 pub async fn handle(node: &Arc<Node>, host: &cluster::Host, request: Request<Incoming>) -> Response<Bytes> {
+    if request.method() == Method::GET
+        && let Some(file) = page::file(request.uri().path())
+    {
+        return file;
+    }
     let outcome = timeout(CALL_TIMEOUT, serve(node, host, request)).await;
     let response = Response::builder()
         .header(header::CONTENT_TYPE, "application/json")
@@ -64,9 +71,9 @@ pub async fn handle(node: &Arc<Node>, host: &cluster::Host, request: Request<Inc
 
 async fn serve(node: &Arc<Node>, host: &cluster::Host, request: Request<Incoming>) -> Outcome<Bytes> {
     let (head, body) = request.into_parts();
-    let token = bearer_token(&head.headers)
-        .map(token_hash)
+    let bearer = bearer_token(&head.headers)
         .ok_or_else(|| Refusal::unauthorized("the request has no bearer token"))?;
+    let token = token_hash(bearer);
     let name =
         head.uri.path().strip_prefix(api::PREFIX).filter(|_| head.method == Method::POST).unwrap_or("");
     let session = Session::open(node, host, token).await?;
@@ -82,6 +89,8 @@ async fn serve(node: &Arc<Node>, host: &cluster::Host, request: Request<Incoming
         api::Describe::NAME => answer(body, |call| session.describe(call)).await,
         api::ReadHealth::NAME => answer(body, |call| session.health(call)).await,
         api::ReadBacklog::NAME => answer(body, |call| session.backlog(call)).await,
+        api::ReadRecent::NAME => answer(body, |call| session.recent(call)).await,
+        api::ReadOverview::NAME => answer(body, |call| session.overview(call, bearer)).await,
         api::Ledger::NAME => answer(body, |call| session.ledger(call)).await,
         api::CheckTask::NAME => answer(body, |call| session.check(call)).await,
         api::ListJobs::NAME => answer(body, |call| session.jobs(call)).await,

@@ -64,6 +64,8 @@ pub(crate) struct Uploads {
     sections: BTreeMap<QueueKey, (u32, Vec<u8>)>,
     bytes: usize,
     memory: Option<Permit>,
+    /// When its first report came. Latency is measured once an entry, which costs an upload nothing.
+    opened: Option<Instant>,
 }
 
 /// What applying an entry found.
@@ -118,6 +120,7 @@ impl Intake {
                 section.extend_from_slice(report);
             }
             uploads.bytes += bytes;
+            uploads.opened.get_or_insert_with(Instant::now);
             match &mut uploads.memory {
                 Some(held) => held.merge(memory),
                 empty => *empty = Some(memory),
@@ -220,6 +223,8 @@ impl Batch for Uploads {
         let lanes = node.intake.lanes(node, &catalog, now, self.bytes);
         let outcome = node.intake.store(node, &lanes, &command, body.into()).await;
         drop(self.memory);
+        let waited = self.opened.expect("an entry is opened by a report").elapsed();
+        node.metrics.upload_entry_seconds.observe(waited.as_secs_f64());
         outcome
     }
 }

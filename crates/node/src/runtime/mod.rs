@@ -4,6 +4,7 @@ mod activity;
 mod direct;
 mod groups;
 mod machines;
+mod meters;
 mod platform;
 mod server;
 mod tls;
@@ -77,6 +78,7 @@ async fn serve(config: Config) -> Result<()> {
         .listen(listen.admin, Some(config.admin_tls()?), PRIVATE_CONNECTIONS, admin, None)
         .with_context(cannot_listen(listen.admin))?;
 
+    meters::start(&node, &config)?;
     let shared = (node.clone(), host.clone());
     let probes = move |request| probe(shared.0.clone(), shared.1.clone(), request);
     servers
@@ -105,9 +107,8 @@ async fn probe(node: Arc<Node>, host: Host, request: Request<Incoming>) -> Respo
         "/healthz" => verdict(host.healthy()),
         "/readyz" => verdict(host.healthy() && node.is_ready()),
         "/metrics" => {
-            let mut reply = Response::new(node.metrics_page().await.into());
-            let format =
-                HeaderValue::from_static("application/openmetrics-text; version=1.0.0; charset=utf-8");
+            let mut reply = Response::new(node.metrics_page(&host).await.into());
+            let format = HeaderValue::from_static(prometheus::TEXT_FORMAT);
             reply.headers_mut().insert(CONTENT_TYPE, format);
             reply
         }

@@ -1,0 +1,55 @@
+// The parts of the admin calls that the page reads. They are defined in api.rs and status.rs.
+
+export interface Calls {
+  overview: Overview;
+  ledger: LedgerRow[];
+  "check-task": { address: string; subject: string; ok: boolean; detail: string }[];
+}
+
+export interface Overview {
+  status: Status;
+  recent: Record<"time" | "stored" | "aggregated" | "rejected" | "deferred" | "pending", number>[];
+}
+
+export interface Status {
+  role: "leader" | "helper";
+  url: string;
+  time: number | null;
+  healthy: boolean;
+  problems: string[];
+  nodes: NodeStatus[];
+  groups: { leader: number | null }[];
+  backlog: { waiting: { reports: number; bytes: number; since: number | null } | null }[];
+  tasks: Task[];
+}
+
+export interface NodeStatus {
+  id: number;
+  name: string;
+  zone: string;
+  duty: string;
+  url: string;
+  error: string | null;
+  ready?: boolean;
+  version?: string;
+  replicas?: { log_bytes: number }[];
+  alarms?: unknown[];
+}
+
+export interface Task {
+  id: string;
+  name: string;
+  fingerprint: string;
+  leader_url: string;
+  helper_url: string;
+  time_precision_secs: number;
+  min_batch_size: number;
+  ends_at: number | null;
+}
+
+export interface LedgerRow
+  extends Record<"stored" | "aggregated" | "duplicate" | "expired" | "pending", number> {
+  start: number;
+  state: string;
+  rejected: Record<string, number>;
+}

@@ -1,0 +1,136 @@
+//! Puts every node's answer together into the cluster's status, for the command and for the page.
+
+use anyhow::Result;
+use futures::{StreamExt, future::join, stream};
+use serde::{Deserialize, Serialize};
+use state::NodeId;
+
+use super::{
+    Admin,
+    api::{self, Health, MemberInfo},
+};
+
+/// Each node that is asked reads control.
+pub(super) const NODES_AT_ONCE: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+pub struct Status {
+    pub role: dap::Role,
+    pub url: String,
+    pub time: Option<dap::Time>,
+    pub healthy: bool,
+    /// Everything that is wrong, alarms included.
+    pub problems: Vec<String>,
+    pub nodes: Vec<NodeStatus>,
+    pub groups: Vec<GroupStatus>,
+    pub backlog: Vec<api::LaneBacklog>,
+    pub tasks: Vec<api::TaskInfo>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct NodeStatus {
+    #[serde(flatten)]
+    pub info: MemberInfo,
+    #[serde(flatten)]
+    pub health: Option<Health>,
+    /// Why it gave no answer.
+    pub error: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub name: String,
+    #[serde(flatten)]
+    pub info: api::GroupInfo,
+    pub leader: Option<NodeId>,
+    /// The nodes that answered, and whose replicas are full members.
+    pub in_service: Vec<NodeId>,
+}
+
+impl Status {
+    pub async fn gather(admin: &Admin) -> Result<Self> {
+        let mut cluster = admin.call(&api::Describe {}).await?;
+        let members = std::mem::take(&mut cluster.members);
+        let (nodes, backlog) =
+            join(NodeStatus::ask_all(admin, members), admin.call(&api::ReadBacklog {})).await;
+        Ok(Self::new(cluster, nodes, backlog?))
+    }
+
+    pub(super) fn new(cluster: api::Cluster, nodes: Vec<NodeStatus>, backlog: Vec<api::LaneBacklog>) -> Self {
+        let groups: Vec<_> = cluster.groups.into_iter().map(|info| GroupStatus::new(info, &nodes)).collect();
+
+        let mut problems = Vec::new();
+        if !cluster.fresh {
+            problems.push("control has no majority: what is shown comes from one node's cache".into());
+        }
+        if !cluster.formed {
+            problems.push(format!(
+                "the cluster is still forming: it needs three running nodes, and {} have joined",
+                nodes.len()
+            ));
+        }
+        problems.extend(nodes.iter().flat_map(NodeStatus::problems));
+        let names = |is_listed: fn(&GroupStatus) -> bool| {
+            groups
+                .iter()
+                .filter(|group| is_listed(group))
+                .map(|group| &*group.name)
+                .collect::<Vec<_>>()
+                .join(" ")
+        };
+        for (names, problem) in [
+            (names(|group| group.leader.is_none()), "no leader is known"),
+            (
+                names(|group| group.leader.is_some() && group.in_service.len() < 3),
+                "fewer than three replicas are in service",
+            ),
+        ] {
+            problems.extend((cluster.formed && !names.is_empty()).then(|| format!("{problem}: {names}")));
+        }
+        let (role, url, time, tasks) = (cluster.role, cluster.url, cluster.time, cluster.tasks);
+        Self { role, url, time, healthy: problems.is_empty(), problems, nodes, groups, backlog, tasks }
+    }
+}
+
+impl NodeStatus {
+    pub(super) async fn ask_all(admin: &Admin, members: Vec<MemberInfo>) -> Vec<Self> {
+        let ask = |info: MemberInfo| async move {
+            let health =
+                admin.call_node(&info.member.admin_url, &api::ReadHealth {}).await.and_then(|health| {
+                    anyhow::ensure!(health.node == info.id, "its admin address is not reachable from here");
+                    Ok(health)
+                });
+            NodeStatus { info, error: health.as_ref().err().map(ToString::to_string), health: health.ok() }
+        };
+        stream::iter(members).map(ask).buffered(NODES_AT_ONCE).collect().await
+    }
+
+    fn problems(&self) -> Vec<String> {
+        let name = &self.info.member.name;
+        let mut problems: Vec<_> = self.error.iter().map(|error| format!("{name}: {error}")).collect();
+        if let Some(health) = &self.health {
+            problems
+                .extend((!health.disk_healthy).then(|| format!("{name}: its disk is full, failing or hung")));
+            problems.extend(health.alarms.iter().map(|alarm| {
+                let task = alarm.task.as_ref().map_or(String::new(), |task| format!(" for {task}"));
+                // The other operator wrote part of the detail.
+                let detail = alarm.detail.replace(char::is_control, " ");
+                format!("{name}: alarm {}{task}: {detail}", alarm.kind.name())
+            }));
+        }
+        problems
+    }
+}
+
+impl GroupStatus {
+    fn new(info: api::GroupInfo, nodes: &[NodeStatus]) -> Self {
+        let replicas = nodes.iter().filter_map(|node| {
+            let replica =
+                node.health.as_ref()?.replicas.iter().find(|replica| replica.group.0 == info.id.0)?;
+            Some((node.info.id, replica))
+        });
+        let newest = replicas.clone().filter_map(|(_, replica)| Some((replica.term, replica.leader?))).max();
+        let in_service = replicas.filter(|(_, replica)| !replica.recovering).map(|(node, _)| node).collect();
+        Self { name: info.id.to_string(), leader: newest.map(|(_, node)| NodeId(node.0)), in_service, info }
+    }
+}

@@ -1,0 +1,62 @@
+// The clusters that run.sh has started.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { setTimeout } from "node:timers/promises";
+
+export interface Operator {
+  url: string;
+  profile: string;
+  nodes: { name: string; metrics_url: string; pid: number; config: string }[];
+}
+
+interface Local {
+  leader: Operator;
+  helper: Operator;
+  tasks: { name: string; id: string; path: string; time_precision_secs: number }[];
+}
+
+const PATIENCE_MS = 90_000;
+const { SPLITSUM, LOCAL_DIR } = process.env;
+assert(SPLITSUM && LOCAL_DIR, "start this through run.sh");
+const binary = SPLITSUM;
+export const localDir = LOCAL_DIR;
+export const local: Local = JSON.parse(readFileSync(join(localDir, "local.json"), "utf8"));
+
+export function splitsum(...words: string[]): string {
+  return execFileSync(binary, words, { encoding: "utf8" });
+}
+
+/** A batch's count and totals. */
+export function collect(task: string, ...when: string[]): [number, number[]] {
+  const batch = JSON.parse(
+    splitsum("collect", task, "--dir", localDir, ...when, "--timeout", "60s", "--json"),
+  );
+  return [batch.count, batch.totals];
+}
+
+/** What @divviup/dap needs to know of a task, besides its type. */
+export function parameters(name: string) {
+  const task = local.tasks.find((task) => task.name === name);
+  assert(task, `tasks.toml has no task ${name}`);
+  return {
+    id: task.id,
+    leader: local.leader.url + task.path,
+    helper: local.helper.url + task.path,
+    timePrecisionSeconds: task.time_precision_secs,
+  };
+}
+
+/** Repeats `check` until it no longer throws. */
+export async function eventually(check: () => unknown): Promise<void> {
+  for (const deadline = Date.now() + PATIENCE_MS; ; await setTimeout(250)) {
+    try {
+      await check();
+      return;
+    } catch (error) {
+      if (Date.now() > deadline) throw error;
+    }
+  }
+}

@@ -1,0 +1,106 @@
+// The status page, in Chromium. With SCREENSHOTS set to a folder, it leaves pictures there.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, test } from "node:test";
+import type { Page } from "playwright-core";
+import { launch } from "./chromium.js";
+import { eventually, local, localDir, type Operator, splitsum } from "./local.js";
+
+const MARKUP = '<img src=x onerror=alert(1)><b>&amp;"</b>';
+const browser = await launch();
+after(() => browser.close());
+
+async function open(operator: Operator) {
+  const profile = readFileSync(operator.profile, "utf8");
+  const [url, token] = [/"(https:[^"]+)"/, /token = "([^"]+)"/].map((pattern) => pattern.exec(profile)?.[1]);
+  assert(url && token);
+  const [page, faults] = [await browser.newPage({ viewport: { width: 1280, height: 900 } }), [] as string[]];
+  page.on("pageerror", (error) => faults.push(error.message));
+  page.on("console", (line) => /Policy|Trusted/.test(line.text()) && faults.push(line.text()));
+  page.on("request", (request) => request.url().startsWith(url) || faults.push(request.url()));
+  await page.goto(url);
+  return { page, token, faults };
+}
+
+async function signIn(page: Page, token: string) {
+  await page.getByLabel("Admin token").fill(token);
+  await page.getByRole("button").click();
+}
+
+function shows(page: Page, selector: string, pattern: RegExp) {
+  return eventually(async () => assert.match(await page.locator(selector).innerText(), pattern));
+}
+
+async function photograph(page: Page, name: string) {
+  const folder = process.env.SCREENSHOTS;
+  if (folder) await page.screenshot({ path: `${folder}/${name}.png`, fullPage: true });
+}
+
+test("the page shows nothing without the operator's own token", async () => {
+  const { page } = await open(local.leader);
+  await signIn(page, (await open(local.helper)).token);
+  await shows(page, "#refusal", /not one of this cluster's admin tokens/);
+  assert.doesNotMatch(await page.content(), /leader-1|page-load/);
+  await photograph(page, "sign-in");
+});
+
+test("the page shows nodes, rates, the Helper and the ledger, and a name with markup as text", async () => {
+  const fleet = ["fleet", "--dir", localDir, MARKUP, "--rate", "500", "--seconds", "4"];
+  splitsum(...fleet, "--at", "3h ago", "--invalid", "0.1", "--repeated", "0.05");
+  splitsum("upload", "--dir", localDir, MARKUP, "--at", "2h ago", ...Array(700).fill("3"));
+  const { page, token, faults } = await open(local.leader);
+  await signIn(page, token);
+  await shows(page, "#verdict", /^Healthy$/);
+  await shows(page, "#nodes", /leader-1\s+ready.*leader-2\s+ready.*leader-3\s+ready/s);
+  await page.getByLabel("Task").selectOption({ label: MARKUP });
+  await shows(page, "#ledger tbody tr:first-child", /open\s+700\s+700\s+0/);
+  await shows(page, "#peer", /(passed: address, keys, clock, task.*){3}/s);
+  await eventually(async () => {
+    const line = await page
+      .locator("#rates path.stored")
+      .evaluate((path: SVGPathElement) => path.getBBox().height);
+    assert(line > 20, "the chart shows the uploads");
+  });
+  assert.equal(await page.locator("#task option:checked").textContent(), MARKUP);
+  assert.equal(await page.locator("main img, main b").count(), 0);
+  assert.deepEqual(faults, []);
+  await photograph(page, "leader");
+  await page.setViewportSize({ width: 390, height: 800 });
+  assert(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "it fits a phone");
+  await eventually(async () =>
+    assert(((await page.locator("#ledger svg").boundingBox())?.height ?? 0) > 150),
+  );
+  await photograph(page, "phone");
+  await assert.rejects(
+    page.evaluate(() => document.body.insertAdjacentHTML("beforeend", "<b>")),
+    /TrustedHTML/,
+  );
+});
+
+test("the pages say when the Helper's nodes stop, and name the task in the alarm as text", async (t) => {
+  const [leader, helper] = [await open(local.leader), await open(local.helper)];
+  for (const { page, token } of [leader, helper]) await signIn(page, token);
+  await shows(helper.page, "#verdict", /^Healthy$/);
+  t.after(() => splitsum("local", "up", "--dir", localDir));
+  const [first, second, third] = local.helper.nodes.map((node) => node.pid);
+  assert(first && second && third);
+
+  process.kill(third);
+  await shows(helper.page, "#nodes", /helper-3\s+no answer/);
+  await shows(helper.page, "#problems", /fewer than three replicas/);
+  await photograph(helper.page, "helper");
+  process.kill(second);
+  await shows(helper.page, "#problems", /control has no majority/);
+  // The last node still gives clients its key.
+  splitsum("upload", "--dir", localDir, MARKUP, "3");
+  process.kill(first);
+  await shows(helper.page, "#verdict", /^No answer$/);
+
+  await shows(leader.page, "#problems", /alarm helper_unavailable/);
+  assert((await leader.page.locator("#problems").innerText()).includes(`for ${MARKUP}`));
+  assert.equal(await leader.page.locator("main img, main b").count(), 0);
+  assert.deepEqual([...leader.faults, ...helper.faults], []);
+  await leader.page.emulateMedia({ colorScheme: "dark" });
+  await photograph(leader.page, "alarm");
+});
