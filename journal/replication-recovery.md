@@ -33,6 +33,8 @@ A first draft doubted only empty voters. A voter that was restored, and replaced
 
 ## What a model-made review found
 - A leader with a directory from before its group grew shrank the group to the founder alone. Groups no longer shrink.
+- A busy log reused its newest purged segment first, and only up to the new segment's end. So after a burst, settled reports
+  stayed in the older spares, and in the ends of files, for as long as the load lasted.
 - A leader dropped a learner once every *other* voter had synced the repeated membership. The model includes the leader.
 - Opening a replica synced its log, but not a rename of its vote or a checkpoint that a killed process had left unsynced.
 
@@ -40,32 +42,7 @@ The last two have no test, as the rig cannot lose unsynced writes. `openraft` 0.
 `ForwardToLeader` only before an append, applies only what was given to the log, and purges only behind an installed snapshot.
 
 ## Each rule has a test that fails without it
-Each was removed from the code in turn.
-
-| Removed | A test that failed |
-|---|---|
-| Recovery | `an_old_disk_takes_no_part_until_every_other_member_has_answered` |
-| Raising the mark at each sync | the same |
-| Refusing candidates who are behind | `an_old_disk_neither_stands_nor_backs_a_candidate_who_is_behind_what_it_learnt` |
-| Never standing while recovering | the same |
-| Having no mark while recovering | the same |
-| Adopting the term | `an_old_disk_adopts_the_learnt_term` |
-| Asking afresh | `a_replica_asks_afresh_when_the_position_it_learnt_is_gone` |
-| Addressing a replica by identity, not by node | `an_empty_disk_lends_no_vote` |
-| Telling damage from a torn tail | `a_flipped_byte_before_the_last_batch_is_damage_or_padding` |
-| Keeping a replaced voter as a learner | `a_replaced_voter_stays_a_learner_until_every_voter_knows` |
-| Waiting for every voter before dropping it | the same |
-| Committing the membership once more | the same |
-| A sole voter never resuming without its mark | `the_founders_old_copy_does_not_lead_alone_after_a_reboot_either` |
-| Never shrinking a group | `a_directory_from_before_the_group_grew_does_not_shrink_it` |
-| Consulting the directory when a voter is empty or recovering | both tests named `an_old_disk_beside_a_removed_replica_…` |
-| Waiting for a fresh directory | `…_and_an_empty_disk_waits_for_a_fresh_directory` |
-| Control taking its answerers' directories | `…_hears_of_the_move_from_the_node_that_deleted_its_own` |
-| Never proposing again after an unknown outcome | `a_few_random_faults_lose_and_repeat_nothing` |
-| Confirming the lead before a read | `a_paused_leader_never_answers_from_its_old_state` |
-
-The rules on rounds, learners and empty answers need schedules that hosts cannot be driven into from outside. The model shows
-that they are needed, and the unit tests of `Inquiry` pin them in the code.
+See [the table of removals](rule-removal.md#r15-and-r16-and-replications-part-in-other-rules).
 
 ## Random faults
 `storm.rs` runs eight clients against four hosts through kills, pauses, cuts, reboots of all nodes, moves, and old, empty and

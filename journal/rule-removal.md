@@ -132,3 +132,33 @@ machines` (modules `guards` and `race`). **Every removal makes a test fail.**
 | R14 | The first result wins | `state/control/batches` | `collection::a_result_from_a_former_leader_replaces_nothing` | 2 | 14 |
 | R14 | The Helper's reply is the stored share | `node/helper/share` | `helper::concurrent_requests_for_a_share_get_the_first_one_stored` | 1 | 14 |
 | R14 | Sums that are gone are an error | `state/books` | `guards::sums_that_are_gone_are_an_error_and_never_zero` | 0 | 5 |
+
+## R15 and R16, and replication's part in other rules
+
+Each clause was removed from the `cluster` crate in turn. The tests are in `cargo test -p splitsum-cluster`. The clauses on
+rounds, learners and empty answers need schedules that hosts cannot be driven into from outside:
+[the model](recovery-model.md#each-clause-is-needed) removes those, and the unit tests of `Inquiry` pin them in the code.
+
+| Rule | Clause removed | A test that fails |
+|---|---|---|
+| R15 | Addressing a replica by identity, not by node | `an_empty_disk_lends_no_vote` |
+| R15 | Telling damage from a torn tail | `a_flipped_byte_before_the_last_batch_is_damage_or_padding` |
+| R15 | Keeping a replaced voter as a learner | `a_replaced_voter_stays_a_learner_until_every_voter_knows` |
+| R15 | Waiting for every voter before dropping it | `a_replaced_voter_stays_a_learner_until_every_voter_knows` |
+| R15 | Committing the membership once more | `a_replaced_voter_stays_a_learner_until_every_voter_knows` |
+| R15 | A sole voter never resuming without its mark | `the_founders_old_copy_does_not_lead_alone_after_a_reboot_either` |
+| R15 | Never shrinking a group | `a_directory_from_before_the_group_grew_does_not_shrink_it` |
+| R16 | Recovery | `an_old_disk_takes_no_part_until_every_other_member_has_answered` |
+| R16 | Raising the mark at each sync | `an_old_disk_takes_no_part_until_every_other_member_has_answered` |
+| R16 | Refusing candidates who are behind | `an_old_disk_neither_stands_nor_backs_a_candidate_who_is_behind_what_it_learnt` |
+| R16 | Never standing while recovering | `an_old_disk_neither_stands_nor_backs_a_candidate_who_is_behind_what_it_learnt` |
+| R16 | Having no mark while recovering | `an_old_disk_neither_stands_nor_backs_a_candidate_who_is_behind_what_it_learnt` |
+| R16 | Adopting the term | `an_old_disk_adopts_the_learnt_term` |
+| R16 | Asking afresh | `a_replica_asks_afresh_when_the_position_it_learnt_is_gone` |
+| R16 | Consulting the directory when a voter is empty or recovering | `an_old_disk_beside_a_removed_replica_and_an_empty_disk_waits_for_a_fresh_directory` |
+| R16 | Waiting for a fresh directory | `an_old_disk_beside_a_removed_replica_and_an_empty_disk_waits_for_a_fresh_directory` |
+| R16 | Control taking its answerers' directories | `an_old_disk_beside_a_removed_replica_hears_of_the_move_from_the_node_that_deleted_its_own` |
+| R17 | Reusing the oldest purged segment first | `a_busy_log_writes_over_all_that_was_purged` |
+| R17 | Zeroing a reused file past its segment's end | `a_busy_log_writes_over_all_that_was_purged` |
+| R2 | Never proposing again after an unknown outcome | `a_few_random_faults_lose_and_repeat_nothing` |
+| R8 | Confirming the lead before a read | `a_paused_leader_never_answers_from_its_old_state` |

@@ -1,8 +1,9 @@
 //! The bytes of a log segment.
 //!
 //! A segment is a run of *batches*. A batch is what one sync makes durable: records back to back, then zeros up
-//! to a block boundary. No block of a batch is written again while the log holds it, so a torn write cannot harm an earlier batch. A batch starts
-//! only once the one before it is synced, so a bad batch with another after it is damage, not a torn tail.
+//! to a block boundary. No block of a batch is written again while the log holds it, so a torn write cannot harm an
+//! earlier batch. A batch starts only once the one before it is synced, so a bad batch with another after it is
+//! damage, not a torn tail.
 //!
 //! A record is a header, the entry's sealed head, and its body.
 

@@ -155,6 +155,8 @@ impl Store {
     /// can be deleted once a checkpoint covers it.
     pub fn tidy(&mut self, quiet: Duration) -> io::Result<()> {
         if !self.spares.is_quiet_for(quiet) {
+            // A steady load uses each spare within about one interval.
+            self.spares.delete_older_than(2 * quiet);
             return Ok(());
         }
         self.spares = Spares::default();
@@ -255,8 +257,13 @@ fn write_batch(codec: Codec, file: &File, start: u64, entries: &[LogEntry]) -> i
             [&header, &head, body].into_iter().try_for_each(|part| out.put(part))?;
         }
         out.put(&[0; BLOCK][..out.filled.next_multiple_of(BLOCK) - out.filled])?;
+        let end = out.offset + out.filled as u64;
+        if end >= SEGMENT_BYTES {
+            // This batch is the segment's last, and the file may have held a longer one before.
+            (end..file.metadata()?.len()).step_by(BLOCK).try_for_each(|_| out.put(&[0; BLOCK]))?;
+        }
         out.flush()?;
-        Ok((offsets, out.offset))
+        Ok((offsets, end))
     })
 }
 

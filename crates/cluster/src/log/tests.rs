@@ -270,6 +270,53 @@ fn a_reused_segment_still_tells_a_torn_tail_from_damage() {
     assert!(is_damage(&bench.reopen().unwrap_err()));
 }
 
+/// Appends and purges until the log has filled this many more segments.
+fn churn(bench: &mut Bench, segments: usize) {
+    for _ in 0..segments {
+        while bench.append(&[100_000; 10]) < store::SEGMENT_BYTES as usize {}
+        bench.append(&[10]);
+        bench.store.purge(bench.entries[bench.entries.len() - 2].log_id).unwrap();
+        bench.entries.drain(..bench.entries.len() - 1);
+    }
+}
+
+#[test]
+fn a_busy_log_writes_over_all_that_was_purged() {
+    const SETTLED: &[u8] = &[0xaa; 64];
+    let mut bench = Bench::new();
+    // A burst leaves more spares than the later load needs, and each is longer than what is written over it.
+    for index in 0..2 {
+        let body = vec![SETTLED[0]; store::SEGMENT_BYTES as usize * 9 / 8].into();
+        let payload = EntryPayload::Normal(Entry { head: "".into(), body });
+        bench.store.append(&[LogEntry { log_id: log_id(1, index), payload }]).unwrap();
+    }
+    bench.append(&[10]);
+    bench.store.purge(log_id(1, 1)).unwrap();
+    churn(&mut bench, 3);
+    bench.verify().unwrap();
+    for dir in [bench.store.dir().join("log"), bench.root.path().join("data/scratch")] {
+        for file in fs::read_dir(dir).unwrap() {
+            let bytes = fs::read(file.unwrap().path()).unwrap();
+            assert!(!bytes.chunks(SETTLED.len()).any(|chunk| chunk == SETTLED));
+        }
+    }
+}
+
+#[test]
+fn a_busy_log_deletes_a_spare_that_has_waited_too_long() {
+    let (bench, mut spares) = (Bench::new(), spares::Spares::default());
+    let mut is_kept_by = |age| {
+        let path = bench.store.dir().join("purged");
+        fs::write(&path, "").unwrap();
+        spares.after_filling(1);
+        spares.take_or_delete(&bench.disk, 1, &path).unwrap();
+        spares.delete_older_than(age);
+        spares.after_filling(2).is_some()
+    };
+    assert!(is_kept_by(std::time::Duration::MAX));
+    assert!(!is_kept_by(std::time::Duration::ZERO));
+}
+
 #[test]
 fn a_quiet_log_keeps_nothing_that_was_purged() {
     let (mut bench, _) = written_over();
