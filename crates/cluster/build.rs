@@ -3,5 +3,5 @@
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");
-    println!("cargo::rustc-env=RUST_TEST_THREADS=8");
+    println!("cargo::rustc-env=RUST_TEST_THREADS=12");
 }
