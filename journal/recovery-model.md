@@ -93,7 +93,8 @@ settled on these voters, or else every node must answer. Each opening was search
 | Lost its disk | 72,342 | loses a commit |
 | Is an old copy too | 13,180,313 | loses a commit |
 
-Walks of 2 million states from each found nothing in the first column. The model has one node for each replica.
+Walks of 2 million states from each found nothing in the first column. The model has one node for each replica, and no
+leader that moves a settled group under a stale directory. In the crate one can, until its node next reads control.
 
 ## What still fails
 - **A dead end in Raft itself**, found by a walk. A voter that was meant to stay is lost while another is being swapped
