@@ -22,8 +22,7 @@ use crate::{
     world::{Entry, GroupError, World},
 };
 
-/// Long enough for a group to elect a new leader.
-pub(crate) const GROUP_TIMEOUT: Duration = Duration::from_secs(5);
+const GROUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A node's own trouble. It fails the attempt and never the report, so a client sees 503.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -119,7 +118,7 @@ impl Node {
     }
 
     pub async fn read<Q: Query>(&self, group: GroupId, query: &Q) -> Result<Q::Reply, Trouble> {
-        decode::<Q>(group, self.world.groups.read(group, query.encode().into(), GROUP_TIMEOUT).await)
+        decode::<Q>(group, self.world.groups.read(group, query.encode().into(), self.group_timeout()).await)
     }
 
     pub(crate) async fn propose_with<C: Command>(
@@ -129,7 +128,12 @@ impl Node {
         body: Bytes,
     ) -> Result<C::Reply, Trouble> {
         let entry = Entry { command: command.encode().into(), body };
-        decode::<C>(group, self.world.groups.propose(group, entry, GROUP_TIMEOUT).await)
+        decode::<C>(group, self.world.groups.propose(group, entry, self.group_timeout()).await)
+    }
+
+    /// Long enough for a group to elect a new leader, whatever the tick.
+    fn group_timeout(&self) -> Duration {
+        GROUP_TIMEOUT.max(15 * self.settings.tick())
     }
 
     /// Proposes a command that is safe to repeat, once more if a change of leader swallowed it.

@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use dap::Role;
+use futures::{StreamExt, TryStreamExt};
 use node::{admin::api, config::Config, setup::TaskSpec};
 use tokio_util::sync::DropGuard;
 
@@ -23,6 +24,7 @@ use crate::{
     scenario::Scenario,
 };
 
+const ASKED_AT_ONCE: usize = 64;
 const POLL: Duration = Duration::from_millis(200);
 /// A replica that was replaced counts as faulty until control has recorded it, which its node cannot show.
 const STEADY: Duration = Duration::from_secs(1);
@@ -96,8 +98,9 @@ impl Rig {
                 node.start(binary).await?;
             }
         }
-        let steady = rig.local.nodes().map(|node| rig.recovered(node, scenario.patience));
-        futures::future::try_join_all(steady).await.context("the clusters did not form")?;
+        let steady: Vec<_> = rig.local.nodes().map(|node| rig.recovered(node, scenario.patience)).collect();
+        let steady = futures::stream::iter(steady).buffer_unordered(ASKED_AT_ONCE).try_collect::<()>();
+        steady.await.context("the clusters did not form")?;
         Ok(rig)
     }
 

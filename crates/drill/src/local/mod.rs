@@ -15,7 +15,7 @@ use dap::{Draft, Role, Task, TaskId};
 use node::{admin::Admin, files, setup::VdafSpec};
 use serde::{Deserialize, Serialize};
 
-pub use self::up::{Advertise, DEFAULT_TASKS, Door, Options};
+pub use self::up::{Advertise, DEFAULT_TASKS, Door, MAX_NODES, Options};
 
 const FILE_NAME: &str = "local.json";
 

@@ -28,6 +28,7 @@ use node::{
     setup::{self, ClusterPlan, HelperPlan, NodePlan, Offer, TaskSpec, VdafSpec},
 };
 use state::GroupKind;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     FILE_NAME, Guard, Local, LocalNode, LocalTask, Operator,
@@ -38,7 +39,8 @@ use super::{
 /// Larkspur's two tasks, under each draft.
 pub const DEFAULT_TASKS: &str = include_str!("tasks.toml");
 const PATIENCE: Duration = Duration::from_secs(120);
-const MAX_NODES: usize = 1000;
+/// In each cluster.
+pub const MAX_NODES: usize = 1000;
 const JOINS_AT_ONCE: usize = 32;
 /// More nodes than this to a core are given a longer tick, so that idling leaves the cores free for work.
 const NODES_A_CORE: usize = 12;
@@ -228,12 +230,18 @@ impl Builder<'_> {
             let plans = self.plans(role, missing, Some(&first))?;
             // Nodes are numbered as they join, so those of a small cluster join in order.
             let at_once = if plans.len() > JOINS_AT_ONCE { JOINS_AT_ONCE } else { 1 };
-            let (folder, invitation) = (&self.folder(role), &invitation);
-            let joins: Vec<_> = plans.iter().map(|(plan, _)| setup::join(folder, invitation, plan)).collect();
-            let outcomes: Vec<_> = stream::iter(joins).buffered(at_once).collect().await;
+            // Each is a task of its own, since it waits for the disk.
+            let join = |plan: NodePlan| {
+                let (folder, invitation) = (self.folder(role), invitation.clone());
+                AbortOnDropHandle::new(tokio::spawn(
+                    async move { setup::join(&folder, &invitation, &plan).await },
+                ))
+            };
+            let joins: Vec<_> = plans.iter().map(|(plan, _)| plan.clone()).collect();
+            let outcomes: Vec<_> = stream::iter(joins).map(join).buffered(at_once).collect().await;
             let mut failure = None;
             for ((plan, mut node), outcome) in plans.into_iter().zip(outcomes) {
-                failure = failure.or(outcome.err());
+                failure = failure.or(outcome?.err());
                 if failure.is_none() {
                     node.pid = Some(node.spawn(self.binary, &[]).await?);
                     operator.nodes.push(node);

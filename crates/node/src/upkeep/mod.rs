@@ -49,7 +49,7 @@ async fn watch_control(node: Arc<Node>) {
         }
         let is_changing = node.catalog().is_some_and(|catalog| catalog.view.placement.is_changing(node.id));
         let wait = match (node.is_ready(), is_changing) {
-            (false, _) => node.spaced(HURRIED, 32),
+            (false, _) => node.spaced(HURRIED, 32).max(node.settings.tick()),
             (true, true) => node.spaced(Duration::from_secs(1), 256),
             (true, false) => node.spaced(Duration::from_secs(1), 48),
         };
@@ -63,7 +63,7 @@ async fn watch_clocks(node: Arc<Node>) {
         let wait = match (node.read_clocks().await, node.is_ready()) {
             (Some(_), true) => node.spaced(usual, 24),
             (None, true) => usual,
-            (_, false) => node.spaced(HURRIED, 24),
+            (_, false) => node.spaced(HURRIED, 24).max(node.settings.tick()),
         };
         sleep(wait).await;
     }
