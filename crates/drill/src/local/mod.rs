@@ -43,7 +43,7 @@ pub struct LocalNode {
     pub url: String,
     #[serde(default)]
     pub metrics_url: String,
-    /// The process that was last started. Signals go by [`LocalNode::running`], never by this.
+    /// The process that was last started. Signals go by [`LocalNode::running`], which never trusts it.
     pub pid: Option<u32>,
     #[serde(default)]
     pub config: PathBuf,

@@ -4,6 +4,7 @@
 //! process is always checked or found afresh, as the one that runs `node --config` on that node's own file.
 
 use std::{
+    collections::BTreeMap,
     ffi::OsStr,
     fs,
     os::unix::{ffi::OsStrExt, process::CommandExt},
@@ -14,6 +15,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use client::http::Http;
+use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::LocalNode;
@@ -27,8 +29,15 @@ impl LocalNode {
     /// The ID of the process that runs this node now.
     pub fn running(&self) -> Option<u32> {
         let own = self.config.canonicalize().ok()?;
-        let recorded = self.pid.filter(|&pid| config_of(pid).as_ref() == Some(&own));
-        recorded.or_else(|| running_nodes().find(|(_, config)| *config == own).map(|(pid, _)| pid))
+        // A search reads every process, which is slow among a thousand nodes.
+        static FOUND: Mutex<BTreeMap<PathBuf, u32>> = Mutex::new(BTreeMap::new());
+        let last = FOUND.lock().get(&own).copied().or(self.pid);
+        last.filter(|&pid| config_of(pid).as_ref() == Some(&own)).or_else(|| {
+            let found: BTreeMap<_, _> = running_nodes().map(|(pid, config)| (config, pid)).collect();
+            let pid = found.get(&own).copied();
+            *FOUND.lock() = found;
+            pid
+        })
     }
 
     /// Starts the node unless it runs. It outlives this process, and inherits this thread's CPU affinity.
