@@ -58,13 +58,19 @@ pub struct Traffic {
     /// The share of reports that are sent twice, from 0 to 1
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
     repeated: f64,
+    /// Uneven load: the nth task gets 1/n of the first one's reports
+    #[arg(long)]
+    uneven: bool,
     /// Threads that send [default: enough for the rate]
     #[arg(long, value_name = "N")]
     workers: Option<usize>,
 }
 
 impl Traffic {
-    pub fn apply(&self, plan: Plan, peak_rate: f64) -> Plan {
+    pub fn apply(&self, mut plan: Plan, peak_rate: f64) -> Plan {
+        if self.uneven {
+            (1..).zip(&mut plan.targets).for_each(|(rank, target)| target.share /= f64::from(rank));
+        }
         Plan {
             mode: self.mode,
             connections: self.connections.unwrap_or(self.mode.default_connections()),

@@ -1,0 +1,28 @@
+//! No DAP decoder panics, and whatever one accepts encodes back to the same bytes.
+#![no_main]
+
+use std::sync::LazyLock;
+
+use dap::{HpkeConfig, Task, collect, job, upload};
+
+static TASKS: LazyLock<Vec<Task>> = LazyLock::new(splitsum_fuzz::tasks);
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    for task in TASKS.iter().filter(|task| task.vdaf == dap::Vdaf::Count) {
+        if let Ok(reports) = upload::decode_request(task, bytes) {
+            assert_eq!(reports.iter().map(|report| report.bytes).collect::<Vec<_>>().concat(), bytes);
+        }
+        let again = [
+            job::decode_request(task, bytes).ok().map(|inits| job::encode_request(task.draft, &inits)),
+            job::decode_response(task.draft, bytes)
+                .ok()
+                .map(|answers| job::encode_response(task.draft, answers)),
+            collect::decode_request(task, bytes).ok().map(|query| collect::encode_request(task, query)),
+            collect::ShareRequest::decode(task, bytes).ok().map(|request| request.encode(task)),
+            collect::Collection::decode(task, bytes).ok().map(|collection| collection.encode(task)),
+            upload::decode_errors(bytes).ok().map(upload::encode_errors),
+            HpkeConfig::decode_list(bytes).ok().map(|configs| HpkeConfig::encode_list(&configs)),
+        ];
+        again.into_iter().flatten().for_each(|again| assert_eq!(again, bytes));
+    }
+});
