@@ -21,6 +21,7 @@ use drill::{
     fleet::{Fleet, Mode, Plan, Summary, When},
     local::{Local, Options},
 };
+use futures::{StreamExt, TryStreamExt, stream};
 use node::{
     admin::{
         Admin,
@@ -40,6 +41,7 @@ use super::{demo::scratch::with_clusters, fleet::Traffic, print};
 /// A rate is sustained if no report is ever pending for longer. The gauge subtracts whole seconds, so only a
 /// lower reading proves it.
 const MAX_PENDING_SECS: f64 = 5.0;
+const COLLECTIONS_AT_ONCE: usize = 16;
 const SEARCH: Duration = Duration::from_secs(10);
 const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 /// The longest wait for the backlog to drain, and for a result.
@@ -161,8 +163,8 @@ impl Bench<'_> {
         let fleet = Fleet::start(plan.clone()).await?;
         let before = self.usage()?;
         let load = self.load(&fleet, rate, duration).await?;
-        let seal_to_result = self.collect(&plan, time, &load.summary).await?;
         let after = self.usage()?;
+        let seal_to_result = self.collect(&plan, time, &load.summary).await?;
         self.figures(&plan, &load, std::array::from_fn(|i| after[i].since(before[i])), seal_to_result)
     }
 
@@ -229,21 +231,24 @@ impl Bench<'_> {
     /// Checks every task's total and rejections, and returns the longest wait for one.
     async fn collect(&self, plan: &Plan, time: Time, summary: &Summary) -> anyhow::Result<Duration> {
         ensure!(summary.accepted == summary.sent, "not every upload was accepted: {:?}", summary.failures);
-        let mut longest = Duration::ZERO;
-        for task in plan.targets.iter().map(|target| &target.task) {
+        let check = async |task: &dap::Task| {
             let (name, bucket) = (&task.name, task.bucket_of(time));
             let (collector, truth) = (self.local.collector(name)?, summary.truth(task, bucket));
             ensure!(truth.valid >= task.min_batch_size, "{name} got too few valid reports to be collected");
             let asked = Instant::now();
             let batch = tokio::time::timeout(PATIENCE, poll_eagerly(&collector, Interval::of(bucket))).await;
-            longest = longest.max(asked.elapsed());
+            let waited = asked.elapsed();
             let batch = batch.with_context(|| format!("no result for {name}"))??;
             truth.check(&batch).with_context(|| format!("the total of {name} is wrong"))?;
             let row = self.ledger(name).await?.into_iter().find(|row| row.start == truth.start);
             let rejected = row.map(|row| row.counts.rejected).unwrap_or_default();
             ensure!(rejected == truth.invalid, "{name}: {rejected:?} were rejected, not {:?}", truth.invalid);
-        }
-        Ok(longest)
+            Ok(waited)
+        };
+        let waits = stream::iter(&plan.targets)
+            .map(|target| check(&target.task))
+            .buffer_unordered(COLLECTIONS_AT_ONCE);
+        waits.try_fold(Duration::ZERO, async |longest, waited| Ok(waited.max(longest))).await
     }
 
     /// Of the Leader, the Helper and the fleet.

@@ -24,6 +24,11 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync {
         append(self, vec![FORMAT, Self::TAG])
     }
 
+    /// Whether `request` is one of these.
+    fn is(request: &[u8]) -> bool {
+        request.starts_with(&[FORMAT, Self::TAG])
+    }
+
     fn decode_reply(bytes: &[u8]) -> io::Result<Self::Reply> {
         decode(bytes)
     }

@@ -27,6 +27,8 @@ use crate::{
 pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
 /// A short request can stand for long vectors, so a job is also limited by the memory that it needs.
 const MAX_WORK_BYTES: usize = 256 << 20;
+/// A smaller job is cheaper to verify again than to look up.
+const WORTH_ASKING_BYTES: usize = 32 << 10;
 
 /// Answers the job with this ID, or under DAP-18 with this body.
 pub(crate) async fn run(
@@ -43,8 +45,10 @@ pub(crate) async fn run(
     let catalog = node.catalog_with(|catalog| catalog.is_ready).await?;
     let (name, key) = catalog.hasher.job(task.key, id, &body);
     let home = catalog.shards()?[catalog.shard_number(key.id)];
-    // Besides sparing a repeated job its work, this keeps a reused job ID from claiming any report.
-    let decided = match node.read(home, &ReadDecided(key)).await? {
+    // Asking first spares a repeated job its work, and keeps a reused job ID from claiming any report.
+    let asks_first = id.is_some() || body.len() > WORTH_ASKING_BYTES;
+    let earlier = if asks_first { node.read(home, &ReadDecided(key)).await? } else { None };
+    let decided = match earlier {
         Some(decided) => decided,
         None => {
             let commit = examine(node, task, key, &body, &inits).await?;

@@ -7,9 +7,9 @@ use cluster::{Checkpointer, Entry};
 use replay::Index;
 use serde::{Serialize, de::DeserializeOwned};
 use state::{
-    GroupId, GroupKind, Machine,
+    GroupId, GroupKind, Machine, Request,
     control::Control,
-    lane::Lane,
+    lane::{Lane, Store},
     shard::{Accounts, Shard},
 };
 
@@ -34,19 +34,25 @@ impl cluster::Machines for Machines {
 
 struct InMemory<M> {
     machine: M,
-    oldest_needed: fn(&M) -> Option<u64>,
+    find_oldest: fn(&M) -> Option<u64>,
+    oldest_needed: Option<u64>,
 }
 
 impl<M: Default + DeserializeOwned> InMemory<M> {
-    fn open(from: Checkpoint<'_>, oldest_needed: fn(&M) -> Option<u64>) -> io::Result<Self> {
+    fn open(from: Checkpoint<'_>, find_oldest: fn(&M) -> Option<u64>) -> io::Result<Self> {
         let machine = from.map(|(bytes, _)| state::load(bytes)).transpose()?.unwrap_or_default();
-        Ok(Self { machine, oldest_needed })
+        Ok(Self { oldest_needed: find_oldest(&machine), machine, find_oldest })
     }
 }
 
 impl<M: Machine + Clone + Serialize + Send + 'static> cluster::Machine for InMemory<M> {
     fn apply(&mut self, index: u64, entry: &Entry) -> io::Result<Bytes> {
-        self.machine.apply(index, &entry.head).map(Bytes::from)
+        let reply = self.machine.apply(index, &entry.head)?;
+        // The search visits every queue, and an upload can change its answer only from none.
+        if self.oldest_needed.is_none() || !Store::is(&entry.head) {
+            self.oldest_needed = (self.find_oldest)(&self.machine);
+        }
+        Ok(reply.into())
     }
 
     fn query(&self, query: &[u8]) -> io::Result<Bytes> {
@@ -63,7 +69,7 @@ impl<M: Machine + Clone + Serialize + Send + 'static> cluster::Machine for InMem
     }
 
     fn oldest_needed(&self) -> Option<u64> {
-        (self.oldest_needed)(&self.machine)
+        self.oldest_needed
     }
 
     fn blocks(&self) -> bool {

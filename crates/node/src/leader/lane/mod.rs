@@ -38,6 +38,9 @@ const BUSY_TICK: Duration = Duration::from_millis(25);
 const IDLE_TICK: Duration = Duration::from_millis(200);
 /// How long a few reports wait for more to share their job.
 const LINGER: Duration = Duration::from_millis(500);
+/// With many queues, waits and ticks stretch by one for each this many, so that small jobs stay few.
+const QUEUES_PER_STRETCH: usize = 16;
+const MAX_STRETCH: usize = 4;
 /// No new job is fixed while this many of the task's wait to be resent.
 const MAX_WAITING_JOBS: usize = 256;
 /// Even a tiny job costs a request and several entries.
@@ -75,6 +78,7 @@ struct Driver {
     /// The tasks for which an attempt may have raised an alarm.
     troubled: BTreeSet<TaskKey>,
     lingering: BTreeMap<RunName, Instant>,
+    stretch: u32,
     asked: Asked,
     /// The first task to take its turn next time.
     turn: TaskKey,
@@ -91,6 +95,7 @@ pub(crate) async fn drive_lane(node: Arc<Node>, lane: GroupId) {
         failed_jobs: BTreeMap::new(),
         troubled: BTreeSet::new(),
         lingering: BTreeMap::new(),
+        stretch: 1,
         asked: Asked::default(),
         turn: TaskKey(0),
     };
@@ -103,7 +108,7 @@ pub(crate) async fn drive_lane(node: Arc<Node>, lane: GroupId) {
             tracing::debug!(%lane, %trouble, "cannot read the lane's work");
         }
         let is_idle = driver.attempts.is_empty();
-        sleep(if is_idle { driver.node.settings.paced(IDLE_TICK) } else { BUSY_TICK }).await;
+        sleep(if is_idle { driver.node.settings.paced(IDLE_TICK) } else { BUSY_TICK * driver.stretch }).await;
     }
 }
 
@@ -126,6 +131,8 @@ impl Driver {
         self.troubled
             .extract_if(.., |task| !is_failing(task))
             .for_each(|task| clear_alarms(&self.node, task));
+        let queues: usize = work.values().map(|work| work.queues.len()).sum();
+        self.stretch = (queues / QUEUES_PER_STRETCH).clamp(1, MAX_STRETCH) as u32;
         let lingered = std::mem::take(&mut self.lingering);
         let in_turn = work.range(self.turn..).chain(work.range(..self.turn));
         let mut plans: VecDeque<_> = in_turn.map(|(&task, work)| self.plan(task, work, &lingered)).collect();
@@ -163,7 +170,8 @@ impl Driver {
         if waiting.len() >= MAX_WAITING_JOBS {
             return plans;
         }
-        let (job_bytes, linger) = (self.node.settings.job_bytes(), self.node.settings.paced(LINGER));
+        let (job_bytes, linger) =
+            (self.node.settings.job_bytes(), self.node.settings.paced(LINGER).max(LINGER * self.stretch));
         for QueueWork { key, sealed, runs } in &work.queues {
             let mut free =
                 runs.iter().filter(|run| !self.busy_runs.contains(&(*key, run.name()))).copied().peekable();
