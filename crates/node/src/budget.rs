@@ -7,7 +7,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::Trouble;
 
 /// How long a request waits for memory before it is told to come back.
-const MAX_WAIT: Duration = Duration::from_secs(2);
+pub(crate) const MAX_WAIT: Duration = Duration::from_secs(2);
 const BUSY: Trouble = Trouble::Busy("this node has more work than it can take");
 
 /// A number of bytes. Work that is larger than the whole budget runs alone.

@@ -85,6 +85,9 @@ async fn serve_task<B: Body<Data = Bytes> + Unpin>(
             Problem::new(route.draft, ProblemType::UnauthorizedRequest, "the token is missing or wrong");
         return Err(problem.with_status(401).into());
     }
+    if action == Action::Upload {
+        leader::upload::await_turn(node, task, body.size_hint().lower()).await?;
+    }
     let read = |media: Media, limit| {
         let named = headers.get(CONTENT_TYPE).is_some_and(|name| media.matches(route.draft, name.as_bytes()));
         async move {

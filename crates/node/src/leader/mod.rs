@@ -5,6 +5,7 @@ pub(crate) mod collect;
 mod intake;
 mod lane;
 pub(crate) mod peer;
+mod throttle;
 pub(crate) mod upload;
 
 pub(crate) use self::{
@@ -12,4 +13,5 @@ pub(crate) use self::{
     intake::Intake,
     lane::{drive_lane, tidy_lane},
     peer::Addresses,
+    throttle::Throttle,
 };

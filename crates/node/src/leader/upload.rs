@@ -27,6 +27,12 @@ pub(crate) fn max_body_bytes(task: &KnownTask) -> usize {
     }
 }
 
+/// Waits until an upload that announces this many bytes may be read.
+pub(crate) async fn await_turn(node: &Node, task: &KnownTask, declared: u64) -> Result<(), Trouble> {
+    let is_bulk = (max_report_bytes(task) as u64 + 1..=max_body_bytes(task) as u64).contains(&declared);
+    if is_bulk { Box::pin(node.throttle.admit(declared as u32)).await } else { Ok(()) }
+}
+
 fn max_report_bytes(task: &KnownTask) -> usize {
     task.verifier.report_len() + REPORT_SLACK_BYTES
 }

@@ -213,7 +213,12 @@ impl Driver {
         plan.run_names().for_each(|name| _ = self.busy_runs.remove(&name));
         let pace = self.paces.get_mut(&plan.task).expect("the attempt began at this pace");
         match outcome {
-            Ok(()) => pace.succeed(plan.charge()),
+            Ok(()) => {
+                pace.succeed(plan.charge());
+                let since = plan.runs.map(|(queue, runs)| runs[0].since.time.max(queue.due));
+                let waited = since.zip(self.node.now()).map_or(0, |(since, now)| now.minus(since.0).0);
+                self.node.throttle.note_settled(plan.bytes, waited);
+            }
             Err(failure) => {
                 tracing::debug!(lane = %self.lane, job = %plan.id, %failure, "a job must be attempted again");
                 self.node.metrics.job_attempts_failed.inc();

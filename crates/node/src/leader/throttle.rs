@@ -1,0 +1,90 @@
+//! Slows bulk uploads to the pace of aggregation while a lane is working and still falling behind.
+//!
+//! Storing a report is much cheaper than verifying it, so unchecked bulk uploads would take the machine from
+//! the jobs. Their senders retry. A browser does not, so its lone report is never held back here. Nor is
+//! anything while the Helper is away, or while a backlog shrinks.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::{sync::Semaphore, time::Instant};
+
+use crate::{Trouble, budget::MAX_WAIT};
+
+/// A job whose reports have waited this long shows that its lane is behind.
+const BEHIND_SECS: u64 = 4;
+/// How long one such job counts as news.
+const NEWS_FOR: Duration = Duration::from_secs(2);
+const BURST_BYTES: usize = 64 << 20;
+
+pub(crate) struct Throttle {
+    /// Bytes that were settled, and so may be uploaded.
+    credit: Semaphore,
+    behind_until: Mutex<Option<Instant>>,
+}
+
+impl Default for Throttle {
+    fn default() -> Self {
+        Self { credit: Semaphore::new(BURST_BYTES), behind_until: Mutex::default() }
+    }
+}
+
+impl Throttle {
+    pub fn note_settled(&self, bytes: u64, waited_secs: u64) {
+        self.credit
+            .add_permits((bytes as usize).min(BURST_BYTES.saturating_sub(self.credit.available_permits())));
+        if waited_secs >= BEHIND_SECS {
+            *self.behind_until.lock() = Some(Instant::now() + NEWS_FOR);
+        }
+    }
+
+    /// Waits until a bulk upload of this size may be read.
+    pub async fn admit(&self, bytes: u32) -> Result<(), Trouble> {
+        if self.is_behind() {
+            match tokio::time::timeout(MAX_WAIT, self.credit.acquire_many(bytes)).await {
+                Ok(credit) => credit.expect("the semaphore is never closed").forget(),
+                Err(_) if self.is_behind() => {
+                    return Err(Trouble::Busy("reports arrive faster than they are verified"));
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn is_behind(&self) -> bool {
+        self.behind_until.lock().is_some_and(|until| until > Instant::now())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    const MB: u32 = 1 << 20;
+
+    /// How many megabytes are admitted without a wait, up to 1,000.
+    fn admitted(throttle: &Throttle) -> usize {
+        (0..1000)
+            .take_while(|_| tokio::task::unconstrained(throttle.admit(MB)).now_or_never().is_some())
+            .count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_lane_that_is_working_and_behind_slows_uploads_and_only_to_its_own_pace() {
+        let throttle = Throttle::default();
+        throttle.note_settled(MB.into(), BEHIND_SECS - 1);
+        assert_eq!(admitted(&throttle), 1000);
+
+        throttle.note_settled(MB.into(), BEHIND_SECS);
+        assert_eq!(admitted(&throttle), 64);
+        throttle.note_settled((3 * MB).into(), BEHIND_SECS);
+        assert_eq!(admitted(&throttle), 3);
+
+        // No job settles any more, as when the Helper is away.
+        tokio::time::sleep(NEWS_FOR).await;
+        assert_eq!(admitted(&throttle), 1000);
+    }
+}
