@@ -84,3 +84,17 @@ async fn two_drills_against_running_clusters_hold_together_and_not_alone() {
         "{alone:?}"
     );
 }
+
+#[tokio::test]
+#[ignore = "it runs a drill, for half a minute"]
+async fn a_drill_fails_when_every_disk_goes_back_in_time() {
+    let dir = tempfile::tempdir().unwrap();
+    let fault = "at = '2s'\nfor = '3s'\nkind = 'old-disk'\nreboot = true\nnodes = ['leader', 'helper']";
+    let scenario = format!("patience = '60s'\ncollectors.during = false\n{FLEET}[[fault]]\n{fault}");
+    std::fs::write(dir.path().join("drill.toml"), scenario).unwrap();
+    let output = splitsum(dir.path(), "drill drill.toml --dir out").output().await.unwrap();
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stdout).contains("P1 BROKEN"),
+        "{output:?}"
+    );
+}
