@@ -9,17 +9,23 @@ use std::{
     cell::RefCell,
     io::{self, Write},
     sync::Arc,
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use bytes::Bytes;
 use http::Response;
 use http_body_util::Full;
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::{
+    io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt},
+    time::{Instant, timeout_at},
+};
 
 use self::head::{Parsed, parse};
 use super::activity::Activity;
 use crate::{Node, api};
+
+/// A slower body passes to `hyper`, behind which the limit on a body's time is kept.
+const BODY_WITHIN: Duration = Duration::from_secs(1);
 
 /// Serves uploads until the connection ends, or returns the start of a request that is not for this module.
 pub(super) async fn serve<S>(
@@ -41,8 +47,13 @@ where
             }
         };
         activity.begin();
+        let mut deadline = None;
         while unread.len() < head.len + head.body_len {
-            if !read_more(stream, &mut unread).await? {
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + BODY_WITHIN);
+            let Ok(has_more) = timeout_at(deadline, read_more(stream, &mut unread)).await else {
+                return Ok(Some(unread));
+            };
+            if !has_more? {
                 return Ok(None);
             }
         }
