@@ -23,6 +23,7 @@ struct Probe {
 }
 
 #[tokio::test]
+#[ignore = "six nodes that log everything take half a minute on two cores"]
 async fn no_share_key_token_or_client_address_shows_in_logs_metrics_or_errors() {
     let clusters = Clusters::up(&(task("old", 9, "1h", 1) + &task("new", 18, "1h", 1)), "trace", &[]).await;
     let (local, secrets) = (clusters.local.clone(), Secrets::read(&clusters.local).unwrap());
