@@ -81,7 +81,7 @@ async fn recover_says_what_it_risks_and_revives_groups_from_one_survivor() {
         fs::remove_dir_all(&lost.data_dir).unwrap();
     }
     let problems = clusters.json(&local.leader, "status").await["problems"].to_string();
-    assert!(problems.contains("control has no majority"), "{problems}");
+    assert!(problems.contains("cannot reach a majority of control"), "{problems}");
     local.leader.nodes[1].kill().await.unwrap();
     fails(dir, &recover, &["acknowledged reports may vanish", "count twice", "nothing was changed"]).await;
     succeeds(dir, &format!("{recover} --accept-risk")).await;

@@ -142,6 +142,14 @@ impl Host {
         self.node.disk.healthy()
     }
 
+    /// Whether this node keeps replicas, and hears of a leader in none of their groups.
+    pub fn is_cut_off(&self) -> bool {
+        let groups = self.node.groups();
+        let is_led =
+            |&group: &GroupId| self.node.replica(group).is_ok_and(|replica| replica.leader().is_some());
+        !groups.is_empty() && !groups.iter().any(is_led)
+    }
+
     /// The disk's free space when it was last examined.
     pub fn free_bytes(&self) -> Option<u64> {
         *self.node.disk.free_bytes.lock()

@@ -43,6 +43,8 @@ pub enum Request {
 pub struct Forward {
     pub group: GroupId,
     pub timeout: Duration,
+    /// Nodes that the sender cannot reach. If one of them leads, the receiver passes the request on.
+    pub unreachable: Vec<NodeId>,
 }
 
 #[derive(Serialize, Deserialize)]

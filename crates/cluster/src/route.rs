@@ -26,7 +26,7 @@ pub async fn run(node: &Node, group: GroupId, errand: Errand, timeout: Duration)
     let deadline = Instant::now() + timeout.min(LONGEST_TIMEOUT);
     let local_leader = || node.replica(group).ok().and_then(|replica| replica.leader());
     let (mut tried, mut hint, mut pause) = (Vec::new(), node.routes.lock().get(&group).copied(), FIRST_PAUSE);
-    let mut last = Refusal::NotLeader(None);
+    let (mut last, mut unreachable) = (Refusal::NotLeader(None), Vec::new());
     while !node.stop.is_cancelled() {
         let untried = |other: &NodeId| !tried.contains(other);
         let likely = local_leader().filter(untried).or(hint.take().filter(untried));
@@ -45,7 +45,7 @@ pub async fn run(node: &Node, group: GroupId, errand: Errand, timeout: Duration)
             tried.clear();
             continue;
         };
-        match attempt(node, target, group, &errand, deadline).await {
+        match attempt(node, target, group, &errand, deadline, &unreachable).await {
             Ok(reply) => {
                 node.routes.lock().insert(group, target);
                 return Ok(reply);
@@ -56,6 +56,12 @@ pub async fn run(node: &Node, group: GroupId, errand: Errand, timeout: Duration)
                 return Err(Error::Unknown(cause));
             }
             Err(Refusal::NotLeader(leader)) => (hint, last) = (leader, Refusal::NotLeader(leader)),
+            Err(Refusal::NotSent) if !unreachable.contains(&target) => {
+                // Those who named it as the leader can now be asked to pass the errand on.
+                tried.clone_from(&unreachable);
+                unreachable.push(target);
+                last = Refusal::NotSent;
+            }
             Err(Refusal::Empty) => {}
             Err(other) => last = other,
         }
@@ -67,12 +73,28 @@ pub async fn run(node: &Node, group: GroupId, errand: Errand, timeout: Duration)
     Err(Error::Refused(format!("group {group}: {last}")))
 }
 
+/// Does another node's errand. It goes one hop further if that node cannot reach the leader and this one can.
+pub async fn receive(node: &Node, forward: Forward, errand: Errand) -> Result<Bytes, Refusal> {
+    let deadline = Instant::now() + forward.timeout;
+    match attempt(node, node.id, forward.group, &errand, deadline, &[]).await {
+        Err(Refusal::NotLeader(Some(leader))) if forward.unreachable.contains(&leader) => {
+            match attempt(node, leader, forward.group, &errand, deadline, &[]).await {
+                // The sender would take this to be about its own link.
+                Err(Refusal::NotSent) => Err(Refusal::NotLeader(None)),
+                outcome => outcome,
+            }
+        }
+        outcome => outcome,
+    }
+}
+
 async fn attempt(
     node: &Node,
     target: NodeId,
     group: GroupId,
     errand: &Errand,
     deadline: Instant,
+    unreachable: &[NodeId],
 ) -> Result<Bytes, Refusal> {
     if target == node.id {
         let replica = node.replica(group)?;
@@ -86,7 +108,7 @@ async fn attempt(
         .map_err(|_| Refusal::NotSent)??;
     // The other node gives up a little sooner, so that a definite refusal arrives in time.
     let timeout = deadline.saturating_duration_since(Instant::now()).mul_f64(0.9);
-    let forward = Forward { group, timeout };
+    let forward = Forward { group, timeout, unreachable: unreachable.to_vec() };
     let request = match errand {
         Errand::Propose(Entry { head, body }) => {
             Packet::new(&Request::Propose(forward), vec![head.clone(), body.clone()])

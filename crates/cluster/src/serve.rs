@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use tokio::time::Instant;
 
 use crate::Entry;
 use crate::message::{Claim, Refusal, Request, blob, reply};
 use crate::net::Packet;
 use crate::node::Node;
+use crate::route::{self, Errand};
 
 pub async fn answer(node: Arc<Node>, request: Packet) -> Packet {
     dispatch(&node, request).await.unwrap_or_else(|refusal| reply::<()>(Err(refusal)))
@@ -34,11 +34,11 @@ async fn dispatch(node: &Arc<Node>, Packet { message, blobs }: Packet) -> Result
         Request::Propose(forward) => {
             let mut blobs = blobs.into_iter();
             let entry = Entry { head: blob(&mut blobs)?, body: blob(&mut blobs)? };
-            node.replica(forward.group)?.propose(entry, Instant::now() + forward.timeout).await.map(with_blob)
+            route::receive(node, forward, Errand::Propose(entry)).await.map(with_blob)
         }
         Request::Read(forward) => {
             let query = blob(&mut blobs.into_iter())?;
-            node.replica(forward.group)?.read(query, Instant::now() + forward.timeout).await.map(with_blob)
+            route::receive(node, forward, Errand::Read(query)).await.map(with_blob)
         }
     }
 }

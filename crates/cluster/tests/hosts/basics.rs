@@ -94,6 +94,21 @@ fn a_refused_entry_never_appears_and_one_in_flight_is_unknown() {
 }
 
 #[test]
+fn a_node_that_cannot_reach_the_leader_goes_through_one_that_can() {
+    let rig = Rig::grown(3, Timing::default());
+    rig.propose(3, "before");
+    rig.cut(&[(1, 3)]);
+    until("it has lost the leader", || rig.host(3).is_cut_off());
+    // What was sent before the link was given up is lost, so reads find out when that is over.
+    until("it reads", || rig.try_read(3, A_WHILE).is_ok());
+    rig.propose(3, "during");
+    assert_eq!(rig.read(3), "before during");
+    assert!(rig.leads(1) && !rig.host(2).is_cut_off());
+    rig.cut(&[]);
+    until("it hears the leader", || !rig.host(3).is_cut_off());
+}
+
+#[test]
 fn everything_survives_a_restart_of_every_node() {
     let mut rig = Rig::grown(3, timing());
     let body: Vec<u8> = (0..3_000_000).map(|at| (at % 253) as u8).collect();

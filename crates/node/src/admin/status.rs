@@ -61,7 +61,7 @@ impl Status {
 
         let mut problems = Vec::new();
         if !cluster.fresh {
-            problems.push("control has no majority: what is shown comes from one node's cache".into());
+            problems.push("the node that answered cannot reach a majority of control: what is shown comes from its cache".into());
         }
         if !cluster.formed {
             problems.push(format!(

@@ -105,7 +105,7 @@ async fn probe(node: Arc<Node>, host: Host, request: Request<Incoming>) -> Respo
         |is_good| api::empty(if is_good { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE });
     match request.uri().path() {
         "/healthz" => verdict(host.healthy()),
-        "/readyz" => verdict(host.healthy() && node.is_ready()),
+        "/readyz" => verdict(host.healthy() && !host.is_cut_off() && node.is_ready()),
         "/metrics" => {
             let mut reply = Response::new(node.metrics_page(&host).await.into());
             let format = HeaderValue::from_static(prometheus::TEXT_FORMAT);
