@@ -4,9 +4,11 @@ mod access;
 mod deployment;
 mod elastic;
 mod files;
+mod loaded;
 mod local;
 mod rotation;
 mod tasks;
+mod upgrade;
 
 use std::{
     path::Path,

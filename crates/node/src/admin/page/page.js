@@ -193,6 +193,8 @@ async function ledger(task) {
 async function follow() {
   try {
     const overview = await call("overview");
+    // A Helper that has just failed must not still be shown as passing.
+    if (overview.status.problems.length !== latest?.problems.length) taskDue = 0;
     [latest, main.hidden, find("sign-in").hidden] = [overview.status, false, true];
     showOverview(overview);
     if (Date.now() >= taskDue) showTask();

@@ -1,0 +1,147 @@
+//! Routine work under load. `SPLITSUM_RATE` sets the reports a second.
+
+use std::{path::Path, time::Duration};
+
+use client::{Measurement, http::Http};
+use dap::{Interval, Time};
+use drill::{
+    faults::{self, Injector, Rig},
+    fleet::{Fleet, Plan, When},
+    history::Recorder,
+    local::Local,
+    scenario::Scenario,
+};
+
+use crate::{PATIENCE, SPLITSUM, eventually, succeeds};
+
+const TASKS: [&str; 2] = ["page-load", "errors-09"];
+/// A key is advertised without a silent node within two minutes.
+const CUT_OFF: &str = "[[fleet]]\nrate = 1\n\
+    [[fault]]\nat = '0s'\nkind = 'partition'\nnodes = ['leader-3']\nfor = '150s'\n\
+    [[fault]]\nat = '0s'\nkind = 'partition'\nnodes = ['helper-3']\nfor = '150s'\n";
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "keeps two nodes cut off for 150 seconds"]
+async fn rotating_everything_while_nodes_are_cut_off_and_then_restarting_each_loses_no_report() {
+    let rate = std::env::var("SPLITSUM_RATE").map_or(500.0, |rate| rate.parse().unwrap());
+    let folder = tempfile::tempdir().unwrap();
+    let scenario = Scenario::parse(&[CUT_OFF, drill::local::DEFAULT_TASKS].concat(), "the test").unwrap();
+    let rig = Rig::up(&scenario, &[], SPLITSUM.as_ref(), folder.path()).await.unwrap();
+    let local = &rig.local;
+    let plan = |rate, time| Plan {
+        rate,
+        when: When::At(time),
+        invalid_share: 0.01,
+        repeat_share: 0.01,
+        workers: drill::fleet::Mode::Pooled.default_workers(rate),
+        ..local.plan(&TASKS).unwrap()
+    };
+    let hours = [2, 3].map(|hours| client::now().minus(hours * 3600));
+    let steady = Fleet::start(plan(rate, hours[0])).await.unwrap();
+
+    let recorder = Recorder::create(&folder.path().join("faults.history"), vec![], vec![]).unwrap();
+    let injector = Injector::new(&scenario, Some(&rig), &[], &recorder, &|line| eprintln!("{line}"));
+    let schedule = faults::schedule(&scenario, false).unwrap();
+    let mut cut_off = std::pin::pin!(injector.inject(&schedule));
+    let rotating = async {
+        rotate_everything(local).await;
+        // These installs are new, so they fetch the new keys.
+        let mut plan = plan(rate / 10.0, hours[1]);
+        [&mut plan.leader, &mut plan.helper].into_iter().for_each(|side| side.urls.truncate(2));
+        let fresh = Fleet::start(plan).await.unwrap();
+        eventually("reports under the new keys are aggregated", async || {
+            aggregated(local, hours[1]).await > 100
+        })
+        .await;
+        assert_eq!(key_ids(local, 2).await, [1, 1], "the nodes that are cut off have not heard");
+        fresh
+    };
+    let fresh = tokio::select! {
+        biased;
+        ended = &mut cut_off => panic!("the partition ended before the new keys were used: {ended:?}"),
+        fresh = rotating => fresh,
+    };
+    cut_off.await.unwrap();
+    restart_in_turn(local).await;
+
+    [&steady, &fresh].into_iter().for_each(Fleet::stop);
+    for (fleet, time) in [steady, fresh].iter().zip(hours) {
+        let summary = fleet.finish().await.unwrap();
+        let (sent, speed, first) = (summary.sent, summary.accepted_per_sec, summary.first_try_acceptance);
+        eprintln!("{sent} reports at {speed:.0} a second; {:.2}% accepted at the first try", 100.0 * first);
+        assert_eq!(summary.accepted, sent, "{:?}", summary.failures);
+        for task in TASKS {
+            let collector = local.collector(task).unwrap();
+            let bucket = collector.task().bucket_of(time);
+            let batch = collector.collect(Interval::of(bucket), 4 * PATIENCE).await.unwrap();
+            summary.truth(collector.task(), bucket).check(&batch).unwrap();
+        }
+    }
+}
+
+/// Returns once both clusters advertise their new key, and every older token has lapsed or soon will.
+async fn rotate_everything(local: &Local) {
+    let admin = async |role: &str, line: &str| {
+        succeeds(&local.dir, &format!("{line} --profile {role}/admin.toml")).await;
+    };
+    for role in ["leader", "helper"] {
+        eventually("its third node is cut off", async || {
+            problems(&local.dir, role).await.contains("three replicas")
+        })
+        .await;
+        admin(role, "key rotate-admin --overlap 0s").await;
+        admin(role, "key rotate").await;
+    }
+    for task in TASKS {
+        admin("helper", &format!("key rotate-peer {task} --out token --overlap 10s")).await;
+        admin("leader", &format!("task link {task} --token-file token")).await;
+        admin(
+            "leader",
+            &format!("key rotate-collector {task} --credential collector/{task}.json --overlap 0s"),
+        )
+        .await;
+    }
+    while [key_ids(local, 0).await, key_ids(local, 1).await] != [[2, 2]; 2] {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
+/// The keys that a client uses if it asks each operator's node at this position.
+async fn key_ids(local: &Local, at: usize) -> [u8; 2] {
+    let mut local = local.clone();
+    for side in [&mut local.leader, &mut local.helper] {
+        side.nodes = vec![side.nodes.remove(at)];
+    }
+    let client = local.client(TASKS[0]).unwrap();
+    let sealed = client.seal(&[Measurement::Histogram(0)], client::now()).await.unwrap();
+    let report = dap::upload::decode_request(client.task(), &sealed[0].bytes).unwrap().remove(0);
+    [report.leader_share.config_id, report.helper_share.config_id]
+}
+
+async fn aggregated(local: &Local, time: Time) -> u64 {
+    let task = local.task(TASKS[0]).unwrap();
+    let call = node::admin::api::Ledger { task: task.name.clone() };
+    let rows = local.leader.admin().unwrap().call(&call).await.unwrap();
+    rows.iter()
+        .filter(|row| task.bucket_of(row.start) == task.bucket_of(time))
+        .map(|row| row.counts.aggregated)
+        .sum()
+}
+
+async fn problems(dir: &Path, role: &str) -> String {
+    let status = succeeds(dir, &format!("status --json --profile {role}/admin.toml")).await;
+    serde_json::from_str::<serde_json::Value>(&status).unwrap()["problems"].to_string()
+}
+
+/// A rolling upgrade, as the manual has it.
+async fn restart_in_turn(local: &Local) {
+    let http = Http::new(Some(&local.ca_pem().unwrap())).unwrap();
+    for (role, side) in [("leader", &local.leader), ("helper", &local.helper)] {
+        for node in &side.nodes {
+            eventually("the cluster is healthy", async || problems(&local.dir, role).await == "[]").await;
+            node.stop().await.unwrap();
+            node.start(SPLITSUM.as_ref()).await.unwrap();
+            node.ready(&http).await.unwrap();
+        }
+    }
+}
