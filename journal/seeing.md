@@ -35,3 +35,9 @@ A key closes by the watermark, which cannot be hurried, so the test gives the pa
 Opening one node's files would check that they decode. Starting all six checks that they mean the same: a fixed job is
 resent and accepted, a result is repeated, and a replay is known. Members' addresses are part of the state, so the fixture
 has fixed loopback addresses, and a lock. Its tasks take reports for 41 years, so it does not age with the calendar.
+
+## A node that is cut off looked healthy
+The test that rotates keys during a partition first failed before it rotated anything: `status` called the cluster healthy.
+The node still answered on its admin port, and none of its replicas was recovering. An operator who waits for "healthy"
+between restarts would have taken down a second node. A replica now counts as in service only if it hears from its group's
+leader, and `/readyz` fails on a node none of whose replicas does. A node with no replicas cannot tell, and stays ready.

@@ -89,6 +89,9 @@ async fn rotate_everything(local: &Local) {
             problems(&local.dir, role).await.contains("three replicas")
         })
         .await;
+        let (http, third) = (Http::new(Some(&local.ca_pem().unwrap())).unwrap(), format!("{role}-3"));
+        eventually("that node is not ready", async || !local.node(&third).unwrap().is_ready(&http).await)
+            .await;
         admin(role, "key rotate-admin --overlap 0s").await;
         admin(role, "key rotate").await;
     }

@@ -112,7 +112,7 @@ impl Node {
             |holds: fn(&&cluster::ReplicaStatus) -> bool| replicas.iter().filter(holds).count() as u64;
         let age = waiting.since.zip(self.now()).map_or(0, |(since, now)| now.minus(since.0).0);
         [
-            ("ready", "Whether this node can take reports", (host.healthy() && self.is_ready()).into()),
+            ("ready", "Whether this node can take reports", crate::runtime::can_serve(self, host).into()),
             ("disk_healthy", "0 while the data disk is full, failing or hung", host.healthy().into()),
             (
                 "disk_reserve_bytes",

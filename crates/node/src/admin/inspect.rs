@@ -68,7 +68,7 @@ impl Session<'_> {
         Ok(api::Health {
             node: self.node.id,
             version: env!("CARGO_PKG_VERSION").into(),
-            ready: self.host.healthy() && !self.host.is_cut_off() && self.node.is_ready(),
+            ready: crate::runtime::can_serve(self.node, self.host),
             disk_healthy: self.host.healthy(),
             room_bytes: self.host.free_bytes().map(|free| free.saturating_sub(reserve_bytes)),
             replicas: self.host.replicas(),

@@ -43,7 +43,7 @@ pub struct GroupStatus {
     #[serde(flatten)]
     pub info: api::GroupInfo,
     pub leader: Option<NodeId>,
-    /// The nodes that answered, and whose replicas are full members.
+    /// The nodes that answered, and whose replicas are full members that hear from the leader, if any.
     pub in_service: Vec<NodeId>,
 }
 
@@ -111,6 +111,7 @@ impl NodeStatus {
         if let Some(health) = &self.health {
             problems
                 .extend((!health.disk_healthy).then(|| format!("{name}: its disk is full, failing or hung")));
+            problems.extend((!health.ready).then(|| format!("{name}: it is not ready")));
             problems.extend(health.alarms.iter().map(|alarm| {
                 let task = alarm.task.as_ref().map_or(String::new(), |task| format!(" for {task}"));
                 // The other operator wrote part of the detail.
@@ -130,7 +131,11 @@ impl GroupStatus {
             Some((node.info.id, replica))
         });
         let newest = replicas.clone().filter_map(|(_, replica)| Some((replica.term, replica.leader?))).max();
-        let in_service = replicas.filter(|(_, replica)| !replica.recovering).map(|(node, _)| node).collect();
+        // A node that is cut off from its peers may still answer here.
+        let in_service = replicas
+            .filter(|(_, replica)| !replica.recovering && replica.leader.is_some() == newest.is_some())
+            .map(|(node, _)| node)
+            .collect();
         Self { name: info.id.to_string(), leader: newest.map(|(_, node)| NodeId(node.0)), in_service, info }
     }
 }

@@ -100,12 +100,17 @@ async fn serve(config: Config) -> Result<()> {
     outcome
 }
 
+/// What the load balancer is told. Many clients never retry, so it must step around a node that is cut off.
+pub(crate) fn can_serve(node: &Node, host: &Host) -> bool {
+    host.healthy() && node.is_ready() && !host.is_cut_off()
+}
+
 async fn probe(node: Arc<Node>, host: Host, request: Request<Incoming>) -> Response<Bytes> {
     let verdict =
         |is_good| api::empty(if is_good { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE });
     match request.uri().path() {
         "/healthz" => verdict(host.healthy()),
-        "/readyz" => verdict(host.healthy() && !host.is_cut_off() && node.is_ready()),
+        "/readyz" => verdict(can_serve(&node, &host)),
         "/metrics" => {
             let mut reply = Response::new(node.metrics_page(&host).await.into());
             let format = HeaderValue::from_static(prometheus::TEXT_FORMAT);
