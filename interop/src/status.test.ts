@@ -78,11 +78,10 @@ test("the page shows nodes, rates, the Helper and the ledger, and a name with ma
   );
 });
 
-test("the pages say when the Helper's nodes stop, and name the task in the alarm as text", async (t) => {
+test("the pages say when the Helper's nodes stop, and name the task in the alarm as text", async () => {
   const [leader, helper] = [await open(local.leader), await open(local.helper)];
   for (const { page, token } of [leader, helper]) await signIn(page, token);
   await shows(helper.page, "#verdict", /^Healthy$/);
-  t.after(() => splitsum("local", "up", "--dir", localDir));
   const [first, second, third] = local.helper.nodes.map((node) => node.pid);
   assert(first && second && third);
 
