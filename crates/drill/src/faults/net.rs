@@ -50,8 +50,24 @@ pub(super) struct Condition {
 #[derive(Clone)]
 pub(super) struct Route {
     faults: watch::Receiver<Vec<Arc<Fault>>>,
-    caller: String,
+    caller: Caller,
     callee: String,
+}
+
+#[derive(Clone)]
+enum Caller {
+    Named(String),
+    /// A connection from the clusters' set-up outlives it, so its caller's name is looked up at each use.
+    Numbered(Arc<Network>, (dap::Role, u32)),
+}
+
+impl Caller {
+    fn name(&self) -> Option<&String> {
+        match self {
+            Self::Named(name) => Some(name),
+            Self::Numbered(network, number) => network.names.get()?.get(number),
+        }
+    }
 }
 
 impl Network {
@@ -65,7 +81,7 @@ impl Network {
     }
 
     pub fn route(&self, caller: &str, callee: &str) -> Route {
-        Route { faults: self.faults.subscribe(), caller: caller.into(), callee: callee.into() }
+        Route { faults: self.faults.subscribe(), caller: Caller::Named(caller.into()), callee: callee.into() }
     }
 
     /// Serves each connection to a new port, until the network is closed.
@@ -107,8 +123,8 @@ impl Network {
         let mut hello = [0; HELLO_BYTES];
         near.read_exact(&mut hello).await?;
         let number = u32::from_le_bytes(*hello.last_chunk().expect("it is longer than a number"));
-        let caller = self.names.get().and_then(|names| names.get(&(role_of(&callee), number)));
-        let mut route = self.route(caller.map_or("", String::as_str), &callee);
+        let caller = Caller::Numbered(self.clone(), (role_of(&callee), number));
+        let mut route = Route { faults: self.faults.subscribe(), caller, callee };
         route.until(|condition| !condition.is_cut).await;
         let mut far = TcpStream::connect(target).await?;
         far.set_nodelay(true)?;
@@ -124,9 +140,9 @@ impl Network {
 impl Route {
     pub fn condition(&self) -> Condition {
         let mut condition = Condition::default();
+        let Some(caller) = self.caller.name() else { return condition };
         for fault in self.faults.borrow().iter() {
-            let joins =
-                |from: &[String], to: &[String]| from.contains(&self.caller) && to.contains(&self.callee);
+            let joins = |from: &[String], to: &[String]| from.contains(caller) && to.contains(&self.callee);
             let (outward, inward) = (joins(&fault.nodes, &fault.others), joins(&fault.others, &fault.nodes));
             match fault.kind {
                 Kind::Partition => condition.is_cut |= outward || inward,
