@@ -36,8 +36,13 @@ Opening one node's files would check that they decode. Starting all six checks t
 resent and accepted, a result is repeated, and a replay is known. Members' addresses are part of the state, so the fixture
 has fixed loopback addresses, and a lock. Its tasks take reports for 41 years, so it does not age with the calendar.
 
-## A node that is cut off looked healthy
+## A partition that cut nothing
 The test that rotates keys during a partition first failed before it rotated anything: `status` called the cluster healthy.
-The node still answered on its admin port, and none of its replicas was recovering. An operator who waits for "healthy"
-between restarts would have taken down a second node. A replica now counts as in service only if it hears from its group's
-leader, and `/readyz` fails on a node none of whose replicas does. A node with no replicas cannot tell, and stays ready.
+
+The first guess blamed `status`. By its code, a node that still answers on its admin port counted as in service, and
+`/readyz` stayed at 200, so both now ask whether a replica hears from a leader. A node with no replicas cannot tell, and stays
+ready. The test failed again in the same way, and the node that was "cut off" turned out to lead six groups.
+
+The cause was the drill's proxy. It looked up a connection's caller once, and connections from the set-up came before the
+nodes had names, so no network fault applied to them. Only connections that were opened later, as after a restart, were ever
+cut. No drill noticed, since every promise holds when nothing goes wrong. This test waits for the fault to show.
