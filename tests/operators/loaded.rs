@@ -12,7 +12,7 @@ use drill::{
     scenario::Scenario,
 };
 
-use crate::{PATIENCE, SPLITSUM, eventually, succeeds};
+use crate::{PATIENCE, SPLITSUM, eventually, fails, succeeds};
 
 const TASKS: [&str; 2] = ["page-load", "errors-09"];
 /// A key is advertised without a silent node within two minutes.
@@ -97,7 +97,9 @@ async fn rotate_everything(local: &Local) {
     }
     for task in TASKS {
         admin("helper", &format!("key rotate-peer {task} --out token --overlap 10s")).await;
-        admin("leader", &format!("task link {task} --token-file token")).await;
+        // The link is changed, and its check then names the one Helper node that cannot know the token.
+        let link = format!("task link {task} --token-file token --profile leader/admin.toml");
+        fails(&local.dir, &link, &["The link has been changed", "1 of the checks"]).await;
         admin(
             "leader",
             &format!("key rotate-collector {task} --credential collector/{task}.json --overlap 0s"),
