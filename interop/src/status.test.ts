@@ -90,7 +90,7 @@ test("the pages say when the Helper's nodes stop, and name the task in the alarm
   await shows(helper.page, "#problems", /fewer than three replicas/);
   await photograph(helper.page, "helper");
   process.kill(second);
-  await shows(helper.page, "#problems", /control has no majority/);
+  await shows(helper.page, "#problems", /no leader is known: control/);
   // The last node still gives clients its key.
   splitsum("upload", "--dir", localDir, MARKUP, "3");
   process.kill(first);
