@@ -58,7 +58,11 @@ pub fn sections_of(
             return Err(invalid(format!("entry {index} is shorter than its sections")));
         }
         if section.queue == queue {
-            found.push(Stored { origin, count: section.count, reports: body.slice(start..end) });
+            // A slice would keep the whole entry in memory, and a job is charged only for its own reports.
+            let is_small = end - start < body.len() / 2;
+            let reports =
+                if is_small { Bytes::copy_from_slice(&body[start..end]) } else { body.slice(start..end) };
+            found.push(Stored { origin, count: section.count, reports });
         }
         start = end;
     }

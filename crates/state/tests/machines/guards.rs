@@ -1,11 +1,13 @@
 //! Checks that a machine makes again although a sound driver has made them, since a driver may be stale.
 
-use dap::{JobId, Reason, Role, Time};
+use bytes::Bytes;
+use dap::{JobId, Reason, Role, Secret, Time};
 use replay::Memory;
 use splitsum_state::{
+    Request,
     books::{Gone, ReadLedger, ReadSums},
     control::*,
-    lane::{Fix, Lane, ReadWork, Settle},
+    lane::{Fix, Lane, QueueKey, ReadWork, Run, Section, Settle, Stamp, sections_of},
     shard::{Accounts, Commit, Decided, Expiry, JobKey, Part, Shard},
 };
 use verify::Tally;
@@ -166,4 +168,28 @@ fn a_bucket_that_is_asked_for_drains_before_an_older_one() {
     let first = |asked| lane.ask(&ReadWork { now: NOW, runs_per_task: 1, asked })[&TASK].queues[0].key.bucket;
     assert_eq!(first(Agenda::new()), BUCKET);
     assert_eq!(first([(TASK, dap::Interval::of(later))].into()), later);
+}
+
+#[test]
+fn a_task_that_is_added_again_keeps_its_verify_key() {
+    let mut control = control(Role::Leader, 1);
+    let first = view(&control).tasks[&TASK].settings.clone();
+    assert_eq!(control.run(&AddTask(first.clone())), Ok(TASK));
+    assert!(control.run(&AddTask(TaskSettings { verify_key: Secret::new([2; 32]), ..first })).is_err());
+    assert_eq!(view(&control).tasks[&TASK].settings.verify_key.expose(), [1; 32]);
+}
+
+#[test]
+fn a_small_section_does_not_keep_its_whole_entry_in_memory() {
+    let (mut store, body) = (one_report(), Bytes::from([vec![7], vec![0; 1000]].concat()));
+    store.sections.push(Section {
+        queue: QueueKey { bucket: BUCKET.next(), ..QUEUE },
+        count: 1,
+        bytes: 1000,
+    });
+    let (since, until) = (Stamp::default(), Stamp::default());
+    let run = Run { first: 1, last: 1, moved: false, count: 1, bytes: 1, since, until };
+    let found = sections_of(QUEUE, &run, 1, &store.encode(), &body).unwrap();
+    assert_eq!(found[0].reports, [7][..]);
+    assert!(body.is_unique());
 }
