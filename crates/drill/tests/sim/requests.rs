@@ -98,6 +98,25 @@ fn a_missing_or_wrong_token_is_refused_before_the_body_is_read() {
 }
 
 #[test]
+fn a_request_without_a_body_needs_its_token_too() {
+    each_draft(async |sim, task| {
+        let poll = if task.dap.draft == Draft::V09 { Method::POST } else { Method::GET };
+        for (cluster, method, parent, wrong) in [
+            (&sim.leader, poll, "collection_jobs", LEADER_TOKEN),
+            (&sim.leader, Method::DELETE, "collection_jobs", LEADER_TOKEN),
+            (&sim.helper, Method::POST, "aggregation_jobs", COLLECTOR_TOKEN),
+            (&sim.helper, Method::DELETE, "aggregation_jobs", COLLECTOR_TOKEN),
+        ] {
+            for token in [None, Some(wrong)] {
+                let resource = format!("{parent}/{}", JobId([1; 16]));
+                let reply = cluster.serve(NodeId(1), task.request(method.clone(), &resource, token, None));
+                assert_eq!(reply.await.unwrap().status(), 401, "{method} {parent}");
+            }
+        }
+    });
+}
+
+#[test]
 fn an_unknown_or_misspelt_task_is_refused() {
     let unknown = TaskId([9; 32]).to_string();
     for (id, kind) in [(&unknown[..], ProblemType::UnrecognizedTask), ("abc", ProblemType::InvalidMessage)] {
@@ -156,6 +175,27 @@ fn a_report_for_an_unknown_key_is_told_to_fetch_the_keys_again() {
             }
         }
         assert_nothing_was_proposed(sim);
+    });
+}
+
+#[test]
+fn a_report_that_is_far_too_short_for_its_type_is_not_stored() {
+    each_draft(async |sim, task| {
+        let report = sim.reports(task, sim.leader.time(), 1);
+        let mut parts = dap::Report::decode_all(&task.dap, &report[0].bytes).unwrap()[0];
+        parts.leader_share.payload = &[0; 17];
+        let (shares, mut body) = ([parts.leader_share, parts.helper_share], Vec::new());
+        dap::Report::encode(parts.metadata.bytes, parts.public_share, shares, &mut body);
+        let request = task.upload_request(&report).map(|_| body.into());
+        let reply = sim.leader.serve(NodeId(1), request).await.unwrap();
+        assert_nothing_was_proposed(sim);
+        match task.dap.draft {
+            Draft::V09 => assert!(problem(&reply).is(ProblemType::InvalidMessage)),
+            Draft::V18 => assert_eq!(
+                dap::upload::decode_errors(reply.body()),
+                Ok(vec![(report[0].id, Reason::InvalidMessage)])
+            ),
+        }
     });
 }
 

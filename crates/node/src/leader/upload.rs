@@ -73,7 +73,9 @@ pub(crate) async fn upload(node: &Arc<Node>, task: &KnownTask, body: Bytes) -> R
 fn admit(catalog: &Catalog, task: &KnownTask, now: Time, report: &Report<'_>) -> Result<QueueKey, Reason> {
     let time = report.metadata.time;
     let bucket = task.dap().bucket_of(time);
-    if report.metadata.has_extensions || report.bytes.len() > max_report_bytes(task) {
+    // Jobs are budgeted by the bytes uploaded, but the shortest report needs as much memory as a sound one.
+    let lengths = task.verifier.report_len() / 2..=max_report_bytes(task);
+    if report.metadata.has_extensions || !lengths.contains(&report.bytes.len()) {
         Err(Reason::InvalidMessage)
     } else if task.ends_at.is_some_and(|end| time.max(now) >= end) {
         Err(Reason::TaskExpired)
