@@ -1,9 +1,13 @@
 //! The limits on connections, headers, bodies and slow clients.
 
-use std::time::Duration;
+use std::{convert::Infallible, time::Duration};
 
+use bytes::Bytes;
 use client::Measurement;
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
+use http_body_util::StreamBody;
+use hyper::{body::Frame, client::conn::http2};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::{Clusters, PATIENCE, dial, eventually, get, task};
@@ -118,4 +122,29 @@ async fn stalled_bodies_do_not_keep_bulk_uploads_out() {
             clusters.send("http/1.1", upload.body(client::upload::join(&reports)).unwrap()).await.unwrap();
         assert_eq!(response.status(), 200, "{:?}", response.body());
     }
+}
+
+#[tokio::test]
+async fn stalled_streams_are_limited_over_all_connections() {
+    let clusters = clusters().await;
+    let (url, client) = (&clusters.local.leader.nodes[0].url, clusters.local.client("sums").unwrap());
+    let (mut replies, mut senders) = (stream::FuturesUnordered::new(), Vec::new());
+    for _ in 0..2 {
+        let stream = TokioIo::new(clusters.connect(url, "h2").await.unwrap());
+        let (mut sender, driver) = http2::handshake(TokioExecutor::new(), stream).await.unwrap();
+        tokio::spawn(driver);
+        replies.extend((0..MAX_CONNECTIONS).map(|_| {
+            let upload = client::upload::head(dap::Draft::V18)
+                .uri(format!("{url}v18/{}", client::upload::resource(client.task())));
+            let never = StreamBody::new(stream::pending::<Result<Frame<Bytes>, Infallible>>());
+            sender.send_request(upload.body(never).unwrap())
+        }));
+        senders.push(sender);
+    }
+    // Each connection has four places of its own.
+    for _ in 0..MAX_CONNECTIONS - 2 * 4 {
+        let reply = replies.next().await.unwrap().unwrap();
+        assert!(reply.status() == 503 && reply.headers().contains_key("retry-after"), "{reply:?}");
+    }
+    assert_eq!(clusters.send("h2", get(&format!("{url}v18/hpke_config"))).await.unwrap().status(), 200);
 }

@@ -39,7 +39,7 @@ impl From<Trouble> for Refusal {
 }
 
 impl Refusal {
-    pub(super) fn into_reply(self, task: Option<TaskId>) -> Reply {
+    pub(crate) fn into_reply(self, task: Option<TaskId>) -> Reply {
         let (problem, header) = match self {
             Self::Problem(problem) if problem.status == 401 => (problem, Some((WWW_AUTHENTICATE, "Bearer"))),
             Self::Problem(problem) => (problem, None),

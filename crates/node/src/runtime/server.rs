@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, future::ready};
 use http::{Request, Response};
 use http_body_util::Full;
 use hyper::{body::Incoming, service::service_fn};
@@ -31,13 +31,15 @@ use super::{
     activity::{Activity, IDLE},
     direct, tls,
 };
-use crate::Node;
+use crate::{Node, Trouble, api::Refusal};
 
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// The most that one read takes, and so the most that a connection buffers.
 const READ_BUFFER_BYTES: usize = 128 << 10;
 const MAX_STREAMS: u32 = 256;
+/// A connection may always have this many requests under way. For more, all share `max_connections` places.
+const OWN_REQUESTS: usize = 4;
 /// Large enough for a job to cross a long link at speed.
 const WINDOW_BYTES: u32 = 1 << 20;
 
@@ -71,6 +73,7 @@ struct Server<H> {
     tls: Option<Arc<ServerConfig>>,
     http: Builder<TokioExecutor>,
     handler: H,
+    shared_requests: Arc<Semaphore>,
     /// Takes the commonest uploads in place of `handler`.
     uploads: Option<Arc<Node>>,
 }
@@ -97,7 +100,9 @@ impl Servers {
             .max_header_list_size(MAX_HEADER_BYTES)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES);
-        let server = Arc::new(Server { tls: certificate.map(tls::server_config), http, handler, uploads });
+        let (tls, shared_requests) =
+            (certificate.map(tls::server_config), Semaphore::new(max_connections as usize).into());
+        let server = Arc::new(Server { tls, http, handler, shared_requests, uploads });
         let accepting = self.clone().accept(socket.listen(4096)?, max_connections, server);
         tokio::spawn(self.draining.clone().run_until_cancelled_owned(accepting));
         Ok(())
@@ -163,10 +168,18 @@ impl<H: Handler> Server<H> {
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
-        let activity = Activity::default();
+        let (activity, own_requests) = (Activity::default(), Arc::new(Semaphore::new(OWN_REQUESTS)));
         let service = service_fn(|request| {
             activity.begin();
-            self.handler.handle(request).map(|reply| Ok::<_, Infallible>(reply.map(Full::new)))
+            let take = |places: &Arc<Semaphore>| places.clone().try_acquire_owned().ok();
+            let reply = match take(&own_requests).or_else(|| take(&self.shared_requests)) {
+                Some(place) => self.handler.handle(request).inspect(|_| drop(place)).left_future(),
+                None => {
+                    let refusal = Refusal::Later(Trouble::Busy("too many requests are under way"));
+                    ready(refusal.into_reply(None)).right_future()
+                }
+            };
+            reply.map(|reply| Ok::<_, Infallible>(reply.map(Full::new)))
         });
         let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
