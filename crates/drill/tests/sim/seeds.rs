@@ -58,6 +58,11 @@ fn clock_error(env: &Env) -> i64 {
 }
 
 async fn story(env: Arc<Env>) {
+    tell(env, false).await;
+}
+
+/// A stormy run always ages, and its nodes fail meanwhile.
+async fn tell(env: Arc<Env>, is_stormy: bool) {
     let setup = draw_setup(&env);
     tracing::info!("{setup:?}");
     let sim = Sim::found(&env, &setup).await;
@@ -76,8 +81,10 @@ async fn story(env: Arc<Env>) {
     let traffic = Traffic { sim: sim.clone(), start: sim.leader.time(), has_poison: env.chance(0.15) };
     let mut users = JoinSet::new();
     with_faults(&sim, traffic.run(&mut users, env.millis(5000..25_000))).await;
-    if env.chance(if setup.clock_error_secs[1] > 0 { 0.3 } else { 0.05 }) {
+    if is_stormy || env.chance(if setup.clock_error_secs[1] > 0 { 0.3 } else { 0.05 }) {
+        let storm = is_stormy.then(|| spawn_local(storm(sim.clone())));
         age(&traffic, &mut users).await;
+        storm.inspect(|storm| storm.abort());
         use_newest_keys(&sim);
         with_faults(&sim, traffic.run(&mut users, secs(5))).await;
     }
@@ -110,6 +117,18 @@ async fn age(traffic: &Traffic, users: &mut JoinSet<()>) {
     // The first lands between the two operators' expiries, if their clocks differ.
     let expiry = sim.task(0).settings.expire_after_secs;
     sim.skip(secs(env.one_of([expiry - 1000, MAX_AGE_SECS + DAY_SECS + env.number(0..6000)]))).await;
+}
+
+/// The usual faults, which hold the watermark back, or restarts that leave it time to move.
+async fn storm(sim: Arc<Sim>) {
+    if sim.env.chance(0.25) {
+        return break_things(sim).await;
+    }
+    loop {
+        sleep(secs(sim.env.number(600..7200))).await;
+        let cluster = sim.env.one_of([&sim.leader, &sim.helper]);
+        cluster.restart(cluster.any_id());
+    }
 }
 
 /// Makes the Helper a foreign one, behind a bad network.
@@ -324,6 +343,13 @@ fn run_all(seeds: Range<u64>) -> BTreeMap<Mark, u64> {
 #[test]
 fn random_faults_break_no_promise() {
     run_all(0..200);
+}
+
+#[test]
+fn faults_while_ids_and_buckets_expire_break_no_promise() {
+    let marks = |seed| run(seed, async |env| tell(env, true).await).unwrap().marks;
+    let reached = Vec::from_iter((0..20).flat_map(marks));
+    assert!(reached.contains(&Mark::ClaimTooOld) && reached.contains(&Mark::BatchExpired), "{reached:?}");
 }
 
 #[test]

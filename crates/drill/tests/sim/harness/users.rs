@@ -130,7 +130,8 @@ impl Sim {
                 self.env.mark(Mark::UploadRefusedAsLate);
                 Refusal::TooLate
             }
-            Reason::OutdatedConfig if self.has_closed_key(report) => Refusal::TooLate,
+            // The key's state is the Leader's own word, so it excuses no report whose time is sound.
+            Reason::OutdatedConfig if (is_old || is_early) && self.has_closed_key(report) => Refusal::TooLate,
             _ => panic!("R8: at {sent_at:?} a report from {:?} is refused as {reason}", report.time),
         }
     }
