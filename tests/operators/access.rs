@@ -3,6 +3,7 @@
 use std::{fs, sync::Arc, time::Duration};
 
 use client::http::{Http, tls_config};
+use drill::local::Options;
 use node::{
     admin::{Admin, Profile, api},
     config::{Config, KeyFile},
@@ -16,12 +17,14 @@ use rustls::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::{Clusters, PATIENCE, eventually, fails};
+use crate::{Clusters, PATIENCE, eventually, fails, sum_task};
 
 #[tokio::test]
 async fn each_credential_opens_only_its_own_door() {
-    let clusters = Clusters::up().await;
+    let tasks = setup::TaskSpec::parse(&(sum_task("sums", 18) + &sum_task("other", 18)), "the test").unwrap();
+    let clusters = Clusters::up_with(Options { tasks: Some(tasks), ..Options::default() }).await;
     calls_need_the_admin_token(&clusters).await;
+    a_collectors_token_is_good_for_its_own_task_only(&clusters).await;
     the_token_is_checked_before_the_body_is_sent(&clusters).await;
     an_invitation_is_good_for_joining_only_and_runs_out(&clusters).await;
     a_server_certificate_is_useless_for_node_traffic(&clusters).await;
@@ -50,6 +53,19 @@ async fn calls_need_the_admin_token(Clusters { local, .. }: &Clusters) {
     assert_eq!(status(token, "nothing", vec![]).await, 404);
     assert_eq!(status(token, "add-task", b"{\"task\": 3".into()).await, 400);
     assert_eq!(status(token, "add-task", vec![b' '; (1 << 20) + 1]).await, 413);
+}
+
+async fn a_collectors_token_is_good_for_its_own_task_only(Clusters { local, .. }: &Clusters) {
+    let (http, task) =
+        (Http::new(Some(&local.ca_pem().unwrap())).unwrap(), local.task(&local.tasks[0].name).unwrap());
+    let [own, other] = [0, 1].map(|at| local.tasks[at].credential().unwrap().token().clone());
+    let admin = local.leader.admin().unwrap().profile().token.clone();
+    for (token, status) in [(own, 204), (other, 401), (admin, 401)] {
+        let url = format!("{}tasks/{}/collection_jobs/{}", task.leader_url, task.id, dap::JobId([1; 16]));
+        let request =
+            http::Request::delete(url).header("authorization", [b"Bearer ", token.expose()].concat());
+        assert_eq!(http.send(request.body("".into()).unwrap(), PATIENCE).await.unwrap().status(), status);
+    }
 }
 
 async fn the_token_is_checked_before_the_body_is_sent(Clusters { local, .. }: &Clusters) {

@@ -66,7 +66,7 @@ async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     }
 }
 
-/// Both clusters with the task `sums`, until this is dropped.
+/// Both clusters, by default with the task `sums`, until this is dropped.
 struct Clusters {
     local: Local,
     /// Every report has this timestamp.
@@ -83,7 +83,7 @@ impl Clusters {
     async fn up_with(options: Options) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let tasks = Some(TaskSpec::parse(&sum_task("sums", 18), "the test").unwrap());
-        let options = Options { tasks, shards: Some(2), ..options };
+        let options = Options { tasks: options.tasks.or(tasks), shards: Some(2), ..options };
         let local = Local::up(Path::new(SPLITSUM), folder.path(), &options).await.unwrap();
         Self { _kill: local.kill_on_drop(), local, time: client::now().minus(7200), _folder: folder }
     }

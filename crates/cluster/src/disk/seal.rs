@@ -45,3 +45,13 @@ impl Cipher {
         (LessSafeKey::new(key), Nonce::try_assume_unique_for_key(nonce).expect("12 bytes"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn no_two_messages_share_a_key_stream() {
+        let cipher = super::Cipher::new(&[1; 32]);
+        let [first, second] = [(); 2].map(|()| cipher.seal(b"context", &[0; 32]));
+        assert_ne!(first[..32], second[..32]);
+    }
+}

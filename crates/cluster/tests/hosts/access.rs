@@ -1,5 +1,10 @@
 //! Encryption at rest, and who may connect.
 
+use std::sync::Arc;
+
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
 use crate::rig::*;
 
 #[test]
@@ -71,4 +76,35 @@ fn a_node_does_not_start_with_a_certificate_for_another_name() {
     let config = rig.configs.get_mut(&1).unwrap();
     (config.cert_pem, config.key_pem) = issued;
     assert!(rig.try_start(1).unwrap_err().to_string().contains("node-1.splitsum.internal"));
+}
+
+/// Whether node 1 takes a connection from one who says it is node 2, and shows this certificate and key.
+async fn admits_as_node_2(node: &Config, identity: Option<(String, String)>) -> bool {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(node.ca_pem.as_bytes()).unwrap()).unwrap();
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let tls = rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let tls = tls.unwrap().with_root_certificates(roots);
+    let tls = match identity {
+        None => tls.with_no_client_auth(),
+        Some((cert, key)) => {
+            let chain = vec![CertificateDer::from_pem_slice(cert.as_bytes()).unwrap()];
+            tls.with_client_auth_cert(chain, PrivateKeyDer::from_pem_slice(key.as_bytes()).unwrap()).unwrap()
+        }
+    };
+    let mut socket = tokio::net::TcpStream::connect(node.listen).await.unwrap();
+    socket.write_all(b"splitsum\x01\0\0\0\x02\0\0\0").await.unwrap();
+    socket.read_exact(&mut [0; 16]).await.unwrap();
+    let name = cluster::node_name(node.node).try_into().unwrap();
+    let mut stream = tokio_rustls::TlsConnector::from(Arc::new(tls)).connect(name, socket).await.unwrap();
+    stream.write_u16(0).await.and(stream.flush().await).is_ok() && stream.read_u8().await.is_ok()
+}
+
+#[test]
+fn a_caller_needs_the_certificate_of_the_node_that_it_says_it_is() {
+    let mut rig = Rig::new(1, timing());
+    rig.start(1);
+    let of = |node| Some(rig.authority.issue(cluster::node_name(NodeId(node))));
+    let admits = |identity| rig.runtime.block_on(admits_as_node_2(&rig.configs[&1], identity));
+    assert_eq!([admits(of(2)), admits(of(3)), admits(None)], [true, false, false]);
 }

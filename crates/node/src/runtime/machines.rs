@@ -121,3 +121,37 @@ impl cluster::Machine for OnDisk {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cluster::Machines as _;
+    use dap::{Bucket, JobId, Reason, Time};
+    use state::{
+        TaskKey,
+        books::Close,
+        lane::{Fix, QueueKey, Run, Section, Settle, Stamp},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_lane_needs_a_report_until_it_settles_and_no_longer() {
+        let mut lane = Machines.open(cluster::GroupId(1), Path::new(""), None).unwrap();
+        let (id, queue) = (JobId([0; 16]), QueueKey { task: TaskKey(1), bucket: Bucket(1), due: Time(0) });
+        let (since, until) = (Stamp::default(), Stamp::default());
+        let runs = vec![Run { first: 2, last: 2, moved: false, count: 1, bytes: 1, since, until }];
+        let rejected = vec![Reason::InvalidMessage];
+        let commands = [
+            Close { tasks: Vec::new(), watermark: Some(Time(0)) }.encode(),
+            Store { now: Time(0), run_bytes: 0, sections: vec![Section { queue, count: 1, bytes: 1 }] }
+                .encode(),
+            Fix { id, queue, runs, lost: Vec::new(), encoding: 1 }.encode(),
+            Settle { id, tally: Default::default(), rejected, answered: true }.encode(),
+        ];
+        let needed = (1..).zip(commands).map(|(index, command)| {
+            lane.apply(index, &Entry { head: command.into(), body: Bytes::new() }).unwrap();
+            lane.oldest_needed()
+        });
+        assert_eq!(Vec::from_iter(needed), [None, Some(2), Some(2), None]);
+    }
+}

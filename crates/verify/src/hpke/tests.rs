@@ -192,3 +192,10 @@ fn report_ids_hash_as_in_the_library() {
         Backend::available().for_each(|backend| assert_eq!(sha256_batch(backend, &ids), expected));
     }
 }
+
+#[test]
+fn keys_and_plaintexts_print_nothing_of_themselves() {
+    let opened = super::Plaintexts { bytes: vec![7], items: vec![Ok(0..1)] };
+    let (key, pair) = (super::PrivateKey::generate(), super::x25519::KeyPair::generate());
+    assert_eq!(format!("{key:?} {pair:?} {opened:?}"), "PrivateKey(..) KeyPair(..) Plaintexts(..)");
+}
