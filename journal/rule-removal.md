@@ -162,3 +162,45 @@ rounds, learners and empty answers need schedules that hosts cannot be driven in
 | R17 | Zeroing a reused file past its segment's end | `a_busy_log_writes_over_all_that_was_purged` |
 | R2 | Never proposing again after an unknown outcome | `a_few_random_faults_lose_and_repeat_nothing` |
 | R8 | Confirming the lead before a read | `a_paused_leader_never_answers_from_its_old_state` |
+
+## R17 and R18
+
+31 removals, each behind a switch in one build, by a model-made review that wrote none of the code. **Every removal makes
+a test fail.** Those marked † fail only in a test that was added for them; only the tests near each clause were run. Some
+clauses have no line to remove, so a leak was planted instead. "The logging test" is
+`no_share_key_token_or_client_address_shows_in_logs_metrics_or_errors`, and "the doors test" is
+`each_credential_opens_only_its_own_door`. The first is ignored by a plain `cargo test`, and run by `.ci/run`.
+
+| Rule | Removed or planted | A test that fails |
+|---|---|---|
+| R17 | A decrypted share goes into a lane's log | the logging test |
+| R17 | A decrypted share is logged | the logging test |
+| R17 | A token is logged | the logging test |
+| R17 | A client's address is logged | the logging test |
+| R17 | A lane lets go of settled reports † | `a_lane_needs_a_report_until_it_settles_and_no_longer` |
+| R17 | The log is purged behind what is needed | `needed_entries_stay_and_the_rest_leave_the_disk_after_traffic_stops` |
+| R17 | `Secret` prints nothing † | `a_secret_prints_nothing_of_itself` |
+| R17 | `PrivateKey` prints nothing † | `keys_and_plaintexts_print_nothing_of_themselves` |
+| R17 | `Plaintexts` prints nothing † | the same |
+| R17 | `Tally` prints no share | `tallies_add_up_across_jobs_and_storage` |
+| R17 | A log entry prints nothing | `heads_and_checkpoints_are_never_on_disk_in_the_clear` |
+| R18 | Entries' heads are encrypted | the same |
+| R18 | Checkpoints are encrypted | the same |
+| R18 | Sums go in an entry's head, never its body | the logging test |
+| R18 | Each nonce is fresh † | `no_two_messages_share_a_key_stream` |
+| R18 | The key lies outside the data directory | `a_wrong_node_file_is_named_with_its_key_and_cause` |
+| R18 | A caller checks the authority | `a_certificate_of_another_authority_is_refused_in_both_directions` |
+| R18 | The node that is called checks it too | the same |
+| R18 | A caller must show a certificate † | `a_caller_needs_the_certificate_of_the_node_that_it_says_it_is` |
+| R18 | That certificate must name the caller † | the same |
+| R18 | The peer's token | `a_missing_or_wrong_token_is_refused_before_the_body_is_read` |
+| R18 | The collector's token | the same |
+| R18 | Both are checked before the body is read | the same |
+| R18 | Polls and DELETEs need the token too † | `a_request_without_a_body_needs_its_token_too` |
+| R18 | A token is good for one task † | the doors test |
+| R18 | The admin token is no collector's token † | the doors test |
+| R18 | The admin token | the doors test |
+| R18 | It is checked before the body is read | the doors test |
+| R18 | Joining needs an invitation | the doors test |
+| R18 | Adding a task again cannot replace its verify key † | `a_task_that_is_added_again_keeps_its_verify_key` |
+| R18 | Nor does it succeed with another key † | the same |

@@ -62,6 +62,8 @@ refusal only for old reports, until seeds 7947 and 8337 resent one with a wild t
 ## Limits
 - Disks are `replay::Memory` and a vector. Torn writes, damage and encryption at rest are tested elsewhere, as is P4.
 - Runs are small: up to nine nodes a side, and on the order of a hundred reports. Overload is not simulated.
+- Random runs start no fault while days pass. Twenty further runs do: mostly restarts, since the usual faults hold the
+  watermark back.
 - A cut link is cut both ways. One-way faults appear only as lost requests or replies.
 - A report that is refused alone still waits if the task never has another job, as R5 says. The end of a run uploads a
   few reports in that case.
