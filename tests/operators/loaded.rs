@@ -25,7 +25,8 @@ const CUT_OFF: &str = "[[fleet]]\nrate = 1\n\
 async fn rotating_everything_while_nodes_are_cut_off_and_then_restarting_each_loses_no_report() {
     let rate = std::env::var("SPLITSUM_RATE").map_or(500.0, |rate| rate.parse().unwrap());
     let folder = tempfile::tempdir().unwrap();
-    let scenario = Scenario::parse(&[CUT_OFF, drill::local::DEFAULT_TASKS].concat(), "the test").unwrap();
+    let tasks = drill::local::DEFAULT_TASKS.replace("min_batch_size = 10000", "min_batch_size = 100");
+    let scenario = Scenario::parse(&[CUT_OFF, &tasks].concat(), "the test").unwrap();
     let rig = Rig::up(&scenario, &[], SPLITSUM.as_ref(), folder.path()).await.unwrap();
     let local = &rig.local;
     let plan = |rate, time| Plan {
