@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use dap::Role;
 use futures::{StreamExt, TryStreamExt};
@@ -104,7 +104,7 @@ impl Rig {
         Ok(rig)
     }
 
-    /// Waits until a node is a full member of every group that it should be in.
+    /// Waits until a node is a full member of every group that it should be in, and no group is moving.
     pub(super) async fn recovered(&self, node: &LocalNode, patience: Duration) -> Result<()> {
         let admin = self.local.operator(role_of(&node.name)).admin()?;
         let url = format!("https://{}/", Config::load(&node.config)?.listen.admin);
@@ -112,11 +112,15 @@ impl Rig {
             let health = admin.call_node(&url, &api::ReadHealth {}).await?;
             let cluster = admin.call_node(&url, &api::Describe {}).await?;
             ensure!(health.ready && cluster.fresh && cluster.formed, "it is not ready");
+            // A group that is moving away from the node may still count its lost replica as a voter.
+            if let Some(group) = cluster.groups.iter().find(|group| group.stage != "settled") {
+                bail!("{group:?} has not settled");
+            }
             for group in cluster.groups.iter().filter(|group| group.nodes.contains(&health.node)) {
                 let replica = health.replicas.iter().find(|replica| replica.group.0 == group.id.0);
                 let is_whole =
                     replica.is_some_and(|replica| !replica.recovering && replica.voters.len() == 3);
-                ensure!(is_whole && group.stage == "settled", "{group:?} has {replica:?}");
+                ensure!(is_whole, "{group:?} has {replica:?}");
             }
             Ok(())
         };
