@@ -12,7 +12,7 @@ const FLEET: &str = "[[fleet]]\nrate = 100\n";
 fn the_shipped_scenarios_are_sound_and_a_seed_repeats_its_faults() {
     let read =
         |name| Scenario::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("scenarios/{name}.toml")));
-    for name in ["burst", "churn", "helper-outage", "mid-job", "one-node", "random", "running"] {
+    for name in ["burst", "churn", "disks", "helper-outage", "mid-job", "one-node", "random", "running"] {
         read(name).unwrap();
     }
     let mut scenario = read("ci").unwrap();
