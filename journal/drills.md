@@ -1,0 +1,92 @@
+# Checking the promises from outside
+
+This check is model-made, by a model that wrote none of the node. [docs/drills.md](../docs/drills.md) describes the tool.
+Every run was on one 32-core machine that other work kept at a load average of 60 to 290, so rates hold and latencies say
+little.
+
+## What is promised, and what checks it
+
+| Promise | Source | Check | Result |
+|---|---|---|---|
+| An accepted report is in exactly one batch, or in the ledger's rejected count | P1 | Each batch's count, and each bucket's ledger by reason, against the history | held |
+| A repeat or a resend never counts twice | P1, R3 | 1% of reports are repeated, and every unanswered try is resent | held |
+| A definite refusal stored nothing | R2 | Refused reports are left out of the expected count | held |
+| The ledger balances, and both operators' agree | promises.md | Every bucket, at the end | held |
+| A result is the exact sum, without invalid reports | P2, R9 | Every total. 1% of reports are forged, in six ways | held |
+| A job is sent, and answered, again with the same bytes | R4, R6 | A proxy between the operators. Changed requests show only under DAP-09, where a job has a name | held |
+| No batch closes below its minimum, unasked or before its end | P3, R11 | A task whose batches straddle the minimum; collectors that ask at once | held |
+| Collecting again gives the same result, and overlap is refused | P3, R14 | After each result, through a node drawn at random | held |
+| A late report is refused | P3 | One after each result, and the fleet's own stragglers | held |
+| No disk, log or message between operators holds a measurement or the other's share | P4, R17 | Planted reports, searched for in the clear and under the storage key | held |
+| Keys and sums are encrypted at rest | R18 | The same search | held |
+| No share, key, token or client address is logged, at any level | R17 | `tests/drills/logging.rs` | held |
+| A settled report leaves the disk within about a minute | replication.md | Once, by hand, before segments were reused: 130 MB of lane logs fell to 36 KB within 30 s of a drill | held |
+| Overload gives 503 with `Retry-After`, in bounded memory, while `hpke_config` answers | P5 | Every status in each history; `tests/drills/overload.rs` (peaks of 95 to 204 MB) | held |
+| Uploads go on while the Helper is gone | operation.md | `helper-outage.toml`: 2,998 of 3,000 a second, over a run with five minutes of outage | held |
+| A node with an empty, old, damaged or full disk recovers, and a power cut heals | replication.md | Within three minutes, under further faults. The longest seen took 19 s | held, but see finding 3 |
+| One wrong clock changes nothing | architecture.md | 10 minutes to 400 days, either way. The nodes' logs bore the wrong dates | held |
+| Connections, headers, bodies and slow clients are limited | conformance.md | `tests/drills/limits.rs` | findings 1 and 2 |
+| When one node fails at 30,000/s, the others accept 99.9% at once, with a 99th percentile of 250 ms | the target | `one-node.toml`, once: 100% in all six faults. 43 to 173 ms in five, and **295 ms** after a Leader node's crash | missed once, on a busy machine |
+
+Not checked here: writes that a real power cut loses, a disk that hangs, expiry, key rotation under faults, traffic inside a
+cluster, throughput under overload, and progress *during* a fault. A drill demands progress only after the last fault, so a
+cluster that stalls until a partition heals passes.
+
+## Runs of random faults
+
+| Scenario | Seed | At commit | Faults | Accepted/s | Reports | Batches held to equality | To bounds | Result |
+|---|--:|---|--:|--:|--:|--:|--:|---|
+| random | 1 | 57234ba | 128 | 13,011 | 5,756,144 | 345 | 2 | all hold |
+| random | 2 | 57234ba | 128 | 12,965 | 5,736,392 | 345 | 2 | all hold |
+| random | 3 | 780a1b4 | 128 | 12,074 | 5,944,018 | 378 | 8 | all hold |
+| random | 4 | 780a1b4 | 128 | 12,477 | 5,999,902 | 376 | 4 | all hold |
+| churn | 1 | 780a1b4 | 128 | 13,193 | 4,500,898 | 272 | 9 | all hold |
+| churn | 2 | 8f97426 | 128 | 13,988 | 4,596,658 | 242 | 8 | all hold |
+| disks | 11 | 8f97426 | 150 | 11,155 | 2,902,482 | 191 | 7 | all hold |
+| random | 5 | 3cc7b36 | 128 | 12,697 | 5,591,390 | 350 | 5 | all hold |
+| churn | 3 | 3cc7b36 | 128 | 13,542 | 5,114,982 | 301 | 5 | all hold |
+| disks | 12 | 3cc7b36 | 150 | 11,614 | 3,381,757 | 217 | 7 | all hold |
+| random | 6 | bea7221 | 128 | 11,259 | 5,970,463 | 408 | 16 | all hold |
+| churn | 4 | bea7221 | 128 | 12,027 | 5,246,299 | 332 | 7 | all hold |
+| random | 7 | b84d94d | 128 | 12,187 | 5,367,557 | 339 | 6 | all hold |
+| disks | 13 | b84d94d | | | | | | **stopped after 49 s: finding 3** |
+| disks | 13 | be80fa7, with the drill corrected | 150 | 11,810 | 3,308,829 | 210 | 4 | all hold |
+
+That is 1,858 faults and 69 million reports in the runs that ended. In each, 7,000 to 91,000 reports never got an outcome,
+because a racing collector closed their batch. Most batches were still held to equality, since the count showed that none
+of them, or all, were in.
+
+`mid-job.toml` held, with 133 replies lost after the Helper had committed, and 133 jobs answered again. `burst.toml` held,
+but the machine got only 967,000 of its 1,575,000 reports through, so it does not show 60,000 a second.
+
+The checker can fail. Besides its own tests, a drill that restores every disk from a copy, which no promise covers, reports
+the lost uploads under P1.
+
+## Findings
+
+1. **Stalled uploads shut out bulk uploads.** A body was charged its announced size once 16 KB had arrived. So 16 clients
+   could hold a node's 64 MB for 30 s with 17 KB each, and every larger upload got 503. An upload is now charged at most four
+   times what has arrived, and never waits for memory. Holding it all now takes 16 MB every 30 s, which is dearer but not
+   out of reach: a public node still needs limits by address in front of it. Growing while waiting in the queue was ruled
+   out by reasoning, not by a run: bodies that each hold a part would wait for each other.
+2. **A slow body kept its connection for two minutes.** The direct upload path had no limit on a body's time. The test
+   passed before that path existed, and failed after. A body that takes over a second now passes to `hyper`, and gets its 408.
+3. **A lane stayed without a leader, and the drill was at fault.** Its voters were nodes 2, 3 and 4. Node 2 lost its disk,
+   and control told the lane to move to 1, 3 and 4. The drill took node 2 for recovered, since it held every group that was
+   still meant for it, and damaged node 4 before the lane had replaced node 2. With two bad disks of three the lane was right
+   to stop. The drill now also waits until no group is moving. The seed and the limits are unchanged, but a seed does not
+   repeat the timing, so the diagnosis rests on the nodes' logs and not on the second run. An operator can make the same
+   mistake, so replication.md now says when a lost replica stops counting as faulty.
+4. **`batch_refused` is also raised when the Helper is merely unreachable.** Its runbook now says so.
+
+## Choices
+
+- **Bounds, not a search.** Which doubtful reports are in a batch is a subset-sum problem. The count fixes how many, and each
+  total must lie between the least and the most that so many add. That left 90 of 4,396 batches without equality.
+- **The proxy between the operators ends TLS.** A byte proxy cannot tell a reply from a handshake, nor see a job's bytes.
+  Inside a cluster a byte proxy is enough, because a connection opens with its node's number in the clear.
+- **Planted reports have their own tasks.** A histogram's measurement has five bits, and would be found in any file. One
+  report a bucket also makes each stored sum known, so the search must find it under the right key, or it fails as blind.
+- **A wrong guess:** a third or more of the first drills' uploads were refused as late, which looked like batches closing
+  early. The fleet's threads each held a stamped batch while they waited, so stamps were 3 s old. They now reserve a place
+  first, and the checker gained its test for early closing.
