@@ -256,10 +256,14 @@ impl fmt::Display for Kind {
 
 impl fmt::Display for Fault {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let list = |names: &[String]| match names.len() {
+            ..=8 => names.join("+"),
+            count => format!("{}+{} more", names[..3].join("+"), count - 3),
+        };
         let words = [
             Some(self.kind.to_string()),
-            (!self.nodes.is_empty()).then(|| self.nodes.join("+")),
-            (!self.others.is_empty()).then(|| format!("to {}", self.others.join("+"))),
+            (!self.nodes.is_empty()).then(|| list(&self.nodes)),
+            (!self.others.is_empty()).then(|| format!("to {}", list(&self.others))),
             (!self.by.is_zero()).then(|| format!("by {:?}", self.by)),
             self.times.map(|times| format!("x{times}")),
             self.reboot.then(|| "with a reboot".into()),
