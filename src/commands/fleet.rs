@@ -1,6 +1,6 @@
 //! `splitsum fleet`: simulated installs.
 
-use std::{path::PathBuf, time::Duration};
+use std::{fmt::Write, path::PathBuf, time::Duration};
 
 use dap::Time;
 use drill::{
@@ -98,11 +98,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         summary = watch(&fleet) => summary?,
         never = stop_on_interrupt(&fleet) => match never? {},
     };
-    if args.json {
-        println!("{}", serde_json::to_string(&summary)?);
-    } else {
-        print(&summary);
-    }
+    super::print::text(if args.json { serde_json::to_string(&summary)? } else { describe(&summary) })?;
     let lost = summary.sent - summary.accepted;
     anyhow::ensure!(lost == 0, "{lost} of {} reports were refused or got no outcome", summary.sent);
     Ok(())
@@ -133,23 +129,27 @@ async fn stop_on_interrupt(fleet: &Fleet) -> std::io::Result<std::convert::Infal
     std::future::pending().await
 }
 
-fn print(summary: &Summary) {
+fn describe(summary: &Summary) -> String {
+    let mut text = String::new();
     let [sent, accepted, rate] =
         [summary.sent, summary.accepted, summary.accepted_per_sec as u64].map(HumanCount);
-    println!("{accepted} of {sent} reports accepted in {:.1} s: {rate} a second", summary.seconds);
-    println!("{:.3}% at the first try; {}", 100.0 * summary.first_try_acceptance, summary.latency);
+    _ = writeln!(text, "{accepted} of {sent} reports accepted in {:.1} s: {rate} a second", summary.seconds);
+    _ = writeln!(text, "{:.3}% at the first try; {}", 100.0 * summary.first_try_acceptance, summary.latency);
     for node in &summary.nodes {
         let (tries, percent) = (HumanCount(node.first_tries), 100.0 * node.first_try_acceptance);
-        println!("  {}  {tries} first tries, {percent:.3}% accepted; {}", node.url, node.latency);
+        _ = writeln!(text, "  {}  {tries} first tries, {percent:.3}% accepted; {}", node.url, node.latency);
     }
     for (cause, count) in &summary.failures {
-        println!("  {} failed tries: {cause}", HumanCount(*count));
+        _ = writeln!(text, "  {} failed tries: {cause}", HumanCount(*count));
     }
     if summary.queued_share > 0.01 {
-        println!("{:.0}% of uploads waited for a free connection.", 100.0 * summary.queued_share);
+        _ = writeln!(text, "{:.0}% of uploads waited for a free connection.", 100.0 * summary.queued_share);
     }
     if summary.is_starved() {
-        println!("The fleet could not make reports fast enough: give it more cores, or lower the rate.");
+        _ = writeln!(
+            text,
+            "The fleet could not make reports fast enough: give it more cores, or lower the rate."
+        );
     }
     for (task, truth) in
         summary.tasks.iter().flat_map(|task| task.buckets.iter().map(move |truth| (task, truth)))
@@ -157,10 +157,12 @@ fn print(summary: &Summary) {
         let counts =
             [truth.valid, truth.invalid.values().sum(), truth.repeated, truth.refused, truth.unknown];
         let [valid, invalid, repeated, refused, unknown] = counts.map(HumanCount);
-        println!("{}, from {}:", task.name, super::print::time(truth.start));
-        println!(
+        _ = writeln!(text, "{}, from {}:", task.name, super::print::time(truth.start));
+        _ = writeln!(
+            text,
             "  {valid} valid, {invalid} invalid, {repeated} repeated, {refused} refused, {unknown} unknown"
         );
-        println!("  true totals: {:?}", truth.totals);
+        _ = writeln!(text, "  true totals: {:?}", truth.totals);
     }
+    text
 }
