@@ -22,6 +22,8 @@ use crate::raft::{LogId, Raft, ReplicaId, StoredMembership, is_majority, members
 
 /// The preferred node gets the lead back once it has been fit for this many echoes.
 const SETTLED_ECHOES: u32 = 15;
+/// In entries.
+const FAR_BEHIND: u64 = 50;
 
 struct Leader<'a> {
     node: &'a Node,
@@ -99,9 +101,23 @@ impl Leader<'_> {
         let heir = if must_go {
             ready.max_by_key(|one| (view.is_wanted(one.id), one.matched))
         } else {
-            ready.find(|one| Some(&one.id.node) == view.wanted.first() && one.fit_echoes >= SETTLED_ECHOES)
+            let preferred = ready
+                .find(|one| Some(&one.id.node) == view.wanted.first() && one.fit_echoes >= SETTLED_ECHOES);
+            preferred.filter(|one| !self.is_catching_up(one.id.node))
         };
         heir.map(|heir| heir.id)
+    }
+
+    /// Whether `node` is far behind in any group that this node leads. Its links and its disk are then so busy
+    /// that a handover would time out, and leave the group without a leader.
+    fn is_catching_up(&self, node: NodeId) -> bool {
+        self.node.open_replicas().iter().any(|replica| {
+            let followers = replica.raft.get().map(|raft| replica.followers(raft)).unwrap_or_default();
+            let applied = replica.applier.applied().next_index();
+            followers.iter().any(|one| {
+                one.id.node == node && one.alive && one.matched.next_index() + FAR_BEHIND < applied
+            })
+        })
     }
 
     fn next_voters(&self, view: &View) -> Option<BTreeSet<ReplicaId>> {
