@@ -106,3 +106,22 @@ async fn an_imported_task_sums_and_an_ended_one_can_still_be_collected() {
     assert_eq!(clusters.json(&local.leader, &format!("ledger {id}")).await[0]["aggregated"], 10);
     fails(dir, "ledger nothing --profile leader/admin.toml", &["nothing", "foreign"]).await;
 }
+
+#[tokio::test]
+async fn a_job_that_the_helper_may_have_counted_cannot_be_split() {
+    let clusters = Clusters::up().await;
+    let local = &clusters.local;
+    let task = local.task(&local.tasks[0].name).unwrap();
+    let client = client_of(&clusters, &task);
+    client.sharder().await.unwrap();
+    for node in &local.helper.nodes {
+        node.kill().await.unwrap();
+    }
+    clusters.upload(&client, 5).await;
+    let list = format!("task jobs {}", task.name);
+    eventually("a job is open", async || clusters.json(&local.leader, &list).await[0].is_object()).await;
+    let job = clusters.json(&local.leader, &list).await[0]["id"].take();
+    let split =
+        format!("task split {} --job {} --profile leader/admin.toml", task.name, job.as_str().unwrap());
+    fails(clusters.dir(), &split, &["has not refused"]).await;
+}

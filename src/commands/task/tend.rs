@@ -31,8 +31,7 @@ pub enum Command {
     Jobs(Named),
     /// As the Leader, halve jobs that the Helper keeps refusing, as when they are too large for it.
     ///
-    /// Split only a job that the Helper has never accepted. Otherwise the two sides count different
-    /// reports, and the job's batch is never released.
+    /// A job that the Helper has not refused cannot be split, since the Helper may have counted it.
     Split {
         #[command(flatten)]
         named: Named,

@@ -280,6 +280,8 @@ pub struct JobInfo {
     pub reports: u64,
     /// When its oldest report arrived.
     pub since: Time,
+    /// Only a job that the Helper has refused can be split.
+    pub refused: bool,
 }
 
 /// The reply is false if the job is not open.

@@ -33,7 +33,7 @@ impl Session<'_> {
     async fn job(&self, lane: GroupId, id: JobId) -> Outcome<Option<(TaskKey, api::JobInfo)>> {
         Ok(self.node.read(lane, &lane::ReadJob(id)).await?.map(|job| {
             let since = job.runs.iter().map(|run| run.since.time).min().unwrap_or_default();
-            (job.queue.task, api::JobInfo { id, lane, reports: job.count(), since })
+            (job.queue.task, api::JobInfo { id, lane, reports: job.count(), since, refused: job.may_split })
         }))
     }
 
@@ -44,6 +44,12 @@ impl Session<'_> {
         let Some((_, info)) = found.into_iter().flatten().find(|(of, _)| *of == task) else {
             return Ok(false);
         };
+        if !info.refused {
+            let cause = format!(
+                "the Helper has not refused job {job}, so it may have counted it: splitting could lose the batch"
+            );
+            return Err(Refusal(StatusCode::CONFLICT, cause));
+        }
         if info.reports < 2 {
             return Err(Refusal(StatusCode::CONFLICT, format!("job {job} has only one report")));
         }

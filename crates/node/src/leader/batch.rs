@@ -28,6 +28,7 @@ use crate::{AlarmKind, Node, Trouble, catalog::KnownTask, share::seal_share};
 
 const AGENDA_TICK: Duration = Duration::from_millis(100);
 const STEPS_AT_ONCE: usize = 32;
+const SHARE_SLACK_BYTES: usize = 4096;
 const SHARE_TIMEOUT: Duration = Duration::from_secs(20);
 const ASK_REFUSED_AFTER: Duration = Duration::from_secs(10);
 
@@ -180,6 +181,10 @@ impl Driver {
             timeout: SHARE_TIMEOUT,
         };
         let share = call.send(&self.node).await?;
+        // Control keeps the share for good, so the Helper does not get to choose its size.
+        if share.len() > task.verifier.work() + SHARE_SLACK_BYTES {
+            return Err(PeerError::unavailable("the share is too long for the task"));
+        }
         Ciphertext::decode(&share).map_err(PeerError::unavailable)?;
         Ok(share)
     }

@@ -18,6 +18,8 @@ pub struct Job {
     pub skipped: Vec<u32>,
     /// The version of the code that turns the reports into a request.
     pub encoding: u8,
+    /// The Helper has refused this very job. Otherwise it may have counted it, and only the reply was lost.
+    pub may_split: bool,
     /// How many jobs of the task the Helper had accepted when it first called this job, or one
     /// that it is half of, invalid.
     pub(super) accepted_when_refused: Option<u64>,
@@ -49,6 +51,7 @@ impl Job {
         Some([self.positions.start..middle, middle..self.positions.end].map(|positions| Self {
             skipped: self.skipped.iter().copied().filter(|position| positions.contains(position)).collect(),
             positions,
+            may_split: false,
             ..self.clone()
         }))
     }

@@ -37,6 +37,7 @@ requests! {
     13: Command Halve => bool;
     14: Command Refused => bool;
     15: Command Move => bool;
+    20: Command NoteRefusal => ();
     16: Query ReadWork => BTreeMap<TaskKey, TaskWork>;
     17: Query ReadJob => Option<Job>;
     18: Query ReadBacklog => Backlog;
@@ -100,6 +101,10 @@ pub struct Refused {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadAccepted(pub TaskKey);
 
+/// The Helper refused a job for a reason that is not about its bytes. An operator may then split it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteRefusal(pub JobId);
+
 /// Copies stuck reports to the end of the log, so that the entries before can be deleted. It is no
 /// upload: origins, positions and counts stay as they were. The reply says whether they were still there.
 #[derive(Debug, Serialize, Deserialize)]
@@ -134,6 +139,8 @@ impl Machine for Lane {
             Settle::TAG => message.answer(|command| self.settle(command)),
             Halve::TAG => message.answer(|command| self.halve(command)),
             Refused::TAG => message.answer(|command| self.refused(command)),
+            NoteRefusal::TAG => message
+                .answer(|NoteRefusal(id)| _ = self.jobs.entry(id).and_modify(|job| job.may_split = true)),
             Move::TAG => message.answer(|command| self.move_forward(index, command)),
             Close::TAG => message.answer(|command| self.close(command)),
             _ => message.unknown(),
@@ -207,7 +214,8 @@ impl Lane {
         }
         let positions = 0..runs.iter().map(|run| run.count).sum();
         let skipped = lost.into_iter().map(|(position, _)| position).collect();
-        let job = Job { queue, runs, positions, skipped, encoding, accepted_when_refused: None };
+        let job =
+            Job { queue, runs, positions, skipped, encoding, may_split: false, accepted_when_refused: None };
         (job.count() > 0).then(|| self.jobs.entry(id).or_insert(job).clone())
     }
 

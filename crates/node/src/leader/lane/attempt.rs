@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use http::Method;
 use state::{
     GroupId, TaskKey,
-    lane::{Fix, Halve, Job, QueueKey, ReadAccepted, ReadJob, Refused, Run, Settle},
+    lane::{Fix, Halve, Job, NoteRefusal, QueueKey, ReadAccepted, ReadJob, Refused, Run, Settle},
     shard::{Claim, Claimed, Expiry},
 };
 use verify::Leading;
@@ -77,6 +77,7 @@ impl Attempt {
         };
         let Some((job, reports)) = fixed else { return Ok(()) };
         let was_refused = job.was_refused();
+        let may_split = job.may_split;
         let prepared = self.prepare(&task, job, reports).await?;
         if prepared.sent.is_empty() {
             return self.settle(prepared.outcome(self.id, &[], Vec::new(), false)).await;
@@ -85,6 +86,10 @@ impl Attempt {
             Ok(response) => self.judge(&task, prepared, response).await,
             Err(PeerError::Refused(problem)) if problem.is(ProblemType::InvalidMessage) => {
                 self.narrow_down(prepared, was_refused, PeerError::Refused(problem)).await
+            }
+            Err(error @ PeerError::Refused(_)) if !may_split => {
+                self.node.propose(self.lane, &NoteRefusal(self.id)).await?;
+                Err(error.into())
             }
             Err(error) => Err(error.into()),
         };
