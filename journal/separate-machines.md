@@ -109,7 +109,7 @@ A first try at the large run stopped the Helper before most fleets had its key, 
 | Bulk uploads starved the jobs. | They are throttled. |
 | `fleet` panicked when its reader closed the pipe. | It stops quietly. |
 | A drain frees no disk while another bucket's reports lie among the settled ones. | **Open.** Leave room for what arrives during the drain. |
-| Leads go back to a node that is still catching up on its lanes. With its link full the hand-over fails, the groups have no leader for 1.5 s, and this repeats every 3 s. | **Open.** |
+| Leads go back to a node that is still catching up on its lanes. With its link full the hand-over fails, the groups have no leader for 1.5 s, and this repeats every 3 s. | A lead now returns only when its node has caught up in every group that the leader leads. That has not been run on these machines. |
 | A node below `disk_reserve_mb` refuses uploads, and is still ready. | Kept: disks fill together, and collectors still need the nodes. |
 
 Not run: 5 billion stored IDs, and doubling, halving or losing a zone under load.

@@ -26,11 +26,20 @@ function of ours, `hyper`'s or `rustls`'s passed 1.5%, `malloc` and `free` toget
   machine now divide its cores.
 - **Fewer entries** would save more, but an upload waits for its entry. At 3,000/s, a period of 6 ms put the 99th percentile
   at 9.9 and 10.9 ms, against 7.3 and 8.3 with 3 ms. The period is 4 ms.
-- **Bypassing `hyper`** gained between nothing and 16 µs here, and 9 and 19 of about 155 on a processor without IFMA.
+- **Bypassing `hyper`** gained between nothing and 16 µs here, which settles nothing, so it was measured twice more. On
+  Zen 3, alternating 30 s runs gave 9,374, 9,448 and 8,615 reports/s a core through `hyper`, and 9,614, 8,708 and 8,436 without:
+  no gain. On Zen 5, alternating 15 s runs took 59 and 53 µs through `hyper`, and 49 and 45 without, at 109,000 and 129,000
+  reports/s against 126,000 and 146,000. It stays for that. It is a second HTTP parser to keep right, and it did at first lack
+  the limit on a body's time. The loser is the server as of `baseline`, and still serves every other request.
 
 **Wrong guess.** That `hyper` was most of a request's cost. It is the kernel's TCP path (a fifth of the Leader is in one
 `writev` for each reply, which on loopback also runs the client's receive path), wake-ups, and cache misses on each of
 thousands of connections.
+
+**Where it stands.** The target was 200,000 pooled reports/s at 35 µs. At saturation the 8 cores spend 30% in the kernel for the
+request threads, 30% in those threads' own code, 15% verifying and 7% syncing, and are idle for 11%. The largest single items
+are X25519 (9%), waking other cores (7%) and `memmove` (4%). Not tried: `io_uring`, one thread to a core with its own
+connections, and `rustls`'s unbuffered interface with shared buffers.
 
 **Many small tasks.** 500 tasks with the nth taking 1/n of the load, at 20,000/s, first cost 507 µs a report, collections
 included. Each task and lane made a job every half second, and a job costs about four entries whatever its size. Jobs now
