@@ -67,3 +67,15 @@ refusal only for old reports, until seeds 7947 and 8337 resent one with a wild t
 - A cut link is cut both ways. One-way faults appear only as lost requests or replies.
 - A report that is refused alone still waits if the task never has another job, as R5 says. The end of a run uploads a
   few reports in that case.
+
+## A second 10,000 seeds
+
+Seeds 10,000 to 20,000 had two failures, both in runs that skip a day or two.
+
+- **12181 was the Helper's fault.** A job's record expired with the latest bucket that was then admissible. A report that was
+  too early lies in a later one, so for a few minutes a resent job got "dropped" where it had got "too early". The record now
+  outlives every bucket in the job. A job with a wild timestamp therefore keeps its record, about 70 bytes, for good.
+- **12177 was the checker's.** The Helper accepted a report, and no reply got out. Two days later its ID was rightly forgotten,
+  and a new report with that ID was accepted. Only then was the first verdict heard, and the checker took it for a second
+  acceptance. It already allowed this pair when the replies came in order. It now also allows it when the first report was
+  sent before its ID was forgotten, and the second after.

@@ -352,6 +352,14 @@ fn faults_while_ids_and_buckets_expire_break_no_promise() {
     assert!(reached.contains(&Mark::ClaimTooOld) && reached.contains(&Mark::BatchExpired), "{reached:?}");
 }
 
+/// In the second, the Leader's clock is ahead, and a job that was too early is resent just before its bucket expires.
+#[test]
+fn seeds_that_once_failed_break_no_promise() {
+    for seed in [12177, 12181] {
+        run(seed, story).unwrap();
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let digests = |seeds: Range<u64>| Vec::from_iter(seeds.map(|seed| run(seed, story).unwrap().digest));

@@ -104,7 +104,8 @@ async fn examine(
             Claimed::TooOld => _ = findings.rejected.insert(at, Reason::ReportDropped),
         }
     }
-    let latest = task.dap().bucket_of(now.plus(TaskSettings::MAX_LEAD_SECS));
+    // "Too early" is final too, so the record outlives even the buckets that have not begun.
+    let latest = task.dap().bucket_of(inits.iter().map(|init| init.share.metadata.time).fold(now, Time::max));
     let (task, expiry) = (task.key, Expiry::at(task.settings.expires_at(latest)));
     Ok(node
         .compute(move || Commit { key, task, expiry, parts: findings.parts(), rejected: findings.rejected })

@@ -192,8 +192,14 @@ impl History {
     fn check_verdict(&self, record: &Record, fate: &Fate, now: Time, verdict: Result<(), Reason>) {
         let Fate { report, first_sent, .. } = fate;
         let is_forgotten = |report: &Report| now >= report.task.settings.remembers_until(report.bucket());
-        let twin_counts =
-            || record.twins(report).any(|twin| twin.is_accepted() && !is_forgotten(&twin.report));
+        // A verdict may first be heard long after it was stored. By then its ID may have been forgotten and used again.
+        let forgotten_at = Some(report.task.settings.remembers_until(report.bucket()));
+        let came_after = |twin: &Fate| *first_sent < forgotten_at && twin.first_sent >= forgotten_at;
+        let twin_counts = || {
+            record
+                .twins(report)
+                .any(|twin| twin.is_accepted() && !is_forgotten(&twin.report) && !came_after(twin))
+        };
         let is_right = match verdict {
             Ok(()) => report.forgery.is_none() && report.time <= now.plus(300) && !twin_counts(),
             Err(Reason::ReportTooEarly) => {
