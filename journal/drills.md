@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 This check is model-made, by a model that wrote none of the node. [docs/drills.md](../docs/drills.md) describes the tool.
-Every run was on one 32-core machine that other work kept at a load average of 60 to 290, so rates hold and latencies say
+Every run was on one 32-core machine that other work kept at a load average of 20 to 290, so rates hold and latencies say
 little.
 
 ## What is promised, and what checks it
@@ -23,10 +23,10 @@ little.
 | A settled report leaves the disk within about a minute | replication.md | Once, by hand, before segments were reused: 130 MB of lane logs fell to 36 KB within 30 s of a drill | held |
 | Overload gives 503 with `Retry-After`, in bounded memory, while `hpke_config` answers | P5 | Every status in each history; `tests/drills/overload.rs` (peaks of 95 to 204 MB) | held |
 | Uploads go on while the Helper is gone | operation.md | `helper-outage.toml`: 2,998 of 3,000 a second, over a run with five minutes of outage | held |
-| A node with an empty, old, damaged or full disk recovers, and a power cut heals | replication.md | Within three minutes, under further faults. The longest seen took 19 s | held, but see finding 3 |
+| A node with an empty, old, damaged or full disk recovers, and a power cut heals | replication.md | Within three minutes, under further faults. The longest seen took 26 s | held, but see finding 3 |
 | One wrong clock changes nothing | architecture.md | 10 minutes to 400 days, either way. The nodes' logs bore the wrong dates | held |
 | Connections, headers, bodies and slow clients are limited | conformance.md | `tests/drills/limits.rs` | findings 1 and 2 |
-| When one node fails at 30,000/s, the others accept 99.9% at once, with a 99th percentile of 250 ms | the target | `one-node.toml`, once: 100% in all six faults. 43 to 173 ms in five, and **295 ms** after a Leader node's crash | missed once, on a busy machine |
+| When one node fails at 30,000/s, the others accept 99.9% at once, with a 99th percentile of 250 ms | the target | `one-node.toml`, twice: 100% in all six faults. In five, 43 to 173 ms, then 10 to 43 ms at ce5d277. After a Leader node's crash, **295 ms** both times | **missed in both runs**, at a load average of 20 in the second |
 
 Not checked here: writes that a real power cut loses, a disk that hangs, expiry, key rotation under faults, traffic inside a
 cluster, throughput under overload, and progress *during* a fault. A drill demands progress only after the last fault, so a
@@ -51,10 +51,23 @@ cluster that stalls until a partition heals passes.
 | random | 7 | b84d94d | 128 | 12,187 | 5,367,557 | 339 | 6 | all hold |
 | disks | 13 | b84d94d | | | | | | **stopped after 49 s: finding 3** |
 | disks | 13 | be80fa7, with the drill corrected | 150 | 11,810 | 3,308,829 | 210 | 4 | all hold |
+| random | 21 | ce5d277 | 128 | 12,824 | 5,417,010 | 325 | 8 | all hold |
+| random | 22 | ce5d277 | 128 | 13,012 | 5,514,619 | 323 | 3 | all hold |
+| churn | 23 | ce5d277 | 128 | 14,423 | 5,407,225 | 298 | 2 | all hold |
+| disks | 24 | ce5d277 | 150 | 11,442 | 3,447,060 | 222 | 6 | all hold |
 
-That is 1,858 faults and 69 million reports in the runs that ended. In each, 7,000 to 91,000 reports never got an outcome,
-because a racing collector closed their batch. Most batches were still held to equality, since the count showed that none
-of them, or all, were in.
+**Every run from 57234ba to b84d94d had weak network faults.** That is the first 14 rows, with 1,708 faults in those that
+ended. Until 475d3e4, a partition, one-way cut, lost reply or delay inside a cluster missed every connection that was opened
+during set-up. It struck only those opened later, as after a restart, and how many those were is not known. The other kinds
+of fault, and those between the operators, were applied in full.
+
+For network faults inside a cluster, count only the last five rows: 684 faults of all kinds, and 23 million reports. The last
+four were run side by side, once each, by a second model that wrote neither the node nor the drill. They held 115 network
+faults inside a cluster. In seed 22, a partition of a Leader node with no other fault near it moved the lead of six groups.
+
+In all, that is 2,392 faults and 89 million reports in the runs that ended. In each, 7,000 to 91,000 reports never
+got an outcome, because a racing collector closed their batch. Most batches were still held to equality, since the count
+showed that none of them, or all, were in.
 
 `mid-job.toml` held, with 133 replies lost after the Helper had committed, and 133 jobs answered again. `burst.toml` held,
 but the machine got only 967,000 of its 1,575,000 reports through, so it does not show 60,000 a second.
@@ -79,10 +92,24 @@ the lost uploads under P1.
    mistake, so replication.md now says when a lost replica stops counting as faulty.
 4. **`batch_refused` is also raised when the Helper is merely unreachable.** Its runbook now says so.
 
+## Changed tests, read by a model that did not change them
+
+| Change | As strict? |
+|---|---|
+| The drill waits until no group is moving (d7d11bc) | Yes. No check is gone, and recovery must now settle every group within the same patience. It no longer strikes a second disk while a lost replica still votes, which no promise covers. |
+| The proxy names a caller at each use (475d3e4) | Stricter. Still, no drill fails if its network faults cut nothing. Only the rotation test waits for a partition to show. |
+| The simulator's excuse for `outdatedConfig` (20cf4d7, bd823e6) | The first was looser, and the second mends it. Against the original, an old report now also needs a closed key, and a report that is too early may be refused for a closed key. Neither could have been accepted. |
+| Faults while buckets expire (bd823e6) | An addition. The other seeds draw as before. About three runs in four only restart a node now and then. |
+| The simulator's excuse for a reused ID (5f0edb6) | Slightly looser. It excuses two accepted reports with one ID, if one was first sent before that ID could be forgotten and the other after. The pair was already excused when the replies came in order. It goes by when a report was sent, and not by when the Helper claimed it. |
+| The rotation test expects `task link` to exit 1 (be80fa7) | Yes. With a Helper node really cut off, exactly one check must fail. It does not assert which. |
+| Its minimum batch is 100 (85bdbfc) | Yes. Every report must still be accepted, and every total exact. It never tested the minimum. |
+| `status` says "cannot reach a majority of control" (dd3041b) | Yes: the same condition, in other words. |
+| `large.toml` has 150 nodes a side, not 500 (6491c29) | **No.** The faults and checks are the same, but the size is not. Both of its first runs also had the weak network faults. |
+
 ## Choices
 
 - **Bounds, not a search.** Which doubtful reports are in a batch is a subset-sum problem. The count fixes how many, and each
-  total must lie between the least and the most that so many add. That left 90 of 4,396 batches without equality.
+  total must lie between the least and the most that so many add. That left 109 of 5,583 batches without equality.
 - **The proxy between the operators ends TLS.** A byte proxy cannot tell a reply from a handshake, nor see a job's bytes.
   Inside a cluster a byte proxy is enough, because a connection opens with its node's number in the clear.
 - **Planted reports have their own tasks.** A histogram's measurement has five bits, and would be found in any file. One
