@@ -72,6 +72,9 @@ showed that none of them, or all, were in.
 `mid-job.toml` held, with 133 replies lost after the Helper had committed, and 133 jobs answered again. `burst.toml` held,
 but the machine got only 967,000 of its 1,575,000 reports through, so it does not show 60,000 a second.
 
+`large.toml` held at ce5d277, on 16 cores: 183 faults among 150 + 150 nodes, 46 of them partitions, at 2,999 of 3,000 reports
+a second. All 13 batches were held to equality. This is its only run with working network faults.
+
 The checker can fail. Besides its own tests, a drill that restores every disk from a copy, which no promise covers, reports
 the lost uploads under P1.
 
