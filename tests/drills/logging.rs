@@ -10,7 +10,7 @@ use http::Request;
 use node::admin::api;
 use verify::Forgery;
 
-use super::{CLIENT, Clusters, PATIENCE, dial, eventually, metric, metrics_page, splitsum, task};
+use super::{CLIENT, Clusters, PATIENCE, command, dial, eventually, metric, metrics_page, output, task};
 
 const TASKS: [&str; 2] = ["old", "new"];
 
@@ -171,8 +171,9 @@ impl Probe {
             node.kill().await.unwrap();
             std::fs::remove_dir_all(&node.data_dir).unwrap();
         }
-        let mut up = splitsum(self.clusters.dir.path(), "local up --dir .");
-        assert!(up.env("SPLITSUM_LOG", "trace").output().await.unwrap().status.success());
+        let mut up = command(self.clusters.dir(), "local up --dir .");
+        up.env("SPLITSUM_LOG", "trace");
+        assert!(output(up).await.status.success());
         let admin = local.leader.admin().unwrap().with_patience(Duration::from_secs(60));
         let ledger = async || admin.call(&api::Ledger { task: "new".into() }).await.unwrap();
         eventually("the job ends", async || ledger().await.iter().all(|row| row.counts.pending == 0)).await;

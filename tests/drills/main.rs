@@ -1,56 +1,43 @@
 //! Real nodes under overload, bad requests and faults.
 
+#[path = "../common/mod.rs"]
+mod common;
 mod limits;
 mod logging;
 mod overload;
 mod scenarios;
 
-use std::{
-    net::{Ipv4Addr, SocketAddr},
-    path::Path,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{net::Ipv4Addr, time::Duration};
 
 use bytes::Bytes;
-use drill::local::{Guard, Local};
-use http::{Request, Response, Uri};
+use drill::local::Local;
+use http::{Request, Response};
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio_rustls::{TlsConnector, client::TlsStream};
+use tokio_rustls::client::TlsStream;
 
-const SPLITSUM: &str = env!("CARGO_BIN_EXE_splitsum");
+use self::common::{Clusters, SPLITSUM, address_of, command, eventually, output, run};
+
 const PATIENCE: Duration = Duration::from_secs(120);
 /// A loopback address that no node uses, so that it can be searched for.
 const CLIENT: Ipv4Addr = Ipv4Addr::new(127, 77, 66, 55);
-
-/// Both clusters, until this is dropped.
-struct Clusters {
-    local: Local,
-    _nodes: Guard,
-    dir: tempfile::TempDir,
-}
 
 impl Clusters {
     /// `tasks` is the text of a task file, `log` the nodes' log level, and each of `settings` a `key=value`.
     async fn up(tasks: &str, log: &str, settings: &[&str]) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let nodes = Guard::new(dir.path());
         std::fs::write(dir.path().join("tasks.toml"), tasks).unwrap();
-        let mut up = splitsum(dir.path(), "local up --dir . --tasks tasks.toml");
-        let output =
-            up.env("SPLITSUM_LOG", log).args(settings.iter().flat_map(|one| ["--set", one])).output();
-        let output = output.await.unwrap();
+        let mut up = command(dir.path(), "local up --dir . --tasks tasks.toml");
+        up.env("SPLITSUM_LOG", log).args(settings.iter().flat_map(|one| ["--set", one]));
+        let output = output(up).await;
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        Self { local: Local::load(dir.path()).unwrap(), _nodes: nodes, dir }
+        Self::adopt(dir)
     }
 
     async fn connect(&self, url: &str, protocol: &str) -> std::io::Result<TlsStream<TcpStream>> {
-        let mut tls = client::http::tls_config(Some(&self.local.ca_pem().unwrap())).unwrap();
-        tls.alpn_protocols = vec![protocol.into()];
-        TlsConnector::from(Arc::new(tls)).connect("127.0.0.1".try_into().unwrap(), dial(url).await?).await
+        self.handshake(dial(url).await?, protocol).await
     }
 
     /// One request from [`CLIENT`], on a connection of its own. `protocol` is `h2` or `http/1.1`.
@@ -75,13 +62,6 @@ impl Clusters {
     }
 }
 
-/// Runs in `dir`. Arguments are split at spaces.
-fn splitsum(dir: &Path, line: &str) -> tokio::process::Command {
-    let mut command = tokio::process::Command::new(SPLITSUM);
-    command.args(line.split(' ')).current_dir(dir).kill_on_drop(true);
-    command
-}
-
 fn task(name: &str, dap: u8, precision: &str, min_batch_size: u64) -> String {
     format!(
         "[[task]]\nname = {name:?}\ndap = {dap}\nvdaf = {{ type = \"sumvec\", length = 16, max = 255 }}\n\
@@ -94,14 +74,13 @@ fn get(url: &str) -> Request<Bytes> {
 }
 
 async fn dial(url: &str) -> std::io::Result<TcpStream> {
-    let address: SocketAddr = url.parse::<Uri>().unwrap().authority().unwrap().as_str().parse().unwrap();
     let socket = TcpSocket::new_v4()?;
     socket.bind((CLIENT, 0).into())?;
-    socket.connect(address).await
+    socket.connect(address_of(url)).await
 }
 
 async fn metrics_page(local: &Local, node: &drill::local::LocalNode) -> String {
-    let http = client::http::Http::new(Some(&local.ca_pem().unwrap())).unwrap();
+    let http = common::http(local);
     String::from_utf8(http.send(get(&node.metrics_url), PATIENCE).await.unwrap().into_body().into()).unwrap()
 }
 
@@ -114,12 +93,4 @@ async fn metric(local: &Local, role: dap::Role, name: &str) -> u64 {
         sum += value.unwrap().parse::<u64>().unwrap();
     }
     sum
-}
-
-async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
-    let started = Instant::now();
-    while !holds().await {
-        assert!(started.elapsed() < PATIENCE, "never happened: {what}");
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
 }

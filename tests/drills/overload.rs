@@ -39,11 +39,11 @@ async fn each_operator_sheds_three_times_its_capacity_and_stays_exact() {
                  [[fleet]]\nrate = {rate:.1}\nmode = 'bulk'\nconnections = 192",
                 local.file()
             );
-            let history = clusters.dir.path().join("history");
+            let history = clusters.dir().join("history");
             let drill = Drill {
                 scenario: &Scenario::parse(&scenario, "the scenario").unwrap(),
                 binary: SPLITSUM.as_ref(),
-                dir: clusters.dir.path(),
+                dir: clusters.dir(),
                 history: &history,
                 settles: true,
                 progress: &|line| println!("{role}, offered {rate:.0} a second: {line}"),

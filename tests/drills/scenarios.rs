@@ -4,7 +4,7 @@ use std::path::Path;
 
 use drill::scenario::{Kind, Scenario};
 
-use super::splitsum;
+use super::run;
 
 const FLEET: &str = "[[fleet]]\nrate = 100\n";
 
@@ -49,7 +49,7 @@ async fn a_mistake_is_named_before_any_node_starts() {
     ] {
         std::fs::write(dir.path().join("drill.toml"), format!("{FLEET}[[fault]]\nat = '1s'\n{fault}"))
             .unwrap();
-        let output = splitsum(dir.path(), "drill drill.toml --dir out").output().await.unwrap();
+        let output = run(dir.path(), "drill drill.toml --dir out").await;
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.code() == Some(1) && said.contains(message), "{fault}: {said}");
         assert!(!dir.path().join("out/leader").exists());
@@ -60,7 +60,7 @@ async fn a_mistake_is_named_before_any_node_starts() {
 #[ignore = "it runs two drills and a judge, for half a minute"]
 async fn two_drills_against_running_clusters_hold_together_and_not_alone() {
     let clusters = super::Clusters::up(&super::task("sums", 18, "2s", 20), "info", &[]).await;
-    let dir = clusters.dir.path();
+    let dir = clusters.dir();
     let pid = clusters.local.leader.nodes[1].running().unwrap();
     let pause = format!(
         "[[fault]]\nat = '2s'\nfor = '2s'\nkind = 'command'\nrun = 'kill -STOP {pid}'\nundo = 'kill -CONT {pid}'"
@@ -69,16 +69,14 @@ async fn two_drills_against_running_clusters_hold_together_and_not_alone() {
         std::fs::write(dir.join(format!("{name}.toml")), format!("duration = '6s'\n{FLEET}{faults}"))
             .unwrap();
         let line = format!("drill {name}.toml --clusters local.json --record-only --dir {name}");
-        assert!(splitsum(dir, &line).output().await.unwrap().status.success());
+        assert!(run(dir, &line).await.status.success());
     };
     tokio::join!(record("a", &pause), record("b", ""));
 
-    let judge = async |histories| {
-        splitsum(dir, &format!("drill judge {histories} --settle local.json")).output().await
-    };
-    let together = judge("a/drill.history b/drill.history").await.unwrap();
+    let judge = async |histories| run(dir, &format!("drill judge {histories} --settle local.json")).await;
+    let together = judge("a/drill.history b/drill.history").await;
     assert!(together.status.success(), "{together:?}");
-    let alone = judge("b/drill.history").await.unwrap();
+    let alone = judge("b/drill.history").await;
     assert!(
         !alone.status.success() && String::from_utf8_lossy(&alone.stdout).contains("P1 BROKEN"),
         "{alone:?}"
@@ -92,7 +90,7 @@ async fn a_drill_fails_when_every_disk_goes_back_in_time() {
     let fault = "at = '2s'\nfor = '3s'\nkind = 'old-disk'\nreboot = true\nnodes = ['leader', 'helper']";
     let scenario = format!("patience = '60s'\ncollectors.during = false\n{FLEET}[[fault]]\n{fault}");
     std::fs::write(dir.path().join("drill.toml"), scenario).unwrap();
-    let output = splitsum(dir.path(), "drill drill.toml --dir out").output().await.unwrap();
+    let output = run(dir.path(), "drill drill.toml --dir out").await;
     assert!(
         !output.status.success() && String::from_utf8_lossy(&output.stdout).contains("P1 BROKEN"),
         "{output:?}"

@@ -2,12 +2,12 @@
 
 use std::{
     io::{BufRead, BufReader},
-    process::{Command, Stdio},
+    process::Stdio,
 };
 
 use serde_json::{Value, json};
 
-use super::{Clusters, SPLITSUM};
+use super::{Clusters, common::command, serving};
 
 const TASKS: &str = r#"
 [[task]]
@@ -25,16 +25,10 @@ time_precision = "1h"
 min_batch_size = 3
 "#;
 
-fn command(folder: &std::path::Path, line: &str) -> Command {
-    let mut command = Command::new(SPLITSUM);
-    command.current_dir(folder).args(line.split(' '));
-    command
-}
-
 impl Clusters {
     /// What a command prints: its output if it succeeds, and its complaint if not.
     fn run(&self, line: &str) -> Result<String, String> {
-        let output = command(self.folder.path(), line).output().unwrap();
+        let output = command(self.dir(), line).output().unwrap();
         let text = |bytes| String::from_utf8(bytes).unwrap();
         if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
     }
@@ -47,7 +41,7 @@ impl Clusters {
 /// The cases share one pair of clusters, and each has hours of its own.
 #[tokio::test]
 async fn the_client_commands_work_on_running_clusters() {
-    let clusters = Clusters::up(TASKS).await;
+    let clusters = Clusters::start(&serving(TASKS)).await;
     let this_hour = client::now().0 / 3600;
     let hour = |ago: u64| (this_hour - ago) * 3600;
     std::thread::scope(|scope| {
@@ -82,7 +76,7 @@ fn a_short_batch_is_withheld_then_collected_in_every_format(clusters: &Clusters,
 
 fn a_public_task_file_is_enough(clusters: &Clusters, hour: u64) {
     let task = serde_json::to_string(&clusters.local.task("errors").unwrap()).unwrap();
-    std::fs::write(clusters.folder.path().join("errors.json"), task).unwrap();
+    std::fs::write(clusters.dir().join("errors.json"), task).unwrap();
     let source = format!("errors.json --ca leader/ca.pem --ca helper/ca.pem --at {hour}");
     clusters.run(&format!("upload {source} 1,2,3 255,0,0 255,0,1")).unwrap();
     let batch = clusters.json(&format!("collect {source} --credential collector/errors.json --timeout 90s"));
@@ -99,7 +93,7 @@ fn following_resumes_after_a_crash(clusters: &Clusters, hours: [u64; 3]) {
             "collect --dir . page-load --from {} --follow follow.json --json --timeout 90s",
             hours[0]
         );
-        let mut child = command(clusters.folder.path(), &line).stdout(Stdio::piped()).spawn().unwrap();
+        let mut child = command(clusters.dir(), &line).stdout(Stdio::piped()).spawn().unwrap();
         let mut starts = Vec::new();
         let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
         while starts.last().is_none_or(|&start| start < last) {
@@ -137,7 +131,7 @@ fn the_fleet_knows_the_true_totals(clusters: &Clusters, mode: &str, hour: u64) {
 fn the_fleet_trusts_only_the_named_authority(clusters: &Clusters) {
     let mut mixed = clusters.local.clone();
     mixed.leader.nodes.extend(mixed.helper.nodes.clone());
-    std::fs::write(clusters.folder.path().join("mixed.json"), serde_json::to_vec(&mixed).unwrap()).unwrap();
+    std::fs::write(clusters.dir().join("mixed.json"), serde_json::to_vec(&mixed).unwrap()).unwrap();
     let summary = clusters.json("fleet --dir mixed.json errors --installs 30 --workers 1 --connections 6");
     let causes: Vec<_> = summary["failures"].as_object().unwrap().keys().collect();
     assert!(causes.iter().any(|cause| cause.contains("invalid peer certificate")), "{causes:?}");

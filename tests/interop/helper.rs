@@ -12,9 +12,8 @@ use drill::local::Local;
 use http::{Method, Request, Response, header::LOCATION};
 use verify::{Measurement, Sharder, Verifier, hpke::PrivateKey};
 
-use super::Clusters;
+use super::{Clusters, PATIENCE, common, serving};
 
-const PATIENCE: Duration = Duration::from_secs(90);
 const TASKS: &str = r#"task = [
     { name = "old", dap = 9, vdaf = { type = "count" }, time_precision = "1h", min_batch_size = 3 },
     { name = "new", dap = 18, vdaf = { type = "count" }, time_precision = "1h", min_batch_size = 3 },
@@ -22,7 +21,7 @@ const TASKS: &str = r#"task = [
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_helper_answers_another_leader_as_each_draft_says() {
-    let clusters = Clusters::up(TASKS).await;
+    let clusters = Clusters::start(&serving(TASKS)).await;
     for name in ["old", "new"] {
         let leader = Leader::new(&clusters.local, name).await;
         a_job_is_answered_once_and_never_continued(&leader).await;
@@ -104,7 +103,7 @@ impl Leader {
         let items: Vec<_> = (0..5).map(|n| (ReportId([n; 16]), time, Measurement::Count(true))).collect();
         Self {
             hour: Interval::of(task.bucket_of(time)),
-            http: Http::new(Some(&local.ca_pem().unwrap())).unwrap(),
+            http: common::http(local),
             token: offer["aggregator_token"].as_str().unwrap().into(),
             verifier: Verifier::new(&task, &verify_key).unwrap(),
             reports: Sharder::new(&task, key.config(1), helper).unwrap().reports(&items).unwrap(),

@@ -1,19 +1,19 @@
 //! `janus_client` and `janus_collector`, with every type that they share with splitsum.
 
-use std::{fmt::Debug, time::Duration};
+use std::fmt::Debug;
 
 use drill::local::Local;
 use janus_collector::{Collector, ExponentialBackoff, PrivateCollectorCredential};
 use janus_messages::{self as messages, Interval, Query, Time, problem_type::DapProblemType};
 use prio16::vdaf::{self, prio3::Prio3};
 
-use super::Clusters;
+use super::{Clusters, PATIENCE, serving};
 
 const INSTALLS: u128 = 40;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn janus_gets_exact_totals_of_every_type() {
-    let clusters = Clusters::up(include_str!("../../interop/tasks.toml")).await;
+    let clusters = Clusters::start(&serving(include_str!("../../interop/tasks.toml"))).await;
     let (local, installs) = (&clusters.local, || 0..INSTALLS);
     let counter = |install: u128, index: u128| (255 + install * index * 7) % 256;
     let bucket = |install: u128| ((install * install + 31) % 32) as usize;
@@ -64,10 +64,9 @@ async fn check<V>(
         client.upload_with_time(&measure(install), start).await.unwrap();
     }
 
-    let credential = &local.tasks.iter().find(|task| task.name == name).unwrap().collector_credential;
+    let credential = &local.entry(name).unwrap().collector_credential;
     let credential: PrivateCollectorCredential = node::files::read_json(credential).unwrap();
-    let polling =
-        ExponentialBackoff { max_elapsed_time: Some(Duration::from_secs(90)), ..Default::default() };
+    let polling = ExponentialBackoff { max_elapsed_time: Some(PATIENCE), ..Default::default() };
     let collector =
         Collector::builder(id, leader, credential.authentication_token(), credential.hpke_keypair(), vdaf);
     let collector = collector.with_http_client(http).with_collect_poll_backoff(polling).build().unwrap();

@@ -1,4 +1,4 @@
-use client::{Aggregator, Client, CollectionJob, Error, Progress, http::Http};
+use client::{Aggregator, Client, CollectionJob, Error, Progress};
 use dap::{Interval, ProblemType, Reason, Role};
 use drill::{
     fleet::Fleet,
@@ -7,7 +7,7 @@ use drill::{
 use state::BucketState;
 use verify::Measurement;
 
-use crate::{Clusters, splitsum, until};
+use crate::{Clusters, SPLITSUM, common, eventually};
 
 const TASKS: [&str; 2] = ["page-load", "page-load-09"];
 
@@ -32,14 +32,14 @@ async fn a_batch_is_released_at_its_minimum_and_never_changes() {
     }
 
     clusters.local.down().await.unwrap();
-    clusters.local = Local::up(splitsum(), &clusters.local.dir, &Options::default()).await.unwrap();
+    clusters.local = Local::up(SPLITSUM.as_ref(), &clusters.local.dir, &Options::default()).await.unwrap();
     for (name, batch) in TASKS.into_iter().zip(&results) {
         assert_unchanged(&clusters, name, batch).await;
     }
 }
 
 async fn assert_withheld(clusters: &Clusters, name: &str) {
-    until("all are aggregated", async || {
+    eventually("all are aggregated", async || {
         clusters.ledger(Role::Leader, name).await.counts.aggregated == 9_999
     })
     .await;
@@ -66,7 +66,7 @@ async fn assert_unchanged(clusters: &Clusters, name: &str, first: &client::Batch
 
 async fn upload_one(clusters: &Clusters, name: &str, node: usize) -> Result<(), Error> {
     let (local, (task, _)) = (&clusters.local, clusters.task(name));
-    let http = Http::new(Some(&local.ca_pem().unwrap())).unwrap();
+    let http = common::http(local);
     let leader = Aggregator::new(http, [format!("{}{}", local.leader.nodes[node].url, task.draft.path())])?;
     let helper = local.helper.aggregator(task.draft.path()).unwrap();
     let client = Client::via(task, leader, helper)?;

@@ -1,7 +1,5 @@
 //! An upload means the same however HTTP/1.1 frames it, on the node's direct path and off it.
 
-use std::sync::Arc;
-
 use dap::{Media, Role};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -9,17 +7,14 @@ use tokio::{
 };
 use verify::Measurement;
 
-use crate::{Clusters, until};
+use crate::{Clusters, common::address_of, eventually};
 
 const TASK: &str = "page-load-09";
 
 /// Sends each piece in a TLS record of its own, and returns the status of each reply up to the connection's end.
 async fn statuses(clusters: &Clusters, pieces: impl IntoIterator<Item = &[u8]>) -> Vec<u16> {
-    let url: http::Uri = clusters.local.leader.url.parse().unwrap();
-    let config = client::http::tls_config(Some(&clusters.local.ca_pem().unwrap())).unwrap();
-    let socket = TcpStream::connect(url.authority().unwrap().as_str()).await.unwrap();
-    let name = url.host().unwrap().to_owned().try_into().unwrap();
-    let mut stream = tokio_rustls::TlsConnector::from(Arc::new(config)).connect(name, socket).await.unwrap();
+    let socket = TcpStream::connect(address_of(&clusters.local.leader.url)).await.unwrap();
+    let mut stream = clusters.handshake(socket, "http/1.1").await.unwrap();
     for piece in pieces {
         stream.write_all(piece).await.unwrap();
         stream.flush().await.unwrap();
@@ -68,6 +63,7 @@ async fn uploads_count_once_however_they_are_framed() {
         assert_eq!(statuses(&clusters, [&upload(&ambiguous, "", "")[..]]).await, [400], "{ambiguous}");
     }
 
-    until("all are settled", async || clusters.ledger(Role::Leader, TASK).await.counts.pending == 0).await;
+    eventually("all are settled", async || clusters.ledger(Role::Leader, TASK).await.counts.pending == 0)
+        .await;
     assert_eq!(clusters.ledger(Role::Leader, TASK).await.counts.aggregated, 6);
 }

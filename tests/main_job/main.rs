@@ -1,40 +1,30 @@
 //! Upload, verify, sum and collect, on real processes.
 
 mod batches;
+#[path = "../common/mod.rs"]
+mod common;
 mod exact;
 mod framing;
 mod outages;
 
-use std::{path::Path, time::Duration};
+use std::time::Duration;
 
-use dap::{Bucket, Interval, Role, Task, Time};
+use dap::{Bucket, Interval, Role, Task};
 use drill::{
     fleet::{Plan, Summary, When},
-    local::{Guard, Local, Options},
+    local::Options,
 };
 use node::{LedgerRow, admin::api::Ledger};
 use state::BucketState;
 
+use self::common::{Clusters, SPLITSUM, eventually};
+
 const PATIENCE: Duration = Duration::from_secs(180);
 
-fn splitsum() -> &'static Path {
-    Path::new(env!("CARGO_BIN_EXE_splitsum"))
-}
-
-/// Both clusters with the default tasks, and an hour that has ended.
-struct Clusters {
-    local: Local,
-    time: Time,
-    _kill: Guard,
-    _folder: tempfile::TempDir,
-}
-
 impl Clusters {
+    /// With the default tasks.
     async fn up() -> Self {
-        let folder = tempfile::tempdir().unwrap();
-        let local = Local::up(splitsum(), folder.path(), &Options::default()).await.unwrap();
-        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
-        Self { _kill: local.kill_on_drop(), local, time: Time(now - 3 * 3600), _folder: folder }
+        Self::start(&Options::default()).await
     }
 
     fn plan(&self, tasks: &[&str], installs: u64, rate: f64) -> Plan {
@@ -87,13 +77,4 @@ impl Clusters {
         );
         assert_eq!(self.ledger(Role::Helper, name).await.counts.aggregated, truth.valid, "{name}");
     }
-}
-
-async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
-    let waiting = async {
-        while !holds().await {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    };
-    tokio::time::timeout(PATIENCE, waiting).await.unwrap_or_else(|_| panic!("gave up waiting until {what}"));
 }

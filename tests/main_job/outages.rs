@@ -1,7 +1,7 @@
 use dap::Role;
 use drill::fleet::Fleet;
 
-use crate::{Clusters, splitsum, until};
+use crate::{Clusters, SPLITSUM, eventually};
 
 const TASKS: [&str; 2] = ["page-load", "errors-09"];
 
@@ -9,7 +9,7 @@ const TASKS: [&str; 2] = ["page-load", "errors-09"];
 async fn totals_are_exact_after_a_node_is_killed_on_each_side() {
     let clusters = Clusters::up().await;
     let fleet = Fleet::start(clusters.plan(&TASKS, 20_000, 6_000.0)).await.unwrap();
-    until("the load is well under way", async || fleet.progress().accepted > 15_000).await;
+    eventually("the load is well under way", async || fleet.progress().accepted > 15_000).await;
     // The first node of each side also leads control.
     for role in [Role::Leader, Role::Helper] {
         clusters.local.operator(role).nodes[0].kill().await.unwrap();
@@ -25,15 +25,15 @@ async fn totals_are_exact_after_a_node_is_killed_on_each_side() {
 async fn uploads_succeed_and_totals_are_exact_when_the_whole_helper_is_down_for_a_minute() {
     let clusters = Clusters::up().await;
     let fleet = Fleet::start(clusters.plan(&TASKS, 105_000, 3_000.0)).await.unwrap();
-    until("the load is under way", async || fleet.progress().accepted > 10_000).await;
+    eventually("the load is under way", async || fleet.progress().accepted > 10_000).await;
     for node in &clusters.local.helper.nodes {
         node.kill().await.unwrap();
     }
     let went_down = fleet.progress().elapsed.as_secs();
-    until("a minute has passed", async || fleet.progress().elapsed.as_secs() > went_down + 60).await;
+    eventually("a minute has passed", async || fleet.progress().elapsed.as_secs() > went_down + 60).await;
     assert!(clusters.ledger(Role::Leader, TASKS[0]).await.counts.pending > 60_000);
     for node in &clusters.local.helper.nodes {
-        clusters.local.start(splitsum(), &node.name).await.unwrap();
+        clusters.local.start(SPLITSUM.as_ref(), &node.name).await.unwrap();
     }
     let summary = fleet.finish().await.unwrap();
     assert_eq!(summary.first_try_acceptance, 1.0, "{:?}", summary.failures);

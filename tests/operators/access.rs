@@ -2,8 +2,7 @@
 
 use std::{fs, sync::Arc, time::Duration};
 
-use client::http::{Http, tls_config};
-use drill::local::Options;
+use client::http::Http;
 use node::{
     admin::{Admin, Profile, api},
     config::{Config, KeyFile},
@@ -17,12 +16,11 @@ use rustls::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::{Clusters, PATIENCE, eventually, fails, sum_task};
+use crate::{Clusters, PATIENCE, common, eventually, fails, serving, sum_task};
 
 #[tokio::test]
 async fn each_credential_opens_only_its_own_door() {
-    let tasks = setup::TaskSpec::parse(&(sum_task("sums", 18) + &sum_task("other", 18)), "the test").unwrap();
-    let clusters = Clusters::up_with(Options { tasks: Some(tasks), ..Options::default() }).await;
+    let clusters = Clusters::up_with(serving(&(sum_task("sums", 18) + &sum_task("other", 18)))).await;
     calls_need_the_admin_token(&clusters).await;
     a_collectors_token_is_good_for_its_own_task_only(&clusters).await;
     the_token_is_checked_before_the_body_is_sent(&clusters).await;
@@ -56,8 +54,7 @@ async fn calls_need_the_admin_token(Clusters { local, .. }: &Clusters) {
 }
 
 async fn a_collectors_token_is_good_for_its_own_task_only(Clusters { local, .. }: &Clusters) {
-    let (http, task) =
-        (Http::new(Some(&local.ca_pem().unwrap())).unwrap(), local.task(&local.tasks[0].name).unwrap());
+    let (http, task) = (common::http(local), local.task(&local.tasks[0].name).unwrap());
     let [own, other] = [0, 1].map(|at| local.tasks[at].credential().unwrap().token().clone());
     let admin = local.leader.admin().unwrap().profile().token.clone();
     for (token, status) in [(own, 204), (other, 401), (admin, 401)] {
@@ -68,12 +65,11 @@ async fn a_collectors_token_is_good_for_its_own_task_only(Clusters { local, .. }
     }
 }
 
-async fn the_token_is_checked_before_the_body_is_sent(Clusters { local, .. }: &Clusters) {
-    let address = Config::load(&local.leader.nodes[0].config).unwrap().listen.admin;
-    let tls = tokio_rustls::TlsConnector::from(Arc::new(tls_config(Some(&local.ca_pem().unwrap())).unwrap()));
+async fn the_token_is_checked_before_the_body_is_sent(clusters: &Clusters) {
+    let address = Config::load(&clusters.local.leader.nodes[0].config).unwrap().listen.admin;
     for name in ["add-task", "join"] {
         let socket = tokio::net::TcpStream::connect(address).await.unwrap();
-        let mut stream = tls.connect(address.ip().into(), socket).await.unwrap();
+        let mut stream = clusters.handshake(socket, "http/1.1").await.unwrap();
         let head = format!(
             "POST /v1/{name} HTTP/1.1\r\nhost: x\r\nauthorization: Bearer no\r\ncontent-length: 9\r\n\r\n"
         );

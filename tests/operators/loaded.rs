@@ -2,7 +2,7 @@
 
 use std::{path::Path, time::Duration};
 
-use client::{Measurement, http::Http};
+use client::Measurement;
 use dap::{Interval, Time};
 use drill::{
     faults::{self, Injector, Rig},
@@ -12,7 +12,7 @@ use drill::{
     scenario::Scenario,
 };
 
-use crate::{PATIENCE, SPLITSUM, eventually, fails, succeeds};
+use crate::{PATIENCE, SPLITSUM, common, eventually, fails, succeeds};
 
 const TASKS: [&str; 2] = ["page-load", "errors-09"];
 /// A key is advertised without a silent node within two minutes.
@@ -90,7 +90,7 @@ async fn rotate_everything(local: &Local) {
             problems(&local.dir, role).await.contains("three replicas")
         })
         .await;
-        let (http, third) = (Http::new(Some(&local.ca_pem().unwrap())).unwrap(), format!("{role}-3"));
+        let (http, third) = (common::http(local), format!("{role}-3"));
         eventually("that node is not ready", async || !local.node(&third).unwrap().is_ready(&http).await)
             .await;
         admin(role, "key rotate-admin --overlap 0s").await;
@@ -141,7 +141,7 @@ async fn problems(dir: &Path, role: &str) -> String {
 
 /// A rolling upgrade, as the manual has it.
 async fn restart_in_turn(local: &Local) {
-    let http = Http::new(Some(&local.ca_pem().unwrap())).unwrap();
+    let http = common::http(local);
     for (role, side) in [("leader", &local.leader), ("helper", &local.helper)] {
         for node in &side.nodes {
             eventually("the cluster is healthy", async || problems(&local.dir, role).await == "[]").await;

@@ -2,11 +2,11 @@
 
 use std::fs;
 
-use client::{Aggregator, http::Http};
+use client::Aggregator;
 use node::config::{Config, KeyFile};
 use rcgen::{CertificateParams, KeyPair};
 
-use crate::{Clusters, PATIENCE, SPLITSUM, eventually, fails, succeeds};
+use crate::{Clusters, PATIENCE, SPLITSUM, common, eventually, fails, succeeds};
 
 #[tokio::test]
 async fn rotating_every_key_and_token_loses_no_report() {
@@ -21,7 +21,7 @@ async fn rotating_every_key_and_token_loses_no_report() {
         assert_eq!(clusters.json(operator, "key rotate").await["keys"][1]["id"], 2);
     }
     let advertised = async |node: &drill::local::LocalNode| {
-        let http = Http::new(Some(&local.ca_pem().unwrap())).unwrap();
+        let http = common::http(local);
         let aggregator = Aggregator::new(http, [format!("{}v18/", node.url)]).unwrap();
         aggregator.hpke_config(with_old_keys.task(), PATIENCE).await.unwrap().id
     };
@@ -76,7 +76,7 @@ async fn a_node_renews_a_certificate_that_is_running_out_and_serves_it_without_a
     fs::write(KeyFile::ServerCertificate.within(&keys), params.self_signed(&key).unwrap().pem()).unwrap();
     node.start(SPLITSUM.as_ref()).await.unwrap();
 
-    let http = Http::new(Some(&clusters.local.ca_pem().unwrap())).unwrap();
+    let http = common::http(&clusters.local);
     eventually("it serves a certificate under the authority", async || {
         let request = http::Request::get(format!("{}v18/hpke_config", node.url)).body(Default::default());
         http.send(request.unwrap(), PATIENCE).await.is_ok_and(|reply| reply.status().is_success())

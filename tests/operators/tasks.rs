@@ -3,15 +3,14 @@
 use std::fs;
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use client::{Client, Collector, CollectorCredential, Measurement, http::Http};
+use client::{Client, Collector, CollectorCredential, Measurement};
 use dap::{HpkeConfig, Interval, Task, TaskId};
 use node::files::read_json;
 
-use crate::{Clusters, PATIENCE, eventually, fails, succeeds, sum_task};
+use crate::{Clusters, PATIENCE, common, eventually, fails, succeeds, sum_task};
 
 async fn total_of(clusters: &Clusters, task: Task, credential: CollectorCredential) -> u128 {
-    let (hour, http) =
-        (task.bucket_of(clusters.time), Http::new(Some(&clusters.local.ca_pem().unwrap())).unwrap());
+    let (hour, http) = (task.bucket_of(clusters.time), common::http(&clusters.local));
     Collector::new(task, http, credential)
         .unwrap()
         .collect(Interval::of(hour), PATIENCE)
@@ -21,7 +20,7 @@ async fn total_of(clusters: &Clusters, task: Task, credential: CollectorCredenti
 }
 
 fn client_of(clusters: &Clusters, task: &Task) -> Client {
-    Client::new(task.clone(), Http::new(Some(&clusters.local.ca_pem().unwrap())).unwrap()).unwrap()
+    Client::new(task.clone(), common::http(&clusters.local)).unwrap()
 }
 
 #[tokio::test]
