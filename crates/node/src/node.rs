@@ -115,6 +115,11 @@ impl Node {
         self.alarms.list()
     }
 
+    /// Since the node started, as its metrics give it.
+    pub fn reports_aggregated(&self) -> u64 {
+        self.metrics.reports_aggregated.get()
+    }
+
     pub async fn propose<C: Command>(&self, group: GroupId, command: &C) -> Result<C::Reply, Trouble> {
         self.propose_with(group, command, Bytes::new()).await
     }

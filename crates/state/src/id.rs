@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub struct NodeId(pub u32);
 
 /// A task, as this cluster numbers it. Numbers are never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TaskKey(pub u32);
 
 /// A replicated group. The number tells its kind, so a replica can be opened before control is reachable.

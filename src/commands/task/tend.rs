@@ -31,13 +31,16 @@ pub enum Command {
     Jobs(Named),
     /// As the Leader, halve jobs that the Helper keeps refusing, as when they are too large for it.
     ///
-    /// A job that the Helper has not refused cannot be split, since the Helper may have counted it.
+    /// A job is split only if the Helper refused every send of it, since it may have counted any other.
     Split {
         #[command(flatten)]
         named: Named,
         /// A job's ID, from `task jobs`. Give it once for each job
         #[arg(long = "job", value_name = "ID", required = true, allow_hyphen_values = true)]
         jobs: Vec<JobId>,
+        /// Split a refused job although an earlier send got no answer. If the Helper counted it, its batch is lost
+        #[arg(long)]
+        accept_risk: bool,
     },
 }
 
@@ -99,9 +102,9 @@ pub async fn run(operator: &Operator, command: Command) -> Result<()> {
                 print::table(["job", "lane", "reports", "waiting since"], jobs.iter().map(cells))
             })
         }
-        Command::Split { named: Named { task }, jobs } => {
+        Command::Split { named: Named { task }, jobs, accept_risk } => {
             for &job in &jobs {
-                if !admin.call(&api::HalveJob { task: task.clone(), job }).await? {
+                if !admin.call(&api::HalveJob { task: task.clone(), job, accept_risk }).await? {
                     bail!("job {job} is not open: it has settled, has been halved, or never was");
                 }
                 eprintln!("halved {job}");

@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use dap::{
-    Draft, Problem, ProblemType, Reason,
+    Draft, JobId, Problem, ProblemType, Reason,
     job::{Answer, decode_response, encode_response},
 };
 use node::AlarmKind;
 use state::{
     NodeId,
-    lane::{Fix, Halve},
+    lane::{Fix, Halve, NoteRefusal},
 };
 use tokio::time::sleep;
 use verify::Forgery;
@@ -185,4 +185,43 @@ fn an_alarm_lasts_though_another_lane_of_the_node_has_no_trouble() {
         assert!(sim.leader.has_alarm(AlarmKind::JobRefused));
         sim.finish().await;
     });
+}
+
+#[test]
+fn reports_that_are_refused_alone_never_block_their_task() {
+    for count in [8, 300] {
+        scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+            let (task, node) = (sim.task(0), sim.leader.leader_of(sim.leader.lanes()[0]));
+            let (time, batch) = sim.past(&task);
+            let poison = sim.reports(&task, time, count);
+            sim.wire.poison.lock().extend(poison.iter().map(|report| report.id));
+            sim.upload(node, &poison).await;
+            until("each is alone", async || sim.leader.committed::<Halve>().len() == count - 1).await;
+            sleep(secs(120)).await;
+            sim.upload(node, &sim.reports(&task, time, 2)).await;
+            assert_eq!(sim.collect(&task, batch).await.unwrap().count, 2);
+        });
+    }
+}
+
+#[test]
+fn a_job_is_split_only_if_every_send_was_refused() {
+    let firsts = [(None, true), (Some(Act::LoseReply), false)];
+    for (mut first, may_split) in firsts {
+        scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
+            let task = sim.task(0);
+            let (time, batch) = sim.past(&task);
+            sim.wire.script(move |_| first.take().unwrap_or(Act::Refuse(Problem::plain(403, "no"))));
+            sim.upload(sim.leader.leader_of(sim.leader.lanes()[0]), &sim.reports(&task, time, 4)).await;
+            until("it is refused twice", async || sim.leader.committed::<NoteRefusal>().len() == 2).await;
+            let id = sim.leader.committed::<Fix>()[0].0.id;
+            let halve = Halve { id, halves: [JobId([1; 16]), JobId([2; 16])], even_in_doubt: false };
+            let is_split = sim.leader.any_node().unwrap().propose(sim.leader.lanes()[0], &halve).await;
+            assert_eq!(is_split.unwrap(), may_split);
+            if !may_split {
+                sim.heal();
+                assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+            }
+        });
+    }
 }

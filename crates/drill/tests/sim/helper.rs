@@ -253,3 +253,34 @@ fn a_job_that_is_under_way_when_the_share_is_released_adds_nothing() {
         assert_eq!(sim.counts(&sim.helper, task).await.aggregated, 2);
     });
 }
+
+#[test]
+fn a_cancelled_job_holds_its_memory_until_its_work_ends() {
+    let spec =
+        TaskSpec { vdaf: Vdaf::Histogram { length: 4000, chunk_length: 60 }, ..TaskSpec::new(Draft::V18) };
+    let mut setup = Setup::new([spec]);
+    setup.settings.jobs_memory_mb = 1;
+    scenario(setup, async |sim| {
+        let (task, node) = (sim.task(0), sim.helper.any_id());
+        let job = ForeignLeader::new(sim, &task).job(&sim.reports(&task, sim.past(&task).0, 10));
+        let send = || sim.helper.serve(node, job.request.clone());
+        sim.helper.machines.lock().stalled_work = Some(Vec::new());
+        for _ in 0..3 {
+            assert!(timeout(secs(1), send()).await.is_err());
+        }
+        assert_eq!(sim.helper.machines.lock().stalled_work.take().unwrap().len(), 1);
+        assert_eq!(send().await.unwrap().status(), 201);
+    });
+}
+
+#[test]
+fn a_job_that_is_sent_again_is_counted_once_in_the_metrics() {
+    each_draft(async |sim, task| {
+        let leader = ForeignLeader::new(sim, task);
+        let job = leader.job(&sim.reports(task, sim.past(task).0, 2));
+        for _ in 0..3 {
+            leader.verdicts(&job).await;
+        }
+        assert_eq!(sim.helper.nodes().iter().map(|node| node.reports_aggregated()).sum::<u64>(), 2);
+    });
+}

@@ -241,3 +241,29 @@ fn a_job_is_not_sent_until_it_is_fixed() {
         assert!(sends() == 0 && sim.leader.sent::<Fix>() > 1);
     });
 }
+
+#[test]
+fn a_drain_frees_the_log_as_it_goes_though_the_asked_bucket_comes_first() {
+    let mut setup = Setup::new([TaskSpec::new(Draft::V18)]);
+    (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (8, 1);
+    scenario(setup, async |sim| {
+        let (task, lane) = (sim.task(0), sim.leader.lanes()[0]);
+        let (node, (older, batch)) = (sim.leader.leader_of(lane), sim.past(&task));
+        let claims = sim.leader.hold::<Claims>(Leg::Request, None);
+        for _ in 0..100 {
+            let later = older.plus(task.dap.time_precision_secs);
+            sim.upload(node, &[sim.reports(&task, older, 4), sim.reports(&task, later, 4)].concat()).await;
+        }
+        let pinned = || sim.leader.group(lane, |it| it.pinned_bytes());
+        let (at_first, mut job) = (pinned(), sim.collection(&task, batch));
+        sim.keeps_waiting(&mut job, secs(3)).await;
+        drop(claims);
+        let settled = || sim.leader.committed::<Settle>().iter().map(|(it, _)| it.tally.count).sum::<u64>();
+        until("half has drained", async || settled() >= 400).await;
+        assert!(pinned() < at_first / 4 * 3, "{} of {at_first} bytes are still on disk", pinned());
+        sim.drain(&task).await;
+        let last = sim.leader.committed::<Fix>().pop().unwrap().0;
+        assert_eq!(last.queue.bucket, batch.end, "the later bucket ends last");
+        assert_eq!(sim.wait(&mut job).await.unwrap().count, 400);
+    });
+}

@@ -282,6 +282,8 @@ pub struct JobInfo {
     pub since: Time,
     /// Only a job that the Helper has refused can be split.
     pub refused: bool,
+    /// A send is under way or got no answer, so the Helper may have counted it.
+    pub in_doubt: bool,
 }
 
 /// The reply is false if the job is not open.
@@ -289,6 +291,9 @@ pub struct JobInfo {
 pub struct HalveJob {
     pub task: String,
     pub job: JobId,
+    /// Halve it even if it is in doubt.
+    #[serde(default)]
+    pub accept_risk: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -26,18 +26,22 @@ impl Session<'_> {
             .await?;
         let jobs = work.remove(&task).unwrap_or_default().jobs;
         let jobs =
-            try_join_all(jobs.into_iter().take(LISTED_A_LANE).map(|(id, _)| self.job(lane, id))).await?;
+            try_join_all(jobs.into_iter().take(LISTED_A_LANE).map(|job| self.job(lane, job.id))).await?;
         Ok(jobs.into_iter().flatten().map(|(_, info)| info).collect())
     }
 
     async fn job(&self, lane: GroupId, id: JobId) -> Outcome<Option<(TaskKey, api::JobInfo)>> {
         Ok(self.node.read(lane, &lane::ReadJob(id)).await?.map(|job| {
             let since = job.runs.iter().map(|run| run.since.time).min().unwrap_or_default();
-            (job.queue.task, api::JobInfo { id, lane, reports: job.count(), since, refused: job.may_split })
+            let (refused, in_doubt) = (job.is_refused, job.sends_in_doubt > 0);
+            (job.queue.task, api::JobInfo { id, lane, reports: job.count(), since, refused, in_doubt })
         }))
     }
 
-    pub(super) async fn halve(&self, api::HalveJob { task, job }: api::HalveJob) -> Outcome<bool> {
+    pub(super) async fn halve(
+        &self,
+        api::HalveJob { task, job, accept_risk }: api::HalveJob,
+    ) -> Outcome<bool> {
         let (task, _) = self.led_task(&task)?;
         let lanes: Vec<_> = self.catalog.view.placement.lanes().collect();
         let found = try_join_all(lanes.into_iter().map(|lane| self.job(lane, job))).await?;
@@ -54,6 +58,16 @@ impl Session<'_> {
             return Err(Refusal(StatusCode::CONFLICT, format!("job {job} has only one report")));
         }
         let halves = [(); 2].map(|()| JobId(rand::random()));
-        Ok(self.node.propose(info.lane, &lane::Halve { id: job, halves }).await?)
+        let halve = lane::Halve { id: job, halves, even_in_doubt: accept_risk };
+        let is_halved = self.node.propose(info.lane, &halve).await?;
+        if !is_halved && self.job(info.lane, job).await?.is_some() {
+            let cause = format!(
+                "a send of job {job} is under way or got no answer, so the Helper may have counted it: splitting \
+                 could lose the batch. Try again. If this stays, ask the Helper's operator, and pass --accept-risk \
+                 only if the Helper cannot have taken the job"
+            );
+            return Err(Refusal(StatusCode::CONFLICT, cause));
+        }
+        Ok(is_halved)
     }
 }

@@ -12,15 +12,16 @@ use dap::{
 };
 use http::StatusCode;
 use state::{
-    BucketState,
+    BucketState, TaskKey,
     control::TaskSettings,
-    shard::{Claim, Claimed, Commit, Decided, Expiry, JobKey, Part, ReadDecided},
+    shard::{Claim, Claimed, Commit, Committed, Decided, Expiry, JobKey, Part, ReadDecided},
 };
 use verify::Verified;
 
 use crate::{
     Catalog, Node, Trouble,
     api::{Refusal, Reply, located, message},
+    budget::Permit,
     catalog::KnownTask,
 };
 
@@ -52,11 +53,15 @@ pub(crate) async fn run(
         Some(decided) => decided,
         None => {
             let commit = examine(node, task, key, &body, &inits).await?;
-            let decided = node.insist(home, &commit).await?;
-            let decided = decided.ok_or(Trouble::Busy("this node's time is far behind its cluster's"))?;
-            node.metrics.jobs_finished.inc();
-            node.metrics.reports_aggregated.inc_by((inits.len() - commit.rejected.len()) as u64);
-            node.metrics.reports_rejected.inc_by(commit.rejected.len() as u64);
+            let Committed { decided, is_first } = node
+                .insist(home, &commit)
+                .await?
+                .ok_or(Trouble::Busy("this node's time is far behind its cluster's"))?;
+            if is_first && let Decided::Rejected(rejected) = &decided {
+                node.metrics.jobs_finished.inc();
+                node.metrics.reports_aggregated.inc_by((inits.len() - rejected.len()) as u64);
+                node.metrics.reports_rejected.inc_by(rejected.len() as u64);
+            }
             decided
         }
     };
@@ -92,10 +97,11 @@ async fn examine(
     inits: &[Init<'_>],
 ) -> Result<Commit, Trouble> {
     let catalog = node.catalog_for_keys(inits.iter().map(|init| init.share.ciphertext.config_id)).await?;
-    let _memory = node.jobs.take((inits.len() * task.verifier.work()) as u64).await?;
+    let memory = node.jobs.take((inits.len() * task.verifier.work()) as u64).await?;
     let now = node.now().ok_or(Trouble::Starting)?;
     let (known, body) = (task.clone(), body.clone());
-    let (mut findings, claims) = node.compute(move || Findings::new(&catalog, &known, key, now, &body)).await;
+    let (mut findings, claims) =
+        node.compute(move || Findings::new(&catalog, &known, key, now, &body, memory)).await;
     let passed: Vec<_> = (0..inits.len() as u32).filter(|at| !findings.rejected.contains_key(at)).collect();
     for (at, claimed) in passed.into_iter().zip(node.claim(claims).await?) {
         match claimed {
@@ -107,9 +113,7 @@ async fn examine(
     // "Too early" is final too, so the record outlives even the buckets that have not begun.
     let latest = task.dap().bucket_of(inits.iter().map(|init| init.share.metadata.time).fold(now, Time::max));
     let (task, expiry) = (task.key, Expiry::at(task.settings.expires_at(latest)));
-    Ok(node
-        .compute(move || Commit { key, task, expiry, parts: findings.parts(), rejected: findings.rejected })
-        .await)
+    Ok(node.compute(move || findings.into_commit(key, task, expiry)).await)
 }
 
 struct Findings {
@@ -117,11 +121,20 @@ struct Findings {
     rejected: BTreeMap<u32, Reason>,
     /// The positions in each bucket. Wild timestamps are in none, so they cannot grow the ledger.
     buckets: BTreeMap<Bucket, Vec<u32>>,
+    /// Held here, since verification goes on when its request is cancelled.
+    _memory: Permit,
 }
 
 impl Findings {
     /// Also returns a claim for each report that passed, in order.
-    fn new(catalog: &Catalog, task: &KnownTask, key: JobKey, now: Time, body: &[u8]) -> (Self, Vec<Claim>) {
+    fn new(
+        catalog: &Catalog,
+        task: &KnownTask,
+        key: JobKey,
+        now: Time,
+        body: &[u8],
+        _memory: Permit,
+    ) -> (Self, Vec<Claim>) {
         let inits = dap::job::decode_request(task.dap(), body).expect("the handler has decoded this body");
         let verified = task.verifier.help(&catalog.keys, &inits);
         let (mut rejected, mut buckets, mut claims) =
@@ -150,16 +163,16 @@ impl Findings {
                 Err(reason) => _ = rejected.insert(at, reason),
             }
         }
-        (Self { verified, rejected, buckets }, claims)
+        (Self { verified, rejected, buckets, _memory }, claims)
     }
 
-    fn parts(&self) -> Vec<Part> {
+    fn into_commit(self, key: JobKey, task: TaskKey, expiry: Expiry) -> Commit {
         let part = |(&bucket, positions): (&Bucket, &Vec<u32>)| {
             let accepted = positions.iter().filter(|at| !self.rejected.contains_key(at));
             let tally = self.verified.tally(&accepted.map(|&at| at as usize).collect::<Vec<_>>());
             Part { bucket, positions: positions.clone(), tally }
         };
-        self.buckets.iter().map(part).collect()
+        Commit { key, task, expiry, parts: self.buckets.iter().map(part).collect(), rejected: self.rejected }
     }
 }
 

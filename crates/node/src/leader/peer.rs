@@ -94,34 +94,53 @@ pub(crate) struct Call<'a> {
     pub timeout: Duration,
 }
 
+pub(crate) struct Called {
+    /// The body of the Helper's answer.
+    pub outcome: Result<Bytes, PeerError>,
+    /// False only if the call was one request, and the Helper refused it.
+    pub may_have_acted: bool,
+}
+
 impl Call<'_> {
-    /// The body of the Helper's answer. Up to three addresses are tried.
     pub async fn send(&self, node: &Node) -> Result<Bytes, PeerError> {
+        self.make(node).await.outcome
+    }
+
+    /// Up to three addresses are tried.
+    pub async fn make(&self, node: &Node) -> Called {
         let link = self.task.settings.helper.as_ref().expect("control gives each of a Leader's tasks a link");
         let urls =
             if link.urls.is_empty() { std::slice::from_ref(&self.task.dap().helper_url) } else { &link.urls };
-        let mut tries_left = urls.len().min(3);
+        let (mut tries_left, mut may_have_acted) = (urls.len().min(3), false);
         loop {
             let address = node.addresses.pick(node.id, urls);
-            let outcome = self.send_to(node, link, address.url).await;
+            let outcome = self.send_to(node, link, address.url, &mut may_have_acted).await;
             tries_left -= 1;
-            if !matches!(outcome, Err(PeerError::Unavailable { .. })) {
-                return outcome;
+            let is_unavailable = matches!(outcome, Err(PeerError::Unavailable { .. }));
+            if is_unavailable {
+                may_have_acted = true;
+                address.change(|address| address.shunned_until = Some(Instant::now() + SHUN));
             }
-            address.change(|address| address.shunned_until = Some(Instant::now() + SHUN));
-            if tries_left == 0 {
-                return outcome;
+            if !is_unavailable || tries_left == 0 {
+                return Called { outcome, may_have_acted };
             }
         }
     }
 
-    async fn send_to(&self, node: &Node, link: &HelperLink, base: &str) -> Result<Bytes, PeerError> {
+    async fn send_to(
+        &self,
+        node: &Node,
+        link: &HelperLink,
+        base: &str,
+        is_taken: &mut bool,
+    ) -> Result<Bytes, PeerError> {
         let (task, deadline) = (self.task.dap(), Instant::now() + self.timeout);
         let url = format!("{}/tasks/{}/{}", base.trim_end_matches('/'), task.id, self.resource);
         let mut url: Uri = url.parse().map_err(PeerError::unavailable)?;
         let request =
             Request::builder().method(&self.method).header(CONTENT_TYPE, self.media.name(task.draft));
         let mut response = exchange(node, link, request.uri(&url), self.body.clone(), deadline).await?;
+        *is_taken = true;
         // A DAP-18 Helper may answer later, at a location of its choice.
         while task.draft == Draft::V18 && response.body().is_empty() {
             if let Some(location) = response.headers().get(LOCATION) {

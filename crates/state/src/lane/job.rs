@@ -18,11 +18,14 @@ pub struct Job {
     pub skipped: Vec<u32>,
     /// The version of the code that turns the reports into a request.
     pub encoding: u8,
-    /// The Helper has refused this very job. Otherwise it may have counted it, and only the reply was lost.
-    pub may_split: bool,
+    /// The Helper has refused this very job, for a reason that is not about its bytes.
+    pub is_refused: bool,
+    /// The sends that the Helper is not known to have refused. Each is recorded before it is made, and any of them
+    /// may have been counted, whatever the Helper says later.
+    pub sends_in_doubt: u64,
     /// How many jobs of the task the Helper had accepted when it first called this job, or one
     /// that it is half of, invalid.
-    pub(super) accepted_when_refused: Option<u64>,
+    pub(super) accepted_when_invalid: Option<u64>,
 }
 
 impl Job {
@@ -36,8 +39,8 @@ impl Job {
     }
 
     /// Whether the Helper has called it, or a job that it is half of, invalid.
-    pub fn was_refused(&self) -> bool {
-        self.accepted_when_refused.is_some()
+    pub fn was_called_invalid(&self) -> bool {
+        self.accepted_when_invalid.is_some()
     }
 
     /// The bytes that must be read to send it.
@@ -51,7 +54,8 @@ impl Job {
         Some([self.positions.start..middle, middle..self.positions.end].map(|positions| Self {
             skipped: self.skipped.iter().copied().filter(|position| positions.contains(position)).collect(),
             positions,
-            may_split: false,
+            is_refused: false,
+            sends_in_doubt: 0,
             ..self.clone()
         }))
     }

@@ -21,7 +21,7 @@ pub use self::{
     job::Job,
     queue::{QueueKey, Run, Stamp},
     section::{Origin, Section, Stored, sections_of},
-    work::{Backlog, QueueWork, ReadBacklog, ReadJob, ReadWork, TaskWork},
+    work::{Backlog, OpenJob, QueueWork, ReadBacklog, ReadJob, ReadWork, TaskWork},
 };
 use crate::{
     BucketState, Machine, Request, TaskKey,
@@ -35,9 +35,10 @@ requests! {
     11: Command Fix => Option<Job>;
     12: Command Settle => bool;
     13: Command Halve => bool;
-    14: Command Refused => bool;
+    14: Command NoteInvalid => bool;
     15: Command Move => bool;
     20: Command NoteRefusal => ();
+    21: Command Resend => bool;
     16: Query ReadWork => BTreeMap<TaskKey, TaskWork>;
     17: Query ReadJob => Option<Job>;
     18: Query ReadBacklog => Backlog;
@@ -86,12 +87,14 @@ pub struct Settle {
 pub struct Halve {
     pub id: JobId,
     pub halves: [JobId; 2],
+    /// Do so even if a send is in doubt. If the Helper counted the job, its batch is then withheld.
+    pub even_in_doubt: bool,
 }
 
 /// The Helper called a job invalid. The reply says whether it has accepted another job of the task
 /// since it first did so, which shows that the fault lies with the job.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Refused {
+pub struct NoteInvalid {
     pub id: JobId,
     /// [`ReadAccepted`], added up over every lane. This one may never get another job of the task.
     pub accepted: u64,
@@ -101,9 +104,17 @@ pub struct Refused {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadAccepted(pub TaskKey);
 
-/// The Helper refused a job for a reason that is not about its bytes. An operator may then split it.
+/// The Helper refused a job for a reason that is not about its bytes.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct NoteRefusal(pub JobId);
+pub struct NoteRefusal {
+    pub id: JobId,
+    /// Before that, the same send made a request that was not refused.
+    pub may_have_acted: bool,
+}
+
+/// Comes before every send but the one that follows [`Fix`]. The reply says whether the job is still open.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Resend(pub JobId);
 
 /// Copies stuck reports to the end of the log, so that the entries before can be deleted. It is no
 /// upload: origins, positions and counts stay as they were. The reply says whether they were still there.
@@ -138,9 +149,10 @@ impl Machine for Lane {
             Fix::TAG => message.answer(|command| self.fix(command)),
             Settle::TAG => message.answer(|command| self.settle(command)),
             Halve::TAG => message.answer(|command| self.halve(command)),
-            Refused::TAG => message.answer(|command| self.refused(command)),
-            NoteRefusal::TAG => message
-                .answer(|NoteRefusal(id)| _ = self.jobs.entry(id).and_modify(|job| job.may_split = true)),
+            NoteInvalid::TAG => message.answer(|command| self.note_invalid(command)),
+            NoteRefusal::TAG => message.answer(|command| self.note_refusal(command)),
+            Resend::TAG => message
+                .answer(|Resend(id)| self.jobs.get_mut(&id).map(|job| job.sends_in_doubt += 1).is_some()),
             Move::TAG => message.answer(|command| self.move_forward(index, command)),
             Close::TAG => message.answer(|command| self.close(command)),
             _ => message.unknown(),
@@ -214,8 +226,16 @@ impl Lane {
         }
         let positions = 0..runs.iter().map(|run| run.count).sum();
         let skipped = lost.into_iter().map(|(position, _)| position).collect();
-        let job =
-            Job { queue, runs, positions, skipped, encoding, may_split: false, accepted_when_refused: None };
+        let job = Job {
+            queue,
+            runs,
+            positions,
+            skipped,
+            encoding,
+            is_refused: false,
+            sends_in_doubt: 1,
+            accepted_when_invalid: None,
+        };
         (job.count() > 0).then(|| self.jobs.entry(id).or_insert(job).clone())
     }
 
@@ -233,19 +253,25 @@ impl Lane {
         true
     }
 
-    fn halve(&mut self, Halve { id, halves: ids }: Halve) -> bool {
-        let Some(halves) = self.jobs.get(&id).and_then(Job::halves) else {
-            return false;
-        };
+    fn halve(&mut self, Halve { id, halves: ids, even_in_doubt }: Halve) -> bool {
+        let job = self.jobs.get(&id).filter(|job| even_in_doubt || job.sends_in_doubt == 0);
+        let Some(halves) = job.and_then(Job::halves) else { return false };
         self.jobs.remove(&id);
         self.jobs.extend(ids.into_iter().zip(halves));
         true
     }
 
-    fn refused(&mut self, Refused { id, accepted }: Refused) -> bool {
+    fn note_refusal(&mut self, NoteRefusal { id, may_have_acted }: NoteRefusal) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.is_refused = true;
+            job.sends_in_doubt = job.sends_in_doubt.saturating_sub((!may_have_acted).into());
+        }
+    }
+
+    fn note_invalid(&mut self, NoteInvalid { id, accepted }: NoteInvalid) -> bool {
         self.jobs
             .get_mut(&id)
-            .is_some_and(|job| accepted > *job.accepted_when_refused.get_or_insert(accepted))
+            .is_some_and(|job| accepted > *job.accepted_when_invalid.get_or_insert(accepted))
     }
 
     fn move_forward(&mut self, index: u64, Move { source, sections }: Move) -> bool {

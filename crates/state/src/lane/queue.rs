@@ -62,6 +62,11 @@ impl Queue {
         self.runs.values()
     }
 
+    /// The first entry that it needs.
+    pub fn first(&self) -> u64 {
+        self.runs().next().map_or(u64::MAX, |run| run.first)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.runs.is_empty()
     }

@@ -9,10 +9,13 @@ use serde::{Deserialize, Serialize};
 use super::{Lane, QueueKey, Run, Source};
 use crate::{BucketState, TaskKey, control::Agenda};
 
+/// How many queues are listed for their place in the log alone. They share a second `runs_per_task`.
+const OLDEST_QUEUES: usize = 4;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadWork {
     pub now: Time,
-    /// The most runs to list for each task.
+    /// The most runs to list for each task, in order of urgency.
     pub runs_per_task: usize,
     /// What collectors wait for.
     pub asked: Agenda,
@@ -20,10 +23,18 @@ pub struct ReadWork {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct TaskWork {
-    /// Every open job, with its size in bytes.
-    pub jobs: Vec<(JobId, u64)>,
+    pub jobs: Vec<OpenJob>,
     /// The queues that are due: those of sealed buckets, then those asked for, then the rest, oldest first.
+    /// Those that lie furthest back in the log are listed even if the others leave no room.
     pub queues: Vec<QueueWork>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OpenJob {
+    pub id: JobId,
+    pub bytes: u64,
+    /// The first entry that it needs.
+    pub first: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,7 +70,8 @@ impl Lane {
     ) -> BTreeMap<TaskKey, TaskWork> {
         let mut work = BTreeMap::<TaskKey, TaskWork>::new();
         for (&id, job) in &self.jobs {
-            work.entry(job.queue.task).or_default().jobs.push((id, job.bytes()));
+            let open = OpenJob { id, bytes: job.bytes(), first: job.runs[0].first };
+            work.entry(job.queue.task).or_default().jobs.push(open);
         }
         let start_of = |task| QueueKey { task, bucket: Bucket(0), due: Time(0) };
         let mut next = TaskKey(0);
@@ -73,13 +85,21 @@ impl Lane {
             let mut due: Vec<_> = due.collect();
             due.sort_by_cached_key(|(key, _)| (!is_sealed(key), !is_asked(key)));
             let mut room = runs_per_task;
+            let mut starts: Vec<_> = due.iter().map(|(_, queue)| queue.first()).collect();
+            starts.sort_unstable();
+            let last_of_oldest = starts.iter().take(OLDEST_QUEUES).next_back();
             for (&key, queue) in due {
-                if room == 0 {
-                    break;
+                let at_least =
+                    if Some(&queue.first()) <= last_of_oldest { runs_per_task / OLDEST_QUEUES } else { 0 };
+                let runs: Vec<_> = queue.runs().take(room.max(at_least)).copied().collect();
+                room = room.saturating_sub(runs.len());
+                if !runs.is_empty() {
+                    work.entry(task).or_default().queues.push(QueueWork {
+                        key,
+                        sealed: is_sealed(&key),
+                        runs,
+                    });
                 }
-                let runs: Vec<_> = queue.runs().take(room).copied().collect();
-                room -= runs.len();
-                work.entry(task).or_default().queues.push(QueueWork { key, sealed: is_sealed(&key), runs });
             }
         }
         work

@@ -24,7 +24,7 @@ use crate::{
 
 requests! {
     30: Command Claims => Vec<Claimed>;
-    31: Command Commit => Option<Decided>;
+    31: Command Commit => Option<Committed>;
     32: Query ReadDecided => Option<Decided>;
 }
 
@@ -90,8 +90,8 @@ pub enum Claimed {
     TooOld,
 }
 
-/// The Helper's findings on one job. The reply is what the job's first entry decided, or `None` if
-/// the expiry has already passed, which only a sender with a wrong time can cause.
+/// The Helper's findings on one job. The reply is `None` if the expiry has already passed, which only a
+/// sender with a wrong time can cause.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Commit {
     pub key: JobKey,
@@ -101,6 +101,13 @@ pub struct Commit {
     pub rejected: BTreeMap<u32, Reason>,
     /// Every accepted report is in one part. A rejected one is in none if its timestamp is wild.
     pub parts: Vec<Part>,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Committed {
+    /// By the job's first entry.
+    pub decided: Decided,
+    pub is_first: bool,
 }
 
 /// A job's reports in one bucket.
@@ -171,10 +178,10 @@ impl<S: Store> Shard<S> {
     fn commit(
         &mut self,
         Commit { key, task, expiry, mut rejected, parts }: Commit,
-    ) -> io::Result<Option<Decided>> {
+    ) -> io::Result<Option<Committed>> {
         let first = key.read(&self.jobs)?;
         if first.is_some() || expiry.0 <= self.watermark() {
-            return Ok(first);
+            return Ok(first.map(|decided| Committed { decided, is_first: false }));
         }
         for Part { bucket, positions, tally } in parts {
             let closed = match self.accounts.0.state(task, bucket) {
@@ -196,7 +203,7 @@ impl<S: Store> Shard<S> {
         }
         let rejected: Vec<_> = rejected.into_iter().collect();
         key.write(&mut self.jobs, &rejected, expiry)?;
-        Ok(Some(Decided::Rejected(rejected)))
+        Ok(Some(Committed { decided: Decided::Rejected(rejected), is_first: true }))
     }
 
     fn close(&mut self, command: Close) {

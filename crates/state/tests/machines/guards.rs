@@ -139,7 +139,7 @@ fn commit_one_report(control: &Control, kept_until: Time) -> (Shard<Memory>, Opt
     let (key, expiry) = (JobKey { id: 1, body: 1 }, Expiry::at(kept_until));
     let parts = vec![Part { bucket: BUCKET, positions: vec![0], tally: tally(1) }];
     let decided = shard.run(&Commit { key, task: TASK, expiry, rejected: [].into(), parts });
-    (shard, decided)
+    (shard, decided.map(|committed| committed.decided))
 }
 
 #[test]

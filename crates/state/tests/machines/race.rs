@@ -195,7 +195,9 @@ impl Race {
         };
         let (parts, expiry) =
             (vec![Part { bucket: BUCKET, positions: vec![0], tally }], Expiry::at(Time(u64::MAX)));
-        world.shards[1].run(&Commit { key, task: TASK, expiry, rejected, parts })
+        world.shards[1]
+            .run(&Commit { key, task: TASK, expiry, rejected, parts })
+            .map(|committed| committed.decided)
             == Some(Decided::Rejected(vec![]))
     }
 

@@ -60,6 +60,8 @@ pub struct Machines {
     pub links: Links,
     pub groups: BTreeMap<GroupId, Group>,
     pub snares: Vec<Snare>,
+    /// If this is set, computing threads take work and never finish it.
+    pub stalled_work: Option<Vec<Box<dyn FnOnce() + Send>>>,
     /// How many requests nodes have sent to groups, by tag.
     pub requests: BTreeMap<u8, u64>,
     /// How far all of this operator's clocks are from the true time.

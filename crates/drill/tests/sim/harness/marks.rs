@@ -3,7 +3,7 @@
 use state::{
     BucketState, FORMAT, Request,
     control::{Fail, Finish, Seal},
-    lane::{Fix, Halve, Move, NotStarted, Refused, Settle, Source, Store},
+    lane::{Fix, Halve, Move, NotStarted, NoteInvalid, Settle, Source, Store},
     shard::{Claimed, Claims},
 };
 
@@ -59,7 +59,7 @@ pub fn of_entry(command: &[u8], reply: &[u8]) -> Option<Mark> {
             (settle, true) => (!settle.answered).then_some(Mark::SettledLocally),
         },
         Halve::TAG => Halve::decode_reply(reply).unwrap().then_some(Mark::JobHalved),
-        Refused::TAG => Refused::decode_reply(reply).unwrap().then_some(Mark::RefusedAlone),
+        NoteInvalid::TAG => NoteInvalid::decode_reply(reply).unwrap().then_some(Mark::RefusedAlone),
         Move::TAG => match decode::<Move>(command, reply)? {
             (Move { source: Source::Run(..), .. }, true) => Some(Mark::RunMoved),
             (Move { source: Source::Job(_), .. }, true) => Some(Mark::JobMoved),

@@ -323,7 +323,11 @@ impl Platform for Seams {
         Box::pin(async move {
             pass(self.cluster.env.delay()).await;
             self.cluster.resumed(self.me).await;
-            work();
+            match self.cluster.machines.lock().stalled_work.as_mut() {
+                Some(stalled) => stalled.push(work),
+                None => return work(),
+            }
+            std::future::pending().await
         })
     }
 

@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use http::Method;
 use state::{
     GroupId, TaskKey,
-    lane::{Fix, Halve, Job, NoteRefusal, QueueKey, ReadAccepted, ReadJob, Refused, Run, Settle},
+    lane::{Fix, Halve, Job, NoteInvalid, NoteRefusal, QueueKey, ReadAccepted, ReadJob, Resend, Run, Settle},
     shard::{Claim, Claimed, Expiry},
 };
 use verify::Leading;
@@ -22,8 +22,9 @@ use verify::Leading;
 use super::reports::Reports;
 use crate::{
     AlarmKind, Catalog, Node, Trouble,
+    budget::Permit,
     catalog::KnownTask,
-    leader::peer::{Call, PeerError},
+    leader::peer::{Call, Called, PeerError},
 };
 
 /// The version of [`Prepared::new`]. A job must be resent by the version that it was fixed for.
@@ -51,10 +52,11 @@ impl Failure {
 
     /// The least time before this job is sent again.
     pub fn job_wait(&self) -> Duration {
-        match self {
-            Self::Peer(PeerError::Refused(_)) => RESEND_REFUSED_AFTER,
-            _ => Duration::ZERO,
-        }
+        if self.is_refusal() { RESEND_REFUSED_AFTER } else { Duration::ZERO }
+    }
+
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Peer(PeerError::Refused(_)))
     }
 }
 
@@ -65,30 +67,36 @@ pub(super) struct Attempt {
     pub id: JobId,
     /// Of earlier attempts at this job.
     pub failures: u32,
+    /// Work that is handed to another thread holds this too, since it outlives a cancelled attempt.
+    pub memory: Arc<Permit>,
 }
 
 impl Attempt {
     /// Makes the job of `runs` if they are given, and otherwise takes up the open job.
     pub async fn run(&self, runs: Option<(QueueKey, Vec<Run>)>) -> Result<(), Failure> {
         let task = self.node.task(self.task).await?;
+        let is_new = runs.is_some();
         let fixed = match runs {
             Some((queue, runs)) => self.fix(&task, queue, runs).await?,
             None => self.recall().await?,
         };
         let Some((job, reports)) = fixed else { return Ok(()) };
-        let was_refused = job.was_refused();
-        let may_split = job.may_split;
+        let was_invalid = job.was_called_invalid();
         let prepared = self.prepare(&task, job, reports).await?;
         if prepared.sent.is_empty() {
             return self.settle(prepared.outcome(self.id, &[], Vec::new(), false)).await;
         }
-        let outcome = match self.send(&task, &prepared).await {
+        if !is_new && !self.node.propose(self.lane, &Resend(self.id)).await? {
+            return Ok(());
+        }
+        let Called { outcome, may_have_acted } = self.send(&task, &prepared).await;
+        let outcome = match outcome {
             Ok(response) => self.judge(&task, prepared, response).await,
             Err(PeerError::Refused(problem)) if problem.is(ProblemType::InvalidMessage) => {
-                self.narrow_down(prepared, was_refused, PeerError::Refused(problem)).await
+                self.narrow_down(prepared, was_invalid, PeerError::Refused(problem)).await
             }
-            Err(error @ PeerError::Refused(_)) if !may_split => {
-                self.node.propose(self.lane, &NoteRefusal(self.id)).await?;
+            Err(error @ PeerError::Refused(_)) => {
+                self.node.propose(self.lane, &NoteRefusal { id: self.id, may_have_acted }).await?;
                 Err(error.into())
             }
             Err(error) => Err(error.into()),
@@ -145,16 +153,17 @@ impl Attempt {
     async fn prepare(&self, task: &Arc<KnownTask>, job: Job, reports: Reports) -> Result<Prepared, Trouble> {
         let key_ids = reports.decode(task.dap()).into_iter().map(|report| report.leader_share.config_id);
         let (catalog, task) = (self.node.catalog_for_keys(key_ids).await?, task.clone());
-        Ok(self.node.compute(move || Prepared::new(&catalog, &task, &job, &reports)).await)
+        let memory = self.memory.clone();
+        Ok(self.node.compute(move || Prepared::new(&catalog, &task, &job, &reports, memory)).await)
     }
 
-    async fn send(&self, task: &KnownTask, prepared: &Prepared) -> Result<Bytes, PeerError> {
+    async fn send(&self, task: &KnownTask, prepared: &Prepared) -> Called {
         let (method, resource) = match task.dap().draft {
             Draft::V09 => (Method::PUT, format!("aggregation_jobs/{}", self.id)),
             Draft::V18 => (Method::POST, "aggregation_jobs".into()),
         };
         let (body, timeout) = (prepared.request.clone(), FIRST_TIMEOUT * (1 << self.failures.min(4)));
-        Call { task, method, resource, media: Media::JobRequest, body, timeout }.send(&self.node).await
+        Call { task, method, resource, media: Media::JobRequest, body, timeout }.make(&self.node).await
     }
 
     async fn judge(&self, task: &KnownTask, prepared: Prepared, response: Bytes) -> Result<(), Failure> {
@@ -173,14 +182,14 @@ impl Attempt {
     async fn narrow_down(
         &self,
         prepared: Prepared,
-        was_refused: bool,
+        was_invalid: bool,
         refusal: PeerError,
     ) -> Result<(), Failure> {
         let is_alone = prepared.sent.len() == 1;
-        let others_pass = (is_alone || !was_refused) && self.note_refusal().await?;
+        let others_pass = (is_alone || !was_invalid) && self.note_invalid().await?;
         if !is_alone {
             let halves = [(); 2].map(|()| JobId(self.node.world.platform.random()));
-            self.node.propose(self.lane, &Halve { id: self.id, halves }).await?;
+            self.node.propose(self.lane, &Halve { id: self.id, halves, even_in_doubt: true }).await?;
             Ok(())
         } else if others_pass {
             self.settle(prepared.outcome(self.id, &[], vec![Reason::InvalidMessage], false)).await
@@ -190,11 +199,11 @@ impl Attempt {
     }
 
     /// Returns whether the Helper has accepted a job of the task, in any lane, since this one's first refusal.
-    async fn note_refusal(&self) -> Result<bool, Trouble> {
+    async fn note_invalid(&self) -> Result<bool, Trouble> {
         let (lanes, query) =
             (Vec::from_iter(self.node.refresh().await?.view.placement.lanes()), ReadAccepted(self.task));
         let counts = try_join_all(lanes.into_iter().map(|lane| self.node.read(lane, &query))).await?;
-        self.node.propose(self.lane, &Refused { id: self.id, accepted: counts.into_iter().sum() }).await
+        self.node.propose(self.lane, &NoteInvalid { id: self.id, accepted: counts.into_iter().sum() }).await
     }
 
     async fn settle(&self, outcome: Settle) -> Result<(), Failure> {
@@ -215,10 +224,11 @@ struct Prepared {
     /// Why each of the others is not.
     rejected: Vec<Reason>,
     request: Bytes,
+    _memory: Arc<Permit>,
 }
 
 impl Prepared {
-    fn new(catalog: &Catalog, task: &KnownTask, job: &Job, reports: &Reports) -> Self {
+    fn new(catalog: &Catalog, task: &KnownTask, job: &Job, reports: &Reports, _memory: Arc<Permit>) -> Self {
         let all = reports.decode(task.dap());
         let members: Vec<&Report<'_>> = job.members().map(|position| &all[position as usize]).collect();
         let shares: Vec<_> = members.iter().map(|report| report.share(Role::Leader)).collect();
@@ -234,7 +244,7 @@ impl Prepared {
             }
         }
         let request = dap::job::encode_request(task.dap().draft, &inits).into();
-        Self { leading, sent, rejected, request }
+        Self { leading, sent, rejected, request, _memory }
     }
 
     /// The job's outcome, and how many answers an honest Helper that follows our checks would not have given.

@@ -1,0 +1,71 @@
+//! Whose job starts next, when there is not room for all.
+//!
+//! Tasks take turns, each with its most urgent job. But the log is deleted only from its start, and urgent reports
+//! may lie anywhere in it. So a fixed part of the work goes to whatever lies furthest back, and a drain frees disk
+//! at no less than that part of its pace.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::ControlFlow,
+};
+
+use state::TaskKey;
+
+use super::plan::Plan;
+
+/// The bytes that tasks start in turn, for each byte that is started from the back of the log.
+const IN_TURN_PER_OLDEST: i64 = 2;
+
+/// Why a job cannot start.
+pub(super) enum Full {
+    /// None of its task's can.
+    Task,
+    /// None can.
+    Node,
+}
+
+#[derive(Default)]
+pub(super) struct Turns {
+    /// The first task to take its turn next time.
+    next: TaskKey,
+    /// While this is positive, the turn is the oldest job's.
+    owed_bytes: i64,
+}
+
+impl Turns {
+    /// Offers the plans to `start`, which breaks if it has no room. Returns whether it took them all.
+    pub fn deal(
+        &mut self,
+        plans: &BTreeMap<TaskKey, Vec<Plan>>,
+        mut start: impl FnMut(&Plan) -> ControlFlow<Full>,
+    ) -> bool {
+        let tasks = plans.range(self.next..).chain(plans.range(..self.next));
+        let mut in_turn: VecDeque<_> = tasks.map(|(_, plans)| plans.iter()).collect();
+        let mut by_age: Vec<_> = plans.values().flatten().collect();
+        by_age.sort_by_key(|plan| plan.first);
+        let (mut by_age, mut started, mut full) = (by_age.into_iter(), BTreeSet::new(), BTreeSet::new());
+        while let Some(of_task) = in_turn.front_mut() {
+            let may_start = |plan: &&Plan| !started.contains(&plan.id) && !full.contains(&plan.task);
+            let oldest = if self.owed_bytes > 0 { by_age.find(may_start) } else { None };
+            let Some(plan) = oldest.or_else(|| of_task.find(may_start)) else {
+                in_turn.pop_front();
+                continue;
+            };
+            match start(plan) {
+                ControlFlow::Break(Full::Node) => return false,
+                ControlFlow::Break(Full::Task) => _ = full.insert(plan.task),
+                ControlFlow::Continue(()) => {
+                    started.insert(plan.id);
+                    if oldest.is_some() {
+                        self.owed_bytes -= IN_TURN_PER_OLDEST * plan.charge() as i64;
+                    } else {
+                        self.owed_bytes += plan.charge() as i64;
+                        self.next = TaskKey(plan.task.0 + 1);
+                        in_turn.rotate_left(1);
+                    }
+                }
+            }
+        }
+        full.is_empty()
+    }
+}
