@@ -22,6 +22,8 @@ pub enum Answer<'a> {
     /// Well formed, but never right for Prio3.
     Finish,
     Reject(Reason),
+    /// A rejection whose code this draft lacks. The list can grow, and the report is rejected all the same.
+    RejectOther(u8),
 }
 
 pub fn encode_request(draft: Draft, inits: &[Init<'_>]) -> Vec<u8> {
@@ -73,7 +75,8 @@ pub fn decode_request<'a>(task: &Task, body: &'a [u8]) -> Result<Vec<Init<'a>>, 
             }
             read_aggregation_parameter(task.draft, reader)?;
             read_extensions(reader, ProblemType::InvalidMessage)?;
-            Ok(std::mem::take(&mut reader.0))
+            // The answer to no reports would be an empty body, which tells the Leader to poll.
+            Ok(non_empty(std::mem::take(&mut reader.0))?)
         }
     })?;
     let inits = Reader::list(list, |reader| {
@@ -101,6 +104,7 @@ pub fn encode_response<'a>(
                 }
                 Answer::Finish => out.push(1),
                 Answer::Reject(reason) => out.extend([2, reason.code(draft)]),
+                Answer::RejectOther(code) => out.extend([2, code]),
             }
         }
     };
@@ -122,7 +126,10 @@ pub fn decode_response(draft: Draft, body: &[u8]) -> Result<Vec<(ReportId, Answe
         let answer = match reader.u8()? {
             0 => Answer::Continue(read_message(draft, reader)?),
             1 => Answer::Finish,
-            2 => Answer::Reject(Reason::from_code(draft, reader.u8()?)?),
+            2 => {
+                let code = reader.u8()?;
+                Reason::from_code(draft, code).map_or(Answer::RejectOther(code), Answer::Reject)
+            }
             _ => return Err(Malformed("an answer has an unknown type")),
         };
         Ok((id, answer))

@@ -1,6 +1,6 @@
 //! Problem documents (RFC 9457), with which a whole request is refused.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::IgnoredAny};
 
 use crate::{Draft, Malformed, TaskId};
 
@@ -53,13 +53,30 @@ impl ProblemType {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Problem {
-    #[serde(rename = "type")]
+    #[serde(rename = "type", deserialize_with = "or_default")]
     pub uri: String,
+    #[serde(deserialize_with = "or_default")]
     pub title: String,
+    #[serde(deserialize_with = "or_default")]
     pub status: u16,
+    #[serde(deserialize_with = "or_default")]
     pub detail: String,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "or_default")]
     pub taskid: Option<TaskId>,
+}
+
+/// A member of the wrong type is ignored, and the rest of the document still counts (RFC 9457, section 3.1).
+fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Member<T> {
+        Usable(T),
+        Other(IgnoredAny),
+    }
+    Ok(match Member::deserialize(from)? {
+        Member::Usable(value) => value,
+        Member::Other(_) => T::default(),
+    })
 }
 
 impl Problem {

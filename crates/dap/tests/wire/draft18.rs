@@ -1,7 +1,7 @@
 //! DAP-18 has no other whole implementation, so each layout is written out from the draft's structures.
 
 use splitsum_dap::{
-    HpkeConfig, Media, ProblemType, Reason, ReportShare, Role,
+    HpkeConfig, Media, Problem, ProblemType, Reason, ReportShare, Role,
     collect::{self, Collection, ShareRequest},
     decode_input_share, encode_input_share,
     job::{self, Answer, Init},
@@ -180,6 +180,7 @@ fn a_bad_aggregation_job_gets_the_error_that_the_draft_names() {
         (["00", "00000001 ff", NO_EXTENSIONS, &init], InvalidAggregationParameter),
         (["00", NO_AGG_PARAM, "0004 0017 0000", &init], UnsupportedExtension),
         (["00", NO_AGG_PARAM, NO_EXTENSIONS, &init[..init.len() - 2]], InvalidMessage),
+        (["00", NO_AGG_PARAM, NO_EXTENSIONS, ""], InvalidMessage),
     ] {
         assert!(job::decode_request(&task(), &bytes(&fields)).unwrap_err().is(kind), "{fields:?}");
     }
@@ -192,6 +193,14 @@ fn aggregation_job_response() {
         .map(|it| (ID, it));
     assert_eq!(job::encode_response(Draft::V18, answers), layout);
     assert_eq!(job::decode_response(Draft::V18, &layout).unwrap(), answers);
+}
+
+#[test]
+fn a_problem_keeps_its_type_whatever_its_other_members_hold() {
+    let document = r#"{"type": "urn:ietf:params:ppm:dap:error:batchMismatch", "title": null,
+        "status": "400", "detail": {"en": "no"}, "taskid": "a+b=", "instance": 7}"#;
+    let problem: Problem = serde_json::from_str(document).unwrap();
+    assert!(problem.is(ProblemType::BatchMismatch));
 }
 
 #[test]

@@ -80,6 +80,24 @@ fn a_reply_that_cannot_be_decoded_is_a_failed_attempt() {
 }
 
 #[test]
+fn a_rejection_with_an_unknown_code_costs_only_its_report() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 4).await;
+        sim.drain(task).await;
+        // The reply to a job of one rejected report ends in the code.
+        _ = sim
+            .wire
+            .always(|| Act::Rewrite(Box::new(|body| [&body[..body.len() - 1], &[200]].concat().into())));
+        sim.upload(NodeId(1), &[sim.forged(task, time, Forgery::HelperUndecryptable)]).await;
+        sim.drain(task).await;
+        sim.heal();
+        assert_eq!(sim.counts(&sim.leader, task).await.rejected, [(Reason::ReportDropped, 1)].into());
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+    });
+}
+
+#[test]
 fn a_helper_that_answers_later_is_polled() {
     scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
         let (task, sends) = (sim.task(0), sim.wire.always(|| Act::Defer));

@@ -257,6 +257,7 @@ impl Prepared {
             match answer.map(|(_, answer)| *answer) {
                 Some(Answer::Continue(message)) if self.leading.confirms(at, message) => accepted.push(at),
                 Some(Answer::Reject(reason)) => rejected.push(reason),
+                Some(Answer::RejectOther(_)) => rejected.push(Reason::ReportDropped),
                 other => {
                     rejected.push(if other.is_some() {
                         Reason::VdafVerifyError
