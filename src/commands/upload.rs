@@ -14,6 +14,9 @@ use super::collect::{source::Source, times};
 pub struct Args {
     #[command(flatten)]
     source: Source,
+    /// The authority that signs the Helper's certificates [default: the system's]
+    #[arg(long, value_name = "PEM", conflicts_with = "dir")]
+    helper_ca: Option<PathBuf>,
     /// A histogram's bucket (7), a sum's value (120), a count (0 or 1), or a vector (3,0,0,1)
     #[arg(required_unless_present = "input", conflicts_with = "input")]
     measurements: Vec<String>,
@@ -32,7 +35,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let client = args.source.client()?.with_patience(args.timeout);
+    let client = args.source.client(args.helper_ca.as_deref())?.with_patience(args.timeout);
     let vdaf = client.task().vdaf;
     let measurements = match &args.input {
         None => parse_lines(vdaf, &args.measurements.join("\n"), "measurement")?,

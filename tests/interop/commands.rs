@@ -77,8 +77,8 @@ fn a_short_batch_is_withheld_then_collected_in_every_format(clusters: &Clusters,
 fn a_public_task_file_is_enough(clusters: &Clusters, hour: u64) {
     let task = serde_json::to_string(&clusters.local.task("errors").unwrap()).unwrap();
     std::fs::write(clusters.dir().join("errors.json"), task).unwrap();
-    let source = format!("errors.json --ca leader/ca.pem --ca helper/ca.pem --at {hour}");
-    clusters.run(&format!("upload {source} 1,2,3 255,0,0 255,0,1")).unwrap();
+    let source = format!("errors.json --ca leader/ca.pem --at {hour}");
+    clusters.run(&format!("upload {source} --helper-ca helper/ca.pem 1,2,3 255,0,0 255,0,1")).unwrap();
     let batch = clusters.json(&format!("collect {source} --credential collector/errors.json --timeout 90s"));
     assert_eq!(batch["totals"], json!([511, 2, 4]));
     let stranger =

@@ -16,7 +16,7 @@ use rustls::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::{Clusters, PATIENCE, common, eventually, fails, serving, sum_task};
+use crate::{Clusters, PATIENCE, common, eventually, fails, serving, succeeds, sum_task};
 
 #[tokio::test]
 async fn each_credential_opens_only_its_own_door() {
@@ -25,6 +25,7 @@ async fn each_credential_opens_only_its_own_door() {
     a_collectors_token_is_good_for_its_own_task_only(&clusters).await;
     the_token_is_checked_before_the_body_is_sent(&clusters).await;
     an_invitation_is_good_for_joining_only_and_runs_out(&clusters).await;
+    an_operators_authority_vouches_for_that_operator_alone(&clusters).await;
     a_server_certificate_is_useless_for_node_traffic(&clusters).await;
     assert_eq!(clusters.json(&clusters.local.leader, "member list").await.as_array().unwrap().len(), 3);
 }
@@ -99,6 +100,17 @@ async fn an_invitation_is_good_for_joining_only_and_runs_out(clusters: &Clusters
     plan.member.url = "https://Node-1.splitsum.internal/".into();
     assert!(refusal(&lasting, &plan).await.contains("nodes use among themselves"));
     assert!(!dir.exists());
+}
+
+async fn an_operators_authority_vouches_for_that_operator_alone(clusters: &Clusters) {
+    let dir = clusters.dir();
+    fs::write(dir.join("both.pem"), clusters.local.ca_pem().unwrap()).unwrap();
+    fs::write(dir.join("sums.json"), serde_json::to_vec(&clusters.local.task("sums").unwrap()).unwrap())
+        .unwrap();
+    for trust in ["--ca both.pem", "--helper-ca both.pem"] {
+        fails(dir, &format!("upload sums.json {trust} --timeout 0s 1"), &["certificate"]).await;
+    }
+    succeeds(dir, "upload sums.json --ca leader/ca.pem --helper-ca helper/ca.pem 1").await;
 }
 
 async fn a_server_certificate_is_useless_for_node_traffic(clusters: &Clusters) {

@@ -20,7 +20,7 @@ async fn total_of(clusters: &Clusters, task: Task, credential: CollectorCredenti
 }
 
 fn client_of(clusters: &Clusters, task: &Task) -> Client {
-    Client::new(task.clone(), common::http(&clusters.local)).unwrap()
+    Client::new(task.clone(), common::http(&clusters.local), common::http(&clusters.local)).unwrap()
 }
 
 #[tokio::test]

@@ -9,10 +9,11 @@
 //!
 //! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
 //! let task: dap::Task = serde_json::from_slice(&std::fs::read("page-load.task.json")?)?;
+//! // Both operators have certificates from public authorities.
 //! let http = Http::new(None)?;
 //!
 //! // On each install:
-//! let client = Client::new(task.clone(), http.clone())?;
+//! let client = Client::new(task.clone(), http.clone(), http.clone())?;
 //! client.upload(&Measurement::Histogram(7)).await?;
 //!
 //! // At the collector, once the hour has ended:

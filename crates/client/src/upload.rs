@@ -33,9 +33,12 @@ pub struct SealedReport {
 
 impl Client {
     /// A client that reaches both operators at the task's own URLs.
-    pub fn new(task: Task, http: Http) -> Result<Self, Error> {
-        let leader = Aggregator::new(http.clone(), [&task.leader_url])?;
-        let helper = Aggregator::new(http, [&task.helper_url])?;
+    ///
+    /// Each has its own [`Http`], because an operator's own authority must be trusted for that operator alone.
+    /// Otherwise it can pose as the other one, hand out a key of its own, and decrypt both shares.
+    pub fn new(task: Task, leader: Http, helper: Http) -> Result<Self, Error> {
+        let leader = Aggregator::new(leader, [&task.leader_url])?;
+        let helper = Aggregator::new(helper, [&task.helper_url])?;
         Self::via(task, leader, helper)
     }
 

@@ -15,16 +15,16 @@ pub struct Source {
     /// The folder of `local up`
     #[arg(long, value_name = "D")]
     dir: Option<PathBuf>,
-    /// Trust this certificate authority instead of the system's; repeat it for the other operator's
+    /// The authority that signs the Leader's certificates [default: the system's]
     #[arg(long, value_name = "PEM", conflicts_with = "dir")]
-    ca: Vec<PathBuf>,
+    ca: Option<PathBuf>,
 }
 
 impl Source {
-    pub fn client(&self) -> anyhow::Result<Client> {
+    pub fn client(&self, helper_ca: Option<&Path>) -> anyhow::Result<Client> {
         match &self.dir {
             Some(dir) => Local::load(dir)?.client(&self.task),
-            None => Ok(Client::new(self.task_file()?, self.http()?)?),
+            None => Ok(Client::new(self.task_file()?, trusting(self.ca.as_deref())?, trusting(helper_ca)?)?),
         }
     }
 
@@ -41,7 +41,7 @@ impl Source {
             }
             None => {
                 let task = self.task_file()?;
-                let leader = Aggregator::new(self.http()?, [&task.leader_url])?;
+                let leader = Aggregator::new(trusting(self.ca.as_deref())?, [&task.leader_url])?;
                 (task, leader, credential.context("a task from a file needs --credential")?)
             }
         };
@@ -51,9 +51,11 @@ impl Source {
     fn task_file(&self) -> anyhow::Result<Task> {
         read_json(self.task.as_ref()).context("without --dir, the task is a file")
     }
+}
 
-    fn http(&self) -> anyhow::Result<Http> {
-        let authorities = self.ca.iter().map(|path| read_text(path)).collect::<Result<Vec<_>, _>>()?;
-        Http::new((!authorities.is_empty()).then(|| authorities.join("\n")).as_deref()).context("--ca")
+fn trusting(authority: Option<&Path>) -> anyhow::Result<Http> {
+    match authority {
+        Some(path) => Http::new(Some(&read_text(path)?)).with_context(|| path.display().to_string()),
+        None => Ok(Http::new(None)?),
     }
 }

@@ -92,8 +92,8 @@ impl Stored {
     }
 
     fn client(&self, task: &str) -> Client {
-        Client::new(files::read_json(&self.dir().join(format!("{task}.task.json"))).unwrap(), self.http())
-            .unwrap()
+        let task = files::read_json(&self.dir().join(format!("{task}.task.json"))).unwrap();
+        Client::new(task, self.http(), self.http()).unwrap()
     }
 
     pub async fn send_saved_reports(&self, task: &str) {

@@ -11,7 +11,7 @@ use crate::{
 const SLOW_PAGE: Measurement = Measurement::Histogram(3);
 
 fn client(server: &StandIn, draft: Draft) -> Client {
-    Client::new(server.task(draft), http()).unwrap()
+    Client::new(server.task(draft), http(), http()).unwrap()
 }
 
 #[tokio::test]
