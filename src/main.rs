@@ -6,6 +6,7 @@ use std::{io::IsTerminal, process::ExitCode};
 
 use clap::{CommandFactory, Parser};
 use commands::*;
+use rustix::process::{Resource, Rlimit, setrlimit, umask};
 use tokio::runtime::Builder;
 use tracing_subscriber::EnvFilter;
 
@@ -95,7 +96,20 @@ fn main() -> ExitCode {
     }
 }
 
+/// Keeps what this process holds from the machine's other users and from its crash reports.
+fn keep_secrets(command: &Command) -> std::io::Result<()> {
+    if matches!(command, Command::Init(_) | Command::Join(_) | Command::Node(_) | Command::Recover(_)) {
+        // A data directory that is a mount point is usually open to all.
+        umask(0o077.into());
+    }
+    // A panic aborts, and memory holds keys and decrypted shares. The kernel ignores the limit when it pipes a
+    // dump to a program, so the filter also leaves all memory out. Not every sandbox has that file.
+    _ = std::fs::write("/proc/self/coredump_filter", "0");
+    Ok(setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?)
+}
+
 fn run(Cli { command, log_json }: Cli) -> anyhow::Result<()> {
+    keep_secrets(&command)?;
     let (mut runtime, level) = match command.runs_a_node() {
         true => (Builder::new_current_thread(), "info,openraft=off"),
         false => (Builder::new_multi_thread(), "warn,openraft=off"),

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, path::PathBuf};
 use anyhow::{Context, Result};
 use node::{
     config::CertificateFiles,
-    setup::{self, NodePlan},
+    setup::{self, Invitation, NodePlan},
 };
 
 use super::{print, serve};
@@ -13,8 +13,8 @@ use super::{print, serve};
 /// Add this machine to a cluster as a new node.
 #[derive(clap::Args)]
 pub struct Args {
-    /// What `splitsum member invite` printed; - reads it from standard input
-    token: String,
+    /// A file that holds what `splitsum member invite` printed; - is standard input
+    invitation: PathBuf,
     #[command(flatten)]
     node: NodeArgs,
     /// Then run the node, as `splitsum node` does
@@ -102,8 +102,8 @@ impl NodeArgs {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let token = if args.token == "-" { std::io::read_to_string(std::io::stdin())? } else { args.token };
-    let config = setup::join(&args.node.dir, &token.parse()?, &args.node.plan()?).await?;
+    let config =
+        setup::join(&args.node.dir, &Invitation::read(&args.invitation)?, &args.node.plan()?).await?;
     print::report(args.json, &serde_json::json!({ "config": config }), |_| {
         format!(
             "{} has joined. It starts with:\n  splitsum node --config {}",

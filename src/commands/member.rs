@@ -54,6 +54,7 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
     match command.unwrap_or(Command::List) {
         Command::Invite { valid_for } => {
             let token = setup::invite(&admin, valid_for).await?.expose();
+            print::make_private()?;
             operator.report(&serde_json::json!({ "token": token }), |_| token.clone())
         }
         Command::Drain { names, no_wait, undo } => {

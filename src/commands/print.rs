@@ -1,12 +1,15 @@
 //! Output for people and for programs.
 
 use std::{
+    fs::{File, Permissions},
     io::{ErrorKind, Write},
+    os::{fd::AsFd, unix::fs::PermissionsExt},
     time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::Result;
 use dap::Time;
+use node::files::Access;
 
 /// Writes to standard output. A reader that has seen enough, such as `head`, is no error.
 pub fn text(text: String) -> Result<()> {
@@ -14,6 +17,16 @@ pub fn text(text: String) -> Result<()> {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
     }
+}
+
+/// Call this before printing a secret. A shell makes the file of a redirection readable by all.
+pub fn make_private() -> Result<()> {
+    let out = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+    if out.metadata()?.is_file() {
+        // It fails for a file that another user opened for this one, as under `sudo`.
+        _ = out.set_permissions(Permissions::from_mode(Access::Private as u32));
+    }
+    Ok(())
 }
 
 pub fn report<T: serde::Serialize>(json: bool, value: &T, describe: impl FnOnce(&T) -> String) -> Result<()> {

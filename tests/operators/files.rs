@@ -1,10 +1,14 @@
 //! Files as people type them, and files that cannot work.
 
-use std::fs;
+use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Stdio};
 
-use node::setup::{NodePlan, TaskSpec};
+use node::{
+    config::Config,
+    setup::{NodePlan, TaskSpec},
+};
+use tokio::process::Command;
 
-use crate::{fails, succeeds};
+use crate::{SPLITSUM, fails, succeeds};
 
 const CLEAN: &str = r#"[[task]]
 name = "page-load"
@@ -13,6 +17,11 @@ vdaf = { type = "histogram", length = 32, chunk_length = 6 }
 time_precision = "1h"
 min_batch_size = 10000
 "#;
+
+/// An address of this machine that no other test uses.
+fn loopback() -> String {
+    format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>())
+}
 
 #[test]
 fn a_task_file_as_people_type_it_reads_like_a_clean_one() {
@@ -63,8 +72,7 @@ async fn a_wrong_task_file_is_named_with_its_key_and_cause_before_anything_start
 async fn a_wrong_node_file_is_named_with_its_key_and_cause() {
     let folder = tempfile::tempdir().unwrap();
     let (dir, file) = (folder.path(), folder.path().join("n/node.toml"));
-    let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
-    let init = format!("init --role Leader --name n --host {host} --port 9000 --mark-dir marks");
+    let init = format!("init --role Leader --name n --host {} --port 9000 --mark-dir marks", loopback());
     succeeds(dir, &init).await;
     fails(dir, &init, &["admin.toml", "already founded"]).await;
     let clean = fs::read_to_string(&file).unwrap();
@@ -84,11 +92,52 @@ async fn a_wrong_node_file_is_named_with_its_key_and_cause() {
 }
 
 #[tokio::test]
+async fn a_node_keeps_its_files_and_its_memory_from_other_users() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    let mode = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o777;
+    let open_to_all = |path: &Path| fs::set_permissions(path, fs::Permissions::from_mode(0o777)).unwrap();
+    fs::create_dir(dir.join("mount")).unwrap();
+    open_to_all(&dir.join("mount"));
+    succeeds(dir, &format!("init --role helper --name n --host {} --data-dir mount", loopback())).await;
+    for entry in dir.join("mount").read_dir().unwrap() {
+        assert_eq!(mode(&entry.unwrap().path()) & 0o077, 0);
+    }
+
+    let start = |line: &str, out: Stdio| {
+        let mut command = Command::new(SPLITSUM);
+        command.args(line.split(' ')).current_dir(dir).stdout(out).stderr(Stdio::null());
+        command.kill_on_drop(true).spawn().unwrap()
+    };
+    let marks = Config::load(&dir.join("n/node.toml")).unwrap().cluster().unwrap().mark_dir;
+    let mut node = start("node --config n/node.toml", Stdio::null());
+    let invitation = fs::File::create(dir.join("invitation")).unwrap();
+    open_to_all(&dir.join("invitation"));
+    let invited = start("member invite --profile admin.toml", invitation.into()).wait().await;
+    let of_node = |file| fs::read_to_string(format!("/proc/{}/{file}", node.id().unwrap())).unwrap();
+    let (limits, filter) = (of_node("limits"), of_node("coredump_filter"));
+    node.kill().await.unwrap();
+    open_to_all(&marks);
+    let squatted = Config::load(&dir.join("n/node.toml")).unwrap().cluster().map(drop);
+    fs::remove_dir_all(marks).unwrap();
+
+    assert!(invited.unwrap().success());
+    assert_eq!(mode(&dir.join("invitation")), 0o600);
+    let core = limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
+    assert_eq!(Vec::from_iter(core.split_whitespace()), ["0", "0", "bytes"]);
+    assert_eq!(filter.trim(), "00000000");
+    assert!(squatted.unwrap_err().to_string().contains("private folder"));
+}
+
+#[tokio::test]
 async fn what_is_not_an_invitation_a_profile_or_an_offer_is_refused_without_being_quoted() {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();
-    fails(dir, "join hello --name n --host 127.0.0.1", &["member invite"]).await;
-    fails(dir, "join splitsum1.AAAA --name n --host 127.0.0.1", &["damaged"]).await;
+    for (text, cause) in [("hello", "member invite"), ("splitsum1.AAAA", "damaged")] {
+        fs::write(dir.join("invitation"), text).unwrap();
+        fails(dir, "join invitation --name n --host 127.0.0.1", &[cause]).await;
+    }
+    fails(dir, "join splitsum1.AAAA --name n --host 127.0.0.1", &["read a command line"]).await;
     fails(dir, "status", &["--profile"]).await;
     fs::write(dir.join("admin.toml"), "urls = []\ntoken = 'hunter2'\nca = ''").unwrap();
     fails(dir, "status --profile admin.toml", &["admin.toml:2", "token", "16 to"]).await;

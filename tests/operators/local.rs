@@ -132,10 +132,11 @@ async fn a_new_machine_takes_over_a_lost_one_by_joining_under_its_name_and_addre
     }
     fs::remove_file(&lost.config).unwrap();
 
-    let token = succeeds(dir, "member invite --profile leader/admin.toml").await;
+    fs::write(dir.join("invitation"), succeeds(dir, "member invite --profile leader/admin.toml").await)
+        .unwrap();
     let place =
         format!("--host 127.0.0.1 --port {port} --zone zone-1 --mark-dir {}", lost.mark_dir.display());
-    succeeds(dir, &format!("join {} --dir leader --name leader-1 {place}", token.trim())).await;
+    succeeds(dir, &format!("join invitation --dir leader --name leader-1 {place}")).await;
     succeeds(dir, "local up --dir .").await;
     eventually("the Leader is whole", async || {
         clusters.json(&local.leader, "status").await["healthy"] == true

@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{Read, Write},
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
     path::Path,
 };
 
@@ -88,6 +88,17 @@ pub fn write_toml(path: &Path, value: &impl Serialize, access: Access) -> Result
 pub fn create_private_dir(path: &Path) -> Result<()> {
     let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
     made.with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Checks that a folder is this user's alone, and no link.
+pub fn check_private_dir(path: &Path) -> Result<()> {
+    let found = path.symlink_metadata().with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(
+        found.is_dir() && found.uid() == rustix::process::geteuid().as_raw() && found.mode() & 0o077 == 0,
+        "{} is not this user's private folder: run as the node's user, or delete it if another made it",
+        path.display()
+    );
+    Ok(())
 }
 
 /// Serde for a `Duration` as people write it: `90s`, `60m`, `1h 30m`, `7 days`.

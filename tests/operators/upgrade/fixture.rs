@@ -127,10 +127,12 @@ impl Stored {
         for ((number, (role, name)), node) in (1..).zip(NODES).zip(&self.nodes) {
             let command = match name.ends_with('1') {
                 true => format!("init --role {role} --shards 1"),
-                false => format!(
-                    "join {}",
-                    succeeds(dir, &format!("member invite --profile {role}/admin.toml")).await.trim()
-                ),
+                false => {
+                    let invitation =
+                        succeeds(dir, &format!("member invite --profile {role}/admin.toml")).await;
+                    fs::write(dir.join("invitation"), invitation).unwrap();
+                    "join invitation".into()
+                }
             };
             let place = format!(
                 "--dir {role} --name {name} --host {NETWORK}.{number} --mark-dir {role}/{name}/marks"

@@ -133,17 +133,13 @@ impl Config {
     /// Reads the keys that replication needs.
     pub fn cluster(&self) -> Result<cluster::Config> {
         let read = |file: KeyFile| files::read_text(&file.within(&self.keys_dir));
-        let mut storage_key = [0; 32];
-        hex::decode_to_slice(read(KeyFile::StorageKey)?.trim(), &mut storage_key).ok().with_context(
-            || {
-                format!(
-                    "{} must hold 64 hexadecimal digits",
-                    KeyFile::StorageKey.within(&self.keys_dir).display()
-                )
-            },
-        )?;
+        let storage_key = self.storage_key()?;
         let mark_dir = self.mark_dir.clone().unwrap_or_else(|| default_mark_dir(&storage_key));
         files::create_private_dir(&mark_dir).context("mark_dir")?;
+        if self.mark_dir.is_none() {
+            // Any user can list /dev/shm, and make this name first after a reboot.
+            files::check_private_dir(&mark_dir)?;
+        }
         Ok(cluster::Config {
             node: cluster::NodeId(self.id),
             listen: self.listen.cluster,
@@ -157,6 +153,12 @@ impl Config {
             key_pem: read(KeyFile::NodeKey)?,
             timing: cluster::Timing { tick: self.settings.tick(), ..Default::default() },
         })
+    }
+
+    fn storage_key(&self) -> Result<[u8; 32]> {
+        let (path, mut key) = (KeyFile::StorageKey.within(&self.keys_dir), [0; 32]);
+        let decoded = hex::decode_to_slice(files::read_text(&path)?.trim(), &mut key).ok();
+        decoded.map(|()| key).with_context(|| format!("{} must hold 64 hexadecimal digits", path.display()))
     }
 
     pub fn dap_tls(&self) -> Result<Arc<dyn ResolvesServerCert>> {
@@ -173,7 +175,7 @@ impl Config {
     }
 }
 
-/// The name follows from the node's own key, so no other node shares it and no other user can guess it.
+/// The name follows from the node's own key, so no other node shares it.
 fn default_mark_dir(storage_key: &[u8; 32]) -> PathBuf {
     let name = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, storage_key), b"mark_dir");
     format!("/dev/shm/splitsum-{}", hex::encode(&name.as_ref()[..12])).into()

@@ -7,13 +7,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 
 use super::{NodePlan, folder::Unsigned, new_token};
 use crate::{
     admin::{Admin, Profile, api},
-    token_hash,
+    files, token_hash,
 };
 
 const PREFIX: &str = "splitsum1.";
@@ -23,6 +23,16 @@ const PREFIX: &str = "splitsum1.";
 pub struct Invitation(Profile);
 
 impl Invitation {
+    /// Reads a file, or for `-` standard input.
+    pub fn read(path: &Path) -> Result<Self> {
+        ensure!(
+            !path.to_string_lossy().contains(PREFIX),
+            "give the invitation in a file, or as `-` on standard input: every user can read a command line"
+        );
+        let is_piped = path == Path::new("-");
+        if is_piped { std::io::read_to_string(std::io::stdin())? } else { files::read_text(path)? }.parse()
+    }
+
     /// The invitation as one word, which is a secret until it runs out.
     pub fn expose(&self) -> String {
         let bytes = postcard::to_stdvec(&self.0).expect("a profile is only strings");
