@@ -28,15 +28,15 @@ impl Case {
 
     fn fails_without_the_clause(&self) {
         let Self { clause, promise, .. } = *self;
-        let outcome = self.search(Rules::CONTROL.without(clause), &[promise]).nearest_first();
+        let outcome = self.search(Rules::BARE.without(clause), &[promise]).nearest_first();
         let (_, steps) = outcome.broken.unwrap_or_else(|| panic!("{promise:?} holds without {clause:?}"));
         println!("without {clause:?}, after {} states: {steps:?}", outcome.states);
-        self.search(Rules::CONTROL, &[promise]).exhaust_to(steps.len()).assert_unbroken(clause);
+        self.search(Rules::BARE, &[promise]).exhaust_to(steps.len()).assert_unbroken(clause);
     }
 
     fn holds_with_the_clause(&self) {
-        self.search(Rules::CONTROL, Promise::ALL).exhaust().assert_unbroken(self.clause);
-        for rules in [Rules::CONTROL, Rules::DATA] {
+        self.search(Rules::BARE, Promise::ALL).exhaust().assert_unbroken(self.clause);
+        for rules in [Rules::BARE, Rules::DATA] {
             let search = Search::new((self.opening)(rules), Promise::ALL, Budget::AMPLE);
             search.walk(1, 1_000_000).assert_unbroken(("walks", self.clause));
         }
@@ -79,7 +79,7 @@ cases! {
     dropping_a_demoted_voter_that_may_still_stand_elects_two_leaders
     deleting_a_replaced_voter_while_another_lags_loses_a_commit
     trusting_two_empty_answers_loses_a_commit
-    control_can_lose_a_commit_to_an_old_disk_beside_a_removed_replica
+    with_no_directory_an_old_disk_beside_a_removed_replica_loses_a_commit
     a_founder_restored_from_its_time_alone_loses_a_commit
     a_power_cut_with_one_empty_disk_is_a_dead_end_unless_empty_is_an_answer
     never_asking_afresh_is_a_dead_end
@@ -221,7 +221,7 @@ fn removed_replica_lingers(rules: Rules) -> Script {
     Script::new(rules, 3).replace(0, 1, 2).replace(0, 2, 3).then(Delete(2))
 }
 
-fn control_can_lose_a_commit_to_an_old_disk_beside_a_removed_replica() -> Case {
+fn with_no_directory_an_old_disk_beside_a_removed_replica_loses_a_commit() -> Case {
     let budget = Budget { restores: 1, ..ONE_ELECTION };
     Case::new(Clause::NoRestoreBesideRemoved, Promise::KeepsCommits, budget, removed_replica_lingers)
 }
@@ -273,7 +273,7 @@ fn syncing_before_each_answer_loses_a_commit_that_a_demoted_leader_made() {
         Search::new(script, &[Promise::KeepsCommits], ONE_ELECTION)
     };
     assert!(search(Rules::SYNC_FIRST).nearest_first().broken.is_some());
-    search(Rules::CONTROL).exhaust().assert_unbroken("keeping the first round");
+    search(Rules::BARE).exhaust().assert_unbroken("keeping the first round");
 }
 
 /// Control has yet to record either replacement.
@@ -310,14 +310,6 @@ fn the_directory_protects_other_groups_from_a_removed_replica() {
     }
 }
 
-#[test]
-fn control_is_protected_from_a_removed_replica_only_by_a_node_that_kept_its_directory() {
-    let search = |opening| restoring_beside(opening, Rules::CONTROL_UNAIDED, &[Promise::KeepsCommits]);
-    let (kept, lost) = LINGERING.split_at(2);
-    kept.iter().for_each(|&opening| search(opening).exhaust_to(8).assert_unbroken("kept"));
-    assert!(lost.iter().all(|&opening| search(opening).exhaust_to(8).broken.is_some()));
-}
-
 fn assert_the_directory_holds(opening: fn(Rules) -> Script) {
     restoring_beside(opening, Rules::DATA, Promise::ALL).exhaust().assert_unbroken("fresh");
     let search = Search::new(opening(Rules::DATA), Promise::ALL, Budget::AMPLE);
@@ -328,9 +320,6 @@ fn assert_the_directory_holds(opening: fn(Rules) -> Script) {
 #[ignore = "millions of states"]
 fn no_schedule_or_walk_gets_a_removed_replica_past_the_directory() {
     LINGERING[..3].iter().copied().for_each(assert_the_directory_holds);
-    for &opening in &LINGERING[..2] {
-        restoring_beside(opening, Rules::CONTROL_UNAIDED, Promise::ALL).exhaust().assert_unbroken("kept");
-    }
 }
 
 #[test]

@@ -8,7 +8,8 @@ use crate::world::{Replica, Status, Step, World};
 impl World {
     pub fn fault_steps(&self, rules: Rules, id: Id, steps: &mut Vec<Step>) {
         let replica = &self[id];
-        let may_fail = self.is_recorded() && (self.retired.has(id) || self.faulty.without(id) == Set::NONE);
+        let is_minority = self.retired.has(id) || self.faulty.without(id) == Set::NONE;
+        let may_fail = self.is_recorded() && is_minority && !self.is_last_to_remember(id);
         let removed_lingers =
             self.retired.len() > 1 && self.retired.iter().any(|id| self[id].status != Status::Empty);
         let may_restore = may_fail && !(removed_lingers && rules.has(Clause::NoRestoreBesideRemoved));
@@ -28,10 +29,15 @@ impl World {
         }
     }
 
+    fn is_last_to_remember(&self, id: Id) -> bool {
+        let mut triples = self.committed.memberships().map(|(_, each)| each.new).filter(|voters| voters.len() == 3);
+        triples.any(|voters| self.forgetful.with(id).covers(voters))
+    }
+
     pub fn restart(&mut self, rules: Rules, id: Id, reboot: bool, restore: bool) {
         self.step_down(id);
         if restore {
-            self.blame(id);
+            self.blame(rules, id);
         }
         let replica = &mut self[id];
         replica.disk = if restore { replica.backup.clone() } else { replica.disk.durable() };
@@ -49,8 +55,8 @@ impl World {
         }
     }
 
-    pub fn wipe(&mut self, id: Id) {
-        self.blame(id);
+    pub fn wipe(&mut self, rules: Rules, id: Id) {
+        self.blame(rules, id);
         self.erase(id);
     }
 
@@ -59,7 +65,10 @@ impl World {
         self[id] = Replica { status: Status::Empty, ..Replica::default() };
     }
 
-    fn blame(&mut self, id: Id) {
+    fn blame(&mut self, rules: Rules, id: Id) {
+        if rules.has(Clause::OneOfThreeRemembers) {
+            self.forgetful = self.forgetful.with(id);
+        }
         self.faulty = self.faulty.with(id).minus(self.retired);
     }
 }

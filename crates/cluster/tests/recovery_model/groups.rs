@@ -9,18 +9,18 @@ const NOTHING: Budget = Budget::NOTHING;
 const FIXED_MEMBERS: Budget = Budget { changes: 0, ..Budget::AMPLE };
 
 fn exhaust(voters: u8, budget: Budget) {
-    Search::new(Script::new(Rules::CONTROL, voters), Promise::ALL, budget).exhaust().assert_unbroken(budget);
+    Search::new(Script::new(Rules::BARE, voters), Promise::ALL, budget).exhaust().assert_unbroken(budget);
 }
 
 fn walk(voters: u8, budget: Budget, states: usize) {
-    for (seed, rules) in [(1, Rules::CONTROL), (2, Rules::DATA)] {
+    for (seed, rules) in [(1, Rules::BARE), (2, Rules::DATA), (3, Rules::CONTROL)] {
         let search = Search::new(Script::new(rules, voters), Promise::ALL, budget);
         search.walk(seed, states).assert_unbroken((voters, budget.changes, rules));
     }
 }
 
 fn assert_walks_notice(clause: Clause, promise: Promise, voters: u8, budget: Budget) {
-    let search = Search::new(Script::new(Rules::CONTROL.without(clause), voters), &[promise], budget);
+    let search = Search::new(Script::new(Rules::BARE.without(clause), voters), &[promise], budget);
     let outcome = search.walk(1, 50_000_000);
     assert!(outcome.broken.is_some(), "{promise:?} holds without {clause:?}");
     println!("walks notice {clause:?} after {} states", outcome.states);
@@ -95,19 +95,19 @@ mod deep {
     }
 
     #[test]
-    #[ignore = "100 million states"]
+    #[ignore = "150 million states"]
     fn long_walks_in_a_fixed_group_break_no_promise() {
         walk(3, FIXED_MEMBERS, 50_000_000);
     }
 
     #[test]
-    #[ignore = "100 million states"]
+    #[ignore = "150 million states"]
     fn long_walks_through_replacements_break_no_promise() {
         walk(3, Budget::AMPLE, 50_000_000);
     }
 
     #[test]
-    #[ignore = "100 million states"]
+    #[ignore = "150 million states"]
     fn long_walks_from_founding_break_no_promise() {
         walk(1, Budget::AMPLE, 50_000_000);
     }

@@ -2,9 +2,10 @@
 //!
 //! It shares no code with the crate: it checks the rules, not their implementation. `groups` searches for
 //! a way to break the rules as they stand. `clauses` shows that the search can fail, by removing each
-//! clause in turn.
+//! clause in turn. `control` does both for the clauses that only the control group needs.
 
 mod clauses;
+mod control;
 mod faults;
 mod groups;
 mod heal;

@@ -7,7 +7,7 @@
 use crate::log::{Id, Membership, Set};
 use crate::recovery::Mark;
 use crate::rules::{Clause, Rules};
-use crate::world::{MAX_REPLICAS, Replica, Step, World};
+use crate::world::{MAX_REPLICAS, Replica, Status, Step, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -48,7 +48,7 @@ impl World {
             return;
         }
         let newcomers = log.memberships().fold(learners, |rest, (_, earlier)| rest.minus(earlier.voters()));
-        for new in newcomers.iter() {
+        for new in newcomers.iter().filter(|_| self.is_last_swap_confirmed(rules, id)) {
             voters.iter().for_each(|old| offer(Change::Swap { old, new }));
         }
         if learners == Set::NONE {
@@ -60,6 +60,22 @@ impl World {
             && (self.holders(id, len).covers(voters) || !rules.has(Clause::AllSyncedBeforeDrop))
         {
             offer(Change::DropLearners);
+        }
+    }
+
+    fn is_last_swap_confirmed(&self, rules: Rules, leader: Id) -> bool {
+        let last = self[leader].disk.log.memberships().find(|(_, each)| each.is_joint());
+        let Some((len, joint)) = last.filter(|_| rules.has(Clause::AwaitReplaced)) else { return true };
+        let awaited = if rules.has(Clause::AwaitStayers) { joint.old } else { joint.old.minus(joint.new) };
+        awaited.iter().all(|id| self[id].confirmed > len || self[id].status == Status::Empty)
+    }
+
+    /// A confirmation counts from the first moment possible, and outlives the disk that gave it.
+    pub fn note_confirmations(&mut self, rules: Rules) {
+        for id in self.ids().filter(|_| rules.has(Clause::AwaitReplaced)) {
+            let held = self.known_committed(id).min(self[id].disk.synced);
+            let newest = self.committed.memberships().map(|(len, _)| len).find(|&len| len <= held);
+            self[id].confirmed = self[id].confirmed.max(newest.unwrap_or(0));
         }
     }
 

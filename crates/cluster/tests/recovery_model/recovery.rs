@@ -234,7 +234,7 @@ impl World {
                 }
             }
             if replica.status == Status::Ready {
-                self.faulty = self.faulty.without(id);
+                (self.faulty, self.forgetful) = (self.faulty.without(id), self.forgetful.without(id));
             }
         }
     }

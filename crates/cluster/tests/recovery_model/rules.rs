@@ -50,9 +50,16 @@ pub enum Clause {
     /// The directory was read since the replica started. Off, as for control itself: it is as old as the disk,
     /// unless an answerer deleted its replica under a newer one.
     FreshDirectory,
-    /// An assumption, needed only without `FreshDirectory`: once two voters have been replaced, no disk is
-    /// restored while a removed replica still has its data.
+    /// A voter is swapped out only once the one before it has synced its own demotion, or is empty.
+    AwaitReplaced,
+    /// The same is asked of the voters that stayed.
+    AwaitStayers,
+    /// An assumption, for rules with no directory: once two voters have been replaced, no disk is restored while
+    /// a removed replica still has its data.
     NoRestoreBesideRemoved,
+    /// The fault model's clause on control: three replicas that once voted together never all have old or wiped
+    /// disks at one time.
+    OneOfThreeRemembers,
 }
 
 /// The clauses in force.
@@ -63,14 +70,16 @@ pub struct Rules {
 
 impl Rules {
     const ALL: Self = Self { off: 0 };
+    const UNPACED: Self =
+        Self::ALL.without(Clause::AwaitReplaced).without(Clause::AwaitStayers).without(Clause::OneOfThreeRemembers);
     /// For lanes and shards.
-    pub const DATA: Self = Self::ALL.without(Clause::NoRestoreBesideRemoved);
-    /// Less than the control group does: the rules that need no directory, under the assumption.
-    pub const CONTROL: Self = Self::ALL.without(Clause::HeedDirectory).without(Clause::FreshDirectory);
-    /// All that the control group does, with no assumption.
-    pub const CONTROL_UNAIDED: Self = Self::DATA.without(Clause::FreshDirectory);
+    pub const DATA: Self = Self::UNPACED.without(Clause::NoRestoreBesideRemoved);
+    /// For the control group.
+    pub const CONTROL: Self = Self::ALL.without(Clause::NoRestoreBesideRemoved).without(Clause::FreshDirectory);
+    /// What the two share: the rules that need no directory, under the assumption.
+    pub const BARE: Self = Self::UNPACED.without(Clause::HeedDirectory).without(Clause::FreshDirectory);
     /// Syncing before each answer, and using only the second round. Sound only while members are fixed.
-    pub const SYNC_FIRST: Self = Self::CONTROL.without(Clause::AnswerAtOnce).without(Clause::KeepFirstRound);
+    pub const SYNC_FIRST: Self = Self::BARE.without(Clause::AnswerAtOnce).without(Clause::KeepFirstRound);
 
     pub const fn without(self, clause: Clause) -> Self {
         Self { off: self.off | 1 << clause as u32 }

@@ -27,6 +27,8 @@ pub struct Replica {
     pub backup: Disk,
     /// What an earlier life learnt. Kept only without `Clause::FreshAnswers`.
     pub old_answers: Option<Inquiry>,
+    /// The newest committed membership that it has ever synced, by length. Kept only for `Clause::AwaitReplaced`.
+    pub confirmed: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -73,6 +75,9 @@ pub struct World {
     pub retired: Set,
     // The rest is the observer's: no replica reads it, save to learn that an entry of its own is committed.
     pub faulty: Set,
+    /// Old copies that have not recovered, and wiped disks, members or not. Kept only for
+    /// `Clause::OneOfThreeRemembers`.
+    pub forgetful: Set,
     pub committed: Log,
     /// One bit for each term that has had a leader.
     pub terms_led: u64,
@@ -181,9 +186,10 @@ impl World {
             Step::Backup(id) => self[id].backup = self[id].disk.durable(),
             Step::Restart { id, reboot, restore } => self.restart(rules, id, reboot, restore),
             Step::PowerCut => self.power_cut(rules),
-            Step::Wipe(id) => self.wipe(id),
+            Step::Wipe(id) => self.wipe(rules, id),
         }
         self.finish_recoveries(rules);
+        self.note_confirmations(rules);
     }
 
     /// No two commits disagree, and every leader since the last commit holds all of them.
