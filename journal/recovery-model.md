@@ -96,12 +96,37 @@ settled on these voters, or else every node must answer. Each opening was search
 Walks of 2 million states from each found nothing in the first column. The model has one node for each replica, and no
 leader that moves a settled group under a stale directory. In the crate one can, until its node next reads control.
 
+## Control's own replacements
+The second column was a hole: voter A is replaced unawares, then B is replaced and is wiped or restored, and C is restored.
+Only C is a faulty member, yet A and C elect a leader.
+
+No rule of recovery can close it. If B is an old copy, the three are in the very state that a power cut before the first
+replacement leaves, and that must heal. So the state must not arise, or must count as two faults.
+
+| Option | Closes | Cost |
+|---|---|---|
+| Every node of the old directory must answer | Nothing, if the newcomers joined later | One dead spare blocks control after a power cut. |
+| An empty voter needs the operator's word | B wiped, but not B restored | A wiped disk beside any reboot stops the whole cluster. The drills do that often. |
+| No silent voter is replaced without the operator's word | Both | Control never repairs itself. |
+| No second swap until the earlier voters confirm the first | Both | A second lost voter waits for the first to return or be removed. |
+
+The last is kept; the others were judged by reasoning alone. While A has not heard, B stays a voter, so a bad disk on B beside
+C's is two faults in one group, as it would be in any other, and `status` shows the first. The first draft awaited only the
+replaced voter. But two swaps can come before either learner is dropped, so a voter that stayed can miss the first and be
+the second. `control.rs` forks the group without either half.
+
+What remains is that all three voters of one time forget: two old copies, and a third that is old or wiped. A test shows that
+their states equal those after a power cut, field for field, and that the one heals and the other forks. The fault model
+now excludes it. With two of the three forgetful, six exhaustive searches with one election found nothing, in 51,000 to 6.7 million
+states. Walks say little here: 50 million states of them missed the fork even without the rule.
+
+The model has no rebuilding in place, which the crate allows without waiting: the node stays a voter, and its new replica knows
+all that the old one did.
+
 ## What still fails
 - **A dead end in Raft itself**, found by a walk. A voter that was meant to stay is lost while another is being swapped
   out. The newcomer holds a later leader's entries but not the joint membership, so it refuses the others and cannot
   stand. Nothing is lost, but the operator's command is needed. The dead-end check exempts this state, and a test pins it.
-- **An old disk beside a removed replica, for control**, in the two cases above, which a test pins. Every node that it can
-  reach is then as old as itself, or empty.
 - **A member that never answers** blocks every start without a mark until the others drop it. The dead-end check assumes
   that every host comes back, if only to say "empty".
 - A lost replica counts as faulty until its replacement is recorded.

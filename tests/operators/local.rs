@@ -55,6 +55,31 @@ async fn a_member_can_be_removed_only_once_it_has_been_replaced() {
 }
 
 #[tokio::test]
+#[ignore = "waits for two nodes to be replaced"]
+async fn control_replaces_a_second_lost_voter_once_the_first_is_removed() {
+    let settings = "replace_after_secs = 1".parse().unwrap();
+    let clusters = Clusters::up_with(Options { settings, ..Options::default() }).await;
+    let (helper, dir) = (&clusters.local.helper, clusters.dir());
+    succeeds(dir, "local up --dir . --helpers 5").await;
+    let status = async || clusters.json(helper, "status").await;
+    let moving = async || {
+        let groups = status().await["groups"].as_array().unwrap().clone();
+        let moving = groups.iter().filter(|group| group["stage"] == "moving");
+        moving.map(|group| group["name"].as_str().unwrap()).collect::<Vec<_>>().join(" ")
+    };
+    helper.nodes[1].kill().await.unwrap();
+    eventually("status names the way out", async || {
+        status().await["problems"].to_string().contains("member remove helper-2") && moving().await.is_empty()
+    })
+    .await;
+    helper.nodes[2].kill().await.unwrap();
+    eventually("control alone has yet to move", async || moving().await == "control").await;
+    let remove = "member remove helper-2 --profile helper/admin.toml";
+    eventually("helper-2 is removed", async || crate::run(dir, remove).await.status.success()).await;
+    eventually("control has moved", async || moving().await.is_empty()).await;
+}
+
+#[tokio::test]
 #[ignore = "waits for every group to grow again"]
 async fn recover_says_what_it_risks_and_revives_groups_from_one_survivor() {
     let clusters = Clusters::up().await;

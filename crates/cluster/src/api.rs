@@ -170,13 +170,15 @@ pub enum Error {
     Unknown(String),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub group: GroupId,
     /// The leader, if this replica has heard from it lately.
     pub leader: Option<NodeId>,
     /// The voters of the committed membership. During a change, those on both sides of it.
     pub voters: Vec<NodeId>,
+    /// The directory's source moves no further until these nodes confirm its last move, or leave the directory.
+    pub awaited: Vec<NodeId>,
     pub term: u64,
     pub applied: u64,
     pub log_bytes: u64,

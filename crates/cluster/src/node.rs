@@ -137,9 +137,7 @@ impl Node {
     }
 
     pub fn status(&self, group: GroupId) -> ReplicaStatus {
-        let (voters, recovering) = (Vec::new(), true);
-        let closed =
-            ReplicaStatus { group, leader: None, voters, term: 0, applied: 0, log_bytes: 0, recovering };
+        let closed = ReplicaStatus { group, recovering: true, ..ReplicaStatus::default() };
         self.replica(group).map_or(closed, |replica| replica.status())
     }
 

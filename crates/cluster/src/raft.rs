@@ -5,7 +5,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use openraft::type_config::alias;
-use openraft::{EmptyNode, EntryPayload, SnapshotPolicy};
+use openraft::{ChangeMembers, EntryPayload, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
 
 use crate::replica::StateMachine;
@@ -16,7 +16,7 @@ openraft::declare_raft_types!(
         D = Entry,
         R = Bytes,
         NodeId = ReplicaId,
-        Node = EmptyNode,
+        Node = Seat,
         LeaderId = openraft::impls::leader_id_std::LeaderId<u64, ReplicaId>,
 );
 
@@ -26,6 +26,7 @@ pub type LogEntry = alias::EntryOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
 pub type Membership = alias::MembershipOf<Types>;
 pub type StoredMembership = alias::StoredMembershipOf<Types>;
+pub type Change = ChangeMembers<ReplicaId, Seat>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 
 /// A replica's identity. A node whose disk comes back empty or damaged gets a new one, so it can never be
@@ -49,6 +50,13 @@ impl fmt::Display for ReplicaId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}/{:04x}", self.node, self.nonce >> 48)
     }
+}
+
+/// What a membership holds beside each identity.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// The nodes that have yet to confirm the group's last move.
+    pub awaited: BTreeSet<NodeId>,
 }
 
 pub fn log_id(term: u64, index: u64) -> LogId {

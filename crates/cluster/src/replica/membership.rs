@@ -8,17 +8,19 @@
 //! 4. The same membership is committed once more. Once *every* voter holds that entry, unwanted learners are
 //!    dropped, and may delete their data. Any sooner, a lagging voter and one restored from an old copy could
 //!    hear "empty" from the third, and elect a leader under the old membership.
+//!
+//! The directory's own source also [paces its moves](succession).
 
 use std::collections::BTreeSet;
 
-use openraft::{ChangeMembers, EmptyNode, LogIdOptionExt};
+use openraft::{ChangeMembers, LogIdOptionExt};
 
-use super::Replica;
 use super::liveness::Follower;
+use super::{Replica, succession};
 use crate::NodeId;
 use crate::message::{self, Request};
 use crate::node::Node;
-use crate::raft::{LogId, Raft, ReplicaId, StoredMembership, is_majority, members};
+use crate::raft::{Change, LogId, Raft, ReplicaId, Seat, StoredMembership, is_majority, members};
 
 /// The preferred node gets the lead back once it has been fit for this many echoes.
 const SETTLED_ECHOES: u32 = 15;
@@ -76,15 +78,26 @@ impl Leader<'_> {
             self.change(&stored, ChangeMembers::ReplaceAllVoters(voters)).await;
             return true;
         }
-        let wanted = self.node.directory().wanted(self.replica.group).to_vec();
+        let directory = self.node.directory();
+        let wanted = directory.wanted(self.replica.group).to_vec();
         let view = View { stored, voters, wanted, followers };
         if let Some(heir) = self.heir(&view) {
             self.replica.resign(self.node, self.raft, heir);
         } else if view.wanted.is_empty() {
             return false;
+        } else if let Some(change) =
+            succession::strike_off(self.node, self.replica, &view.stored, &view.followers).await
+        {
+            self.change(&view.stored, change).await;
+            return true;
         } else if let Some(voters) = self.next_voters(&view) {
             tracing::info!(group = %self.replica.group, ?voters, "changing voters");
-            self.change(&view.stored, ChangeMembers::ReplaceAllVoters(voters)).await;
+            let nodes = |voters: &BTreeSet<ReplicaId>| BTreeSet::from_iter(voters.iter().map(|id| id.node));
+            let is_paced = directory.source == Some(self.replica.group)
+                && !nodes(&view.voters).is_subset(&nodes(&voters));
+            let record = is_paced.then(|| succession::record(&view.stored, nodes(&view.voters)));
+            let changes = record.into_iter().chain([ChangeMembers::ReplaceAllVoters(voters)]);
+            self.change(&view.stored, ChangeMembers::Batch(changes.collect())).await;
         } else if !self.enlist(&view).await {
             self.drop_learners(&view).await;
         }
@@ -137,8 +150,12 @@ impl Leader<'_> {
         let is_alive = |id: ReplicaId| view.follower(id).is_none_or(|follower| follower.alive);
         let unwanted = || view.voters.iter().copied().filter(|id| !view.is_wanted(*id));
         let least_useful = unwanted().min_by_key(|id| (is_alive(*id), *id == self.replica.id))?;
-        let learner = learners().find(has_caught_up)?;
-        voters.remove(&unwanted().find(|id| id.node == learner.node).unwrap_or(least_useful));
+        let leaving = |learner: ReplicaId| {
+            let rebuilt = unwanted().find(|id| id.node == learner.node);
+            rebuilt.or(succession::awaited(&view.stored).is_empty().then_some(least_useful))
+        };
+        let (learner, old) = learners().filter(has_caught_up).find_map(|new| Some((new, leaving(new)?)))?;
+        voters.remove(&old);
         voters.insert(learner);
         is_majority(&voters, |id| is_alive(*id)).then_some(voters)
     }
@@ -155,7 +172,7 @@ impl Leader<'_> {
             let request = Request::Enlist(self.replica.group, self.replica.roster());
             if let Ok(learner) = message::call::<ReplicaId>(&self.node.net, node, &request).await {
                 tracing::info!(group = %self.replica.group, %learner, "adding a learner");
-                self.change(&view.stored, ChangeMembers::AddNodes([(learner, EmptyNode {})].into())).await;
+                self.change(&view.stored, ChangeMembers::AddNodes([(learner, Seat::default())].into())).await;
                 return true;
             }
         }
@@ -181,11 +198,7 @@ impl Leader<'_> {
     }
 
     /// Demoted voters stay as learners.
-    async fn change(
-        &self,
-        seen: &StoredMembership,
-        change: ChangeMembers<ReplicaId, EmptyNode>,
-    ) -> Option<LogId> {
+    async fn change(&self, seen: &StoredMembership, change: Change) -> Option<LogId> {
         self.replica.confirm_lead(self.raft).await.ok()?;
         let unchanged =
             openraft::Precondition::LastMembershipLogId { last_membership_log_id: *seen.log_id() };

@@ -9,6 +9,7 @@ mod network;
 mod recovery;
 mod requests;
 mod snapshot;
+mod succession;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -265,6 +266,7 @@ impl Replica {
             group: self.group,
             leader: self.leader(),
             voters: stored.voter_ids().filter(votes).map(|id| id.node).collect(),
+            awaited: succession::awaited(&stored).into_iter().collect(),
             term: self.term(),
             applied: applied.index().unwrap_or(0),
             log_bytes: self.log.size_bytes(),

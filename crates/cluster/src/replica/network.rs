@@ -14,7 +14,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::SnapshotOf;
-use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
@@ -23,7 +23,7 @@ use crate::GroupId;
 use crate::disk::{Alarm, Disk};
 use crate::message::{Append, RaftMessage, Refusal, Request, decode_reply};
 use crate::net::{Class, Net, Packet};
-use crate::raft::{ReplicaId, Types, Vote};
+use crate::raft::{ReplicaId, Seat, Types, Vote};
 
 /// Appends to one follower that may be unanswered at a time.
 const WINDOW: usize = 16;
@@ -48,11 +48,11 @@ pub struct Client {
 impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
-    async fn new_client(&mut self, target: ReplicaId, _: &EmptyNode) -> Client {
+    async fn new_client(&mut self, target: ReplicaId, _: &Seat) -> Client {
         Client { network: self.clone(), target, class: Class::Entries }
     }
 
-    async fn new_heartbeat_client(&mut self, target: ReplicaId, _: &EmptyNode) -> Client {
+    async fn new_heartbeat_client(&mut self, target: ReplicaId, _: &Seat) -> Client {
         Client { network: self.clone(), target, class: Class::Urgent }
     }
 }

@@ -227,9 +227,8 @@ fn a_directory_from_before_the_group_grew_does_not_shrink_it() {
     assert_eq!(rig.status(1).unwrap().voters.len(), 3);
 }
 
-/// The group has moved from 1, 2 and 3 to 3, 4 and 5. Node 1 never heard of it, and 2 has deleted its replica.
-/// Then 3 goes back to a copy from before, and all three are stopped and cut off from the group.
-fn rig_with_an_old_disk_beside_a_removed_replica(source: Option<GroupId>) -> Rig {
+/// Node 4 has taken the place of 1, which was stopped and never heard of it. There is a copy of 3 from before.
+fn rig_with_an_unaware_replica(source: Option<GroupId>) -> Rig {
     let mut rig = Rig::grown(5, timing());
     (rig.directory.source, rig.directory.settled) = (source, [GROUP].into());
     rig.publish();
@@ -241,13 +240,18 @@ fn rig_with_an_old_disk_beside_a_removed_replica(source: Option<GroupId>) -> Rig
     rig.stop(1);
     rig.place(&[3, 2, 4]);
     rig.await_voters(&[2, 3, 4]);
+    rig
+}
+
+/// Node 2 is replaced and deletes its replica. Then 3 goes back to its copy, and the first three nodes are stopped and
+/// cut off from the group.
+fn finish_the_move_and_restore(rig: &mut Rig) {
     rig.place(&[4, 5, 3]);
     until("the second replaced replica is gone", || rig.status(2).is_none());
     rig.propose(4, "moved");
     (2..=3).for_each(|node| rig.stop(node));
     rig.restore(3);
     rig.cut(&[(1, 4), (1, 5), (2, 4), (2, 5), (3, 4), (3, 5)]);
-    rig
 }
 
 #[track_caller]
@@ -261,14 +265,64 @@ fn assert_the_old_members_elect_nobody(mut rig: Rig) {
 }
 
 #[test]
-fn an_old_disk_beside_a_removed_replica_hears_of_the_move_from_the_node_that_deleted_its_own() {
-    assert_the_old_members_elect_nobody(rig_with_an_old_disk_beside_a_removed_replica(Some(GROUP)));
+fn an_old_disk_beside_a_removed_replica_and_an_empty_disk_waits_for_a_fresh_directory() {
+    let mut rig = rig_with_an_unaware_replica(None);
+    finish_the_move_and_restore(&mut rig);
+    fs::remove_dir_all(&rig.configs[&2].data_dir).unwrap();
+    assert_the_old_members_elect_nobody(rig);
+}
+
+/// Without the wait, 1 would keep its replica, and elect a leader with the copy of 3 beside the empty disk of 2.
+#[test]
+fn the_directorys_source_replaces_no_second_voter_until_the_first_has_heard() {
+    let mut rig = rig_with_an_unaware_replica(Some(GROUP));
+    rig.place(&[4, 5, 3]);
+    rig.await_state(5, "early");
+    // What is awaited outlasts the leader that recorded it.
+    rig.await_leader(4);
+    std::thread::sleep(A_WHILE);
+    let status = rig.status(4).unwrap();
+    assert_eq!((status.voters, status.awaited), ([2, 3, 4].map(NodeId).into(), vec![NodeId(1)]));
+    rig.start(1);
+    rig.await_voters(&[3, 4, 5]);
+    finish_the_move_and_restore(&mut rig);
+    rig.stop(1);
+    fs::remove_dir_all(&rig.configs[&2].data_dir).unwrap();
+    assert_the_old_members_elect_nobody(rig);
 }
 
 #[test]
-fn an_old_disk_beside_a_removed_replica_and_an_empty_disk_waits_for_a_fresh_directory() {
-    let rig = rig_with_an_old_disk_beside_a_removed_replica(None);
+fn the_directorys_source_rebuilds_a_voter_in_place_while_another_is_awaited() {
+    let mut rig = rig_with_an_unaware_replica(Some(GROUP));
+    rig.kill(2);
     fs::remove_dir_all(&rig.configs[&2].data_dir).unwrap();
+    rig.start(2);
+    rig.await_voters(&[2, 3, 4]);
+    until("only the stopped node is awaited", || rig.status(2).unwrap().awaited == [NodeId(1)]);
+}
+
+/// Node 2 is down while 4 takes the place of 3, so it still believes in the first three.
+#[test]
+fn the_directorys_source_replaces_no_voter_that_missed_the_last_move() {
+    let mut rig = Rig::grown(5, timing());
+    rig.kill(2);
+    rig.place(&[1, 2, 4]);
+    until("the first move is made", || rig.status(1).unwrap().voters == [1, 2, 4].map(NodeId));
+    rig.place(&[1, 4, 5]);
+    rig.await_state(5, "");
+    std::thread::sleep(A_WHILE);
+    assert_eq!(rig.status(1).unwrap().awaited, [NodeId(2)]);
+    assert_eq!(rig.status(1).unwrap().voters, [1, 2, 4].map(NodeId));
+    rig.start(2);
+    rig.await_voters(&[1, 4, 5]);
+}
+
+/// The operator gave up node 1, and then ran it all the same.
+#[test]
+fn an_old_disk_beside_a_removed_replica_hears_of_the_move_from_the_node_that_deleted_its_own() {
+    let mut rig = rig_with_an_unaware_replica(Some(GROUP));
+    rig.directory.nodes.remove(&NodeId(1));
+    finish_the_move_and_restore(&mut rig);
     assert_the_old_members_elect_nobody(rig);
 }
 

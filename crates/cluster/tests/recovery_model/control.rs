@@ -95,7 +95,9 @@ fn no_walk_from_a_swap_forks_control() {
         let search = Search::new(one_swap(Rules::CONTROL, told), Promise::ALL, Budget::AMPLE);
         search.walk(1, 1_000_000).assert_unbroken(told);
     }
-    Search::new(all_told(Rules::CONTROL), Promise::ALL, Budget::AMPLE).walk(1, 1_000_000).assert_unbroken("two");
+    Search::new(all_told(Rules::CONTROL), Promise::ALL, Budget::AMPLE)
+        .walk(1, 1_000_000)
+        .assert_unbroken("two");
 }
 
 #[test]
@@ -105,16 +107,4 @@ fn long_searches_find_no_fork_while_one_of_three_remembers() {
     for script in after_two_faults() {
         Search::new(script, &promises, ONE_ELECTION).exhaust().assert_unbroken("two faults");
     }
-}
-
-#[test]
-#[ignore = "tens of millions of states"]
-fn long_walks_from_a_swap_fork_control_only_if_it_does_not_wait() {
-    let walk = |rules| {
-        Search::new(one_swap(rules, &[1, 3]), &[Promise::KeepsCommits], Budget::AMPLE).walk(1, 50_000_000)
-    };
-    let hasty = walk(Rules::CONTROL.without(Clause::AwaitReplaced));
-    println!("without waiting: {hasty:?}");
-    assert!(hasty.broken.is_some());
-    walk(Rules::CONTROL).assert_unbroken("waiting");
 }

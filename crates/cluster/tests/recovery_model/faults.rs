@@ -30,7 +30,8 @@ impl World {
     }
 
     fn is_last_to_remember(&self, id: Id) -> bool {
-        let mut triples = self.committed.memberships().map(|(_, each)| each.new).filter(|voters| voters.len() == 3);
+        let mut triples =
+            self.committed.memberships().map(|(_, each)| each.new).filter(|voters| voters.len() == 3);
         triples.any(|voters| self.forgetful.with(id).covers(voters))
     }
 

@@ -70,12 +70,15 @@ pub struct Rules {
 
 impl Rules {
     const ALL: Self = Self { off: 0 };
-    const UNPACED: Self =
-        Self::ALL.without(Clause::AwaitReplaced).without(Clause::AwaitStayers).without(Clause::OneOfThreeRemembers);
+    const UNPACED: Self = Self::ALL
+        .without(Clause::AwaitReplaced)
+        .without(Clause::AwaitStayers)
+        .without(Clause::OneOfThreeRemembers);
     /// For lanes and shards.
     pub const DATA: Self = Self::UNPACED.without(Clause::NoRestoreBesideRemoved);
     /// For the control group.
-    pub const CONTROL: Self = Self::ALL.without(Clause::NoRestoreBesideRemoved).without(Clause::FreshDirectory);
+    pub const CONTROL: Self =
+        Self::ALL.without(Clause::NoRestoreBesideRemoved).without(Clause::FreshDirectory);
     /// What the two share: the rules that need no directory, under the assumption.
     pub const BARE: Self = Self::UNPACED.without(Clause::HeedDirectory).without(Clause::FreshDirectory);
     /// Syncing before each answer, and using only the second round. Sound only while members are fixed.

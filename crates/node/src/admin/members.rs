@@ -1,5 +1,7 @@
 //! The calls that add, drain and remove nodes.
 
+use std::time::Duration;
+
 use state::{GroupId, control};
 
 use super::{Outcome, Refusal, Session, api};
@@ -7,6 +9,7 @@ use crate::setup::authority::Application;
 
 const MAX_INVITATION_SECS: u64 = 7 * 86_400;
 const SEEDS: usize = 8;
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
 impl Session<'_> {
     pub(super) async fn invite(&self, api::Invite { token, valid_secs }: api::Invite) -> Outcome<()> {
@@ -23,6 +26,14 @@ impl Session<'_> {
     }
 
     pub(super) async fn remove(&self, api::RemoveMember { id }: api::RemoveMember) -> Outcome<()> {
+        // A node that runs may still be one of control's voters, and the operator stops it next.
+        let placement = &self.catalog.view.placement;
+        if !placement.is_placed(id)
+            && !placement.is_steady()
+            && self.node.world.groups.clock_of(id, ANSWER_WITHIN).await.is_some()
+        {
+            return Err(control::Declined(control::STILL_MOVING.into()).into());
+        }
         Ok(self.node.propose(GroupId::CONTROL, &control::Remove(id)).await??)
     }
 

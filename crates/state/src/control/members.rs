@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use dap::{Secret, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Declined, Founded, TokenHash};
-use crate::{NodeId, message::requests};
+use super::{Declined, Founded, Group, Stage, TokenHash};
+use crate::{GroupId, NodeId, message::requests};
 
+pub const STILL_MOVING: &str = "some groups are still moving, and may need it";
 const TOO_FEW: &str = "fewer than three nodes would be left: join others first";
 
 requests! {
@@ -87,10 +88,13 @@ impl Founded {
     pub(super) fn remove(&mut self, Remove(node): Remove) -> Result<(), Declined> {
         let (members, placement) = (&self.view.members, &self.view.placement);
         let stays = |other: &&NodeId| **other != node && !placement.draining.contains(other);
+        // Control may be waiting for this very removal before it moves on.
+        let is_done =
+            |(&id, group): (&GroupId, &Group)| id == GroupId::CONTROL || group.stage == Stage::Settled;
         if placement.is_placed(node) {
             Err(Declined("groups are placed on it: drain it first".into()))
-        } else if !placement.is_steady() {
-            Err(Declined("some groups are still moving, and may need it".into()))
+        } else if !placement.groups.iter().all(is_done) {
+            Err(Declined(STILL_MOVING.into()))
         } else if members.keys().filter(stays).count() < 3 {
             Err(Declined(TOO_FEW.into()))
         } else {
