@@ -41,7 +41,7 @@ pub async fn run(args: Args) -> Result<()> {
             [&founded.ca, &founded.profile, &founded.config].map(|path| path.display());
         format!(
             "Founded a {} cluster at {}\n  {ca} is its authority's certificate, and is public.\n  \
-             {profile} is the admin credential: keep it secret, and keep a copy.\n\
+             {profile} is the admin credential: keep it secret.\n\
              Now start the first node, and invite two more:\n  \
              splitsum node --config {config}\n  splitsum member invite --profile {profile}",
             args.role, founded.url

@@ -10,13 +10,14 @@ use client::CollectorCredential;
 use dap::{Role, Secret};
 use node::{
     admin::{Admin, Profile, api},
+    config::Config,
     files::{self, Access, duration},
     setup::new_token,
     token_hash,
 };
 use serde_json::json;
 
-use super::{Operator, print};
+use super::{Operator, member::complete_profile, print};
 
 /// List and rotate the HPKE keys, and rotate credentials.
 #[derive(clap::Args)]
@@ -43,6 +44,12 @@ enum Command {
         /// How long the old token still works
         #[arg(long, value_name = "SPAN", value_parser = duration::parse, default_value = "1h")]
         overlap: Duration,
+    },
+    /// On a node's machine, replace an admin token that is lost or has leaked, and write a new profile.
+    ResetAdmin {
+        /// The node.toml of a running node. Its keys stand in for the token
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
     },
     /// As the Leader, replace a task's collector token. The collector's key stays the same.
     RotateCollector {
@@ -73,7 +80,10 @@ struct TaskToken {
 }
 
 pub async fn run(Args { operator, command }: Args) -> Result<()> {
-    let admin = operator.admin()?;
+    let admin = match &command {
+        Some(Command::ResetAdmin { config }) => Admin::new(Profile::for_reset(&Config::load(config)?)?)?,
+        _ => operator.admin()?,
+    };
     let token = new_token();
     let text = str::from_utf8(token.expose())?;
     let (file, overlap) = match command.unwrap_or(Command::List) {
@@ -95,8 +105,12 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
             replace(&admin, rotation(None, &token, overlap), operator.profile()?, profile).await?;
             (operator.profile()?.clone(), overlap)
         }
+        Command::ResetAdmin { .. } => {
+            reset(&operator, &admin, token.clone()).await?;
+            (operator.profile()?.clone(), Duration::ZERO)
+        }
         Command::RotateCollector { token: TaskToken { task, overlap }, credential: file } => {
-            require_role(&admin, Role::Leader).await?;
+            require_task(&admin, Role::Leader, &task).await?;
             let mut credential = json!(files::read_json::<CollectorCredential>(&file)?);
             credential["token"] = text.into();
             replace(&admin, rotation(Some(task), &token, overlap), &file, format!("{credential:#}\n"))
@@ -104,7 +118,7 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
             (file, overlap)
         }
         Command::RotatePeer { token: TaskToken { task, overlap }, out } => {
-            require_role(&admin, Role::Helper).await?;
+            require_task(&admin, Role::Helper, &task).await?;
             replace(&admin, rotation(Some(task), &token, overlap), &out, format!("{text}\n")).await?;
             (out, overlap)
         }
@@ -133,8 +147,26 @@ async fn list(operator: &Operator, admin: &Admin) -> Result<()> {
     })
 }
 
-async fn require_role(admin: &Admin, role: Role) -> Result<()> {
-    ensure!(admin.call(&api::Describe {}).await?.role == role, "this command takes the {role}'s profile");
+async fn reset(operator: &Operator, node: &Admin, token: Secret) -> Result<()> {
+    let (path, call) = (operator.profile()?, api::ResetAdmin { token: token_hash(token.expose()) });
+    let profile = Profile { token, ..node.profile().clone() };
+    let is_ours = || files::read_toml::<Profile>(path).is_ok_and(|old| old.ca.trim() == profile.ca.trim());
+    ensure!(
+        !path.exists() || is_ours(),
+        "{} is not this cluster's profile: name another file",
+        path.display()
+    );
+    replace(node, call, path, toml::to_string(&profile)?).await?;
+    let admin = Admin::new(profile)?;
+    complete_profile(operator, &admin, Vec::new(), &admin.call(&api::Describe {}).await?.members)
+}
+
+async fn require_task(admin: &Admin, role: Role, task: &str) -> Result<()> {
+    let cluster = admin.call(&api::Describe {}).await?;
+    ensure!(cluster.role == role, "this command takes the {role}'s profile");
+    let is_known =
+        cluster.tasks.iter().any(|info| info.task.name == task || task.parse() == Ok(info.task.id));
+    ensure!(is_known, "no task has the name or ID {task:?}");
     Ok(())
 }
 
@@ -143,18 +175,18 @@ fn rotation(task: Option<String>, token: &Secret, overlap: Duration) -> api::Rot
 }
 
 /// Both tokens are on disk until the cluster has confirmed the new one, so no failure locks anybody out.
-async fn replace(admin: &Admin, call: api::RotateToken, path: &Path, contents: String) -> Result<()> {
+async fn replace(
+    admin: &Admin,
+    call: impl api::Call<Reply = ()>,
+    path: &Path,
+    contents: String,
+) -> Result<()> {
     let new = path.with_added_extension("new");
     ensure!(
         !new.exists(),
         "{} is left from a rotation that was cut short: use it if it works, or delete it",
         new.display()
     );
-    if let Some(task) = &call.task {
-        let tasks = admin.call(&api::Describe {}).await?.tasks;
-        let is_known = tasks.iter().any(|info| info.task.name == *task || task.parse() == Ok(info.task.id));
-        ensure!(is_known, "no task has the name or ID {task:?}");
-    }
     files::write(&new, contents, Access::Private)?;
     admin
         .call(&call)

@@ -124,7 +124,7 @@ pub(super) async fn learn_members(operator: &Operator, admin: &Admin) -> Result<
     Ok(members)
 }
 
-fn complete_profile(
+pub(super) fn complete_profile(
     operator: &Operator,
     admin: &Admin,
     mut urls: Vec<String>,

@@ -30,6 +30,35 @@ async fn each_credential_opens_only_its_own_door() {
     assert_eq!(clusters.json(&clusters.local.leader, "member list").await.as_array().unwrap().len(), 3);
 }
 
+#[tokio::test]
+async fn a_nodes_keys_reset_the_admin_token_and_end_its_invitations() {
+    let clusters = Clusters::up().await;
+    let (dir, leader) = (clusters.dir(), &clusters.local.leader);
+    let old = leader.admin().unwrap();
+    let invitation = setup::invite(&old, Duration::from_secs(600)).await.unwrap();
+    let refusal = |outcome: anyhow::Result<()>| outcome.unwrap_err().to_string();
+
+    // A node's token is good for this one call, and at that node alone. The admin token is not good for it.
+    let call = api::ResetAdmin { token: token_hash(b"never in force") };
+    let own =
+        Admin::new(Profile::for_reset(&Config::load(&leader.nodes[0].config).unwrap()).unwrap()).unwrap();
+    assert!(refusal(own.call(&api::Describe {}).await.map(drop)).contains("admin token"));
+    assert!(refusal(own.call_node(&old.profile().urls[1], &call).await).contains("this node's keys"));
+    assert!(refusal(old.call(&call).await).contains("this node's keys"));
+
+    let reset = "key reset-admin --config leader/leader-2/node.toml --profile";
+    fails(dir, &format!("{reset} helper/admin.toml"), &["not this cluster's profile"]).await;
+    fs::remove_file(&leader.profile).unwrap();
+    succeeds(dir, &format!("{reset} leader/admin.toml")).await;
+    let new = leader.admin().unwrap();
+    assert_eq!(new.profile().urls.len(), 3);
+    new.call(&api::ScheduleKeys { every_secs: None }).await.unwrap();
+    assert!(refusal(old.call(&api::Describe {}).await.map(drop)).contains("admin token"));
+    let joined =
+        setup::join(&dir.join("late"), &invitation, &NodePlan::new("late", "127.0.0.1", 9000).unwrap()).await;
+    assert!(format!("{:#}", joined.unwrap_err()).contains("run out"));
+}
+
 async fn calls_need_the_admin_token(Clusters { local, .. }: &Clusters) {
     let [own, other] = [&local.leader, &local.helper].map(|side| side.admin().unwrap().profile().clone());
     let http = Http::new(Some(&own.ca)).unwrap();

@@ -47,6 +47,7 @@ calls! {
     "rotate-key": RotateKey => ();
     "schedule-keys": ScheduleKeys => ();
     "rotate-token": RotateToken => ();
+    "reset-admin": ResetAdmin => ();
 }
 
 /// The body of every reply but a success. After a 5xx the call may be tried again.
@@ -208,7 +209,7 @@ pub struct Invite {
     pub valid_secs: u64,
 }
 
-/// The one call that takes an invitation's token in place of the admin's.
+/// Takes an invitation's token in place of the admin's.
 #[derive(Serialize, Deserialize)]
 pub struct Join {
     pub member: Member,
@@ -313,4 +314,10 @@ pub struct RotateToken {
     pub task: Option<String>,
     pub token: TokenHash,
     pub overlap_secs: u64,
+}
+
+/// Makes this the only admin token. It takes the answering node's reset token in place of the admin's.
+#[derive(Serialize, Deserialize)]
+pub struct ResetAdmin {
+    pub token: TokenHash,
 }

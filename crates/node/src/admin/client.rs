@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::api::{Call, Failure, PREFIX};
 use crate::{
+    config::{Config, KeyFile},
     files::{self, Access},
     setup::base_url,
 };
@@ -39,6 +40,16 @@ pub struct Profile {
 }
 
 impl Profile {
+    /// Reaches one node from its own machine, with that node's reset token.
+    pub fn for_reset(config: &Config) -> Result<Self> {
+        let (listen, (host, _)) = (config.listen.admin, config.address.rsplit_once(':').context("address")?);
+        // The certificate names the node's host, or loopback if admin is served only there.
+        let own = listen.ip().is_loopback().then(|| format!("https://{listen}/"));
+        let urls = own.into_iter().chain([format!("https://{host}:{}/", listen.port())]).collect();
+        let ca = files::read_text(&KeyFile::Authority.within(&config.keys_dir))?;
+        Ok(Self { urls, token: config.reset_token()?, ca })
+    }
+
     pub fn write(&self, path: &Path) -> Result<()> {
         files::write_toml(path, self, Access::Private)
     }

@@ -19,6 +19,11 @@ impl Session<'_> {
         Ok(self.node.propose(GroupId::CONTROL, &control::ScheduleKeys { every_secs }).await??)
     }
 
+    pub(super) async fn reset_admin(&self, api::ResetAdmin { token }: api::ResetAdmin) -> Outcome<()> {
+        tracing::warn!("resetting the admin token with this node's keys");
+        self.rotate_token(api::RotateToken { task: None, token, overlap_secs: 0 }).await
+    }
+
     pub(super) async fn rotate_token(&self, call: api::RotateToken) -> Outcome<()> {
         let bearer = match &call.task {
             Some(task) => Bearer::Task(self.task(task)?.0),

@@ -46,13 +46,19 @@ struct Refusal(StatusCode, String);
 
 type Outcome<T> = Result<T, Refusal>;
 
-pub async fn handle(node: &Arc<Node>, host: &cluster::Host, request: Request<Incoming>) -> Response<Bytes> {
+/// `reset` is the hash of this node's [reset token](crate::config::Config::reset_token).
+pub async fn handle(
+    node: &Arc<Node>,
+    host: &cluster::Host,
+    reset: TokenHash,
+    request: Request<Incoming>,
+) -> Response<Bytes> {
     if request.method() == Method::GET
         && let Some(file) = page::file(request.uri().path())
     {
         return file;
     }
-    let outcome = timeout(CALL_TIMEOUT, serve(node, host, request)).await;
+    let outcome = timeout(CALL_TIMEOUT, serve(node, host, reset, request)).await;
     let response = Response::builder()
         .header(header::CONTENT_TYPE, "application/json")
         .header(header::CACHE_CONTROL, "no-store");
@@ -69,7 +75,12 @@ pub async fn handle(node: &Arc<Node>, host: &cluster::Host, request: Request<Inc
     response.expect("the headers are constants")
 }
 
-async fn serve(node: &Arc<Node>, host: &cluster::Host, request: Request<Incoming>) -> Outcome<Bytes> {
+async fn serve(
+    node: &Arc<Node>,
+    host: &cluster::Host,
+    reset: TokenHash,
+    request: Request<Incoming>,
+) -> Outcome<Bytes> {
     let (head, body) = request.into_parts();
     let bearer = bearer_token(&head.headers)
         .ok_or_else(|| Refusal::unauthorized("the request has no bearer token"))?;
@@ -80,6 +91,12 @@ async fn serve(node: &Arc<Node>, host: &cluster::Host, request: Request<Incoming
     if name == api::Join::NAME {
         session.check_invitation().await?;
         return answer(body, |call| session.join(call)).await;
+    }
+    if name == api::ResetAdmin::NAME {
+        if token != reset {
+            return Err(Refusal::unauthorized("the token does not come from this node's keys"));
+        }
+        return answer(body, |call| session.reset_admin(call)).await;
     }
     if !session.catalog.view.admin_tokens.contains(&token) {
         session.require_fresh()?;

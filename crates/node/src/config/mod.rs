@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::hmac;
+use dap::Secret;
 use rustls::server::ResolvesServerCert;
 use serde::{Deserialize, Serialize};
 
@@ -155,6 +156,12 @@ impl Config {
         })
     }
 
+    /// What this node takes for resetting the admin token, and for nothing else. It grants nothing new: whoever
+    /// can read a node's keys can already act as that node.
+    pub fn reset_token(&self) -> Result<Secret> {
+        Ok(Secret::new(hex::encode(derive(&self.storage_key()?, "reset-admin"))))
+    }
+
     fn storage_key(&self) -> Result<[u8; 32]> {
         let (path, mut key) = (KeyFile::StorageKey.within(&self.keys_dir), [0; 32]);
         let decoded = hex::decode_to_slice(files::read_text(&path)?.trim(), &mut key).ok();
@@ -177,8 +184,13 @@ impl Config {
 
 /// The name follows from the node's own key, so no other node shares it.
 fn default_mark_dir(storage_key: &[u8; 32]) -> PathBuf {
-    let name = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, storage_key), b"mark_dir");
+    let name = derive(storage_key, "mark_dir");
     format!("/dev/shm/splitsum-{}", hex::encode(&name.as_ref()[..12])).into()
+}
+
+/// Storage derives its own keys from 12 random bytes, so no purpose has that length.
+fn derive(storage_key: &[u8; 32], purpose: &str) -> hmac::Tag {
+    hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, storage_key), purpose.as_bytes())
 }
 
 impl Listen {

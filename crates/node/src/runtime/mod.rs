@@ -69,10 +69,10 @@ async fn serve(config: Config) -> Result<()> {
         .listen(listen.dap, Some(config.dap_tls()?), config.settings.max_connections, dap, Some(node.clone()))
         .with_context(cannot_listen(listen.dap))?;
 
-    let shared = (node.clone(), host.clone());
+    let (shared, reset) = ((node.clone(), host.clone()), crate::token_hash(config.reset_token()?.expose()));
     let admin = move |request| {
         let (node, host) = shared.clone();
-        async move { crate::admin::handle(&node, &host, request).await }
+        async move { crate::admin::handle(&node, &host, reset, request).await }
     };
     servers
         .listen(listen.admin, Some(config.admin_tls()?), PRIVATE_CONNECTIONS, admin, None)

@@ -50,11 +50,14 @@ impl Founded {
         Ok(())
     }
 
-    /// The newest token never lapses.
+    /// The newest token never lapses. An admin token takes every invitation with it, since it may have made them.
     pub(super) fn lapse_tokens(&mut self, now: Time) {
         let lapsed: Vec<_> = self.lapsing.extract_if(.., |_, until| *until <= now).collect();
         for ((bearer, old), _) in lapsed {
             self.tokens_of(bearer).into_iter().for_each(|tokens| tokens.retain(|token| *token != old));
+            if bearer == Bearer::Admin {
+                self.invitations.clear();
+            }
         }
     }
 
