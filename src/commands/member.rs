@@ -42,7 +42,7 @@ enum Command {
         #[arg(long)]
         undo: bool,
     },
-    /// Forget nodes that have been drained or replaced. Their certificates stay valid.
+    /// Shut out nodes that have been drained or replaced. Each stops when it hears of it.
     Remove {
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
@@ -76,7 +76,7 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
             let urls = admin.profile().urls.iter().filter(|url| !is_gone(url)).cloned().collect();
             complete_profile(&operator, &admin, urls, &admin.call(&api::Describe {}).await?.members)?;
             operator.report(&gone, |_| {
-                format!("Removed {}. Stop each, and destroy its keys and its data.", names.join(", "))
+                format!("Removed {}. Destroy the keys and the data of each.", names.join(", "))
             })
         }
         Command::List => operator.report(&learn_members(&operator, &admin).await?, |members| table(members)),

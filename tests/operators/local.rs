@@ -48,6 +48,8 @@ async fn a_member_can_be_removed_only_once_it_has_been_replaced() {
     succeeds(dir, "local up --dir . --helpers 4").await;
     helper.nodes[1].kill().await.unwrap();
     eventually("helper-2 is replaced", async || crate::run(dir, remove).await.status.success()).await;
+    let returned = fails(dir, "node --config helper/helper-2/node.toml", &["removed from its cluster"]);
+    tokio::time::timeout(crate::PATIENCE, returned).await.expect("a removed node stops");
     eventually("the Helper is whole", async || clusters.json(helper, "status").await["healthy"] == true)
         .await;
     clusters.upload(&clusters.local.client("sums").unwrap(), 3).await;

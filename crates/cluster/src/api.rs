@@ -102,6 +102,8 @@ pub struct Directory {
     pub version: u64,
     /// `host:port` of each node.
     pub nodes: BTreeMap<NodeId, String>,
+    /// Nodes that have left for good. None is called, and each is answered only with the directory.
+    pub removed: BTreeSet<NodeId>,
     /// The wanted voters of each group, three at most. The first is the preferred leader.
     pub groups: BTreeMap<GroupId, Vec<NodeId>>,
     /// Groups whose replicas are deleted.

@@ -43,7 +43,7 @@ impl Host {
         // Every replica has its slot before the first request is taken, so none is mistaken for empty.
         let opened = join_all(disk.groups()?.into_iter().map(|group| node.launch(group)));
         let server = node.clone();
-        let handler = Arc::new(move |request| serve::answer(server.clone(), request).boxed());
+        let handler = Arc::new(move |peer, request| serve::answer(server.clone(), peer, request).boxed());
         let listen =
             node.stop.clone().run_until_cancelled_owned(net::listen(node.net.clone(), listener, handler));
         let tasks = vec![tokio::spawn(listen.map(drop)), tokio::spawn(pulse::run(node.clone()))];

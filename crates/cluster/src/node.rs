@@ -96,6 +96,7 @@ impl Node {
         {
             self.net.set_address(*node, address.clone());
         }
+        self.net.shun(&new.removed);
         *current = Arc::new(new);
         drop(current);
         self.directory_changed.notify_one();

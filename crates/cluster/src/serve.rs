@@ -5,20 +5,28 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 
-use crate::Entry;
 use crate::message::{Claim, Refusal, Request, blob, reply};
 use crate::net::Packet;
 use crate::node::Node;
 use crate::route::{self, Errand};
+use crate::{Entry, NodeId};
 
-pub async fn answer(node: Arc<Node>, request: Packet) -> Packet {
-    dispatch(&node, request).await.unwrap_or_else(|refusal| reply::<()>(Err(refusal)))
+pub async fn answer(node: Arc<Node>, peer: NodeId, request: Packet) -> Packet {
+    dispatch(&node, peer, request).await.unwrap_or_else(|refusal| reply::<()>(Err(refusal)))
 }
 
-async fn dispatch(node: &Arc<Node>, Packet { message, blobs }: Packet) -> Result<Packet, Refusal> {
+async fn dispatch(
+    node: &Arc<Node>,
+    peer: NodeId,
+    Packet { message, blobs }: Packet,
+) -> Result<Packet, Refusal> {
     let with_blob = |blob: Bytes| Packet::new(&Ok::<(), Refusal>(()), vec![blob]);
     let request =
         postcard::from_bytes(&message).map_err(|error| Refusal::Failed(format!("a bad request: {error}")))?;
+    // The directory holds no secret, and tells such a node why it is refused.
+    if !matches!(request, Request::Directory) && node.directory().removed.contains(&peer) {
+        return Err(Refusal::Unavailable);
+    }
     match request {
         Request::Raft { group, to, message } => node.replica_named(group, to)?.receive(message, blobs).await,
         Request::Clock => Ok(reply(Ok(SystemTime::now()))),

@@ -7,7 +7,7 @@ mod link;
 mod server;
 mod tls;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
 
@@ -63,6 +63,15 @@ impl Net {
 
     pub fn set_address(&self, node: NodeId, address: String) {
         self.addresses.lock().insert(node, address);
+    }
+
+    /// Ends the calls to these nodes, and makes no more.
+    pub fn shun(&self, nodes: &BTreeSet<NodeId>) {
+        self.tls.shunned.lock().clone_from(nodes);
+        self.addresses.lock().retain(|node, _| !nodes.contains(node));
+        for (_, peer) in self.peers.lock().extract_if(|node, _| nodes.contains(node)) {
+            peer.links.iter().flatten().for_each(|link| link.closed.cancel());
+        }
     }
 
     pub fn knows(&self, node: NodeId) -> bool {

@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use super::Net;
 use super::frame::{self, KEEPALIVE, Packet};
 use super::tls::Stream;
+use crate::NodeId;
 
 const HANDSHAKES: usize = 256;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,8 +22,8 @@ const REQUESTS: usize = 4096;
 /// Longer than a caller keeps an idle connection, so only those of vanished nodes are closed from this end.
 const ABANDONED_TICKS: u32 = 3000;
 
-/// Answers a request. Each future is first polled in the order in which the requests arrived.
-pub type Handler = Arc<dyn Fn(Packet) -> BoxFuture<'static, Packet> + Send + Sync>;
+/// Answers a node's request. Each future is first polled in the order in which the requests arrived.
+pub type Handler = Arc<dyn Fn(NodeId, Packet) -> BoxFuture<'static, Packet> + Send + Sync>;
 
 pub struct Inbound {
     replies: mpsc::Sender<(u64, Packet)>,
@@ -78,13 +79,14 @@ async fn serve(
     net.inbound.lock().push(inbound.clone());
     let (mut reader, mut writer) = tokio::io::split(stream);
     // Polling the writer second lets it send, without another wake-up, the replies that were ready at once.
-    tokio::try_join!(biased; inbound.receive(&mut reader, handler), frame::write_all(&mut writer, &mut frames))?;
+    tokio::try_join!(biased; inbound.receive(peer, &mut reader, handler), frame::write_all(&mut writer, &mut frames))?;
     Ok(())
 }
 
 impl Inbound {
     async fn receive(
         self: &Arc<Self>,
+        peer: NodeId,
         reader: &mut tokio::io::ReadHalf<Stream>,
         handler: Handler,
     ) -> io::Result<()> {
@@ -93,7 +95,7 @@ impl Inbound {
             let slot = self.replies.clone().reserve_owned().await.map_err(io::Error::other)?;
             self.receiving.store(false, Relaxed);
             self.idle_ticks.store(0, Relaxed);
-            let (answer, this) = (handler(request), self.clone());
+            let (answer, this) = (handler(peer, request), self.clone());
             let mut reply = Box::pin(async move {
                 slot.send((call, answer.await));
                 this.replied.store(true, Relaxed);

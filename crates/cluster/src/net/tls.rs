@@ -4,9 +4,11 @@
 //! certificate must come from the operator's authority and hold that node's name. Last, the caller sends the
 //! address at which it can be reached.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::pki_types::pem::PemObject;
@@ -32,6 +34,8 @@ pub struct Tls {
     address: String,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
+    /// Nodes that are not called, whatever their certificates say.
+    pub shunned: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Tls {
@@ -69,7 +73,13 @@ impl Tls {
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Self { node: config.node, address: config.address.clone(), connector, acceptor })
+        Ok(Self {
+            node: config.node,
+            address: config.address.clone(),
+            connector,
+            acceptor,
+            shunned: Mutex::default(),
+        })
     }
 
     /// `expected` is `None` for a seed, which may be any node.
@@ -77,6 +87,9 @@ impl Tls {
         let (socket, peer) = self.introduce(TcpStream::connect(address).await?).await?;
         if expected.is_some_and(|expected| expected != peer) {
             return Err(io::Error::other(format!("{address} is node {peer}")));
+        }
+        if self.shunned.lock().contains(&peer) {
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, format!("node {peer} was removed")));
         }
         let mut stream = self.connector.connect(server_name(peer), socket).await?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));

@@ -1,6 +1,7 @@
 //! Encryption at rest, and who may connect.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -107,4 +108,26 @@ fn a_caller_needs_the_certificate_of_the_node_that_it_says_it_is() {
     let of = |node| Some(rig.authority.issue(cluster::node_name(NodeId(node))));
     let admits = |identity| rig.runtime.block_on(admits_as_node_2(&rig.configs[&1], identity));
     assert_eq!([admits(of(2)), admits(of(3)), admits(None)], [true, false, false]);
+}
+
+#[test]
+fn a_removed_node_is_neither_answered_nor_called_and_learns_why() {
+    let mut rig = Rig::grown(4, timing());
+    rig.propose(4, "before");
+    let reaches = |rig: &Rig, from, to| {
+        rig.on(from, |host| async move { host.clock_of(NodeId(to), PATIENCE).await }).is_ok()
+    };
+    assert!(reaches(&rig, 1, 4));
+
+    // Both ways, the connections are already open. Node 4 is not told.
+    rig.directory.version += 1;
+    rig.directory.removed.insert(NodeId(4));
+    (1..=3).for_each(|node| rig.host(node).set_directory(rig.directory.clone()));
+    assert!(!reaches(&rig, 1, 4) && !reaches(&rig, 4, 1));
+    until("node 4 hears of its removal", || {
+        assert!(rig.try_read(4, Duration::from_millis(500)).is_err());
+        rig.host(4).directory().removed.contains(&NodeId(4))
+    });
+    // Its calls have told the others its address again.
+    assert!(!reaches(&rig, 1, 4) && !reaches(&rig, 2, 4) && reaches(&rig, 1, 2));
 }

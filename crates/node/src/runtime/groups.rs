@@ -33,6 +33,7 @@ pub fn directory(view: &View) -> Directory {
             .iter()
             .map(|(id, member)| (cluster::NodeId(id.0), member.address.clone()))
             .collect(),
+        removed: view.removed().map(|id| cluster::NodeId(id.0)).collect(),
         groups: placement.groups.keys().map(|&group| (raft(group), nodes_of(group))).collect(),
         retired: placement.scrapped.iter().copied().map(raft).collect(),
         settled: settled.map(|(&group, _)| raft(group)).collect(),
@@ -54,6 +55,14 @@ pub(super) async fn stranded_founder(host: &Host) -> anyhow::Error {
          or set the cluster up again. Otherwise do neither: start this node when the others can reach it, and \
          they rebuild it"
     )
+}
+
+/// Resolves once this node hears that it is no longer a member. It could only go on refusing uploads.
+pub(super) async fn removed(host: &Host, node: NodeId) -> anyhow::Error {
+    while !host.directory().removed.contains(&cluster::NodeId(node.0)) {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    anyhow::anyhow!("this node was removed from its cluster: destroy its keys and its data")
 }
 
 fn raft(group: GroupId) -> cluster::GroupId {

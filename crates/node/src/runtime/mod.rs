@@ -90,6 +90,7 @@ async fn serve(config: Config) -> Result<()> {
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),
         error = groups::stranded_founder(&host) => Err(error),
+        error = groups::removed(&host, node.id) => Err(error),
     };
     tracing::info!("stopping");
     if tokio::time::timeout(DRAIN, servers.drain()).await.is_err() {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use dap::{Secret, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Declined, Founded, Group, Stage, TokenHash};
+use super::{Declined, Founded, Group, Stage, TokenHash, View};
 use crate::{GroupId, NodeId, message::requests};
 
 pub const STILL_MOVING: &str = "some groups are still moving, and may need it";
@@ -71,6 +71,13 @@ pub struct Drain {
     pub undo: bool,
 }
 
+impl View {
+    /// The nodes that were members once, and whose certificates are therefore refused.
+    pub fn removed(&self) -> impl Iterator<Item = NodeId> {
+        (1..=self.last_node.0).map(NodeId).filter(|node| !self.members.contains_key(node))
+    }
+}
+
 impl Founded {
     pub(super) fn drain(&mut self, Drain { nodes, undo }: Drain) -> Result<(), Declined> {
         let (members, before) = (&self.view.members, &self.view.placement.draining);
@@ -123,8 +130,8 @@ impl Founded {
             Some((&id, other)) if *other == member => Ok(id),
             Some((_, other)) => Err(Declined(format!("{:?} already has that name or address", other.name))),
             None => {
-                let id = NodeId(self.last_node.0 + 1);
-                self.last_node = id;
+                let id = NodeId(self.view.last_node.0 + 1);
+                self.view.last_node = id;
                 self.change_view().members.insert(id, member);
                 Ok(id)
             }

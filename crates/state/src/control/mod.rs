@@ -87,6 +87,8 @@ pub struct View {
     pub admin_tokens: Vec<TokenHash>,
     pub authority: Authority,
     pub members: BTreeMap<NodeId, Member>,
+    /// IDs count up from 1, and none is used twice.
+    last_node: NodeId,
     pub placement: Placement,
     pub tasks: BTreeMap<TaskKey, TaskRecord>,
     /// The oldest first.
@@ -108,7 +110,6 @@ struct Founded {
     lapsing: BTreeMap<(Bearer, TokenHash), Time>,
     /// The nodes that hold the pending key.
     key_holders: BTreeSet<NodeId>,
-    last_node: NodeId,
     /// The index of the entry being applied.
     index: u64,
 }
@@ -178,6 +179,7 @@ impl Control {
             admin_tokens: vec![admin_token],
             authority,
             members: [(first, member)].into(),
+            last_node: first,
             placement: Placement::new(first),
             tasks: BTreeMap::new(),
             keys: vec![Key { id: 1, secret: hpke_key, state: KeyState::Advertised, since: None }],
@@ -190,7 +192,6 @@ impl Control {
             invitations: BTreeMap::new(),
             lapsing: BTreeMap::new(),
             key_holders: BTreeSet::new(),
-            last_node: first,
             index,
         });
         true
