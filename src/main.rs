@@ -77,12 +77,10 @@ impl Command {
     }
 
     fn runs_a_node(&self) -> bool {
-        matches!(
-            self,
-            Self::Node(_)
-                | Self::Join(join::Args { run: true, .. })
-                | Self::Init(init::Args { run: true, .. })
-        )
+        match self {
+            Self::Init(init::Args { node, .. }) | Self::Join(join::Args { node, .. }) => node.run,
+            other => matches!(other, Self::Node(_)),
+        }
     }
 }
 

@@ -36,7 +36,7 @@ use self::{
     figures::Figures,
     machine::{Cores, Usage},
 };
-use super::{demo::scratch::with_clusters, fleet::Traffic, print};
+use super::{fleet::Traffic, print, scratch::with_clusters};
 
 /// A rate is sustained if no report is ever pending for longer. The gauge subtracts whole seconds, so only a
 /// lower reading proves it.

@@ -1,8 +1,7 @@
 //! `splitsum collect`: a collector for any DAP server.
 
 pub mod output;
-pub mod source;
-pub mod times;
+mod position;
 
 use std::{
     io::{Write, stdout},
@@ -10,16 +9,15 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use client::{CollectionJob, Collector};
-use dap::{Bucket, Interval, Task, TaskId, Time};
-use node::files::{self, Access};
-use serde::{Deserialize, Serialize};
+use dap::{Bucket, Interval, Task, Time};
+use node::files::{self};
 
-use self::{output::Format, source::Source};
-use super::print;
+use self::output::Format;
+use super::{print, signals::interruptible, source::Source, times};
 
-const STATE_VERSION: u32 = 1;
+const WITHDRAWAL_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Collect a task's totals. A collected interval is closed: it takes no more reports, and no other batch
 /// may overlap it.
@@ -49,7 +47,7 @@ pub struct Args {
     /// Go on collecting each bucket as it ends, and keep the position in this file
     #[arg(long, value_name = "STATE_FILE")]
     follow: Option<PathBuf>,
-    /// Give up on a batch after this long; --follow then goes on to the next [default: wait for ever]
+    /// Give up on a batch after this long; --each and --follow then go on to the next [default: wait for ever]
     #[arg(long, value_name = "SPAN", value_parser = files::duration::parse)]
     timeout: Option<Duration>,
     #[arg(long, value_enum, default_value = "table", default_value_if("json", "true", "json"))]
@@ -59,28 +57,26 @@ pub struct Args {
     json: bool,
 }
 
-/// Where `--follow` is. It is saved after a batch is printed, so a crash repeats a batch and never skips one.
-#[derive(Serialize, Deserialize)]
-struct State {
-    version: u32,
-    task: TaskId,
-    job: CollectionJob,
+struct Session {
+    args: Args,
+    collector: Collector,
+    /// The request that has no result yet.
+    waiting: Option<CollectionJob>,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let collector = args.source.collector(args.credential.as_deref())?;
-    let query = args.interval(collector.task())?;
-    if let Some(path) = &args.follow {
-        return follow(&args, &collector, path, query).await;
-    }
-    let query = query.context("say what to collect, with --last, --at or --from")?;
-    args.print_header()?;
-    let step = if args.each { 1 } else { query.end.0 - query.start.0 };
-    for start in (query.start.0..query.end.0).step_by(step as usize) {
-        let batch = Interval { start: Bucket(start), end: Bucket(start + step) };
-        collect(&args, &collector, &mut CollectionJob::new(batch)).await?;
-    }
-    Ok(())
+    let (query, follow) = (args.interval(collector.task())?, args.follow.clone());
+    let mut session = Session { args, collector, waiting: None };
+    let outcome = match follow {
+        Some(path) => interruptible(session.follow(&path, query)).await,
+        None => {
+            let query = query.context("say what to collect, with --last, --at or --from")?;
+            interruptible(session.once(query)).await
+        }
+    };
+    session.withdraw().await;
+    outcome
 }
 
 impl Args {
@@ -103,64 +99,83 @@ impl Args {
     }
 }
 
-async fn collect(args: &Args, collector: &Collector, job: &mut CollectionJob) -> anyhow::Result<()> {
-    let task = collector.task();
-    let start = print::time(task.start_of(job.query.start));
-    let mut said = String::new();
-    let waiting = |reason: &str| {
-        if reason != said {
-            eprintln!("{start}: waiting: {reason}");
-            said = reason.into();
+impl Session {
+    async fn once(&mut self, query: Interval) -> anyhow::Result<()> {
+        self.args.print_header()?;
+        if !self.args.each {
+            return self.collect(CollectionJob::new(query)).await;
         }
-    };
-    let batch = collector.wait(job, args.timeout.unwrap_or(Duration::MAX), waiting).await;
-    let batch = batch.with_context(|| format!("no result for the batch from {start}"))?;
-    Ok(output::batch(&mut stdout().lock(), args.format, task, job.query, &batch)?)
-}
+        let mut skipped = 0;
+        for bucket in (query.start.0..query.end.0).map(Bucket) {
+            skipped += u64::from(!self.collect_or_skip(CollectionJob::new(Interval::of(bucket))).await?);
+        }
+        ensure!(skipped == 0, "{skipped} of {} buckets gave no result", query.end.0 - query.start.0);
+        Ok(())
+    }
 
-async fn follow(
-    args: &Args,
-    collector: &Collector,
-    path: &Path,
-    from: Option<Interval>,
-) -> anyhow::Result<()> {
-    let task = collector.task();
-    let mut job = if path.exists() {
-        State::load(path, task)?
-    } else {
-        let latest_ended = task.bucket_of(client::now().minus(task.time_precision_secs));
-        args.print_header()?;
-        CollectionJob::new(Interval::of(from.map_or(latest_ended, |from| from.start)))
-    };
-    loop {
-        let state = State { version: STATE_VERSION, task: task.id, job: job.clone() };
-        files::write_json(path, &state, Access::Private)?;
-        let end = task.start_of(job.query.end);
-        if client::now() < end {
-            eprintln!("waiting for the bucket to end, at {}", print::time(end));
+    /// The position moves after a batch is printed, so a crash repeats a batch and never skips one.
+    async fn follow(&mut self, path: &Path, from: Option<Interval>) -> anyhow::Result<()> {
+        let task = self.collector.task().clone();
+        let mut job = if path.exists() {
+            position::load(path, &task)?
+        } else {
+            let latest_ended = task.bucket_of(client::now().minus(task.time_precision_secs));
+            self.args.print_header()?;
+            CollectionJob::new(Interval::of(from.map_or(latest_ended, |from| from.start)))
+        };
+        loop {
+            position::save(path, &task, &job)?;
+            let (next, end) = (Interval::of(job.query.end), task.start_of(job.query.end));
+            if client::now() < end {
+                eprintln!("waiting for the bucket to end, at {}", print::time(end));
+            }
+            // The wall clock is read again and again, since the machine may be suspended meanwhile.
+            while client::now() < end {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            self.collect_or_skip(job).await?;
+            job = CollectionJob::new(next);
         }
-        // The wall clock is read again and again, since the machine may be suspended meanwhile.
-        while client::now() < end {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-        }
-        match collect(args, collector, &mut job).await {
+    }
+
+    /// Returns whether the batch was released in time.
+    async fn collect_or_skip(&mut self, job: CollectionJob) -> anyhow::Result<bool> {
+        match self.collect(job).await {
             Err(error) if error.downcast_ref().is_some_and(client::Error::is_transient) => {
                 eprintln!("skipped: {error:#}");
+                self.withdraw().await;
+                Ok(false)
             }
-            other => other?,
+            other => other.map(|()| true),
         }
-        job = CollectionJob::new(Interval::of(job.query.end));
     }
-}
 
-impl State {
-    fn load(path: &Path, task: &Task) -> anyhow::Result<CollectionJob> {
-        let (state, file): (serde_json::Value, _) = (files::read_json(path)?, path.display());
-        if state["version"] != STATE_VERSION {
-            bail!("{file}: version is {}, and this program reads version {STATE_VERSION}", state["version"]);
+    async fn collect(&mut self, job: CollectionJob) -> anyhow::Result<()> {
+        let (task, query) = (self.collector.task(), job.query);
+        let start = print::time(task.start_of(query.start));
+        let mut said = String::new();
+        let say = |reason: &str| {
+            if reason != said {
+                eprintln!("{start}: waiting: {reason}");
+                said = reason.into();
+            }
+        };
+        let patience = self.args.timeout.unwrap_or(Duration::MAX);
+        let batch = self.collector.wait(self.waiting.insert(job), patience, say).await;
+        if !batch.as_ref().is_err_and(client::Error::is_transient) {
+            self.waiting = None;
         }
-        let state: Self = serde_json::from_value(state).with_context(|| file.to_string())?;
-        ensure!(state.task == task.id, "{file} follows another task, {}", state.task);
-        Ok(state.job)
+        let batch = batch.with_context(|| format!("no result for the batch from {start}"))?;
+        Ok(output::batch(&mut stdout().lock(), self.args.format, task, query, &batch)?)
+    }
+
+    /// A request that is left waiting would close its interval later, with nobody there to want that.
+    async fn withdraw(&mut self) {
+        let Some(job) = &mut self.waiting else { return };
+        let withdrawal = tokio::time::timeout(WITHDRAWAL_PATIENCE, self.collector.withdraw(job)).await;
+        if let Err(error) = withdrawal.context("no answer").and_then(|outcome| Ok(outcome?)) {
+            eprintln!("warning: the request may still stand, and close its interval later: {error:#}");
+        }
+        self.waiting = None;
     }
 }

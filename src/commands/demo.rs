@@ -1,7 +1,5 @@
 //! `splitsum demo`: the main job from end to end, with a crash on each side.
 
-pub mod scratch;
-
 use std::time::Duration;
 
 use client::Batch;
@@ -12,7 +10,7 @@ use drill::{
 };
 use indicatif::HumanCount;
 
-use super::collect::output::cells;
+use super::{collect::output::cells, scratch};
 
 /// Enough for Larkspur's minimum batch of 10,000, once the invalid reports are gone.
 const INSTALLS: u64 = 12_000;

@@ -1,26 +1,21 @@
 //! `splitsum drill`: runs a scenario and judges it, or judges histories that were recorded before.
 
+mod verdict;
+
 use std::{
-    fmt::Write,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use drill::{
-    check::{self, NodeService, Verdict},
-    history::Promise,
+    check::{self, Verdict},
     local::Local,
     run::{self, Drill},
     scenario::Scenario,
 };
-use indicatif::HumanCount;
-use tokio::signal::unix::{SignalKind, signal};
 
-use super::print;
-
-/// With more faults than this, the text shows only the worst. JSON has them all.
-const MAX_FAULTS_SHOWN: usize = 12;
+use super::{print, signals::interruptible};
 
 /// Run clusters, fleets and faults from one file, and check every promise.
 #[derive(clap::Args)]
@@ -113,13 +108,7 @@ async fn drill_in(dir: &Path, scenario: &Scenario, args: &Args) -> Result<()> {
         settles: !args.record_only,
         progress: &progress,
     };
-    let (mut terminate, mut hangup) = (signal(SignalKind::terminate())?, signal(SignalKind::hangup())?);
-    tokio::select! {
-        outcome = drill.run() => outcome?,
-        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
-        _ = terminate.recv() => bail!("terminated"),
-        _ = hangup.recv() => bail!("the terminal was closed"),
-    }
+    interruptible(drill.run()).await?;
     if args.record_only {
         return print::text(history.display().to_string());
     }
@@ -127,53 +116,9 @@ async fn drill_in(dir: &Path, scenario: &Scenario, args: &Args) -> Result<()> {
 }
 
 fn announce(verdict: &Verdict, json: bool) -> Result<()> {
-    print::report(json, verdict, describe)?;
+    print::report(json, verdict, verdict::describe)?;
     ensure!(verdict.holds(), "a promise was broken");
     Ok(())
-}
-
-fn describe(verdict: &Verdict) -> String {
-    let counts = verdict.counts.iter().map(|(what, &amount)| [what.clone(), HumanCount(amount).to_string()]);
-    let mut text = print::table(["checked", "count"], counts) + "\n";
-    let mut faults: Vec<_> = verdict.faults.iter().collect();
-    if faults.len() > MAX_FAULTS_SHOWN {
-        let failed =
-            |nodes: &[NodeService]| nodes.iter().map(|node| node.first_tries - node.accepted).sum::<u64>();
-        faults.sort_by_key(|fault| std::cmp::Reverse(failed(&fault.nodes)));
-        faults.truncate(MAX_FAULTS_SHOWN);
-        _ = writeln!(text, "The {MAX_FAULTS_SHOWN} faults after which most first tries failed:");
-    }
-    let windows = faults.into_iter().map(|fault| (format!("10 s from {}", fault.what), &fault.nodes));
-    let rows = windows.chain([("the whole run".into(), &verdict.nodes)]).flat_map(|(mut window, nodes)| {
-        nodes.iter().map(move |node| {
-            [
-                std::mem::take(&mut window),
-                node.node.clone(),
-                HumanCount(node.first_tries).to_string(),
-                format!("{:.3}%", 100.0 * node.accepted as f64 / node.first_tries.max(1) as f64),
-                format!("{:.1}", node.p50_ms),
-                format!("{:.1}", node.p99_ms),
-            ]
-        })
-    });
-    text += &(print::table(["in", "node", "first tries", "accepted", "p50 ms", "p99 ms"], rows) + "\n");
-    for promise in [Promise::P1, Promise::P2, Promise::P3, Promise::P4, Promise::P5] {
-        _ = match verdict.breaches.get(&promise) {
-            Some(breaches) => {
-                writeln!(
-                    text,
-                    "{promise:?} BROKEN, {} times:\n  {}",
-                    breaches.count,
-                    breaches.first.join("\n  ")
-                )
-            }
-            None if promise == Promise::P4 && !verdict.counts.contains_key("bytes searched") => {
-                writeln!(text, "P4 was not checked: that needs clusters of the drill's own")
-            }
-            None => writeln!(text, "{promise:?} holds"),
-        };
-    }
-    text
 }
 
 fn parse_mark(text: &str) -> Result<(u64, String), String> {

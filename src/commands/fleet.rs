@@ -9,7 +9,7 @@ use drill::{
 };
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 
-use super::collect::times;
+use super::times;
 
 /// Send fresh reports at a fixed rate, and say what the totals must be.
 #[derive(clap::Args)]

@@ -5,7 +5,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use dap::Role;
 use node::setup::{self, ClusterPlan};
 
-use super::{join::NodeArgs, print, serve};
+use super::{new_node::NodeArgs, print, serve};
 
 /// Found a cluster: its certificate authority, its admin profile and its first node.
 #[derive(clap::Args)]
@@ -20,13 +20,7 @@ pub struct Args {
     #[arg(long, default_value_t = ClusterPlan::DEFAULT_SHARDS)]
     shards: u16,
     #[command(flatten)]
-    node: NodeArgs,
-    /// Then run the node, as `splitsum node` does
-    #[arg(long)]
-    pub run: bool,
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
+    pub node: NodeArgs,
 }
 
 fn role(word: String) -> Role {
@@ -36,7 +30,7 @@ fn role(word: String) -> Role {
 pub async fn run(args: Args) -> Result<()> {
     let cluster = ClusterPlan { role: args.role, url: args.url, shards: args.shards };
     let founded = setup::init(&args.node.dir, &cluster, &args.node.plan()?).await?;
-    print::report(args.json, &founded, |founded| {
+    print::report(args.node.json, &founded, |founded| {
         let [ca, profile, config] =
             [&founded.ca, &founded.profile, &founded.config].map(|path| path.display());
         format!(
@@ -47,5 +41,5 @@ pub async fn run(args: Args) -> Result<()> {
             args.role, founded.url
         )
     })?;
-    if args.run { serve::run(serve::Args { config: founded.config }).await } else { Ok(()) }
+    if args.node.run { serve::run(serve::Args { config: founded.config }).await } else { Ok(()) }
 }

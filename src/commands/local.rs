@@ -2,12 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use drill::local::{Local, Options};
 use node::setup::TaskSpec;
-use tokio::signal::unix::{SignalKind, signal};
 
-use super::{join::SettingArgs, print};
+use super::{new_node::SettingArgs, print, signals::interruptible};
 
 /// Run both operators' clusters on this machine.
 #[derive(clap::Args)]
@@ -68,13 +67,8 @@ async fn up(args: Up) -> Result<()> {
         settings: args.settings.table()?,
         ..Options::default()
     };
-    let (binary, mut terminate) = (std::env::current_exe()?, signal(SignalKind::terminate())?);
     // Dropping an unfinished set-up stops the nodes that it started.
-    let local = tokio::select! {
-        local = Local::up(&binary, &args.dir, &options) => local?,
-        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
-        _ = terminate.recv() => bail!("terminated"),
-    };
+    let local = interruptible(Local::up(&std::env::current_exe()?, &args.dir, &options)).await?;
     print::report(args.json, &local, |local| {
         let nodes =
             local.nodes().map(|node| [node.name.clone(), node.url.clone(), node.log.display().to_string()]);

@@ -1,4 +1,4 @@
-//! One module for each command: its arguments, and what it prints.
+//! One module for each command, with its arguments and what it prints, and after them what commands share.
 
 pub mod bench;
 pub mod collect;
@@ -11,12 +11,18 @@ pub mod key;
 pub mod ledger;
 pub mod local;
 pub mod member;
-pub mod print;
 pub mod recover;
 pub mod serve;
 pub mod status;
 pub mod task;
 pub mod upload;
+
+mod new_node;
+pub mod print;
+mod scratch;
+mod signals;
+mod source;
+mod times;
 
 use std::path::PathBuf;
 

@@ -2,12 +2,17 @@
 
 use std::{
     io::{BufRead, BufReader},
-    process::Stdio,
+    process::{Child, Command, Stdio},
 };
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use super::{Clusters, common::command, serving};
+use super::{
+    Clusters,
+    common::{SPLITSUM, command},
+    serving,
+};
 
 const TASKS: &str = r#"
 [[task]]
@@ -48,6 +53,10 @@ async fn the_client_commands_work_on_running_clusters() {
         scope.spawn(|| a_short_batch_is_withheld_then_collected_in_every_format(&clusters, hour(2)));
         scope.spawn(|| a_public_task_file_is_enough(&clusters, hour(3)));
         scope.spawn(|| following_resumes_after_a_crash(&clusters, [hour(7), hour(6), hour(5)]));
+        scope.spawn(|| a_request_that_is_given_up_closes_nothing(&clusters, "page-load", "0", hour(16)));
+        scope.spawn(|| a_request_that_is_given_up_closes_nothing(&clusters, "errors", "0,0,0", hour(16)));
+        scope.spawn(|| a_collector_outlasts_a_hangup_and_another_that_gives_up(&clusters, hour(18)));
+        scope.spawn(|| each_goes_on_past_a_short_bucket(&clusters, hour(21)));
         scope.spawn(|| the_fleet_trusts_only_the_named_authority(&clusters));
         for (mode, ago) in [("pooled", 10), ("http2", 11), ("new-connection", 12), ("bulk page-load", 13)] {
             let clusters = &clusters;
@@ -110,6 +119,50 @@ fn following_resumes_after_a_crash(clusters: &Clusters, hours: [u64; 3]) {
     // The batch that was printed just before the crash may come again.
     let resumed = follow_until(hours[2]);
     assert!(resumed == hours[1..] || resumed == hours[2..], "{resumed:?}");
+}
+
+/// Starts a collection, and returns once it has said that it waits.
+fn start_waiting(mut command: Command) -> Child {
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(child.stderr.as_mut().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().contains("waiting")));
+    child
+}
+
+fn a_request_that_is_given_up_closes_nothing(clusters: &Clusters, task: &str, value: &str, hour: u64) {
+    let collect = |hours: u64| format!("collect --dir . {task} --from {hour} --to {}", hour + hours * 3600);
+    assert!(clusters.run(&format!("{} --timeout 1s", collect(2))).unwrap_err().contains("waiting"));
+    let interrupted = start_waiting(command(clusters.dir(), &collect(1)));
+    kill_process(Pid::from_child(&interrupted), Signal::INT).unwrap();
+    assert!(!interrupted.wait_with_output().unwrap().status.success());
+
+    // Either request would close this hour, long before a third collector has given up on another.
+    clusters.run(&format!("upload --dir . {task} --at {hour} {value} {value} {value}")).unwrap();
+    clusters.run(&format!("collect --dir . {task} --at {} --timeout 3s", hour - 3600)).unwrap_err();
+    clusters.run(&format!("upload --dir . {task} --at {hour} {value}")).unwrap();
+    assert_eq!(clusters.json(&format!("{} --timeout 90s", collect(1)))["count"], 4);
+}
+
+fn a_collector_outlasts_a_hangup_and_another_that_gives_up(clusters: &Clusters, hour: u64) {
+    let collect = format!("collect --dir . page-load --at {hour} --json --timeout");
+    let mut nohup = Command::new("nohup");
+    nohup.current_dir(clusters.dir()).arg(SPLITSUM).args(collect.split(' ')).arg("90s");
+    let patient = start_waiting(nohup);
+    kill_process(Pid::from_child(&patient), Signal::HUP).unwrap();
+    clusters.run(&format!("{collect} 1s")).unwrap_err();
+    clusters.run(&format!("upload --dir . page-load --at {hour} 0 1 2")).unwrap();
+    let output = patient.wait_with_output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+fn each_goes_on_past_a_short_bucket(clusters: &Clusters, hour: u64) {
+    let (second, end) = (hour + 3600, hour + 7200);
+    clusters.run(&format!("upload --dir . page-load --at {second} 0 1 2")).unwrap();
+    let batch = clusters.json(&format!("collect --dir . page-load --at {second} --timeout 90s"));
+    let each = format!("collect --dir . page-load --from {hour} --to {end} --each --json --timeout 3s");
+    let output = command(clusters.dir(), &each).output().unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap(), batch);
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("1 of 2 buckets"));
 }
 
 fn the_fleet_knows_the_true_totals(clusters: &Clusters, mode: &str, hour: u64) {

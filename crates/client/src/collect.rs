@@ -128,7 +128,14 @@ impl Collector {
                     response.headers().get(LOCATION).map(|to| resolve_location(&jobs, to)).transpose()?;
                 response
             }
-            (Draft::V18, Some(path)) => self.fetch(Method::GET, &path).await?,
+            (Draft::V18, Some(path)) => match self.fetch(Method::GET, &path).await {
+                // Collectors of one interval share a job, so another may have withdrawn it.
+                Err(Error::Refused(problem)) if problem.status == 404 => {
+                    job.path = None;
+                    return Ok(Progress::Waiting { reason: Some(problem.to_string()), retry_after: None });
+                }
+                other => other?,
+            },
         };
         let is_waiting = match (self.task.draft, response.status()) {
             (Draft::V09, StatusCode::NO_CONTENT) => {
@@ -142,6 +149,19 @@ impl Collector {
         }
         let reason = response.headers().get(WAITING).and_then(|text| text.to_str().ok()).map(String::from);
         Ok(Progress::Waiting { reason, retry_after: retry_after(response.headers()) })
+    }
+
+    /// Takes back a request, which would otherwise close its interval once that has enough reports. A batch
+    /// that is closed already stays closed, and can still be collected.
+    pub async fn withdraw(&self, job: &mut CollectionJob) -> Result<(), Error> {
+        if job.path.is_none() {
+            // The Leader may have made the job although its reply never came.
+            self.poll(job).await?;
+        }
+        match job.path.take() {
+            Some(path) => self.fetch(Method::DELETE, &path).await.map(drop),
+            None => Ok(()),
+        }
     }
 
     async fn create(&self, method: Method, path: &str, query: Interval) -> Result<Response<Bytes>, Error> {

@@ -5,8 +5,9 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use dap::{Bucket, Interval, Task, Time};
 use jiff::{Timestamp, civil, tz::Offset};
+use node::files::duration;
 
-use crate::commands::print;
+use super::print;
 
 /// Reads `now`, `3h ago`, Unix seconds, RFC 3339, or a date and time without an offset, which is UTC.
 pub fn parse(text: &str) -> anyhow::Result<Time> {
@@ -14,12 +15,14 @@ pub fn parse(text: &str) -> anyhow::Result<Time> {
 }
 
 fn parse_at(text: &str, now: Time) -> anyhow::Result<Time> {
-    let text = text.trim().to_ascii_lowercase();
-    if text == "now" {
+    let text = text.trim();
+    if text.eq_ignore_ascii_case("now") {
         return Ok(now);
     }
-    if let Some(span) = text.strip_suffix("ago") {
-        return Ok(now.minus(humantime::parse_duration(span.trim())?.as_secs()));
+    if let Some((span, ago)) = text.split_at_checked(text.len().saturating_sub(3))
+        && ago.eq_ignore_ascii_case("ago")
+    {
+        return Ok(now.minus(duration::parse(span).map_err(anyhow::Error::msg)?.as_secs()));
     }
     let timestamp = if let Ok(secs) = text.parse() {
         Timestamp::from_second(secs).context("a number is Unix seconds, and this one is too large")?
@@ -92,7 +95,7 @@ mod tests {
 
     #[test]
     fn milliseconds_and_nonsense_are_refused() {
-        for text in ["1799157600000", "-5", "yesterday-ish", "2027-13-01", ""] {
+        for text in ["1799157600000", "-5", "yesterday-ish", "2027-13-01", "3M ago", ""] {
             assert!(parse_at(text, TWO_PM).is_err(), "{text}");
         }
     }

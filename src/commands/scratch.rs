@@ -2,9 +2,10 @@
 
 use std::path::Path;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use drill::local::{Guard, Local, Options};
-use tokio::signal::unix::{SignalKind, signal};
+
+use super::signals::interruptible;
 
 /// Starts the clusters under `parent`, does `work`, and removes them again, after a signal too.
 /// If the work fails, the nodes' logs are kept.
@@ -13,16 +14,12 @@ pub async fn with_clusters<T>(
     options: &Options,
     work: impl AsyncFnOnce(&Local) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
-    let [interrupt, terminate, hangup] =
-        [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
-    let (mut interrupt, mut terminate, mut hangup) =
-        (signal(interrupt)?, signal(terminate)?, signal(hangup)?);
     let folder = tempfile::Builder::new().prefix("splitsum-").tempdir_in(parent);
     let folder = folder.with_context(|| format!("cannot make a folder in {}", parent.display()))?;
     // Dropped before the folder, so the nodes end before their files go.
     let _nodes = Guard::new(folder.path());
 
-    let run = async {
+    interruptible(async {
         let local = Local::up(&std::env::current_exe()?, folder.path(), options).await?;
         let result = work(&local).await;
         if result.is_err() {
@@ -33,11 +30,6 @@ pub async fn with_clusters<T>(
             eprintln!("The nodes' logs are in {}", logs.display());
         }
         result
-    };
-    tokio::select! {
-        result = run => result,
-        _ = interrupt.recv() => bail!("interrupted"),
-        _ = terminate.recv() => bail!("terminated"),
-        _ = hangup.recv() => bail!("the terminal was closed"),
-    }
+    })
+    .await
 }
