@@ -12,7 +12,7 @@ use node::{
     admin::{Admin, Profile, api},
     config::Config,
     files::{self, Access, duration},
-    setup::new_token,
+    setup::{new_token, task_name},
     token_hash,
 };
 use serde_json::json;
@@ -164,8 +164,10 @@ async fn reset(operator: &Operator, node: &Admin, token: Secret) -> Result<()> {
 async fn require_task(admin: &Admin, role: Role, task: &str) -> Result<()> {
     let cluster = admin.call(&api::Describe {}).await?;
     ensure!(cluster.role == role, "this command takes the {role}'s profile");
-    let is_known =
-        cluster.tasks.iter().any(|info| info.task.name == task || task.parse() == Ok(info.task.id));
+    let is_known = cluster
+        .tasks
+        .iter()
+        .any(|info| task_name::is_same(&info.task.name, task) || task.parse() == Ok(info.task.id));
     ensure!(is_known, "no task has the name or ID {task:?}");
     Ok(())
 }

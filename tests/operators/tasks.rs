@@ -124,3 +124,28 @@ async fn a_job_that_the_helper_may_have_counted_cannot_be_split() {
         format!("task split {} --job {} --profile leader/admin.toml", task.name, job.as_str().unwrap());
     fails(clusters.dir(), &split, &["has not refused"]).await;
 }
+
+#[tokio::test]
+async fn no_two_tasks_have_names_that_look_alike() {
+    let clusters = Clusters::up().await;
+    let (local, dir) = (&clusters.local, clusters.dir());
+    let propose = |name: &str| {
+        fs::write(dir.join("one.toml"), sum_task("NAME", 18).replace("NAME", name)).unwrap();
+        format!("task propose one.toml --helper-url {} --profile leader/admin.toml", local.helper.url)
+    };
+    let (composed, decomposed) = ("caf\u{e9}-load", "cafe\u{301}-load");
+    for name in [composed, decomposed] {
+        succeeds(dir, &propose(name)).await;
+    }
+    assert_eq!(clusters.json(&local.leader, "task list").await.as_array().unwrap().len(), 2);
+    clusters.json(&local.leader, &format!("ledger {decomposed}")).await;
+    for name in ["CAF\u{c9}-LOAD", "\u{441}af\u{e9}-load", "caf\u{e9}-Ioad", "su\u{200b}ms", "\u{ff53}ums"] {
+        fails(dir, &propose(name), &["looks like"]).await;
+    }
+    fails(dir, &propose("\u{202e}smus"), &["control characters"]).await;
+
+    // The Helper checks for itself, since an offer comes from the other operator.
+    let offer = fs::read_to_string(dir.join(format!("{composed}.offer.json"))).unwrap();
+    fs::write(dir.join("other.json"), offer.replace(composed, "\u{455}ums")).unwrap();
+    fails(dir, "task accept other.json --floor 10 --profile helper/admin.toml", &["looks like"]).await;
+}

@@ -103,10 +103,13 @@ impl Local {
 
     /// Finds a task by its name or ID.
     pub fn entry(&self, word: &str) -> Result<&LocalTask> {
-        self.tasks.iter().find(|task| task.name == word || word.parse() == Ok(task.id)).with_context(|| {
-            let names: Vec<_> = self.tasks.iter().map(|task| &task.name).collect();
-            format!("no task has the name or ID {word:?}; the tasks are {names:?}")
-        })
+        self.tasks
+            .iter()
+            .find(|task| node::setup::task_name::is_same(&task.name, word) || word.parse() == Ok(task.id))
+            .with_context(|| {
+                let names: Vec<_> = self.tasks.iter().map(|task| &task.name).collect();
+                format!("no task has the name or ID {word:?}; the tasks are {names:?}")
+            })
     }
 
     /// The public parameters of the task with this name or ID.

@@ -8,21 +8,23 @@ use state::{
 };
 
 use super::{Outcome, Refusal, Session, api};
-use crate::setup::{base_url, helper_address, task_file::check_task};
+use crate::setup::{base_url, helper_address, task_file::check_task, task_name};
 
 impl Session<'_> {
     /// Finds a task by its ID or, failing that, its name.
     pub(super) fn task(&self, word: &str) -> Outcome<(TaskKey, &TaskRecord)> {
         let tasks = || self.catalog.view.tasks.iter().map(|(&key, record)| (key, record));
         let by_id = tasks().find(|(_, record)| word.parse() == Ok(record.settings.task.id));
-        by_id.or_else(|| tasks().find(|(_, record)| record.settings.task.name == word)).ok_or_else(|| {
-            let names: Vec<_> = tasks().map(|(_, record)| &record.settings.task.name).take(20).collect();
-            let unknown = Refusal(
-                StatusCode::NOT_FOUND,
-                format!("no task has the name or ID {word:?}; the tasks are {names:?}"),
-            );
-            self.require_fresh().err().unwrap_or(unknown)
-        })
+        by_id
+            .or_else(|| tasks().find(|(_, record)| task_name::is_same(&record.settings.task.name, word)))
+            .ok_or_else(|| {
+                let names: Vec<_> = tasks().map(|(_, record)| &record.settings.task.name).take(20).collect();
+                let unknown = Refusal(
+                    StatusCode::NOT_FOUND,
+                    format!("no task has the name or ID {word:?}; the tasks are {names:?}"),
+                );
+                self.require_fresh().err().unwrap_or(unknown)
+            })
     }
 
     /// Finds a task for a call that only a Leader serves.
@@ -55,10 +57,12 @@ impl Session<'_> {
     }
 
     pub(super) async fn add_task(&self, api::AddTask(settings): api::AddTask) -> Outcome<()> {
+        let view = &self.catalog.view;
+        let others = view.tasks.values().map(|record| &record.settings.task);
         check(&settings)
+            .and_then(|()| task_name::check_distinct(&settings.task.name, others))
             .with_context(|| format!("task {:?}", settings.task.name))
             .map_err(Refusal::invalid)?;
-        let view = &self.catalog.view;
         if view.watermark.is_none() {
             let joined = view.members.len();
             return Err(Refusal::later(format!(

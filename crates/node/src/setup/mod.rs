@@ -9,6 +9,7 @@ mod join;
 mod offer;
 mod renew;
 pub(crate) mod task_file;
+pub mod task_name;
 
 use anyhow::{Context, Result, ensure};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};

@@ -9,7 +9,7 @@ use dap::{HpkeConfig, Role, Secret, Task, TaskId};
 use serde::{Deserialize, Serialize};
 use state::control::{HelperLink, TaskSettings};
 
-use super::{TaskSpec, base_url, helper_address, new_token, task_file::check_task};
+use super::{TaskSpec, base_url, helper_address, new_token, task_file::check_task, task_name};
 use crate::{
     admin::{Admin, api},
     files::{self, Access},
@@ -165,6 +165,9 @@ pub async fn propose(
         "{} is this cluster's own URL, and the Helper must be another",
         helper.url
     );
+
+    task_name::check_distinct(&spec.name, cluster.tasks.iter().map(|info| &info.task))
+        .with_context(|| format!("task {:?}", spec.name))?;
 
     let [task_file, offer_file] =
         ["task", "offer"].map(|kind| out.join(format!("{}.{kind}.json", spec.file_stem())));

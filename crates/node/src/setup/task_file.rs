@@ -7,7 +7,7 @@ use dap::{Draft, Task, TaskId, Vdaf};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use state::control::TaskSettings;
 
-use super::import::Agreed;
+use super::{import::Agreed, task_name};
 use crate::files;
 
 #[derive(Deserialize)]
@@ -61,7 +61,11 @@ impl TaskSpec {
     pub fn parse(text: &str, origin: &str) -> Result<Vec<Self>> {
         let TaskFile { task: mut specs } = files::parse_toml(text, origin)?;
         ensure!(!specs.is_empty(), "{origin}: the file has no [[task]]");
-        specs.iter_mut().for_each(|spec| spec.name = spec.name.trim().into());
+        for spec in &mut specs {
+            // DAP-18 binds a name's very bytes, so one that was agreed elsewhere keeps them.
+            let name = spec.name.trim();
+            spec.name = if spec.agreed.is_some() { name.into() } else { task_name::composed(name) };
+        }
         for (at, spec) in specs.iter().enumerate() {
             spec.check(&specs[..at]).with_context(|| format!("{origin}: task {:?}", spec.name))?;
         }
@@ -117,7 +121,7 @@ impl TaskSpec {
 /// Checks that this version can run `task`.
 pub(crate) fn check_task(task: &Task) -> Result<()> {
     task.check().map_err(anyhow::Error::msg)?;
-    ensure!(!task.name.contains(char::is_control), "name: it must have no control characters");
+    task_name::check(&task.name)?;
     super::base_url(&task.leader_url).context("leader_url")?;
     super::base_url(&task.helper_url).context("helper_url")?;
     Ok(verify::check(task.draft, &task.vdaf)?)
