@@ -182,6 +182,14 @@ fn the_manual_has_working_examples_and_every_setting_with_its_default() {
     }
 }
 
+/// The build reads more than `crates` and `src`, so a list of what to keep goes stale unseen.
+#[test]
+fn the_image_is_built_from_everything_but_history_and_build_output() {
+    for line in include_str!("../../.dockerignore").lines() {
+        assert!([".git", "/target", "/node_modules"].iter().any(|end| line.ends_with(end)), "{line}");
+    }
+}
+
 #[test]
 fn every_alarm_has_a_runbook_entry() {
     for kind in node::AlarmKind::ALL {
