@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressFinish};
 use node::{
-    admin::{Admin, Profile, api},
+    admin::{Admin, api},
     files, setup,
 };
 use state::control::Member;
@@ -60,7 +60,7 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
         Command::Drain { names, no_wait, undo } => {
             let ids = named(&admin, &names).await?.iter().map(|info| info.id).collect();
             admin.call(&api::DrainMembers { ids, undo }).await.context("cannot drain")?;
-            learn_members(&operator, &admin).await?;
+            operator.learn_members(&admin).await?;
             if !no_wait && !undo {
                 wait_until_drained(&admin, &names).await?;
             }
@@ -74,12 +74,12 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
             }
             let is_gone = |url: &String| gone.iter().any(|info| info.member.admin_url == *url);
             let urls = admin.profile().urls.iter().filter(|url| !is_gone(url)).cloned().collect();
-            complete_profile(&operator, &admin, urls, &admin.call(&api::Describe {}).await?.members)?;
+            operator.complete_profile(&admin, urls).await?;
             operator.report(&gone, |_| {
                 format!("Removed {}. Destroy the keys and the data of each.", names.join(", "))
             })
         }
-        Command::List => operator.report(&learn_members(&operator, &admin).await?, |members| table(members)),
+        Command::List => operator.report(&operator.learn_members(&admin).await?, |members| table(members)),
     }
 }
 
@@ -115,32 +115,4 @@ async fn wait_until_drained(admin: &Admin, names: &[String]) -> Result<()> {
         bar.set_message(format!("{} nodes are draining, and {moving} groups are moving", left.len()));
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
-}
-
-/// Adds members' addresses to the profile, so that it still works when the first node is down.
-pub(super) async fn learn_members(operator: &Operator, admin: &Admin) -> Result<Vec<api::MemberInfo>> {
-    let members = admin.call(&api::Describe {}).await?.members;
-    complete_profile(operator, admin, admin.profile().urls.clone(), &members)?;
-    Ok(members)
-}
-
-pub(super) fn complete_profile(
-    operator: &Operator,
-    admin: &Admin,
-    mut urls: Vec<String>,
-    members: &[api::MemberInfo],
-) -> Result<()> {
-    const ENOUGH: usize = 9;
-    let staying = members.iter().filter(|info| matches!(info.duty, api::Duty::Placed | api::Duty::Spare));
-    for api::MemberInfo { member, .. } in staying.take(ENOUGH) {
-        if !urls.contains(&member.admin_url) {
-            urls.push(member.admin_url.clone());
-        }
-    }
-    if urls != admin.profile().urls
-        && let Err(error) = (Profile { urls, ..admin.profile().clone() }).write(operator.profile()?)
-    {
-        eprintln!("warning: the profile does not list every node: {error:#}");
-    }
-    Ok(())
 }

@@ -13,7 +13,7 @@ use node::{
 };
 use serde_json::json;
 
-use super::{Operator, member::learn_members, print};
+use super::{Operator, print};
 
 /// Agree on tasks with the other operator, and look after them.
 #[derive(clap::Args)]
@@ -118,7 +118,7 @@ async fn propose(operator: &Operator, args: Propose) -> Result<()> {
         let credential = args.out.join(format!("{}.collector.json", spec.file_stem()));
         proposals.push(setup::propose(&admin, spec, &helper, &args.out, &credential).await?);
     }
-    learn_members(operator, &admin).await?;
+    operator.learn_members(&admin).await?;
     operator.report(&proposals, |proposals| {
         let describe = |proposal: &setup::Proposal| {
             format!(
@@ -171,7 +171,7 @@ async fn accept(operator: &Operator, offers: &[Offer], floor: u64) -> Result<()>
         setup::accept(&admin, offer, floor).await?;
         eprintln!("accepted {}", offer.task.name);
     }
-    learn_members(operator, &admin).await?;
+    operator.learn_members(&admin).await?;
     review(operator, offers)
 }
 
