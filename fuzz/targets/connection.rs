@@ -12,15 +12,12 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
     let prefixed = [b"PUT /reports HTTP/1.1\r\n", bytes].concat();
     for bytes in [bytes, &prefixed] {
-        let head::Parsed::Upload(whole) = head::parse(bytes) else { continue };
+        let head::Parsed::Plain(whole) = head::parse(bytes) else { continue };
         // What follows a head, and how it was cut into reads, must not change its meaning.
-        let head::Parsed::Upload(alone) = head::parse(&bytes[..whole.len]) else {
+        let head::Parsed::Plain(alone) = head::parse(&bytes[..whole.len]) else {
             panic!("the head needs its body")
         };
-        assert_eq!(
-            (whole.body_len, whole.asks_to_close, whole.request.uri()),
-            (alone.body_len, alone.asks_to_close, alone.request.uri())
-        );
+        assert_eq!(whole, alone);
         assert!(matches!(head::parse(&bytes[..whole.len - 1]), head::Parsed::Partial));
     }
 });

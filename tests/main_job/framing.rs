@@ -2,35 +2,44 @@
 
 use dap::{Media, Role};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
+use tokio_rustls::client::TlsStream;
 use verify::Measurement;
 
 use crate::{Clusters, common::address_of, eventually};
 
 const TASK: &str = "page-load-09";
 
-/// Sends each piece in a TLS record of its own, and returns the status of each reply up to the connection's end.
-async fn statuses(clusters: &Clusters, pieces: impl IntoIterator<Item = &[u8]>) -> Vec<u16> {
+async fn connect(clusters: &Clusters) -> TlsStream<TcpStream> {
     let socket = TcpStream::connect(address_of(&clusters.local.leader.url)).await.unwrap();
-    let mut stream = clusters.handshake(socket, "http/1.1").await.unwrap();
+    clusters.handshake(socket, "http/1.1").await.unwrap()
+}
+
+/// Each reply up to the connection's end, from its status on.
+async fn replies(mut stream: impl AsyncRead + Unpin) -> Vec<String> {
+    let mut replies = Vec::new();
+    // A refusal may end in a reset, after the reply.
+    drop(stream.read_to_end(&mut replies).await);
+    String::from_utf8_lossy(&replies).split("HTTP/1.1 ").skip(1).map(Into::into).collect()
+}
+
+/// Sends each piece in a TLS record of its own, and returns the status of each reply.
+async fn statuses(clusters: &Clusters, pieces: impl IntoIterator<Item = &[u8]>) -> Vec<u16> {
+    let mut stream = connect(clusters).await;
     for piece in pieces {
         stream.write_all(piece).await.unwrap();
         stream.flush().await.unwrap();
     }
-    let mut replies = Vec::new();
-    // A refusal may end in a reset, after the reply.
-    drop(stream.read_to_end(&mut replies).await);
-    let replies = String::from_utf8_lossy(&replies).into_owned();
-    replies.split("HTTP/1.1 ").skip(1).map(|reply| reply[..3].parse().unwrap()).collect()
+    replies(stream).await.iter().map(|reply| reply[..3].parse().unwrap()).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn uploads_count_once_however_they_are_framed() {
     let clusters = Clusters::up().await;
     let (task, _) = clusters.task(TASK);
-    let measurements = vec![Measurement::Histogram(1); 9];
+    let measurements = vec![Measurement::Histogram(1); 11];
     let mut reports = clusters.local.client(TASK).unwrap().seal(&measurements, clusters.time).await.unwrap();
     let len = reports[0].bytes.len();
     let (path, media) = (format!("/v09/tasks/{}/reports", task.id), Media::Upload.name(task.draft));
@@ -57,6 +66,21 @@ async fn uploads_count_once_however_they_are_framed() {
     let expecting = upload(&format!("{last}Expect: 100-continue\r\n"), "", "");
     assert_eq!(statuses(&clusters, [&expecting[..]]).await.last(), Some(&200));
 
+    // A page's whole visit, from a client that closes its half as soon as it has sent it.
+    let origin = "Origin: https://example.org\r\n";
+    let visit = [
+        format!("GET /v09/hpke_config?task_id={} HTTP/1.1\r\nHost: x\r\n\r\n", task.id).into(),
+        format!("OPTIONS {path} HTTP/1.1\r\nHost: x\r\n{origin}\r\n").into(),
+        upload(&format!("Content-Length: {}\r\n{origin}", len + 1), "", "x"),
+        upload(&format!("{plain}{origin}"), "", ""),
+    ];
+    let mut stream = connect(&clusters).await;
+    stream.write_all(&visit.concat()).await.and(stream.shutdown().await).unwrap();
+    let answers = replies(stream).await;
+    assert_eq!(Vec::from_iter(answers.iter().map(|reply| &reply[..3])), ["200", "204", "400", "200"]);
+    assert!(answers.iter().all(|reply| reply.contains("access-control-allow-origin: *\r\n")), "{answers:?}");
+    assert!(!answers[1].contains("content-length"));
+
     for ambiguous in
         [format!("Content-Length: 5\r\n{last}"), last.replace(": 1", ": +1"), last.replace(": 1", ": x1")]
     {
@@ -65,5 +89,5 @@ async fn uploads_count_once_however_they_are_framed() {
 
     eventually("all are settled", async || clusters.ledger(Role::Leader, TASK).await.counts.pending == 0)
         .await;
-    assert_eq!(clusters.ledger(Role::Leader, TASK).await.counts.aggregated, 6);
+    assert_eq!(clusters.ledger(Role::Leader, TASK).await.counts.aggregated, 7);
 }

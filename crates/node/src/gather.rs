@@ -16,6 +16,11 @@ pub(crate) trait Batch: Default + Send + 'static {
     /// The least time between two batches that are not full. After a quiet spell, one leaves at once.
     const PERIOD: Duration;
 
+    /// The period that follows this batch.
+    fn period(&self) -> Duration {
+        Self::PERIOD
+    }
+
     fn is_full(&self) -> bool;
     fn send(self, node: &Arc<Node>) -> impl Future<Output = Self::Outcome> + Send;
 }
@@ -28,6 +33,14 @@ pub(crate) struct Gather<B: Batch>(Arc<Mutex<State<B>>>);
 struct State<B: Batch> {
     open: Option<(B, Receipt<B>)>,
     next: Instant,
+}
+
+impl<B: Batch> State<B> {
+    fn close_if(&mut self, is_due: impl FnOnce(&B, &Receipt<B>) -> bool) -> Option<(B, Receipt<B>)> {
+        let closed = self.open.take_if(|(batch, receipt)| is_due(batch, receipt))?;
+        self.next = Instant::now() + closed.0.period();
+        Some(closed)
+    }
 }
 
 impl<B: Batch> Default for Gather<B> {
@@ -43,7 +56,7 @@ impl<B: Batch> Gather<B> {
         let due = state.open.is_none().then_some(state.next);
         let (batch, receipt) = state.open.get_or_insert_with(Default::default);
         let (added, receipt) = (put(batch), receipt.clone());
-        let full = state.open.take_if(|(batch, _)| batch.is_full());
+        let full = state.close_if(|batch, _| batch.is_full());
         drop(state);
         if let Some(full) = full {
             node.spawn(send(node.clone(), full));
@@ -63,13 +76,10 @@ async fn send_when_due<B: Batch>(
     if due > Instant::now() {
         sleep_until(due).await;
     }
-    let batch = {
-        let mut state = state.lock();
-        let Some(batch) = state.open.take_if(|(_, open)| Arc::ptr_eq(open, &receipt)) else { return };
-        state.next = Instant::now() + B::PERIOD;
-        batch
-    };
-    send(node, batch).await;
+    let batch = state.lock().close_if(|_, open| Arc::ptr_eq(open, &receipt));
+    if let Some(batch) = batch {
+        send(node, batch).await;
+    }
 }
 
 async fn send<B: Batch>(node: Arc<Node>, (batch, receipt): (B, Receipt<B>)) {

@@ -92,8 +92,11 @@ impl Mode {
 
     /// Enough for `rate` and no more, since a thread that wakes for one upload at a time costs more.
     pub fn default_workers(self, rate: f64) -> usize {
-        let (each, most) =
-            if self == Self::NewConnection { (1500.0, cores()) } else { (10_000.0, cores().div_ceil(2)) };
+        let (each, most) = if self == Self::NewConnection {
+            (1500.0, cores())
+        } else {
+            (10_000.0, (3 * cores()).div_ceil(4))
+        };
         ((rate / each).ceil() as usize).clamp(1, most)
     }
 }

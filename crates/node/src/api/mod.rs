@@ -1,6 +1,7 @@
 //! DAP over HTTP: finds the resource and the task, checks the credential, and only then reads the body.
 
 mod body;
+mod lone;
 mod reply;
 mod route;
 
@@ -19,10 +20,13 @@ use http::{
 use hyper::body::Body;
 use state::control::Key;
 
-pub(crate) use self::reply::{Refusal, Reply, empty, located, message};
 use self::{
     body::Sender,
     route::{Action, Resource, Route},
+};
+pub(crate) use self::{
+    lone::LoneReport,
+    reply::{Refusal, Reply, empty, located, message},
 };
 use crate::{Catalog, Node, catalog::KnownTask, helper, leader, token_hash};
 
@@ -35,7 +39,7 @@ where
     B: Body<Data = Bytes> + Unpin,
 {
     let (head, body) = request.into_parts();
-    let route = match Route::parse(&head.uri) {
+    let route = match Route::parse(head.uri.path(), head.uri.query()) {
         Ok(route) => route,
         Err(problem) => return Refusal::Problem(problem).into_reply(None),
     };
@@ -48,15 +52,26 @@ where
         (&Method::GET | &Method::HEAD, _) => hpke_config(node, &route).await,
         _ => Err(Refusal::Method("GET, HEAD")),
     };
+    // Any page may upload. Keys are cached, so their replies must not depend on who asked.
+    let is_for_any_page =
+        route.resource == Resource::HpkeConfig || (is_public && head.headers.contains_key(ORIGIN));
+    conclude(node, outcome, route.task, is_for_any_page)
+}
+
+fn conclude(
+    node: &Node,
+    outcome: Result<Reply, Refusal>,
+    task: Option<TaskId>,
+    is_for_any_page: bool,
+) -> Reply {
     let mut reply = outcome.unwrap_or_else(|refusal| {
         if let Refusal::Later(trouble) = &refusal {
             tracing::debug!(%trouble, "a request must be sent again");
             node.metrics.requests_deferred.inc();
         }
-        refusal.into_reply(route.task)
+        refusal.into_reply(task)
     });
-    // Any page may upload. Keys are cached, so their replies must not depend on who asked.
-    if route.resource == Resource::HpkeConfig || (is_public && head.headers.contains_key(ORIGIN)) {
+    if is_for_any_page {
         reply.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
         reply.headers_mut().insert(ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("retry-after"));
     }
@@ -85,9 +100,7 @@ async fn serve_task<B: Body<Data = Bytes> + Unpin>(
             Problem::new(route.draft, ProblemType::UnauthorizedRequest, "the token is missing or wrong");
         return Err(problem.with_status(401).into());
     }
-    if action == Action::Upload {
-        leader::upload::await_turn(node, task, body.size_hint().lower()).await?;
-    }
+    let declared = body.size_hint().exact();
     let read = |media: Media, limit| {
         let named = headers.get(CONTENT_TYPE).is_some_and(|name| media.matches(route.draft, name.as_bytes()));
         async move {
@@ -104,7 +117,12 @@ async fn serve_task<B: Body<Data = Bytes> + Unpin>(
     // The rare actions are boxed, so that an upload's future stays small.
     match action {
         Action::Upload => {
+            let turn = leader::upload::await_turn(node, task, declared.unwrap_or(0)).await?;
             let (body, _memory) = read(Media::Upload, leader::upload::max_body_bytes(task)).await?;
+            match declared {
+                Some(_) => turn.spend(),
+                None => leader::upload::await_turn(node, task, body.len() as u64).await?.spend(),
+            }
             leader::upload::upload(node, task, body).await
         }
         Action::Collect(job) => {

@@ -1,7 +1,7 @@
 //! The resources of both drafts, and what each method does to them.
 
 use dap::{Draft, JobId, Problem, ProblemType, TaskId};
-use http::{Method, Uri};
+use http::Method;
 
 use super::Refusal;
 
@@ -35,10 +35,10 @@ pub(super) enum Action {
 }
 
 impl Route {
-    pub fn parse(uri: &Uri) -> Result<Self, Problem> {
+    pub fn parse(path: &str, query: Option<&str>) -> Result<Self, Problem> {
         let unknown =
             || Problem::plain(404, "DAP resources are under /v09/ and /v18/, and this is none of them");
-        let path = uri.path().strip_prefix('/').ok_or_else(unknown)?;
+        let path = path.strip_prefix('/').ok_or_else(unknown)?;
         let under = |draft: Draft| Some((draft, path.strip_prefix(draft.path())?));
         let (draft, path) = Draft::ALL.into_iter().find_map(under).ok_or_else(unknown)?;
         let invalid = |error: dap::InvalidId| {
@@ -46,7 +46,7 @@ impl Route {
         };
         if path == "hpke_config" {
             let named =
-                uri.query().and_then(|query| query.split('&').find_map(|pair| pair.strip_prefix("task_id=")));
+                query.and_then(|query| query.split('&').find_map(|pair| pair.strip_prefix("task_id=")));
             let task = named.map(str::parse).transpose().map_err(invalid)?;
             return Ok(Self { draft, task, resource: Resource::HpkeConfig });
         }

@@ -24,6 +24,9 @@ use crate::{
 
 /// Many clients never retry, so an upload waits out an election or two before it is refused.
 const MAX_WAIT: Duration = Duration::from_secs(10);
+/// So the period between entries is at its longest from 4,000 reports a second.
+const PERIOD_A_REPORT: Duration = Duration::from_micros(250);
+const LONGEST_PERIOD: Duration = Duration::from_millis(10);
 /// A lane that has not answered by then is slow.
 const PATIENCE: Duration = Duration::from_millis(60);
 const RETRY_GAP: Duration = Duration::from_millis(10);
@@ -60,8 +63,8 @@ impl Routing {
 
 #[derive(Default)]
 pub(crate) struct Uploads {
-    /// Each queue's count and bytes.
-    sections: BTreeMap<QueueKey, (u32, Vec<u8>)>,
+    /// Each queue's reports, still in the buffers that they arrived in.
+    sections: BTreeMap<QueueKey, Vec<Bytes>>,
     bytes: usize,
     memory: Option<Permit>,
     /// When its first report came. Latency is measured once an entry, which costs an upload nothing.
@@ -98,10 +101,11 @@ impl Intake {
         }
     }
 
-    /// Puts all of `reports` in one entry. Returns `None` if there are none.
+    /// Puts all of `reports`, which are parts of `buffer`, in one entry. Returns `None` if there are none.
     pub fn submit<'a>(
         &self,
         node: &Arc<Node>,
+        buffer: &Bytes,
         reports: impl Iterator<Item = (QueueKey, &'a [u8])> + Clone,
     ) -> Result<Option<Receipt<Uploads>>, Trouble> {
         let bytes: usize = reports.clone().map(|(_, report)| report.len()).sum();
@@ -115,9 +119,7 @@ impl Intake {
             self.waiting.try_take(bytes as u64).ok_or(Trouble::Busy("too many uploads are waiting"))?;
         let ((), receipt) = self.gather.add(node, |uploads| {
             for (queue, report) in reports {
-                let (count, section) = uploads.sections.entry(queue).or_default();
-                *count += 1;
-                section.extend_from_slice(report);
+                uploads.sections.entry(queue).or_default().push(buffer.slice_ref(report));
             }
             uploads.bytes += bytes;
             uploads.opened.get_or_insert_with(Instant::now);
@@ -137,7 +139,10 @@ impl Intake {
         let first = if routing.is_light_after(bytes) && lanes.len() > 3 {
             (now.0 / SHARED_LANE_SECS) as usize
         } else {
-            lanes.iter().position(|lane| leading.contains(lane)).unwrap_or(node.id.0 as usize)
+            // A lane that this node leads for another will be handed back, which stalls it for a moment.
+            let is_own = |lane| catalog.view.placement.nodes(lane).first() == Some(&node.id);
+            let led = lanes.iter().enumerate().filter(|(_, lane)| leading.contains(lane));
+            led.min_by_key(|&(_, &lane)| !is_own(lane)).map_or(node.id.0 as usize, |(at, _)| at)
         };
         let first = first.checked_rem(lanes.len()).unwrap_or(0);
         lanes.rotate_left(first);
@@ -208,6 +213,12 @@ impl Batch for Uploads {
     type Outcome = Result<Applied, Trouble>;
     const PERIOD: Duration = Duration::from_millis(4);
 
+    /// An entry costs as much as thirty reports, so busy traffic trades a few milliseconds for fewer entries.
+    fn period(&self) -> Duration {
+        let reports: usize = self.sections.values().map(Vec::len).sum();
+        (PERIOD_A_REPORT * reports as u32).clamp(Self::PERIOD, LONGEST_PERIOD)
+    }
+
     fn is_full(&self) -> bool {
         self.bytes >= 256 << 10
     }
@@ -215,9 +226,10 @@ impl Batch for Uploads {
     async fn send(self, node: &Arc<Node>) -> Self::Outcome {
         let (catalog, now) = node.bearings()?;
         let (mut sections, mut body) = (Vec::new(), Vec::with_capacity(self.bytes));
-        for (queue, (count, reports)) in self.sections {
-            sections.push(Section { queue, count, bytes: reports.len() as u32 });
-            body.extend(reports);
+        for (queue, reports) in self.sections {
+            let start = body.len();
+            reports.iter().for_each(|report| body.extend_from_slice(report));
+            sections.push(Section { queue, count: reports.len() as u32, bytes: (body.len() - start) as u32 });
         }
         let command = Store { now, run_bytes: node.settings.job_bytes() / 2, sections };
         let lanes = node.intake.lanes(node, &catalog, now, self.bytes);

@@ -10,7 +10,7 @@ pub(crate) mod upload;
 
 pub(crate) use self::{
     batch::drive_batches,
-    intake::Intake,
+    intake::{Applied, Intake},
     lane::{drive_lane, tidy_lane},
     peer::Addresses,
     throttle::Throttle,

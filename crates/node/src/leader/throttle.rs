@@ -7,7 +7,10 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::Instant,
+};
 
 use crate::{Trouble, budget::MAX_WAIT};
 
@@ -21,6 +24,16 @@ pub(crate) struct Throttle {
     /// Bytes that were settled, and so may be uploaded.
     credit: Semaphore,
     behind_until: Mutex<Option<Instant>>,
+}
+
+/// Credit that is set aside for one upload. It returns unless it is spent, so announcing a body uses up none.
+#[derive(Default)]
+pub(crate) struct Turn<'a>(Option<SemaphorePermit<'a>>);
+
+impl Turn<'_> {
+    pub fn spend(self) {
+        self.0.into_iter().for_each(SemaphorePermit::forget);
+    }
 }
 
 impl Default for Throttle {
@@ -39,17 +52,17 @@ impl Throttle {
     }
 
     /// Waits until a bulk upload of this size may be read.
-    pub async fn admit(&self, bytes: u32) -> Result<(), Trouble> {
+    pub async fn admit(&self, bytes: u32) -> Result<Turn<'_>, Trouble> {
         if self.is_behind() {
             match tokio::time::timeout(MAX_WAIT, self.credit.acquire_many(bytes)).await {
-                Ok(credit) => credit.expect("the semaphore is never closed").forget(),
+                Ok(credit) => return Ok(Turn(Some(credit.expect("the semaphore is never closed")))),
                 Err(_) if self.is_behind() => {
                     return Err(Trouble::Busy("reports arrive faster than they are verified"));
                 }
                 Err(_) => {}
             }
         }
-        Ok(())
+        Ok(Turn::default())
     }
 
     fn is_behind(&self) -> bool {
@@ -67,9 +80,16 @@ mod tests {
 
     /// How many megabytes are admitted without a wait, up to 1,000.
     fn admitted(throttle: &Throttle) -> usize {
-        (0..1000)
-            .take_while(|_| tokio::task::unconstrained(throttle.admit(MB)).now_or_never().is_some())
-            .count()
+        let admit = |_| tokio::task::unconstrained(throttle.admit(MB)).now_or_never();
+        (0..1000).map_while(admit).map(|turn| turn.unwrap().spend()).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_that_never_arrives_uses_no_credit() {
+        let throttle = Throttle::default();
+        throttle.note_settled(0, BEHIND_SECS);
+        drop(throttle.admit(4 * MB).await.unwrap());
+        assert_eq!(admitted(&throttle), 64);
     }
 
     #[tokio::test(start_paused = true)]

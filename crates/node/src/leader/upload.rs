@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dap::{Draft, Media, Problem, ProblemType, Reason, Report, Time};
+use dap::{Draft, Media, Problem, ProblemType, Reason, Report, ReportId, Time};
 use http::StatusCode;
 use state::{BucketState, control::TaskSettings, lane::QueueKey};
 
+use super::{Applied, throttle::Turn};
 use crate::{
     Catalog, Node, Trouble,
     api::{Refusal, Reply, empty, message},
@@ -27,10 +28,14 @@ pub(crate) fn max_body_bytes(task: &KnownTask) -> usize {
     }
 }
 
-/// Waits until an upload that announces this many bytes may be read.
-pub(crate) async fn await_turn(node: &Node, task: &KnownTask, declared: u64) -> Result<(), Trouble> {
-    let is_bulk = (max_report_bytes(task) as u64 + 1..=max_body_bytes(task) as u64).contains(&declared);
-    if is_bulk { Box::pin(node.throttle.admit(declared as u32)).await } else { Ok(()) }
+/// Waits until an upload of this many bytes may go on.
+pub(crate) async fn await_turn<'a>(
+    node: &'a Node,
+    task: &KnownTask,
+    bytes: u64,
+) -> Result<Turn<'a>, Trouble> {
+    let is_bulk = (max_report_bytes(task) as u64 + 1..=max_body_bytes(task) as u64).contains(&bytes);
+    if is_bulk { Box::pin(node.throttle.admit(bytes as u32)).await } else { Ok(Turn::default()) }
 }
 
 fn max_report_bytes(task: &KnownTask) -> usize {
@@ -41,27 +46,37 @@ pub(crate) async fn upload(node: &Arc<Node>, task: &KnownTask, body: Bytes) -> R
     let reports = dap::upload::decode_request(task.dap(), &body)?;
     let catalog = node.catalog_for_keys(reports.iter().map(|report| report.leader_share.config_id)).await?;
     let now = node.now().ok_or(Trouble::Starting)?;
-    let mut outcomes: Vec<_> = reports.iter().map(|report| admit(&catalog, task, now, report)).collect();
+    let queues: Vec<_> = reports.iter().map(|report| admit(&catalog, task, now, report)).collect();
     let admitted =
-        outcomes.iter().zip(&reports).filter_map(|(queue, report)| Some((queue.ok()?, report.bytes)));
-    if let Some(receipt) = node.intake.submit(node, admitted)? {
-        let stored = receipt.wait().await.as_ref().map_err(Clone::clone)?;
-        for outcome in &mut outcomes {
-            if let Ok(queue) = *outcome {
-                *outcome = check_open(stored.state(queue)?).map(|()| queue);
-            }
+        queues.iter().zip(&reports).filter_map(|(queue, report)| Some((queue.ok()?, report.bytes)));
+    let mut fates: Vec<_> = queues.iter().map(|queue| queue.map(drop)).collect();
+    if let Some(receipt) = node.intake.submit(node, &body, admitted)? {
+        let applied = receipt.wait().await.as_ref().map_err(Clone::clone)?;
+        for (at, queue) in queues.into_iter().enumerate().filter_map(|(at, queue)| Some((at, queue.ok()?))) {
+            fates[at] = fate(applied, queue)?;
         }
     }
-    let failed = reports
-        .iter()
-        .zip(outcomes)
-        .filter_map(|(report, outcome)| Some((report.metadata.id, outcome.err()?)));
-    let failed: Vec<_> = failed.collect();
-    node.metrics.reports_stored.inc_by((reports.len() - failed.len()) as u64);
+    answer(node, task.dap().draft, reports.iter().map(|report| report.metadata.id).zip(fates))
+}
+
+/// Whether an admitted report is durable, or else why it was refused.
+pub(crate) fn fate(applied: &Applied, queue: QueueKey) -> Result<Result<(), Reason>, Trouble> {
+    applied.state(queue).map(check_open)
+}
+
+pub(crate) fn answer(
+    node: &Node,
+    draft: Draft,
+    fates: impl IntoIterator<Item = (ReportId, Result<(), Reason>), IntoIter: ExactSizeIterator>,
+) -> Result<Reply, Refusal> {
+    let fates = fates.into_iter();
+    let (count, failed) =
+        (fates.len(), Vec::from_iter(fates.filter_map(|(id, fate)| Some((id, fate.err()?)))));
+    node.metrics.reports_stored.inc_by((count - failed.len()) as u64);
     // Firefox takes only 200 as success, though DAP-09 says 201.
     let Some(&(_, first)) = failed.first() else { return Ok(empty(StatusCode::OK)) };
     node.metrics.reports_refused.inc_by(failed.len() as u64);
-    match task.dap().draft {
+    match draft {
         Draft::V09 => Err(problem(first).into()),
         Draft::V18 => {
             Ok(message(StatusCode::OK, Draft::V18, Media::UploadErrors, dap::upload::encode_errors(failed)))
@@ -70,7 +85,12 @@ pub(crate) async fn upload(node: &Arc<Node>, task: &KnownTask, body: Bytes) -> R
 }
 
 /// The queue that a report belongs in, or why it is refused.
-fn admit(catalog: &Catalog, task: &KnownTask, now: Time, report: &Report<'_>) -> Result<QueueKey, Reason> {
+pub(crate) fn admit(
+    catalog: &Catalog,
+    task: &KnownTask,
+    now: Time,
+    report: &Report<'_>,
+) -> Result<QueueKey, Reason> {
     let time = report.metadata.time;
     let bucket = task.dap().bucket_of(time);
     // Jobs are budgeted by the bytes uploaded, but the shortest report needs as much memory as a sound one.

@@ -20,26 +20,11 @@ pub(super) const IDLE: Duration = Duration::from_secs(40);
 #[derive(Default)]
 pub(super) struct Activity {
     begun: AtomicBool,
-    busy: AtomicBool,
-    closing: AtomicBool,
 }
 
 impl Activity {
     pub fn begin(&self) {
         self.begun.store(true, SeqCst);
-        self.busy.store(true, SeqCst);
-    }
-
-    pub fn end(&self) {
-        self.busy.store(false, SeqCst);
-    }
-
-    pub fn is_busy(&self) -> bool {
-        self.busy.load(SeqCst)
-    }
-
-    pub fn is_closing(&self) -> bool {
-        self.closing.load(SeqCst)
     }
 
     /// Returns when the connection should close. One timer for it costs less than one for each request.
@@ -52,7 +37,6 @@ impl Activity {
                 }
             };
             draining.run_until_cancelled(idle).await;
-            self.closing.store(true, SeqCst);
         })
     }
 }

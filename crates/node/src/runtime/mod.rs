@@ -37,7 +37,9 @@ const PRIVATE_CONNECTIONS: u32 = 256;
 /// Runs the node, on threads of its own, until SIGTERM or SIGINT. Then it finishes its requests and hands
 /// over its groups.
 pub async fn run(config: Config) -> Result<()> {
-    let threads = Builder::new_multi_thread().worker_threads(config.settings.cores()).enable_all().build()?;
+    // Browsers' requests and verification have threads of their own, and each idle one here costs wake-ups.
+    let workers = config.settings.cores().div_ceil(2);
+    let threads = Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
     let outcome = threads.spawn(serve(config)).await;
     // A thread that waits for a hung disk must not keep the process alive.
     threads.shutdown_background();
@@ -66,7 +68,7 @@ async fn serve(config: Config) -> Result<()> {
         async move { api::handle(&node, request).await }
     };
     servers
-        .listen(listen.dap, Some(config.dap_tls()?), config.settings.max_connections, dap, Some(node.clone()))
+        .listen_for_dap(listen.dap, config.dap_tls()?, node.clone(), dap)
         .with_context(cannot_listen(listen.dap))?;
 
     let (shared, reset) = ((node.clone(), host.clone()), crate::token_hash(config.reset_token()?.expose()));
@@ -75,14 +77,14 @@ async fn serve(config: Config) -> Result<()> {
         async move { crate::admin::handle(&node, &host, reset, request).await }
     };
     servers
-        .listen(listen.admin, Some(config.admin_tls()?), PRIVATE_CONNECTIONS, admin, None)
+        .listen(listen.admin, Some(config.admin_tls()?), PRIVATE_CONNECTIONS, admin)
         .with_context(cannot_listen(listen.admin))?;
 
     meters::start(&node, &config)?;
     let shared = (node.clone(), host.clone());
     let probes = move |request| probe(shared.0.clone(), shared.1.clone(), request);
     servers
-        .listen(listen.metrics, None, PRIVATE_CONNECTIONS, probes, None)
+        .listen(listen.metrics, None, PRIVATE_CONNECTIONS, probes)
         .with_context(cannot_listen(listen.metrics))?;
 
     tracing::info!(name = config.name, dap = %listen.dap, kernels, "serving");

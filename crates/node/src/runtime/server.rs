@@ -18,9 +18,9 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     server::conn::auto::Builder,
 };
-use rustls::{ServerConfig, server::ResolvesServerCert};
+use rustls::{ServerConfig, ServerConnection, server::ResolvesServerCert};
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader},
     net::{TcpListener, TcpSocket, TcpStream},
     sync::Semaphore,
     time::{sleep, timeout},
@@ -29,14 +29,16 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use super::{
     activity::{Activity, IDLE},
-    direct, tls,
+    direct::{self, Handover, Place},
+    tls,
 };
 use crate::{Node, Trouble, api::Refusal};
 
-const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// The most that one read takes, and so the most that a connection buffers.
 const READ_BUFFER_BYTES: usize = 128 << 10;
+/// `rustls` asks for 4 KB at a time.
+const SOCKET_BUFFER_BYTES: usize = 32 << 10;
 const MAX_STREAMS: u32 = 256;
 /// A connection may always have this many requests under way. For more, all share `max_connections` places.
 const OWN_REQUESTS: usize = 4;
@@ -63,6 +65,9 @@ where
     }
 }
 
+/// A TLS connection that another thread began, and the plaintext that it has taken.
+type Begun = (ServerConnection, Vec<u8>);
+
 #[derive(Clone, Default)]
 pub(super) struct Servers {
     draining: CancellationToken,
@@ -74,36 +79,40 @@ struct Server<H> {
     http: Builder<TokioExecutor>,
     handler: H,
     shared_requests: Arc<Semaphore>,
-    /// Takes the commonest uploads in place of `handler`.
-    uploads: Option<Arc<Node>>,
 }
 
 impl Servers {
+    /// Serves the DAP address. `handler` gets the connections that [`direct`] hands over.
+    pub fn listen_for_dap(
+        &self,
+        address: SocketAddr,
+        certificate: Arc<dyn ResolvesServerCert>,
+        node: Arc<Node>,
+        handler: impl Handler,
+    ) -> io::Result<()> {
+        let tls = tls::server_config(certificate);
+        let server = Server::new(Some(tls.clone()), node.settings.max_connections, handler);
+        let servers = self.clone();
+        let hand_over = Box::new(move |Handover { stream, tls, unread, place }| {
+            if let Ok(stream) = TcpStream::from_std(stream) {
+                servers.spawn(server.clone(), stream, Some((tls, unread)), place);
+            }
+        });
+        let setting = direct::Setting { node, tls, hand_over };
+        let drain = direct::start(bind(address)?.into_std()?, setting, &self.connections)?;
+        tokio::spawn(self.draining.clone().cancelled_owned().map(|()| drain()));
+        Ok(())
+    }
+
     pub fn listen(
         &self,
         address: SocketAddr,
         certificate: Option<Arc<dyn ResolvesServerCert>>,
         max_connections: u32,
         handler: impl Handler,
-        uploads: Option<Arc<Node>>,
     ) -> io::Result<()> {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        // Accepted sockets inherit this.
-        socket.set_nodelay(true)?;
-        socket.bind(address)?;
-        let mut http = Builder::new(TokioExecutor::new());
-        http.http1().max_buf_size(READ_BUFFER_BYTES).header_read_timeout(None).writev(false);
-        http.http2()
-            .timer(TokioTimer::new())
-            .max_concurrent_streams(MAX_STREAMS)
-            .max_header_list_size(MAX_HEADER_BYTES)
-            .initial_stream_window_size(WINDOW_BYTES)
-            .initial_connection_window_size(WINDOW_BYTES);
-        let (tls, shared_requests) =
-            (certificate.map(tls::server_config), Semaphore::new(max_connections as usize).into());
-        let server = Arc::new(Server { tls, http, handler, shared_requests, uploads });
-        let accepting = self.clone().accept(socket.listen(4096)?, max_connections, server);
+        let server = Server::new(certificate.map(tls::server_config), max_connections, handler);
+        let accepting = self.clone().accept(bind(address)?, max_connections, server);
         tokio::spawn(self.draining.clone().run_until_cancelled_owned(accepting));
         Ok(())
     }
@@ -116,7 +125,7 @@ impl Servers {
     }
 
     async fn accept(self, listener: TcpListener, max_connections: u32, server: Arc<Server<impl Handler>>) {
-        let slots = Arc::new(Semaphore::new(max_connections as usize));
+        let places = Arc::new(Semaphore::new(max_connections as usize));
         loop {
             let stream = match listener.accept().await {
                 Ok((stream, _)) => stream,
@@ -127,41 +136,68 @@ impl Servers {
                 }
             };
             // Past the limit a connection is closed at once, so that its client can try another node.
-            let Ok(slot) = slots.clone().try_acquire_owned() else { continue };
-            let (server, draining) = (server.clone(), self.draining.child_token());
-            self.connections.spawn(async move {
-                server.serve(stream, &draining).await;
-                drop(slot);
-            });
+            if let Ok(place) = places.clone().try_acquire_owned() {
+                self.spawn(server.clone(), stream, None, place);
+            }
         }
+    }
+
+    fn spawn(
+        &self,
+        server: Arc<Server<impl Handler>>,
+        stream: TcpStream,
+        begun: Option<Begun>,
+        place: Place,
+    ) {
+        let draining = self.draining.child_token();
+        self.connections.spawn(async move {
+            server.serve(stream, begun, &draining).await;
+            drop(place);
+        });
     }
 }
 
+fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    // Accepted sockets inherit this.
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    socket.listen(4096)
+}
+
 impl<H: Handler> Server<H> {
-    async fn serve(&self, stream: TcpStream, draining: &CancellationToken) -> Option<()> {
+    fn new(tls: Option<Arc<ServerConfig>>, max_connections: u32, handler: H) -> Arc<Self> {
+        let mut http = Builder::new(TokioExecutor::new());
+        http.http1().max_buf_size(READ_BUFFER_BYTES).header_read_timeout(None).writev(false);
+        http.http2()
+            .timer(TokioTimer::new())
+            .max_concurrent_streams(MAX_STREAMS)
+            .max_header_list_size(MAX_HEADER_BYTES)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(WINDOW_BYTES);
+        Arc::new(Self {
+            tls,
+            http,
+            handler,
+            shared_requests: Semaphore::new(max_connections as usize).into(),
+        })
+    }
+
+    async fn serve(
+        &self,
+        stream: TcpStream,
+        begun: Option<Begun>,
+        draining: &CancellationToken,
+    ) -> Option<()> {
         let Some(config) = self.tls.clone() else {
             return Box::pin(self.serve_any(stream, draining)).await;
         };
-        let mut stream = Box::pin(timeout(HANDSHAKE_WITHIN, tls::accept(config, stream))).await.ok()?.ok()?;
-        let mut unread = Vec::new();
-        if let Some(node) = &self.uploads
-            && stream.get_ref().1.alpn_protocol() != Some(b"h2")
-        {
-            let activity = Activity::default();
-            let mut uploads = pin!(direct::serve(node, &mut stream, &activity));
-            unread = tokio::select! {
-                biased;
-                ended = &mut uploads => ended.ok()??,
-                () = activity.closing(draining) => {
-                    return timeout(IDLE, activity.is_busy().then_some(uploads)?).await.ok().map(drop);
-                }
-            };
-        }
-        Box::pin(async {
-            let (reader, writer) = tokio::io::split(stream);
-            self.serve_any(tokio::io::join(Cursor::new(unread).chain(reader), writer), draining).await
-        })
-        .await
+        let (tls, unread) = begun.unzip();
+        let stream = BufReader::with_capacity(SOCKET_BUFFER_BYTES, stream);
+        let (reader, writer) = tokio::io::split(Box::pin(tls::accept(config, stream, tls)).await.ok()?);
+        let reader = Cursor::new(unread.unwrap_or_default()).chain(reader);
+        Box::pin(self.serve_any(tokio::io::join(reader, writer), draining)).await
     }
 
     async fn serve_any<S>(&self, stream: S, draining: &CancellationToken) -> Option<()>

@@ -9,20 +9,27 @@ mod hello;
 #[cfg(test)]
 mod tests;
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use rustls::{
-    CipherSuite, ServerConfig,
+    CipherSuite, ServerConfig, ServerConnection,
     crypto::{CryptoProvider, aws_lc_rs},
     server::{NoServerSessionStorage, ResolvesServerCert},
 };
-use tokio::net::TcpStream;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    time::timeout,
+};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use self::exchange::{X25519, X25519Mlkem768};
+pub(super) use self::{
+    batch::{Agreement, agree},
+    exchange::with_agreement,
+    hello::x25519_share,
+};
 
-/// Holds a browser's ClientHello, post-quantum key share included.
-const PEEK_BYTES: usize = 2560;
+pub(super) const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
 
 pub(super) fn server_config(certificate: Arc<dyn ResolvesServerCert>) -> Arc<ServerConfig> {
     let mut config = ServerConfig::builder_with_provider(provider().into())
@@ -31,25 +38,22 @@ pub(super) fn server_config(certificate: Arc<dyn ResolvesServerCert>) -> Arc<Ser
         .with_no_client_auth()
         .with_cert_resolver(certificate);
     config.ignore_client_order = true;
-    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    // Browsers offer both, and HTTP/2 only adds work to a connection that carries a request or two.
+    config.alpn_protocols = vec![b"http/1.1".into(), b"h2".into()];
     // A resumed session would tell the operator that two uploads came from one install.
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     Arc::new(config)
 }
 
-pub(super) async fn accept(config: Arc<ServerConfig>, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
-    let agreement = match peek_share(&stream).await? {
-        Some(peer) => batch::join(peer).await,
-        None => None,
-    };
-    exchange::with_agreement(agreement, TlsAcceptor::from(config).accept(stream)).await
-}
-
-async fn peek_share(stream: &TcpStream) -> io::Result<Option<[u8; 32]>> {
-    let mut start = [0; PEEK_BYTES];
-    let length = stream.peek(&mut start).await?;
-    Ok(hello::x25519_share(&start[..length]))
+/// Finishes the handshake of `begun`, wherever it stands, or else makes a whole one.
+pub(super) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
+    config: Arc<ServerConfig>,
+    stream: S,
+    begun: Option<ServerConnection>,
+) -> io::Result<TlsStream<S>> {
+    let resume = |new: &mut ServerConnection| begun.into_iter().for_each(|begun| *new = begun);
+    timeout(HANDSHAKE_WITHIN, TlsAcceptor::from(config).accept_with(stream, resume)).await?
 }
 
 fn provider() -> CryptoProvider {

@@ -1,61 +1,67 @@
-//! Recognises the head of a plain upload.
+//! Recognises the head of a plain request for a public resource: an upload, its preflight, or the keys.
 
-use http::{
-    HeaderValue, Method, Request, Uri,
-    header::{CONTENT_TYPE, ORIGIN},
-};
+use std::mem::MaybeUninit;
+
+use http::Method;
 
 const MAX_HEAD_BYTES: usize = 4 << 10;
 const MAX_BODY_BYTES: usize = 16 << 10;
 const MAX_HEADERS: usize = 32;
 
-pub enum Parsed {
+pub enum Parsed<'a> {
     Partial,
-    Upload(Box<Head>),
+    Plain(Head<'a>),
     Other,
 }
 
-pub struct Head {
-    pub request: Request<()>,
+/// A public resource is judged by no other header than these.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Head<'a> {
+    pub method: Method,
+    pub target: &'a str,
+    pub content_type: Option<&'a [u8]>,
+    pub has_origin: bool,
+    pub asks_to_close: bool,
     pub len: usize,
     pub body_len: usize,
-    pub asks_to_close: bool,
 }
 
-pub fn parse(bytes: &[u8]) -> Parsed {
+pub fn parse(bytes: &[u8]) -> Parsed<'_> {
     if bytes.is_empty() {
         return Parsed::Partial;
     }
-    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
-    let mut parsed = httparse::Request::new(&mut headers);
-    match parsed.parse(bytes) {
+    let mut headers = [const { MaybeUninit::uninit() }; MAX_HEADERS];
+    let mut parsed = httparse::Request::new(&mut []);
+    match parsed.parse_with_uninit_headers(bytes, &mut headers) {
         Ok(httparse::Status::Complete(len)) if len <= MAX_HEAD_BYTES => {
-            upload_head(&parsed, len).map_or(Parsed::Other, |head| Parsed::Upload(head.into()))
+            plain_head(&parsed, len).map_or(Parsed::Other, Parsed::Plain)
         }
         Ok(httparse::Status::Partial) if bytes.len() < MAX_HEAD_BYTES => Parsed::Partial,
         _ => Parsed::Other,
     }
 }
 
-fn upload_head(parsed: &httparse::Request<'_, '_>, len: usize) -> Option<Head> {
-    let mut request = Request::new(());
-    *request.method_mut() = match (parsed.method?, parsed.version?) {
-        ("PUT", 1) => Method::PUT,
-        ("POST", 1) => Method::POST,
+fn plain_head<'a>(parsed: &httparse::Request<'_, 'a>, len: usize) -> Option<Head<'a>> {
+    let target = parsed.path.filter(|target| target.starts_with('/'))?;
+    let path = target.split_once('?').map_or(target, |(path, _)| path);
+    let (method, mut body_len) = match (parsed.method?, parsed.version?, path.rsplit_once('/')?.1) {
+        ("PUT", 1, "reports") => (Method::PUT, None),
+        ("POST", 1, "reports") => (Method::POST, None),
+        ("OPTIONS", 1, "reports") => (Method::OPTIONS, Some(0)),
+        ("GET", 1, "hpke_config") => (Method::GET, Some(0)),
         _ => return None,
     };
-    *request.uri_mut() = Uri::try_from(parsed.path.filter(|path| path.ends_with("/reports"))?).ok()?;
-    let (mut body_len, mut asks_to_close) = (None, false);
+    let (mut content_type, mut has_origin, mut asks_to_close) = (None, false, false);
     for &httparse::Header { name, value } in &*parsed.headers {
         let is = |other: &str| name.eq_ignore_ascii_case(other);
         if is("content-length") {
             let digits =
                 str::from_utf8(value).ok().filter(|text| body_len.is_none() && !text.starts_with('+'))?;
             body_len = Some(digits.parse().ok().filter(|&len| len <= MAX_BODY_BYTES)?);
-        } else if is("content-type") || is("origin") {
-            // An upload is judged by no other header.
-            let name = if is("origin") { ORIGIN } else { CONTENT_TYPE };
-            request.headers_mut().append(name, HeaderValue::from_bytes(value).ok()?);
+        } else if is("content-type") {
+            content_type.get_or_insert(value);
+        } else if is("origin") {
+            has_origin = true;
         } else if is("connection") && value.eq_ignore_ascii_case(b"close") {
             asks_to_close = true;
         } else if (is("connection") && !value.eq_ignore_ascii_case(b"keep-alive"))
@@ -65,5 +71,5 @@ fn upload_head(parsed: &httparse::Request<'_, '_>, len: usize) -> Option<Head> {
             return None;
         }
     }
-    Some(Head { request, len, body_len: body_len?, asks_to_close })
+    Some(Head { method, target, content_type, has_origin, asks_to_close, len, body_len: body_len? })
 }

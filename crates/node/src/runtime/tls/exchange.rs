@@ -11,17 +11,17 @@ use super::batch::{self, Agreement};
 
 const INVALID_SHARE: Error = Error::PeerMisbehaved(PeerMisbehaved::InvalidKeyShare);
 
-tokio::task_local! {
+thread_local! {
     /// rustls cannot wait for a batch, so a handshake's agreement is made first and left here.
-    static PREPARED: Cell<Option<Agreement>>;
+    static PREPARED: Cell<Option<Agreement>> = const { Cell::new(None) };
 }
 
 /// Lets `handshake` use `agreement`, at most once, and only for the key that it was made with.
-pub(super) fn with_agreement<F: Future>(
-    agreement: Option<Agreement>,
-    handshake: F,
-) -> impl Future<Output = F::Output> {
-    PREPARED.scope(Cell::new(agreement), handshake)
+pub fn with_agreement<T>(agreement: Option<Agreement>, handshake: impl FnOnce() -> T) -> T {
+    PREPARED.set(agreement);
+    let outcome = handshake();
+    PREPARED.set(None);
+    outcome
 }
 
 #[derive(Debug)]
@@ -39,7 +39,7 @@ impl SupportedKxGroup for X25519 {
 
     fn start_and_complete(&self, share: &[u8]) -> Result<CompletedKeyExchange, Error> {
         let peer = share.try_into().map_err(|_| INVALID_SHARE)?;
-        let prepared = PREPARED.try_with(Cell::take).ok().flatten().filter(|prepared| prepared.peer == peer);
+        let prepared = PREPARED.take().filter(|prepared| prepared.peer == peer);
         let Agreement { public, secret, .. } =
             prepared.or_else(|| batch::agree(&[peer]).remove(0)).ok_or(INVALID_SHARE)?;
         Ok(CompletedKeyExchange { group: self.name(), pub_key: public.into(), secret: secret[..].into() })

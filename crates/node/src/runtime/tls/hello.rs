@@ -7,7 +7,7 @@ use rustls::{ContentType, HandshakeType, NamedGroup};
 const KEY_SHARE_EXTENSION: u16 = 51;
 
 /// The hybrid share's X25519 half, or else the plain share. `start` is what has arrived of the connection.
-pub(super) fn x25519_share(start: &[u8]) -> Option<[u8; 32]> {
+pub fn x25519_share(start: &[u8]) -> Option<[u8; 32]> {
     let mut shares = key_shares(start)?;
     let mut plain = None;
     while let Some((group, share)) = shares.entry() {

@@ -1,6 +1,6 @@
-use std::{collections::HashSet, time::Duration};
+use std::collections::HashSet;
 
-use futures::{FutureExt, future::join_all};
+use futures::future::join_all;
 use rustls::{
     ClientConfig, ClientConnection, Error, HandshakeKind, NamedGroup, PeerMisbehaved, RootCertStore,
     SupportedProtocolVersion,
@@ -11,7 +11,7 @@ use rustls::{
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
 };
 use tokio_rustls::TlsConnector;
 
@@ -57,8 +57,15 @@ impl Rig {
         TcpStream::connect(self.listener.local_addr().unwrap()).await.unwrap()
     }
 
+    /// Begins the handshake with a forecast, as a node does.
     async fn answer(&self) -> io::Result<TlsStream<TcpStream>> {
-        accept(self.config.clone(), self.listener.accept().await?.0).await
+        let (mut stream, mut start) = (self.listener.accept().await?.0, Vec::with_capacity(4096));
+        stream.read_buf(&mut start).await?;
+        let mut begun = ServerConnection::new(self.config.clone()).unwrap();
+        begun.read_tls(&mut &start[..])?;
+        let agreement = x25519_share(&start).and_then(|peer| agree(&[peer]).remove(0));
+        with_agreement(agreement, || begun.process_new_packets()).map_err(io::Error::other)?;
+        accept(self.config.clone(), stream, Some(begun)).await
     }
 
     /// Sends one byte to the client, which proves that both sides hold the same keys.
@@ -102,6 +109,16 @@ async fn sha_256_is_chosen_over_the_clients_first_choice() {
     assert_eq!(config.crypto_provider().cipher_suites[0].suite(), CipherSuite::TLS13_AES_256_GCM_SHA384);
     let suite = rig.connect(&config).await.negotiated_cipher_suite().unwrap().suite();
     assert_eq!(suite, CipherSuite::TLS13_AES_128_GCM_SHA256);
+}
+
+#[tokio::test]
+async fn http_2_is_only_for_a_client_that_offers_nothing_else() {
+    let rig = Rig::new().await;
+    for (offered, chosen) in [(&["h2", "http/1.1"][..], "http/1.1"), (&["h2"], "h2")] {
+        let mut config = rig.client(BROWSER, &TLS13);
+        config.alpn_protocols = offered.iter().map(|&name| name.into()).collect();
+        assert_eq!(rig.connect(&config).await.alpn_protocol(), Some(chosen.as_bytes()));
+    }
 }
 
 #[tokio::test]
@@ -188,19 +205,17 @@ fn no_key_is_used_twice_and_a_bad_peer_spoils_no_other() {
     }
 }
 
-#[tokio::test]
-async fn a_prepared_agreement_serves_once_and_only_its_own_peer() {
+#[test]
+fn a_prepared_agreement_serves_once_and_only_its_own_peer_and_handshake() {
     for (peer, is_used) in [([9; 32], true), ([8; 32], false)] {
-        let agreement = batch::join([9; 32]).await.unwrap();
+        let agreement = agree(&[[9; 32]]).remove(0).unwrap();
         let prepared = agreement.public;
-        let twice = async { [peer, [9; 32]].map(|peer| X25519.start_and_complete(&peer).unwrap().pub_key) };
-        let publics = exchange::with_agreement(Some(agreement), twice).await;
+        let twice = || [peer, [9; 32]].map(|peer| X25519.start_and_complete(&peer).unwrap().pub_key);
+        let publics = with_agreement(Some(agreement), twice);
         assert_eq!(publics.map(|public| public == prepared), [is_used, false]);
     }
-}
-
-#[tokio::test]
-async fn a_handshake_that_is_abandoned_in_the_queue_holds_up_no_other() {
-    assert!(batch::join([8; 32]).now_or_never().is_none());
-    assert_eq!(batch::join([9; 32]).await.unwrap().peer, [9; 32]);
+    let unused = agree(&[[9; 32]]).remove(0).unwrap();
+    let public = unused.public;
+    with_agreement(Some(unused), || {});
+    assert_ne!(X25519.start_and_complete(&[9; 32]).unwrap().pub_key, public);
 }

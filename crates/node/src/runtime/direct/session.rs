@@ -1,0 +1,153 @@
+//! TLS on a socket that never blocks, in as few system calls as the bytes allow.
+
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+
+use mio::{event::Event, net::TcpStream};
+use rustls::ServerConnection;
+
+use crate::runtime::tls::{self, Agreement};
+
+pub(super) struct Session {
+    socket: Socket,
+    tls: ServerConnection,
+    /// Whether bytes have been read that `tls` has not yet looked at.
+    has_records: bool,
+}
+
+/// The kernel tells of new bytes only once, so this remembers whether any may be left.
+struct Socket {
+    stream: TcpStream,
+    is_readable: bool,
+    /// The client has closed its half, which a short read does not show.
+    is_ending: bool,
+}
+
+impl Session {
+    pub fn new(stream: TcpStream, tls: ServerConnection) -> Self {
+        Self { socket: Socket { stream, is_readable: true, is_ending: false }, tls, has_records: false }
+    }
+
+    pub fn stream(&mut self) -> &mut TcpStream {
+        &mut self.socket.stream
+    }
+
+    pub fn into_parts(self) -> (TcpStream, ServerConnection) {
+        (self.socket.stream, self.tls)
+    }
+
+    pub fn is_handshaking(&self) -> bool {
+        self.tls.is_handshaking()
+    }
+
+    pub fn speaks_http2(&self) -> bool {
+        self.tls.alpn_protocol() == Some(b"h2")
+    }
+
+    pub fn note(&mut self, event: &Event) {
+        self.socket.is_ending |= event.is_read_closed() || event.is_error();
+        self.socket.is_readable |= event.is_readable() || self.socket.is_ending;
+    }
+
+    /// Reads once, and shows the bytes to `see`. Returns false if there were none.
+    pub fn read(&mut self, see: impl FnMut(&[u8])) -> io::Result<bool> {
+        if !self.socket.is_readable {
+            return Ok(false);
+        }
+        match self.tls.read_tls(&mut Seen(&mut self.socket, see)) {
+            Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
+            Ok(_) => {
+                self.has_records = true;
+                Ok(true)
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Acts on what has been read. A ClientHello among it may use `agreement`.
+    pub fn process(&mut self, agreement: Option<Agreement>) -> io::Result<()> {
+        if std::mem::take(&mut self.has_records)
+            && let Err(error) = tls::with_agreement(agreement, || self.tls.process_new_packets())
+        {
+            // The alert tells the client why.
+            self.flush()?;
+            return Err(io::Error::new(ErrorKind::InvalidData, error));
+        }
+        Ok(())
+    }
+
+    /// Appends a record's plaintext to `out`, reading if need be. Returns false if none has arrived.
+    pub fn receive(&mut self, out: &mut Vec<u8>) -> io::Result<bool> {
+        loop {
+            self.process(None)?;
+            let mut reader = self.tls.reader();
+            match reader.fill_buf() {
+                Ok([]) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(plaintext) => {
+                    let len = plaintext.len();
+                    out.extend_from_slice(plaintext);
+                    reader.consume(len);
+                    return Ok(true);
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                Err(error) => return Err(error),
+            }
+            // A client that does not read what it is sent is not listened to either.
+            if !self.flush()? || !self.read(|_| {})? {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// Queues `plaintext` for the next flush.
+    pub fn send(&mut self, plaintext: &[u8], is_last: bool) -> io::Result<()> {
+        self.tls.writer().write_all(plaintext)?;
+        if is_last {
+            self.tls.send_close_notify();
+        }
+        Ok(())
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.tls.wants_write()
+    }
+
+    /// Returns false if the socket would not take everything.
+    pub fn flush(&mut self) -> io::Result<bool> {
+        while self.has_unsent() {
+            match self.tls.write_tls(&mut self.socket) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                written => drop(written?),
+            }
+        }
+        Ok(true)
+    }
+}
+
+struct Seen<'a, F>(&'a mut Socket, F);
+
+impl<F: FnMut(&[u8])> Read for Seen<'_, F> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Self(socket, see) = self;
+        socket.is_readable = false;
+        let len = socket.stream.read(buffer)?;
+        socket.is_readable = len == buffer.len() || socket.is_ending;
+        see(&buffer[..len]);
+        Ok(len)
+    }
+}
+
+impl Write for Socket {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.stream.write(bytes)
+    }
+
+    /// `send` skips the file layer that `writev` goes through.
+    fn write_vectored(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
+        if let [part] = parts { self.write(part) } else { self.stream.write_vectored(parts) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,197 @@
+//! One thread's connections, and the turns in which it serves them.
+
+use std::{
+    io::{self, ErrorKind},
+    mem,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
+
+use mio::{Events, Interest, Poll, Token, net::TcpStream};
+use rustls::ServerConnection;
+use slab::Slab;
+
+use super::{
+    DOOR, Handover, Inbox, Message, Place, Setting,
+    connection::{Awaits, Connection, Step},
+    door::Door,
+    head::Head,
+    reply::Encoder,
+    requests::Requests,
+    session::Session,
+};
+use crate::runtime::tls;
+
+/// Requests gather in their sockets for this long. They would wait for their entry anyway, and a wake-up costs
+/// more than a request does. A reply does not wait.
+const TURN: Duration = Duration::from_millis(1);
+const EVENTS_A_TURN: usize = 256;
+/// How often time limits are checked and the date is read.
+const SWEEP: Duration = Duration::from_secs(1);
+/// A turn's reports leave for their entry once there are this many bytes of them.
+const BUFFER_BYTES: usize = 64 << 10;
+
+pub(super) struct Worker {
+    setting: Arc<Setting>,
+    poll: Poll,
+    inbox: Arc<Inbox>,
+    /// The first thread has it.
+    door: Option<Door>,
+    connections: Slab<Connection>,
+    requests: Requests,
+    encoder: Encoder,
+    /// The requests taken in this turn.
+    buffer: Vec<u8>,
+    now: Instant,
+    next_sweep: Instant,
+    is_draining: bool,
+}
+
+impl Worker {
+    pub fn new(setting: Arc<Setting>, poll: Poll, inbox: Arc<Inbox>, door: Option<Door>) -> Self {
+        Self {
+            requests: Requests::new(setting.node.clone(), inbox.clone()),
+            setting,
+            poll,
+            inbox,
+            door,
+            connections: Slab::new(),
+            encoder: Encoder::default(),
+            buffer: Vec::new(),
+            now: Instant::now(),
+            next_sweep: Instant::now(),
+            is_draining: false,
+        }
+    }
+
+    /// Returns once told to drain, when the last connection has gone.
+    pub fn run(mut self) {
+        self.inbox.thread.get_or_init(thread::current);
+        let mut events = Events::with_capacity(EVENTS_A_TURN);
+        while !(self.is_draining && self.connections.is_empty()) {
+            let sweep = (!self.connections.is_empty()).then_some(self.next_sweep);
+            let due = sweep.into_iter().chain(self.door.as_ref().and_then(|door| door.due)).min();
+            match self.poll.poll(&mut events, due.map(|due| due.saturating_duration_since(Instant::now()))) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                polled => polled.expect("epoll fails only when it is misused"),
+            }
+            if self.turn(&events) < EVENTS_A_TURN / 2 {
+                thread::park_timeout(TURN.saturating_sub(self.now.elapsed()));
+            }
+        }
+    }
+
+    /// Returns how many connections had news.
+    fn turn(&mut self, events: &Events) -> usize {
+        self.now = Instant::now();
+        self.requests.begin_turn();
+        let is_sweep_due = self.now >= self.next_sweep;
+        if is_sweep_due {
+            self.next_sweep = self.now + SWEEP;
+            self.encoder.set_date(SystemTime::now());
+        }
+        let mut ready = Vec::new();
+        for event in events {
+            if let Some(connection) = self.connections.get_mut(event.token().0) {
+                connection.session.note(event);
+                ready.push(event.token().0);
+            } else if let Some(door) = self.door.as_mut().filter(|_| event.token() == DOOR) {
+                door.due.get_or_insert(self.now);
+            }
+        }
+        if let Some(door) = &mut self.door {
+            door.admit(self.now);
+        }
+        let was_draining = self.is_draining;
+        let messages = mem::take(&mut *self.inbox.messages.lock());
+        messages.into_iter().for_each(|message| self.hear(message, &mut ready));
+        self.greet(&ready);
+        ready.iter().for_each(|&key| self.advance(key));
+        self.requests.submit(&mut self.buffer);
+        if is_sweep_due || self.is_draining != was_draining {
+            for key in Vec::from_iter(self.connections.iter().map(|(key, _)| key)) {
+                self.take_step(key, Ok(self.connections[key].check_time(self.now, self.is_draining)));
+            }
+        }
+        ready.len()
+    }
+
+    fn hear(&mut self, message: Message, ready: &mut Vec<usize>) {
+        match message {
+            Message::Accepted(streams) => {
+                ready.extend(streams.into_iter().filter_map(|(stream, place)| self.open(stream, place).ok()))
+            }
+            Message::Answered(answers) => {
+                for (key, reply) in answers {
+                    match self.connections[key].reply(&reply, &mut self.encoder, self.now, self.is_draining) {
+                        Ok(()) => self.advance(key),
+                        Err(error) => self.take_step(key, Err(error)),
+                    }
+                }
+            }
+            // The door passes it on to every thread, this one included, behind its last connections.
+            Message::Drain => match self.door.take() {
+                Some(door) => door.close(self.now),
+                None => self.is_draining = true,
+            },
+        }
+    }
+
+    fn open(&mut self, mut stream: TcpStream, place: Place) -> io::Result<usize> {
+        let tls = ServerConnection::new(self.setting.tls.clone()).map_err(io::Error::other)?;
+        let key = self.connections.vacant_key();
+        self.poll.registry().register(&mut stream, Token(key), Interest::READABLE)?;
+        Ok(self.connections.insert(Connection::new(Session::new(stream, tls), place, self.now)))
+    }
+
+    /// Answers the hellos that have arrived, with one batch of X25519 for them all.
+    fn greet(&mut self, ready: &[usize]) {
+        let (mut keys, mut shares) = (Vec::new(), Vec::new());
+        for &key in ready {
+            let Some(connection) = self.connections.get_mut(key).filter(|new| new.awaits == Awaits::Hello)
+            else {
+                continue;
+            };
+            let mut share = None;
+            match connection.session.read(|start| share = tls::x25519_share(start)) {
+                Ok(true) => connection.awaits = Awaits::FirstHead,
+                Ok(false) => {}
+                Err(error) => self.take_step(key, Err(error)),
+            }
+            keys.extend(share.map(|_| key));
+            shares.extend(share);
+        }
+        for (key, agreement) in keys.into_iter().zip(tls::agree(&shares)) {
+            let session = &mut self.connections[key].session;
+            let greeted = session.process(agreement).and_then(|()| session.flush());
+            self.take_step(key, greeted.map(|_| Step::Wait));
+        }
+    }
+
+    fn advance(&mut self, key: usize) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        let start = self.buffer.len();
+        let take = |head: &Head<'_>, body: &[u8]| self.requests.take(key, start, head, body);
+        let step = connection.advance(&mut self.buffer, self.now, take);
+        self.take_step(key, step);
+        if self.buffer.len() >= BUFFER_BYTES {
+            self.requests.submit(&mut self.buffer);
+        }
+    }
+
+    /// A failure closes the connection. It is the client's affair, so nothing is logged.
+    fn take_step(&mut self, key: usize, step: io::Result<Step>) {
+        let (connection, registry) = (&mut self.connections[key], self.poll.registry());
+        match step {
+            Ok(Step::Wait) if connection.awaits == Awaits::Reply => {}
+            Ok(Step::Wait) if connection.watch_writes_if_full(registry, key).is_ok() => {}
+            Ok(Step::HandOver) if registry.deregister(connection.session.stream()).is_ok() => {
+                let Connection { session, place, unread, .. } = self.connections.remove(key);
+                let (stream, tls) = session.into_parts();
+                (self.setting.hand_over)(Handover { stream: stream.into(), tls, unread, place });
+            }
+            _ => drop(self.connections.remove(key)),
+        }
+    }
+}
