@@ -179,7 +179,7 @@ pub struct ReplicaStatus {
     pub leader: Option<NodeId>,
     /// The voters of the committed membership. During a change, those on both sides of it.
     pub voters: Vec<NodeId>,
-    /// The directory's source moves no further until these nodes confirm its last move, or leave the directory.
+    /// The directory's source moves no further until these nodes confirm its last move, or are removed.
     pub awaited: Vec<NodeId>,
     pub term: u64,
     pub applied: u64,

@@ -30,6 +30,8 @@ pub struct Checkpoint {
     pub manifest: Manifest,
     pub dir: PathBuf,
     pub seen_at: Instant,
+    /// What it takes to send it.
+    pub bytes: u64,
 }
 
 /// A checkpoint being written or received.
@@ -50,7 +52,7 @@ impl Checkpoint {
             let dir = parent.join(index.to_string());
             let manifest: Manifest = files::read(&disk.cipher, &dir.join("manifest"))?;
             if Some(manifest.last) == store.meta.purged || store.holds(manifest.last)? {
-                checkpoints.push(Self { manifest, dir, seen_at: Instant::now() });
+                checkpoints.push(Self::new(manifest, dir)?);
             } else {
                 disk.discard(&dir)?;
             }
@@ -60,6 +62,12 @@ impl Checkpoint {
             return Err(files::at(&parent, damage("the checkpoint that the log starts from is missing")));
         }
         Ok(checkpoints)
+    }
+
+    fn new(manifest: Manifest, dir: PathBuf) -> io::Result<Self> {
+        let state = fs::metadata(dir.join("state")).map_err(|error| files::at(&dir, error))?;
+        let bytes = state.len() + manifest.files.iter().map(|(_, length)| length).sum::<u64>();
+        Ok(Self { manifest, dir, seen_at: Instant::now(), bytes })
     }
 
     pub fn index(&self) -> u64 {
@@ -108,7 +116,7 @@ impl Draft {
     pub fn publish(self, group_dir: &Path, manifest: Manifest) -> io::Result<Checkpoint> {
         let dir = group_dir.join("checkpoints").join(manifest.last.index.to_string());
         self.0.publish(&dir)?;
-        Ok(Checkpoint { manifest, dir, seen_at: Instant::now() })
+        Checkpoint::new(manifest, dir)
     }
 }
 

@@ -115,6 +115,13 @@ impl Log {
         self.segments.size_bytes()
     }
 
+    /// What a range of entries would take if all in the log were of one size.
+    pub fn estimate_bytes(&self, range: Range<u64>) -> u64 {
+        let (first, end) = (self.segments.first_index(), self.segments.newest().0.end);
+        let entries = range.end.min(end).saturating_sub(range.start.max(first));
+        self.size_bytes() / end.saturating_sub(first).max(1) * entries
+    }
+
     pub async fn append(
         self: &Arc<Self>,
         mut entries: Vec<LogEntry>,

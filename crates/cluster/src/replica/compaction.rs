@@ -1,4 +1,7 @@
 //! Takes checkpoints, and deletes the log behind them once nothing needs it.
+//!
+//! A follower holds the log only while reading it is cheaper than a snapshot. A queue's snapshot is tiny beside its
+//! log, so a node that returns skips what was settled while it was away.
 
 use std::io;
 use std::sync::Arc;
@@ -7,6 +10,7 @@ use std::time::{Duration, Instant};
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 
+use super::liveness::Follower;
 use super::{Applier, Replica};
 use crate::checkpoint::{Checkpoint, Draft};
 use crate::raft::Raft;
@@ -16,8 +20,8 @@ const CHECKPOINTS: usize = 32;
 /// A follower that is alive but behind holds the log for this many checkpoint intervals. A silent one, which
 /// may only be restarting, holds it for half of one.
 const LAGGING_INTERVALS: u32 = 20;
-/// No follower holds a log that is larger than this many times `checkpoint_bytes`.
-const HELD_CHECKPOINTS: u64 = 8;
+/// A follower may always lack this fraction of `checkpoint_bytes`, and never more than this many times that.
+const HELD_RATIO: u64 = 8;
 
 pub async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
     let (applier, timing) = (&replica.applier, &replica.timing);
@@ -26,13 +30,36 @@ pub async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
     let mut due = next();
     loop {
         _ = tokio::time::timeout(10 * timing.tick, applier.checkpoint_due.notified()).await;
-        if applier.progress.lock().wants_checkpoint || Instant::now() >= due {
+        let is_wanted = applier.progress.lock().wants_checkpoint;
+        if is_wanted || Instant::now() >= due || would_shorten_catch_up(replica, raft) {
             take_checkpoint(applier, timing.checkpoint_interval).await?;
             due = next();
         }
         advance_snapshot(replica, raft).await?;
         drop_spare_checkpoints(applier).await?;
     }
+}
+
+/// Whether a follower that is behind the snapshot would have much of the log to read after it, and a newer
+/// checkpoint is likely to take its place soon.
+fn would_shorten_catch_up(replica: &Replica, raft: &Raft) -> bool {
+    let (followers, progress) = (replica.followers(raft), replica.applier.progress.lock());
+    let (newest, snapshot) = (progress.checkpoints.last(), progress.snapshot.as_ref());
+    let worth = worth_bytes(replica, HELD_RATIO * newest.map_or(0, |newest| newest.bytes));
+    let is_far_behind = |one: &Follower| lacking_bytes(replica, one, progress.applied.next_index()) > worth;
+    newest.map(Checkpoint::index) == snapshot.map(Checkpoint::index)
+        && progress.bytes_since_checkpoint > worth
+        && followers.iter().any(is_far_behind)
+}
+
+/// How much log is worth sending to spare a follower a snapshot of this size.
+fn worth_bytes(replica: &Replica, snapshot_bytes: u64) -> u64 {
+    let unit = replica.timing.checkpoint_bytes;
+    snapshot_bytes.clamp(unit / HELD_RATIO, unit.saturating_mul(HELD_RATIO))
+}
+
+fn lacking_bytes(replica: &Replica, follower: &Follower, end: u64) -> u64 {
+    replica.log.estimate_bytes(follower.matched.next_index()..end)
 }
 
 pub async fn take_checkpoint(applier: &Arc<Applier>, quiet: Duration) -> io::Result<()> {
@@ -65,16 +92,15 @@ pub async fn take_checkpoint(applier: &Arc<Applier>, quiet: Duration) -> io::Res
 
 /// Makes the newest checkpoint that everyone is past the Raft snapshot, and purges the log up to it.
 async fn advance_snapshot(replica: &Replica, raft: &Raft) -> io::Result<()> {
-    let is_small = replica.log.size_bytes() / HELD_CHECKPOINTS <= replica.timing.checkpoint_bytes;
-    let followers = if is_small { replica.followers(raft) } else { Vec::new() };
-    let interval = replica.timing.checkpoint_interval;
+    let (followers, interval) = (replica.followers(raft), replica.timing.checkpoint_interval);
     let is_held = |checkpoint: &Checkpoint| {
-        followers.iter().filter(|follower| follower.matched < Some(checkpoint.manifest.last)).any(
-            |follower| {
-                checkpoint.seen_at.elapsed()
-                    < if follower.alive { LAGGING_INTERVALS * interval } else { interval / 2 }
-            },
-        )
+        followers.iter().any(|one| {
+            let patience = if one.alive { LAGGING_INTERVALS * interval } else { interval / 2 };
+            one.matched < Some(checkpoint.manifest.last)
+                && checkpoint.seen_at.elapsed() < patience
+                && lacking_bytes(replica, one, checkpoint.index() + 1)
+                    <= worth_bytes(replica, checkpoint.bytes)
+        })
     };
     let target = {
         let mut progress = replica.applier.progress.lock();
@@ -95,9 +121,13 @@ async fn advance_snapshot(replica: &Replica, raft: &Raft) -> io::Result<()> {
     if raft.metrics().borrow_watched().snapshot < Some(target) {
         raft.trigger().snapshot().await.map_err(io::Error::other)?;
         let wait = raft.wait(Some(Duration::from_secs(1)));
-        _ = wait.metrics(|metrics| metrics.snapshot >= Some(target), "snapshot picked").await;
+        if wait.metrics(|metrics| metrics.snapshot >= Some(target), "snapshot picked").await.is_err() {
+            return Ok(());
+        }
     }
-    raft.trigger().purge_log(target.index).await.map_err(io::Error::other)
+    raft.trigger().purge_log(target.index).await.map_err(io::Error::other)?;
+    replica.purging.send_replace(target.index + 1);
+    Ok(())
 }
 
 async fn drop_spare_checkpoints(applier: &Arc<Applier>) -> io::Result<()> {

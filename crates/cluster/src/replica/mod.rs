@@ -23,7 +23,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{LogIdOptionExt, StorageHelper};
 use parking_lot::Mutex;
 use recovery::Phase;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::checkpoint::Checkpoint;
 use crate::disk::files::damage;
@@ -55,6 +55,8 @@ pub struct Replica {
     callers: Mutex<BTreeSet<NodeId>>,
     liveness: Mutex<Liveness>,
     admission: Semaphore,
+    /// Raft has been asked to purge the entries before this index.
+    purging: watch::Sender<u64>,
     incoming: tokio::sync::Mutex<Option<snapshot::Incoming>>,
 }
 
@@ -112,6 +114,7 @@ impl Replica {
             phase: Mutex::new(phase),
             callers: Mutex::default(),
             liveness: Mutex::default(),
+            purging: watch::Sender::default(),
             admission: Semaphore::new(PROPOSED_BYTES),
             incoming: tokio::sync::Mutex::default(),
         }))
@@ -133,8 +136,9 @@ impl Replica {
         if is_recovering {
             recovery::begin(node, self).await?;
         }
-        let alarm = self.applier.setting.alarm.clone();
-        let network = Network { net: node.net.clone(), disk: node.disk.clone(), alarm, group: self.group };
+        let (alarm, purging) = (self.applier.setting.alarm.clone(), self.purging.subscribe());
+        let network =
+            Network { net: node.net.clone(), disk: node.disk.clone(), alarm, group: self.group, purging };
         let (log, machine) = (RaftLog(self.log.clone()), StateMachine(self.applier.clone()));
         let raft =
             Box::pin(Raft::new(self.id, Arc::new(raft::config(&self.timing)), network, log, machine)).await;

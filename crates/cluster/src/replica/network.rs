@@ -1,5 +1,6 @@
 //! Sends one group's Raft messages.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use openraft::raft::{
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::{Snapshot, snapshot};
@@ -23,10 +25,12 @@ use crate::GroupId;
 use crate::disk::{Alarm, Disk};
 use crate::message::{Append, RaftMessage, Refusal, Request, decode_reply};
 use crate::net::{Class, Net, Packet};
-use crate::raft::{ReplicaId, Seat, Types, Vote};
+use crate::raft::{ReplicaId, Seat, Types, Vote, weight};
 
 /// Appends to one follower that may be unanswered at a time.
 const WINDOW: usize = 16;
+/// No more follow while they hold this much, so a follower that is catching up does not swamp the network.
+const WINDOW_BYTES: usize = 4 << 20;
 /// News of a commit waits this long for an entry to travel with.
 const COMMIT_LINGER: Duration = Duration::from_millis(50);
 
@@ -36,6 +40,8 @@ pub struct Network {
     pub disk: Arc<Disk>,
     pub alarm: Alarm,
     pub group: GroupId,
+    /// Raft has been asked to purge the entries before this index.
+    pub purging: watch::Receiver<u64>,
 }
 
 pub struct Client {
@@ -90,6 +96,9 @@ struct Pipeline<'a, S> {
     client: &'a Client,
     input: Option<S>,
     replies: FuturesOrdered<AppendReply>,
+    /// For each of those, its first entry's index and the weight of all.
+    unanswered: VecDeque<(Option<u64>, usize)>,
+    purging: watch::Receiver<u64>,
     /// An append without entries, and when it goes unless another replaces it first.
     held: Option<AppendEntriesRequest<Types>>,
     held_until: Instant,
@@ -99,15 +108,26 @@ struct Pipeline<'a, S> {
 impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, S> {
     async fn next_reply(&mut self) -> Option<Result<AppendResult<Types>, RPCError<Types>>> {
         loop {
-            let has_room = self.input.is_some() && self.replies.len() < WINDOW;
+            let bytes: usize = self.unanswered.iter().map(|(_, bytes)| bytes).sum();
+            let has_room = self.input.is_some() && self.replies.len() < WINDOW && bytes < WINDOW_BYTES;
+            let lacked = self.unanswered.iter().find_map(|(first, _)| *first);
             let request = tokio::select! {
                 biased;
-                Some(reply) = self.replies.next(), if !self.replies.is_empty() => return Some(reply),
+                // Raft purges nothing that a stream has yet to deliver, however slow or stuck its follower is.
+                () = self.purging.wait_for(|&kept| Some(kept) > lacked).map(drop), if lacked.is_some() => {
+                    return Some(Err(Refusal::Failed("the follower is behind the log".into()).into()));
+                }
+                Some(reply) = self.replies.next(), if !self.replies.is_empty() => {
+                    self.unanswered.pop_front();
+                    return Some(reply);
+                }
                 request = async { self.input.as_mut()?.next().await }, if has_room => self.choose(request),
                 () = async { tokio::time::sleep_until(self.held_until).await }, if self.held.is_some() => self.held.take(),
                 else => return None,
             };
             if let Some(request) = request {
+                let first = request.entries.first().map(|entry| entry.log_id.index);
+                self.unanswered.push_back((first, request.entries.iter().map(weight).sum()));
                 self.replies.push_back(self.client.send_append(request).await);
             }
         }
@@ -153,8 +173,16 @@ impl RaftNetworkV2<Types> for Client {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let (input, replies, held_until) = (Some(input), FuturesOrdered::new(), Instant::now());
-        let pipeline = Pipeline { client: self, input, replies, held: None, held_until, started: false };
+        let pipeline = Pipeline {
+            purging: self.network.purging.clone(),
+            client: self,
+            input: Some(input),
+            replies: FuturesOrdered::new(),
+            unanswered: VecDeque::new(),
+            held: None,
+            held_until: Instant::now(),
+            started: false,
+        };
         let replies = stream::unfold(Some(pipeline), |pipeline| async {
             let mut pipeline = pipeline?;
             let reply = pipeline.next_reply().await?;

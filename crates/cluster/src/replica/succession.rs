@@ -8,7 +8,6 @@
 //! strikes them off as they confirm.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::Acquire;
 
 use futures::future::join_all;
 use openraft::ChangeMembers;
@@ -46,8 +45,7 @@ pub async fn strike_off(
         let theirs = followers.iter().filter(|one| one.id.node == other).map(|one| one.matched);
         theirs.chain(own).any(|synced| synced >= *stored.log_id())
     };
-    let is_removed =
-        |other| node.directory_is_fresh.load(Acquire) && !node.directory().nodes.contains_key(&other);
+    let is_removed = |other| node.directory().removed.contains(&other);
     let is_empty = async |other| {
         let ask = Request::Ask { group: leader.group, asker: node.id };
         let answer = message::call::<Standing>(&node.net, other, &ask);

@@ -111,16 +111,12 @@ fn damaged_files_stay_while_no_quorum_can_replace_them() {
 #[test]
 fn a_leader_whose_disk_hangs_leaves_service_and_returns_with_the_disk() {
     let rig = Rig::grown(3, Timing { disk_timeout: Duration::from_secs(1), ..timing() });
-    // The purge after a checkpoint writes this file, and opening a pipe that nobody reads never returns.
-    let pipe = rig.group_dir(1).join("meta.next");
-    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    let release = rig.hang_log(1);
     rig.propose(1, "checkpoint");
     until("the node is out of service", || !rig.host(1).healthy());
     until("another leads", || rig.leads(2) || rig.leads(3));
     rig.propose(1, "during");
-    let aside = rig.root.path().join("pipe");
-    fs::rename(&pipe, &aside).unwrap();
-    fs::read(aside).unwrap();
+    release();
     rig.await_leader(1);
     assert!(rig.host(1).healthy());
     assert_eq!(rig.peek(1).unwrap(), "checkpoint during");

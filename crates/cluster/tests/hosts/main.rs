@@ -2,6 +2,7 @@
 
 mod access;
 mod basics;
+mod catching_up;
 mod compaction;
 mod disks;
 mod machine;

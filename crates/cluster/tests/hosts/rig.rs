@@ -258,6 +258,18 @@ impl Rig {
         self.configs[&node].data_dir.join("groups").join(GROUP.to_string())
     }
 
+    /// Hangs the replica's log at its next purge or vote, until the closure is called. Both write this file, and
+    /// opening a pipe that nobody reads never returns.
+    pub fn hang_log(&self, node: u32) -> impl FnOnce() + use<> {
+        let (pipe, aside) = (self.group_dir(node).join("meta.next"), self.root.path().join("pipe"));
+        let make = || rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).is_ok();
+        until("no other write is under way", make);
+        move || {
+            fs::rename(pipe, &aside).unwrap();
+            fs::read(aside).unwrap();
+        }
+    }
+
     pub fn segments(&self, node: u32) -> Vec<PathBuf> {
         files_under(&self.group_dir(node).join("log"))
     }

@@ -1,0 +1,78 @@
+//! Followers that are behind: what they are sent, what they may hold up, and when they lead again.
+
+use crate::rig::*;
+
+/// Only size brings on a checkpoint, and a hung write does not put a node out of service.
+fn patient(checkpoint_bytes: u64) -> Timing {
+    Timing { checkpoint_bytes, checkpoint_interval: 10 * PATIENCE, disk_timeout: 10 * PATIENCE, ..timing() }
+}
+
+/// The follower goes on answering beats, and syncs no more entries until the closure is called.
+fn stall(rig: &Rig, follower: u32) -> impl FnOnce() + use<> {
+    let release = rig.hang_log(follower);
+    let index = rig.propose(follower, "checkpoint");
+    until("its purge has begun", || {
+        rig.peek(follower).is_some_and(|heads| !heads.is_empty()) && rig.entry(follower, index).is_err()
+    });
+    release
+}
+
+#[test]
+fn a_follower_that_is_stuck_in_an_append_does_not_hold_a_large_log() {
+    let rig = Rig::grown(3, patient(10_000));
+    let _release = stall(&rig, 3);
+    let missed = rig.try_propose(1, "large", vec![1; 100_000], PATIENCE).unwrap();
+    until("the log is purged", || rig.entry(1, missed).is_err());
+}
+
+#[test]
+fn a_node_that_returns_skips_the_entries_that_nothing_needs() {
+    let mut rig = Rig::grown(3, patient(8_000_000));
+    rig.kill(3);
+    let propose = |_| rig.try_propose(1, "settled", vec![1; 100_000], PATIENCE).unwrap();
+    let missed: Vec<u64> = (0..30).map(propose).collect();
+    until("the leader drops them early", || rig.entry(1, missed[0]).is_err());
+    rig.start(3);
+    rig.await_state(3, &rig.read(1));
+    assert!(rig.entry(3, missed[0]).is_err());
+}
+
+#[test]
+fn a_node_that_returns_reads_the_log_if_the_snapshot_is_larger() {
+    let mut rig = Rig::grown(3, patient(8_000_000));
+    rig.propose(1, "attach");
+    rig.await_state(3, "attach");
+    let index = rig.propose(1, "checkpoint");
+    until("the log is purged", || rig.entry(1, index).is_err());
+    rig.kill(3);
+    let missed = rig.try_propose(1, "large", vec![1; 1_500_000], PATIENCE).unwrap();
+    rig.propose(1, "checkpoint");
+    until("a replica without followers drops it", || {
+        rig.peek(2).unwrap().ends_with("large checkpoint") && rig.entry(2, missed).is_err()
+    });
+    std::thread::sleep(A_WHILE);
+    assert!(rig.entry(1, missed).is_ok());
+}
+
+#[test]
+fn a_lead_returns_only_to_a_node_that_has_caught_up_in_every_group() {
+    const OTHER: GroupId = GroupId(8);
+    let mut rig = Rig::grown(3, patient(u64::MAX));
+    let prefer = |rig: &mut Rig, nodes: [u32; 3]| {
+        rig.directory.groups.insert(OTHER, nodes.map(NodeId).into());
+        rig.publish();
+    };
+    let leads = |rig: &Rig, node| rig.host(node).leading().borrow().contains(&OTHER);
+    rig.on(1, |host| async move { host.found(OTHER).await }).unwrap();
+    prefer(&mut rig, [1, 2, 3]);
+    until("the other group has grown", || {
+        rig.host(3).replicas().iter().any(|status| status.group == OTHER && !status.recovering)
+    });
+    let release = stall(&rig, 3);
+    (0..60).for_each(|_| _ = rig.propose(1, "missed"));
+    prefer(&mut rig, [3, 1, 2]);
+    std::thread::sleep(A_WHILE);
+    assert!(leads(&rig, 1));
+    release();
+    until("the lead moves", || leads(&rig, 3));
+}
