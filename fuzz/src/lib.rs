@@ -1,5 +1,7 @@
 //! What the fuzz targets share. `docs/testing.md` says how to run them.
 
+use std::{fs, path::Path};
+
 use dap::{Draft, Task, TaskId, Vdaf};
 
 /// A small task of each draft and Prio3 type.
@@ -23,4 +25,29 @@ pub fn tasks() -> Vec<Task> {
         min_batch_size: 1,
     };
     pairs.filter(|(draft, vdaf)| verify::check(*draft, vdaf).is_ok()).map(task).collect()
+}
+
+/// What to do, where, from where, and with which bytes.
+pub type Harm<'a> = (u8, u32, u32, &'a [u8]);
+
+/// Writes over parts of a file, moves sound bytes to the wrong place, zeroes blocks, or changes its length.
+pub fn harm(path: &Path, harms: &[Harm]) {
+    const BLOCK: usize = 4096;
+    let mut file = fs::read(path).expect("the target wrote it");
+    for &(kind, at, from, bytes) in harms {
+        let [at, from] = [at, from].map(|offset| offset as usize % (file.len() + 1));
+        let block = |offset: usize| offset / BLOCK * BLOCK;
+        let (at, patch) = match kind % 5 {
+            0 => (at, bytes.to_vec()),
+            1 => (at, file[from..].iter().copied().take(32 * bytes.len()).collect()),
+            2 => (block(at), file[block(from)..].iter().copied().take(BLOCK).collect()),
+            3 => (block(at), vec![0; BLOCK]),
+            _ => {
+                file.truncate(at);
+                continue;
+            }
+        };
+        file.splice(at..file.len().min(at + patch.len()), patch);
+    }
+    fs::write(path, file).expect("the disk works");
 }

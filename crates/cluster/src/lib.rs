@@ -7,6 +7,8 @@ mod api;
 mod audit;
 mod checkpoint;
 mod disk;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod host;
 mod log;
 mod message;

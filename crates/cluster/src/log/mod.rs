@@ -7,9 +7,9 @@
 mod adapter;
 mod mark;
 mod record;
-mod segments;
+pub mod segments;
 mod spares;
-mod store;
+pub mod store;
 mod tail;
 #[cfg(test)]
 mod tests;

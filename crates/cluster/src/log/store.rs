@@ -243,7 +243,12 @@ fn open_direct(path: &Path) -> io::Result<File> {
 }
 
 /// Returns each record's offset, and the batch's end.
-fn write_batch(codec: Codec, file: &File, start: u64, entries: &[LogEntry]) -> io::Result<(Vec<u64>, u64)> {
+pub fn write_batch(
+    codec: Codec,
+    file: &File,
+    start: u64,
+    entries: &[LogEntry],
+) -> io::Result<(Vec<u64>, u64)> {
     const BLOCK: usize = BLOCK_BYTES as usize;
     thread_local!(static MEMORY: RefCell<Vec<u8>> = RefCell::new(vec![0; WRITE_BYTES + BLOCK]));
     MEMORY.with_borrow_mut(|memory| {

@@ -2,7 +2,7 @@
 //!
 //! Connections open when first needed and close when idle. A failed call says whether it was sent.
 
-mod frame;
+pub mod frame;
 mod link;
 mod server;
 mod tls;
