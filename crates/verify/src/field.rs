@@ -64,7 +64,9 @@ impl Field {
     #[inline]
     pub fn sub(self, a: u128, b: u128) -> u128 {
         let (difference, borrowed) = a.overflowing_sub(b);
-        difference.wrapping_add(std::hint::select_unpredictable(borrowed, self.modulus(), 0))
+        // The compiler branches on a mask that it can see through, even after `select_unpredictable`.
+        let mask = std::hint::black_box(-i64::from(borrowed));
+        difference.wrapping_add(self.modulus() & mask as u128)
     }
 
     pub fn mul(self, a: u128, b: u128) -> u128 {
