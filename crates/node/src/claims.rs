@@ -3,42 +3,63 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use state::shard::{Claim, Claimed, Claims};
+use state::{
+    GroupId, Request,
+    shard::{Claim, Claimed, Claims},
+};
 
 use crate::{
     Node, Trouble,
+    catalog::KnownTask,
+    errands::Errands,
     gather::{Batch, Gather},
 };
+
+/// Reports that wait for their claims hold the Leader's memory for jobs, so this many bytes of them wait no longer.
+const FULL_REPORT_BYTES: usize = 24 << 20;
 
 pub(crate) type Claimer = Gather<Pending>;
 
 #[derive(Default)]
-pub(crate) struct Pending(Vec<Claim>);
+pub(crate) struct Pending {
+    claims: Vec<Claim>,
+    report_bytes: usize,
+    riders: Errands,
+}
 
 impl Batch for Pending {
     type Outcome = Result<Vec<Claimed>, Trouble>;
-    // No client waits for a claim, and an entry costs as much as a few hundred of them.
-    const PERIOD: Duration = Duration::from_millis(150);
+    // No client waits for a claim, and an entry costs as much as a thousand of them.
+    const PERIOD: Duration = Duration::from_millis(250);
 
     fn is_full(&self) -> bool {
-        self.0.len() >= 100_000
+        self.claims.len() >= 100_000 || self.report_bytes >= FULL_REPORT_BYTES || self.riders.is_full()
     }
 
     async fn send(self, node: &Arc<Node>) -> Self::Outcome {
-        let catalog = node.catalog_with(|catalog| catalog.is_ready).await?;
-        let shards = catalog.shards()?;
-        let mut by_shard = vec![Vec::new(); shards.len()];
-        for (at, claim) in self.0.iter().enumerate() {
-            by_shard[catalog.shard_number(claim.key)].push(at);
-        }
-        let used = shards.iter().zip(&by_shard).filter(|(_, places)| !places.is_empty());
-        let sends = used.clone().map(|(&shard, places)| {
-            let claims: Claims = places.iter().map(|&at| self.0[at]).collect();
-            async move { node.insist(shard, &claims).await }
+        let Self { claims, riders: mut errands, .. } = self;
+        let mut tickets = Vec::new();
+        let addressed = node.catalog_with(|catalog| catalog.is_ready).await.and_then(|catalog| {
+            let shards = catalog.shards()?;
+            let mut by_shard = vec![Vec::new(); shards.len()];
+            for (at, claim) in claims.iter().enumerate() {
+                by_shard[catalog.shard_number(claim.key)].push(at);
+            }
+            for (&shard, places) in shards.iter().zip(by_shard).filter(|(_, places)| !places.is_empty()) {
+                let packed: Claims = places.iter().map(|&at| claims[at]).collect();
+                tickets.push((errands.add(shard, packed.encode()), places));
+            }
+            Ok(())
         });
-        let mut outcomes = vec![Claimed::Lost; self.0.len()];
-        for ((_, places), replies) in used.clone().zip(try_join_all(sends.collect::<Vec<_>>()).await?) {
-            places.iter().zip(replies).for_each(|(&at, claimed)| outcomes[at] = claimed);
+        // The riders go on even if the claims fail.
+        let sender = node.clone();
+        node.spawn(async move { errands.send(&sender).await });
+        addressed?;
+        let (tickets, places): (Vec<_>, Vec<_>) = tickets.into_iter().unzip();
+        let replies = try_join_all(tickets.into_iter().map(|ticket| ticket.reply::<Claims>())).await?;
+        let mut outcomes = vec![Claimed::Lost; claims.len()];
+        for (places, replies) in places.into_iter().zip(replies) {
+            places.into_iter().zip(replies).for_each(|(at, claimed)| outcomes[at] = claimed);
         }
         Ok(outcomes)
     }
@@ -46,15 +67,30 @@ impl Batch for Pending {
 
 impl Node {
     /// The outcome of each claim. Asking again with the same owners gives the same winners.
-    pub(crate) async fn claim(self: &Arc<Self>, claims: Vec<Claim>) -> Result<Vec<Claimed>, Trouble> {
+    pub(crate) async fn claim(
+        self: &Arc<Self>,
+        task: &KnownTask,
+        claims: Vec<Claim>,
+    ) -> Result<Vec<Claimed>, Trouble> {
         if claims.is_empty() {
             return Ok(Vec::new());
         }
-        let (range, receipt) = self.claimer.add(self, |Pending(all)| {
-            let start = all.len();
-            all.extend(claims);
-            start..all.len()
+        let (range, receipt) = self.claimer.add(self, |pending| {
+            let start = pending.claims.len();
+            pending.report_bytes += claims.len() * task.verifier.report_len();
+            pending.claims.extend(claims);
+            start..pending.claims.len()
         });
         receipt.wait().await.as_ref().map(|outcomes| outcomes[range].to_vec()).map_err(Clone::clone)
+    }
+
+    /// Sends a shard a request that is safe to repeat, in the entry of the next claims.
+    pub(crate) async fn ride_with_claims<R: Request>(
+        self: &Arc<Self>,
+        shard: GroupId,
+        request: &R,
+    ) -> Result<R::Reply, Trouble> {
+        let request = request.encode();
+        self.claimer.add(self, |pending| pending.riders.add(shard, request)).0.reply::<R>().await
     }
 }

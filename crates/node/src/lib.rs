@@ -11,6 +11,7 @@ mod catalog;
 mod claims;
 mod clock;
 pub mod config;
+mod errands;
 pub mod files;
 mod gather;
 mod hash;

@@ -16,6 +16,8 @@ use crate::{
     catalog::Refresher,
     claims::Claimer,
     clock::ClusterClock,
+    errands::Courier,
+    helper::job::Crowd,
     leader::{Addresses, Intake, Throttle},
     metrics::Metrics,
     upkeep,
@@ -57,6 +59,8 @@ pub struct Node {
     pub(crate) refresher: Refresher,
     pub(crate) clock: ClusterClock,
     pub(crate) claimer: Claimer,
+    pub(crate) courier: Courier,
+    pub(crate) crowd: Crowd,
     pub(crate) intake: Intake,
     pub(crate) throttle: Throttle,
     pub(crate) addresses: Addresses,
@@ -76,6 +80,8 @@ impl Node {
             refresher: Refresher::default(),
             clock: ClusterClock::default(),
             claimer: Claimer::default(),
+            courier: Courier::default(),
+            crowd: Crowd::default(),
             intake: Intake::new(&settings),
             throttle: Throttle::default(),
             addresses: Addresses::default(),
@@ -165,6 +171,15 @@ impl Node {
         let (sender, receiver) = oneshot::channel();
         self.world.platform.compute(Box::new(move || drop(sender.send(work())))).await;
         receiver.await.expect("the platform runs the work before it returns")
+    }
+
+    /// Adds up this many bytes of shares. A few cost less than a hand-over to another thread.
+    pub(crate) async fn add_up<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if bytes <= 128 << 10 { work() } else { self.compute(work).await }
     }
 
     /// Runs `task` until it ends or the node stops.

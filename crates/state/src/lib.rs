@@ -13,4 +13,4 @@ pub mod shard;
 
 pub use closed::{BucketState, Closed};
 pub use id::{GroupId, GroupKind, NodeId, TaskKey};
-pub use message::{Command, FORMAT, Machine, Query, Request, load, save};
+pub use message::{Command, FORMAT, Machine, Query, Request, Several, load, save};

@@ -5,7 +5,8 @@
 
 use std::io;
 
-use serde::{Serialize, de::DeserializeOwned};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The version of every command, query and checkpoint in this crate.
 pub const FORMAT: u8 = 1;
@@ -50,6 +51,21 @@ macro_rules! requests {
     )*};
 }
 pub(crate) use requests;
+
+requests! {
+    5: Command Several => Vec<Bytes>;
+}
+
+/// Encoded requests for a lane or a shard, none of which describes the entry's body. They are answered in order,
+/// just as if each had an entry of its own.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Several(pub Vec<Bytes>);
+
+impl Several {
+    pub(crate) fn each(self, mut answer: impl FnMut(&[u8]) -> io::Result<Vec<u8>>) -> io::Result<Vec<Bytes>> {
+        self.0.iter().map(|request| answer(request).map(Bytes::from)).collect()
+    }
+}
 
 /// An encoded request.
 pub(crate) struct Message<'a> {

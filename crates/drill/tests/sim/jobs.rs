@@ -267,3 +267,26 @@ fn a_drain_frees_the_log_as_it_goes_though_the_asked_bucket_comes_first() {
         assert_eq!(sim.wait(&mut job).await.unwrap().count, 400);
     });
 }
+
+#[test]
+fn many_small_jobs_share_their_entries_on_both_sides() {
+    for draft in Draft::ALL {
+        let mut setup = Setup::new([TaskSpec::new(draft)]);
+        setup.settings.job_kb = 0;
+        scenario(setup, async |sim| {
+            let (task, node) = (sim.task(0), sim.leader.leader_of(sim.leader.lanes()[0]));
+            let (time, batch) = sim.past(&task);
+            // Each bucket makes a job.
+            let buckets = (0..300).map(|back| time.minus(back * task.dap.time_precision_secs));
+            let reports = Vec::from_iter(buckets.flat_map(|time| sim.reports(&task, time, 2)));
+            sim.upload(node, &reports).await;
+            sim.drain(&task).await;
+            assert!(sim.helper.committed::<Commit>().len() >= 300);
+            let entries =
+                [sim.leader.sent::<Fix>(), sim.leader.sent::<Settle>(), sim.helper.sent::<Commit>()];
+            assert!(entries.iter().sum::<u64>() < 200, "{entries:?}");
+            assert_eq!(sim.collect(&task, batch).await.unwrap().count, 2);
+            sim.finish().await;
+        });
+    }
+}

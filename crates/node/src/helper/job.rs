@@ -30,6 +30,24 @@ pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
 const MAX_WORK_BYTES: usize = 256 << 20;
 /// A smaller job is cheaper to verify again than to look up.
 const WORTH_ASKING_BYTES: usize = 32 << 10;
+/// A job with this much of reports, as uploaded, can wait for an entry without holding much of the Leader's memory.
+const SMALL_JOB_BYTES: usize = 256 << 10;
+/// With this many jobs under way, an entry for each would cost more than their reports do.
+const CROWD: usize = 32;
+
+/// Counts the jobs that a node is answering. A Leader that sends few at a time is never made to wait for more.
+#[derive(Default)]
+pub(crate) struct Crowd(Arc<()>);
+
+impl Crowd {
+    fn join(&self) -> Arc<()> {
+        self.0.clone()
+    }
+
+    fn is_large(&self) -> bool {
+        Arc::strong_count(&self.0) > CROWD
+    }
+}
 
 /// Answers the job with this ID, or under DAP-18 with this body.
 pub(crate) async fn run(
@@ -48,15 +66,24 @@ pub(crate) async fn run(
     let home = catalog.shards()?[catalog.shard_number(key.id)];
     // Asking first spares a repeated job its work, and keeps a reused job ID from claiming any report.
     let asks_first = id.is_some() || body.len() > WORTH_ASKING_BYTES;
-    let earlier = if asks_first { node.read(home, &ReadDecided(key)).await? } else { None };
+    let _member = node.crowd.join();
+    let rides = || inits.len() * task.verifier.report_len() <= SMALL_JOB_BYTES && node.crowd.is_large();
+    let earlier = match asks_first {
+        true if rides() => node.ride_with_claims(home, &ReadDecided(key)).await?,
+        true => node.read(home, &ReadDecided(key)).await?,
+        false => None,
+    };
     let decided = match earlier {
         Some(decided) => decided,
         None => {
             let commit = examine(node, task, key, &body, &inits).await?;
-            let Committed { decided, is_first } = node
-                .insist(home, &commit)
-                .await?
-                .ok_or(Trouble::Busy("this node's time is far behind its cluster's"))?;
+            let committed = if rides() {
+                node.ride_with_claims(home, &commit).await
+            } else {
+                node.insist(home, &commit).await
+            };
+            let Committed { decided, is_first } =
+                committed?.ok_or(Trouble::Busy("this node's time is far behind its cluster's"))?;
             if is_first && let Decided::Rejected(rejected) = &decided {
                 node.metrics.jobs_finished.inc();
                 node.metrics.reports_aggregated.inc_by((inits.len() - rejected.len()) as u64);
@@ -97,13 +124,14 @@ async fn examine(
     inits: &[Init<'_>],
 ) -> Result<Commit, Trouble> {
     let catalog = node.catalog_for_keys(inits.iter().map(|init| init.share.ciphertext.config_id)).await?;
-    let memory = node.jobs.take((inits.len() * task.verifier.work()) as u64).await?;
+    let work_bytes = inits.len() * task.verifier.work();
+    let memory = node.jobs.take(work_bytes as u64).await?;
     let now = node.now().ok_or(Trouble::Starting)?;
     let (known, body) = (task.clone(), body.clone());
     let (mut findings, claims) =
         node.compute(move || Findings::new(&catalog, &known, key, now, &body, memory)).await;
     let passed: Vec<_> = (0..inits.len() as u32).filter(|at| !findings.rejected.contains_key(at)).collect();
-    for (at, claimed) in passed.into_iter().zip(node.claim(claims).await?) {
+    for (at, claimed) in passed.into_iter().zip(node.claim(task, claims).await?) {
         match claimed {
             Claimed::Won => {}
             Claimed::Lost => _ = findings.rejected.insert(at, Reason::ReportReplayed),
@@ -113,7 +141,7 @@ async fn examine(
     // "Too early" is final too, so the record outlives even the buckets that have not begun.
     let latest = task.dap().bucket_of(inits.iter().map(|init| init.share.metadata.time).fold(now, Time::max));
     let (task, expiry) = (task.key, Expiry::at(task.settings.expires_at(latest)));
-    Ok(node.compute(move || findings.into_commit(key, task, expiry)).await)
+    Ok(node.add_up(work_bytes, move || findings.into_commit(key, task, expiry)).await)
 }
 
 struct Findings {

@@ -183,7 +183,8 @@ async fn exchange(
         return Ok(response);
     }
     let problem = serde_json::from_slice(response.body());
-    let problem = problem.unwrap_or_else(|_| Problem::plain(status.as_u16(), "no problem document"));
+    let problem =
+        problem.unwrap_or_else(|_| Problem::plain(0, "no problem document")).with_status(status.as_u16());
     if status.is_client_error()
         && ![StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&status)
     {

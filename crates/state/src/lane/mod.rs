@@ -20,11 +20,11 @@ use self::queue::Queue;
 pub use self::{
     job::Job,
     queue::{QueueKey, Run, Stamp},
-    section::{Origin, Section, Stored, sections_of},
+    section::{Contents, Origin, Section, Stored},
     work::{Backlog, OpenJob, QueueWork, ReadBacklog, ReadJob, ReadWork, TaskWork},
 };
 use crate::{
-    BucketState, Machine, Request, TaskKey,
+    BucketState, Machine, Request, Several, TaskKey,
     books::{Books, Close, ReadLedger, ReadRevisions, ReadSums},
     message::{Message, requests},
     shard::Claimed,
@@ -154,6 +154,7 @@ impl Machine for Lane {
             Resend::TAG => message
                 .answer(|Resend(id)| self.jobs.get_mut(&id).map(|job| job.sends_in_doubt += 1).is_some()),
             Move::TAG => message.answer(|command| self.move_forward(index, command)),
+            Several::TAG => message.try_answer(|several: Several| several.each(|one| self.apply(index, one))),
             Close::TAG => message.answer(|command| self.close(command)),
             _ => message.unknown(),
         }

@@ -34,37 +34,53 @@ pub struct Stored {
     pub reports: Bytes,
 }
 
-/// The sections of `run`, a run of `queue`, that lie in the entry at `index`.
-pub fn sections_of(
-    queue: QueueKey,
-    run: &Run,
+/// The sections that one entry holds.
+pub struct Contents {
     index: u64,
-    command: &[u8],
-    body: &Bytes,
-) -> io::Result<Vec<Stored>> {
-    let message = Message::parse(command)?;
-    let sections: Vec<(Origin, Section)> = match (message.tag, run.moved) {
-        (Store::TAG, false) => {
-            let origins = (0..).map(|section| Origin { index, section });
-            origins.zip(message.decode::<Store>()?.sections).collect()
-        }
-        (Move::TAG, true) => message.decode::<Move>()?.sections,
-        _ => Vec::new(),
-    };
-    let (mut found, mut start) = (Vec::new(), 0);
-    for (origin, section) in sections {
-        let end = start + section.bytes as usize;
-        if end > body.len() {
-            return Err(invalid(format!("entry {index} is shorter than its sections")));
-        }
-        if section.queue == queue {
-            // A slice would keep the whole entry in memory, and a job is charged only for its own reports.
-            let is_small = end - start < body.len() / 2;
-            let reports =
-                if is_small { Bytes::copy_from_slice(&body[start..end]) } else { body.slice(start..end) };
-            found.push(Stored { origin, count: section.count, reports });
-        }
-        start = end;
+    moved: bool,
+    sections: Vec<(Origin, Section)>,
+}
+
+impl Contents {
+    pub fn of(index: u64, command: &[u8]) -> io::Result<Self> {
+        let message = Message::parse(command)?;
+        let sections = match message.tag {
+            Store::TAG => {
+                let origins = (0..).map(|section| Origin { index, section });
+                origins.zip(message.decode::<Store>()?.sections).collect()
+            }
+            Move::TAG => message.decode::<Move>()?.sections,
+            _ => Vec::new(),
+        };
+        Ok(Self { index, moved: message.tag == Move::TAG, sections })
     }
-    Ok(found)
+
+    pub fn section_count(&self) -> usize {
+        self.sections.len()
+    }
+
+    /// Whether any of them belongs to `run`, a run of `queue` that covers this entry.
+    pub fn holds(&self, queue: QueueKey, run: &Run) -> bool {
+        self.moved == run.moved && self.sections.iter().any(|(_, section)| section.queue == queue)
+    }
+
+    /// Those that do.
+    pub fn read(&self, queue: QueueKey, run: &Run, body: &Bytes) -> io::Result<Vec<Stored>> {
+        let (mut found, mut start) = (Vec::new(), 0);
+        for &(origin, section) in &self.sections {
+            let end = start + section.bytes as usize;
+            if end > body.len() {
+                return Err(invalid(format!("entry {} is shorter than its sections", self.index)));
+            }
+            if section.queue == queue && self.moved == run.moved {
+                // A slice would keep the whole entry in memory, and a job is charged only for its own reports.
+                let is_small = end - start < body.len() / 2;
+                let reports =
+                    if is_small { Bytes::copy_from_slice(&body[start..end]) } else { body.slice(start..end) };
+                found.push(Stored { origin, count: section.count, reports });
+            }
+            start = end;
+        }
+        Ok(found)
+    }
 }

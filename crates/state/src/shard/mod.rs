@@ -17,7 +17,7 @@ use verify::Tally;
 
 pub use self::verdicts::{Decided, JobKey};
 use crate::{
-    BucketState, Machine, Request, TaskKey,
+    BucketState, Machine, Request, Several, TaskKey,
     books::{Books, Close, ReadLedger, ReadRevisions, ReadSums},
     message::{Message, requests},
 };
@@ -140,6 +140,9 @@ impl<S: Store> Machine for Shard<S> {
         match message.tag {
             Claims::TAG => message.try_answer(|command| self.claim(command)),
             Commit::TAG => message.try_answer(|command| self.commit(command)),
+            Several::TAG => message.try_answer(|several: Several| {
+                several.each(|one| if ReadDecided::is(one) { self.query(one) } else { self.apply(0, one) })
+            }),
             Close::TAG => message.answer(|command| self.close(command)),
             _ => message.unknown(),
         }

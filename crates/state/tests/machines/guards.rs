@@ -7,7 +7,7 @@ use splitsum_state::{
     Request,
     books::{Gone, ReadLedger, ReadSums},
     control::*,
-    lane::{Fix, Lane, QueueKey, ReadWork, Run, Section, Settle, Stamp, sections_of},
+    lane::{Contents, Fix, Lane, QueueKey, ReadWork, Run, Section, Settle, Stamp},
     shard::{Accounts, Commit, Decided, Expiry, JobKey, Part, Shard},
 };
 use verify::Tally;
@@ -189,7 +189,7 @@ fn a_small_section_does_not_keep_its_whole_entry_in_memory() {
     });
     let (since, until) = (Stamp::default(), Stamp::default());
     let run = Run { first: 1, last: 1, moved: false, count: 1, bytes: 1, since, until };
-    let found = sections_of(QUEUE, &run, 1, &store.encode(), &body).unwrap();
+    let found = Contents::of(1, &store.encode()).unwrap().read(QUEUE, &run, &body).unwrap();
     assert_eq!(found[0].reports, [7][..]);
     assert!(body.is_unique());
 }

@@ -62,7 +62,7 @@ pub struct Machines {
     pub snares: Vec<Snare>,
     /// If this is set, computing threads take work and never finish it.
     pub stalled_work: Option<Vec<Box<dyn FnOnce() + Send>>>,
-    /// How many requests nodes have sent to groups, by tag.
+    /// How many of the messages that nodes have sent to groups held each tag.
     pub requests: BTreeMap<u8, u64>,
     /// How far all of this operator's clocks are from the true time.
     pub clock_error_secs: i64,

@@ -189,7 +189,9 @@ impl Group {
         if let Some(Entry { command, body }) = &entry {
             let tag = command[1];
             env.note(("commit", self.id, index, tag, body.len(), (tag != Finish::TAG).then_some(&reply[..])));
-            marks::of_entry(command, &reply).into_iter().for_each(|mark| env.mark(mark));
+            marks::answered(command, &reply)
+                .filter_map(|(command, reply)| marks::of_command(&command, &reply))
+                .for_each(|mark| env.mark(mark));
         }
         self.log.push(Committed { entry, reply: reply.clone(), at: Instant::now() });
         reply
@@ -337,6 +339,10 @@ impl Group {
 
     /// Each committed `R`, with its reply.
     pub fn committed<R: Request>(&self) -> impl Iterator<Item = (R, R::Reply)> {
-        self.log.iter().filter_map(|next| marks::decode(&next.entry.as_ref()?.command, &next.reply))
+        let entries = self
+            .log
+            .iter()
+            .filter_map(|next| Some(marks::answered(&next.entry.as_ref()?.command, &next.reply)));
+        entries.flatten().filter_map(|(command, reply)| marks::decode(&command, &reply))
     }
 }

@@ -1,7 +1,8 @@
 //! Coverage marks: rare branches, as they show at the seams. The node does not know of them.
 
+use bytes::Bytes;
 use state::{
-    BucketState, FORMAT, Request,
+    BucketState, FORMAT, Request, Several,
     control::{Fail, Finish, Seal},
     lane::{Fix, Halve, Move, NotStarted, NoteInvalid, Settle, Source, Store},
     shard::{Claimed, Claims},
@@ -33,12 +34,28 @@ marks! {
 
 /// A command and its reply, if the command is an `R`.
 pub fn decode<R: Request>(command: &[u8], reply: &[u8]) -> Option<(R, R::Reply)> {
-    let fields = command.strip_prefix(&[FORMAT, R::TAG])?;
-    Some((state::load(&[&[FORMAT], fields].concat()).unwrap(), R::decode_reply(reply).unwrap()))
+    Some((fields(command)?, R::decode_reply(reply).unwrap()))
 }
 
-/// The mark that a committed entry earns.
-pub fn of_entry(command: &[u8], reply: &[u8]) -> Option<Mark> {
+fn fields<R: Request>(request: &[u8]) -> Option<R> {
+    let fields = request.strip_prefix(&[FORMAT, R::TAG])?;
+    Some(state::load(&[&[FORMAT], fields].concat()).unwrap())
+}
+
+/// The requests that travel as this one.
+pub fn unpack(request: &Bytes) -> Vec<Bytes> {
+    fields::<Several>(request).map_or_else(|| vec![request.clone()], |several| several.0)
+}
+
+/// Each request of an entry, with its reply.
+pub fn answered(command: &Bytes, reply: &Bytes) -> impl Iterator<Item = (Bytes, Bytes)> + use<> {
+    let replies =
+        if Several::is(command) { Several::decode_reply(reply).unwrap() } else { vec![reply.clone()] };
+    unpack(command).into_iter().zip(replies)
+}
+
+/// The mark that a committed command earns.
+pub fn of_command(command: &[u8], reply: &[u8]) -> Option<Mark> {
     match command[1] {
         Store::TAG => match Store::decode_reply(reply).unwrap() {
             Err(NotStarted) => Some(Mark::LaneNotStarted),

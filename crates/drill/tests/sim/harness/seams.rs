@@ -94,9 +94,16 @@ impl Cluster {
     }
 
     /// If a snare catches this message, the signal that releases it.
-    fn catch(&self, leg: Leg, node: NodeId, group: GroupId, tag: u8) -> Option<CancellationToken> {
+    fn catch(
+        &self,
+        leg: Leg,
+        node: NodeId,
+        group: GroupId,
+        tags: &BTreeSet<u8>,
+    ) -> Option<CancellationToken> {
         let catches = |snare: &&mut Snare| {
-            (snare.leg, snare.tag) == (leg, tag)
+            snare.leg == leg
+                && tags.contains(&snare.tag)
                 && snare.group.is_none_or(|only| only == group)
                 && snare.node.is_none_or(|only| only == node)
                 && snare.room > 0
@@ -168,9 +175,9 @@ impl Seams {
     async fn deliver(self, group: GroupId, errand: Errand, sender: oneshot::Sender<Outcome>) {
         let (cluster, env) = (&self.cluster, &self.cluster.env);
         let (Errand::Propose(Entry { command: request, .. }) | Errand::Read(request)) = &errand;
-        let tag = request[1];
-        *cluster.machines.lock().requests.entry(tag).or_default() += 1;
-        let catch = |leg| cluster.catch(leg, self.me, group, tag);
+        let tags = BTreeSet::from_iter(super::marks::unpack(request).iter().map(|request| request[1]));
+        tags.iter().for_each(|&tag| *cluster.machines.lock().requests.entry(tag).or_default() += 1);
+        let catch = |leg| cluster.catch(leg, self.me, group, &tags);
         OptionFuture::from(catch(Leg::Request).map(CancellationToken::cancelled_owned)).await;
         if !env.transit().await {
             return;

@@ -19,7 +19,7 @@ use state::{
 };
 use verify::Leading;
 
-use super::reports::Reports;
+use super::reports::{Reader, Reports};
 use crate::{
     AlarmKind, Catalog, Node, Trouble,
     budget::Permit,
@@ -63,6 +63,7 @@ impl Failure {
 pub(super) struct Attempt {
     pub node: Arc<Node>,
     pub lane: GroupId,
+    pub reader: Arc<Reader>,
     pub task: TaskKey,
     pub id: JobId,
     /// Of earlier attempts at this job.
@@ -78,11 +79,12 @@ impl Attempt {
         let is_new = runs.is_some();
         let fixed = match runs {
             Some((queue, runs)) => self.fix(&task, queue, runs).await?,
-            None => self.recall().await?,
+            None => self.recall(&task).await?,
         };
-        let Some((job, reports)) = fixed else { return Ok(()) };
-        let was_invalid = job.was_called_invalid();
-        let prepared = self.prepare(&task, job, reports).await?;
+        let Some(fixed) = fixed else { return Ok(()) };
+        let (was_invalid, known, memory) =
+            (fixed.job.was_called_invalid(), task.clone(), self.memory.clone());
+        let prepared = self.node.compute(move || Prepared::new(&known, &fixed, memory)).await;
         if prepared.sent.is_empty() {
             return self.settle(prepared.outcome(self.id, &[], Vec::new(), false)).await;
         }
@@ -115,46 +117,40 @@ impl Attempt {
         outcome
     }
 
-    async fn fix(
-        &self,
-        task: &KnownTask,
-        queue: QueueKey,
-        runs: Vec<Run>,
-    ) -> Result<Option<(Job, Reports)>, Trouble> {
-        let reports = Reports::load(&self.node, self.lane, queue, &runs).await?;
-        let (catalog, _) = self.node.bearings()?;
+    async fn fix(&self, task: &KnownTask, queue: QueueKey, runs: Vec<Run>) -> Result<Option<Fixed>, Trouble> {
+        let reports = self.reader.load(&self.node, queue, &runs).await?;
+        let decoded = reports.decode(task.dap());
+        let catalog = self.catalog_for(&decoded).await?;
         let expiry = Expiry::at(task.settings.remembers_until(queue.bucket));
         let owners = reports.0.iter().flat_map(|section| {
             let first = catalog.hasher.copy(self.lane, section.origin);
             (0..section.count).map(move |position| first.wrapping_add(position.into()))
         });
-        let keys = reports
-            .decode(task.dap())
-            .into_iter()
-            .map(|report| catalog.hasher.report(task.key, report.metadata.id));
+        let keys = decoded.iter().map(|report| catalog.hasher.report(task.key, report.metadata.id));
         let claims = keys.zip(owners).map(|(key, owner)| Claim { key, owner, expiry }).collect();
-        let outcomes = self.node.claim(claims).await?;
+        drop(decoded);
+        let outcomes = self.node.claim(task, claims).await?;
         let lost = (0..).zip(outcomes).filter(|(_, claimed)| *claimed != Claimed::Won).collect();
-        let job =
-            self.node.propose(self.lane, &Fix { id: self.id, queue, runs, lost, encoding: ENCODING }).await?;
-        Ok(job.map(|job| (job, reports)))
+        let job = self
+            .node
+            .dispatch(self.lane, &Fix { id: self.id, queue, runs, lost, encoding: ENCODING })
+            .await?;
+        Ok(job.map(|job| Fixed { job, reports, catalog }))
     }
 
-    async fn recall(&self) -> Result<Option<(Job, Reports)>, Trouble> {
+    async fn recall(&self, task: &KnownTask) -> Result<Option<Fixed>, Trouble> {
         // A job that was halved or settled elsewhere must not be sent from a replica that is behind.
         let Some(job) = self.node.read(self.lane, &ReadJob(self.id)).await? else { return Ok(None) };
         if job.encoding != ENCODING {
             return Err(Trouble::local("a newer version of splitsum fixed this job"));
         }
-        let reports = Reports::load(&self.node, self.lane, job.queue, &job.runs).await?;
-        Ok(Some((job, reports)))
+        let reports = self.reader.load(&self.node, job.queue, &job.runs).await?;
+        let catalog = self.catalog_for(&reports.decode(task.dap())).await?;
+        Ok(Some(Fixed { job, reports, catalog }))
     }
 
-    async fn prepare(&self, task: &Arc<KnownTask>, job: Job, reports: Reports) -> Result<Prepared, Trouble> {
-        let key_ids = reports.decode(task.dap()).into_iter().map(|report| report.leader_share.config_id);
-        let (catalog, task) = (self.node.catalog_for_keys(key_ids).await?, task.clone());
-        let memory = self.memory.clone();
-        Ok(self.node.compute(move || Prepared::new(&catalog, &task, &job, &reports, memory)).await)
+    async fn catalog_for(&self, reports: &[Report<'_>]) -> Result<Arc<Catalog>, Trouble> {
+        self.node.catalog_for_keys(reports.iter().map(|report| report.leader_share.config_id)).await
     }
 
     async fn send(&self, task: &KnownTask, prepared: &Prepared) -> Called {
@@ -167,9 +163,9 @@ impl Attempt {
     }
 
     async fn judge(&self, task: &KnownTask, prepared: Prepared, response: Bytes) -> Result<(), Failure> {
-        let (draft, id) = (task.dap().draft, self.id);
+        let (draft, id, bytes) = (task.dap().draft, self.id, prepared.sent.len() * task.verifier.work());
         let (outcome, disagreements) =
-            self.node.compute(move || prepared.judge(draft, id, &response)).await?;
+            self.node.add_up(bytes, move || prepared.judge(draft, id, &response)).await?;
         if disagreements > 0 {
             let detail =
                 format!("job {id}: {disagreements} answers cannot be right, so the batch may not match");
@@ -207,13 +203,20 @@ impl Attempt {
     }
 
     async fn settle(&self, outcome: Settle) -> Result<(), Failure> {
-        if self.node.propose(self.lane, &outcome).await? {
+        if self.node.dispatch(self.lane, &outcome).await? {
             self.node.metrics.jobs_finished.inc();
             self.node.metrics.reports_aggregated.inc_by(outcome.tally.count);
             self.node.metrics.reports_rejected.inc_by(outcome.rejected.len() as u64);
         }
         Ok(())
     }
+}
+
+/// All that a job's request follows from, besides its task.
+struct Fixed {
+    job: Job,
+    reports: Reports,
+    catalog: Arc<Catalog>,
 }
 
 /// A job whose verification the Leader has begun. Its shares exist only here, in memory.
@@ -228,7 +231,7 @@ struct Prepared {
 }
 
 impl Prepared {
-    fn new(catalog: &Catalog, task: &KnownTask, job: &Job, reports: &Reports, _memory: Arc<Permit>) -> Self {
+    fn new(task: &KnownTask, Fixed { job, reports, catalog }: &Fixed, _memory: Arc<Permit>) -> Self {
         let all = reports.decode(task.dap());
         let members: Vec<&Report<'_>> = job.members().map(|position| &all[position as usize]).collect();
         let shares: Vec<_> = members.iter().map(|report| report.share(Role::Leader)).collect();

@@ -28,6 +28,7 @@ use self::{
     attempt::{Attempt, Failure},
     pace::Pace,
     plan::{Plan, Planner},
+    reports::Reader,
     turns::{Full, Turns},
 };
 use crate::{AlarmKind, Node, Trouble};
@@ -40,6 +41,7 @@ struct Driver {
     lane: GroupId,
     attempts: JoinSet<(Plan, Result<(), Failure>)>,
     planner: Planner,
+    reader: Arc<Reader>,
     paces: BTreeMap<TaskKey, Pace>,
     /// The tasks for which an attempt may have raised an alarm.
     troubled: BTreeSet<TaskKey>,
@@ -52,6 +54,7 @@ pub(crate) async fn drive_lane(node: Arc<Node>, lane: GroupId) {
         lane,
         attempts: JoinSet::new(),
         planner: Planner::default(),
+        reader: Reader::new(lane).into(),
         paces: BTreeMap::new(),
         troubled: BTreeSet::new(),
         asked: Asked::default(),
@@ -107,6 +110,7 @@ impl Driver {
         let attempt = Attempt {
             node: self.node.clone(),
             lane: self.lane,
+            reader: self.reader.clone(),
             task: plan.task,
             id: plan.id,
             failures: self.planner.failures(plan.id),

@@ -16,7 +16,7 @@ use super::{attempt::Failure, pace::Backoff};
 use crate::Node;
 
 /// How long a few reports wait for more to share their job.
-const LINGER: Duration = Duration::from_millis(500);
+const LINGER: Duration = Duration::from_secs(1);
 /// With many queues, waits and ticks stretch by one for each this many, so that small jobs stay few.
 const QUEUES_PER_STRETCH: usize = 16;
 const MAX_STRETCH: usize = 4;
@@ -24,7 +24,7 @@ const MAX_STRETCH: usize = 4;
 const MAX_WAITING_JOBS: usize = 256;
 /// The wait between probes doubles from the first to the second.
 const PROBE_GAPS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(600)];
-/// Even a tiny job costs a request and several entries.
+/// Even a tiny job costs a request and a connection.
 const MIN_JOB_CHARGE_BYTES: u64 = 128 << 10;
 
 type RunName = (QueueKey, (u64, bool));
@@ -140,7 +140,7 @@ impl Planner {
     fn cut(&mut self, node: &Node, queue: &QueueWork, lingered: &BTreeMap<RunName, Instant>) -> Vec<Plan> {
         let &QueueWork { key, sealed, ref runs } = queue;
         let job_bytes = node.settings.job_bytes();
-        let linger = node.settings.paced(LINGER).max(LINGER * self.stretch());
+        let linger = node.settings.paced(LINGER / 2).max(LINGER).max(LINGER / 2 * self.stretch());
         let mut free = runs.iter().filter(|run| !self.busy_runs.contains(&(key, run.name()))).peekable();
         let mut plans = Vec::new();
         while let Some(&first) = free.next() {

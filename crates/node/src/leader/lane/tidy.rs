@@ -7,7 +7,7 @@ use state::{
     lane::{Move, ReadBacklog, ReadJob, Section, Source},
 };
 
-use super::reports::Reports;
+use super::reports::Reader;
 use crate::{Node, Trouble};
 
 /// A move is worth it once the log holds this many times its unsettled reports, and this many jobs'
@@ -39,7 +39,7 @@ async fn move_oldest(node: &Node, lane: GroupId) -> Result<bool, Trouble> {
         },
     };
     let (mut sections, mut body) = (Vec::new(), Vec::new());
-    for stored in Reports::load(node, lane, queue, &runs).await?.0 {
+    for stored in Reader::new(lane).load(node, queue, &runs).await?.0 {
         sections.push((
             stored.origin,
             Section { queue, count: stored.count, bytes: stored.reports.len() as u32 },
