@@ -4,6 +4,9 @@ set -euo pipefail
 SPLITSUM=$(realpath "${1:?usage: interop/run.sh PATH_TO_SPLITSUM}")
 cd "$(dirname "$0")"
 
+# Names what is missing before anything starts.
+if (($# == 1)); then hash node npm chromium prometheus promtool; fi
+
 npm ci --silent
 npm run --silent lint
 npm run --silent build
