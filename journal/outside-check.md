@@ -1,0 +1,108 @@
+# A check that shares no code with the product
+
+The [drills](drills.md) build their reports with the product's own encoders and vector kernels, and judge with its own
+types. A misreading of a draft would be on both sides of them, and DAP-18 has no other implementation to test against. So
+`audit/` was written from the drafts and the manual, by a model that wrote none of the product and did not read its source.
+[docs/testing.md](../docs/testing.md#the-outside-check) describes it.
+
+## Every promise, and what checks it
+
+"Here" is `splitsum-audit`. For the other rows the named test was found by its name, and was neither read nor run for this list.
+
+### The five promises, and the purpose
+
+| Promise | Check |
+|---|---|
+| P1: an accepted upload is in exactly one batch, or in the ledger | Here: each batch's count, and each bucket's ledger row by reason, against the record |
+| P1: no report counts twice | Here: resends, repeats, twins that race under one ID, and counted IDs reused in another hour after all the faults |
+| P1: accepted means synced | Here, on separate machines only. On one machine a killed process keeps what it wrote. |
+| P1: a report of an uncollected bucket ends as expired | Not here: it takes 90 days. The simulator |
+| P2: the exact sum, with a matching count | Here: every place of every total |
+| P2: invalid reports never contribute | Here: seven flaws. Tests show that stock `prio` rejects the three forged proofs. |
+| P3: nothing below the minimum, from either operator | Here: 9,999 valid reports, 500 invalid and 2,000 reused IDs are withheld by each, and one more releases exactly 10,000 |
+| P3: collecting again gives the identical result | Here: byte for byte, through any node, after a DELETE, and after every node has rebooted |
+| P3: late reports are refused | Here: the load's own stragglers, and two more for each full batch |
+| P4, and "neither cluster sees a measurement": storage and logs | Here: planted shares in files, at the default log level. `tests/drills/logging.rs` has the other levels. |
+| P4: messages | Here, indirectly: each operator's memory is sampled for the other's shares. Drills read the jobs between operators. |
+| P5: only retry signals and delays | Here: every status, every refusal's reason, and progress within three minutes of the last fault |
+| They hold through crashes, power cuts, pauses, partitions, and one empty or old disk | Here |
+| They hold with one damaged disk or wrong clock | Not here. Drills |
+| They hold with another operator's software | Not here. Runs with Janus under DAP-09; **nothing under DAP-18** |
+| Exact hourly totals, in batches of 10,000 or more | Here: those are its tasks |
+| 3,000 reports/s, and 60,000/s | Here, for minutes |
+| 60,000/s **for hours** | Not here: reports are made ahead, and an hour's would take 430 GB. See [Performance](../docs/performance.md). |
+
+### The manual
+
+| Page | Promise | Check |
+|---|---|---|
+| README | `demo` is exact, and the commands shown work | `tests/interop/commands.rs` |
+| README, Performance, Sizing | The rates and costs | `splitsum bench`; not repeated here. Sizing's tables are extrapolated. |
+| Promises | R1, R2: success means an open bucket, and a refusal stored nothing | Here: collections race uploads, and refused reports must be absent |
+| Promises | R3 to R8: both sides count the same reports | Here by their effect: no batch is withheld, both ledgers agree, and no valid report is rejected. Drills compare resent jobs' bytes. |
+| Promises, Prio3 | R9: false joint randomness costs only that report | Here, under both drafts |
+| Promises | R10: an ID is kept while it is admissible | Here only for minutes. Forgetting is in the simulator. |
+| Promises | R11: a waiting request closes nothing, and no batch closes before its end | Here: the short batch, and a full one in the present hour. The grace period is not checked. |
+| Promises | R12 to R14: seals, overlap, and the first result wins | Here, for batches of one bucket. The Helper's checksum test: `tests/interop/helper.rs` |
+| Promises, Replication | R15, R16: replicas come back safely, and a power cut heals by itself | Here, under load and further faults |
+| Promises, Threat model | R17, R18: shares, sums, keys and tokens are not on a disk in the clear | Here for shares, sums of one report, verify keys and tokens. Drills also open the files with the storage key, and know the HPKE keys. |
+| Promises, Threat model | Each credential opens only its own door | Here for a missing collector's token and a wrong Leader's. `tests/operators/access.rs` |
+| Promises, Threat model | Client addresses are never stored or logged | `tests/drills/logging.rs` |
+| Promises, Operation | The ledger balances, and counts copies | Here, for both operators |
+| Promises, Replication | Settled reports leave the disk within minutes | Not judged here, though the disks shrink after each run |
+| Conformance, Clients | Uploads, keys and collections follow each draft | Here, by a second reading of both. Jobs between the operators are not seen. |
+| Conformance | Repeated or undecryptable uploads get success; too early or too old ones are refused | Here, six weeks either way. The exact edges are not checked. |
+| Conformance | Limits on connections, headers, bodies and time | `tests/drills/limits.rs` |
+| Conformance, Clients | Janus, `@divviup/dap` and a browser work unmodified | `tests/interop/janus.rs`, `interop/run.sh`. **Firefox itself is never run.** |
+| Prio3 | Count, Sum and Multihot match `prio` and the vectors | `crates/verify`. Here only Histogram and SumVec |
+| Prio3 | No branch or address depends on a secret | **Nothing measures it**, as the threat model says |
+| Clients | The client resends the same bytes, and `--follow` skips no batch | `tests/interop/commands.rs` |
+| Deployment | The steps give a first total, and any node serves any request | Here: its clusters are made by `init`, `join`, `propose` and `accept` |
+| Deployment | Private files, and admin and metrics off public addresses | `tests/operators/files.rs` |
+| Deployment | The systemd unit and the image work | **Not run**, as the page says |
+| Deployment | TLS versions, groups and no resumption | Not here |
+| Tasks, Configuration | Files are read as described, mistakes are named, and tasks can be imported and ended | `tests/operators/{files,tasks}.rs` |
+| Operation | Uploads go on while the Helper is gone | Here for seconds. `scenarios/helper-outage.toml` for minutes |
+| Operation | Overload gets 503 in bounded memory | `tests/drills/overload.rs` |
+| Operation | Keys and tokens rotate without loss | `tests/operators/{rotation,loaded}.rs` |
+| Operation | Nodes are added, drained, replaced and recovered; a zone can be lost | `tests/operators/{elastic,local}.rs` |
+| Operation, Monitoring | Alarms, metrics, alerts and the dashboard | `interop/run.sh`, `tests/operators/files.rs`. Grafana is not run. |
+| Upgrades | A stored cluster carries on, and a newer format is left alone | `tests/operators/upgrade.rs`. **No test mixes two releases.** |
+| Replication | Failover within a second | `crates/cluster/tests/hosts`. Not timed here |
+
+## Choices
+
+| Problem | Chosen | Instead of |
+|---|---|---|
+| Stock cryptography costs about 200 µs a report, or 12 cores at 60,000/s | Make the reports first, dated in past hours | Tasks with batches of seconds, which are not the real ones and tie the reports to a start time |
+| Partitions on one machine | A network namespace for each node, and a neighbour entry that loses its packets | Proxies, which acknowledge what they then drop and cost a copy of every byte |
+| Messages travel under TLS | Search memory, where a node's own shares prove that the search works | A proxy between the operators, which drills have, and which sees nothing inside a cluster |
+| Forging false joint randomness without a prover of its own | A chunk length of 8, which divides the vector, so a proof of zeros holds | The default of 10. So only the histogram has a part-filled chunk here. |
+
+## The checker's own mistakes
+
+Its first two runs failed for four reasons, all its own. Each was settled from the draft's text or the manual, and each
+check is as narrow as before.
+
+| It had | But |
+|---|---|
+| DAP-09 reports dated anywhere in the present hour | Those over five minutes ahead are rightly refused, and the rest held. They are now dated in its past. |
+| Sent the collector's token to the Helper as a wrong token | It then found that token in the Helper's memory. It now sends a random one. |
+| Expected `hpke_unknown_config_id` under DAP-18 | "Input Share Decryption" there demands `hpke_decrypt_error`. |
+| Expected `unauthorizedRequest` under DAP-18 | That draft has no such problem type. It now expects 401. |
+
+## Can it fail?
+
+Its tests plant a loss, a double count, a loss hidden by a double count, a short batch, a changed result, a wrong ledger and
+a leak. On running clusters, once:
+
+| Planted | Found |
+|---|---|
+| All six disks put back by one second, which is outside the fault model | 16 findings: lost reports in both tasks, wrong ledgers, and reused IDs that counted |
+| A Leader node searched as if it were a Helper's | The Leader's input and output shares, and the collector's token, in its memory |
+
+## Results
+
+On one machine, 3 + 3 nodes and the checker shared 16 virtual Zen 5 cores with other heavy work. At 5e60add, with
+`--rate 64000 --seconds 90`, no promise was broken: 5.9 million reports, 64,000 a second accepted on average, through 30
+faults. 128 batches were held to equality, and 20 to bounds.
