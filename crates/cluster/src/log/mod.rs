@@ -103,7 +103,7 @@ impl Log {
         (state.position, state.memberships.last().cloned().unwrap_or_default())
     }
 
-    /// Notes a membership that was in the log or a checkpoint before it was opened, or came with a snapshot.
+    /// Notes a membership that was in the log or a checkpoint before it was opened.
     pub fn note_membership(&self, membership: StoredMembership) {
         let memberships = &mut self.state.lock().memberships;
         let position =
@@ -170,6 +170,17 @@ impl Log {
         state.memberships.drain(..covered.saturating_sub(1));
         drop(state);
         self.write(move |store| store.purge(upto))
+    }
+
+    /// Purges up to a snapshot. Raft does not first cut off a log that ends before it, so that log may still hold
+    /// memberships that were never committed.
+    pub async fn skip_to(self: &Arc<Self>, last: LogId, membership: StoredMembership) -> io::Result<()> {
+        {
+            let memberships = &mut self.state.lock().memberships;
+            memberships.retain(|known| known.log_id().index() > Some(last.index));
+            memberships.insert(0, membership);
+        }
+        self.purge(last).await
     }
 
     pub async fn save_vote(self: &Arc<Self>, vote: Vote) -> io::Result<()> {

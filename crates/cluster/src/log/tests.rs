@@ -329,3 +329,14 @@ fn a_quiet_log_keeps_nothing_that_was_purged() {
         std::thread::yield_now();
     }
 }
+
+#[tokio::test]
+async fn a_snapshot_past_the_end_replaces_a_membership_that_was_never_committed() {
+    let Bench { disk, store, root: _root, .. } = Bench::new();
+    let log = Log::new(store, disk.clone(), Alarm::new(GROUP, disk));
+    let [committed, abandoned] =
+        [0, 3].map(|index| StoredMembership::new(Some(log_id(1, index)), Default::default()));
+    [&committed, &abandoned].into_iter().for_each(|membership| log.note_membership(membership.clone()));
+    log.skip_to(log_id(2, 9), committed.clone()).await.unwrap();
+    assert_eq!(log.standing().1, committed);
+}

@@ -154,8 +154,7 @@ impl Applier {
             Ok((checkpoint, exclusive))
         };
         let (checkpoint, _exclusive) = disk.chores.run(restore).await?;
-        log.note_membership(checkpoint.manifest.membership.clone());
-        log.purge(checkpoint.manifest.last).await?;
+        log.skip_to(checkpoint.manifest.last, checkpoint.manifest.membership.clone()).await?;
         let mut progress = self.progress.lock();
         progress.checkpoints.push(checkpoint.clone());
         progress.snapshot = Some(checkpoint);
