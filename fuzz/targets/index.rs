@@ -30,8 +30,10 @@ libfuzzer_sys::fuzz_target!(|input: (u16, u32, bool, Vec<Harm>)| {
         }
         io::Result::Ok(())
     };
-    // A replica is rebuilt only on these.
-    if let Err(error) = check() {
+    // A replica is rebuilt only on these. Some manifests are sound, but of another version.
+    if let Err(error) = check()
+        && (spares_manifest || error.kind() != io::ErrorKind::Unsupported)
+    {
         assert!(matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof), "{error}");
     }
 });

@@ -1,5 +1,7 @@
 //! Followers that are behind: what they are sent, what they may hold up, and when they lead again.
 
+use std::time::{Duration, Instant};
+
 use crate::rig::*;
 
 /// Only size brings on a checkpoint, and a hung write does not put a node out of service.
@@ -75,4 +77,30 @@ fn a_lead_returns_only_to_a_node_that_has_caught_up_in_every_group() {
     assert!(leads(&rig, 1));
     release();
     until("the lead moves", || leads(&rig, 3));
+}
+
+/// The load is one lane's share of 60,000 reports/s.
+#[test]
+#[ignore = "a measurement at the default timing: run it with --nocapture"]
+fn a_second_failure_just_as_the_first_node_returns() {
+    for _ in 0..3 {
+        let mut rig = Rig::grown(3, Timing::default());
+        let entry = Entry { head: "load".into(), body: vec![1; 104_000].into() };
+        let load = |host: Host| async move {
+            let mut ticks = tokio::time::interval(Duration::from_millis(4));
+            loop {
+                ticks.tick().await;
+                let (host, entry) = (host.clone(), entry.clone());
+                tokio::spawn(async move { host.propose(GROUP, entry, PATIENCE).await });
+            }
+        };
+        rig.on(1, |host| async { _ = tokio::spawn(load(host)) });
+        rig.kill(3);
+        std::thread::sleep(Duration::from_secs(12) + Duration::from_secs(2).mul_f64(rand::random()));
+        rig.start(3);
+        rig.kill(2);
+        let started = Instant::now();
+        rig.propose(1, "after");
+        println!("{} ms until the next commit", started.elapsed().as_millis());
+    }
 }

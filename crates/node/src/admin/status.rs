@@ -73,7 +73,9 @@ impl Status {
         let replicas =
             nodes.iter().filter_map(|node| node.health.as_ref()).flat_map(|health| &health.replicas);
         let awaited: Vec<_> = replicas.flat_map(|replica| &replica.awaited).map(|id| NodeId(id.0)).collect();
-        for node in nodes.iter().filter(|node| node.health.is_none() && awaited.contains(&node.info.id)) {
+        for node in nodes.iter().filter(|node| {
+            node.health.as_ref().is_none_or(|health| !health.disk_healthy) && awaited.contains(&node.info.id)
+        }) {
             let name = &node.info.member.name;
             problems.push(format!(
                 "control replaces no other voter until {name} is back: if it is gone for good, destroy its data, \
