@@ -6,19 +6,13 @@ use anyhow::{Context, Result};
 use node::{admin::api, files::duration};
 use serde_json::json;
 
-use super::{Operator, print};
+use super::{Operator, operator::Family, print};
+
+pub type Args = Family<Command>;
 
 /// List and rotate the HPKE keys, and rotate credentials.
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    operator: Operator,
-    #[command(subcommand)]
-    command: Option<Command>,
-}
-
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// List the HPKE keys. This is the default.
     List,
     /// Make a new HPKE key. It is advertised once every node holds it, and the old one stays in use.

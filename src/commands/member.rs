@@ -10,19 +10,13 @@ use node::{
 };
 use state::control::Member;
 
-use super::{Operator, print};
+use super::{operator::Family, print};
+
+pub type Args = Family<Command>;
 
 /// Invite, list, drain and remove nodes.
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    operator: Operator,
-    #[command(subcommand)]
-    command: Option<Command>,
-}
-
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// List the nodes, and add their addresses to the profile. This is the default.
     List,
     /// Print a token with which `splitsum join` adds nodes. Whoever holds it can become a member.

@@ -17,6 +17,15 @@ pub struct Operator {
     json: bool,
 }
 
+// A command whose subcommands all take the operator's options. Its help text is that of `C`.
+#[derive(clap::Args)]
+pub struct Family<C: clap::Subcommand> {
+    #[command(flatten)]
+    pub operator: Operator,
+    #[command(subcommand)]
+    pub command: Option<C>,
+}
+
 impl Operator {
     pub fn profile(&self) -> Result<&PathBuf> {
         self.profile.as_ref().context("give --profile FILE: the admin.toml that `init` or `local up` wrote")

@@ -13,19 +13,13 @@ use node::{
 };
 use serde_json::json;
 
-use super::{Operator, print};
+use super::{Operator, operator::Family, print};
+
+pub type Args = Family<Command>;
 
 /// Agree on tasks with the other operator, and look after them.
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    operator: Operator,
-    #[command(subcommand)]
-    command: Option<Command>,
-}
-
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// List the tasks. This is the default.
     List,
     /// As the Leader, add the tasks in a task file, and write an offer of each for the Helper.
@@ -54,14 +48,14 @@ enum Command {
 }
 
 #[derive(clap::Args)]
-struct Floor {
+pub struct Floor {
     /// As the Helper, refuse a task whose minimum batch size is below this
     #[arg(long, value_name = "N", default_value_t = 100)]
     floor: u64,
 }
 
 #[derive(clap::Args)]
-struct Propose {
+pub struct Propose {
     /// The task file
     file: PathBuf,
     /// The URL that the Helper's cluster was founded with
