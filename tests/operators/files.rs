@@ -41,7 +41,7 @@ fn a_task_file_as_people_type_it_reads_like_a_clean_one() {
 #[tokio::test]
 async fn a_wrong_task_file_is_named_with_its_key_and_cause_before_anything_starts() {
     let histogram = "\"histogram\", length = 32, chunk_length = 6";
-    let cases: [(&str, &str, &[&str]); 16] = [
+    let cases: [(&str, &str, &[&str]); 17] = [
         ("min_batch_size", "min_batchsize", &["tasks.toml:6", "min_batchsize", "unknown field"]),
         ("min_batch_size = 10000", "", &["min_batch_size", "missing"]),
         ("10000", "0", &["page-load", "min_batch_size", "at least 1"]),
@@ -55,6 +55,11 @@ async fn a_wrong_task_file_is_named_with_its_key_and_cause_before_anything_start
         ("length = 32", "length = 0", &["vdaf.length", "from 1"]),
         ("length = 32", "length = 32, max = 3", &["vdaf", "has no `max`"]),
         (histogram, "\"sum\", max = 100", &["vdaf.max"]),
+        (
+            &format!("9\nvdaf = {{ type = {histogram}"),
+            "18\nvdaf = { type = \"sum\", max = 4294967297",
+            &["vdaf.max", "overflow", "sumvec"],
+        ),
         (histogram, "\"sumvec\", length = 4294967295, max = 9223372036854775807", &["vdaf."]),
         ("10000\n", &format!("1\n{CLEAN}"), &["name", "earlier task"]),
         (CLEAN, "", &["no [[task]]"]),

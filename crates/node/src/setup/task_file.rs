@@ -95,6 +95,13 @@ impl TaskSpec {
             "expire_after: it is {} days, and must be at least a day longer than max_report_age",
             self.expire_after.as_secs() / 86_400
         );
+        // The batch is closed before anybody can tell that its total has passed the field's modulus.
+        let is_narrow = self.dap == Draft::V18 && self.agreed.is_none();
+        ensure!(
+            !(is_narrow && matches!(self.vdaf.0, Vdaf::Sum { max } if max > 1 << 32)),
+            "vdaf.max: above 4294967296, a DAP-18 sum can overflow its 64 bits and lose its batch; \
+             use type \"sumvec\" with length = 1, which cannot"
+        );
         check_task(&self.task(TaskId([0; 32]), "https://leader/".into(), "https://helper/".into()))
     }
 
