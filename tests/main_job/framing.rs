@@ -39,7 +39,7 @@ async fn statuses(clusters: &Clusters, pieces: impl IntoIterator<Item = &[u8]>) 
 async fn uploads_count_once_however_they_are_framed() {
     let clusters = Clusters::up().await;
     let (task, _) = clusters.task(TASK);
-    let measurements = vec![Measurement::Histogram(1); 11];
+    let measurements = vec![Measurement::Histogram(1); 12];
     let mut reports = clusters.local.client(TASK).unwrap().seal(&measurements, clusters.time).await.unwrap();
     let len = reports[0].bytes.len();
     let (path, media) = (format!("/v09/tasks/{}/reports", task.id), Media::Upload.name(task.draft));
@@ -62,6 +62,15 @@ async fn uploads_count_once_however_they_are_framed() {
         upload(&last, "", ""),
     ];
     assert_eq!(statuses(&clusters, [&pipelined.concat()[..]]).await, [200; 5]);
+
+    // Key updates spread this one over 300 KB. A serving thread leaves it to `hyper`, which writes the date last.
+    let mut stream = connect(&clusters).await;
+    for piece in upload(&last, "", "").chunks(4) {
+        (0..30).for_each(|_| stream.get_mut().1.refresh_traffic_keys().unwrap());
+        stream.write_all(piece).await.and(stream.flush().await).unwrap();
+    }
+    let answers = replies(stream).await;
+    assert!(answers[0].starts_with("200") && answers[0].ends_with(" GMT\r\n\r\n"), "{answers:?}");
 
     let expecting = upload(&format!("{last}Expect: 100-continue\r\n"), "", "");
     assert_eq!(statuses(&clusters, [&expecting[..]]).await.last(), Some(&200));
@@ -89,5 +98,5 @@ async fn uploads_count_once_however_they_are_framed() {
 
     eventually("all are settled", async || clusters.ledger(Role::Leader, TASK).await.counts.pending == 0)
         .await;
-    assert_eq!(clusters.ledger(Role::Leader, TASK).await.counts.aggregated, 7);
+    assert_eq!(clusters.ledger(Role::Leader, TASK).await.counts.aggregated, 8);
 }

@@ -108,7 +108,7 @@ impl Connection {
                 Parsed::Other => return Ok((Step::HandOver, 0)),
             }
             if !self.session.receive(buffer)? {
-                return Ok((Step::Wait, 0));
+                return Ok((if self.session.has_read_too_much() { Step::HandOver } else { Step::Wait }, 0));
             }
         }
     }

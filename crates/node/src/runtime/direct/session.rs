@@ -7,11 +7,17 @@ use rustls::ServerConnection;
 
 use crate::runtime::tls::{self, Agreement};
 
+/// Several times what any plain request takes. Padding and key updates can spread one over any number of bytes,
+/// and the thread's other connections wait while it reads.
+const MAX_READ_BYTES: usize = 64 << 10;
+
 pub(super) struct Session {
     socket: Socket,
     tls: ServerConnection,
     /// Whether bytes have been read that `tls` has not yet looked at.
     has_records: bool,
+    /// Since the last reply.
+    read_bytes: usize,
 }
 
 /// The kernel tells of new bytes only once, so this remembers whether any may be left.
@@ -24,7 +30,12 @@ struct Socket {
 
 impl Session {
     pub fn new(stream: TcpStream, tls: ServerConnection) -> Self {
-        Self { socket: Socket { stream, is_readable: true, is_ending: false }, tls, has_records: false }
+        Self {
+            socket: Socket { stream, is_readable: true, is_ending: false },
+            tls,
+            has_records: false,
+            read_bytes: 0,
+        }
     }
 
     pub fn stream(&mut self) -> &mut TcpStream {
@@ -43,6 +54,11 @@ impl Session {
         self.tls.alpn_protocol() == Some(b"h2")
     }
 
+    /// Whether [`Self::receive`] reads no more of this request.
+    pub fn has_read_too_much(&self) -> bool {
+        self.read_bytes > MAX_READ_BYTES
+    }
+
     pub fn note(&mut self, event: &Event) {
         self.socket.is_ending |= event.is_read_closed() || event.is_error();
         self.socket.is_readable |= event.is_readable() || self.socket.is_ending;
@@ -55,8 +71,8 @@ impl Session {
         }
         match self.tls.read_tls(&mut Seen(&mut self.socket, see)) {
             Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
-            Ok(_) => {
-                self.has_records = true;
+            Ok(len) => {
+                (self.has_records, self.read_bytes) = (true, self.read_bytes + len);
                 Ok(true)
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(false),
@@ -93,7 +109,7 @@ impl Session {
                 Err(error) => return Err(error),
             }
             // A client that does not read what it is sent is not listened to either.
-            if !self.flush()? || !self.read(|_| {})? {
+            if !self.flush()? || self.has_read_too_much() || !self.read(|_| {})? {
                 return Ok(false);
             }
         }
@@ -101,6 +117,7 @@ impl Session {
 
     /// Queues `plaintext` for the next flush.
     pub fn send(&mut self, plaintext: &[u8], is_last: bool) -> io::Result<()> {
+        self.read_bytes = 0;
         self.tls.writer().write_all(plaintext)?;
         if is_last {
             self.tls.send_close_notify();
