@@ -233,7 +233,7 @@ impl Case<'_> {
             self.broken(2, format_args!("the result is for {:?}", batch.interval));
         }
         let sum = batch.totals.iter().copied().fold(0, u128::saturating_add);
-        if shape == Shape::PageLoad && sum != batch.count.into() {
+        if shape == Shape::PageLoad && sum != u128::from(batch.count) {
             self.broken(2, "the histogram does not add up to its count");
         }
         let unsure = (batch.count - count.start()) as usize;
