@@ -24,6 +24,7 @@ pub mod runtime;
 mod settings;
 pub mod setup;
 mod share;
+mod shifts;
 mod upkeep;
 pub mod world;
 

@@ -20,6 +20,7 @@ use crate::{
     helper::job::Crowd,
     leader::{Addresses, Intake, Throttle},
     metrics::Metrics,
+    shifts::{Shift, Shifts},
     upkeep,
     world::{Entry, GroupError, World},
 };
@@ -61,6 +62,7 @@ pub struct Node {
     pub(crate) claimer: Claimer,
     pub(crate) courier: Courier,
     pub(crate) crowd: Crowd,
+    pub(crate) shifts: Shifts,
     pub(crate) intake: Intake,
     pub(crate) throttle: Throttle,
     pub(crate) addresses: Addresses,
@@ -82,6 +84,7 @@ impl Node {
             claimer: Claimer::default(),
             courier: Courier::default(),
             crowd: Crowd::default(),
+            shifts: Shifts::new(&settings),
             intake: Intake::new(&settings),
             throttle: Throttle::default(),
             addresses: Addresses::default(),
@@ -171,6 +174,15 @@ impl Node {
         let (sender, receiver) = oneshot::channel();
         self.world.platform.compute(Box::new(move || drop(sender.send(work())))).await;
         receiver.await.expect("the platform runs the work before it returns")
+    }
+
+    /// Verifies reports, and then ends the shift.
+    pub(crate) async fn verify<T: Send + 'static>(
+        &self,
+        shift: Shift,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.compute(move || (work(), drop(shift)).0).await
     }
 
     /// Adds up this many bytes of shares. A few cost less than a hand-over to another thread.

@@ -290,3 +290,30 @@ fn many_small_jobs_share_their_entries_on_both_sides() {
         });
     }
 }
+
+#[test]
+fn a_costly_tasks_backlog_does_not_queue_before_a_cheap_tasks_job() {
+    for is_leader in [true, false] {
+        let mut setup = Setup::new([TaskSpec::new(Draft::V18); 2]);
+        (setup.settings.job_kb, setup.settings.cores) = (0, 1);
+        scenario(setup, async |sim| {
+            let (costly, cheap, node) =
+                (sim.task(0), sim.task(1), sim.leader.leader_of(sim.leader.lanes()[0]));
+            let (cluster, time) = (if is_leader { &sim.leader } else { &sim.helper }, sim.past(&cheap).0);
+            let queued = || cluster.machines.lock().stalled_work.as_ref().unwrap().len();
+            cluster.machines.lock().stalled_work = Some(Vec::new());
+            for report in sim.reports(&costly, time, 50).chunks(1) {
+                sim.upload(node, report).await;
+            }
+            sleep(secs(2)).await;
+            let before = queued();
+            assert!(
+                (2..=2 * cluster.ids().len()).contains(&before),
+                "{before} jobs are in the threads' queues"
+            );
+            sim.upload(node, &sim.reports(&cheap, time, 1)).await;
+            sleep(secs(2)).await;
+            assert_eq!(queued(), before + 1);
+        });
+    }
+}

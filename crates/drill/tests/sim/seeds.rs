@@ -44,6 +44,7 @@ fn draw_setup(env: &Env) -> Setup {
         clock_error_secs: env.one_of([[0, 0], [0, 0], [0, 0], [0, 0], [0, 600], [600, 0]]),
         founder_error_secs: [(); 2].map(|()| if env.chance(0.15) { clock_error(env) } else { 0 }),
         settings: Settings {
+            cores: 2,
             job_kb: env.one_of([0, 0, 6, 2048]),
             jobs_memory_mb: env.one_of([1, 96]),
             replace_after_secs: env.one_of([4, 600]),

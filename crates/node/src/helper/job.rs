@@ -12,7 +12,7 @@ use dap::{
 };
 use http::StatusCode;
 use state::{
-    BucketState, TaskKey,
+    BucketState, GroupId, TaskKey,
     control::TaskSettings,
     shard::{Claim, Claimed, Commit, Committed, Decided, Expiry, JobKey, Part, ReadDecided},
 };
@@ -63,7 +63,7 @@ pub(crate) async fn run(
     }
     let catalog = node.catalog_with(|catalog| catalog.is_ready).await?;
     let (name, key) = catalog.hasher.job(task.key, id, &body);
-    let home = catalog.shards()?[catalog.shard_number(key.id)];
+    let home = home_of(&catalog, key)?;
     // Asking first spares a repeated job its work, and keeps a reused job ID from claiming any report.
     let asks_first = id.is_some() || body.len() > WORTH_ASKING_BYTES;
     let _member = node.crowd.join();
@@ -108,12 +108,17 @@ pub(crate) async fn run(
 pub(crate) async fn refuse_to_continue(node: &Node, task: &KnownTask, id: JobId) -> Result<Problem, Trouble> {
     let catalog = node.catalog_with(|catalog| catalog.is_ready).await?;
     let (_, key) = catalog.hasher.job(task.key, Some(id), &[]);
-    let home = catalog.shards()?[catalog.shard_number(key.id)];
+    let home = home_of(&catalog, key)?;
     let (kind, detail) = match node.read(home, &ReadDecided(key)).await? {
         Some(_) => (ProblemType::InvalidMessage, "every report of this job finished in its first step"),
         None => (ProblemType::UnrecognizedAggregationJob, "there is no such aggregation job"),
     };
     Ok(Problem::new(task.dap().draft, kind, detail))
+}
+
+/// The shard that holds a job's verdicts and sums.
+fn home_of(catalog: &Catalog, key: JobKey) -> Result<GroupId, Trouble> {
+    Ok(catalog.shards()?[catalog.shard_number(key.id)])
 }
 
 async fn examine(
@@ -125,11 +130,13 @@ async fn examine(
 ) -> Result<Commit, Trouble> {
     let catalog = node.catalog_for_keys(inits.iter().map(|init| init.share.ciphertext.config_id)).await?;
     let work_bytes = inits.len() * task.verifier.work();
+    // The shift comes first, so that one task cannot fill the queue for memory either.
+    let shift = node.shifts.take(task.key).await;
     let memory = node.jobs.take(work_bytes as u64).await?;
     let now = node.now().ok_or(Trouble::Starting)?;
     let (known, body) = (task.clone(), body.clone());
     let (mut findings, claims) =
-        node.compute(move || Findings::new(&catalog, &known, key, now, &body, memory)).await;
+        node.verify(shift, move || Findings::new(&catalog, &known, key, now, &body, memory)).await;
     let passed: Vec<_> = (0..inits.len() as u32).filter(|at| !findings.rejected.contains_key(at)).collect();
     for (at, claimed) in passed.into_iter().zip(node.claim(task, claims).await?) {
         match claimed {

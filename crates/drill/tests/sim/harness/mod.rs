@@ -76,7 +76,7 @@ impl Setup {
             shards: [3, homes],
             clock_error_secs: [0; 2],
             founder_error_secs: [0; 2],
-            settings: Settings::default(),
+            settings: Settings { cores: 2, ..Settings::default() },
             tasks,
         }
     }

@@ -84,7 +84,8 @@ impl Attempt {
         let Some(fixed) = fixed else { return Ok(()) };
         let (was_invalid, known, memory) =
             (fixed.job.was_called_invalid(), task.clone(), self.memory.clone());
-        let prepared = self.node.compute(move || Prepared::new(&known, &fixed, memory)).await;
+        let shift = self.node.shifts.take(self.task).await;
+        let prepared = self.node.verify(shift, move || Prepared::new(&known, &fixed, memory)).await;
         if prepared.sent.is_empty() {
             return self.settle(prepared.outcome(self.id, &[], Vec::new(), false)).await;
         }

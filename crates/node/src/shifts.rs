@@ -1,0 +1,31 @@
+//! Shares the verifying threads among tasks. Their queue is first come, first served, so each task may have only a
+//! little work in it, and a cheap task's job never waits behind a costly task's whole backlog.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::Mutex;
+use state::TaskKey;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::Settings;
+
+pub(crate) struct Shifts {
+    per_task: usize,
+    free: Mutex<BTreeMap<TaskKey, Arc<Semaphore>>>,
+}
+
+/// The right to one place in the threads' queue. The work holds it, since that outlives a cancelled request.
+pub(crate) type Shift = OwnedSemaphorePermit;
+
+impl Shifts {
+    pub fn new(settings: &Settings) -> Self {
+        // A thread that ends one job finds the next already waiting.
+        Self { per_task: 2 * settings.cores(), free: Mutex::default() }
+    }
+
+    pub async fn take(&self, task: TaskKey) -> Shift {
+        let free =
+            self.free.lock().entry(task).or_insert_with(|| Semaphore::new(self.per_task).into()).clone();
+        free.acquire_owned().await.expect("the semaphore is never closed")
+    }
+}
