@@ -13,11 +13,12 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use node::files;
+use rand::seq::SliceRandom;
 
-/// Below the range from which Linux draws the ports of outgoing connections.
 const FIRST: u16 = 10_001;
-const BLOCKS: u16 = (32_768 - FIRST) / BLOCK;
+const END: u16 = 32_768;
 const BLOCK: u16 = 4;
+const OUTGOING_PORTS: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 
 pub struct Reservation {
     pub port: u16,
@@ -52,16 +53,15 @@ impl Ports {
                 _ = fs::remove_dir_all(path);
             }
         }
-        owners.iter().map(|owner| self.reserve_one(owner)).collect()
+        let mut blocks = blocks(&fs::read_to_string(OUTGOING_PORTS).unwrap_or_default()).into_iter();
+        owners.iter().map(|owner| self.reserve_one(&mut blocks, owner)).collect()
     }
 
-    fn reserve_one(&self, owner: &Path) -> Result<Reservation> {
+    fn reserve_one(&self, blocks: &mut impl Iterator<Item = u16>, owner: &Path) -> Result<Reservation> {
         let can_bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
         let is_free =
             |&port: &u16| !self.dir.join(port.to_string()).exists() && (port..port + BLOCK).all(can_bind);
-        let start = rand::random_range(0..BLOCKS);
-        let port = (0..BLOCKS).map(|step| FIRST + (start + step) % BLOCKS * BLOCK).find(is_free);
-        self.keep(port.context("no four ports in a row are free below 32768")?, owner)
+        self.keep(blocks.find(is_free).context("no four ports in a row are free below 32768")?, owner)
     }
 
     /// Reserves a node's own block again, since a reboot clears reservations.
@@ -73,5 +73,23 @@ impl Ports {
             symlink(owner, dir.join("owner"))?;
         }
         Ok(Reservation { port, mark_dir: dir.join(format!("marks-{:016x}", rand::random::<u64>())) })
+    }
+}
+
+/// The first port of every block, in random order. Those in the range from which Linux draws the ports of
+/// `outgoing` connections come last, since a connection may take one before its node listens.
+fn blocks(outgoing: &str) -> Vec<u16> {
+    let bounds: Vec<u16> = outgoing.split_whitespace().flat_map(str::parse).collect();
+    let mut blocks: Vec<_> = (FIRST..=END - BLOCK).step_by(BLOCK.into()).collect();
+    blocks.shuffle(&mut rand::rng());
+    blocks.sort_by_key(|&port| matches!(bounds[..], [low, high] if port + BLOCK > low && port <= high));
+    blocks
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_thousand_nodes_keep_clear_of_outgoing_ports() {
+        assert!(super::blocks("16384\t32767\n")[..1000].iter().all(|port| port + 3 < 16384));
     }
 }
