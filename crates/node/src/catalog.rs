@@ -104,9 +104,8 @@ impl Catalog {
         self.by_id.get(id)
     }
 
-    /// The shard whose range holds `hash`, by its place in the view.
     pub(crate) fn shard_number(&self, hash: u128) -> usize {
-        (usize::from(hash as u16) * usize::from(self.view.identity.shards)) >> 16
+        self.view.identity.shard_number(hash)
     }
 
     /// Every shard, once they all serve.

@@ -20,7 +20,7 @@ enum Purpose {
 }
 
 #[derive(Clone)]
-pub(crate) struct Hasher([u8; 32]);
+pub struct Hasher([u8; 32]);
 
 impl Hasher {
     pub fn new(secret: &Secret) -> Self {

@@ -31,7 +31,7 @@ pub mod world;
 pub use self::{
     alarms::{Alarm, AlarmKind},
     catalog::Catalog,
-    hash::token_hash,
+    hash::{Hasher, token_hash},
     ledger::LedgerRow,
     node::{Node, Trouble},
     runtime::run,

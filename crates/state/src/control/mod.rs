@@ -72,6 +72,13 @@ pub struct Identity {
     pub shards: u16,
 }
 
+impl Identity {
+    /// The shard whose range holds `hash`, by its place in the view.
+    pub fn shard_number(&self, hash: u128) -> usize {
+        (usize::from(hash as u16) * usize::from(self.shards)) >> 16
+    }
+}
+
 /// Asks for the view, unless its version is this one.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadView {
