@@ -59,11 +59,16 @@ enum Command {
         #[arg(long, value_name = "UNIX_SECS=WHAT", value_parser = parse_mark)]
         fault: Vec<(u64, String)>,
     },
+    /// Run proxies for the drill that started this process.
+    #[command(hide = true)]
+    Relay,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Some(Command::Judge { mut histories, settle, patience, fault }) = args.command else {
-        return drill(&args).await;
+    let (mut histories, settle, patience, fault) = match args.command {
+        None => return drill(&args).await,
+        Some(Command::Relay) => return drill::faults::serve_relay().await,
+        Some(Command::Judge { histories, settle, patience, fault }) => (histories, settle, patience, fault),
     };
     if let Some(clusters) = settle {
         let out = histories[0].with_file_name(format!("settled-{}.history", client::now().0));

@@ -7,6 +7,8 @@
 mod disk;
 mod draw;
 mod net;
+mod proxy;
+mod relay;
 mod rig;
 mod tap;
 
@@ -25,7 +27,7 @@ use tokio::{
 };
 
 pub(crate) use self::disk::files_within;
-pub use self::{draw::schedule, rig::Rig};
+pub use self::{draw::schedule, relay::serve_relay, rig::Rig};
 use crate::{
     fleet::Fleet,
     history::{Event, Promise, Recorder},
@@ -130,7 +132,7 @@ impl<'a> Injector<'a> {
         let rig = match (fault.kind, self.rig) {
             (Kind::Burst, _) => return self.burst(fault).await,
             (Kind::Command, _) => return command(fault).await,
-            (kind, Some(rig)) if kind.is_network() => return rig.network.impose(fault).await,
+            (kind, Some(rig)) if kind.is_network() => return rig.impose(fault).await,
             (_, rig) => rig.expect("only the drill's own clusters are scheduled other faults"),
         };
         let nodes = fault.nodes.iter().map(|name| rig.local.node(name)).collect::<Result<Vec<_>>>()?;

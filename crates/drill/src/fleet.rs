@@ -182,7 +182,7 @@ async fn refresh_keys(shared: Arc<Shared>, clients: Vec<Client>) {
 }
 
 /// The usual soft limit of 1,024 files is fewer than a fleet's connections.
-fn raise_file_limit() -> std::io::Result<()> {
+pub(crate) fn raise_file_limit() -> std::io::Result<()> {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let maximum = getrlimit(Resource::Nofile).maximum;
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)

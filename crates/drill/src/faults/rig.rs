@@ -15,13 +15,14 @@ use tokio_util::sync::DropGuard;
 
 use super::{
     disk::OwnDisk,
-    net::Network,
+    net::{Change, Impairment, Network},
+    relay::Relays,
     tap::{self, Traffic},
 };
 use crate::{
     history::Recorder,
     local::{Door, Guard, Local, LocalNode, Options},
-    scenario::Scenario,
+    scenario::{Fault, Scenario},
 };
 
 const ASKED_AT_ONCE: usize = 64;
@@ -33,11 +34,12 @@ const STEADY: Duration = Duration::from_secs(1);
 pub struct Rig {
     pub local: Local,
     pub(super) binary: PathBuf,
-    pub(super) network: Arc<Network>,
+    network: Arc<Network>,
     traffic: Arc<Traffic>,
     _nodes: Guard,
     _disks: Vec<OwnDisk>,
-    _proxies: DropGuard,
+    relays: Arc<Relays>,
+    _taps: DropGuard,
 }
 
 pub(super) fn role_of(name: &str) -> Role {
@@ -48,19 +50,20 @@ impl Rig {
     /// `planted` are further tasks, whose messages between the operators are kept.
     pub async fn up(scenario: &Scenario, planted: &[TaskSpec], binary: &Path, dir: &Path) -> Result<Self> {
         let (network, traffic) = (Arc::<Network>::default(), Arc::<Traffic>::default());
-        let proxies = network.closed.clone().drop_guard();
-        let shared = (network.clone(), traffic.clone(), dir.join("helper"));
+        let (clusters, taps) = (&scenario.clusters, network.closed.clone().drop_guard());
+        let size = clusters.leaders.unwrap_or(3) + clusters.helpers.unwrap_or(3);
+        let relays = Arc::new(Relays::new(binary, size.max(1)));
+        let shared = (network.clone(), relays.clone(), traffic.clone(), dir.join("helper"));
         let advertise = move |name: &str, door, listen| {
-            let (network, traffic, helper) = &shared;
+            let (network, relays, traffic, helper) = &shared;
             match door {
                 Door::Dap => Ok(listen),
-                Door::Cluster => Ok(network.proxy(name, listen)?),
+                Door::Cluster => relays.proxy(name, listen),
                 Door::Peer => {
                     tap::open(network, traffic.clone(), &Config::load(&helper.join(name).join("node.toml"))?)
                 }
             }
         };
-        let clusters = &scenario.clusters;
         let options = Options {
             leaders: clusters.leaders,
             helpers: clusters.helpers,
@@ -75,7 +78,7 @@ impl Rig {
         let nodes = local.kill_on_drop();
         let named =
             |node: &LocalNode| Ok(((role_of(&node.name), Config::load(&node.config)?.id), node.name.clone()));
-        _ = network.names.set(local.nodes().map(named).collect::<Result<_>>()?);
+        relays.apply(Change::Name(local.nodes().map(named).collect::<Result<_>>()?))?;
         let path = |spec: &TaskSpec| Ok(format!("/tasks/{}/", local.entry(&spec.name)?.id));
         traffic.keep(planted.iter().map(path).collect::<Result<_>>()?);
         let mut rig = Self {
@@ -85,7 +88,8 @@ impl Rig {
             traffic,
             _nodes: nodes,
             _disks: Vec::new(),
-            _proxies: proxies,
+            relays,
+            _taps: taps,
         };
         for node in rig.local.nodes() {
             if clusters
@@ -102,6 +106,18 @@ impl Rig {
         let steady = futures::stream::iter(steady).buffer_unordered(ASKED_AT_ONCE).try_collect::<()>();
         steady.await.context("the clusters did not form")?;
         Ok(rig)
+    }
+
+    /// Returns once a network fault has ended.
+    pub(super) async fn impose(&self, fault: &Fault) -> Result<()> {
+        let apply = |change: Change| {
+            self.network.apply(change.clone());
+            self.relays.apply(change)
+        };
+        let impairment = Impairment::from(fault);
+        apply(Change::Begin(impairment.clone()))?;
+        tokio::time::sleep(fault.lasts).await;
+        apply(Change::End(impairment))
     }
 
     /// Waits until a node is a full member of every group that it should be in, and no group is moving.

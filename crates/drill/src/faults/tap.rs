@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 
-use super::net::{Network, Route};
+use super::net::{Caller, Network, Route};
 use crate::history::{Promise, Recorder};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -61,7 +61,7 @@ pub(super) fn open(network: &Network, traffic: Arc<Traffic>, helper: &Config) ->
     let tls = TlsAcceptor::from(Arc::new(tls.with_no_client_auth().with_cert_resolver(helper.dap_tls()?)));
     let http = Http::new(Some(&node::files::read_text(&KeyFile::Authority.within(&helper.keys_dir))?))?;
     // Faults between the clusters take in all of the Leader's nodes, so any one can stand for the caller.
-    let route = network.route("leader-1", &helper.name);
+    let route = network.route(Caller::Named("leader-1".into()), &helper.name);
     let tap = Arc::new(Tap { route, target: helper.listen.dap, http, traffic });
     Ok(network.listen(move |stream| {
         let (tls, tap) = (tls.clone(), tap.clone());
