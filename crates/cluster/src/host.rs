@@ -137,6 +137,18 @@ impl Host {
         clock.unwrap_or(Err(Refusal::NotSent)).map_err(refused)
     }
 
+    /// Sets, once, what answers other nodes' [`Host::call`]s. It must not block.
+    pub fn answer_calls(&self, answer: impl Fn(Bytes) -> Option<Bytes> + Send + Sync + 'static) {
+        _ = self.node.answerer.set(Box::new(answer));
+    }
+
+    /// Another node's answer, if it has one in time. No group is involved.
+    pub async fn call(&self, node: NodeId, call: Bytes, timeout: Duration) -> Option<Bytes> {
+        let reply =
+            self.node.net.call(node, net::Class::Entries, net::Packet::new(&Request::Call, vec![call]));
+        tokio::time::timeout(timeout, reply).await.ok()?.ok()?.blobs.pop()
+    }
+
     /// False while the disk is failing, full or hung.
     pub fn healthy(&self) -> bool {
         self.node.disk.healthy()

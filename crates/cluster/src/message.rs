@@ -37,6 +37,8 @@ pub enum Request {
         to: ReplicaId,
         message: RaftMessage,
     },
+    /// The blob is for the program that runs the node, and the reply's blob is from it.
+    Call,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,10 +1,11 @@
 //! What a node's tasks share, and the life of its replicas: made, opened, reopened after a fault, deleted.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio_util::sync::CancellationToken;
@@ -17,6 +18,8 @@ use crate::raft::ReplicaId;
 use crate::replica::{Exit, Replica};
 use crate::{Config, Directory, GroupId, Machines, NodeId, ReplicaStatus, Timing};
 
+type Answerer = Box<dyn Fn(Bytes) -> Option<Bytes> + Send + Sync>;
+
 pub struct Node {
     pub id: NodeId,
     pub seeds: Vec<String>,
@@ -24,6 +27,7 @@ pub struct Node {
     pub disk: Arc<Disk>,
     pub net: Arc<Net>,
     pub machines: Arc<dyn Machines>,
+    pub answerer: OnceLock<Answerer>,
     pub leading: watch::Sender<BTreeSet<GroupId>>,
     /// Where each group's leader was last found.
     pub routes: Mutex<HashMap<GroupId, NodeId>>,
@@ -68,6 +72,7 @@ impl Node {
             timing: config.timing,
             disk,
             machines,
+            answerer: OnceLock::new(),
             leading: watch::Sender::default(),
             routes: Mutex::default(),
             new_term: Arc::default(),

@@ -44,6 +44,10 @@ async fn dispatch(
             let entry = Entry { head: blob(&mut blobs)?, body: blob(&mut blobs)? };
             route::receive(node, forward, Errand::Propose(entry)).await.map(with_blob)
         }
+        Request::Call => {
+            let call = blob(&mut blobs.into_iter())?;
+            node.answerer.get().and_then(|answer| answer(call)).map(with_blob).ok_or(Refusal::Unavailable)
+        }
         Request::Read(forward) => {
             let query = blob(&mut blobs.into_iter())?;
             route::receive(node, forward, Errand::Read(query)).await.map(with_blob)

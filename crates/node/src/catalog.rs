@@ -118,7 +118,10 @@ impl Catalog {
 #[derive(Default)]
 pub(crate) struct Refresher {
     started: AtomicU64,
+    /// Held while the catalog is replaced.
     last: Mutex<Option<Refreshed>>,
+    /// The catalog holds everything that control had committed by then.
+    current_at: parking_lot::Mutex<Option<Instant>>,
 }
 
 struct Refreshed {
@@ -139,6 +142,9 @@ impl Node {
         }
         let (number, at) = (self.refresher.started.fetch_add(1, Ordering::SeqCst) + 1, Instant::now());
         let outcome = self.read_catalog().await;
+        if outcome.is_ok() {
+            *self.refresher.current_at.lock() = Some(at);
+        }
         *last = Some(Refreshed { number, at, outcome: outcome.clone() });
         outcome
     }
@@ -149,10 +155,33 @@ impl Node {
         let Some(view) = self.read(GroupId::CONTROL, &ReadView { known }).await? else {
             return cached.ok_or(Trouble::Starting);
         };
-        let catalog = Arc::new(Catalog::new(self.id, view, cached.as_deref())?);
+        self.install(view)
+    }
+
+    fn install(&self, view: View) -> Result<Arc<Catalog>, Trouble> {
+        let catalog = Arc::new(Catalog::new(self.id, view, self.catalog().as_deref())?);
         self.world.groups.place(&catalog.view);
         self.catalog.store(Some(catalog.clone()));
         Ok(catalog)
+    }
+
+    /// How long ago the catalog was known to hold everything that control had committed.
+    pub(crate) fn catalog_age(&self) -> Option<Duration> {
+        self.refresher.current_at.lock().map(|at| at.elapsed())
+    }
+
+    /// Takes another node's word that the view with this `version` was `current_at` some time. This never
+    /// stands in for [`Self::refresh`], nor takes the catalog back.
+    pub(crate) async fn hear_of_view(&self, version: u64, view: Option<View>, current_at: Instant) {
+        let _replacing = self.refresher.last.lock().await;
+        let own = || self.catalog().map(|catalog| catalog.view.version);
+        if let Some(view) = view.filter(|view| own().is_some_and(|own| own < view.version)) {
+            _ = self.install(view);
+        }
+        if own() == Some(version) {
+            let mut known = self.refresher.current_at.lock();
+            *known = known.max(Some(current_at));
+        }
     }
 
     /// The cached catalog if it `suffices`, or else a fresh one. Only what a fresh one lacks is really unknown.

@@ -15,7 +15,10 @@ use crate::Node;
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// Clocks this close to each other bear each other out.
 const AGREE_WITHIN: Duration = Duration::from_secs(30);
+/// How far another node's reading may move this node's time.
+const HEARSAY_WITHIN: Duration = Duration::from_secs(2);
 
+/// The last reading, and when it was taken.
 #[derive(Default)]
 pub(crate) struct ClusterClock(ArcSwapOption<(Duration, Instant)>);
 
@@ -26,6 +29,22 @@ impl ClusterClock {
 
     fn since_epoch(&self) -> Option<Duration> {
         self.0.load().as_deref().map(|(time, at)| *time + at.elapsed())
+    }
+
+    /// The last reading of the voters' clocks, and its age.
+    pub fn reading(&self) -> Option<(Duration, Duration)> {
+        self.0.load().as_deref().map(|(time, at)| (*time, at.elapsed()))
+    }
+
+    /// Takes a later reading that another node made, if it bears out this node's own time. Otherwise the
+    /// reading here grows old, and this node asks the voters itself.
+    pub fn hear(&self, time: Duration, at: Instant) {
+        self.0.rcu(|own| match own.as_deref() {
+            Some(&(before, then)) if then < at && time.abs_diff(before + (at - then)) <= HEARSAY_WITHIN => {
+                Some((time, at).into())
+            }
+            _ => own.clone(),
+        });
     }
 
     /// Takes one reading from each voter, or `None` from one that did not answer. Returns the time
@@ -80,6 +99,21 @@ mod tests {
     async fn two_clocks_set_the_first_time_only_if_they_agree() {
         assert_eq!(after(&[[None, Some(1001), Some(1000)]]), Some(1000));
         assert_eq!(after(&[[None, Some(5), Some(1000)]]), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn another_node_renews_a_reading_but_neither_sets_nor_moves_the_time() {
+        let (clock, secs) = (ClusterClock::default(), Duration::from_secs);
+        clock.hear(secs(1000), Instant::now());
+        assert_eq!(clock.reading(), None);
+        clock.set(vec![Some(secs(1000)); 3]);
+        tokio::time::advance(secs(60)).await;
+        for wrong in [1000, 1100] {
+            clock.hear(secs(wrong), Instant::now());
+            assert_eq!(clock.reading(), Some((secs(1000), secs(60))));
+        }
+        clock.hear(secs(1061), Instant::now());
+        assert_eq!(clock.reading(), Some((secs(1061), secs(0))));
     }
 
     #[tokio::test(start_paused = true)]

@@ -60,6 +60,8 @@ pub trait Groups: Send + Sync {
     fn place(&self, view: &View);
     /// A node's wall clock, if it answers in time.
     fn clock_of(&self, node: NodeId, timeout: Duration) -> BoxFuture<'_, Option<SystemTime>>;
+    /// What another node's [`crate::Node::pass_on`] returns for `call`, if it answers in time.
+    fn call(&self, node: NodeId, call: Bytes, timeout: Duration) -> BoxFuture<'_, Option<Bytes>>;
 }
 
 /// The other operator.

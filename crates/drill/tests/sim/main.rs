@@ -11,4 +11,5 @@ mod jobs;
 mod requests;
 mod seeds;
 mod time;
+mod tree;
 mod uploads;

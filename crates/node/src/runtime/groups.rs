@@ -120,4 +120,8 @@ impl Groups for Replicated {
     fn clock_of(&self, node: NodeId, timeout: Duration) -> BoxFuture<'_, Option<SystemTime>> {
         self.0.clock_of(cluster::NodeId(node.0), timeout).map(Result::ok).boxed()
     }
+
+    fn call(&self, node: NodeId, call: Bytes, timeout: Duration) -> BoxFuture<'_, Option<Bytes>> {
+        self.0.call(cluster::NodeId(node.0), call, timeout).boxed()
+    }
 }

@@ -58,6 +58,8 @@ async fn serve(config: Config) -> Result<()> {
         platform: ThisMachine::watch(config.data_dir.clone(), &config.settings)?,
     };
     let node = Node::start(state::NodeId(config.id), config.settings.clone(), world);
+    let answering = Arc::downgrade(&node);
+    host.answer_calls(move |call| answering.upgrade()?.pass_on(&call));
     node.spawn(crate::setup::keep_certificates_fresh(node.clone(), config.keys_dir.clone().into()));
     let servers = Servers::default();
     let cannot_listen = |address: SocketAddr| move || format!("cannot listen on {address}");

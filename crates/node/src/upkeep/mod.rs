@@ -3,6 +3,7 @@
 mod arrange;
 mod follow;
 mod keys;
+mod tree;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -14,10 +15,13 @@ use crate::{AlarmKind, Node, leader};
 
 /// Every loop runs at this pace until the cluster is ready, so that it starts quickly.
 const HURRIED: Duration = Duration::from_millis(100);
+const READ_CONTROL_EVERY: Duration = Duration::from_secs(1);
+const READ_CLOCKS_EVERY: Duration = Duration::from_secs(5);
 
 pub(crate) fn start(node: &Arc<Node>) {
     node.spawn(watch_control(node.clone()));
     node.spawn(watch_clocks(node.clone()));
+    node.spawn(tree::listen(node.clone()));
     node.spawn(keys::hold_keys(node.clone()));
     node.spawn(drive_led_groups(node.clone()));
 }
@@ -36,22 +40,36 @@ impl Node {
     }
 }
 
+/// Whether a node can do without asking control, since what it has from the tree is only of this `age`.
+/// A node at the top renews that every `usual`. If the tree fails, the rest ask no more than `members` would.
+fn is_recent(node: &Node, age: Option<Duration>, usual: Duration, members: u32) -> bool {
+    let limit = node.spaced(usual, members).max(usual + 4 * node.news_gap());
+    node.is_ready() && node.has_parent() && age.is_some_and(|age| age < limit)
+}
+
 async fn watch_control(node: Arc<Node>) {
+    let is_changing = || node.catalog().is_some_and(|catalog| catalog.view.placement.is_changing(node.id));
     loop {
-        match node.refresh().await {
-            Ok(catalog) => follow::found_ordered(&node, &catalog).await,
-            Err(trouble) => tracing::debug!(%trouble, "cannot read control"),
+        let mut has_failed = false;
+        if is_changing() || !is_recent(&node, node.catalog_age(), READ_CONTROL_EVERY, 48) {
+            match node.refresh().await {
+                Ok(catalog) => follow::found_ordered(&node, &catalog).await,
+                Err(trouble) => {
+                    tracing::debug!(%trouble, "cannot read control");
+                    has_failed = true;
+                }
+            }
         }
         if node.world.platform.has_room() {
             node.alarms.clear(AlarmKind::DiskLow, None);
         } else {
             node.alarms.raise(AlarmKind::DiskLow, None, "free space is below disk_reserve_mb");
         }
-        let is_changing = node.catalog().is_some_and(|catalog| catalog.view.placement.is_changing(node.id));
-        let wait = match (node.is_ready(), is_changing) {
+        let wait = match (node.is_ready(), is_changing()) {
             (false, _) => node.spaced(HURRIED, 32).max(node.settings.tick()),
-            (true, true) => node.spaced(Duration::from_secs(1), 256),
-            (true, false) => node.spaced(Duration::from_secs(1), 48),
+            (true, true) => node.spaced(READ_CONTROL_EVERY, 256),
+            (true, false) if has_failed && node.has_parent() => node.spaced(READ_CONTROL_EVERY, 48),
+            (true, false) => READ_CONTROL_EVERY.max(node.settings.tick()),
         };
         sleep(wait).await;
     }
@@ -59,13 +77,11 @@ async fn watch_control(node: Arc<Node>) {
 
 async fn watch_clocks(node: Arc<Node>) {
     loop {
-        let usual = Duration::from_secs(5);
-        let wait = match (node.read_clocks().await, node.is_ready()) {
-            (Some(_), true) => node.spaced(usual, 24),
-            (None, true) => usual,
-            (_, false) => node.spaced(HURRIED, 24).max(node.settings.tick()),
-        };
-        sleep(wait).await;
+        if !is_recent(&node, node.clock.reading().map(|(_, age)| age), READ_CLOCKS_EVERY, 24) {
+            node.read_clocks().await;
+        }
+        let hurried = node.spaced(HURRIED, 24).max(node.settings.tick());
+        sleep(if node.is_ready() { READ_CLOCKS_EVERY } else { hurried }).await;
     }
 }
 

@@ -307,6 +307,21 @@ impl Groups for Seams {
             time
         })
     }
+
+    fn call(&self, node: NodeId, call: Bytes, patience: Duration) -> BoxFuture<'_, Option<Bytes>> {
+        let exchange = async move {
+            let (cluster, env) = (&self.cluster, &self.cluster.env);
+            (env.transit().await && cluster.machines.lock().links.joins(self.me, node)).then_some(())?;
+            cluster.resumed(node).await;
+            let answer = cluster.nodes().into_iter().find(|other| other.id == node)?.pass_on(&call)?;
+            env.transit().await.then_some(answer)
+        };
+        Box::pin(async move {
+            let answer = timeout(patience, exchange).await.ok().flatten();
+            self.cluster.resumed(self.me).await;
+            answer
+        })
+    }
 }
 
 impl Peer for Seams {

@@ -1,0 +1,103 @@
+//! Passes control's view and cluster time down a tree of members, so that only its top keeps asking control.
+//!
+//! Invariants:
+//! - What comes down the tree only keeps a cache recent. A read that decides anything goes to control.
+//! - News carries its age. A node whose own has grown old asks control, whatever the nodes above it do.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use state::{NodeId, control::View};
+use tokio::time::{Instant, sleep};
+
+use crate::Node;
+
+/// This many members are at the top, and as many below each member.
+const FAN_OUT: usize = 16;
+/// A node whose parent fails tries that one's neighbours, which are in other zones if they joined together.
+const PARENTS: usize = 3;
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+
+/// The answer to a call, which names the version of the caller's view.
+#[derive(Serialize, Deserialize)]
+struct News<V> {
+    version: u64,
+    /// If it is newer than the caller's.
+    view: Option<V>,
+    view_age: Duration,
+    reading: Duration,
+    reading_age: Duration,
+}
+
+/// The place of a member's parent among the members, in the order of their IDs.
+fn parent_place(place: usize, misses: usize) -> Option<usize> {
+    Some(place.checked_sub(FAN_OUT)? / FAN_OUT + misses % PARENTS)
+}
+
+impl Node {
+    /// Answers the call of a node below this one.
+    pub fn pass_on(&self, call: &[u8]) -> Option<Bytes> {
+        let known: u64 = state::load(call).ok()?;
+        // The age is taken first, so the view is at least that recent.
+        let (view_age, catalog) = (self.catalog_age()?, self.catalog()?);
+        let ((reading, reading_age), version) = (self.clock.reading()?, catalog.view.version);
+        let view = (version > known).then_some(&catalog.view);
+        Some(state::save(&News { version, view, view_age, reading, reading_age }).into())
+    }
+
+    fn parent(&self, misses: usize) -> Option<NodeId> {
+        let catalog = self.catalog()?;
+        let members = &catalog.view.members;
+        members.keys().nth(parent_place(members.keys().position(|&id| id == self.id)?, misses)?).copied()
+    }
+
+    /// Whether this node is below the top of the tree.
+    pub(super) fn has_parent(&self) -> bool {
+        self.parent(0).is_some()
+    }
+
+    /// How long a node waits between two calls to its parent.
+    pub(super) fn news_gap(&self) -> Duration {
+        Duration::from_secs(1).max(2 * self.settings.tick())
+    }
+
+    async fn ask_for_news(&self, parent: NodeId) -> Option<()> {
+        let (call, asked) = (state::save(&self.catalog()?.view.version), Instant::now());
+        let patience = ANSWER_WITHIN.max(self.news_gap());
+        let news: News<View> =
+            state::load(&self.world.groups.call(parent, call.into(), patience).await?).ok()?;
+        // The reading is dated from the answer and the view from the call, so neither is overstated.
+        if asked.elapsed() < ANSWER_WITHIN {
+            self.clock.hear(news.reading, Instant::now().checked_sub(news.reading_age)?);
+        }
+        self.hear_of_view(news.version, news.view, asked.checked_sub(news.view_age)?).await;
+        (news.view_age < 3 * self.news_gap()).then_some(())
+    }
+}
+
+pub(super) async fn listen(node: Arc<Node>) {
+    let mut misses = 0;
+    loop {
+        if let Some(parent) = node.parent(misses) {
+            misses += usize::from(node.ask_for_news(parent).await.is_none());
+        }
+        sleep(node.news_gap()).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thousand_members_are_three_deep_and_none_has_more_than_48_below_it() {
+        let parents = |place| (0..PARENTS).filter_map(move |misses| parent_place(place, misses));
+        let mut children = [0; 1000];
+        for place in 0..1000 {
+            parents(place).for_each(|parent| children[parent] += 1);
+            assert!(std::iter::successors(Some(place), |&below| parents(below).max()).take(4).count() <= 3);
+        }
+        assert_eq!(children.into_iter().max(), Some(48));
+    }
+}
