@@ -3,8 +3,12 @@
 //! Runs fall into tiers by size, each 16 times the last, and 16 runs of a tier become one. So a tier adds at most
 //! 15 filter probes, and a record that starts in a full table is written three times on its way into a run of 13
 //! million. Runs that are merged were made at about the same time, so most files expire whole.
+//!
+//! A merge needs room for its output beside its inputs, which in the top tier is a whole index. It waits while it
+//! would take over half of the disk's free space, and meanwhile its tier costs more probes.
 
 use std::{
+    collections::BTreeSet,
     io,
     sync::{Arc, LazyLock, Weak, mpsc},
     thread,
@@ -21,6 +25,8 @@ const FAN_IN: usize = 16;
 const SMALLEST_RECORDS: usize = 64;
 /// How long a half-expired run is left to expire whole, before it is rewritten.
 const LINGER_SECONDS: u32 = 24 * 60 * 60;
+/// Merges up to this size never wait for room, since small files would soon pile up.
+const SMALL_BYTES: u64 = 64 << 20;
 
 /// An index is in the queue at most once, which bounds it.
 static QUEUE: LazyLock<mpsc::Sender<Weak<Shared>>> = LazyLock::new(|| {
@@ -62,7 +68,7 @@ pub(crate) fn request(index: &Arc<Shared>) {
 }
 
 fn queue(index: &Arc<Shared>, state: &mut State) {
-    state.merging = if choose(state).is_empty() {
+    state.merging = if choose(state, room(index)).is_empty() {
         Status::Idle
     } else {
         QUEUE.send(Arc::downgrade(index)).expect("the merge thread never ends");
@@ -73,7 +79,7 @@ fn queue(index: &Arc<Shared>, state: &mut State) {
 /// Does one merge, then lets other indexes have their turn.
 fn step(index: &Arc<Shared>) {
     let state = index.state.read();
-    let (inputs, watermark) = (choose(&state), state.watermark);
+    let (inputs, watermark) = (choose(&state, room(index)), state.watermark);
     drop(state);
     let outcome = merge(index, &inputs, watermark).map(|output| {
         let mut state = index.state.write();
@@ -89,19 +95,26 @@ fn step(index: &Arc<Shared>) {
     }
 }
 
+/// The most bytes that a merge may write.
+fn room(index: &Shared) -> u64 {
+    let disk = rustix::fs::statvfs(&index.folder.work_dir);
+    disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize / 2).max(SMALL_BYTES)
+}
+
 /// The runs to replace next: expired ones, else a full tier with all below it, else one that is mostly expired.
-fn choose(State { runs, watermark, .. }: &State) -> Vec<Arc<Run>> {
+fn choose(State { runs, watermark, .. }: &State, room_bytes: u64) -> Vec<Arc<Run>> {
     let expired: Vec<_> =
         runs.iter().filter(|run| run.description.format.last_expiry <= *watermark).cloned().collect();
     if !expired.is_empty() {
         return expired;
     }
     let is_full = |&level: &u32| runs.iter().filter(|run| tier(run) == level).count() >= FAN_IN;
-    if let Some(level) = runs.iter().map(|run| tier(run)).filter(is_full).max() {
-        return runs.iter().filter(|run| tier(run) <= level).cloned().collect();
-    }
+    let levels: BTreeSet<_> = runs.iter().map(|run| tier(run)).collect();
+    let through = |level| runs.iter().filter(|run| tier(run) <= level).cloned().collect();
     let is_stale = |run: &&Arc<Run>| run.description.median_expiry < watermark.saturating_sub(LINGER_SECONDS);
-    runs.iter().find(is_stale).cloned().into_iter().collect()
+    let stale = runs.iter().filter(is_stale).map(|run| vec![run.clone()]);
+    let fits = |inputs: &Vec<Arc<Run>>| inputs.iter().map(|run| run.disk_bytes()).sum::<u64>() <= room_bytes;
+    levels.into_iter().rev().filter(is_full).map(through).chain(stale).find(fits).unwrap_or_default()
 }
 
 fn tier(run: &Run) -> u32 {
@@ -130,4 +143,30 @@ fn merge(index: &Arc<Shared>, inputs: &[Arc<Run>], watermark: u32) -> io::Result
         Ok(())
     })?;
     Ok(Some(run))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Record,
+        run::Folder,
+        table::{self, Table},
+    };
+
+    #[test]
+    fn a_merge_that_does_not_fit_waits_while_smaller_ones_go_on() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, mut state) =
+            (Folder { work_dir: dir.path().into(), name: "ids".into() }, State::default());
+        for records in [[10; FAN_IN], [2000; FAN_IN]].concat() {
+            let mut table = Table::default();
+            for _ in 0..records {
+                table.insert(Record { key: rand::random(), value: 0, expires: 1 }, 0);
+            }
+            state.runs.extend(table::flush(&[table.into()], 0, &folder).unwrap().map(Arc::new));
+        }
+        let bytes: u64 = state.runs.iter().map(|run| run.disk_bytes()).sum();
+        assert_eq!([bytes, bytes - 1, 0].map(|room| choose(&state, room).len()), [2 * FAN_IN, FAN_IN, 0]);
+    }
 }
