@@ -29,6 +29,10 @@ const PERIOD_A_REPORT: Duration = Duration::from_micros(250);
 const LONGEST_PERIOD: Duration = Duration::from_millis(10);
 /// A lane that has not answered by then is slow.
 const PATIENCE: Duration = Duration::from_millis(60);
+/// While every lane is slow, a second offer only adds to the load. So a lane also gets this many times what
+/// entries have lately taken, up to the limit.
+const USUAL_WAITS: u32 = 4;
+const MAX_PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_GAP: Duration = Duration::from_millis(10);
 /// How long new entries go first to the lane that stood in for a slow one.
 const DETOUR: Duration = Duration::from_secs(1);
@@ -49,11 +53,19 @@ pub(crate) struct Intake {
 struct Routing {
     detour: Option<(GroupId, Instant)>,
     second_offer_bytes: usize,
+    /// How long the lanes that took recent entries needed for them.
+    usual_wait: Duration,
     /// About a second's worth of the bytes stored, and when that was so.
     recent_bytes: (f64, Instant),
 }
 
 impl Routing {
+    /// It rises slowly, so that one stall leaves it nearly where it was.
+    fn note_wait(&mut self, wait: Duration) {
+        let (usual, weight) = (self.usual_wait, if wait < self.usual_wait { 8 } else { 32 });
+        self.usual_wait = usual - usual / weight + wait.min(2 * usual + PATIENCE) / weight;
+    }
+
     fn is_light_after(&mut self, bytes: usize) -> bool {
         let (before, at) = self.recent_bytes;
         self.recent_bytes = (before * (-at.elapsed().as_secs_f64()).exp() + bytes as f64, Instant::now());
@@ -96,6 +108,7 @@ impl Intake {
             routing: Mutex::new(Routing {
                 detour: None,
                 second_offer_bytes: SECOND_OFFER_BURST_BYTES,
+                usual_wait: Duration::ZERO,
                 recent_bytes: (0.0, Instant::now()),
             }),
         }
@@ -167,11 +180,12 @@ impl Intake {
         command: &Store,
         body: Bytes,
     ) -> Result<Applied, Trouble> {
-        let (deadline, patience) = (Instant::now() + MAX_WAIT, node.settings.paced(PATIENCE));
+        let usual = (USUAL_WAITS * self.routing.lock().usual_wait).min(MAX_PATIENCE);
+        let (deadline, patience) = (Instant::now() + MAX_WAIT, node.settings.paced(PATIENCE).max(usual));
         let mut untried = lanes.iter().copied().cycle();
         let offer = |lane| {
-            let body = body.clone();
-            async move { (lane, node.propose_with(lane, command, body).await) }
+            let (body, offered) = (body.clone(), Instant::now());
+            async move { (lane, offered, node.propose_with(lane, command, body).await) }
         };
         let mut attempts: FuturesUnordered<_> = untried.next().map(offer).into_iter().collect();
         let (mut next_offer, mut any_unknown, mut trouble) =
@@ -179,9 +193,10 @@ impl Intake {
         loop {
             tokio::select! {
                 biased;
-                Some((lane, outcome)) = attempts.next() => {
+                Some((lane, offered, outcome)) = attempts.next() => {
                     match outcome {
                         Ok(Ok(states)) => {
+                            self.routing.lock().note_wait(offered.elapsed());
                             if lane != lanes[0] {
                                 self.routing.lock().detour = Some((lane, Instant::now() + node.settings.paced(DETOUR)));
                             }
