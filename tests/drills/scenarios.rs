@@ -1,8 +1,12 @@
 //! Scenario files, as they are shipped and as people type them.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
-use drill::scenario::{Kind, Scenario};
+use client::http::Http;
+use drill::{
+    faults::Rig,
+    scenario::{Kind, Scenario},
+};
 
 use super::run;
 
@@ -12,7 +16,9 @@ const FLEET: &str = "[[fleet]]\nrate = 100\n";
 fn the_shipped_scenarios_are_sound_and_a_seed_repeats_its_faults() {
     let read =
         |name| Scenario::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("scenarios/{name}.toml")));
-    for name in ["burst", "churn", "disks", "helper-outage", "mid-job", "one-node", "random", "running"] {
+    for name in
+        ["burst", "churn", "disks", "helper-outage", "large", "mid-job", "one-node", "random", "running"]
+    {
         read(name).unwrap();
     }
     let mut scenario = read("ci").unwrap();
@@ -31,6 +37,26 @@ fn a_scenario_reads_as_it_was_typed() {
     let scenario = Scenario::parse(&text.replace('\n', "\r\n"), "typed").unwrap();
     let fault = drill::faults::schedule(&scenario, false).unwrap().remove(0);
     assert_eq!((fault.kind, fault.at.as_secs(), fault.nodes.len()), (Kind::PowerCut, 60, 3));
+}
+
+#[tokio::test]
+async fn a_partition_cuts_a_node_off_until_it_ends() {
+    let fault = "[[fault]]\nat = '0s'\nfor = '5s'\nkind = 'partition'\nnodes = ['leader-3']";
+    let (scenario, dir) =
+        (Scenario::parse(&format!("{FLEET}{fault}"), "cut").unwrap(), tempfile::tempdir().unwrap());
+    let rig = Rig::up(&scenario, &[], env!("CARGO_BIN_EXE_splitsum").as_ref(), dir.path()).await.unwrap();
+    let (node, http) =
+        (rig.local.node("leader-3").unwrap(), Http::new(Some(&rig.local.ca_pem().unwrap())).unwrap());
+    let fault = drill::faults::schedule(&scenario, false).unwrap().remove(0);
+    let cut_off = async {
+        while node.is_ready(&http).await {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let (imposed, cut_off) = tokio::join!(rig.impose(&fault), tokio::time::timeout(fault.lasts, cut_off));
+    imposed.unwrap();
+    cut_off.expect("the node still hears its groups' leaders");
+    node.ready(&http).await.unwrap();
 }
 
 #[tokio::test]

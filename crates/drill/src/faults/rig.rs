@@ -109,7 +109,7 @@ impl Rig {
     }
 
     /// Returns once a network fault has ended.
-    pub(super) async fn impose(&self, fault: &Fault) -> Result<()> {
+    pub async fn impose(&self, fault: &Fault) -> Result<()> {
         let apply = |change: Change| {
             self.network.apply(change.clone());
             self.relays.apply(change)
