@@ -117,6 +117,26 @@ fn a_slow_lane_is_stepped_around_and_its_copy_removed() {
 }
 
 #[test]
+fn second_offers_end_while_every_lane_is_as_slow() {
+    each_draft(async |sim, task| {
+        let mut offers = 0;
+        for _ in 0..30 {
+            let (slow, before) = (sim.leader.hold_next::<Store>(Leg::Request), sim.leader.sent::<Store>());
+            let _later_offers = sim.leader.hold::<Store>(Leg::Request, None);
+            let release = async move {
+                sleep(Duration::from_millis(200)).await;
+                drop(slow);
+            };
+            let reports = sim.reports(task, sim.leader.time(), 1);
+            assert_eq!(tokio::join!(sim.upload(NodeId(1), &reports), release).0, [Upload::Stored]);
+            offers = sim.leader.sent::<Store>() - before;
+        }
+        assert_eq!(offers, 1);
+        sim.finish().await;
+    });
+}
+
+#[test]
 fn a_full_disk_defers_uploads_and_the_queue_still_drains() {
     each_draft(async |sim, task| {
         let (time, batch) = sim.past(task);
