@@ -19,7 +19,7 @@ use rustls::pki_types::ServerName;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
-    sync::{Mutex, Semaphore},
+    sync::{Mutex, OwnedSemaphorePermit, Semaphore},
 };
 use tokio_rustls::TlsConnector;
 
@@ -41,7 +41,7 @@ pub(super) struct Link {
     resources: Vec<(Draft, Uri)>,
     connections: usize,
     /// One permit for each request that the connections can carry at once.
-    slots: Semaphore,
+    slots: Arc<Semaphore>,
     /// HTTP/1.1 connections, taken in turn so that all of them are used.
     idle: RefCell<VecDeque<Connection>>,
     /// HTTP/2 connections.
@@ -52,7 +52,10 @@ pub(super) struct Link {
     load: Cell<usize>,
 }
 
-pub(super) enum Connection {
+/// The connection of an install that opens its own. It keeps its slot, or its next request would queue again.
+pub(super) struct Own(Connection, OwnedSemaphorePermit);
+
+enum Connection {
     One(http1::SendRequest<Full<Bytes>>),
     Two(http2::SendRequest<Full<Bytes>>),
 }
@@ -79,7 +82,7 @@ impl Link {
             tls: is_tls.then(|| super::tls::connector(plan, roots)).transpose()?,
             resources: resources.collect::<Result<_, _>>()?,
             connections,
-            slots: Semaphore::new(connections * streams),
+            slots: Semaphore::new(connections * streams).into(),
             idle: RefCell::default(),
             shared: (0..shared).map(|_| Mutex::default()).collect(),
             turn: Cell::default(),
@@ -126,11 +129,12 @@ impl Link {
     pub async fn send(
         &self,
         upload: &Upload,
-        own: &mut Option<Connection>,
+        own: &mut Option<Own>,
         timeout: Duration,
     ) -> Result<Response<Bytes>, Error> {
-        let exchange = async {
-            let mut connection = match own.take() {
+        let (kept, slot) = own.take().map(|Own(connection, slot)| (connection, slot)).unzip();
+        let exchange = async |slot| {
+            let mut connection = match kept {
                 Some(connection) => connection,
                 None => self.take().await?,
             };
@@ -138,7 +142,7 @@ impl Link {
             let response = response.map_err(|error| Error::Broken(error.to_string()))?;
             match self.mode {
                 Mode::Pooled | Mode::Bulk => self.idle.borrow_mut().push_back(connection),
-                Mode::NewConnection => *own = Some(connection),
+                Mode::NewConnection => *own = Some(Own(connection, slot)),
                 Mode::Http2 => {}
             }
             Ok(response)
@@ -146,9 +150,15 @@ impl Link {
         self.load.update(|load| load + upload.reports.len());
         // Each wait has its own limit. With one for both, a long queue would leave every request too little
         // time, and each would take its connection down with it.
-        let result = match tokio::time::timeout(timeout, self.slots.acquire()).await {
-            Ok(_slot) => {
-                tokio::time::timeout(timeout, exchange).await.unwrap_or(Err(Error::Timeout(timeout)))
+        let slot = match slot {
+            Some(slot) => Ok(slot),
+            None => tokio::time::timeout(timeout, self.slots.clone().acquire_owned())
+                .await
+                .map(|slot| slot.expect("the semaphore is never closed")),
+        };
+        let result = match slot {
+            Ok(slot) => {
+                tokio::time::timeout(timeout, exchange(slot)).await.unwrap_or(Err(Error::Timeout(timeout)))
             }
             Err(_) => Err(Error::Connect("no connection came free in time".into())),
         };

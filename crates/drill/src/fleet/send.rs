@@ -20,7 +20,7 @@ use tokio::{
 
 use super::{
     Attempt, Report, Shared,
-    link::{Connection, Link},
+    link::{Link, Own},
     make::{Upload, Visit},
     tally::Tally,
 };
@@ -51,7 +51,7 @@ struct Worker {
 #[derive(Default)]
 struct Session {
     node: usize,
-    connection: Option<Connection>,
+    connection: Option<Own>,
 }
 
 pub(super) fn run(
@@ -175,7 +175,8 @@ impl Worker {
             if number > 0 || session.connection.is_none() {
                 *session = Session { node: self.choose_node(began), connection: None };
             }
-            if number == 0 && !is_repeat && self.links[session.node].is_full() {
+            if number == 0 && !is_repeat && session.connection.is_none() && self.links[session.node].is_full()
+            {
                 self.tally().queued += upload.reports.len() as u64;
             }
             let response = self.links[session.node].send(upload, &mut session.connection, plan.timeout).await;
