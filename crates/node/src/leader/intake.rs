@@ -27,6 +27,7 @@ const MAX_WAIT: Duration = Duration::from_secs(10);
 /// So the period between entries is at its longest from 4,000 reports a second.
 const PERIOD_A_REPORT: Duration = Duration::from_micros(250);
 const LONGEST_PERIOD: Duration = Duration::from_millis(10);
+const FULL_BYTES: usize = 512 << 10;
 /// A lane that has not answered by then is slow.
 const PATIENCE: Duration = Duration::from_millis(60);
 /// While every lane is slow, a second offer only adds to the load. So a lane also gets this many times what
@@ -78,6 +79,8 @@ pub(crate) struct Uploads {
     /// Each queue's reports, still in the buffers that they arrived in.
     sections: BTreeMap<QueueKey, Vec<Bytes>>,
     bytes: usize,
+    /// One request has brought enough for an entry, and its sender may have no other under way.
+    has_bulk: bool,
     memory: Option<Permit>,
     /// When its first report came. Latency is measured once an entry, which costs an upload nothing.
     opened: Option<Instant>,
@@ -135,6 +138,7 @@ impl Intake {
                 uploads.sections.entry(queue).or_default().push(buffer.slice_ref(report));
             }
             uploads.bytes += bytes;
+            uploads.has_bulk |= bytes >= FULL_BYTES / 4;
             uploads.opened.get_or_insert_with(Instant::now);
             match &mut uploads.memory {
                 Some(held) => held.merge(memory),
@@ -235,7 +239,7 @@ impl Batch for Uploads {
     }
 
     fn is_full(&self) -> bool {
-        self.bytes >= 256 << 10
+        self.bytes >= FULL_BYTES || self.has_bulk
     }
 
     async fn send(self, node: &Arc<Node>) -> Self::Outcome {

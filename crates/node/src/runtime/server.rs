@@ -43,7 +43,10 @@ const MAX_STREAMS: u32 = 256;
 /// A connection may always have this many requests under way. For more, all share `max_connections` places.
 const OWN_REQUESTS: usize = 4;
 /// Large enough for a job to cross a long link at speed.
-const WINDOW_BYTES: u32 = 1 << 20;
+const WIDE_WINDOW_BYTES: u32 = 1 << 20;
+/// A client can fill its window before its request is judged, so only one connection in this many has a wide one.
+const CONNECTIONS_A_WIDE_WINDOW: u32 = 64;
+const NARROW_WINDOW_BYTES: u32 = 65_535;
 
 pub(super) trait Handler: Send + Sync + 'static {
     fn handle(
@@ -76,9 +79,9 @@ pub(super) struct Servers {
 
 struct Server<H> {
     tls: Option<Arc<ServerConfig>>,
-    http: Builder<TokioExecutor>,
     handler: H,
     shared_requests: Arc<Semaphore>,
+    wide_windows: Semaphore,
 }
 
 impl Servers {
@@ -166,22 +169,23 @@ fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(4096)
 }
 
+fn protocols(window_bytes: u32) -> Builder<TokioExecutor> {
+    let mut http = Builder::new(TokioExecutor::new());
+    http.http1().max_buf_size(READ_BUFFER_BYTES).header_read_timeout(None).writev(false);
+    http.http2()
+        .timer(TokioTimer::new())
+        .max_concurrent_streams(MAX_STREAMS)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .initial_stream_window_size(window_bytes)
+        .initial_connection_window_size(window_bytes);
+    http
+}
+
 impl<H: Handler> Server<H> {
     fn new(tls: Option<Arc<ServerConfig>>, max_connections: u32, handler: H) -> Arc<Self> {
-        let mut http = Builder::new(TokioExecutor::new());
-        http.http1().max_buf_size(READ_BUFFER_BYTES).header_read_timeout(None).writev(false);
-        http.http2()
-            .timer(TokioTimer::new())
-            .max_concurrent_streams(MAX_STREAMS)
-            .max_header_list_size(MAX_HEADER_BYTES)
-            .initial_stream_window_size(WINDOW_BYTES)
-            .initial_connection_window_size(WINDOW_BYTES);
-        Arc::new(Self {
-            tls,
-            http,
-            handler,
-            shared_requests: Semaphore::new(max_connections as usize).into(),
-        })
+        let shared_requests = Semaphore::new(max_connections as usize).into();
+        let wide_windows = Semaphore::new(max_connections.div_ceil(CONNECTIONS_A_WIDE_WINDOW) as usize);
+        Arc::new(Self { tls, handler, shared_requests, wide_windows })
     }
 
     async fn serve(
@@ -217,7 +221,9 @@ impl<H: Handler> Server<H> {
             };
             reply.map(|reply| Ok::<_, Infallible>(reply.map(Full::new)))
         });
-        let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
+        let wide = self.wide_windows.try_acquire();
+        let http = protocols(if wide.is_ok() { WIDE_WINDOW_BYTES } else { NARROW_WINDOW_BYTES });
+        let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
             biased;
             ended = connection.as_mut() => return ended.ok(),
