@@ -23,6 +23,8 @@ Up to 300 ms of what remains is Raft's pause between attempts. The machine was t
 latency, and the limit of 4 MB in flight was set by reasoning, not measured. During a backlog nothing is settled, so a
 returning node still reads all that it missed.
 
+`scenarios/disks.toml` and a variant of `churn.toml`, with 250 faults between them, broke no promise afterwards.
+
 ## Reading the library
 A model that had not written the crate read it against `openraft` 0.10.2 and `rustls` 0.23.
 

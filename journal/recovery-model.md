@@ -74,7 +74,8 @@ A star marks a clause that the first rules lacked.
 | Exhaustive: a write, an old disk, two elections | 3,179,496 |
 | Exhaustive: a write, a power cut of all three, an empty disk, an election | 448,844 |
 | Exhaustive: founding, a crash, an election | 3,055,868 |
-| Random walks of 200 steps with every fault: fixed group, replacements, founding; control and other groups | 300 million |
+| Random walks of 200 steps with every fault: fixed group, replacements, founding; with no directory, and with a fresh one | 300 million |
+| The same for replacements and founding, under control's own rules | 100 million |
 | The same from each of the 21 openings | 42 million |
 
 Walks count repeated states, and test for dead ends at every tenth. `cargo test -p splitsum-cluster --test recovery_model`

@@ -58,7 +58,7 @@ async fn a_member_can_be_removed_only_once_it_has_been_replaced() {
 
 #[tokio::test]
 #[ignore = "waits for two nodes to be replaced"]
-async fn control_replaces_a_second_lost_voter_once_the_first_is_removed() {
+async fn control_replaces_a_second_voter_once_the_first_is_removed() {
     let settings = "replace_after_secs = 1".parse().unwrap();
     let clusters = Clusters::up_with(Options { settings, ..Options::default() }).await;
     let (helper, dir) = (&clusters.local.helper, clusters.dir());
@@ -71,11 +71,17 @@ async fn control_replaces_a_second_lost_voter_once_the_first_is_removed() {
     };
     helper.nodes[1].kill().await.unwrap();
     eventually("status names the way out", async || {
-        status().await["problems"].to_string().contains("member remove helper-2") && moving().await.is_empty()
+        let status = status().await;
+        let awaited = status["nodes"][0]["replicas"][0]["awaited"].as_array().map(Vec::len);
+        awaited == Some(1)
+            && status["problems"].to_string().contains("member remove helper-2")
+            && moving().await.is_empty()
     })
     .await;
-    helper.nodes[2].kill().await.unwrap();
+    helper.nodes[2].pause().unwrap();
     eventually("control alone has yet to move", async || moving().await == "control").await;
+    helper.nodes[2].resume().unwrap();
+    fails(dir, "member remove helper-3 --profile helper/admin.toml", &["still moving"]).await;
     let remove = "member remove helper-2 --profile helper/admin.toml";
     eventually("helper-2 is removed", async || crate::run(dir, remove).await.status.success()).await;
     eventually("control has moved", async || moving().await.is_empty()).await;

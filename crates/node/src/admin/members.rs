@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use state::{GroupId, control};
+use state::{GroupId, NodeId, control};
 
 use super::{Outcome, Refusal, Session, api};
 use crate::setup::authority::Application;
@@ -28,13 +28,20 @@ impl Session<'_> {
     pub(super) async fn remove(&self, api::RemoveMember { id }: api::RemoveMember) -> Outcome<()> {
         // A node that runs may still be one of control's voters, and the operator stops it next.
         let placement = &self.catalog.view.placement;
-        if !placement.is_placed(id)
-            && !placement.is_steady()
-            && self.node.world.groups.clock_of(id, ANSWER_WITHIN).await.is_some()
-        {
+        if !placement.is_placed(id) && !placement.is_steady() && self.answers(id).await {
             return Err(control::Declined(control::STILL_MOVING.into()).into());
         }
         Ok(self.node.propose(GroupId::CONTROL, &control::Remove(id)).await??)
+    }
+
+    /// A call to a node that was down fails at once, and only starts a dial. So it is asked for a while.
+    async fn answers(&self, id: NodeId) -> bool {
+        let ask = async {
+            while self.node.world.groups.clock_of(id, ANSWER_WITHIN).await.is_none() {
+                tokio::time::sleep(ANSWER_WITHIN / 10).await;
+            }
+        };
+        tokio::time::timeout(ANSWER_WITHIN, ask).await.is_ok()
     }
 
     pub(super) async fn check_invitation(&self) -> Outcome<()> {
