@@ -26,6 +26,9 @@ use crate::runtime::tls;
 /// Requests gather in their sockets for this long. They would wait for their entry anyway, and a wake-up costs
 /// more than a request does. A reply does not wait.
 const TURN: Duration = Duration::from_millis(1);
+/// While connections are being made. Handshakes are much cheaper in a row, and their clients are far away.
+const LONG_TURN: Duration = Duration::from_millis(2);
+const LONG_TURNS_FOR: Duration = Duration::from_millis(10);
 const EVENTS_A_TURN: usize = 256;
 /// How often time limits are checked and the date is read.
 const SWEEP: Duration = Duration::from_secs(1);
@@ -45,6 +48,7 @@ pub(super) struct Worker {
     buffer: Vec<u8>,
     now: Instant,
     next_sweep: Instant,
+    long_turns_until: Instant,
     is_draining: bool,
 }
 
@@ -61,6 +65,7 @@ impl Worker {
             buffer: Vec::new(),
             now: Instant::now(),
             next_sweep: Instant::now(),
+            long_turns_until: Instant::now(),
             is_draining: false,
         }
     }
@@ -77,7 +82,8 @@ impl Worker {
                 polled => polled.expect("epoll fails only when it is misused"),
             }
             if self.turn(&events) < EVENTS_A_TURN / 2 {
-                thread::park_timeout(TURN.saturating_sub(self.now.elapsed()));
+                let turn = if self.now < self.long_turns_until { LONG_TURN } else { TURN };
+                thread::park_timeout(turn.saturating_sub(self.now.elapsed()));
             }
         }
     }
@@ -140,6 +146,7 @@ impl Worker {
 
     fn open(&mut self, mut stream: TcpStream, place: Place) -> io::Result<usize> {
         let tls = ServerConnection::new(self.setting.tls.clone()).map_err(io::Error::other)?;
+        self.long_turns_until = self.now + LONG_TURNS_FOR;
         let key = self.connections.vacant_key();
         self.poll.registry().register(&mut stream, Token(key), Interest::READABLE)?;
         Ok(self.connections.insert(Connection::new(Session::new(stream, tls), place, self.now)))
