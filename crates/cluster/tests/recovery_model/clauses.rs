@@ -310,6 +310,17 @@ fn the_directory_protects_other_groups_from_a_removed_replica() {
     }
 }
 
+/// Control, if the operator vouches for a replica that lives on.
+const UNAIDED: Rules = Rules::DATA.without(Clause::FreshDirectory);
+
+#[test]
+fn control_is_protected_from_a_replica_that_was_given_up_only_by_a_node_that_kept_its_directory() {
+    let search = |opening| restoring_beside(opening, UNAIDED, &[Promise::KeepsCommits]);
+    let (kept, lost) = LINGERING.split_at(2);
+    kept.iter().for_each(|&opening| search(opening).exhaust_to(8).assert_unbroken("kept"));
+    assert!(lost.iter().all(|&opening| search(opening).exhaust_to(8).broken.is_some()));
+}
+
 fn assert_the_directory_holds(opening: fn(Rules) -> Script) {
     restoring_beside(opening, Rules::DATA, Promise::ALL).exhaust().assert_unbroken("fresh");
     let search = Search::new(opening(Rules::DATA), Promise::ALL, Budget::AMPLE);
@@ -320,6 +331,9 @@ fn assert_the_directory_holds(opening: fn(Rules) -> Script) {
 #[ignore = "millions of states"]
 fn no_schedule_or_walk_gets_a_removed_replica_past_the_directory() {
     LINGERING[..3].iter().copied().for_each(assert_the_directory_holds);
+    for &opening in &LINGERING[..2] {
+        restoring_beside(opening, UNAIDED, Promise::ALL).exhaust().assert_unbroken("kept");
+    }
 }
 
 #[test]
