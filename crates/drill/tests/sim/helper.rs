@@ -284,3 +284,17 @@ fn a_job_that_is_sent_again_is_counted_once_in_the_metrics() {
         assert_eq!(sim.helper.nodes().iter().map(|node| node.reports_aggregated()).sum::<u64>(), 2);
     });
 }
+
+#[test]
+fn a_job_whose_sums_would_not_fit_one_entry_is_refused_before_it_claims_a_report() {
+    let vdaf = Vdaf::Histogram { length: 10_000, chunk_length: 100 };
+    scenario(Setup::new([TaskSpec { vdaf, ..TaskSpec::new(Draft::V09) }]), async |sim| {
+        let task = sim.task(0);
+        let (leader, time) = (ForeignLeader::new(sim, &task), sim.past(&task).0);
+        let buckets = (0..210).map(|back| time.minus(back * task.dap.time_precision_secs));
+        let reports = Vec::from_iter(buckets.flat_map(|time| sim.reports(&task, time, 1)));
+        let reply = sim.helper.serve(sim.helper.any_id(), leader.job(&reports).request).await.unwrap();
+        assert_eq!(reply.status(), 413);
+        assert_eq!(leader.verdicts(&leader.job(&reports[..2])).await, [Ok(()); 2]);
+    });
+}

@@ -3,7 +3,10 @@
 //! Any node may do this any number of times for one job. The first entry in the job's home shard
 //! decides, and every reply is built from that entry and the request.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use dap::{
@@ -28,6 +31,8 @@ use crate::{
 pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
 /// A short request can stand for long vectors, so a job is also limited by the memory that it needs.
 const MAX_WORK_BYTES: usize = 256 << 20;
+/// A job has a sum for each of its buckets, and they must all fit one entry.
+const MAX_SUMS_BYTES: usize = 30 << 20;
 /// A smaller job is cheaper to verify again than to look up.
 const WORTH_ASKING_BYTES: usize = 32 << 10;
 /// A job with this much of reports, as uploaded, can wait for an entry without holding much of the Leader's memory.
@@ -57,10 +62,7 @@ pub(crate) async fn run(
     body: Bytes,
 ) -> Result<Reply, Refusal> {
     let inits = dap::job::decode_request(task.dap(), &body)?;
-    if inits.len() * task.verifier.work() > MAX_WORK_BYTES {
-        let most = MAX_WORK_BYTES / task.verifier.work();
-        return Err(Problem::plain(413, format!("a job of this task may hold {most} reports")).into());
-    }
+    check_size(task, &inits)?;
     let catalog = node.catalog_with(|catalog| catalog.is_ready).await?;
     let (name, key) = catalog.hasher.job(task.key, id, &body);
     let home = home_of(&catalog, key)?;
@@ -114,6 +116,16 @@ pub(crate) async fn refuse_to_continue(node: &Node, task: &KnownTask, id: JobId)
         None => (ProblemType::UnrecognizedAggregationJob, "there is no such aggregation job"),
     };
     Ok(Problem::new(task.dap().draft, kind, detail))
+}
+
+fn check_size(task: &KnownTask, inits: &[Init<'_>]) -> Result<(), Problem> {
+    let [reports, buckets] = [MAX_WORK_BYTES, MAX_SUMS_BYTES].map(|bytes| bytes / task.verifier.work());
+    let spanned = || BTreeSet::from_iter(inits.iter().map(|it| task.dap().bucket_of(it.share.metadata.time)));
+    if inits.len() > reports || inits.len() > buckets && spanned().len() > buckets {
+        let detail = format!("a job of this task may hold {reports} reports, from {buckets} batch buckets");
+        return Err(Problem::plain(413, detail));
+    }
+    Ok(())
 }
 
 /// The shard that holds a job's verdicts and sums.
