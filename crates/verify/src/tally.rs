@@ -14,6 +14,7 @@ pub struct Tally {
     /// The XOR of the SHA-256 hashes of the report IDs.
     pub checksum: [u8; 32],
     field: Field,
+    #[serde(with = "serde_bytes")]
     share: Vec<u8>,
 }
 

@@ -36,7 +36,7 @@ use crate::{Node, Trouble, api::Refusal};
 
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// The most that one read takes, and so the most that a connection buffers.
-const READ_BUFFER_BYTES: usize = 128 << 10;
+const READ_BUFFER_BYTES: usize = 32 << 10;
 /// `rustls` asks for 4 KB at a time.
 const SOCKET_BUFFER_BYTES: usize = 32 << 10;
 const MAX_STREAMS: u32 = 256;

@@ -9,6 +9,7 @@ mod attempt;
 mod pace;
 mod plan;
 mod reports;
+mod size;
 mod tidy;
 mod turns;
 

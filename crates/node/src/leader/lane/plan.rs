@@ -12,7 +12,7 @@ use state::{
 };
 use tokio::time::Instant;
 
-use super::{attempt::Failure, pace::Backoff};
+use super::{attempt::Failure, pace::Backoff, size::Size};
 use crate::Node;
 
 /// How long a few reports wait for more to share their job.
@@ -139,21 +139,19 @@ impl Planner {
     /// The new jobs that a queue is ready for.
     fn cut(&mut self, node: &Node, queue: &QueueWork, lingered: &BTreeMap<RunName, Instant>) -> Vec<Plan> {
         let &QueueWork { key, sealed, ref runs } = queue;
-        let job_bytes = node.settings.job_bytes();
         let linger = node.settings.paced(LINGER / 2).max(LINGER).max(LINGER / 2 * self.stretch());
         let mut free = runs.iter().filter(|run| !self.busy_runs.contains(&(key, run.name()))).peekable();
         let mut plans = Vec::new();
         while let Some(&first) = free.next() {
-            let (mut runs, mut bytes) = (vec![first], first.bytes);
-            while let Some(&run) = free.next_if(|run| bytes + run.bytes <= job_bytes) {
-                bytes += run.bytes;
+            let (mut runs, mut size) = (vec![first], Size::of(&first, node.settings.job_bytes()));
+            while let Some(&run) = free.next_if(|run| size.try_add(run)) {
                 runs.push(run);
             }
             let name = (key, first.name());
             let since = lingered.get(&name).copied().unwrap_or_else(Instant::now);
             self.lingering.insert(name, since);
-            if sealed || bytes > job_bytes / 2 || free.peek().is_some() || since.elapsed() >= linger {
-                let id = JobId(node.world.platform.random());
+            if sealed || size.is_enough() || free.peek().is_some() || since.elapsed() >= linger {
+                let (id, bytes) = (JobId(node.world.platform.random()), size.bytes);
                 plans.push(Plan { task: key.task, id, runs: Some((key, runs)), bytes, first: first.first });
             }
         }

@@ -1,0 +1,81 @@
+//! How many reports make a job.
+
+use state::lane::Run;
+
+/// Reports are verified this many at a time, and fewer cost nearly as much.
+const GROUP: u64 = 8;
+/// A job of the usual size holds too few reports of this length.
+const LONG_REPORT_BYTES: u64 = 32 << 10;
+/// A job's sum can be as long as a report, and both operators store it. This many reports make that a small part.
+const WANTED_LONG_REPORTS: u64 = 48;
+/// A job of long reports may be this many times the usual size. Its request is still short, since the Leader's
+/// shares stay behind.
+const MAX_OVERSIZE: u64 = 8;
+/// A job that is moved is one entry.
+const MAX_OVERSIZE_BYTES: u64 = 16 << 20;
+
+/// A job that is being put together.
+pub(super) struct Size {
+    pub bytes: u64,
+    count: u64,
+    usual_bytes: u64,
+}
+
+impl Size {
+    pub fn of(first: &Run, usual_bytes: u64) -> Self {
+        Self { bytes: first.bytes, count: first.count.into(), usual_bytes }
+    }
+
+    /// Whether it need not wait for more.
+    pub fn is_enough(&self) -> bool {
+        self.bytes > self.usual_bytes / 2 && !self.wants_more()
+    }
+
+    pub fn try_add(&mut self, run: &Run) -> bool {
+        let fits =
+            self.bytes + run.bytes <= if self.wants_more() { self.oversize() } else { self.usual_bytes };
+        if fits {
+            self.bytes += run.bytes;
+            self.count += u64::from(run.count);
+        }
+        fits
+    }
+
+    fn oversize(&self) -> u64 {
+        (MAX_OVERSIZE * self.usual_bytes).min(MAX_OVERSIZE_BYTES).max(self.usual_bytes)
+    }
+
+    /// Whether the reports are long, and either few or so many that over an eighth of the work is for empty places.
+    fn wants_more(&self) -> bool {
+        let report_bytes = self.bytes / self.count.max(1);
+        if report_bytes < LONG_REPORT_BYTES {
+            return false;
+        }
+        let wanted = WANTED_LONG_REPORTS.min(self.oversize() / report_bytes / GROUP * GROUP);
+        let places = self.count.next_multiple_of(GROUP);
+        self.count < wanted || 8 * (places - self.count) > places
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The reports in a job that is cut from a long queue of like runs.
+    fn job_of(count: u32, report_bytes: u64, usual_bytes: u64) -> u64 {
+        let (since, until, bytes) = (Default::default(), Default::default(), report_bytes * u64::from(count));
+        let run = Run { first: 0, last: 0, moved: false, count, bytes, since, until };
+        let mut size = Size::of(&run, usual_bytes);
+        while size.try_add(&run) {}
+        size.count
+    }
+
+    #[test]
+    fn only_long_reports_stretch_a_job_and_it_ends_on_a_whole_group() {
+        assert_eq!(job_of(1, 1000, 3000), 3);
+        assert_eq!(job_of(6, 160_000, 2 << 20), 48);
+        assert_eq!(job_of(1, 1_300_000, 2 << 20), 8);
+        assert_eq!(job_of(1, 5 << 20, 2 << 20), 3);
+        assert_eq!(job_of(1, 1_300_000, 0), 1);
+    }
+}
