@@ -24,7 +24,7 @@ run that ends at the queue's last upload may grow.
 
 **One bucket a job.** A job may span buckets in DAP, and our Helper takes such jobs. Our Leader never makes them. Sealing,
 draining, expiry and priority then each look at one key, and a job's outcome is one sum. The price is a job for each
-bucket that late reports trickle into: with 168 open hours and a linger of 0.5 s, at most 336 small jobs a second for each
+bucket that late reports trickle into: with 168 open hours and a linger of 2 s, at most 84 small jobs a second for each
 task and lane.
 
 **Claim, then fix.** Fixing first would save a step, since claims are repeatable. But they stop being repeatable when the

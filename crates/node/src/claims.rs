@@ -15,15 +15,14 @@ use crate::{
     gather::{Batch, Gather},
 };
 
-/// Reports that wait for their claims hold the Leader's memory for jobs, so this many bytes of them wait no longer.
-const FULL_REPORT_BYTES: usize = 24 << 20;
-
 pub(crate) type Claimer = Gather<Pending>;
 
 #[derive(Default)]
 pub(crate) struct Pending {
     claims: Vec<Claim>,
-    report_bytes: usize,
+    report_bytes: u64,
+    /// The reports hold a quarter of the memory that the Leader has for jobs, and so wait no longer.
+    is_heavy: bool,
     riders: Errands,
 }
 
@@ -33,7 +32,7 @@ impl Batch for Pending {
     const PERIOD: Duration = Duration::from_millis(250);
 
     fn is_full(&self) -> bool {
-        self.claims.len() >= 100_000 || self.report_bytes >= FULL_REPORT_BYTES || self.riders.is_full()
+        self.claims.len() >= 100_000 || self.is_heavy || self.riders.is_full()
     }
 
     async fn send(self, node: &Arc<Node>) -> Self::Outcome {
@@ -77,7 +76,8 @@ impl Node {
         }
         let (range, receipt) = self.claimer.add(self, |pending| {
             let start = pending.claims.len();
-            pending.report_bytes += claims.len() * task.verifier.report_len();
+            pending.report_bytes += (claims.len() * task.verifier.report_len()) as u64;
+            pending.is_heavy = pending.report_bytes >= self.jobs.size() / 4;
             pending.claims.extend(claims);
             start..pending.claims.len()
         });
