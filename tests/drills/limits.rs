@@ -167,3 +167,25 @@ async fn few_connections_may_send_much_before_they_are_read() {
     }
     assert_eq!(windows, [1 << 20, 65_535, 65_535]);
 }
+
+#[tokio::test]
+async fn a_client_that_does_not_read_is_not_read_from_and_loses_no_reply() {
+    let clusters = clusters().await;
+    let url = &clusters.local.leader.nodes[0].url;
+    let (mut reader, mut writer) = tokio::io::split(clusters.connect(url, "http/1.1").await.unwrap());
+    let request = format!("GET /v18/hpke_config HTTP/1.1\r\ncookie: {}\r\n\r\n", "x".repeat(2000));
+    let (mut begun, mut rest) = (1, request.as_bytes());
+    while let Ok(written) = tokio::time::timeout(Duration::from_secs(2), writer.write_buf(&mut rest)).await {
+        written.unwrap();
+        if rest.is_empty() {
+            (begun, rest) = (begun + 1, request.as_bytes());
+        }
+        assert!(begun < 1_000_000, "the node reads on, so it is keeping the replies");
+    }
+    assert!(clusters.serves_keys(url).await);
+
+    let mut replies = Vec::new();
+    let finish = async { writer.write_all(rest).await.and(writer.shutdown().await).unwrap() };
+    drop(tokio::join!(finish, reader.read_to_end(&mut replies)));
+    assert_eq!(String::from_utf8_lossy(&replies).matches("HTTP/1.1 200 ").count(), begun);
+}
