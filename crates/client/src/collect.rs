@@ -114,7 +114,7 @@ impl Collector {
         if job.query.start >= job.query.end {
             return Err(Error::input("an interval must end after it starts"));
         }
-        let jobs = self.leader.path(&format!("tasks/{}/collection_jobs", self.task.id));
+        let jobs = self.jobs_path();
         let response = match (self.task.draft, job.path.clone()) {
             (Draft::V09, None) => {
                 let path = format!("{jobs}/{}", job.id);
@@ -153,15 +153,25 @@ impl Collector {
 
     /// Takes back a request, which would otherwise close its interval once that has enough reports. A batch
     /// that is closed already stays closed, and can still be collected.
+    ///
+    /// Under DAP-18 only the Leader's reply names a job. If none has come, this makes the request once more, which
+    /// closes an interval that is due. So do not withdraw a job that was never polled.
     pub async fn withdraw(&self, job: &mut CollectionJob) -> Result<(), Error> {
-        if job.path.is_none() {
-            // The Leader may have made the job although its reply never came.
-            self.poll(job).await?;
+        // The Leader may have made the job although its reply never came.
+        match (self.task.draft, &job.path) {
+            (_, Some(_)) => {}
+            (Draft::V09, None) => job.path = Some(format!("{}/{}", self.jobs_path(), job.id)),
+            (Draft::V18, None) => _ = self.poll(job).await?,
         }
-        match job.path.take() {
-            Some(path) => self.fetch(Method::DELETE, &path).await.map(drop),
-            None => Ok(()),
+        let Some(path) = job.path.take() else { return Ok(()) };
+        match self.fetch(Method::DELETE, &path).await {
+            Err(Error::Refused(problem)) if problem.status == 404 => Ok(()),
+            outcome => outcome.map(drop),
         }
+    }
+
+    fn jobs_path(&self) -> String {
+        self.leader.path(&format!("tasks/{}/collection_jobs", self.task.id))
     }
 
     async fn create(&self, method: Method, path: &str, query: Interval) -> Result<Response<Bytes>, Error> {

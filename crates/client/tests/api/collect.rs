@@ -77,6 +77,13 @@ async fn dap18_polls_the_location_on_the_leader_and_resumes_from_a_stored_job() 
 }
 
 #[tokio::test]
+async fn dap09_withdraws_a_job_that_may_not_exist_without_making_it() {
+    let (server, collector) = leader(Draft::V09, vec![reply(404, "")], 10).await;
+    collector.withdraw(&mut CollectionJob::new(HOUR)).await.unwrap();
+    assert!(matches!(&request_lines(&server)[..], [only] if only.starts_with("DELETE")));
+}
+
+#[tokio::test]
 async fn a_batch_below_the_minimum_is_not_believed() {
     let (_server, collector) = leader(Draft::V18, Vec::new(), 9).await;
     let error = collector.collect(HOUR, PATIENCE).await.unwrap_err();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dap::{Draft, Interval, ProblemType, Vdaf};
+use dap::{Draft, Interval, JobId, ProblemType, Vdaf};
 use state::{
     BucketState, GroupId, NodeId,
     books::Close,
@@ -250,5 +250,22 @@ fn a_lost_node_is_replaced_and_the_cluster_then_outlives_the_loss_of_another() {
             assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
             sleep(secs(620)).await;
         }
+    });
+}
+
+#[test]
+fn a_job_that_another_collector_deletes_while_it_is_being_made_is_no_refusal() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let task = sim.task(0);
+        let batch = sim.past(&task).1;
+        let mut other = sim.collection(&task, batch);
+        sim.keeps_waiting(&mut other, secs(3)).await;
+        let made = sim.leader.serve(sim.leader.any_id(), task.collect_request(JobId([0; 16]), batch));
+        let (made, ()) = tokio::join!(made, async {
+            sleep(secs(1) / 2).await;
+            sim.delete(&mut other).await;
+        });
+        let made = made.unwrap();
+        assert!(made.status().is_success() && made.headers().contains_key("location"), "{made:?}");
     });
 }

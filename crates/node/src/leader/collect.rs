@@ -35,20 +35,26 @@ pub(crate) async fn create(
     if id.is_some() {
         return Ok(empty(StatusCode::CREATED));
     }
-    Ok(located(poll(node, task, job).await?, task.dap(), Role::Leader, format!("collection_jobs/{job}")))
+    // Another collector of the interval may delete the job meanwhile. The next poll says so.
+    let reply = look(node, task, job).await?;
+    let reply = reply.unwrap_or_else(|| not_yet(node, task, interval, &Progress::Waiting));
+    Ok(located(reply, task.dap(), Role::Leader, format!("collection_jobs/{job}")))
 }
 
 pub(crate) async fn poll(node: &Node, task: &KnownTask, job: JobId) -> Result<Reply, Refusal> {
+    Ok(look(node, task, job).await?.ok_or_else(|| Problem::plain(404, "there is no such collection job"))?)
+}
+
+async fn look(node: &Node, task: &KnownTask, job: JobId) -> Result<Option<Reply>, Refusal> {
     let until = Instant::now() + HOLD;
     loop {
         let progress = node.read(GroupId::CONTROL, &ReadProgress { task: task.key, job }).await?;
-        let (interval, progress) =
-            progress.ok_or_else(|| Problem::plain(404, "there is no such collection job"))?;
+        let Some((interval, progress)) = progress else { return Ok(None) };
         match progress.map_err(|error| batch_problem(task, error))? {
             Progress::Finished(body) => {
-                return Ok(message(StatusCode::OK, task.dap().draft, Media::Collection, body));
+                return Ok(Some(message(StatusCode::OK, task.dap().draft, Media::Collection, body)));
             }
-            progress if Instant::now() >= until => return Ok(not_yet(node, task, interval, &progress)),
+            progress if Instant::now() >= until => return Ok(Some(not_yet(node, task, interval, &progress))),
             _ => sleep(HOLD_TICK).await,
         }
     }
