@@ -50,8 +50,8 @@ signature to matter. They do not.
 The best saves 3 to 5%, for a cipher suite of our own and a second SHA-256 in the handshake. None was kept.
 
 ## X25519 in batches
-`rustls` asks for an agreement in the middle of a call that cannot wait. So `accept` peeks at the ClientHello, queues the
-client's key, and yields once. The first task to resume agrees for the whole queue. The provider uses the result only if
+`rustls` asks for an agreement in the middle of a call that cannot wait. So the server looks into each ClientHello first, and agrees
+for all that are waiting. (Here that was a queue which tasks yielded to. It is now part of [a turn](serving-in-turns.md).) The provider uses the result only if
 `rustls` asks about that very key, and otherwise agrees alone, so a wrong forecast costs time and nothing else.
 
 Whole connections over loopback, on one thread, with a set number of hellos waiting: the 10th percentile of 60 rounds, with IFMA.

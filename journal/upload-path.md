@@ -36,10 +36,8 @@ function of ours, `hyper`'s or `rustls`'s passed 1.5%, `malloc` and `free` toget
 `writev` for each reply, which on loopback also runs the client's receive path), wake-ups, and cache misses on each of
 thousands of connections.
 
-**Where it stands.** The target was 200,000 pooled reports/s at 35 µs. At saturation the 8 cores spend 30% in the kernel for the
-request threads, 30% in those threads' own code, 15% verifying and 7% syncing, and are idle for 11%. The largest single items
-are X25519 (9%), waking other cores (7%) and `memmove` (4%). Not tried: `io_uring`, one thread to a core with its own
-connections, and `rustls`'s unbuffered interface with shared buffers.
+**What that left.** At saturation the 8 cores spent 30% in the kernel for the request threads, 30% in those threads' own code,
+15% verifying and 7% syncing, and were idle for 11%. [Serving in turns](serving-in-turns.md) took it from there.
 
 **Many small tasks.** 500 tasks with the nth taking 1/n of the load, at 20,000/s, first cost 507 µs a report, collections
 included. Each task and lane made a job every half second, and a job costs about four entries whatever its size. Jobs now

@@ -195,16 +195,20 @@ impl<H: Handler> Server<H> {
         draining: &CancellationToken,
     ) -> Option<()> {
         let Some(config) = self.tls.clone() else {
-            return Box::pin(self.serve_any(stream, draining)).await;
+            return Box::pin(self.serve_any(stream, NARROW_WINDOW_BYTES, draining)).await;
         };
         let (tls, unread) = begun.unzip();
         let stream = BufReader::with_capacity(SOCKET_BUFFER_BYTES, stream);
-        let (reader, writer) = tokio::io::split(Box::pin(tls::accept(config, stream, tls)).await.ok()?);
+        let stream = Box::pin(tls::accept(config, stream, tls)).await.ok()?;
+        let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
+        let wide = is_http2.then(|| self.wide_windows.try_acquire().ok()).flatten();
+        let window_bytes = if wide.is_some() { WIDE_WINDOW_BYTES } else { NARROW_WINDOW_BYTES };
+        let (reader, writer) = tokio::io::split(stream);
         let reader = Cursor::new(unread.unwrap_or_default()).chain(reader);
-        Box::pin(self.serve_any(tokio::io::join(reader, writer), draining)).await
+        Box::pin(self.serve_any(tokio::io::join(reader, writer), window_bytes, draining)).await
     }
 
-    async fn serve_any<S>(&self, stream: S, draining: &CancellationToken) -> Option<()>
+    async fn serve_any<S>(&self, stream: S, window_bytes: u32, draining: &CancellationToken) -> Option<()>
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
@@ -221,8 +225,7 @@ impl<H: Handler> Server<H> {
             };
             reply.map(|reply| Ok::<_, Infallible>(reply.map(Full::new)))
         });
-        let wide = self.wide_windows.try_acquire();
-        let http = protocols(if wide.is_ok() { WIDE_WINDOW_BYTES } else { NARROW_WINDOW_BYTES });
+        let http = protocols(window_bytes);
         let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
         tokio::select! {
             biased;
