@@ -50,6 +50,8 @@ On a virtual Zen 3 with no IFMA, `2a75579` and the first four rows ran alternate
 
 - Fat LTO with one code unit: 30.6 and 30.3, against 30.3 and 31.9, for six times the build.
 - Huge pages for the allocator: 30.8 and 29.7, for 50 MB more a node.
+- The [cheaper key schedule](handshakes.md), tried again now that a handshake is a larger share: 3 µs less hashing in the profile,
+  and no change that whole runs could show (184 and 208 without, 185 and 188 with).
 - Turns of 2 ms at all times: a tenth less CPU at 3,000/s, and 1.2 ms more latency where the budget is 10.
 
 ## Wrong guesses
