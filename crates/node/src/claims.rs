@@ -13,6 +13,7 @@ use crate::{
     catalog::KnownTask,
     errands::Errands,
     gather::{Batch, Gather},
+    shifts::weight,
 };
 
 pub(crate) type Claimer = Gather<Pending>;
@@ -20,7 +21,7 @@ pub(crate) type Claimer = Gather<Pending>;
 #[derive(Default)]
 pub(crate) struct Pending {
     claims: Vec<Claim>,
-    report_bytes: u64,
+    weight: u64,
     /// The reports hold a quarter of the memory that the Leader has for jobs, and so wait no longer.
     is_heavy: bool,
     riders: Errands,
@@ -76,8 +77,9 @@ impl Node {
         }
         let (range, receipt) = self.claimer.add(self, |pending| {
             let start = pending.claims.len();
-            pending.report_bytes += (claims.len() * task.verifier.report_len()) as u64;
-            pending.is_heavy = pending.report_bytes >= self.jobs.size() / 4;
+            let reports = claims.len() as u64;
+            pending.weight += weight(reports, reports * task.verifier.report_len() as u64);
+            pending.is_heavy = pending.weight >= self.jobs.size() / 4;
             pending.claims.extend(claims);
             start..pending.claims.len()
         });

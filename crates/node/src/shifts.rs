@@ -9,6 +9,14 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Settings;
 
+/// However short a report is, it costs as much to verify as this many bytes of a long one.
+const MIN_REPORT_WEIGHT: u64 = 1024;
+
+/// What reports count for in the memory for jobs, which thereby bounds the work under way too.
+pub(crate) fn weight(reports: u64, bytes: u64) -> u64 {
+    bytes.max(reports * MIN_REPORT_WEIGHT)
+}
+
 pub(crate) struct Shifts {
     per_task: usize,
     free: Mutex<BTreeMap<TaskKey, Arc<Semaphore>>>,

@@ -317,3 +317,26 @@ fn a_costly_tasks_backlog_does_not_queue_before_a_cheap_tasks_job() {
         });
     }
 }
+
+#[test]
+fn short_reports_are_admitted_to_jobs_by_their_work_and_not_their_bytes() {
+    let mut setup = Setup::new([TaskSpec {
+        vdaf: dap::Vdaf::Histogram { length: 2, chunk_length: 1 },
+        ..TaskSpec::new(Draft::V18)
+    }]);
+    (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (0, 1);
+    scenario(setup, async |sim| {
+        let (task, node) = (sim.task(0), sim.leader.leader_of(sim.leader.lanes()[0]));
+        let sends = sim.wire.always(|| Act::Lose);
+        let reports = sim.reports(&task, sim.past(&task).0, 1200);
+        assert!(
+            reports[0].bytes.len() * reports.len() < 768 << 10,
+            "by their bytes, all fit the task's window"
+        );
+        for job in reports.chunks(300) {
+            sim.upload(node, job).await;
+        }
+        sleep(secs(3)).await;
+        assert_eq!(sends(), 2);
+    });
+}

@@ -32,6 +32,7 @@ pub struct TaskWork {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct OpenJob {
     pub id: JobId,
+    pub count: u64,
     pub bytes: u64,
     /// The first entry that it needs.
     pub first: u64,
@@ -70,7 +71,7 @@ impl Lane {
     ) -> BTreeMap<TaskKey, TaskWork> {
         let mut work = BTreeMap::<TaskKey, TaskWork>::new();
         for (&id, job) in &self.jobs {
-            let open = OpenJob { id, bytes: job.bytes(), first: job.runs[0].first };
+            let open = OpenJob { id, count: job.count(), bytes: job.bytes(), first: job.runs[0].first };
             work.entry(job.queue.task).or_default().jobs.push(open);
         }
         let start_of = |task| QueueKey { task, bucket: Bucket(0), due: Time(0) };

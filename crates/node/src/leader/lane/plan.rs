@@ -13,7 +13,7 @@ use state::{
 use tokio::time::Instant;
 
 use super::{attempt::Failure, pace::Backoff, size::Size};
-use crate::Node;
+use crate::{Node, shifts::weight};
 
 /// How long a few reports wait for more to share their job.
 const LINGER: Duration = Duration::from_secs(1);
@@ -35,6 +35,7 @@ pub(super) struct Plan {
     pub task: TaskKey,
     pub id: JobId,
     pub runs: Option<(QueueKey, Vec<Run>)>,
+    pub count: u64,
     pub bytes: u64,
     /// The first entry that it keeps in the log.
     pub first: u64,
@@ -42,7 +43,7 @@ pub(super) struct Plan {
 
 impl Plan {
     pub fn charge(&self) -> u64 {
-        self.bytes.max(MIN_JOB_CHARGE_BYTES)
+        weight(self.count, self.bytes).max(MIN_JOB_CHARGE_BYTES)
     }
 
     fn run_names(&self) -> impl Iterator<Item = RunName> {
@@ -128,7 +129,8 @@ impl Planner {
         };
         waiting.retain(|job| self.failed.get(&job.id).is_none_or(|failed| failed.backoff.is_over()));
         waiting.sort_by_cached_key(|job| self.failures(job.id));
-        let resend = |&OpenJob { id, bytes, first }| Plan { task, id, runs: None, bytes, first };
+        let resend =
+            |&OpenJob { id, count, bytes, first }| Plan { task, id, runs: None, count, bytes, first };
         let (refused, mut plans): (Vec<_>, Vec<_>) =
             waiting.into_iter().map(resend).partition(|plan| is_refused(plan.id));
         plans.extend(work.queues.iter().flat_map(|queue| self.cut(node, queue, lingered)).take(most_new));
@@ -151,8 +153,15 @@ impl Planner {
             let since = lingered.get(&name).copied().unwrap_or_else(Instant::now);
             self.lingering.insert(name, since);
             if sealed || size.is_enough() || free.peek().is_some() || since.elapsed() >= linger {
-                let (id, bytes) = (JobId(node.world.platform.random()), size.bytes);
-                plans.push(Plan { task: key.task, id, runs: Some((key, runs)), bytes, first: first.first });
+                let (id, Size { count, bytes, .. }) = (JobId(node.world.platform.random()), size);
+                plans.push(Plan {
+                    task: key.task,
+                    id,
+                    runs: Some((key, runs)),
+                    count,
+                    bytes,
+                    first: first.first,
+                });
             }
         }
         plans

@@ -17,7 +17,7 @@ const MAX_OVERSIZE_BYTES: u64 = 16 << 20;
 /// A job that is being put together.
 pub(super) struct Size {
     pub bytes: u64,
-    count: u64,
+    pub count: u64,
     usual_bytes: u64,
 }
 
