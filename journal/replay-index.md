@@ -70,7 +70,8 @@ at replays and restarts, and would be about 1,000 fewer lines to keep.
   `mimalloc`, at 200 million IDs, reopening did not raise the peak, but the process held about 120 MB more before it.
 - **Expired records linger** until their file has expired whole, or for a day after half of it has. At the benchmark's rate that
   was a tenth more disk: 31.9 bytes for each live ID. Their filters stay in memory as long.
-- **Merges do not hold inserts back.** If the disk cannot keep up, files pile up and probes with them. An index past 200
-  million IDs makes a fourth, 6 GB merge that the others wait behind; that size has not been run.
+- **Merges do not hold inserts back.** If the disk cannot keep up, files pile up and probes with them. An index of
+  about 180 million IDs makes a fourth, 5 GB merge that the others wait behind. One such merge
+  [filled a disk](separate-machines.md#five-billion-ids), so a merge now waits while it would take half of the free space.
 - **Old replays are read one at a time**, so a flood of them slows an index to about 10,000 a second.
 - Checkpoints of under 16,000 records add a merge or two, and about 28 bytes written for each.

@@ -1,6 +1,6 @@
 # Elastic membership, and a thousand nodes on one machine
 
-Every figure is from one run, on 8 cores and a disk that other heavy work shared (load average 65 to 340). The kernel
+Except under "A tree for the view" and "On a machine of its own", every figure is from one run, on 8 cores and a disk that other heavy work shared (load average 65 to 340). The kernel
 shared those cores by session, so a compiler could take most of them from a thousand nodes. CPU and counts of sockets are
 fair; latencies and peak rates are not.
 
@@ -24,9 +24,7 @@ one. The Helper's part, which neither of those touches much, is the cleanest sig
 
 - **One tick paces every idle loop.** Replication's beats are most of an idle node's cost, and they set the time to fail
   over. So the trade is a setting, which only a crowded `local up` changes.
-- **Reads of control are spaced by the cluster's size.** A stale view was already safe. A tree of relays would also bound
-  control's connections, which reach 1,250 to 1,800 sockets and 80 MB on its leader. It needs a new call between nodes and a
-  proof of freshness through each relay, and was not built.
+- **The view and the time come down a tree.** See [below](#a-tree-for-the-view).
 - **Light traffic shares a lane within a neighbourhood.** One shared lane for the whole cluster would have every node dial
   every other in time. Neighbourhoods of 16 triples bound that, and a turn of 10 s reaches all 48 lanes in 8 minutes. After
   10 minutes every lane had made jobs. Each upload is still an entry of its own, and that is most of the Leader's CPU here.
@@ -45,8 +43,32 @@ one. The Helper's part, which neither of those touches much, is the cleanest sig
   the timeout at 15 ticks, two starts took 18 and 20 s. A lost order still costs 120 s.
 - After a lost zone was replaced, its nodes stayed spares for good when they returned. A spare now takes the place of any
   node that shares a zone within its triple, or is in two.
-- The drill's proxies ran out of the 20,000 open files allowed at 500 + 500, so partitions were drilled at 150 + 150.
-- That drill broke no promise in two runs, but accepted only 1,048 and 598 of its 3,000 reports a second. The first run
-  searched every process for each restarted node twice a second. Mending that did not raise the rate. Its fleet has four
-  connections a node, and its proxies share starved cores with the nodes. Whether the nodes themselves are slow with two
-  dozen faults at once is not known.
+
+## A tree for the view
+
+At first every member read control and its voters' clocks, less often the larger the cluster was. That bounded the reads, but
+at 500 members control's leader had 1,250 to 1,800 sockets, sent the whole view to each, and a change took 10 s to spread.
+
+| Option | |
+|---|---|
+| Relay every read, with a proof of freshness | It bounds connections always. But a read that decides something then depends on up to three nodes more. Not built. |
+| **Relay only the polls** | A poll decides nothing, so it needs no proof. Fresh reads are rare, and still go to control. |
+
+The news carries its age, so no node has to judge whether its parent is sound: when its own news is older than the old
+polling period, it asks control as before. A time from a parent is taken only within 2 s of the node's own, so one node
+cannot move a subtree's clock.
+
+With the tree, the busiest of a thousand nodes had 314 open files when idle and 530 under load. The roll call should account
+for about 240 of them at any size. In the drill, where control keeps losing its leader and a batch closes every 12 s, it was
+still 1,900, as without the tree. Collections, and lanes with a backlog, could use the tree too.
+
+## On a machine of its own
+
+The first 10-minute run had a 99th percentile of 29 s, and a drill at 150 + 150 accepted a third of its load. Both shared
+their cores with compilers. On 8 cores that ran nothing else the percentile was 12 ms, and the drill accepted all of its load at
+500 + 500, on a build without the tree too. [Sizing](../docs/sizing.md#a-thousand-nodes-on-one-machine) has the figures.
+
+- The drill's proxies needed more than the 20,000 open files of one process, so each 128 now have a process. They also had two
+  64 KB buffers for each connection, and now have one for each thread.
+- The first start there failed. That machine draws outgoing ports from 16,384 up, and a connection took a port that a node had
+  reserved. `local up` now reads that range.
