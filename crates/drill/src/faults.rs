@@ -264,6 +264,9 @@ fn wrong_clock(fault: &Fault) -> Result<Vec<(&'static str, String)>> {
 
 fn faketime() -> Result<PathBuf> {
     let path = format!("/usr/lib/{}-linux-gnu/faketime/libfaketime.so.1", std::env::consts::ARCH);
-    ensure!(std::fs::exists(&path)?, "a wrong clock needs {path}, from the package libfaketime. Or list other `kinds`");
+    ensure!(
+        std::fs::exists(&path)?,
+        "a wrong clock needs {path}, from the package libfaketime. Or list other `kinds`"
+    );
     Ok(path.into())
 }

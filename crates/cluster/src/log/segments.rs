@@ -19,7 +19,11 @@ use super::record::{BLOCK_BYTES, Codec};
 use crate::disk::files::{self, damage};
 use crate::raft::{LogEntry, weight};
 
-const INDEXED_SEGMENTS: usize = 8;
+/// Finding a segment's offsets takes a read for each entry, so there must be room for every segment that is being
+/// read at once: one for each job of a drain.
+const INDEXED_SEGMENTS: usize = 256;
+/// 4 MB of offsets.
+const INDEXED_ENTRIES: usize = 1 << 19;
 
 pub struct Segments {
     dir: PathBuf,
@@ -173,18 +177,20 @@ impl Table {
             return Some((first, range.end, Some(part(&self.newest, first, range.clone()))));
         };
         let end = range.end.min(next);
-        let known = self.older.iter().find(|(older, _)| *older == first).map(|(_, offsets)| offsets.clone());
-        let offsets = known.as_ref().map(|offsets| part(offsets, first, range.start..end));
-        if let Some(offsets) = known {
-            self.remember(first, offsets);
-        }
+        let known =
+            self.older.iter().rposition(|(older, _)| *older == first).and_then(|at| self.older.remove(at));
+        let offsets = known.as_ref().map(|(_, offsets)| part(offsets, first, range.start..end));
+        self.older.extend(known);
         Some((first, end, offsets))
     }
 
     fn remember(&mut self, first: u64, offsets: Arc<[u64]>) {
         self.older.retain(|(older, _)| *older != first);
-        if self.older.len() == INDEXED_SEGMENTS {
-            self.older.pop_front();
+        let mut entries = offsets.len() + self.older.iter().map(|(_, older)| older.len()).sum::<usize>();
+        while (self.older.len() >= INDEXED_SEGMENTS || entries > INDEXED_ENTRIES)
+            && let Some((_, oldest)) = self.older.pop_front()
+        {
+            entries -= oldest.len();
         }
         self.older.push_back((first, offsets));
     }
@@ -218,4 +224,24 @@ fn scan(codec: Codec, file: &File, first: u64, check_contents: bool) -> io::Resu
         }
     }
     Ok(scan)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_drain_that_reads_many_segments_in_turn_scans_each_once_in_bounded_memory() {
+        let (firsts, mut table) = ((0..1000).map(|number| number * 4000), Table::default());
+        table.sizes.extend(firsts.clone().map(|first| (first, 0)));
+        let mut scans = 0;
+        for first in firsts.clone().take(100).cycle().take(500).chain(firsts) {
+            if table.locate(&(first..first + 1)).unwrap().2.is_none() {
+                table.remember(first, vec![0; 4000].into());
+                scans += 1;
+            }
+        }
+        assert_eq!(scans, 999);
+        assert_eq!(table.older.len(), INDEXED_ENTRIES / 4000);
+    }
 }
