@@ -8,9 +8,12 @@ use node::{
     admin::{Admin, api},
     files, setup,
 };
-use state::control::Member;
+use state::control::{Member, STILL_MOVING, STILL_PLACED};
+use tokio::time::sleep;
 
 use super::{operator::Family, print};
+
+const POLL: Duration = Duration::from_millis(500);
 
 pub type Args = Family<Command>;
 
@@ -36,7 +39,7 @@ pub enum Command {
         #[arg(long)]
         undo: bool,
     },
-    /// Shut out nodes that have been drained or replaced. Each stops when it hears of it.
+    /// Shut out nodes that have been drained or replaced, once a drain under way has ended. Each stops when it hears of it.
     Remove {
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
@@ -62,9 +65,8 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
         }
         Command::Remove { names } => {
             let gone = named(&admin, &names).await?;
-            for api::MemberInfo { id, member, .. } in &gone {
-                let outcome = admin.call(&api::RemoveMember { id: *id }).await;
-                outcome.with_context(|| format!("cannot remove {}", member.name))?;
+            for info in &gone {
+                remove(&admin, info).await.with_context(|| format!("cannot remove {}", info.member.name))?;
             }
             let is_gone = |url: &String| gone.iter().any(|info| info.member.admin_url == *url);
             let urls = admin.profile().urls.iter().filter(|url| !is_gone(url)).cloned().collect();
@@ -94,6 +96,19 @@ async fn named(admin: &Admin, names: &[String]) -> Result<Vec<api::MemberInfo>> 
     }
 }
 
+/// Waits out the node's drain, and the moves that even out the cluster after it, which come in rounds.
+async fn remove(admin: &Admin, info: &api::MemberInfo) -> Result<()> {
+    while let Err(error) = admin.call(&api::RemoveMember { id: info.id }).await {
+        let is_early = [STILL_PLACED, STILL_MOVING].iter().any(|why| error.to_string().contains(why));
+        let is_leaving = |now: &api::MemberInfo| matches!(now.duty, api::Duty::Draining | api::Duty::Drained);
+        if !is_early || !named(admin, std::slice::from_ref(&info.member.name)).await?.iter().all(is_leaving) {
+            return Err(error);
+        }
+        sleep(POLL).await;
+    }
+    Ok(())
+}
+
 async fn wait_until_drained(admin: &Admin, names: &[String]) -> Result<()> {
     let bar = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
     loop {
@@ -107,6 +122,6 @@ async fn wait_until_drained(admin: &Admin, names: &[String]) -> Result<()> {
         }
         let moving = cluster.groups.iter().filter(|group| group.stage == "moving").count();
         bar.set_message(format!("{} nodes are draining, and {moving} groups are moving", left.len()));
-        tokio::time::sleep(Duration::from_millis(500)).await;
+        sleep(POLL).await;
     }
 }

@@ -9,6 +9,7 @@ use super::{Declined, Founded, Group, Stage, TokenHash, View};
 use crate::{GroupId, NodeId, message::requests};
 
 pub const STILL_MOVING: &str = "some groups are still moving, and may need it";
+pub const STILL_PLACED: &str = "groups are placed on it: drain it first";
 const TOO_FEW: &str = "fewer than three nodes would be left: join others first";
 
 requests! {
@@ -99,7 +100,7 @@ impl Founded {
         let is_done =
             |(&id, group): (&GroupId, &Group)| id == GroupId::CONTROL || group.stage == Stage::Settled;
         if placement.is_placed(node) {
-            Err(Declined("groups are placed on it: drain it first".into()))
+            Err(Declined(STILL_PLACED.into()))
         } else if !placement.groups.iter().all(is_done) {
             Err(Declined(STILL_MOVING.into()))
         } else if members.keys().filter(stays).count() < 3 {

@@ -26,7 +26,7 @@ pub use self::{
         ReadProgress, Seal,
     },
     keys::{HoldKey, Key, KeyState, RotateKey, ScheduleKeys},
-    members::{Authority, Drain, Invite, IsInvited, Join, Member, Remove, STILL_MOVING},
+    members::{Authority, Drain, Invite, IsInvited, Join, Member, Remove, STILL_MOVING, STILL_PLACED},
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
     tasks::{AddTask, Advance, EndTask, HelperLink, SetHelperLink, TaskRecord, TaskSettings},
     tokens::{Bearer, RotateToken},
