@@ -340,3 +340,25 @@ fn short_reports_are_admitted_to_jobs_by_their_work_and_not_their_bytes() {
         assert_eq!(sends(), 2);
     });
 }
+
+#[test]
+fn an_asked_bucket_gets_most_of_a_drain_though_another_is_older() {
+    let mut setup = Setup::new([TaskSpec::new(Draft::V18)]);
+    (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (8, 1);
+    scenario(setup, async |sim| {
+        let (task, node) = (sim.task(0), sim.leader.leader_of(sim.leader.lanes()[0]));
+        let (asked, batch) = sim.past(&task);
+        let claims = sim.leader.hold::<Claims>(Leg::Request, None);
+        for _ in 0..100 {
+            let older = asked.minus(task.dap.time_precision_secs);
+            sim.upload(node, &[sim.reports(&task, older, 4), sim.reports(&task, asked, 4)].concat()).await;
+        }
+        sim.keeps_waiting(&mut sim.collection(&task, batch), secs(3)).await;
+        drop(claims);
+        sim.drain(&task).await;
+        let fixes = sim.leader.committed::<Fix>();
+        let middle = &fixes[fixes.len() / 4..fixes.len() / 2];
+        let ahead = middle.iter().filter(|(fix, _)| fix.queue.bucket == batch.start).count();
+        assert!(10 * ahead >= 6 * middle.len(), "{ahead} of {} jobs", middle.len());
+    });
+}
