@@ -72,3 +72,8 @@ histogram from 147 to 53 ns a report (the best of 30 runs, alternated three time
 Every fault test that changed after 2a75579 was compared with its earlier form. One search of the recovery model had been
 dropped though an operator can still bring about its case, and is back. No other had a limit, timing, workload or seed eased.
 The replaced test of an old disk beside a removed replica still fails when a recovery does not read its answerers' directories.
+
+The test that a drain frees its log was changed by its author, after it failed, from a load of 3:1 to 1:1. The fault was the
+test's: at 3:1 both buckets end together, so their order is chance, and its check of the disk passes at either load. It did
+not notice when every turn went to the oldest job, so a second test does. No simulator test notices when a bucket that is asked
+for, but not yet sealed, loses its priority.
