@@ -39,6 +39,8 @@ pub enum Request {
     },
     /// The blob is for the program that runs the node, and the reply's blob is from it.
     Call,
+    /// Answered with whether the node keeps any files of the group, damaged ones included.
+    Keeps(GroupId),
 }
 
 #[derive(Serialize, Deserialize)]

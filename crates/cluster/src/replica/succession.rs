@@ -15,7 +15,7 @@ use openraft::ChangeMembers;
 use super::Replica;
 use super::liveness::Follower;
 use crate::NodeId;
-use crate::message::{self, Refusal, Request, Standing};
+use crate::message::{self, Request};
 use crate::node::Node;
 use crate::raft::{Change, Seat, StoredMembership, members};
 
@@ -33,7 +33,7 @@ pub fn record(stored: &StoredMembership, awaited: BTreeSet<NodeId>) -> Change {
 }
 
 /// The change that strikes off those who have confirmed, if any has. A node confirms by syncing the present
-/// membership, or by having no replica. The operator does it for one that is gone, by removing it from the cluster.
+/// membership, or by having deleted its replica. The operator does it for one that is gone, by removing it from the cluster.
 pub async fn strike_off(
     node: &Node,
     leader: &Replica,
@@ -46,10 +46,11 @@ pub async fn strike_off(
         theirs.chain(own).any(|synced| synced >= *stored.log_id())
     };
     let is_removed = |other| node.directory().removed.contains(&other);
+    // A damaged replica answers "empty" too, but its files may open again at the next start.
     let is_empty = async |other| {
-        let ask = Request::Ask { group: leader.group, asker: node.id };
-        let answer = message::call::<Standing>(&node.net, other, &ask);
-        matches!(tokio::time::timeout(ANSWER_TICKS * node.timing.tick, answer).await, Ok(Err(Refusal::Empty)))
+        let ask = Request::Keeps(leader.group);
+        let keeps = message::call::<bool>(&node.net, other, &ask);
+        matches!(tokio::time::timeout(ANSWER_TICKS * node.timing.tick, keeps).await, Ok(Ok(false)))
     };
     let unless_confirmed = async |other| {
         let is_confirmed =

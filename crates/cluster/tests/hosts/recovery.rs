@@ -304,6 +304,20 @@ fn the_directorys_source_rebuilds_a_voter_in_place_while_another_is_awaited() {
     until("only the stopped node is awaited", || rig.status(2).unwrap().awaited == [NodeId(1)]);
 }
 
+#[test]
+fn a_damaged_replica_confirms_a_move_only_once_its_files_are_gone() {
+    let mut rig = rig_with_an_unaware_replica(Some(GROUP));
+    let files = rig.configs[&1].data_dir.join("groups").join(GROUP.0.to_string());
+    assert!(files.join("meta").exists());
+    fs::write(files.join("meta"), "misread for now").unwrap();
+    until("the stopped node is awaited", || rig.status(2).unwrap().awaited == [NodeId(1)]);
+    rig.start(1);
+    // As when a node has read control. Without that it would keep its files, and be awaited.
+    rig.publish();
+    until("it has confirmed", || rig.status(2).unwrap().awaited.is_empty());
+    assert!(!files.exists());
+}
+
 /// Node 2 is down while 4 takes the place of 3, so it still believes in the first three.
 #[test]
 fn the_directorys_source_replaces_no_voter_that_missed_the_last_move() {
