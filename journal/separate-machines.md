@@ -1,13 +1,13 @@
 # On separate machines
 
-One machine cannot drop unsynced writes, cut a real link or show how throughput grows. These runs did. They were made by a
-model that had written none of the system. All but the runs under "Overload and distance" ended in a judged history or an
+One machine cannot drop unsynced writes, cut a real link or show how throughput grows. These runs did. They were made by
+models, and those up to "Overload and distance" by one that had written none of the system. All but the runs under "Overload and distance" ended in a judged history or an
 exact collection.
 
 ## Method
 
 Each node had its own virtual machine: AMD EPYC (Zen 5, IFMA), 2 cores and 8 GB unless 4 cores are named, and an 8 GB ext4
-data disk. Clients had machines of their own. A power loss dropped unsynced writes, and the marks were deleted with it.
+data disk, or 25 GB for the large indexes and backlogs. Clients had machines of their own. A power loss dropped unsynced writes, and the marks were deleted with it.
 
 **The network is the limit in every throughput figure.** It is tunnelled through the machines' own cores. On a saturated
 Leader machine the node had about 0.65 of the two cores, and the tunnel, the kernel and the host the rest. Helper machines
@@ -69,35 +69,94 @@ With 100 ms between the operators, throughput was 98% of that with none for sing
 
 ## Adding machines
 
-One histogram task and one hour, 1.26 KB a report, in bulk for 20 s, before the throttle. Every total was exact.
+One histogram task and one hour, 1.26 KB a report, in bulk. Each figure is the rate of aggregation over 35 s, while more was
+offered than the clusters took. Machines differ by a third, so the same 96 ran at once as 16 small pairs of clusters, then as
+4, or as one. Every total was exact.
 
-| Nodes a side | Shards | Aggregated, with a steady backlog | For each Leader node | Draining with no uploads |
+| At d80feaa, nodes a side | Shards | Aggregated a second | For each Leader node | Of the smallest |
 |--:|--:|--:|--:|--:|
-| 3 | 16 | 90,000/s | 30,000 | |
-| 12 | 16 | 365,000/s | 30,400 (101%) | |
-| 48 | 48 | 1,120,000/s | 23,400 (**78%**, against a target of 80%) | 2,900,000/s |
+| 3 | 16 | 155,500 (135,000 to 177,000) | 51,800 | |
+| 12 | 16 | 625,000 (610,000 to 642,000) | 52,000 | 100% |
+| 48 | 48 | 2,103,000 | 43,800 | **85%**, against a target of 80% |
 
-At 48 nodes, second offers stored 10 to 12% of the reports twice. Not measured apart: each job's claims go to three times as
-many shards, and 96 virtual machines may share hosts.
+An earlier build with the same second offers gave 53,100, 53,800 and 43,600 (82%). Against the best small pair, 48 nodes reach 74%.
+
+**What limits it is the Leader machines' CPU, and mostly their network.** They were 75 to 96% busy, of which the node had
+0.5 to 0.7 of a core. The rest went to the tunnel, the virtual disk and the host. Helper machines were a third busy. At 48 nodes each
+round of claims makes three times as many entries and waits for the slowest of 48 shards, and 2.7% of reports were stored
+twice, where the earlier build had under 2% in small clusters. These were not measured apart.
+
+**Second offers were the largest cost, at every size.** The first runs gave 90,000, 365,000 and 1,120,000 a second (78%), and
+10 to 12% stored twice at 48 nodes, which was put down to size. In fact it is the whole budget for second offers, and any saturated cluster spent
+it: once every entry takes over 60 ms, each looks slow. A win by the second lane also sends the next second's entries there,
+over one more hop. Now a lane gets four times what entries have lately taken.
+
+| The same machines, one after the other | 3 nodes a side | 12 | Stored twice, at 12 |
+|---|--:|--:|--:|
+| A second offer after 60 ms | 120,000/s | 453,000/s | 10.5% |
+| After four usual waits | 170,000/s | 703,000/s, nearly all that was offered | 0.6% |
+
+The second build also had other changes, so not all of the gain need be this one's.
+
+## Five billion IDs
+
+`cargo run --release -p splitsum-drill --example preload` claims IDs through the shards' own logs, from a spare node, so they pass through
+every table, checkpoint and merge. Each operator had 27 nodes and 27 shards, which is 556 million IDs a node. Filling took 7.4
+minutes, and no new ID was refused. A second pair of clusters on the same machines had none, and the two took turns under the bulk load above.
+
+| At d80feaa | Aggregated a second, two runs | Disk, a node | Memory, a node |
+|---|--:|--:|--:|
+| No IDs | 1,279,000 and 1,241,000 | | |
+| 5 billion in each operator | 1,178,000 and 1,163,000: **93%** | 16.0 GB | 1.5 GB |
+
+100,000 reports were then uploaded under IDs that only the Leader had, from the whole range, and as many under the Helper's.
+None was counted: the Helper rejected exactly 100,000 as replays, and the total of the other 117,901,824 was exact.
+
+An earlier run gave 92%, also exact, and a node with nothing cached was ready 0.8 to 1.7 s after its start. In that run one node's
+disk filled twice during the preload, and the node was out of service for up to 3 s. It was merging 5 GB beside the inputs, while
+checkpoints may still have held those of the merge before. A merge now waits while it would take half of the free space, and in
+the later run no disk filled.
+
+## Doubling, halving and losing a zone
+
+Under `splitsum drill --clusters` for 8 minutes, with three zones and `replace_after_secs = 40`, both operators at once:
+
+1. Double the cluster.
+2. Cut off the zone of control's first node for 105 s. Its nodes crash, lose their marks and restart before it returns.
+3. Drain the original half, control included, and stop it.
+4. Cut the power of another zone, for good.
+
+| | Leader nodes | Helper nodes | Rate | Reports | Batches | P1, P2, P3, P5 | Drain |
+|---|--:|--:|--:|--:|--:|---|--:|
+| 2a75579 | 6, 12, 6, 4 | 6, 12, 6, 4 | 30,000/s | 14.3 million | 371, all held to equality | held | 10 s |
+| d80feaa | 12, 24, 12, 8 | 9, 18, 9, 6 | 60,000/s | 28.6 million | 378, all but one | held | 19 s |
+
+The fleets had 99% of their rate accepted. The rest is about the share that racing collectors shut out of closed batches. A
+lost zone's replicas went to half of the remaining nodes, which then held twice as many as the rest.
 
 ## A backlog of 100 million
 
-The Leader had 57 nodes, for their disks, and the Helper 48. The build was that of the last table. To save time the backlog
-was filled at 920,000/s in bulk, 1% of it replays, while single uploads for a later hour arrived at 60,000/s throughout.
+The Leader had 27 nodes, for their disks, and the Helper 9. `page-load` and `errors` arrived at 60,000/s throughout, one report a
+request, and 1% were sent again. The Helper was away for 27.5 minutes, across the end of an hour. Only the 8 GB disks can lose
+unsynced writes, so one triple used those, and each of its nodes took a quarter of the usual share.
 
-| | |
+| At f382da3, with the fix in 795e441 | |
 |---|---|
-| Backlog | 106 million reports, 133 GB. No upload was refused while it grew, and memory stayed at 200 MB a node. |
-| Drain | 56 s from the Helper's return, at up to 3.6 million/s. A Leader node lost power 12 s in. |
-| Results | 101,199,872 and 10,500,000 reports, both exact. The older hour came first, after 46 s. |
-| **Missed:** no upload refused | 143,417 tries got 503 during the drain, as disks that had 0.5 GB of room reached their reserve. |
-| **Missed:** flat memory | 370 MB for most of the drain, and 1.2 GB for about 10 s near its end. |
+| Backlog | 100.2 million reports: 158 GB, and 534 GB on disk |
+| Uploads | All 109,569,296 were accepted, and none got 503. 390 tries found the node that had lost power. The 99th percentile was 51 ms. |
+| Memory, a node | At most 182 MB after 5 minutes, and 189 MB after 27. At most 455 MB in the drain. |
+| Drain | **96 s** from the Helper's return, at up to 1.3 million/s. A Leader node lost power 22 s in, for 10 s. |
+| Disk | The fullest had 1.4 GB free at the return, and never less than 1.3. |
+| Results | Both tasks and both hours were exact. The older hour's came after 36 and 40 s, while four fifths of the newer still waited. |
 
-The later hour's reports lay all through the log, so nothing was deleted until about 85% had drained. The peak came when
-those thinly spread reports were read, which fits jobs that kept whole entries in memory. 4b31efc ends that. At 2ecdc11, three
-nodes drained a like mixture of 4.2 million in at most 380 MB, and refused nothing, but their disks still grew from 5.5 to
-6.9 GB first. An earlier run, with 4.6 million, filled its disks just as the Helper returned, and refused uploads for 6 s.
-A first try at the large run stopped the Helper before most fleets had its key, and so queued only 27 million, also exact.
+**The run before it found a stall.** The lanes on the small disks had entries of about three reports, so a segment held
+thousands. Their jobs read more than eight segments at once, and the log kept the offsets of only eight, so nearly every read scanned
+a whole segment: 1.7 million system calls a second, for about 3,000 reports. The older hour took 162 s. The load was stopped
+after 4 minutes with 600,000 reports still waiting there, and all was exact. Any lightly loaded cluster could have met this after
+an outage. The first guess was that those disks were slow.
+
+An earlier build, on 57 nodes, freed no disk until 85% had drained, and answered 143,417 tries with 503. Its memory reached 1.2 GB,
+which fits jobs that kept whole entries.
 
 ## What was found
 
@@ -108,8 +167,8 @@ A first try at the large run stopped the Helper before most fleets had its key, 
 | `status` blamed control when the node that it asked was the one cut off. | It says which is meant. |
 | Bulk uploads starved the jobs. | They are throttled. |
 | `fleet` panicked when its reader closed the pipe. | It stops quietly. |
-| A drain frees no disk while another bucket's reports lie among the settled ones. | **Open.** Leave room for what arrives during the drain. |
+| A drain freed no disk while another bucket's reports lay among the settled ones. | A third of a lane's work goes to the start of its log. |
 | Leads go back to a node that is still catching up on its lanes. With its link full the hand-over fails, the groups have no leader for 1.5 s, and this repeats every 3 s. | A lead now returns only when its node has caught up in every group that the leader leads. That has not been run on these machines. |
 | A node below `disk_reserve_mb` refuses uploads, and is still ready. | Kept: disks fill together, and collectors still need the nodes. |
-
-Not run: 5 billion stored IDs, and doubling, halving or losing a zone under load.
+| `member remove` failed just after `member drain` had returned, as another round of moves had begun. | It waits. |
+| `status` gave a disk 9 minutes when it had about 6. It counts reports' bytes, and not the padding of small entries. | **Open.** |
