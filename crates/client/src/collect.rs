@@ -33,12 +33,21 @@ pub struct CollectionJob {
     id: JobId,
     /// The job's path, once the Leader has made it.
     path: Option<String>,
+    /// The Leader has said that it has no such job, and has not been asked since.
+    #[serde(skip)]
+    is_gone: bool,
 }
 
 impl CollectionJob {
     /// Nothing is sent until the job is polled.
     pub fn new(query: Interval) -> Self {
-        Self { query, id: JobId(rand::random()), path: None }
+        Self { query, id: JobId(rand::random()), path: None, is_gone: false }
+    }
+
+    /// Makes the next poll ask afresh.
+    fn start_again(&mut self, reason: String) -> Progress {
+        *self = Self { is_gone: true, ..Self::new(self.query) };
+        Progress::Waiting { reason: Some(reason), retry_after: None }
     }
 }
 
@@ -115,6 +124,7 @@ impl Collector {
             return Err(Error::input("an interval must end after it starts"));
         }
         let jobs = self.jobs_path();
+        job.is_gone = false;
         let response = match (self.task.draft, job.path.clone()) {
             (Draft::V09, None) => {
                 let path = format!("{jobs}/{}", job.id);
@@ -131,15 +141,14 @@ impl Collector {
             (Draft::V18, Some(path)) => match self.fetch(Method::GET, &path).await {
                 // Collectors of one interval share a job, so another may have withdrawn it.
                 Err(Error::Refused(problem)) if problem.status == 404 => {
-                    job.path = None;
-                    return Ok(Progress::Waiting { reason: Some(problem.to_string()), retry_after: None });
+                    return Ok(job.start_again(problem.to_string()));
                 }
                 other => other?,
             },
         };
         let is_waiting = match (self.task.draft, response.status()) {
             (Draft::V09, StatusCode::NO_CONTENT) => {
-                return Err(Error::reply("the Leader has deleted this job"));
+                return Ok(job.start_again("the Leader has deleted this job".into()));
             }
             (Draft::V09, status) => status == StatusCode::ACCEPTED,
             (Draft::V18, _) => response.body().is_empty(),
@@ -160,6 +169,7 @@ impl Collector {
         // The Leader may have made the job although its reply never came.
         match (self.task.draft, &job.path) {
             (_, Some(_)) => {}
+            _ if job.is_gone => {}
             (Draft::V09, None) => job.path = Some(format!("{}/{}", self.jobs_path(), job.id)),
             (Draft::V18, None) => _ = self.poll(job).await?,
         }

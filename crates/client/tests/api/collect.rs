@@ -84,6 +84,27 @@ async fn dap09_withdraws_a_job_that_may_not_exist_without_making_it() {
 }
 
 #[tokio::test]
+async fn dap09_asks_under_a_new_id_for_a_job_that_was_withdrawn() {
+    let (server, collector) =
+        leader(Draft::V09, vec![reply(201, ""), reply(204, ""), reply(201, "")], 10).await;
+    assert_eq!(collector.collect(HOUR, PATIENCE).await.unwrap().count, 10);
+    let lines = request_lines(&server);
+    assert!(lines[2].starts_with("PUT") && lines[2] != lines[0], "{lines:?}");
+}
+
+#[tokio::test]
+async fn dap18_does_not_make_a_job_again_to_withdraw_it() {
+    let first = vec![waiting(201, "location", "collection_jobs/j"), reply(404, "")];
+    let (server, collector) = leader(Draft::V18, first, 10).await;
+    let mut job = CollectionJob::new(HOUR);
+    for _ in 0..2 {
+        assert!(matches!(collector.poll(&mut job).await, Ok(Progress::Waiting { .. })));
+    }
+    collector.withdraw(&mut job).await.unwrap();
+    assert_eq!(request_lines(&server).len(), 2);
+}
+
+#[tokio::test]
 async fn a_batch_below_the_minimum_is_not_believed() {
     let (_server, collector) = leader(Draft::V18, Vec::new(), 9).await;
     let error = collector.collect(HOUR, PATIENCE).await.unwrap_err();
