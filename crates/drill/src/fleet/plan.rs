@@ -95,7 +95,7 @@ impl Mode {
         let (each, most) = if self == Self::NewConnection {
             (1500.0, cores())
         } else {
-            (10_000.0, (3 * cores()).div_ceil(4))
+            (10_000.0, (3 * cores()).div_ceil(4).min(8))
         };
         ((rate / each).ceil() as usize).clamp(1, most)
     }
