@@ -35,7 +35,8 @@ pub struct Net {
     peers: Mutex<HashMap<NodeId, Peer>>,
     addresses: Mutex<HashMap<NodeId, String>>,
     inbound: Mutex<Vec<Arc<Inbound>>>,
-    seed_links: Mutex<Vec<Arc<Link>>>,
+    /// Links that only finish the calls that they have.
+    loose_links: Mutex<Vec<Arc<Link>>>,
     /// An unused connection is closed after this many: a minute's worth.
     idle_ticks: u32,
     stop: CancellationToken,
@@ -55,7 +56,7 @@ impl Net {
             peers: Mutex::default(),
             addresses: Mutex::default(),
             inbound: Mutex::default(),
-            seed_links: Mutex::default(),
+            loose_links: Mutex::default(),
             idle_ticks: (60.0 / config.timing.tick.as_secs_f64()).min(600.0) as u32,
             stop,
         }))
@@ -65,12 +66,12 @@ impl Net {
         self.addresses.lock().insert(node, address);
     }
 
-    /// Ends the calls to these nodes, and makes no more.
+    /// Makes no more calls to these nodes. Those under way may finish, or a proposal would lose its outcome.
     pub fn shun(&self, nodes: &BTreeSet<NodeId>) {
         self.tls.shunned.lock().clone_from(nodes);
         self.addresses.lock().retain(|node, _| !nodes.contains(node));
         for (_, peer) in self.peers.lock().extract_if(|node, _| nodes.contains(node)) {
-            peer.links.iter().flatten().for_each(|link| link.closed.cancel());
+            self.loose_links.lock().extend(peer.links.into_iter().flatten());
         }
     }
 
@@ -118,7 +119,7 @@ impl Net {
     /// One call to whichever node is at `address`.
     pub async fn call_seed(&self, address: String, packet: Packet) -> Result<Packet, CallError> {
         let link = self.dial(address, None);
-        self.seed_links.lock().push(link.clone());
+        self.loose_links.lock().push(link.clone());
         let _close = link.closed.clone().drop_guard();
         link.reserve().await?.send(packet).await
     }
@@ -136,7 +137,7 @@ impl Net {
             peer.forget_closed_links();
             was_in_use || peer.down
         });
-        self.seed_links.lock().retain(|link| {
+        self.loose_links.lock().retain(|link| {
             link.tick(self.idle_ticks);
             !link.closed.is_cancelled()
         });
