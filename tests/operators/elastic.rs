@@ -91,7 +91,8 @@ async fn drained_nodes_can_be_destroyed_while_their_lanes_hold_a_backlog() {
     })
     .await;
 
-    clusters.json(&local.leader, "member drain leader-1 leader-2 leader-3 --no-wait").await;
+    clusters.json(&local.leader, "member drain leader-1").await;
+    clusters.json(&local.leader, "member drain leader-2 leader-3 --no-wait").await;
     clusters.json(&local.leader, "member remove leader-1 leader-2 leader-3").await;
     for node in &local.leader.nodes[..3] {
         node.kill().await.unwrap();

@@ -16,6 +16,7 @@ use tokio::task::JoinHandle;
 use crate::disk::{Disk, files};
 use crate::message::{self, Refusal, Request};
 use crate::node::Node;
+use crate::raft::{ReplicaId, is_quorum};
 use crate::route::{self, Errand};
 use crate::{Config, Directory, Entry, Error, GroupId, MAX_ENTRY_BYTES, Machines, NodeId, ReplicaStatus};
 use crate::{net, pulse, rescue, serve};
@@ -126,6 +127,19 @@ impl Host {
     /// [`force_sole_voter`](crate::force_sole_voter) revives it.
     pub fn is_stranded(&self, group: GroupId) -> bool {
         self.node.is_stranded(group)
+    }
+
+    /// Whether the group's voters would still have a quorum with `node` removed from the cluster, by the newest
+    /// membership that its wanted nodes tell of. False if none tells in time.
+    pub async fn has_quorum_without(&self, group: GroupId, node: NodeId, timeout: Duration) -> bool {
+        let directory = self.directory();
+        let ask = async |&other: &NodeId| {
+            tokio::time::timeout(timeout, self.node.standing_of(other, group)).await.ok()?.ok()
+        };
+        let standings = join_all(directory.wanted(group).iter().map(&ask)).await.into_iter().flatten();
+        let newest = standings.map(|standing| standing.membership).max_by_key(|stored| *stored.log_id());
+        let stays = |voter: &ReplicaId| voter.node != node && !directory.removed.contains(&voter.node);
+        newest.is_some_and(|stored| is_quorum(stored.membership(), stays))
     }
 
     /// A node's wall clock.

@@ -15,7 +15,7 @@ use crate::log::Store;
 use crate::message::{self, Refusal, Request, Roster, Standing};
 use crate::net::Net;
 use crate::raft::ReplicaId;
-use crate::replica::{Exit, Replica};
+use crate::replica::{Exit, Replica, awaited};
 use crate::{Config, Directory, GroupId, Machines, NodeId, ReplicaStatus, Timing};
 
 type Answerer = Box<dyn Fn(Bytes) -> Option<Bytes> + Send + Sync>;
@@ -244,15 +244,32 @@ impl Node {
             tokio::time::sleep(20 * self.timing.tick).await;
             let directory = self.directory();
             let wanted = directory.wanted(group);
-            let Some(&other) = wanted.first().filter(|_| !wanted.contains(&self.id)) else { continue };
-            if let Ok(Standing { roster, .. }) =
-                message::call(&self.net, other, &Request::Ask { group, asker: self.id }).await
-                && roster.members.len() >= wanted.len()
-                && roster.members.iter().all(|member| wanted.contains(&member.node))
-            {
-                return;
+            for &other in wanted.iter().filter(|_| !wanted.contains(&self.id)) {
+                let Ok(Standing { roster, membership, .. }) = self.standing_of(other, group).await else {
+                    continue;
+                };
+                let is_settled = roster.members.len() >= wanted.len()
+                    && roster.members.iter().all(|member| wanted.contains(&member.node));
+                // The group does not settle while it waits for these very files to go.
+                let is_awaited = awaited(&membership).contains(&self.id)
+                    && membership.voter_ids().all(|voter| voter.node != self.id);
+                if is_settled || is_awaited {
+                    return;
+                }
             }
         }
+    }
+
+    pub async fn standing_of(&self, node: NodeId, group: GroupId) -> Result<Standing, Refusal> {
+        if node == self.id {
+            return Ok(self.replica(group)?.answer_inquiry(self.id));
+        }
+        message::call(&self.net, node, &Request::Ask { group, asker: self.id }).await
+    }
+
+    /// Whether files of the group may be on disk, where the next start would find them.
+    pub fn keeps(&self, group: GroupId) -> bool {
+        self.state(group).is_some() || self.disk.group_dir(group).try_exists().unwrap_or(true)
     }
 
     /// Makes an empty learner on a leader's order, in place of a replica that is damaged or no longer a member.

@@ -38,7 +38,7 @@ async fn dispatch(
             Ok(reply(Ok(claims.iter().map(echo).collect::<Vec<_>>())))
         }
         Request::Ask { group, asker } => Ok(reply(Ok(node.replica(group)?.answer_inquiry(asker)))),
-        Request::Keeps(group) => Ok(reply(Ok(node.groups().contains(&group)))),
+        Request::Keeps(group) => Ok(reply(Ok(node.keeps(group)))),
         Request::Enlist(group, roster) => Ok(reply(Box::pin(node.enlist(group, roster)).await)),
         Request::Propose(forward) => {
             let mut blobs = blobs.into_iter();

@@ -23,6 +23,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{LogIdOptionExt, StorageHelper};
 use parking_lot::Mutex;
 use recovery::Phase;
+pub use succession::awaited;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::checkpoint::Checkpoint;

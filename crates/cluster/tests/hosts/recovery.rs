@@ -1,6 +1,7 @@
 //! Disks restored from old copies, reboots, and the operator's last resort.
 
 use std::fs;
+use std::time::Duration;
 
 use crate::rig::*;
 
@@ -257,7 +258,8 @@ fn finish_the_move_and_restore(rig: &mut Rig) {
 #[track_caller]
 fn assert_the_old_members_elect_nobody(mut rig: Rig) {
     (1..=3).for_each(|node| rig.start(node));
-    assert!(matches!(rig.try_propose(3, "forked", Vec::new(), 2 * A_WHILE), Err(Error::Refused(_))));
+    let outcome = rig.try_propose(3, "forked", Vec::new(), 2 * A_WHILE);
+    assert!(matches!(outcome, Err(Error::Refused(_))), "{outcome:?}");
     rig.cut(&[]);
     rig.await_state(3, "early moved");
     rig.await_voters(&[3, 4, 5]);
@@ -316,6 +318,33 @@ fn a_damaged_replica_confirms_a_move_only_once_its_files_are_gone() {
     rig.publish();
     until("it has confirmed", || rig.status(2).unwrap().awaited.is_empty());
     assert!(!files.exists());
+}
+
+#[test]
+fn a_damaged_replica_deletes_its_files_when_the_next_move_waits_for_that() {
+    let mut rig = rig_with_an_unaware_replica(Some(GROUP));
+    let files = rig.configs[&1].data_dir.join("groups").join(GROUP.0.to_string());
+    fs::write(files.join("meta"), "damaged").unwrap();
+    until("the stopped node is awaited", || rig.status(2).unwrap().awaited == [NodeId(1)]);
+    rig.kill(2);
+    rig.start(1);
+    rig.place(&[3, 4, 5]);
+    rig.await_voters(&[3, 4, 5]);
+}
+
+#[test]
+fn a_voter_is_not_spare_while_another_has_been_removed() {
+    let mut rig = Rig::grown(4, timing());
+    let can_spare = |rig: &Rig, node| {
+        rig.on(
+            1,
+            |host| async move { host.has_quorum_without(GROUP, NodeId(node), Duration::from_secs(5)).await },
+        )
+    };
+    assert!(can_spare(&rig, 2));
+    rig.directory.removed.insert(NodeId(3));
+    rig.publish();
+    assert_eq!([2, 4].map(|node| can_spare(&rig, node)), [false, true]);
 }
 
 /// Node 2 is down while 4 takes the place of 3, so it still believes in the first three.

@@ -16,12 +16,14 @@ impl Session<'_> {
         &self,
         api::ScheduleKeys { every_secs }: api::ScheduleKeys,
     ) -> Outcome<()> {
-        Ok(self.node.propose(GroupId::CONTROL, &control::ScheduleKeys { every_secs }).await??)
+        Ok(self.order(&control::ScheduleKeys { every_secs }).await??)
     }
 
     pub(super) async fn reset_admin(&self, api::ResetAdmin { token }: api::ResetAdmin) -> Outcome<()> {
         tracing::warn!("resetting the admin token with this node's keys");
-        self.rotate_token(api::RotateToken { task: None, token, overlap_secs: 0 }).await
+        let command =
+            control::RotateToken { bearer: Bearer::Admin, token, now: self.now()?, overlap_secs: 0 };
+        Ok(self.node.propose(GroupId::CONTROL, &command).await??)
     }
 
     pub(super) async fn rotate_token(&self, call: api::RotateToken) -> Outcome<()> {
@@ -35,6 +37,6 @@ impl Session<'_> {
             now: self.now()?,
             overlap_secs: call.overlap_secs,
         };
-        Ok(self.node.propose(GroupId::CONTROL, &command).await??)
+        Ok(self.order(&command).await??)
     }
 }

@@ -17,21 +17,26 @@ impl Session<'_> {
             return Err(Refusal::invalid("an invitation lasts from a second to 7 days"));
         }
         let until = self.now()?.plus(valid_secs);
-        Ok(self.node.propose(GroupId::CONTROL, &control::Invite { token, until }).await?)
+        self.order(&control::Invite { token, until }).await
     }
 
     pub(super) async fn drain(&self, api::DrainMembers { ids, undo }: api::DrainMembers) -> Outcome<()> {
         let command = control::Drain { nodes: ids.into_iter().collect(), undo };
-        Ok(self.node.propose(GroupId::CONTROL, &command).await??)
+        Ok(self.order(&command).await??)
     }
 
     pub(super) async fn remove(&self, api::RemoveMember { id }: api::RemoveMember) -> Outcome<()> {
-        // A node that runs may still be one of control's voters, and the operator stops it next.
+        // A node that runs may still be one of control's voters, and the operator stops it next. One that is
+        // only out of this node's reach may be a voter too, and a removed node is shut out for good.
         let placement = &self.catalog.view.placement;
-        if !placement.is_placed(id) && !placement.is_steady() && self.answers(id).await {
+        let is_needed = async || {
+            let (control, node) = (cluster::GroupId(GroupId::CONTROL.0), cluster::NodeId(id.0));
+            self.answers(id).await || !self.host.has_quorum_without(control, node, ANSWER_WITHIN).await
+        };
+        if !placement.is_placed(id) && !placement.is_steady() && is_needed().await {
             return Err(control::Declined(control::STILL_MOVING.into()).into());
         }
-        Ok(self.node.propose(GroupId::CONTROL, &control::Remove(id)).await??)
+        Ok(self.order(&control::Remove(id)).await??)
     }
 
     /// A call to a node that was down fails at once, and only starts a dial. So it is asked for a while.

@@ -20,13 +20,17 @@ use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::Incoming;
-use state::control::{Declined, TokenHash};
+use state::{
+    Command, GroupId,
+    control::{AsAdmin, Declined, TokenHash},
+};
 use tokio::time::timeout;
 
 use self::api::Call;
 pub use self::client::{Admin, Profile};
 use crate::{Catalog, Node, Trouble, api::bearer_token, token_hash};
 
+const NOT_AN_ADMIN: &str = "the token is not one of this cluster's admin tokens";
 const MAX_BODY_BYTES: usize = 1 << 20;
 /// Shorter than the client's wait, so that it hears why.
 const CALL_TIMEOUT: Duration = Duration::from_secs(7);
@@ -100,7 +104,7 @@ async fn serve(
     }
     if !session.catalog.view.admin_tokens.contains(&token) {
         session.require_fresh()?;
-        return Err(Refusal::unauthorized("the token is not one of this cluster's admin tokens"));
+        return Err(Refusal::unauthorized(NOT_AN_ADMIN));
     }
     match name {
         api::Describe::NAME => answer(body, |call| session.describe(call)).await,
@@ -142,6 +146,13 @@ impl<'a> Session<'a> {
                 Err(Refusal(StatusCode::NOT_FOUND, "this version of splitsum has no such admin call".into()))
             }
         }
+    }
+
+    /// Gives control a command, which it applies only if the session's token is still in force.
+    async fn order<C: Command>(&self, command: &C) -> Outcome<C::Reply> {
+        let order = AsAdmin { token: self.token, command: command.encode().into() };
+        let reply = self.node.propose(GroupId::CONTROL, &order).await?;
+        C::decode_reply(&reply.ok_or_else(|| Refusal::unauthorized(NOT_AN_ADMIN))?).map_err(Refusal::later)
     }
 
     fn require_fresh(&self) -> Outcome<()> {

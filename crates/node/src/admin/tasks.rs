@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use http::StatusCode;
 use state::{
-    GroupId, TaskKey,
+    TaskKey,
     control::{self, HelperLink, TaskRecord, TaskSettings},
 };
 
@@ -48,12 +48,12 @@ impl Session<'_> {
             ca_pem: call.ca_pem.or_else(|| old.ca_pem.clone()).filter(|_| !call.system_ca),
         };
         check_link(&link).map_err(Refusal::invalid)?;
-        Ok(self.node.propose(GroupId::CONTROL, &control::SetHelperLink { task, link }).await??)
+        Ok(self.order(&control::SetHelperLink { task, link }).await??)
     }
 
     pub(super) async fn end_task(&self, api::EndTask { task, after_secs }: api::EndTask) -> Outcome<()> {
         let command = control::EndTask { task: self.task(&task)?.0, at: self.now()?.plus(after_secs) };
-        Ok(self.node.propose(GroupId::CONTROL, &command).await??)
+        Ok(self.order(&command).await??)
     }
 
     pub(super) async fn add_task(&self, api::AddTask(settings): api::AddTask) -> Outcome<()> {
@@ -69,7 +69,7 @@ impl Session<'_> {
                 "the cluster takes tasks once three nodes run, and {joined} have joined"
             )));
         }
-        self.node.propose(GroupId::CONTROL, &control::AddTask(settings)).await??;
+        self.order(&control::AddTask(settings)).await??;
         Ok(())
     }
 }

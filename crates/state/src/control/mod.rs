@@ -29,7 +29,7 @@ pub use self::{
     members::{Authority, Drain, Invite, IsInvited, Join, Member, Remove, STILL_MOVING, STILL_PLACED},
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
     tasks::{AddTask, Advance, EndTask, HelperLink, SetHelperLink, TaskRecord, TaskSettings},
-    tokens::{Bearer, RotateToken},
+    tokens::{AsAdmin, Bearer, RotateToken},
 };
 use crate::{
     Machine, NodeId, Request, TaskKey,
@@ -130,6 +130,12 @@ impl Machine for Control {
         let state = self.0.as_mut().ok_or_else(|| invalid("control has not been founded"))?;
         state.index = index;
         match message.tag {
+            AsAdmin::TAG => {
+                let is_admin = state.view.admin_tokens.contains(&message.decode::<AsAdmin>()?.token);
+                message.try_answer(|AsAdmin { command, .. }| {
+                    is_admin.then(|| self.apply(index, &command).map(Into::into)).transpose()
+                })
+            }
             Invite::TAG => message.answer(|command| state.invite(command)),
             Join::TAG => message.answer(|command| state.join(command)),
             Drain::TAG => message.answer(|command| state.drain(command)),

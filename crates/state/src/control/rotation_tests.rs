@@ -151,3 +151,16 @@ fn an_old_token_lapses_at_the_end_of_its_overlap_and_the_newest_never() {
     };
     assert_eq!([tokens_after(60), tokens_after(60), tokens_after(DAY)], [&[0, 1, 2][..], &[1, 2], &[2]]);
 }
+
+#[test]
+fn a_call_that_was_under_way_cannot_undo_a_reset() {
+    let mut control = Control(Some(cluster()));
+    let mut rotate = |from, to| {
+        let rotation =
+            RotateToken { bearer: Bearer::Admin, token: TokenHash([to; 32]), now: START, overlap_secs: 0 };
+        let order = AsAdmin { token: TokenHash([from; 32]), command: rotation.encode().into() };
+        AsAdmin::decode_reply(&control.apply(9, &order.encode()).unwrap()).unwrap().is_some()
+    };
+    assert_eq!([rotate(0, 1), rotate(0, 2)], [true, false]);
+    assert_eq!(control.0.unwrap().view.admin_tokens, [TokenHash([1; 32])]);
+}

@@ -1,5 +1,6 @@
 //! Replacing a bearer token, with an overlap in which the old ones still work.
 
+use bytes::Bytes;
 use dap::Time;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,7 @@ const MAX_TOKENS: usize = 16;
 
 requests! {
     76: Command RotateToken => Result<(), Declined>;
+    78: Command AsAdmin => Option<Bytes>;
 }
 
 /// Whose token it is.
@@ -27,6 +29,14 @@ pub struct RotateToken {
     pub token: TokenHash,
     pub now: Time,
     pub overlap_secs: u64,
+}
+
+/// Applies an encoded command only if this is still an admin token, so a call that was under way when the token
+/// was reset cannot undo the reset.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AsAdmin {
+    pub token: TokenHash,
+    pub command: Bytes,
 }
 
 impl Founded {
