@@ -131,20 +131,21 @@ impl Collector {
                 self.create(Method::PUT, &path, job.query).await?;
                 self.fetch(Method::POST, job.path.insert(path)).await?
             }
-            (Draft::V09, Some(path)) => self.fetch(Method::POST, &path).await?,
             (Draft::V18, None) => {
                 let response = self.create(Method::POST, &jobs, job.query).await?;
                 job.path =
                     response.headers().get(LOCATION).map(|to| resolve_location(&jobs, to)).transpose()?;
                 response
             }
-            (Draft::V18, Some(path)) => match self.fetch(Method::GET, &path).await {
-                // Collectors of one interval share a job, so another may have withdrawn it.
-                Err(Error::Refused(problem)) if problem.status == 404 => {
-                    return Ok(job.start_again(problem.to_string()));
+            (draft, Some(path)) => {
+                match self.fetch(if draft == Draft::V09 { Method::POST } else { Method::GET }, &path).await {
+                    // It has been withdrawn: under DAP-18 perhaps by another collector of the interval.
+                    Err(Error::Refused(problem)) if problem.status == 404 => {
+                        return Ok(job.start_again(problem.to_string()));
+                    }
+                    other => other?,
                 }
-                other => other?,
-            },
+            }
         };
         let is_waiting = match (self.task.draft, response.status()) {
             (Draft::V09, StatusCode::NO_CONTENT) => {

@@ -85,11 +85,13 @@ async fn dap09_withdraws_a_job_that_may_not_exist_without_making_it() {
 
 #[tokio::test]
 async fn dap09_asks_under_a_new_id_for_a_job_that_was_withdrawn() {
-    let (server, collector) =
-        leader(Draft::V09, vec![reply(201, ""), reply(204, ""), reply(201, "")], 10).await;
-    assert_eq!(collector.collect(HOUR, PATIENCE).await.unwrap().count, 10);
-    let lines = request_lines(&server);
-    assert!(lines[2].starts_with("PUT") && lines[2] != lines[0], "{lines:?}");
+    for gone in [204, 404] {
+        let replies = vec![reply(201, ""), reply(202, ""), reply(gone, ""), reply(201, "")];
+        let (server, collector) = leader(Draft::V09, replies, 10).await;
+        assert_eq!(collector.collect(HOUR, PATIENCE).await.unwrap().count, 10);
+        let lines = request_lines(&server);
+        assert!(lines[3].starts_with("PUT") && lines[3] != lines[0], "{lines:?}");
+    }
 }
 
 #[tokio::test]
