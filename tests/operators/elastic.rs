@@ -80,6 +80,16 @@ async fn doubling_a_cluster_and_draining_its_first_half_keeps_the_totals_exact()
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "moves every group under load"]
 async fn drained_nodes_can_be_destroyed_while_their_lanes_hold_a_backlog() {
+    destroy_three_under_a_backlog(&["member drain leader-1 leader-2 leader-3 --no-wait"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "moves every group under load"]
+async fn draining_one_node_moves_its_whole_triple_with_its_backlog() {
+    destroy_three_under_a_backlog(&["member drain leader-1", "member drain leader-2 leader-3"]).await;
+}
+
+async fn destroy_three_under_a_backlog(drains: &[&str]) {
     let clusters = six_a_side("").await;
     let (local, fleet) = (&clusters.local, clusters.fleet().await);
     let pending = async || clusters.json(&local.leader, "ledger sums").await[0].clone();
@@ -91,8 +101,9 @@ async fn drained_nodes_can_be_destroyed_while_their_lanes_hold_a_backlog() {
     })
     .await;
 
-    clusters.json(&local.leader, "member drain leader-1").await;
-    clusters.json(&local.leader, "member drain leader-2 leader-3 --no-wait").await;
+    for drain in drains {
+        clusters.json(&local.leader, drain).await;
+    }
     clusters.json(&local.leader, "member remove leader-1 leader-2 leader-3").await;
     for node in &local.leader.nodes[..3] {
         node.kill().await.unwrap();
