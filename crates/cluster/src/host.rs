@@ -129,17 +129,18 @@ impl Host {
         self.node.is_stranded(group)
     }
 
-    /// Whether the group's voters would still have a quorum with `node` removed from the cluster, by the newest
-    /// membership that its wanted nodes tell of. False if none tells in time.
+    /// Whether a quorum of the group's voters is in service on other nodes than `node`, by the newest membership that
+    /// its wanted nodes tell of. It asks in two rounds, each of at most `timeout`.
     pub async fn has_quorum_without(&self, group: GroupId, node: NodeId, timeout: Duration) -> bool {
-        let directory = self.directory();
-        let ask = async |&other: &NodeId| {
-            tokio::time::timeout(timeout, self.node.standing_of(other, group)).await.ok()?.ok()
-        };
-        let standings = join_all(directory.wanted(group).iter().map(&ask)).await.into_iter().flatten();
-        let newest = standings.map(|standing| standing.membership).max_by_key(|stored| *stored.log_id());
-        let stays = |voter: &ReplicaId| voter.node != node && !directory.removed.contains(&voter.node);
-        newest.is_some_and(|stored| is_quorum(stored.membership(), stays))
+        let ask =
+            async |other| tokio::time::timeout(timeout, self.node.standing_of(other, group)).await.ok()?.ok();
+        let wanted = join_all(self.directory().wanted(group).iter().copied().map(&ask)).await;
+        let memberships = wanted.into_iter().flatten().map(|standing| standing.membership);
+        let Some(newest) = memberships.max_by_key(|stored| *stored.log_id()) else { return false };
+        let others = newest.voter_ids().map(|voter| voter.node).filter(|&other| other != node);
+        let answers = join_all(others.map(&ask)).await;
+        let serves = |id: &ReplicaId| answers.iter().flatten().any(|one| one.id == *id && !one.recovering);
+        is_quorum(newest.membership(), serves)
     }
 
     /// A node's wall clock.

@@ -251,7 +251,8 @@ impl Node {
                 let is_settled = roster.members.len() >= wanted.len()
                     && roster.members.iter().all(|member| wanted.contains(&member.node));
                 // The group does not settle while it waits for these very files to go.
-                let is_awaited = awaited(&membership).contains(&self.id)
+                let is_awaited = matches!(self.state(group), Some(State::Damaged | State::Stranded))
+                    && awaited(&membership).contains(&self.id)
                     && membership.voter_ids().all(|voter| voter.node != self.id);
                 if is_settled || is_awaited {
                     return;

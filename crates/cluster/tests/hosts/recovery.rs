@@ -1,7 +1,6 @@
 //! Disks restored from old copies, reboots, and the operator's last resort.
 
 use std::fs;
-use std::time::Duration;
 
 use crate::rig::*;
 
@@ -332,19 +331,27 @@ fn a_damaged_replica_deletes_its_files_when_the_next_move_waits_for_that() {
     rig.await_voters(&[3, 4, 5]);
 }
 
+/// As node 4 sees it, which holds no replica.
+fn can_spare(rig: &Rig, node: u32) -> bool {
+    rig.on(4, |host| async move { host.has_quorum_without(GROUP, NodeId(node), A_WHILE).await })
+}
+
 #[test]
 fn a_voter_is_not_spare_while_another_has_been_removed() {
     let mut rig = Rig::grown(4, timing());
-    let can_spare = |rig: &Rig, node| {
-        rig.on(
-            1,
-            |host| async move { host.has_quorum_without(GROUP, NodeId(node), Duration::from_secs(5)).await },
-        )
-    };
     assert!(can_spare(&rig, 2));
     rig.directory.removed.insert(NodeId(3));
     rig.publish();
     assert_eq!([2, 4].map(|node| can_spare(&rig, node)), [false, true]);
+}
+
+#[test]
+fn a_voter_that_is_out_of_reach_is_not_spare_while_another_is_dead() {
+    let mut rig = Rig::grown(4, timing());
+    rig.kill(2);
+    assert!(can_spare(&rig, 2));
+    rig.cut(&[(4, 3)]);
+    assert!(!can_spare(&rig, 3));
 }
 
 /// Node 2 is down while 4 takes the place of 3, so it still believes in the first three.

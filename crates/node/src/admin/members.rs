@@ -31,7 +31,7 @@ impl Session<'_> {
         let placement = &self.catalog.view.placement;
         let is_needed = async || {
             let (control, node) = (cluster::GroupId(GroupId::CONTROL.0), cluster::NodeId(id.0));
-            self.answers(id).await || !self.host.has_quorum_without(control, node, ANSWER_WITHIN).await
+            self.answers(id).await || !self.host.has_quorum_without(control, node, ANSWER_WITHIN / 2).await
         };
         if !placement.is_placed(id) && !placement.is_steady() && is_needed().await {
             return Err(control::Declined(control::STILL_MOVING.into()).into());
