@@ -38,6 +38,21 @@ ticket is issued, and no early data is taken.
 
 Each has a test, which failed when the fix was taken out or had not yet been made.
 
+## A second reading, of the fixes
+
+Two further models, which wrote none of it, read these fixes and then the fixes to those.
+
+| Found | Harm | Now |
+|---|---|---|
+| An admin call was authenticated only on arrival | One that was under way could undo `key reset-admin` | Control checks the token as it applies the call. `key rotate` and `task split` are not checked again, and neither grants anything. |
+| `member remove` took a node that it could not reach for dead | With another voter really dead, shutting it out stopped control | A quorum of the other voters must answer |
+| A damaged replica kept its files until its group had settled, and control's next move waited for those files to go | Control could not replace a second voter | It deletes them once the move awaits it |
+| Removing a node closed the links to it | A proposal that it was about to refuse had an unknown outcome. A fault test failed for that in 24 and 47 of 120 runs on a busy machine. | Calls under way finish, and none begins: 0 of 240, with the test unchanged |
+| A withdrawn collection job | A final error under DAP-09, and under DAP-18 withdrawing made it again | The collector asks afresh |
+
+The first attempt at the second row counted every voter that had not been removed, dead or not. A rewritten test of draining
+had also stopped covering a removal that must wait. The last reader found both.
+
 ## Constant time
 
 The source had no branch on a secret, and the binary did. A scratch tracer stepped through decrypting, verifying and adding 8
