@@ -7,7 +7,8 @@ types. A misreading of a draft would be on both sides of them, and DAP-18 has no
 
 ## Every promise, and what checks it
 
-"Here" is `splitsum-audit`. For the other rows the named test was found by its name, and was neither read nor run for this list.
+"Here" is `splitsum-audit`. For the other rows the named test was found by its name, and was not run for this list unless
+[the results](#results) say so. A second model, which also wrote none of the product, held the list against the manual at 1073b46.
 
 ### The five promises, and the purpose
 
@@ -15,7 +16,7 @@ types. A misreading of a draft would be on both sides of them, and DAP-18 has no
 |---|---|
 | P1: an accepted upload is in exactly one batch, or in the ledger | Here: each batch's count, and each bucket's ledger row by reason, against the record |
 | P1: no report counts twice | Here: resends, repeats, twins that race under one ID, and counted IDs reused in another hour after all the faults |
-| P1: accepted means synced | Here, on separate machines only. On one machine a killed process keeps what it wrote. |
+| P1: accepted means synced | **In part.** On one machine a killed process keeps what it wrote. The separate machines' power loss drops unsynced writes but keeps direct ones, and the log's are direct. So a missing sync of the log would not show. |
 | P1: a report of an uncollected bucket ends as expired | Not here: it takes 90 days. The simulator |
 | P2: the exact sum, with a matching count | Here: every place of every total |
 | P2: invalid reports never contribute | Here: seven flaws. Tests show that stock `prio` rejects the three forged proofs. |
@@ -28,9 +29,9 @@ types. A misreading of a draft would be on both sides of them, and DAP-18 has no
 | They hold through crashes, power cuts, pauses, partitions, and one empty or old disk | Here |
 | They hold with one damaged disk or wrong clock | Not here. Drills |
 | They hold with another operator's software | Not here. Runs with Janus under DAP-09; **nothing under DAP-18** |
-| Exact hourly totals, in batches of 10,000 or more | Here: those are its tasks |
-| 3,000 reports/s, and 60,000/s | Here, for minutes |
-| 60,000/s **for hours** | Not here: reports are made ahead, and an hour's would take 430 GB. See [Performance](../docs/performance.md). |
+| Exact hourly totals, in batches of 10,000 or more | Here: those are its tasks, with reports dated in past hours |
+| 3,000 reports/s, and 60,000/s | Here at 64,000/s, for five minutes. Drills also run at 3,000/s. |
+| 60,000/s **for hours** | Not here: reports are made ahead, and an hour's would take 430 GB. |
 
 ### The manual
 
@@ -49,22 +50,26 @@ types. A misreading of a draft would be on both sides of them, and DAP-18 has no
 | Promises, Threat model | Each credential opens only its own door | Here for a missing collector's token and a wrong Leader's. `tests/operators/access.rs` |
 | Promises, Threat model | Client addresses are never stored or logged | `tests/drills/logging.rs` |
 | Promises, Operation | The ledger balances, and counts copies | Here, for both operators |
-| Promises, Replication | Settled reports leave the disk within minutes | Not judged here, though the disks shrink after each run |
+| Promises, Replication | Settled reports leave the disk within minutes | Not judged here |
 | Conformance, Clients | Uploads, keys and collections follow each draft | Here, by a second reading of both. Jobs between the operators are not seen. |
 | Conformance | Repeated or undecryptable uploads get success; too early or too old ones are refused | Here, six weeks either way. The exact edges are not checked. |
 | Conformance | Limits on connections, headers, bodies and time | `tests/drills/limits.rs` |
 | Conformance, Clients | Janus, `@divviup/dap` and a browser work unmodified | `tests/interop/janus.rs`, `interop/run.sh`. **Firefox itself is never run.** |
 | Prio3 | Count, Sum and Multihot match `prio` and the vectors | `crates/verify`. Here only Histogram and SumVec |
-| Prio3 | No branch or address depends on a secret | **Nothing measures it**, as the threat model says |
-| Clients | The client resends the same bytes, and `--follow` skips no batch | `tests/interop/commands.rs` |
+| Prio3 | No branch or address depends on a secret | `crates/verify/tests/branches.rs` for branches. Addresses were [traced once](audit.md#constant-time), and **no test repeats that**. |
+| Clients | The client resends the same bytes, `--follow` skips no batch, and a collection that is given up closes nothing | `tests/interop/commands.rs` |
+| Clients, Threat model | Each operator's authority vouches for that operator alone | `tests/operators/access.rs` |
 | Deployment | The steps give a first total, and any node serves any request | Here: its clusters are made by `init`, `join`, `propose` and `accept` |
-| Deployment | Private files, and admin and metrics off public addresses | `tests/operators/files.rs` |
+| Deployment | Private files, no core dumps, and admin and metrics off public addresses | `tests/operators/files.rs` |
 | Deployment | The systemd unit and the image work | **Not run**, as the page says |
-| Deployment | TLS versions, groups and no resumption | Not here |
+| Deployment | TLS versions, groups and no resumption | `crates/node/src/runtime/tls/tests.rs` |
 | Tasks, Configuration | Files are read as described, mistakes are named, and tasks can be imported and ended | `tests/operators/{files,tasks}.rs` |
 | Operation | Uploads go on while the Helper is gone | Here for seconds. `scenarios/helper-outage.toml` for minutes |
 | Operation | Overload gets 503 in bounded memory | `tests/drills/overload.rs` |
 | Operation | Keys and tokens rotate without loss | `tests/operators/{rotation,loaded}.rs` |
+| Operation | `key reset-admin` ends the old token and its invitations | `tests/operators/access.rs` |
+| Operation | A node renews its certificates | `tests/operators/rotation.rs` |
+| Operation, Replication | A removed node is neither answered nor called | `crates/cluster/tests/hosts/access.rs` |
 | Operation | Nodes are added, drained, replaced and recovered; a zone can be lost | `tests/operators/{elastic,local}.rs` |
 | Operation, Monitoring | Alarms, metrics, alerts and the dashboard | `interop/run.sh`, `tests/operators/files.rs`. Grafana is not run. |
 | Upgrades | A stored cluster carries on, and a newer format is left alone | `tests/operators/upgrade.rs`. **No test mixes two releases.** |
@@ -101,8 +106,90 @@ a leak. On running clusters, once:
 | All six disks put back by one second, which is outside the fault model | 16 findings: lost reports in both tasks, wrong ledgers, and reused IDs that counted |
 | A Leader node searched as if it were a Helper's | The Leader's input and output shares, and the collector's token, in its memory |
 
+On separate machines, at 1073b46, the second of these was repeated and found the same three.
+
 ## Results
 
-On one machine, 3 + 3 nodes and the checker shared 16 virtual Zen 5 cores with other heavy work. At 5e60add, with
-`--rate 64000 --seconds 90`, no promise was broken: 5.9 million reports, 64,000 a second accepted on average, through 30
-faults. 128 batches were held to equality, and 20 to bounds.
+**At 1073b46, in release builds, no promise was broken** in the outside check, the drills or 10,000 new seeds. No run failed,
+so none was repeated. All machines were virtual AMD EPYC (Zen 5).
+
+### The outside check
+
+Each run had 3 + 3 nodes, and offered 64,000 reports a second over two tasks of each draft, with repeats on top. Batches were
+hourly, with a minimum of 10,000.
+
+| | One machine | Separate machines, first | Second |
+|---|--:|--:|--:|
+| Seconds of load | 120 | 300 | 300 |
+| Faults | 40 | 31 | 28 |
+| Reports sent | 7,884,372 | 19,575,140 | 19,575,176 |
+| Accepted a second, over the whole load | 63,709 | 62,685 | 61,854 |
+| Invalid reports accepted, and then rejected | 151,837 | 372,332 | 367,022 |
+| Of those, with false joint randomness | 10,782 | 26,769 | 25,944 |
+| Repeats and reused IDs accepted | 116,266 | 273,400 | 267,653 |
+| Refused as late | 207,708 | 722,478 | 972,248 |
+| Sent again after no answer | 57,385 | 155,052 | 187,285 |
+| Counted in results | 7,353,015 | 18,152,686 | 17,890,213 |
+| Batches held to equality | 185 | 458 | 455 |
+| Batches held to bounds | 11 | 26 | 29 |
+| Unanswered reports that made those bounds | 11,705 | 37,822 | 23,056 |
+| The slowest collection | 22 s | 10 s | 10 s |
+| Searched for leaks: files, and memory | 18 and 10 GB | 145 and 76 GB | 136 and 71 GB |
+
+The rates are averages: uploads wait while the Leader has no majority. Reports are late because collections race them on purpose.
+
+**One machine:** `run --rate 64000 --seconds 120`, with the default seed. The nodes and the checker shared 16 cores, and a long
+load test had the machine's other 16 and the same disk.
+
+**Separate machines:** 8 cores for each Leader node and 4 for each Helper node, with 8 GB data disks, set up as
+[Deployment](../docs/deployment.md) says. Four more machines of 8 cores each ran `drive` for one task. Their network is tunnelled
+through their own cores. `search` ran on every node throughout: 331 passes finished, and five more found their node gone.
+
+| Faults on separate machines | First | Second |
+|---|--:|--:|
+| Power loss of one node, which also loses its marks | 4 | 3 |
+| Power loss of a whole cluster; the last two of each run together | 4 | 4 |
+| SIGKILL or SIGTERM | 4 | 3 |
+| Pause of a node, or of the whole Helper | 3 | 3 |
+| Empty disk | 4 | 4 |
+| Old disk, with and without marks | 4 | 4 |
+| Partition, one way or both: of nodes, links, operators or clients | 8 | 6 |
+| 5% loss and 30 ms of delay on one node | 0 | 1 |
+
+Faults overlapped, but a bad disk waited until its cluster had recovered. No node ended by itself.
+Two things showed in the logs:
+
+- A node lost power half a second after it had started on an empty disk. It reported one new replica as damaged, and was whole at the end.
+- After a Leader node's pause or a cut, `h2` warned that a connection had too many streams which its client had reset.
+
+### The drills
+
+Each ran with its file unchanged, on a machine of 8 cores that ran nothing else.
+
+| Scenario | Faults | Reports accepted | Batches held to equality | To bounds |
+|---|--:|--:|--:|--:|
+| `burst` | 2 | 1,562,081 | 25 | 0 |
+| `mid-job` | 7 | 175,525 | 28 | 1 |
+| `helper-outage` | 3 | 989,138 | 150 | 0 |
+| `one-node` | 6 | 2,550,095 | 40 | 0 |
+| `random` | 128 | 5,755,302 | 344 | 3 |
+| `churn` | 128 | 4,781,187 | 269 | 4 |
+| `disks` | 150 | 3,054,551 | 191 | 0 |
+| `large` | 183 | 407,685 | 13 | 0 |
+| Other seeds: `random` 11; `churn` 12, 14, 16; `disks` 13, 15, 17, 18; `large` 19 | 1,295 | 31,852,140 | 1,848 | 9 |
+
+`tests/drills/overload.rs` passed too. The throttled Leader answered 12,340 requests with 503 and the Helper 1,197, and no node
+took over 216 MB.
+
+### The simulator
+
+Seeds 20,000 to 29,999 passed, in two ranges of 5,000. Each range reached all 34 coverage marks. The mark `LogPurged` was
+counted for 5,000 seeds of each, which shows that every seed ran.
+
+### Earlier runs
+
+| Commit | Run | Result |
+|---|---|---|
+| 5e60add | One machine, `--rate 64000 --seconds 90` | No promise was broken: 5.9 million reports, through 30 faults. |
+| 1a95487 | A rehearsal on separate machines, with 15.7 million reports | None was broken. A mistake in the fault script left a Leader node down for 89 s, so the old disk was never put in. |
+| 1a95487 | The eight drills, the overload test, and seeds 40,000 to 41,999 | All passed. |
