@@ -72,3 +72,20 @@ their cores with compilers. On 8 cores that ran nothing else the percentile was 
   64 KB buffers for each connection, and now have one for each thread.
 - The first start there failed. That machine draws outgoing ports from 16,384 up, and a connection took a port that a node had
   reserved. `local up` now reads that range.
+
+## 60,000 reports a second for 75 minutes
+
+| | At cf37151, beside heavy work | At 1073b46 |
+|---|--:|--:|
+| The fleet's cores | the nodes' | others |
+| Reports, all accepted at the first try | 273.6 million | 270 million |
+| Upload p99, p99.9 and most | 59 ms, 4.5 s and 5.7 s | 20, 79 and 444 ms |
+| From the hour's end to its exact result | 62 s | 60 s |
+| The largest node's memory | 115 to 800 MB | 143 to 830 MB |
+
+- The first run had one stall of seconds. Its cause was not found, and the second had none.
+- Memory is not flat, and cannot be while IDs are kept for days: it grows by the index's filter and little else.
+- CPU rose with the index. After 50 minutes, probing filters took 0.8 µs for each ID and replica.
+- In one minute, at 210 million IDs, CPU rose by half and the 99th percentile of entries passed 100 ms. Afterwards CPU was lower than
+  before. That fits every replica making its largest merge at once, since shards fill at one pace, but it was not profiled.
+  Staggering the merges is untried.
