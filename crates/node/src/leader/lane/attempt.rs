@@ -3,62 +3,26 @@
 //! An attempt can stop anywhere, and another can follow on any node. Nothing is sent before the job
 //! is fixed in the lane, and from then on the request follows from the fixed job alone.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use dap::{
-    Draft, JobId, Media, ProblemType, Reason, Report, ReportId, Role,
-    job::{Answer, Init},
-};
-use futures::future::try_join_all;
-use http::Method;
+use dap::{JobId, Reason, Report, ReportId, Role, job::Init};
 use state::{
     GroupId, TaskKey,
-    lane::{Fix, Halve, Job, NoteInvalid, NoteRefusal, QueueKey, ReadAccepted, ReadJob, Resend, Run, Settle},
+    lane::{Fix, Job, QueueKey, ReadJob, Resend, Run, Settle},
     shard::{Claim, Claimed, Expiry},
 };
 use verify::Leading;
 
-use super::reports::{Reader, Reports};
-use crate::{
-    AlarmKind, Catalog, Node, Trouble,
-    budget::Permit,
-    catalog::KnownTask,
-    leader::peer::{Call, Called, PeerError},
+pub(super) use super::deliver::Failure;
+use super::{
+    reply::Verdicts,
+    reports::{Reader, Reports},
 };
+use crate::{Catalog, Node, Trouble, budget::Permit, catalog::KnownTask};
 
 /// The version of [`Prepared::new`]. A job must be resent by the version that it was fixed for.
 const ENCODING: u8 = 1;
-/// Doubles with each failure, so that a slow Helper gets the time it needs.
-const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
-const RESEND_REFUSED_AFTER: Duration = Duration::from_secs(10);
-
-#[derive(Debug, thiserror::Error)]
-pub(super) enum Failure {
-    #[error(transparent)]
-    Own(#[from] Trouble),
-    #[error("the Helper: {0}")]
-    Peer(#[from] PeerError),
-}
-
-impl Failure {
-    /// The least time before any job of the task is sent.
-    pub fn task_wait(&self) -> Duration {
-        match self {
-            Self::Peer(PeerError::Unavailable { retry_after: Some(wait), .. }) => *wait,
-            _ => Duration::ZERO,
-        }
-    }
-
-    /// The least time before this job is sent again.
-    pub fn job_wait(&self) -> Duration {
-        if self.is_refusal() { RESEND_REFUSED_AFTER } else { Duration::ZERO }
-    }
-
-    pub fn is_refusal(&self) -> bool {
-        matches!(self, Self::Peer(PeerError::Refused(_)))
-    }
-}
 
 pub(super) struct Attempt {
     pub node: Arc<Node>,
@@ -87,35 +51,12 @@ impl Attempt {
         let shift = self.node.shifts.take(self.task).await;
         let prepared = self.node.verify(shift, move || Prepared::new(&known, &fixed, memory)).await;
         if prepared.sent.is_empty() {
-            return self.settle(prepared.outcome(self.id, &[], Vec::new(), false)).await;
+            return self.settle(prepared.outcome(self.id, Verdicts::default(), false)).await;
         }
         if !is_new && !self.node.propose(self.lane, &Resend(self.id)).await? {
             return Ok(());
         }
-        let Called { outcome, may_have_acted } = self.send(&task, &prepared).await;
-        let outcome = match outcome {
-            Ok(response) => self.judge(&task, prepared, response).await,
-            Err(PeerError::Refused(problem)) if problem.is(ProblemType::InvalidMessage) => {
-                self.narrow_down(prepared, was_invalid, PeerError::Refused(problem)).await
-            }
-            Err(error @ PeerError::Refused(_)) => {
-                self.node.propose(self.lane, &NoteRefusal { id: self.id, may_have_acted }).await?;
-                Err(error.into())
-            }
-            Err(error) => Err(error.into()),
-        };
-        if let Err(Failure::Peer(error)) = &outcome {
-            let kind = match error {
-                PeerError::Refused(_) => AlarmKind::JobRefused,
-                PeerError::Unavailable { .. } => AlarmKind::HelperUnavailable,
-            };
-            self.node.alarms.raise(
-                kind,
-                Some(&task.dap().name),
-                format!("job {} of {}: {error}", self.id, self.lane),
-            );
-        }
-        outcome
+        self.deliver(&task, prepared, was_invalid).await
     }
 
     async fn fix(&self, task: &KnownTask, queue: QueueKey, runs: Vec<Run>) -> Result<Option<Fixed>, Trouble> {
@@ -154,56 +95,7 @@ impl Attempt {
         self.node.catalog_for_keys(reports.iter().map(|report| report.leader_share.config_id)).await
     }
 
-    async fn send(&self, task: &KnownTask, prepared: &Prepared) -> Called {
-        let (method, resource) = match task.dap().draft {
-            Draft::V09 => (Method::PUT, format!("aggregation_jobs/{}", self.id)),
-            Draft::V18 => (Method::POST, "aggregation_jobs".into()),
-        };
-        let (body, timeout) = (prepared.request.clone(), FIRST_TIMEOUT * (1 << self.failures.min(4)));
-        Call { task, method, resource, media: Media::JobRequest, body, timeout }.make(&self.node).await
-    }
-
-    async fn judge(&self, task: &KnownTask, prepared: Prepared, response: Bytes) -> Result<(), Failure> {
-        let (draft, id, bytes) = (task.dap().draft, self.id, prepared.sent.len() * task.verifier.work());
-        let (outcome, disagreements) =
-            self.node.add_up(bytes, move || prepared.judge(draft, id, &response)).await?;
-        if disagreements > 0 {
-            let detail =
-                format!("job {id}: {disagreements} answers cannot be right, so the batch may not match");
-            self.node.alarms.raise(AlarmKind::HelperDisagrees, Some(&task.dap().name), detail);
-        }
-        self.settle(outcome).await
-    }
-
-    /// The Helper called the bytes invalid, so it has counted none of them and never will.
-    async fn narrow_down(
-        &self,
-        prepared: Prepared,
-        was_invalid: bool,
-        refusal: PeerError,
-    ) -> Result<(), Failure> {
-        let is_alone = prepared.sent.len() == 1;
-        let others_pass = (is_alone || !was_invalid) && self.note_invalid().await?;
-        if !is_alone {
-            let halves = [(); 2].map(|()| JobId(self.node.world.platform.random()));
-            self.node.propose(self.lane, &Halve { id: self.id, halves, even_in_doubt: true }).await?;
-            Ok(())
-        } else if others_pass {
-            self.settle(prepared.outcome(self.id, &[], vec![Reason::InvalidMessage], false)).await
-        } else {
-            Err(refusal.into())
-        }
-    }
-
-    /// Returns whether the Helper has accepted a job of the task, in any lane, since this one's first refusal.
-    async fn note_invalid(&self) -> Result<bool, Trouble> {
-        let (lanes, query) =
-            (Vec::from_iter(self.node.refresh().await?.view.placement.lanes()), ReadAccepted(self.task));
-        let counts = try_join_all(lanes.into_iter().map(|lane| self.node.read(lane, &query))).await?;
-        self.node.propose(self.lane, &NoteInvalid { id: self.id, accepted: counts.into_iter().sum() }).await
-    }
-
-    async fn settle(&self, outcome: Settle) -> Result<(), Failure> {
+    pub(super) async fn settle(&self, outcome: Settle) -> Result<(), Failure> {
         if self.node.dispatch(self.lane, &outcome).await? {
             self.node.metrics.jobs_finished.inc();
             self.node.metrics.reports_aggregated.inc_by(outcome.tally.count);
@@ -221,13 +113,13 @@ struct Fixed {
 }
 
 /// A job whose verification the Leader has begun. Its shares exist only here, in memory.
-struct Prepared {
-    leading: Leading,
+pub(super) struct Prepared {
+    pub leading: Leading,
     /// Each report in the request, by its place in `leading`.
-    sent: Vec<(usize, ReportId)>,
+    pub sent: Vec<(usize, ReportId)>,
     /// Why each of the others is not.
     rejected: Vec<Reason>,
-    request: Bytes,
+    pub request: Bytes,
     _memory: Arc<Permit>,
 }
 
@@ -251,32 +143,9 @@ impl Prepared {
         Self { leading, sent, rejected, request, _memory }
     }
 
-    /// The job's outcome, and how many answers an honest Helper that follows our checks would not have given.
-    fn judge(self, draft: Draft, id: JobId, response: &[u8]) -> Result<(Settle, usize), PeerError> {
-        let answers = dap::job::decode_response(draft, response).map_err(PeerError::unavailable)?;
-        let (mut accepted, mut rejected, mut disagreements) = (Vec::new(), Vec::new(), 0);
-        for (place, &(at, id)) in self.sent.iter().enumerate() {
-            let answer =
-                answers.get(place).filter(|(other, _)| *other == id && answers.len() == self.sent.len());
-            match answer.map(|(_, answer)| *answer) {
-                Some(Answer::Continue(message)) if self.leading.confirms(at, message) => accepted.push(at),
-                Some(Answer::Reject(reason)) => rejected.push(reason),
-                Some(Answer::RejectOther(_)) => rejected.push(Reason::ReportDropped),
-                other => {
-                    rejected.push(if other.is_some() {
-                        Reason::VdafVerifyError
-                    } else {
-                        Reason::ReportDropped
-                    });
-                    disagreements += 1;
-                }
-            }
-        }
-        Ok((self.outcome(id, &accepted, rejected, true), disagreements))
-    }
-
-    fn outcome(self, id: JobId, accepted: &[usize], mut rejected: Vec<Reason>, answered: bool) -> Settle {
-        rejected.extend(self.rejected);
-        Settle { id, tally: self.leading.tally(accepted), rejected, answered }
+    /// The job's outcome, given a verdict on each report that was sent.
+    pub fn outcome(self, id: JobId, verdicts: Verdicts, answered: bool) -> Settle {
+        let rejected = verdicts.rejected.into_iter().map(|(_, reason)| reason).chain(self.rejected).collect();
+        Settle { id, tally: self.leading.tally(&verdicts.accepted), rejected, answered }
     }
 }

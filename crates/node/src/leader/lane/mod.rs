@@ -6,8 +6,10 @@
 
 mod asked;
 mod attempt;
+mod deliver;
 mod pace;
 mod plan;
+mod reply;
 mod reports;
 mod size;
 mod tidy;
