@@ -18,11 +18,32 @@ pub enum AlarmKind {
     BatchRefused,
     /// Uploads are refused, because the disk is down to its reserve.
     DiskLow,
+    /// This node has not been able to read control for some time, so it works from its cache.
+    ControlUnreadable,
+    /// Some background work keeps failing. The detail says which, and why.
+    WorkStalled,
+    /// This node answers a noticeable share of its requests with 503.
+    RequestsDeferred,
+    /// This node refuses most uploads of a task for good.
+    UploadsRefused,
+    /// Most of a task's reports are rejected when they are verified.
+    ReportsRejected,
 }
 
 impl AlarmKind {
-    pub const ALL: [Self; 5] =
-        [Self::HelperUnavailable, Self::JobRefused, Self::HelperDisagrees, Self::BatchRefused, Self::DiskLow];
+    /// Every kind. Each has a series in the metrics, and a row in the manual's table of alarms.
+    pub const ALL: &[Self] = &[
+        Self::HelperUnavailable,
+        Self::JobRefused,
+        Self::HelperDisagrees,
+        Self::BatchRefused,
+        Self::DiskLow,
+        Self::ControlUnreadable,
+        Self::WorkStalled,
+        Self::RequestsDeferred,
+        Self::UploadsRefused,
+        Self::ReportsRejected,
+    ];
 
     pub fn name(self) -> String {
         serde_json::json!(self).as_str().expect("a kind is written as its name").into()
@@ -37,26 +58,39 @@ pub struct Alarm {
     pub detail: String,
 }
 
+/// An alarm's kind, its task, and the source that tells it from others of that kind and task.
+type Key = (AlarmKind, Option<String>, String);
+
 #[derive(Default)]
-pub(crate) struct Alarms(Mutex<BTreeMap<(AlarmKind, Option<String>), String>>);
+pub(crate) struct Alarms(Mutex<BTreeMap<Key, String>>);
 
 impl Alarms {
     pub fn raise(&self, kind: AlarmKind, task: Option<&str>, detail: impl ToString) {
+        self.raise_for(kind, task, "", detail);
+    }
+
+    /// Raises an alarm that only [`Self::clear_for`] with the same `source` ends.
+    pub fn raise_for(&self, kind: AlarmKind, task: Option<&str>, source: &str, detail: impl ToString) {
         // A peer wrote part of the detail, and may have written a great deal.
         let detail: String = detail.to_string().chars().take(400).collect();
-        if self.0.lock().insert((kind, task.map(Into::into)), detail.clone()).is_none() {
+        if self.0.lock().insert((kind, task.map(Into::into), source.into()), detail.clone()).is_none() {
             tracing::warn!(?kind, task, detail, "alarm");
         }
     }
 
     pub fn clear(&self, kind: AlarmKind, task: Option<&str>) {
-        if self.0.lock().remove(&(kind, task.map(Into::into))).is_some() {
+        self.clear_for(kind, task, "");
+    }
+
+    /// Ends the alarm that `source` raised.
+    pub fn clear_for(&self, kind: AlarmKind, task: Option<&str>, source: &str) {
+        if self.0.lock().remove(&(kind, task.map(Into::into), source.into())).is_some() {
             tracing::info!(?kind, task, "alarm over");
         }
     }
 
     pub fn list(&self) -> Vec<Alarm> {
         let alarms = self.0.lock().clone();
-        alarms.into_iter().map(|((kind, task), detail)| Alarm { kind, task, detail }).collect()
+        alarms.into_iter().map(|((kind, task, _), detail)| Alarm { kind, task, detail }).collect()
     }
 }

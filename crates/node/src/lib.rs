@@ -12,6 +12,7 @@ mod claims;
 mod clock;
 pub mod config;
 mod errands;
+mod failure_watch;
 pub mod files;
 mod gather;
 mod hash;

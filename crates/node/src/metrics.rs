@@ -96,7 +96,7 @@ impl Node {
             current.add(IntGauge::new(name, help)).set(value.try_into().unwrap_or(i64::MAX));
         }
         let (raised, alarms) = (self.alarms(), current.family("alarms", "Alarms that are raised", &["kind"]));
-        for kind in AlarmKind::ALL {
+        for &kind in AlarmKind::ALL {
             let count = raised.iter().filter(|alarm| alarm.kind == kind).count();
             alarms.with_label_values(&[kind.name()]).set(count as i64);
         }

@@ -14,7 +14,7 @@ use state::{
 use tokio::time::{Instant, sleep};
 
 use super::HURRIED;
-use crate::{Node, Trouble};
+use crate::{Node, Trouble, failure_watch::FailureWatch};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// How many of the members that last answered are asked again in a round, in turn.
@@ -54,11 +54,9 @@ impl Roll {
 
 pub(super) async fn arrange(node: Arc<Node>) {
     let mut roll = Roll::default();
+    let mut watch = FailureWatch::new(&node, "place groups");
     loop {
-        let is_busy = arrange_once(&node, &mut roll).await.unwrap_or_else(|trouble| {
-            tracing::debug!(%trouble, "cannot place groups");
-            false
-        });
+        let is_busy = watch.note(arrange_once(&node, &mut roll).await).unwrap_or(false);
         let usual = Duration::from_secs(if is_busy { 1 } else { 3 });
         sleep(if node.is_ready() { usual } else { node.settings.tick() }).await;
     }
@@ -80,6 +78,7 @@ async fn arrange_once(node: &Node, roll: &mut Roll) -> Result<bool, Trouble> {
 
 /// Each step is bounded and each wait is on the monotonic clock, which bounds how fast anything expires.
 pub(super) async fn advance_watermark(node: Arc<Node>) {
+    let mut watch = FailureWatch::new(&node, "move the watermark");
     loop {
         let started = node.catalog().is_some_and(|catalog| catalog.view.watermark.is_some());
         sleep(if started { Duration::from_secs(Advance::EVERY_SECS) } else { HURRIED }).await;
@@ -87,10 +86,8 @@ pub(super) async fn advance_watermark(node: Arc<Node>) {
         if !node.refresh().await.is_ok_and(|catalog| catalog.view.placement.serves(GroupId::CONTROL)) {
             continue;
         }
-        if let Some(now) = node.read_clocks().await
-            && let Err(trouble) = node.propose(GroupId::CONTROL, &Advance { now }).await
-        {
-            tracing::debug!(%trouble, "cannot move the watermark");
+        if let Some(now) = node.read_clocks().await {
+            watch.note(node.propose(GroupId::CONTROL, &Advance { now }).await);
         }
     }
 }

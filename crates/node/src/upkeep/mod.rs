@@ -11,7 +11,7 @@ use dap::Role;
 use state::{GroupId, GroupKind};
 use tokio::{task::JoinSet, time::sleep};
 
-use crate::{AlarmKind, Node, leader};
+use crate::{AlarmKind, Node, failure_watch::FailureWatch, leader};
 
 /// Every loop runs at this pace until the cluster is ready, so that it starts quickly.
 const HURRIED: Duration = Duration::from_millis(100);
@@ -49,16 +49,16 @@ fn is_recent(node: &Node, age: Option<Duration>, usual: Duration, members: u32) 
 
 async fn watch_control(node: Arc<Node>) {
     let is_changing = || node.catalog().is_some_and(|catalog| catalog.view.placement.is_changing(node.id));
+    let mut watch = FailureWatch::raising(AlarmKind::ControlUnreadable, &node, "read control");
     loop {
         let mut has_failed = false;
         if is_changing() || !is_recent(&node, node.catalog_age(), READ_CONTROL_EVERY, 48) {
-            match node.refresh().await {
-                Ok(catalog) => follow::found_ordered(&node, &catalog).await,
-                Err(trouble) => {
-                    tracing::debug!(%trouble, "cannot read control");
-                    has_failed = true;
-                }
+            match watch.note(node.refresh().await) {
+                Some(catalog) => follow::found_ordered(&node, &catalog).await,
+                None => has_failed = true,
             }
+        } else {
+            watch.reset();
         }
         if node.world.platform.has_room() {
             node.alarms.clear(AlarmKind::DiskLow, None);
@@ -76,9 +76,12 @@ async fn watch_control(node: Arc<Node>) {
 }
 
 async fn watch_clocks(node: Arc<Node>) {
+    let mut watch = FailureWatch::new(&node, "read cluster time");
     loop {
         if !is_recent(&node, node.clock.reading().map(|(_, age)| age), READ_CLOCKS_EVERY, 24) {
-            node.read_clocks().await;
+            watch.note(node.read_clocks().await.ok_or("most of control's voters do not answer"));
+        } else {
+            watch.reset();
         }
         let hurried = node.spaced(HURRIED, 24).max(node.settings.tick());
         sleep(if node.is_ready() { READ_CLOCKS_EVERY } else { hurried }).await;
