@@ -10,15 +10,16 @@ mod machine;
 mod yardstick;
 
 use std::{
+    collections::BTreeMap,
     path::PathBuf,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
 use client::{CollectionJob, Collector, Progress, http::Http};
-use dap::{Interval, Time};
+use dap::{Bucket, Interval, Task, Time};
 use drill::{
-    fleet::{Fleet, Mode, Plan, Summary, When},
+    fleet::{BucketTruth, Fleet, Mode, Plan, Summary, When},
     local::{Local, Options},
 };
 use futures::{StreamExt, TryStreamExt, stream};
@@ -153,9 +154,9 @@ struct Load {
 
 impl Bench<'_> {
     async fn run(&self) -> anyhow::Result<Figures> {
-        let rate = match self.args.rate {
-            Some(rate) => rate,
-            None => self.search().await?,
+        let (rate, search) = match self.args.rate {
+            Some(rate) => (rate, None),
+            None => self.search().await.map(|load| (load.final_throughput, Some(load.summary)))?,
         };
         eprintln!("Measuring for {} s, from {rate:.0} reports/s.", self.args.seconds);
         let (time, duration) = (self.buckets_ago(2), Duration::from_secs(self.args.seconds.into()));
@@ -164,16 +165,16 @@ impl Bench<'_> {
         let before = self.usage()?;
         let load = self.load(&fleet, rate, duration).await?;
         let after = self.usage()?;
-        let seal_to_result = self.collect(&plan, time, &load.summary).await?;
+        let seal_to_result = self.collect(&plan, &load.summary, search.as_ref()).await?;
         self.figures(&plan, &load, std::array::from_fn(|i| after[i].since(before[i])), seal_to_result)
     }
 
-    /// Finds the rate to start from, in a bucket of its own.
-    async fn search(&self) -> anyhow::Result<f64> {
+    /// Finds the rate to start from. Its punctual reports have a bucket of their own.
+    async fn search(&self) -> anyhow::Result<Load> {
         eprintln!("Finding the rate that is sustained.");
         let rate = self.cores.nodes.len() as f64 / self.yardstick.as_secs_f64() / 2.0;
         let fleet = Fleet::start(self.plan(rate, SEARCH, self.buckets_ago(4))?).await?;
-        Ok(self.load(&fleet, rate, SEARCH).await?.final_throughput)
+        self.load(&fleet, rate, SEARCH).await
     }
 
     fn buckets_ago(&self, buckets: u64) -> Time {
@@ -228,27 +229,49 @@ impl Bench<'_> {
         self.admin.call(&Ledger { task: task.into() }).await
     }
 
-    /// Checks every task's total and rejections, and returns the longest wait for one.
-    async fn collect(&self, plan: &Plan, time: Time, summary: &Summary) -> anyhow::Result<Duration> {
-        ensure!(summary.accepted == summary.sent, "not every upload was accepted: {:?}", summary.failures);
-        let check = async |task: &dap::Task| {
-            let (name, bucket) = (&task.name, task.bucket_of(time));
-            let (collector, truth) = (self.local.collector(name)?, summary.truth(task, bucket));
-            ensure!(truth.valid >= task.min_batch_size, "{name} got too few valid reports to be collected");
-            let asked = Instant::now();
-            let batch = tokio::time::timeout(PATIENCE, poll_eagerly(&collector, Interval::of(bucket))).await;
-            let waited = asked.elapsed();
-            let batch = batch.with_context(|| format!("no result for {name}"))??;
-            truth.check(&batch).with_context(|| format!("the total of {name} is wrong"))?;
-            let row = self.ledger(name).await?.into_iter().find(|row| row.start == truth.start);
-            let rejected = row.map(|row| row.counts.rejected).unwrap_or_default();
-            ensure!(rejected == truth.invalid, "{name}: {rejected:?} were rejected, not {:?}", truth.invalid);
-            Ok(waited)
-        };
-        let waits = stream::iter(&plan.targets)
-            .map(|target| check(&target.task))
-            .buffer_unordered(COLLECTIONS_AT_ONCE);
+    /// Checks every task, and returns the longest wait for a result.
+    async fn collect(
+        &self,
+        plan: &Plan,
+        run: &Summary,
+        search: Option<&Summary>,
+    ) -> anyhow::Result<Duration> {
+        ensure!(run.accepted == run.sent, "not every upload was accepted: {:?}", run.failures);
+        let checks = stream::iter(&plan.targets).map(|target| self.check(&target.task, run, search));
+        let waits = checks.buffer_unordered(COLLECTIONS_AT_ONCE);
         waits.try_fold(Duration::ZERO, async |longest, waited| Ok(waited.max(longest))).await
+    }
+
+    /// Collects all the buckets that `run` sent to as one batch, and checks its total. Each bucket's count and
+    /// rejections are checked in the ledger. Returns the wait for the result.
+    async fn check(&self, task: &Task, run: &Summary, search: Option<&Summary>) -> anyhow::Result<Duration> {
+        let name = &task.name;
+        let span = run.buckets(task).map(|(bucket, _)| Interval::of(bucket)).reduce(Interval::spanning);
+        let span = span.with_context(|| format!("{name} got no reports"))?;
+        // With late reports, the batch also holds what the search sent.
+        let (mut whole, mut by_bucket) = (BucketTruth::default(), BTreeMap::<Bucket, BucketTruth>::new());
+        let parts = search.into_iter().chain([run]).flat_map(|summary| summary.buckets(task));
+        for (bucket, part) in parts.filter(|(bucket, _)| span.contains(*bucket)) {
+            whole.absorb(part);
+            by_bucket.entry(bucket).or_default().absorb(part);
+        }
+        ensure!(whole.valid >= task.min_batch_size, "{name} got too few valid reports to be collected");
+
+        let (collector, asked) = (self.local.collector(name)?, Instant::now());
+        let batch = tokio::time::timeout(PATIENCE, poll_eagerly(&collector, span)).await;
+        let waited = asked.elapsed();
+        let batch = batch.with_context(|| format!("no result for {name}"))??;
+        whole.check(&batch).with_context(|| format!("the total of {name} is wrong"))?;
+
+        let rows = self.ledger(name).await?.into_iter().map(|row| (task.bucket_of(row.start), row.counts));
+        let mut ledger: BTreeMap<_, _> = rows.collect();
+        for (bucket, truth) in by_bucket {
+            let counts = ledger.remove(&bucket).unwrap_or_default();
+            let (found, sent) = ((counts.aggregated, counts.rejected), (truth.valid, truth.invalid));
+            let start = print::time(task.start_of(bucket));
+            ensure!(found == sent, "{name}, from {start}: {found:?} were added and rejected, not {sent:?}");
+        }
+        Ok(waited)
     }
 
     /// Of the Leader, the Helper and the fleet.
@@ -279,7 +302,11 @@ impl Bench<'_> {
         };
         Ok(Figures {
             processor: machine::processor()?,
-            workload: format!("{workload}, {:.0}% invalid", 100.0 * plan.invalid_share),
+            workload: format!(
+                "{workload}, {:.0}% invalid, {:.0}% late",
+                100.0 * plan.invalid_share,
+                100.0 * plan.late_share
+            ),
             mode: plan.mode,
             connections: plan.connections,
             queued_share: summary.queued_share,

@@ -4,12 +4,15 @@ use std::{fmt::Write, path::PathBuf, time::Duration};
 
 use dap::Time;
 use drill::{
-    fleet::{Fleet, Mode, Plan, Summary, When},
+    fleet::{BucketTruth, Fleet, Mode, Plan, Summary, When},
     local::Local,
 };
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 
 use super::times;
+
+/// A task with more buckets than this is described by their sum.
+const MAX_BUCKETS_LISTED: usize = 4;
 
 /// Send fresh reports at a fixed rate, and say what the totals must be.
 #[derive(clap::Args)]
@@ -58,6 +61,9 @@ pub struct Traffic {
     /// The share of reports that are sent twice, from 0 to 1
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
     repeated: f64,
+    /// The share of reports that are dated in the past, evenly over the last six days, from 0 to 1
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    late: f64,
     /// Uneven load: the nth task gets 1/n of the first one's reports
     #[arg(long)]
     uneven: bool,
@@ -77,6 +83,7 @@ impl Traffic {
             bulk_size: self.bulk_size,
             invalid_share: self.invalid,
             repeat_share: self.repeated,
+            late_share: self.late,
             workers: self.workers.unwrap_or(self.mode.default_workers(peak_rate)),
             ..plan
         }
@@ -151,18 +158,27 @@ fn describe(summary: &Summary) -> String {
             "The fleet could not make reports fast enough: give it more cores, or lower the rate."
         );
     }
-    for (task, truth) in
-        summary.tasks.iter().flat_map(|task| task.buckets.iter().map(move |truth| (task, truth)))
-    {
-        let counts =
-            [truth.valid, truth.invalid.values().sum(), truth.repeated, truth.refused, truth.unknown];
-        let [valid, invalid, repeated, refused, unknown] = counts.map(HumanCount);
-        _ = writeln!(text, "{}, from {}:", task.name, super::print::time(truth.start));
-        _ = writeln!(
-            text,
-            "  {valid} valid, {invalid} invalid, {repeated} repeated, {refused} refused, {unknown} unknown"
-        );
-        _ = writeln!(text, "  true totals: {:?}", truth.totals);
+    for task in &summary.tasks {
+        match task.buckets.len() {
+            ..=MAX_BUCKETS_LISTED => {
+                text.extend(task.buckets.iter().map(|bucket| describe_truth(&task.name, bucket)));
+            }
+            count => {
+                let name = format!("{}, {count} buckets (--json lists each)", task.name);
+                text += &describe_truth(&name, &task.whole());
+            }
+        }
     }
     text
+}
+
+fn describe_truth(name: &str, truth: &BucketTruth) -> String {
+    let counts = [truth.valid, truth.invalid.values().sum(), truth.repeated, truth.refused, truth.unknown];
+    let [valid, invalid, repeated, refused, unknown] = counts.map(HumanCount);
+    format!(
+        "{name}, from {}:\n  {valid} valid, {invalid} invalid, {repeated} repeated, {refused} refused, \
+         {unknown} unknown\n  true totals: {:?}\n",
+        super::print::time(truth.start),
+        truth.totals
+    )
 }

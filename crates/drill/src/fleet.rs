@@ -38,7 +38,7 @@ use verify::Sharder;
 use self::tally::Tally;
 pub use self::{
     observe::{Attempt, Content, Observer, Report},
-    plan::{Mode, Operator, Plan, Target, When},
+    plan::{LATE_SPAN, Mode, Operator, Plan, Target, When},
     tally::{BucketTruth, Latency, NodeSummary, Progress, Summary, TaskTruth},
 };
 

@@ -1,10 +1,10 @@
 //! Making reports ahead of their time, in batches.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{ops::RangeInclusive, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use client::SealedReport;
-use dap::{ReportId, Vdaf};
+use dap::{Bucket, ReportId, Task, Time, Vdaf};
 use rand::Rng;
 use tokio::sync::mpsc;
 use verify::{Forgery, Measurement};
@@ -89,24 +89,29 @@ fn into_visits(mode: Mode, mut uploads: Vec<(usize, Upload)>) -> Vec<Visit> {
 fn make_reports(shared: &Shared, task: usize, count: usize) -> anyhow::Result<Vec<Report>> {
     let (plan, mut rng) = (&shared.plan, rand::rng());
     let (config, sharder) = (&plan.targets[task].task, shared.sharders[task].load_full());
-    let bucket = config.bucket_of(match plan.when {
-        When::Now => client::now(),
+    let now = client::now();
+    let punctual = config.bucket_of(match plan.when {
+        When::Now => now,
         When::At(time) => time,
     });
-    let time = config.start_of(bucket);
-    let report = |id, bytes: Vec<u8>, content| Report {
+    let late = late_buckets(config, now, plan.late_span);
+    let draw_time = || {
+        let is_late = rand::random_bool(plan.late_share);
+        config.start_of(if is_late { Bucket(rand::random_range(late.clone())) } else { punctual })
+    };
+    let report = |id, time, bytes: Vec<u8>, content| Report {
         sealed: SealedReport { id, bytes: bytes.into() },
-        bucket,
+        bucket: config.bucket_of(time),
         content,
         will_repeat: rand::random_bool(plan.repeat_share),
     };
 
     let invalid = (0..count).filter(|_| rng.random_bool(plan.invalid_share)).count();
-    let draw = |_| (ReportId(rng.random()), time, measure(config.vdaf, &mut rng));
+    let draw = |_| (ReportId(rng.random()), draw_time(), measure(config.vdaf, &mut rng));
     let valid: Vec<_> = (invalid..count).map(draw).collect();
     let mut reports = Vec::with_capacity(count);
-    for (bytes, (id, _, measurement)) in sharder.reports(&valid)?.into_iter().zip(valid) {
-        reports.push(report(id, bytes, Content::Valid(measurement)));
+    for (bytes, (id, time, measurement)) in sharder.reports(&valid)?.into_iter().zip(valid) {
+        reports.push(report(id, time, bytes, Content::Valid(measurement)));
     }
     // Not every type has every forgery, so a draw can come to nothing.
     while reports.len() < count {
@@ -114,13 +119,23 @@ fn make_reports(shared: &Shared, task: usize, count: usize) -> anyhow::Result<Ve
         if plan.foreign_helper && forgery == Forgery::FalseJointRandomness {
             continue;
         }
+        let time = draw_time();
         if let Some(bytes) = sharder.forge(id, time, forgery) {
-            reports.push(report(id, bytes, Content::Forged(forgery)));
+            reports.push(report(id, time, bytes, Content::Forged(forgery)));
             let last = reports.len() - 1;
             reports.swap(last, rng.random_range(..=last));
         }
     }
     Ok(reports)
+}
+
+/// The numbers of the buckets that late reports go to: those of the last `span` that can be collected already.
+/// If a bucket is so long that none can, it is the one in which `span` begins.
+fn late_buckets(task: &Task, now: Time, span: Duration) -> RangeInclusive<u64> {
+    // The Leader seals a bucket no sooner than a sixtieth of its length after its end.
+    let newest = task.bucket_of(now.minus(task.time_precision_secs + task.time_precision_secs / 60));
+    let oldest = task.bucket_of(now.minus(span.as_secs()));
+    oldest.0..=newest.max(oldest).0
 }
 
 /// Draws a skewed measurement: load times peak early with a long tail, and each kind of error is rarer

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Observer;
 
+/// How far back late reports are dated by default: six days, a day inside the default `max_report_age`.
+pub const LATE_SPAN: Duration = Duration::from_secs(6 * 86_400);
+
 #[derive(Clone)]
 pub struct Plan {
     pub leader: Operator,
@@ -21,6 +24,9 @@ pub struct Plan {
     pub duration: Option<Duration>,
     pub installs: Option<u64>,
     pub when: When,
+    /// The share of reports that ignore `when`, and are dated evenly over the last `late_span`.
+    pub late_share: f64,
+    pub late_span: Duration,
     pub mode: Mode,
     /// Connections over all nodes. With [`Mode::NewConnection`], the most that are open at once.
     pub connections: usize,
@@ -133,6 +139,8 @@ impl Plan {
             duration: None,
             installs: None,
             when: When::Now,
+            late_share: 0.0,
+            late_span: LATE_SPAN,
             mode: Mode::Pooled,
             connections: Mode::Pooled.default_connections(),
             bulk_size: 256,
@@ -152,6 +160,7 @@ impl Plan {
         ensure!((0.001..=1e9).contains(&self.rate), "the rate must be between 0.001 and a billion a second");
         ensure!(is_share(self.invalid_share), "the share of invalid reports must be between 0 and 1");
         ensure!(is_share(self.repeat_share), "the share of repeated reports must be between 0 and 1");
+        ensure!(is_share(self.late_share), "the share of late reports must be between 0 and 1");
         ensure!((1..=1024).contains(&self.workers), "there must be 1 to 1,024 workers");
         ensure!((1..=1_000_000).contains(&self.connections), "there must be 1 to a million connections");
         ensure!((1..=10_000).contains(&self.bulk_size), "a bulk request must hold 1 to 10,000 reports");

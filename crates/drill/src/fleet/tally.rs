@@ -205,7 +205,7 @@ pub struct BucketTruth {
 }
 
 impl BucketTruth {
-    /// Demands that a collected batch of this bucket alone is exactly what was sent.
+    /// Demands that a collected batch of these reports alone is exactly what was sent.
     pub fn check(&self, batch: &Batch) -> anyhow::Result<()> {
         let Self { valid, totals, unknown, .. } = self;
         anyhow::ensure!(
@@ -221,7 +221,8 @@ impl BucketTruth {
         Ok(())
     }
 
-    fn absorb(&mut self, other: &Self) {
+    /// Adds the reports of another bucket, or of another run.
+    pub fn absorb(&mut self, other: &Self) {
         self.valid += other.valid;
         other.invalid.iter().for_each(|(&reason, count)| *self.invalid.entry(reason).or_default() += count);
         self.repeated += other.repeated;
@@ -283,19 +284,30 @@ impl Summary {
         self.starved_share > 0.1
     }
 
+    /// The truth about each bucket of a task that the fleet sent to, oldest first.
+    pub fn buckets(&self, task: &Task) -> impl Iterator<Item = (Bucket, &BucketTruth)> {
+        let buckets = self.tasks.iter().filter(|truth| truth.id == task.id).flat_map(|truth| &truth.buckets);
+        buckets.map(|truth| (task.bucket_of(truth.start), truth))
+    }
+
     /// The truth about one bucket of a task. It is empty if the fleet sent nothing there.
     pub fn truth(&self, task: &Task, bucket: Bucket) -> BucketTruth {
-        let start = task.start_of(bucket);
-        let mut buckets =
-            self.tasks.iter().filter(|truth| truth.id == task.id).flat_map(|truth| &truth.buckets);
-        buckets
-            .find(|truth| truth.start == start)
-            .cloned()
-            .unwrap_or(BucketTruth { start, ..Default::default() })
+        match self.buckets(task).find(|(other, _)| *other == bucket) {
+            Some((_, truth)) => truth.clone(),
+            None => BucketTruth { start: task.start_of(bucket), ..Default::default() },
+        }
     }
 }
 
 impl TaskTruth {
+    /// All buckets added up, with the start of the first.
+    pub fn whole(&self) -> BucketTruth {
+        let start = self.buckets.first().map(|first| first.start).unwrap_or_default();
+        let mut whole = BucketTruth { start, ..BucketTruth::default() };
+        self.buckets.iter().for_each(|bucket| whole.absorb(bucket));
+        whole
+    }
+
     fn of(index: usize, task: &Task, tallies: &[&Tally]) -> Self {
         let mut buckets = BTreeMap::new();
         for tally in tallies {

@@ -91,6 +91,32 @@ async fn a_repeat_is_sent_twice_and_counted_once() {
 }
 
 #[tokio::test]
+async fn late_reports_are_spread_over_six_days_and_each_counts_in_the_bucket_that_it_names() {
+    let server = StandIn::start(|_, _| reply(200, "")).await;
+    let (task, began) = (server.task(Draft::V18), client::now());
+    let plan = Plan { late_share: 0.5, invalid_share: 0.1, ..plan(&server, &[Draft::V18], 2000) };
+    let summary = Fleet::run(plan).await.unwrap();
+
+    let mut on_the_wire = BTreeMap::<Time, u64>::new();
+    for body in server.bodies() {
+        for report in dap::Report::decode_all(&task, &body).unwrap() {
+            *on_the_wire.entry(report.metadata.time).or_default() += 1;
+        }
+    }
+    let sent = |truth: &BucketTruth| (truth.start, truth.valid + truth.invalid.values().sum::<u64>());
+    assert_eq!(on_the_wire, summary.tasks[0].buckets.iter().map(sent).collect());
+
+    assert!((800..1200).contains(&on_the_wire.remove(&Time(0)).unwrap()));
+    let mut by_age_in_days = [0; 6];
+    for (start, count) in on_the_wire {
+        let end = start.plus(task.time_precision_secs);
+        assert!(end <= client::now());
+        by_age_in_days[(began.0.saturating_sub(end.0) / 86_400) as usize] += count;
+    }
+    assert!(by_age_in_days.iter().all(|count| (80..260).contains(count)), "{by_age_in_days:?}");
+}
+
+#[tokio::test]
 async fn a_foreign_helper_is_sent_every_forgery_but_false_joint_randomness() {
     for foreign_helper in [false, true] {
         let (server, recorder) = (StandIn::start(|_, _| reply(200, "")).await, Arc::new(Recorder::default()));
