@@ -6,9 +6,10 @@ use std::{io::IsTerminal, process::ExitCode};
 
 use clap::{CommandFactory, Parser};
 use commands::*;
+use node::runtime::log_output;
 use rustix::process::{Resource, Rlimit, setrlimit, umask};
 use tokio::runtime::Builder;
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{EnvFilter, fmt::writer::BoxMakeWriter};
 
 /// Buffers are made on one thread and freed on another, which is slow in the system's allocator.
 #[global_allocator]
@@ -85,13 +86,15 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    match run(Cli::parse()) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
+    let cli = Cli::parse();
+    let runs_a_node = cli.command.runs_a_node();
+    let failure = run(cli).err().map(|error| format!("error: {error:#}"));
+    if runs_a_node {
+        log_output::finish(failure.as_deref());
+    } else if let Some(failure) = &failure {
+        eprintln!("{failure}");
     }
+    if failure.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS }
 }
 
 /// Keeps what this process holds from the machine's other users and from its crash reports.
@@ -108,17 +111,15 @@ fn keep_secrets(command: &Command) -> std::io::Result<()> {
 
 fn run(Cli { command, log_json }: Cli) -> anyhow::Result<()> {
     keep_secrets(&command)?;
-    let (mut runtime, level) = match command.runs_a_node() {
-        true => (Builder::new_current_thread(), "info,openraft=off"),
-        false => (Builder::new_multi_thread(), "warn,openraft=off"),
+    let (mut runtime, level, writer) = match command.runs_a_node() {
+        true => (Builder::new_current_thread(), "info,openraft=off", BoxMakeWriter::new(log_output::start())),
+        false => (Builder::new_multi_thread(), "warn,openraft=off", BoxMakeWriter::new(std::io::stderr)),
     };
     let filter = EnvFilter::try_new(std::env::var("SPLITSUM_LOG").as_deref().unwrap_or(level));
     let filter = filter.map_err(|error| anyhow::anyhow!("SPLITSUM_LOG: {error}"))?;
-    // A log that cannot be written, as on a full disk, must not stop a node.
-    let logs = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(std::io::stderr)
-        .log_internal_errors(false);
+    // The subscriber would report its own errors straight to standard error, which may be what has failed.
+    let logs =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer).log_internal_errors(false);
     if log_json {
         logs.json().init()
     } else {

@@ -25,6 +25,9 @@ pub struct NodeArgs {
     /// Where reports and state are stored [default: DIR/NAME/data]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
+    /// Where the node's keys are stored, best on another device than the data [default: DIR/NAME/keys]
+    #[arg(long, value_name = "DIR")]
+    keys_dir: Option<PathBuf>,
     /// A folder of the node's own, in storage that a reboot clears [default: one in /dev/shm]
     #[arg(long, value_name = "DIR")]
     mark_dir: Option<PathBuf>,
@@ -79,6 +82,7 @@ impl NodeArgs {
         let public = absolute(&self.tls_certificate)?.zip(absolute(&self.tls_key)?);
         Ok(NodePlan {
             data_dir: absolute(&self.data_dir)?,
+            keys_dir: absolute(&self.keys_dir)?,
             mark_dir: absolute(&self.mark_dir)?,
             public_tls: public.map(|(certificate, key)| CertificateFiles { certificate, key }),
             settings: self.settings.table()?,

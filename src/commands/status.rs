@@ -2,7 +2,7 @@
 
 mod outlook;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use node::admin::{
     api::{self, Health},
     status::{GroupStatus, NodeStatus, Status},
@@ -18,6 +18,9 @@ use super::{Operator, print};
 pub struct Args {
     #[command(flatten)]
     operator: Operator,
+    /// Exit with 1 unless the cluster is healthy
+    #[arg(long)]
+    check: bool,
 }
 
 #[derive(Serialize)]
@@ -28,12 +31,15 @@ struct Report {
     outlook: Option<Outlook>,
 }
 
-pub async fn run(Args { operator }: Args) -> Result<()> {
+pub async fn run(Args { operator, check }: Args) -> Result<()> {
     let admin = operator.admin()?;
     let status = Status::gather(&admin).await?;
     let outlook =
         Outlook::measure(&admin, status.time, &status.backlog, &status.nodes, &status.groups).await?;
-    operator.report(&Report { status, outlook }, describe)
+    let is_healthy = status.healthy;
+    operator.report(&Report { status, outlook }, describe)?;
+    ensure!(is_healthy || !check, "the cluster is not healthy");
+    Ok(())
 }
 
 fn describe(Report { status, outlook }: &Report) -> String {
@@ -57,6 +63,9 @@ fn describe(Report { status, outlook }: &Report) -> String {
     }
     if let Some(outlook) = outlook {
         text += &format!("outlook  {outlook}\n");
+    }
+    for note in &status.notes {
+        text += &format!("note     {note}\n");
     }
     status.problems.iter().fold(text + "\n", |text, problem| format!("{text}! {problem}\n"))
 }

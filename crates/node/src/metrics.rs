@@ -100,6 +100,8 @@ impl Node {
             let count = raised.iter().filter(|alarm| alarm.kind == kind).count();
             alarms.with_label_values(&[kind.name()]).set(count as i64);
         }
+        let dropped = IntCounter::new("log_lines_dropped_total", "Log lines that could not be written");
+        current.add(dropped).inc_by(crate::runtime::log_output::dropped_lines());
         let version = current.family("build_info", "The version that this node runs", &["version"]);
         version.with_label_values(&[env!("CARGO_PKG_VERSION")]).set(1);
         let families = [self.metrics.series.0.gather(), current.0.gather()].concat();

@@ -139,6 +139,9 @@ pub struct Health {
     pub room_bytes: Option<u64>,
     pub replicas: Vec<cluster::ReplicaStatus>,
     pub alarms: Vec<crate::Alarm>,
+    /// Whether one device holds both the data and the key that encrypts it.
+    #[serde(default)]
+    pub keys_share_data_device: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use state::{control::Stage, lane};
 use tokio::time::timeout;
 
-use super::{Outcome, Session, api};
+use super::{NodeFacts, Outcome, Session, api};
 use crate::setup::fingerprint;
 
 const LANE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -63,7 +63,7 @@ impl Session<'_> {
         })
     }
 
-    pub(super) async fn health(&self, _: api::ReadHealth) -> Outcome<api::Health> {
+    pub(super) async fn health(&self, _: api::ReadHealth, facts: NodeFacts) -> Outcome<api::Health> {
         let reserve_bytes = u64::from(self.node.settings.disk_reserve_mb) << 20;
         Ok(api::Health {
             node: self.node.id,
@@ -73,6 +73,7 @@ impl Session<'_> {
             room_bytes: self.host.free_bytes().map(|free| free.saturating_sub(reserve_bytes)),
             replicas: self.host.replicas(),
             alarms: self.node.alarms(),
+            keys_share_data_device: facts.keys_share_data_device,
         })
     }
 

@@ -28,13 +28,29 @@ use tokio::time::timeout;
 
 use self::api::Call;
 pub use self::client::{Admin, Profile};
-use crate::{Catalog, Node, Trouble, api::bearer_token, token_hash};
+use crate::{Catalog, Node, Trouble, api::bearer_token, config::Config, token_hash};
 
 const NOT_AN_ADMIN: &str = "the token is not one of this cluster's admin tokens";
 const MAX_BODY_BYTES: usize = 1 << 20;
 /// Shorter than the client's wait, so that it hears why.
 const CALL_TIMEOUT: Duration = Duration::from_secs(7);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What the endpoint needs from the node's own files. It is read once, so that no call waits for a disk.
+#[derive(Clone, Copy)]
+pub struct NodeFacts {
+    /// The hash of this node's [reset token](Config::reset_token).
+    reset: TokenHash,
+    keys_share_data_device: bool,
+}
+
+impl NodeFacts {
+    /// Reads them from the folders that `config` names.
+    pub fn read(config: &Config) -> anyhow::Result<Self> {
+        let reset = token_hash(config.reset_token()?.expose());
+        Ok(Self { reset, keys_share_data_device: config.keys_share_data_device()? })
+    }
+}
 
 /// What a call is served with.
 struct Session<'a> {
@@ -50,11 +66,11 @@ struct Refusal(StatusCode, String);
 
 type Outcome<T> = Result<T, Refusal>;
 
-/// `reset` is the hash of this node's [reset token](crate::config::Config::reset_token).
+/// Answers one request to the node's admin address.
 pub async fn handle(
     node: &Arc<Node>,
     host: &cluster::Host,
-    reset: TokenHash,
+    facts: NodeFacts,
     request: Request<Incoming>,
 ) -> Response<Bytes> {
     if request.method() == Method::GET
@@ -62,7 +78,7 @@ pub async fn handle(
     {
         return file;
     }
-    let outcome = timeout(CALL_TIMEOUT, serve(node, host, reset, request)).await;
+    let outcome = timeout(CALL_TIMEOUT, serve(node, host, facts, request)).await;
     let response = Response::builder()
         .header(header::CONTENT_TYPE, "application/json")
         .header(header::CACHE_CONTROL, "no-store");
@@ -82,7 +98,7 @@ pub async fn handle(
 async fn serve(
     node: &Arc<Node>,
     host: &cluster::Host,
-    reset: TokenHash,
+    facts: NodeFacts,
     request: Request<Incoming>,
 ) -> Outcome<Bytes> {
     let (head, body) = request.into_parts();
@@ -97,7 +113,7 @@ async fn serve(
         return answer(body, |call| session.join(call)).await;
     }
     if name == api::ResetAdmin::NAME {
-        if token != reset {
+        if token != facts.reset {
             return Err(Refusal::unauthorized("the token does not come from this node's keys"));
         }
         return answer(body, |call| session.reset_admin(call)).await;
@@ -108,7 +124,7 @@ async fn serve(
     }
     match name {
         api::Describe::NAME => answer(body, |call| session.describe(call)).await,
-        api::ReadHealth::NAME => answer(body, |call| session.health(call)).await,
+        api::ReadHealth::NAME => answer(body, |call| session.health(call, facts)).await,
         api::ReadBacklog::NAME => answer(body, |call| session.backlog(call)).await,
         api::ReadRecent::NAME => answer(body, |call| session.recent(call)).await,
         api::ReadOverview::NAME => answer(body, |call| session.overview(call, bearer)).await,

@@ -21,6 +21,9 @@ pub struct Status {
     pub healthy: bool,
     /// Everything that is wrong, alarms included.
     pub problems: Vec<String>,
+    /// What an operator should know, though it leaves the cluster healthy.
+    #[serde(default)]
+    pub notes: Vec<String>,
     pub nodes: Vec<NodeStatus>,
     pub groups: Vec<GroupStatus>,
     pub backlog: Vec<api::LaneBacklog>,
@@ -100,8 +103,22 @@ impl Status {
             problems.extend((cluster.formed && !names.is_empty()).then(|| format!("{problem}: {names}")));
         }
         let (role, url, time, tasks) = (cluster.role, cluster.url, cluster.time, cluster.tasks);
-        Self { role, url, time, healthy: problems.is_empty(), problems, nodes, groups, backlog, tasks }
+        let notes = Vec::from_iter(note_on_keys(&nodes));
+        Self { role, url, time, healthy: problems.is_empty(), problems, notes, nodes, groups, backlog, tasks }
     }
+}
+
+/// Names the nodes that keep their keys on the same device as their data.
+fn note_on_keys(nodes: &[NodeStatus]) -> Option<String> {
+    let exposed =
+        nodes.iter().filter(|node| node.health.as_ref().is_some_and(|health| health.keys_share_data_device));
+    let names: Vec<_> = exposed.map(|node| &*node.info.member.name).collect();
+    (!names.is_empty()).then(|| {
+        format!(
+            "keys and data share a device on {}, so a copy of that disk can be decrypted: move keys_dir to another",
+            names.join(", ")
+        )
+    })
 }
 
 impl NodeStatus {

@@ -6,6 +6,7 @@ mod certificate;
 
 use std::{
     net::SocketAddr,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -67,6 +68,16 @@ pub enum KeyFile {
 }
 
 impl KeyFile {
+    /// Every file that a new node writes there.
+    pub const ALL: [Self; 6] = [
+        Self::Authority,
+        Self::StorageKey,
+        Self::NodeCertificate,
+        Self::NodeKey,
+        Self::ServerCertificate,
+        Self::ServerKey,
+    ];
+
     pub fn within(self, keys_dir: &Path) -> PathBuf {
         keys_dir.join(match self {
             Self::Authority => "ca.pem",
@@ -99,8 +110,7 @@ impl Config {
     }
 
     fn check(&self) -> Result<()> {
-        let real = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.into());
-        let in_data = |path: &Path| real(path).starts_with(real(&self.data_dir));
+        let in_data = |path: &Path| resolve_links(path).starts_with(resolve_links(&self.data_dir));
         ensure!(self.id != 0, "id: node numbers start at 1");
         ensure!(
             !in_data(&self.keys_dir),
@@ -162,6 +172,16 @@ impl Config {
         Ok(Secret::new(hex::encode(derive(&self.storage_key()?, "reset-admin"))))
     }
 
+    /// Whether the storage key lies on the same file system as the data that it encrypts.
+    pub fn keys_share_data_device(&self) -> Result<bool> {
+        let device = |path: &Path| {
+            path.metadata()
+                .map(|found| found.dev())
+                .with_context(|| format!("cannot read {}", path.display()))
+        };
+        Ok(device(&KeyFile::StorageKey.within(&self.keys_dir))? == device(&self.data_dir)?)
+    }
+
     fn storage_key(&self) -> Result<[u8; 32]> {
         let (path, mut key) = (KeyFile::StorageKey.within(&self.keys_dir), [0; 32]);
         let decoded = hex::decode_to_slice(files::read_text(&path)?.trim(), &mut key).ok();
@@ -180,6 +200,12 @@ impl Config {
             [KeyFile::ServerCertificate, KeyFile::ServerKey].map(|file| file.within(&self.keys_dir));
         CertificateFiles { certificate, key }.watch()
     }
+}
+
+/// Follows the symbolic links in as much of `path` as exists.
+fn resolve_links(path: &Path) -> PathBuf {
+    let resolve = |start: &Path| Some(start.canonicalize().ok()?.join(path.strip_prefix(start).ok()?));
+    path.ancestors().find_map(resolve).unwrap_or_else(|| path.into())
 }
 
 /// The name follows from the node's own key, so no other node shares it.

@@ -3,6 +3,7 @@
 mod activity;
 mod direct;
 mod groups;
+pub mod log_output;
 mod machines;
 mod meters;
 mod platform;
@@ -73,10 +74,10 @@ async fn serve(config: Config) -> Result<()> {
         .listen_for_dap(listen.dap, config.dap_tls()?, node.clone(), dap)
         .with_context(cannot_listen(listen.dap))?;
 
-    let (shared, reset) = ((node.clone(), host.clone()), crate::token_hash(config.reset_token()?.expose()));
+    let (shared, facts) = ((node.clone(), host.clone()), crate::admin::NodeFacts::read(&config)?);
     let admin = move |request| {
         let (node, host) = shared.clone();
-        async move { crate::admin::handle(&node, &host, reset, request).await }
+        async move { crate::admin::handle(&node, &host, facts, request).await }
     };
     servers
         .listen(listen.admin, Some(config.admin_tls()?), PRIVATE_CONNECTIONS, admin)

@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rcgen::KeyPair;
 use state::{NodeId, control::Member};
 
@@ -21,6 +21,7 @@ pub struct NodePlan {
     pub member: Member,
     pub listen: Listen,
     pub data_dir: Option<PathBuf>,
+    pub keys_dir: Option<PathBuf>,
     pub mark_dir: Option<PathBuf>,
     pub public_tls: Option<CertificateFiles>,
     /// The `[settings]` that differ from their defaults.
@@ -68,6 +69,7 @@ impl NodePlan {
                 cluster: SocketAddr::new(ip, port + 3),
             },
             data_dir: None,
+            keys_dir: None,
             mark_dir: None,
             public_tls: None,
             settings: toml::Table::new(),
@@ -112,13 +114,20 @@ impl<'a> Unsigned<'a> {
             address: plan.member.address.clone(),
             seeds: Vec::new(),
             data_dir: plan.data_dir.clone().unwrap_or_else(|| "data".into()),
-            keys_dir: "keys".into(),
+            keys_dir: plan.keys_dir.clone().unwrap_or_else(|| "keys".into()),
             mark_dir: plan.mark_dir.clone(),
             listen: plan.listen,
             public_tls: plan.public_tls.clone(),
             settings: files::parse_toml(&plan.settings.to_string(), "[settings]")?,
         };
-        let data_dir = config.clone().placed_at(&path)?.data_dir;
+        let Config { data_dir, keys_dir, .. } = config.clone().placed_at(&path)?;
+        // A folder that the operator names may be another node's, whose data is lost with its storage key.
+        if plan.keys_dir.is_some()
+            && let Some(file) =
+                KeyFile::ALL.iter().map(|file| file.within(&keys_dir)).find(|file| file.exists())
+        {
+            bail!("{} exists already: give each node a keys folder of its own", file.display());
+        }
         let is_used = data_dir
             .read_dir()
             .into_iter()
