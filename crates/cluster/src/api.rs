@@ -35,6 +35,9 @@ pub fn node_name(node: NodeId) -> String {
     format!("node-{node}.splitsum.internal")
 }
 
+/// The SHA-256 hash of the public key in a node's certificate, as its `SubjectPublicKeyInfo`.
+pub type KeyPin = [u8; 32];
+
 /// One command in a group's log.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Entry {
@@ -68,8 +71,9 @@ pub type Checkpointer = Box<dyn FnOnce(&Path) -> io::Result<Vec<u8>> + Send>;
 
 /// A group's deterministic state.
 ///
-/// An error means that this replica's disk failed. `InvalidData`, `UnexpectedEof` and `NotFound` say that
-/// stored data is damaged, and the replica is rebuilt from the others. After any other, it is opened again.
+/// An error stops this replica. `InvalidData`, `UnexpectedEof` and `NotFound` say that stored data is damaged, and
+/// the replica is rebuilt from the others. `Unsupported` says that this build cannot go on from sound data, and the
+/// replica stays halted with its files. Any other is the disk's failure, after which it is opened again.
 pub trait Machine: Send + 'static {
     fn apply(&mut self, index: u64, entry: &Entry) -> io::Result<Bytes>;
     /// An error here fails the query alone.
@@ -186,4 +190,7 @@ pub struct ReplicaStatus {
     pub log_bytes: u64,
     /// Not yet a full member: it is recovering, catching up as a learner, damaged or waiting for its disk.
     pub recovering: bool,
+    /// Why it has stopped for good: a format that this build cannot read, or a broken invariant.
+    #[serde(default)]
+    pub halted: Option<String>,
 }

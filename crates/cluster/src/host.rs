@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Release;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -18,7 +18,9 @@ use crate::message::{self, Refusal, Request};
 use crate::node::Node;
 use crate::raft::{ReplicaId, is_quorum};
 use crate::route::{self, Errand};
-use crate::{Config, Directory, Entry, Error, GroupId, MAX_ENTRY_BYTES, Machines, NodeId, ReplicaStatus};
+use crate::{
+    Config, Directory, Entry, Error, GroupId, KeyPin, MAX_ENTRY_BYTES, Machines, NodeId, ReplicaStatus,
+};
 use crate::{net, pulse, rescue, serve};
 
 /// One node of a cluster. Clones are cheap, and share it. It runs until [`Host::shutdown`].
@@ -150,6 +152,32 @@ impl Host {
         }
         let clock = tokio::time::timeout(timeout, message::call(&self.node.net, node, &Request::Clock)).await;
         clock.unwrap_or(Err(Refusal::NotSent)).map_err(refused)
+    }
+
+    /// Makes this node agree to format versions up to this one. Until then it agrees only to the first.
+    pub fn offer_format(&self, version: u8) {
+        self.node.offered_format.store(version, Relaxed);
+    }
+
+    /// Marks the data directory, so that no build that lacks this format version starts on it. Returns this node's key.
+    pub async fn mark_format(&self, version: u8) -> io::Result<KeyPin> {
+        self.node.mark_format(version).await.map(|()| self.node.net.own_key())
+    }
+
+    /// A node's key, if it answers in time that it offers this format version. With `mark`, it has then marked its
+    /// data directory too.
+    pub async fn agrees_to(
+        &self,
+        node: NodeId,
+        version: u8,
+        mark: bool,
+        timeout: Duration,
+    ) -> Option<KeyPin> {
+        if node == self.node.id {
+            return self.node.agree_to(version, mark).await.ok();
+        }
+        let question = Request::Format { version, mark };
+        tokio::time::timeout(timeout, message::call(&self.node.net, node, &question)).await.ok()?.ok()
     }
 
     /// Sets, once, what answers other nodes' [`Host::call`]s. It must not block.

@@ -22,8 +22,8 @@ mod route;
 mod serve;
 
 pub use api::{
-    Checkpointer, Config, Directory, Entry, Error, GroupId, MAX_ENTRY_BYTES, Machine, Machines, NodeId,
-    ReplicaStatus, Timing, node_name,
+    Checkpointer, Config, Directory, Entry, Error, GroupId, KeyPin, MAX_ENTRY_BYTES, Machine, Machines,
+    NodeId, ReplicaStatus, Timing, node_name,
 };
 pub use audit::unseal;
 pub use host::Host;

@@ -41,6 +41,12 @@ pub enum Request {
     Call,
     /// Answered with whether the node keeps any files of the group, damaged ones included.
     Keeps(GroupId),
+    /// "Will you use this format version?" With `mark`, a node that will first marks its data directory. Answered with
+    /// the node's `KeyPin`. Release 0.1.0 calls this a bad request, which is its no.
+    Format {
+        version: u8,
+        mark: bool,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

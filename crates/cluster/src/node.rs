@@ -1,7 +1,7 @@
 //! What a node's tasks share, and the life of its replicas: made, opened, reopened after a fault, deleted.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
@@ -16,7 +16,7 @@ use crate::message::{self, Refusal, Request, Roster, Standing};
 use crate::net::Net;
 use crate::raft::ReplicaId;
 use crate::replica::{Exit, Replica, awaited};
-use crate::{Config, Directory, GroupId, Machines, NodeId, ReplicaStatus, Timing};
+use crate::{Config, Directory, GroupId, KeyPin, Machines, NodeId, ReplicaStatus, Timing};
 
 type Answerer = Box<dyn Fn(Bytes) -> Option<Bytes> + Send + Sync>;
 
@@ -28,6 +28,8 @@ pub struct Node {
     pub net: Arc<Net>,
     pub machines: Arc<dyn Machines>,
     pub answerer: OnceLock<Answerer>,
+    /// The newest format version that this node agrees to.
+    pub offered_format: AtomicU8,
     pub leading: watch::Sender<BTreeSet<GroupId>>,
     /// Where each group's leader was last found.
     pub routes: Mutex<HashMap<GroupId, NodeId>>,
@@ -60,6 +62,8 @@ enum State {
     Damaged,
     /// The same, but its files are whole: it is a sole voter without a mark.
     Stranded,
+    /// This build cannot go on with it, for the reason given. It must not be taken for empty.
+    Halted(String),
 }
 
 impl Node {
@@ -73,6 +77,7 @@ impl Node {
             disk,
             machines,
             answerer: OnceLock::new(),
+            offered_format: AtomicU8::new(files::FIRST_FORMAT),
             leading: watch::Sender::default(),
             routes: Mutex::default(),
             new_term: Arc::default(),
@@ -116,7 +121,7 @@ impl Node {
     pub fn replica(&self, group: GroupId) -> Result<Arc<Replica>, Refusal> {
         match self.state(group) {
             Some(State::Open(replica)) => Ok(replica),
-            Some(State::Closed) => Err(Refusal::Unavailable),
+            Some(State::Closed | State::Halted(_)) => Err(Refusal::Unavailable),
             Some(State::Damaged | State::Stranded) | None => Err(Refusal::Empty),
         }
     }
@@ -143,7 +148,8 @@ impl Node {
     }
 
     pub fn status(&self, group: GroupId) -> ReplicaStatus {
-        let closed = ReplicaStatus { group, recovering: true, ..ReplicaStatus::default() };
+        let halted = if let Some(State::Halted(cause)) = self.state(group) { Some(cause) } else { None };
+        let closed = ReplicaStatus { group, recovering: true, halted, ..ReplicaStatus::default() };
         self.replica(group).map_or(closed, |replica| replica.status())
     }
 
@@ -217,11 +223,13 @@ impl Node {
                     () = self.wait_for_disk() => {}
                     () = self.wait_until_replaced(group) => return true,
                 },
-                Some(Exit::Fault(fault @ (Fault::Damage | Fault::Stranded))) => {
-                    self.set_state(
-                        group,
-                        if fault == Fault::Damage { State::Damaged } else { State::Stranded },
-                    );
+                Some(Exit::Fault(fault)) => {
+                    let state = match fault {
+                        Fault::Halted(cause) => State::Halted(cause),
+                        Fault::Stranded => State::Stranded,
+                        Fault::Damage | Fault::Failure => State::Damaged,
+                    };
+                    self.set_state(group, state);
                     return stop.run_until_cancelled(self.wait_until_replaced(group)).await.is_some();
                 }
             }
@@ -268,6 +276,22 @@ impl Node {
         message::call(&self.net, node, &Request::Ask { group, asker: self.id }).await
     }
 
+    /// Answers whether this node will use a format version, and with `mark` commits its data directory to it.
+    pub async fn agree_to(&self, version: u8, mark: bool) -> Result<KeyPin, Refusal> {
+        if version > self.offered_format.load(Relaxed) {
+            return Err(Refusal::Failed(format!("the node does not offer format {version}")));
+        }
+        if mark {
+            self.mark_format(version).await.map_err(|error| Refusal::Failed(error.to_string()))?;
+        }
+        Ok(self.net.own_key())
+    }
+
+    pub async fn mark_format(&self, version: u8) -> io::Result<()> {
+        let (disk, id) = (self.disk.clone(), self.id);
+        self.disk.chores.run(move || disk.mark_format(id, version)).await
+    }
+
     /// Whether files of the group may be on disk, where the next start would find them.
     pub fn keeps(&self, group: GroupId) -> bool {
         self.state(group).is_some() || self.disk.group_dir(group).try_exists().unwrap_or(true)
@@ -279,7 +303,7 @@ impl Node {
         let may_replace = match self.state(group) {
             None | Some(State::Damaged | State::Stranded) => true,
             Some(State::Open(replica)) => replica.is_removed_by(&roster),
-            Some(State::Closed) => false,
+            Some(State::Closed | State::Halted(_)) => false,
         };
         if !may_replace
             || !self.disk.healthy()

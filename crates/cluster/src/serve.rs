@@ -39,6 +39,7 @@ async fn dispatch(
         }
         Request::Ask { group, asker } => Ok(reply(Ok(node.replica(group)?.answer_inquiry(asker)))),
         Request::Keeps(group) => Ok(reply(Ok(node.keeps(group)))),
+        Request::Format { version, mark } => Ok(reply(node.agree_to(version, mark).await)),
         Request::Enlist(group, roster) => Ok(reply(Box::pin(node.enlist(group, roster)).await)),
         Request::Propose(forward) => {
             let mut blobs = blobs.into_iter();

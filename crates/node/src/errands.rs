@@ -67,7 +67,7 @@ impl Node {
         group: GroupId,
         command: &C,
     ) -> Result<C::Reply, Trouble> {
-        let command = command.encode();
+        let command = self.encode(command)?;
         self.courier.add(self, |errands| errands.add(group, command)).0.reply::<C>().await
     }
 }

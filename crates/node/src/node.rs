@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use dap::Time;
-use state::{Command, GroupId, NodeId, Query, Request};
+use state::{Command, Format, GroupId, NodeId, Query, Request};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -36,6 +36,8 @@ pub enum Trouble {
     Busy(&'static str),
     #[error("{group}: {error}")]
     Group { group: GroupId, error: GroupError },
+    #[error("this needs format version {0}, and the cluster has not been raised to it: upgrade every node")]
+    NotRaised(Format),
     #[error("{0}")]
     Local(String),
 }
@@ -47,7 +49,7 @@ impl Trouble {
 
     /// Whether a command that met this may still have been applied.
     pub(crate) fn is_unknown(&self) -> bool {
-        !matches!(self, Self::Group { error: GroupError::Refused(_), .. })
+        !matches!(self, Self::Group { error: GroupError::Refused(_), .. } | Self::NotRaised(_))
     }
 }
 
@@ -109,6 +111,16 @@ impl Node {
         self.catalog.load_full()
     }
 
+    /// The cluster's format version, as far as this node has heard.
+    pub fn format(&self) -> Format {
+        self.catalog.load().as_ref().map_or(Format::V1, |catalog| catalog.view.format)
+    }
+
+    /// Encodes a request, unless some member may be unable to read it.
+    pub(crate) fn encode<R: Request>(&self, request: &R) -> Result<Vec<u8>, Trouble> {
+        (R::FORMAT <= self.format()).then(|| request.encode()).ok_or(Trouble::NotRaised(R::FORMAT))
+    }
+
     /// Cluster time. No node judges anything by its own wall clock.
     pub fn now(&self) -> Option<Time> {
         self.clock.now()
@@ -134,7 +146,10 @@ impl Node {
     }
 
     pub async fn read<Q: Query>(&self, group: GroupId, query: &Q) -> Result<Q::Reply, Trouble> {
-        decode::<Q>(group, self.world.groups.read(group, query.encode().into(), self.group_timeout()).await)
+        decode::<Q>(
+            group,
+            self.world.groups.read(group, self.encode(query)?.into(), self.group_timeout()).await,
+        )
     }
 
     pub(crate) async fn propose_with<C: Command>(
@@ -143,7 +158,15 @@ impl Node {
         command: &C,
         body: Bytes,
     ) -> Result<C::Reply, Trouble> {
-        let entry = Entry { command: command.encode().into(), body };
+        self.propose_entry::<C>(group, Entry { command: self.encode(command)?.into(), body }).await
+    }
+
+    /// Proposes an entry that holds a `C`, whatever the cluster's format version.
+    pub(crate) async fn propose_entry<C: Command>(
+        &self,
+        group: GroupId,
+        entry: Entry,
+    ) -> Result<C::Reply, Trouble> {
         decode::<C>(group, self.world.groups.propose(group, entry, self.group_timeout()).await)
     }
 
@@ -162,7 +185,7 @@ impl Node {
 
     /// Asks the local replica. The answer may be stale, so it can suggest a step but decides nothing.
     pub(crate) async fn peek<Q: Query>(&self, group: GroupId, query: &Q) -> Result<Q::Reply, Trouble> {
-        decode::<Q>(group, self.world.groups.peek(group, query.encode().into()).await)
+        decode::<Q>(group, self.world.groups.peek(group, self.encode(query)?.into()).await)
     }
 
     /// The catalog and cluster time, once the node has both.

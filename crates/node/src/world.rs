@@ -12,7 +12,10 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use http::{Request, Response};
-use state::{GroupId, NodeId, control::View};
+use state::{
+    Format, GroupId, NodeId,
+    control::{KeyPin, View},
+};
 
 #[derive(Clone)]
 pub struct World {
@@ -60,6 +63,15 @@ pub trait Groups: Send + Sync {
     fn place(&self, view: &View);
     /// A node's wall clock, if it answers in time.
     fn clock_of(&self, node: NodeId, timeout: Duration) -> BoxFuture<'_, Option<SystemTime>>;
+    /// Asks a node whether it will use `format`. With `mark`, one that will first marks its data directory, so that
+    /// no older build starts on it. The answer is the node's key, if it agrees in time.
+    fn agrees_to(
+        &self,
+        node: NodeId,
+        format: Format,
+        mark: bool,
+        timeout: Duration,
+    ) -> BoxFuture<'_, Option<KeyPin>>;
     /// What another node's [`crate::Node::pass_on`] returns for `call`, if it answers in time.
     fn call(&self, node: NodeId, call: Bytes, timeout: Duration) -> BoxFuture<'_, Option<Bytes>>;
 }

@@ -9,7 +9,7 @@ use dap::{Bucket, Interval, Reason, Time};
 use serde::{Deserialize, Serialize};
 use verify::Tally;
 
-use crate::{BucketState, Closed, TaskKey, message::requests};
+use crate::{BucketState, Closed, Format, TaskKey, message::requests};
 
 requests! {
     1: Command Close => ();
@@ -17,6 +17,15 @@ requests! {
     3: Query ReadSums => Result<Sums, Gone>;
     4: Query ReadLedger => Vec<(Bucket, Counts)>;
 }
+
+requests! {
+    since V2;
+    182: Query ReadFormat => Format;
+}
+
+/// Asks which format version a lane or a shard has switched to.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadFormat;
 
 /// Brings a group's copy of control's decisions forward.
 #[derive(Debug, Serialize, Deserialize)]
@@ -105,8 +114,8 @@ impl Counts {
 /// One bucket's counts. Every report enters as pending, and leaves that state once.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Account {
-    counts: Counts,
-    tally: Tally,
+    pub counts: Counts,
+    pub tally: Tally,
 }
 
 impl Account {
@@ -133,18 +142,25 @@ impl Account {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Book {
-    closed: Closed,
-    accounts: BTreeMap<Bucket, Account>,
+pub(crate) struct Book {
+    pub closed: Closed,
+    pub accounts: BTreeMap<Bucket, Account>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Books {
-    tasks: BTreeMap<TaskKey, Book>,
-    watermark: Option<Time>,
+    /// The version that the group has switched to.
+    pub format: Format,
+    pub tasks: BTreeMap<TaskKey, Book>,
+    pub watermark: Option<Time>,
 }
 
 impl Books {
+    /// Notes the version of a command that is about to be applied. The first of a new version switches the group.
+    pub fn meet(&mut self, format: Format) {
+        self.format = self.format.max(format);
+    }
+
     /// `None` until the group has had a whole copy of control's decisions.
     pub fn watermark(&self) -> Option<Time> {
         self.watermark

@@ -6,11 +6,13 @@
 pub mod books;
 mod closed;
 pub mod control;
+pub mod format;
 mod id;
 pub mod lane;
 mod message;
 pub mod shard;
 
 pub use closed::{BucketState, Closed};
+pub use format::{Format, load, save};
 pub use id::{GroupId, GroupKind, NodeId, TaskKey};
-pub use message::{Command, FORMAT, Machine, Query, Request, Several, load, save};
+pub use message::{Command, Machine, Query, Request, Several, Switch};

@@ -1,6 +1,6 @@
-//! How commands, queries and checkpoints are encoded, and how a reply's type follows from its request's.
+//! How commands and queries are encoded, and how a reply's type follows from its request's.
 //!
-//! A request is the format's version, a tag, and its fields in `postcard`. Tags are stored in logs,
+//! A request is the format version that introduced it, a tag, and its fields in `postcard`. Tags are stored in logs,
 //! so none is ever reused.
 
 use std::io;
@@ -8,8 +8,7 @@ use std::io;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-/// The version of every command, query and checkpoint in this crate.
-pub const FORMAT: u8 = 1;
+use crate::format::{Format, append, damaged, decode, unsupported};
 
 /// A state machine, as replication sees it. An error means that this replica cannot go on.
 pub trait Machine {
@@ -17,17 +16,25 @@ pub trait Machine {
     fn query(&self, query: &[u8]) -> io::Result<Vec<u8>>;
 }
 
+/// A command or a query, with the type of its reply.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync {
+    /// The version that introduced it. It may be sent once the cluster has reached that.
+    const FORMAT: Format;
     const TAG: u8;
     type Reply: Serialize + DeserializeOwned + Send;
 
     fn encode(&self) -> Vec<u8> {
-        append(self, vec![FORMAT, Self::TAG])
+        append(self, vec![Self::FORMAT.into(), Self::TAG])
     }
 
     /// Whether `request` is one of these.
     fn is(request: &[u8]) -> bool {
-        request.starts_with(&[FORMAT, Self::TAG])
+        request.starts_with(&[Self::FORMAT.into(), Self::TAG])
+    }
+
+    /// Decodes what [`Self::encode`] made.
+    fn decode(request: &[u8]) -> io::Result<Self> {
+        Message::parse(request)?.decode()
     }
 
     fn decode_reply(bytes: &[u8]) -> io::Result<Self::Reply> {
@@ -42,19 +49,30 @@ pub trait Command: Request {}
 pub trait Query: Request {}
 
 macro_rules! requests {
-    ($($tag:literal: $kind:ident $name:ty => $reply:ty;)*) => {$(
+    (since $format:ident; $($tag:literal: $kind:ident $name:ty => $reply:ty;)*) => {$(
         impl crate::Request for $name {
+            const FORMAT: crate::Format = crate::Format::$format;
             const TAG: u8 = $tag;
             type Reply = $reply;
         }
         impl crate::$kind for $name {}
     )*};
+    ($($requests:tt)*) => { crate::message::requests! { since V1; $($requests)* } };
 }
 pub(crate) use requests;
 
 requests! {
     5: Command Several => Vec<Bytes>;
 }
+
+requests! {
+    since V2;
+    180: Command Switch => ();
+}
+
+/// Switches a lane or a shard to version 2. Any other command of that version does so too.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Switch;
 
 /// Encoded requests for a lane or a shard, none of which describes the entry's body. They are answered in order,
 /// just as if each had an entry of its own.
@@ -69,19 +87,20 @@ impl Several {
 
 /// An encoded request.
 pub(crate) struct Message<'a> {
+    pub format: Format,
     pub tag: u8,
     fields: &'a [u8],
 }
 
 impl<'a> Message<'a> {
     pub fn parse(bytes: &'a [u8]) -> io::Result<Self> {
-        let (&tag, fields) =
-            versioned(bytes)?.split_first().ok_or_else(|| invalid("a request has no tag"))?;
-        Ok(Self { tag, fields })
+        let (format, rest) = Format::split(bytes)?;
+        let (&tag, fields) = rest.split_first().ok_or_else(|| damaged("a request has no tag"))?;
+        Ok(Self { format, tag, fields })
     }
 
     pub fn decode<R: Request>(&self) -> io::Result<R> {
-        decode(self.fields)
+        if (self.format, self.tag) == (R::FORMAT, R::TAG) { decode(self.fields) } else { self.unknown() }
     }
 
     pub fn answer<R: Request>(&self, handle: impl FnOnce(R) -> R::Reply) -> io::Result<Vec<u8>> {
@@ -96,43 +115,7 @@ impl<'a> Message<'a> {
     }
 
     pub fn unknown<T>(&self) -> io::Result<T> {
-        Err(unsupported(format!("request {} is unknown to this version of splitsum", self.tag)))
+        let Self { format, tag, .. } = self;
+        Err(unsupported(format!("request {tag} of format {format} is unknown to this version of splitsum")))
     }
-}
-
-/// Encodes a checkpoint. It holds keys and sums in the clear, so storage encrypts it.
-pub fn save(state: &impl Serialize) -> Vec<u8> {
-    append(state, vec![FORMAT])
-}
-
-/// Decodes a checkpoint.
-pub fn load<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    decode(versioned(bytes)?)
-}
-
-fn versioned(bytes: &[u8]) -> io::Result<&[u8]> {
-    match bytes {
-        [FORMAT, rest @ ..] => Ok(rest),
-        [other, ..] => Err(unsupported(format!(
-            "this data has state format {other}, and this splitsum reads format {FORMAT}: run a newer version"
-        ))),
-        [] => Err(invalid("the data is empty")),
-    }
-}
-
-pub(crate) fn append(value: &impl Serialize, out: Vec<u8>) -> Vec<u8> {
-    postcard::to_extend(value, out).expect("state holds only types that postcard encodes")
-}
-
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| unsupported(format!("undecodable state: {error}")))
-}
-
-pub(crate) fn invalid(message: impl Into<String>) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, message.into())
-}
-
-/// The bytes passed their checksum, so they are not damaged, and replication must not rebuild the replica.
-fn unsupported(message: String) -> io::Error {
-    io::Error::new(io::ErrorKind::Unsupported, message)
 }

@@ -12,8 +12,11 @@ use serde::de::DeserializeOwned;
 
 use super::Cipher;
 
-/// Covers everything under the data directory: a replica's `meta` file speaks for its segments.
-const FORMAT_VERSION: u8 = 1;
+/// The version in which files are written. A replica's `meta` file speaks for its segments.
+pub const FIRST_FORMAT: u8 = 1;
+/// The newest version that is read. Version 2 changes only what the machines store, so only the data directory's
+/// `node` file carries it, which keeps older builds from starting.
+const LATEST_FORMAT: u8 = 2;
 
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
@@ -45,14 +48,20 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
 }
 
 pub fn read<T: DeserializeOwned>(cipher: &Cipher, path: &Path) -> io::Result<T> {
+    read_with_version(cipher, path).map(|(_, value)| value)
+}
+
+pub fn read_with_version<T: DeserializeOwned>(cipher: &Cipher, path: &Path) -> io::Result<(u8, T)> {
     let read = || {
         let bytes = fs::read(path)?;
         let intact = bytes.split_last_chunk().filter(|(rest, sum)| checksum(rest).to_le_bytes() == **sum);
         match intact.and_then(|(rest, _)| rest.split_first()) {
-            Some((&FORMAT_VERSION, sealed)) => decode(&cipher.open(&[FORMAT_VERSION], sealed)?),
+            Some((&version @ FIRST_FORMAT..=LATEST_FORMAT, sealed)) => {
+                Ok((version, decode(&cipher.open(&[version], sealed)?)?))
+            }
             Some((version, _)) => Err(io::Error::new(
                 ErrorKind::Unsupported,
-                format!("is in format {version}, and this release reads format {FORMAT_VERSION}: upgrade it"),
+                format!("is in format {version}, and this release reads format {LATEST_FORMAT}: upgrade it"),
             )),
             None => Err(damage("fails its checksum")),
         }
@@ -62,15 +71,23 @@ pub fn read<T: DeserializeOwned>(cipher: &Cipher, path: &Path) -> io::Result<T> 
 
 /// Writes a new file. Its directory is not synced.
 pub fn write(cipher: &Cipher, path: &Path, value: &impl Serialize) -> io::Result<()> {
-    let mut bytes = vec![FORMAT_VERSION];
-    bytes.extend(cipher.seal(&[FORMAT_VERSION], &encode(value)));
+    write_as(FIRST_FORMAT, cipher, path, value)
+}
+
+fn write_as(version: u8, cipher: &Cipher, path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let mut bytes = vec![version];
+    bytes.extend(cipher.seal(&[version], &encode(value)));
     bytes.extend(checksum(&bytes).to_le_bytes());
     write_synced(path, &bytes)
 }
 
 pub fn replace(cipher: &Cipher, path: &Path, value: &impl Serialize) -> io::Result<()> {
+    replace_as(FIRST_FORMAT, cipher, path, value)
+}
+
+pub fn replace_as(version: u8, cipher: &Cipher, path: &Path, value: &impl Serialize) -> io::Result<()> {
     let next = path.with_extension("next");
-    write(cipher, &next, value)?;
+    write_as(version, cipher, &next, value)?;
     rename(&next, path)
 }
 

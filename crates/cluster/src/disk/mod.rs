@@ -26,6 +26,8 @@ pub struct Disk {
     root: PathBuf,
     mark_dir: PathBuf,
     lock: File,
+    /// The format version that the directory is marked with.
+    format: parking_lot::Mutex<u8>,
     pub cipher: Cipher,
     /// Writes that an acknowledgement waits for.
     pub syncs: Pool,
@@ -54,6 +56,7 @@ impl Disk {
         let disk = Self {
             mark_dir: config.mark_dir.clone(),
             lock,
+            format: files::FIRST_FORMAT.into(),
             cipher: Cipher::new(&config.storage_key),
             syncs: Pool::new("disk-sync", 3)?,
             reads: Pool::new("disk-read", 2)?,
@@ -71,9 +74,12 @@ impl Disk {
 
     fn claim(&self, node: NodeId) -> io::Result<()> {
         let path = self.root.join("node");
-        match files::read::<NodeId>(&self.cipher, &path) {
-            Ok(owner) if owner == node => Ok(()),
-            Ok(owner) => {
+        match files::read_with_version::<NodeId>(&self.cipher, &path) {
+            Ok((version, owner)) if owner == node => {
+                *self.format.lock() = version;
+                Ok(())
+            }
+            Ok((_, owner)) => {
                 Err(io::Error::other(format!("{} belongs to node {owner}, not {node}", self.root.display())))
             }
             // Each replica's own files are checked as well, so nothing is lost by writing this one afresh.
@@ -83,6 +89,16 @@ impl Disk {
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Keeps builds that lack this format version from starting on the directory. A mark is never lowered.
+    pub fn mark_format(&self, node: NodeId, version: u8) -> io::Result<()> {
+        let mut marked = self.format.lock();
+        if version > *marked {
+            files::replace_as(version, &self.cipher, &self.root.join("node"), &node)?;
+            *marked = version;
+        }
+        Ok(())
     }
 
     pub fn unlock(&self) -> io::Result<()> {
@@ -193,7 +209,7 @@ impl Drop for Scratch {
 }
 
 /// Why a replica cannot go on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fault {
     /// What it stored is gone or wrong. It is rebuilt from the others, under a new identity.
     Damage,
@@ -201,6 +217,8 @@ pub enum Fault {
     Failure,
     /// See [`Stranded`].
     Stranded,
+    /// Its data is sound, but this build cannot go on from it. The disk is not to blame.
+    Halted(String),
 }
 
 /// A sole voter may be an old copy of a founder whose group has since grown, and has nobody to ask.
@@ -225,9 +243,10 @@ impl Alarm {
         let fault = match error.get_ref() {
             Some(cause) if cause.is::<Stranded>() => Fault::Stranded,
             _ if files::is_damage(error) => Fault::Damage,
+            _ if error.kind() == io::ErrorKind::Unsupported => Fault::Halted(error.to_string()),
             _ => Fault::Failure,
         };
-        if self.fault.send_if_modified(|first| first.is_none() && first.replace(fault).is_none()) {
+        if self.fault.send_if_modified(|first| first.is_none() && first.replace(fault.clone()).is_none()) {
             tracing::error!(group = %self.group, %error, ?fault, "a replica stops");
             if fault == Fault::Failure {
                 self.disk.fail(error);
@@ -242,7 +261,7 @@ impl Alarm {
     /// Ignores the errors that closing a replica causes, and returns the fault that came before.
     pub fn silence(&self) -> Fault {
         let mut fault = Fault::Failure;
-        self.fault.send_modify(|first| fault = *first.get_or_insert(Fault::Failure));
+        self.fault.send_modify(|first| fault = first.get_or_insert(Fault::Failure).clone());
         fault
     }
 

@@ -20,7 +20,7 @@ pub use server::listen;
 use tls::Tls;
 use tokio_util::sync::CancellationToken;
 
-use crate::{Config, NodeId};
+use crate::{Config, KeyPin, NodeId};
 
 /// Each class has its own connection, so bulk data never delays a vote.
 #[derive(Clone, Copy)]
@@ -60,6 +60,10 @@ impl Net {
             idle_ticks: (60.0 / config.timing.tick.as_secs_f64()).min(600.0) as u32,
             stop,
         }))
+    }
+
+    pub fn own_key(&self) -> KeyPin {
+        self.tls.own_key
     }
 
     pub fn set_address(&self, node: NodeId, address: String) {

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use parking_lot::Mutex;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
@@ -19,7 +20,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::{Config, NodeId, node_name};
+use crate::{Config, KeyPin, NodeId, node_name};
 
 const MAGIC: [u8; 8] = *b"splitsum";
 const PROTOCOL_VERSION: u32 = 1;
@@ -32,6 +33,7 @@ pub type Stream = TlsStream<BufReader<TcpStream>>;
 pub struct Tls {
     node: NodeId,
     address: String,
+    pub own_key: KeyPin,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
     /// Nodes that are not called, whatever their certificates say.
@@ -59,7 +61,7 @@ impl Tls {
         let roots = Arc::new(roots);
         let chain =
             CertificateDer::pem_slice_iter(config.cert_pem.as_bytes()).collect::<Result<Vec<_>, _>>()?;
-        check_name(Some(&chain), config.node)?;
+        let own_key = key_of(Some(&chain), config.node)?;
         let key = PrivateKeyDer::from_pem_slice(config.key_pem.as_bytes())?;
         let verifier =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
@@ -76,6 +78,7 @@ impl Tls {
         Ok(Self {
             node: config.node,
             address: config.address.clone(),
+            own_key,
             connector,
             acceptor,
             shunned: Mutex::default(),
@@ -105,7 +108,7 @@ impl Tls {
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, NodeId, String)> {
         let (socket, peer) = self.introduce(socket).await?;
         let mut stream = self.acceptor.accept(socket).await?;
-        check_name(stream.get_ref().1.peer_certificates(), peer).map_err(io::Error::other)?;
+        key_of(stream.get_ref().1.peer_certificates(), peer).map_err(io::Error::other)?;
         let mut address = vec![0; stream.read_u16_le().await?.into()];
         stream.read_exact(&mut address).await?;
         stream.write_u8(0).await?;
@@ -137,7 +140,11 @@ fn server_name(node: NodeId) -> ServerName<'static> {
     node_name(node).try_into().expect("a valid DNS name")
 }
 
-fn check_name(chain: Option<&[CertificateDer]>, node: NodeId) -> Result<(), rustls::Error> {
+/// The key in a certificate, if that is for this node.
+fn key_of(chain: Option<&[CertificateDer]>, node: NodeId) -> Result<KeyPin, rustls::Error> {
     let leaf = chain.and_then(<[_]>::first).ok_or(rustls::Error::NoCertificatesPresented)?;
-    rustls::client::verify_server_name(&ParsedCertificate::try_from(leaf)?, &server_name(node))
+    let leaf = ParsedCertificate::try_from(leaf)?;
+    rustls::client::verify_server_name(&leaf, &server_name(node))?;
+    let hash = digest(&SHA256, &leaf.subject_public_key_info());
+    Ok(hash.as_ref().try_into().expect("SHA-256 gives 32 bytes"))
 }

@@ -276,6 +276,7 @@ impl Replica {
             applied: applied.index().unwrap_or(0),
             log_bytes: self.log.size_bytes(),
             recovering: self.is_recovering() || !stored.voter_ids().any(|id| id == self.id && votes(&id)),
+            halted: None,
         }
     }
 }

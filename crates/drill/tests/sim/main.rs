@@ -5,6 +5,7 @@
 
 mod collection;
 mod foreign_helper;
+mod format;
 mod harness;
 mod helper;
 mod jobs;

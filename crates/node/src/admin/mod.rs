@@ -166,7 +166,7 @@ impl<'a> Session<'a> {
 
     /// Gives control a command, which it applies only if the session's token is still in force.
     async fn order<C: Command>(&self, command: &C) -> Outcome<C::Reply> {
-        let order = AsAdmin { token: self.token, command: command.encode().into() };
+        let order = AsAdmin { token: self.token, command: self.node.encode(command)?.into() };
         let reply = self.node.propose(GroupId::CONTROL, &order).await?;
         C::decode_reply(&reply.ok_or_else(|| Refusal::unauthorized(NOT_AN_ADMIN))?).map_err(Refusal::later)
     }

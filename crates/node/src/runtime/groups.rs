@@ -10,8 +10,8 @@ use bytes::Bytes;
 use cluster::{Directory, Host};
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use state::{
-    GroupId, NodeId,
-    control::{Stage, View},
+    Format, GroupId, NodeId,
+    control::{KeyPin, Stage, View},
 };
 
 use crate::world::{Entry, GroupError, GroupReply, Groups};
@@ -119,6 +119,17 @@ impl Groups for Replicated {
 
     fn clock_of(&self, node: NodeId, timeout: Duration) -> BoxFuture<'_, Option<SystemTime>> {
         self.0.clock_of(cluster::NodeId(node.0), timeout).map(Result::ok).boxed()
+    }
+
+    fn agrees_to(
+        &self,
+        node: NodeId,
+        format: Format,
+        mark: bool,
+        timeout: Duration,
+    ) -> BoxFuture<'_, Option<KeyPin>> {
+        let answer = self.0.agrees_to(cluster::NodeId(node.0), format.into(), mark, timeout);
+        answer.map(|key| key.map(KeyPin)).boxed()
     }
 
     fn call(&self, node: NodeId, call: Bytes, timeout: Duration) -> BoxFuture<'_, Option<Bytes>> {

@@ -5,7 +5,6 @@ use std::{io, path::Path};
 use bytes::Bytes;
 use cluster::{Checkpointer, Entry};
 use replay::Index;
-use serde::{Serialize, de::DeserializeOwned};
 use state::{
     GroupId, GroupKind, Machine, Request,
     control::Control,
@@ -38,14 +37,14 @@ struct InMemory<M> {
     oldest_needed: Option<u64>,
 }
 
-impl<M: Default + DeserializeOwned> InMemory<M> {
+impl<M: Default + state::format::Checkpoint> InMemory<M> {
     fn open(from: Checkpoint<'_>, find_oldest: fn(&M) -> Option<u64>) -> io::Result<Self> {
         let machine = from.map(|(bytes, _)| state::load(bytes)).transpose()?.unwrap_or_default();
         Ok(Self { oldest_needed: find_oldest(&machine), machine, find_oldest })
     }
 }
 
-impl<M: Machine + Clone + Serialize + Send + 'static> cluster::Machine for InMemory<M> {
+impl<M: Machine + Clone + state::format::Checkpoint + Send + 'static> cluster::Machine for InMemory<M> {
     fn apply(&mut self, index: u64, entry: &Entry) -> io::Result<Bytes> {
         let reply = self.machine.apply(index, &entry.head)?;
         // The search visits every queue, and an upload can change its answer only from none.
@@ -80,12 +79,12 @@ impl<M: Machine + Clone + Serialize + Send + 'static> cluster::Machine for InMem
 struct OnDisk(Shard<Index>);
 
 /// A shard's accounts, and the manifests of its IDs and its jobs.
-type ShardCheckpoint = (Accounts, Vec<u8>, Vec<u8>);
+type ShardCheckpoint = (Accounts, (Vec<u8>, Vec<u8>));
 
 impl OnDisk {
     fn open(work_dir: &Path, from: Checkpoint<'_>) -> io::Result<Self> {
         let saved: Option<ShardCheckpoint> = from.map(|(bytes, _)| state::load(bytes)).transpose()?;
-        let (accounts, ids, jobs) = saved.unwrap_or_default();
+        let (accounts, (ids, jobs)) = saved.unwrap_or_default();
         let open = |name, manifest| Index::open(work_dir, name, from.map(|(_, dir)| (manifest, dir)));
         Ok(Self(Shard { accounts, ids: open("ids", &ids[..])?, jobs: open("jobs", &jobs[..])? }))
     }
@@ -104,7 +103,7 @@ impl cluster::Machine for OnDisk {
         let (accounts, ids, jobs) =
             (self.0.accounts.clone(), self.0.ids.checkpoint(), self.0.jobs.checkpoint());
         Box::new(move |dir| {
-            let checkpoint: ShardCheckpoint = (accounts, ids(dir)?, jobs(dir)?);
+            let checkpoint: ShardCheckpoint = (accounts, (ids(dir)?, jobs(dir)?));
             Ok(state::save(&checkpoint))
         })
     }

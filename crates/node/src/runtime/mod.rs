@@ -32,6 +32,9 @@ use crate::{Node, api, config::Config, world::World};
 
 /// How long requests under way may take to finish when the node is told to stop.
 const DRAIN: Duration = Duration::from_secs(5);
+/// While any member runs with this variable set, the cluster's format version is not raised. It is no key of the
+/// configuration file, because the release to go back to would refuse an unknown key.
+const HOLD_FORMAT: &str = "SPLITSUM_HOLD_FORMAT";
 /// For the admin and metrics addresses.
 const PRIVATE_CONNECTIONS: u32 = 256;
 
@@ -53,6 +56,9 @@ async fn serve(config: Config) -> Result<()> {
     let kernels = verify::lanes::Backend::from_environment()?.kind().name();
     let host =
         Host::start(config.cluster()?, Arc::new(Machines)).await.context("cannot open the data directory")?;
+    if std::env::var_os(HOLD_FORMAT).is_none_or(|value| value.is_empty() || value == "0") {
+        host.offer_format(state::Format::LATEST.into());
+    }
     let world = World {
         groups: Arc::new(Replicated(host.clone())),
         peer: Arc::new(Internet::default()),

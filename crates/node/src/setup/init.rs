@@ -11,8 +11,8 @@ use anyhow::{Context, Result, ensure};
 use dap::{Role, Secret};
 use serde::Serialize;
 use state::{
-    GroupId, NodeId, Request,
-    control::{Found, Identity, ReadView},
+    Format, GroupId, NodeId, Request,
+    control::{Found, Identity, KeyPin, Raise, ReadView},
 };
 
 use super::{
@@ -90,8 +90,11 @@ async fn found_control(config: &Config, command: &Found) -> Result<()> {
     let outcome = async {
         let control = cluster::GroupId(GroupId::CONTROL.0);
         host.found(control).await?;
-        let entry = cluster::Entry { head: command.encode().into(), ..Default::default() };
-        host.propose(control, entry, FOUNDING_TIMEOUT).await?;
+        let key = KeyPin(host.mark_format(Format::LATEST.into()).await?);
+        for command in [command.encode(), Raise { marked: [(NodeId(1), key)].into() }.encode()] {
+            let entry = cluster::Entry { head: command.into(), ..Default::default() };
+            host.propose(control, entry, FOUNDING_TIMEOUT).await?;
+        }
         let view = host.read(control, ReadView { known: 0 }.encode().into(), FOUNDING_TIMEOUT).await?;
         host.set_directory(runtime::directory(
             &ReadView::decode_reply(&view)?.context("control is still empty")?,

@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use state::{
-    GroupId,
-    books::{Close, ReadRevisions},
+    Format, GroupId, Switch,
+    books::{Close, ReadFormat, ReadRevisions},
     control::{Settled, Stage, TakeOrder},
 };
 
@@ -67,6 +67,9 @@ async fn step(node: &Node, catalog: &Catalog, group: GroupId) -> Result<bool, Tr
 /// A lane takes reports after its first whole copy. That comes from a view in which the lane serves,
 /// so it holds every seal that does not wait for the lane.
 async fn close(node: &Node, catalog: &Catalog, group: GroupId) -> Result<(), Trouble> {
+    if catalog.view.format > Format::V1 && node.peek(group, &ReadFormat).await? < catalog.view.format {
+        node.propose(group, &Switch).await?;
+    }
     let known = node.peek(group, &ReadRevisions).await?;
     let tasks = catalog.view.tasks.iter().map(|(&key, record)| (key, &record.closed));
     let news = tasks.filter(|(key, closed)| known.tasks.get(key).copied().unwrap_or(0) < closed.revision());

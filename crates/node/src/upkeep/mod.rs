@@ -3,6 +3,7 @@
 mod arrange;
 mod follow;
 mod keys;
+mod raise;
 mod tree;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -111,6 +112,7 @@ fn drive(node: &Arc<Node>, role: Role, group: GroupId) -> JoinSet<()> {
         GroupKind::Control => {
             tasks.spawn(arrange::arrange(node.clone()));
             tasks.spawn(arrange::advance_watermark(node.clone()));
+            tasks.spawn(raise::raise_format(node.clone()));
             tasks.spawn(keys::rotate_on_schedule(node.clone()));
             if role == Role::Leader {
                 tasks.spawn(leader::drive_batches(node.clone()));

@@ -7,8 +7,8 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use state::{NodeId, control::View};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use state::{Format, NodeId, control::View, format};
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
@@ -30,6 +30,15 @@ struct News<V> {
     reading_age: Duration,
 }
 
+/// Calls and news have had one layout since version 1. The view inside has that of its own version.
+fn encode(message: &impl Serialize) -> Bytes {
+    format::append(message, vec![Format::V1.into()]).into()
+}
+
+fn decode<T: DeserializeOwned>(message: &[u8]) -> Option<T> {
+    format::decode(message.strip_prefix(&[Format::V1.into()])?).ok()
+}
+
 /// The place of a member's parent among the members, in the order of their IDs.
 fn parent_place(place: usize, misses: usize) -> Option<usize> {
     Some(place.checked_sub(FAN_OUT)? / FAN_OUT + misses % PARENTS)
@@ -38,12 +47,12 @@ fn parent_place(place: usize, misses: usize) -> Option<usize> {
 impl Node {
     /// Answers the call of a node below this one.
     pub fn pass_on(&self, call: &[u8]) -> Option<Bytes> {
-        let known: u64 = state::load(call).ok()?;
+        let known: u64 = decode(call)?;
         // The age is taken first, so the view is at least that recent.
         let (view_age, catalog) = (self.catalog_age()?, self.catalog()?);
         let ((reading, reading_age), version) = (self.clock.reading()?, catalog.view.version);
         let view = (version > known).then_some(&catalog.view);
-        Some(state::save(&News { version, view, view_age, reading, reading_age }).into())
+        Some(encode(&News { version, view, view_age, reading, reading_age }))
     }
 
     fn parent(&self, misses: usize) -> Option<NodeId> {
@@ -63,10 +72,9 @@ impl Node {
     }
 
     async fn ask_for_news(&self, parent: NodeId) -> Option<()> {
-        let (call, asked) = (state::save(&self.catalog()?.view.version), Instant::now());
+        let (call, asked) = (encode(&self.catalog()?.view.version), Instant::now());
         let patience = ANSWER_WITHIN.max(self.news_gap());
-        let news: News<View> =
-            state::load(&self.world.groups.call(parent, call.into(), patience).await?).ok()?;
+        let news: News<View> = decode(&self.world.groups.call(parent, call, patience).await?)?;
         // The reading is dated from the answer and the view from the call, so neither is overstated.
         if asked.elapsed() < ANSWER_WITHIN {
             self.clock.hear(news.reading, Instant::now().checked_sub(news.reading_age)?);

@@ -128,10 +128,10 @@ pub enum BatchError {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Batches {
-    batches: BTreeMap<(TaskKey, Interval), Batch>,
-    requests: BTreeMap<TaskKey, BTreeMap<JobId, Interval>>,
-    agenda: Agenda,
+pub(crate) struct Batches {
+    pub batches: BTreeMap<(TaskKey, Interval), Batch>,
+    pub requests: BTreeMap<TaskKey, BTreeMap<JobId, Interval>>,
+    pub agenda: Agenda,
 }
 
 impl Batches {

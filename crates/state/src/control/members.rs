@@ -27,6 +27,10 @@ pub struct Authority {
     pub key_pem: Secret,
 }
 
+/// The SHA-256 hash of the public key with which a member opens its connections to other nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyPin(pub [u8; 32]);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub name: String,

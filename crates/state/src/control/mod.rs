@@ -7,6 +7,7 @@ mod batches;
 mod keys;
 mod members;
 mod placement;
+mod raise;
 #[cfg(test)]
 mod rotation_tests;
 mod tasks;
@@ -20,20 +21,25 @@ use std::{
 use dap::{Role, Secret, Time};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::batches::Batches;
 pub use self::{
     batches::{
         Agenda, Ask, Batch, BatchError, Fail, Finish, Finished, Forget, Progress, ReadAgenda, ReadBatch,
         ReadProgress, Seal,
     },
     keys::{HoldKey, Key, KeyState, RotateKey, ScheduleKeys},
-    members::{Authority, Drain, Invite, IsInvited, Join, Member, Remove, STILL_MOVING, STILL_PLACED},
+    members::{
+        Authority, Drain, Invite, IsInvited, Join, KeyPin, Member, Remove, STILL_MOVING, STILL_PLACED,
+    },
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
+    raise::Raise,
     tasks::{AddTask, Advance, EndTask, HelperLink, SetHelperLink, TaskRecord, TaskSettings},
     tokens::{AsAdmin, Bearer, RotateToken},
 };
 use crate::{
-    Machine, NodeId, Request, TaskKey,
-    message::{Message, invalid, requests},
+    Format, Machine, NodeId, Request, TaskKey,
+    format::{damaged, unsupported},
+    message::{Message, requests},
 };
 
 requests! {
@@ -87,15 +93,21 @@ pub struct ReadView {
 
 /// The part of control that every node caches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+// `format::view` chooses between this layout and the released one.
+#[serde(remote = "Self")]
 pub struct View {
     /// The index of the last entry that changed the view.
     pub version: u64,
+    /// The cluster's format version. No node sends a request of a later one.
+    pub format: Format,
     pub identity: Identity,
     pub admin_tokens: Vec<TokenHash>,
     pub authority: Authority,
     pub members: BTreeMap<NodeId, Member>,
+    /// Each member's public key, from version 2 on.
+    pub pins: BTreeMap<NodeId, KeyPin>,
     /// IDs count up from 1, and none is used twice.
-    last_node: NodeId,
+    pub(crate) last_node: NodeId,
     pub placement: Placement,
     pub tasks: BTreeMap<TaskKey, TaskRecord>,
     /// The oldest first.
@@ -106,19 +118,19 @@ pub struct View {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Control(Option<Founded>);
+pub struct Control(pub(crate) Option<Founded>);
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Founded {
-    view: View,
-    batches: batches::Batches,
-    invitations: BTreeMap<TokenHash, Time>,
+pub(crate) struct Founded {
+    pub view: View,
+    pub batches: Batches,
+    pub invitations: BTreeMap<TokenHash, Time>,
     /// When each replaced token stops working.
-    lapsing: BTreeMap<(Bearer, TokenHash), Time>,
+    pub lapsing: BTreeMap<(Bearer, TokenHash), Time>,
     /// The nodes that hold the pending key.
-    key_holders: BTreeSet<NodeId>,
+    pub key_holders: BTreeSet<NodeId>,
     /// The index of the entry being applied.
-    index: u64,
+    pub index: u64,
 }
 
 impl Machine for Control {
@@ -127,9 +139,13 @@ impl Machine for Control {
         if message.tag == Found::TAG {
             return message.answer(|command| self.found(index, command));
         }
-        let state = self.0.as_mut().ok_or_else(|| invalid("control has not been founded"))?;
+        let state = self.0.as_mut().ok_or_else(|| damaged("control has not been founded"))?;
+        if message.format > state.view.format && message.tag != Raise::TAG {
+            return Err(unsupported(format!("request {} came before its format was raised", message.tag)));
+        }
         state.index = index;
         match message.tag {
+            Raise::TAG => message.answer(|command| state.raise(command)),
             AsAdmin::TAG => {
                 let is_admin = state.view.admin_tokens.contains(&message.decode::<AsAdmin>()?.token);
                 message.try_answer(|AsAdmin { command, .. }| {
@@ -188,10 +204,12 @@ impl Control {
         let first = NodeId(1);
         let view = View {
             version: index.max(1),
+            format: Format::V1,
             identity,
             admin_tokens: vec![admin_token],
             authority,
             members: [(first, member)].into(),
+            pins: BTreeMap::new(),
             last_node: first,
             placement: Placement::new(first),
             tasks: BTreeMap::new(),

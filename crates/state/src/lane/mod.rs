@@ -16,7 +16,7 @@ use dap::{JobId, Reason, Time};
 use serde::{Deserialize, Serialize};
 use verify::Tally;
 
-use self::queue::Queue;
+pub(crate) use self::queue::Queue;
 pub use self::{
     job::Job,
     queue::{QueueKey, Run, Stamp},
@@ -24,8 +24,8 @@ pub use self::{
     work::{Backlog, OpenJob, QueueWork, ReadBacklog, ReadJob, ReadWork, TaskWork},
 };
 use crate::{
-    BucketState, Machine, Request, Several, TaskKey,
-    books::{Books, Close, ReadLedger, ReadRevisions, ReadSums},
+    BucketState, Machine, Request, Several, Switch, TaskKey,
+    books::{Books, Close, ReadFormat, ReadLedger, ReadRevisions, ReadSums},
     message::{Message, requests},
     shard::Claimed,
 };
@@ -132,19 +132,21 @@ pub enum Source {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Lane {
-    books: Books,
-    queues: BTreeMap<QueueKey, Queue>,
-    jobs: BTreeMap<JobId, Job>,
+    pub(crate) books: Books,
+    pub(crate) queues: BTreeMap<QueueKey, Queue>,
+    pub(crate) jobs: BTreeMap<JobId, Job>,
     /// How many jobs the Helper has answered, by task.
-    accepted: BTreeMap<TaskKey, u64>,
+    pub(crate) accepted: BTreeMap<TaskKey, u64>,
     /// The bytes of reports that the log has taken.
-    written: u64,
+    pub(crate) written: u64,
 }
 
 impl Machine for Lane {
     fn apply(&mut self, index: u64, command: &[u8]) -> io::Result<Vec<u8>> {
         let message = Message::parse(command)?;
+        self.books.meet(message.format);
         match message.tag {
+            Switch::TAG => message.answer(|Switch| ()),
             Store::TAG => message.answer(|command| self.store(index, command)),
             Fix::TAG => message.answer(|command| self.fix(command)),
             Settle::TAG => message.answer(|command| self.settle(command)),
@@ -169,6 +171,7 @@ impl Machine for Lane {
                 message.answer(|ReadAccepted(task)| self.accepted.get(&task).map_or(0, |&n| n))
             }
             ReadBacklog::TAG => message.answer(|query| self.backlog(query)),
+            ReadFormat::TAG => message.answer(|ReadFormat| self.books.format),
             ReadRevisions::TAG => message.answer(|query| self.books.revisions(query)),
             ReadSums::TAG => message.answer(|query| self.books.sums(query)),
             ReadLedger::TAG => message.answer(|query| self.books.ledger(query)),

@@ -51,7 +51,7 @@ impl Run {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Queue {
+pub(crate) struct Queue {
     runs: BTreeMap<(u64, bool), Run>,
     /// The last upload. Only a run that ends there may grow, or it would cover reports that were taken.
     tail: u64,

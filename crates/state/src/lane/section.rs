@@ -6,10 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Move, QueueKey, Run, Store};
-use crate::{
-    Request,
-    message::{Message, invalid},
-};
+use crate::{Request, format::damaged, message::Message};
 
 /// Reports of one queue, one after another, as their clients encoded them.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -70,7 +67,7 @@ impl Contents {
         for &(origin, section) in &self.sections {
             let end = start + section.bytes as usize;
             if end > body.len() {
-                return Err(invalid(format!("entry {} is shorter than its sections", self.index)));
+                return Err(damaged(format!("entry {} is shorter than its sections", self.index)));
             }
             if section.queue == queue && self.moved == run.moved {
                 // A slice would keep the whole entry in memory, and a job is charged only for its own reports.

@@ -17,8 +17,8 @@ use verify::Tally;
 
 pub use self::verdicts::{Decided, JobKey};
 use crate::{
-    BucketState, Machine, Request, Several, TaskKey,
-    books::{Books, Close, ReadLedger, ReadRevisions, ReadSums},
+    BucketState, Machine, Request, Several, Switch, TaskKey,
+    books::{Books, Close, ReadFormat, ReadLedger, ReadRevisions, ReadSums},
     message::{Message, requests},
 };
 
@@ -124,7 +124,7 @@ pub struct ReadDecided(pub JobKey);
 
 /// The part of a shard's state that is not in its indexes.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Accounts(Books);
+pub struct Accounts(pub(crate) Books);
 
 #[derive(Clone)]
 pub struct Shard<S> {
@@ -137,7 +137,9 @@ pub struct Shard<S> {
 impl<S: Store> Machine for Shard<S> {
     fn apply(&mut self, _: u64, command: &[u8]) -> io::Result<Vec<u8>> {
         let message = Message::parse(command)?;
+        self.accounts.0.meet(message.format);
         match message.tag {
+            Switch::TAG => message.answer(|Switch| ()),
             Claims::TAG => message.try_answer(|command| self.claim(command)),
             Commit::TAG => message.try_answer(|command| self.commit(command)),
             Several::TAG => message.try_answer(|several: Several| {
@@ -152,6 +154,7 @@ impl<S: Store> Machine for Shard<S> {
         let (message, books) = (Message::parse(query)?, &self.accounts.0);
         match message.tag {
             ReadDecided::TAG => message.try_answer(|ReadDecided(key)| key.read(&self.jobs)),
+            ReadFormat::TAG => message.answer(|ReadFormat| books.format),
             ReadRevisions::TAG => message.answer(|query| books.revisions(query)),
             ReadSums::TAG => message.answer(|query| books.sums(query)),
             ReadLedger::TAG => message.answer(|query| books.ledger(query)),

@@ -10,7 +10,7 @@ use replay::{Record, Store};
 use serde::{Deserialize, Serialize};
 
 use super::Expiry;
-use crate::message::{append, decode, invalid};
+use crate::format::{append, damaged, decode};
 
 /// Secret-keyed hashes of one request to the Helper.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -61,11 +61,12 @@ impl JobKey {
             Some(_) => {}
         }
         let word =
-            |number| store.get(self.word(number))?.ok_or_else(|| invalid("a job's record is incomplete"));
-        let mut bytes = Vec::new();
-        for number in 0..word(1)?.div_ceil(8) {
+            |number| store.get(self.word(number))?.ok_or_else(|| damaged("a job's record is incomplete"));
+        let (mut bytes, length) = (Vec::new(), word(1)?);
+        for number in 0..length.div_ceil(8) {
             bytes.extend(word(2 + number)?.to_le_bytes());
         }
+        bytes.truncate(length as usize);
         Ok(Some(Decided::Rejected(if bytes.is_empty() { Vec::new() } else { decode(&bytes)? })))
     }
 }

@@ -103,7 +103,7 @@ impl Hash for World {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let shards = self.shards.each_ref().map(|shard| (&shard.accounts, &shard.ids, &shard.jobs));
         let all = (&self.controls, shards, &self.lanes, self.copies, self.acknowledged, &self.collection);
-        splitsum_state::save(&all).hash(hasher);
+        splitsum_state::format::append(&all, Vec::new()).hash(hasher);
     }
 }
 

@@ -13,7 +13,7 @@ use http_body_util::Full;
 use node::{AlarmKind, Node, Settings, token_hash, world::World};
 use parking_lot::Mutex;
 use state::{
-    Command, GroupId, NodeId,
+    Command, Format, GroupId, NodeId,
     control::{Authority, Found, Identity, Invite, Join, Member, Placement, ReadView, View},
 };
 use tokio::time::{Instant, sleep};
@@ -50,6 +50,10 @@ pub struct Host {
     pub paused_until: Option<Instant>,
     pub clock_error_secs: i64,
     pub disk_is_full: bool,
+    /// It keeps the cluster at format version 1.
+    pub holds_format: bool,
+    /// The version that its data directory is marked with.
+    pub marked_format: Format,
     /// Where control wanted each group, when this node last heard.
     pub directory: Option<Placement>,
 }
@@ -86,9 +90,12 @@ impl Cluster {
     }
 
     /// Does what the set-up commands do, and returns once control has three voters.
-    pub async fn found(self: &Arc<Self>, nodes: u32, shards: u16, founder_error_secs: i64) {
+    pub async fn found(self: &Arc<Self>, nodes: u32, shards: u16, founder_error_secs: i64, format: Format) {
         let first = self.boot();
-        self.host(first, |host| host.clock_error_secs = founder_error_secs);
+        self.host(first, |host| {
+            host.clock_error_secs = founder_error_secs;
+            host.holds_format = format < Format::LATEST;
+        });
         let control = Group::found(&self.env, GroupId::CONTROL, first);
         self.machines.lock().groups.insert(GroupId::CONTROL, control);
         tokio::spawn(self.clone().replicate());
@@ -101,12 +108,19 @@ impl Cluster {
             hpke_key: self.key.to_secret(),
         };
         assert!(self.order(&found).await);
+        until("the cluster has its format version", async || self.view().format == format).await;
         self.order(&Invite { token: token_hash(INVITATION), until: Time(u64::MAX) }).await;
         for _ in 1..nodes {
             self.add_node().await;
         }
         until("control has three voters", async || self.group(GroupId::CONTROL, |it| it.voters().len() == 3))
             .await;
+    }
+
+    /// Lets the format version rise, and waits until control has raised it. Other nodes and groups follow.
+    pub async fn raise_format(&self) {
+        self.ids().into_iter().for_each(|id| self.host(id, |host| host.holds_format = false));
+        until("the format version is raised", async || self.view().format == Format::LATEST).await;
     }
 
     pub async fn add_node(self: &Arc<Self>) {

@@ -71,7 +71,7 @@ impl State {
 
     fn through_checkpoint(&self) -> Self {
         match self {
-            Self::Control(control) => Self::Control(state::load(&state::save(control)).unwrap()),
+            Self::Control(control) => Self::Control(Box::new(state::load(&state::save(&**control)).unwrap())),
             Self::Lane(lane) => Self::Lane(state::load(&state::save(lane)).unwrap()),
             Self::Shard(shard) => Self::Shard(Shard {
                 accounts: state::load(&state::save(&shard.accounts)).unwrap(),

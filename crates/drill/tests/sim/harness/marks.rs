@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use state::{
-    BucketState, FORMAT, Request, Several,
+    BucketState, Request, Several,
     control::{Fail, Finish, Seal},
     lane::{Fix, Halve, Move, NotStarted, NoteInvalid, Settle, Source, Store},
     shard::{Claimed, Claims},
@@ -38,8 +38,7 @@ pub fn decode<R: Request>(command: &[u8], reply: &[u8]) -> Option<(R, R::Reply)>
 }
 
 fn fields<R: Request>(request: &[u8]) -> Option<R> {
-    let fields = request.strip_prefix(&[FORMAT, R::TAG])?;
-    Some(state::load(&[&[FORMAT], fields].concat()).unwrap())
+    R::is(request).then(|| R::decode(request).unwrap())
 }
 
 /// The requests that travel as this one.

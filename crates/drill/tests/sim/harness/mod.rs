@@ -28,7 +28,7 @@ use dap::{Draft, Interval, Role, Time};
 use node::Settings;
 use parking_lot::Mutex;
 use state::{
-    TaskKey,
+    Format, TaskKey,
     control::{AddTask, Advance},
 };
 use tokio::time::{Instant, sleep};
@@ -61,6 +61,8 @@ pub struct Setup {
     pub clock_error_secs: [i64; 2],
     /// That of each cluster's first node, on top of its operator's.
     pub founder_error_secs: [i64; 2],
+    /// The format version that both clusters are founded at. See [`Cluster::raise_format`].
+    pub format: Format,
     pub settings: Settings,
     pub tasks: Vec<TaskSpec>,
 }
@@ -76,6 +78,7 @@ impl Setup {
             shards: [3, homes],
             clock_error_secs: [0; 2],
             founder_error_secs: [0; 2],
+            format: Format::LATEST,
             settings: Settings { cores: 2, ..Settings::default() },
             tasks,
         }
@@ -102,7 +105,9 @@ impl Sim {
             Arc::new(Self { env: env.clone(), leader, helper, wire, history, high_time: Mutex::default() });
         for (side, cluster) in [&sim.leader, &sim.helper].into_iter().enumerate() {
             cluster.machines.lock().clock_error_secs = setup.clock_error_secs[side];
-            cluster.found(setup.nodes[side], setup.shards[side], setup.founder_error_secs[side]).await;
+            cluster
+                .found(setup.nodes[side], setup.shards[side], setup.founder_error_secs[side], setup.format)
+                .await;
         }
         sim
     }

@@ -308,6 +308,29 @@ impl Groups for Seams {
         })
     }
 
+    fn agrees_to(
+        &self,
+        node: NodeId,
+        format: state::Format,
+        mark: bool,
+        patience: Duration,
+    ) -> BoxFuture<'_, Option<state::control::KeyPin>> {
+        let exchange = async move {
+            let (cluster, env) = (&self.cluster, &self.cluster.env);
+            (env.transit().await && cluster.machines.lock().links.joins(self.me, node)).then_some(())?;
+            cluster.host(node, |host| !host.holds_format).then_some(())?;
+            if mark {
+                cluster.host(node, |host| host.marked_format = format);
+            }
+            env.transit().await.then_some(state::control::KeyPin([node.0 as u8; 32]))
+        };
+        Box::pin(async move {
+            let answer = timeout(patience, exchange).await.ok().flatten();
+            self.cluster.resumed(self.me).await;
+            answer
+        })
+    }
+
     fn call(&self, node: NodeId, call: Bytes, patience: Duration) -> BoxFuture<'_, Option<Bytes>> {
         let exchange = async move {
             let (cluster, env) = (&self.cluster, &self.cluster.env);

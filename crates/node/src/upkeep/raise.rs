@@ -1,0 +1,52 @@
+//! Raises the cluster's format version once every member can read the next one.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use state::{
+    Format, GroupId, NodeId, Request,
+    control::{KeyPin, Raise},
+};
+use tokio::time::sleep;
+
+use crate::{Node, Trouble, world::Entry};
+
+const ASK_EVERY: Duration = Duration::from_secs(1);
+/// Long enough for a node to sync its mark.
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// A round ends at the first node that does not agree, so a large cluster that waits asks only about this many.
+const ASKED_AT_ONCE: usize = 16;
+
+/// Runs on control's leader.
+pub(super) async fn raise_format(node: Arc<Node>) {
+    while node.format() < Format::LATEST {
+        match try_to_raise(&node).await {
+            Ok(true) => tracing::info!(format = %Format::LATEST, "raised the cluster's format version"),
+            Ok(false) => {}
+            Err(trouble) => tracing::warn!(%trouble, "cannot raise the cluster's format version yet"),
+        }
+        sleep(node.settings.paced(ASK_EVERY)).await;
+    }
+}
+
+/// A node that has marked its data directory cannot go back, so none does until all have agreed.
+async fn try_to_raise(node: &Node) -> Result<bool, Trouble> {
+    let members = Vec::from_iter(node.catalog().ok_or(Trouble::Starting)?.view.members.keys().copied());
+    if ask_all(node, &members, false).await.is_none() {
+        return Ok(false);
+    }
+    let Some(marked) = ask_all(node, &members, true).await else { return Ok(false) };
+    let entry = Entry { command: Raise { marked }.encode().into(), ..Entry::default() };
+    let is_raised = node.propose_entry::<Raise>(GroupId::CONTROL, entry).await?;
+    node.refresh().await?;
+    Ok(is_raised)
+}
+
+/// Every member's key, if all of them agree.
+async fn ask_all(node: &Node, members: &[NodeId], mark: bool) -> Option<BTreeMap<NodeId, KeyPin>> {
+    let ask = |member| async move {
+        let key = node.world.groups.agrees_to(member, Format::LATEST, mark, ANSWER_WITHIN).await;
+        key.map(|key| (member, key)).ok_or(())
+    };
+    stream::iter(members.to_vec()).map(ask).buffered(ASKED_AT_ONCE).try_collect().await.ok()
+}

@@ -1,0 +1,73 @@
+//! Control, as version 1 stores it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use dap::{Interval, JobId, Time};
+use serde::{Deserialize, Serialize};
+
+use super::{Checkpoint, Format};
+use crate::{
+    NodeId, TaskKey,
+    control::{Agenda, Batch, Batches, Bearer, Control, Founded, TokenHash, View},
+};
+
+#[derive(Serialize, Deserialize)]
+pub struct ControlV1 {
+    /// It has the layout of its own version.
+    view: View,
+    batches: BatchesV1,
+    invitations: BTreeMap<TokenHash, Time>,
+    lapsing: BTreeMap<(Bearer, TokenHash), Time>,
+    key_holders: BTreeSet<NodeId>,
+    index: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct BatchesV1 {
+    batches: BTreeMap<(TaskKey, Interval), Batch>,
+    requests: BTreeMap<TaskKey, BTreeMap<JobId, Interval>>,
+    agenda: Agenda,
+}
+
+impl Checkpoint for Control {
+    type V1 = Option<ControlV1>;
+
+    fn format(&self) -> Format {
+        self.0.as_ref().map_or(Format::V1, |state| state.view.format)
+    }
+
+    fn to_v1(&self) -> Self::V1 {
+        let state = self.0.clone()?;
+        Some(ControlV1 {
+            view: state.view,
+            batches: state.batches.into(),
+            invitations: state.invitations,
+            lapsing: state.lapsing,
+            key_holders: state.key_holders,
+            index: state.index,
+        })
+    }
+
+    fn from_v1(stored: Self::V1) -> Self {
+        Self(stored.map(|ControlV1 { view, batches, invitations, lapsing, key_holders, index }| Founded {
+            view,
+            batches: batches.into(),
+            invitations,
+            lapsing,
+            key_holders,
+            index,
+        }))
+    }
+}
+
+impl From<Batches> for BatchesV1 {
+    fn from(Batches { batches, requests, agenda }: Batches) -> Self {
+        Self { batches, requests, agenda }
+    }
+}
+
+impl From<BatchesV1> for Batches {
+    fn from(BatchesV1 { batches, requests, agenda }: BatchesV1) -> Self {
+        Self { batches, requests, agenda }
+    }
+}
