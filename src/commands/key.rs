@@ -2,8 +2,10 @@
 
 mod tokens;
 
+use std::path::PathBuf;
+
 use anyhow::{Context, Result};
-use node::{admin::api, files::duration};
+use node::{admin::api, files::duration, setup};
 use serde_json::json;
 
 use super::{Operator, operator::Family, print};
@@ -22,6 +24,14 @@ pub enum Command {
         /// Such as 30d, or `off`
         every: String,
     },
+    /// On the collector's machine, make its private key and token, and a public file for the Leader.
+    NewCollector {
+        /// The credential to make, such as collector.json. If it exists, only its public file is written
+        credential: PathBuf,
+        /// Take the key from this credential, and draw only a new token
+        #[arg(long, value_name = "FILE")]
+        same_key_as: Option<PathBuf>,
+    },
     #[command(flatten)]
     Token(tokens::Command),
 }
@@ -39,6 +49,20 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
             let every = (!every.eq_ignore_ascii_case("off")).then(|| duration::parse(&every)).transpose();
             let every_secs = every.map_err(anyhow::Error::msg)?.map(|every| every.as_secs());
             operator.admin()?.call(&api::ScheduleKeys { every_secs }).await?;
+        }
+        Command::NewCollector { credential, same_key_as } => {
+            let (public, key) = setup::make_collector(&credential, same_key_as.as_deref()).await?;
+            let fingerprint = setup::collector_fingerprint(&key.hpke_config);
+            let made =
+                json!({ "credential": credential, "public_file": public, "collector_key": fingerprint });
+            return operator.report(&made, |_| {
+                format!(
+                    "{} is secret, and stays on this machine. Give {} to the Leader.\n\
+                     The Helper should see this when it accepts a task:\n  collector's key       {fingerprint}",
+                    credential.display(),
+                    public.display()
+                )
+            });
         }
         Command::Token(command) => return tokens::run(&operator, command).await,
     }

@@ -60,7 +60,7 @@ impl Operator {
             }
         }
         if urls != admin.profile().urls
-            && let Err(error) = (Profile { urls, ..admin.profile().clone() }).write(self.profile()?)
+            && let Err(error) = Profile::set_urls(self.profile()?, urls).await
         {
             eprintln!("warning: the profile does not list every node: {error:#}");
         }

@@ -9,12 +9,12 @@ use std::{
     process::{Child, Command},
 };
 
-use node::config::Config;
+use node::{config::Config, files::read_json};
 
 use crate::SPLITSUM;
 
 const PAGE: &str = include_str!("../../docs/deployment.md");
-const MACHINES: [&str; 6] = ["l1", "l2", "l3", "h1", "h2", "h3"];
+const MACHINES: [&str; 7] = ["l1", "l2", "l3", "h1", "h2", "h3", "c1"];
 const SEND: &str = r#"send() { cp "$1" "../${2/://}"; }"#;
 
 struct Machines {
@@ -102,7 +102,7 @@ fn two_operators_reach_an_exact_total_by_following_the_page() {
     let secrets = [
         "l1/admin.toml",
         "l1/page-load.offer.json",
-        "l1/page-load.collector.json",
+        "c1/collector.json",
         "l1/l1/keys/storage.key",
         "h2/h2/keys/node.key",
         "h2/h2/keys/server.key",
@@ -111,6 +111,17 @@ fn two_operators_reach_an_exact_total_by_following_the_page() {
     for secret in secrets {
         let mode = fs::metadata(machines.folder.path().join(secret)).unwrap().permissions().mode();
         assert_eq!(mode & 0o077, 0, "{secret} is not private");
+    }
+    let credential: serde_json::Value = read_json(&machines.folder.path().join("c1/collector.json")).unwrap();
+    for secret in ["private_key", "token"] {
+        let mut search = Command::new("grep");
+        search.args(["-rlF", "-e", credential[secret].as_str().unwrap()]).args(MACHINES);
+        let holders = search.current_dir(machines.folder.path()).output().unwrap().stdout;
+        assert_eq!(
+            String::from_utf8(holders).unwrap(),
+            "c1/collector.json\n",
+            "who has the collector's {secret}"
+        );
     }
     let profile = fs::read_to_string(machines.folder.path().join("h1/admin.toml")).unwrap();
     assert!(profile.contains(&machines.addresses["H3"]), "the profile learns of the other nodes");

@@ -76,7 +76,7 @@ impl Collector {
 
     /// A collector with its own addresses for the Leader.
     pub fn via(task: Task, leader: Aggregator, credential: CollectorCredential) -> Result<Self, Error> {
-        task.check().map_err(Error::input)?;
+        task.check_id().map_err(Error::input)?;
         let key = hpke::PrivateKey::from_secret(credential.private_key()).map_err(Error::input)?;
         let mut authorization = HeaderValue::from_bytes(&[b"Bearer ", credential.token().expose()].concat())
             .map_err(Error::input)?;

@@ -44,7 +44,7 @@ impl Client {
 
     /// A client with its own addresses and certificate authority for each operator.
     pub fn via(task: Task, leader: Aggregator, helper: Aggregator) -> Result<Self, Error> {
-        task.check().map_err(Error::input)?;
+        task.check_id().map_err(Error::input)?;
         Ok(Self { task, leader, helper, patience: Duration::from_secs(30), keys: Mutex::default() })
     }
 

@@ -1,9 +1,10 @@
-//! The messages of DAP-09 and DAP-18, with no I/O and no cryptography.
+//! The messages of DAP-09 and DAP-18, with no I/O, and no cryptography but the hash in a task's ID.
 //!
 //! Everything that differs between the drafts on the wire is in this crate. Each message is encoded
 //! and decoded for a [`Task`], which names its draft. Messages that carry reports borrow from the
 //! buffer that they were decoded from.
 
+mod bound_id;
 mod codec;
 pub mod collect;
 mod hpke;

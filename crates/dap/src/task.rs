@@ -171,19 +171,24 @@ impl Task {
     pub fn aad_prefix(&self) -> Vec<u8> {
         let mut out = self.id.0.to_vec();
         if self.draft == Draft::V18 {
-            let (vdaf_type, vdaf_config) = self.vdaf.encode();
-            out.push(u8::try_from(self.name.len()).expect("a checked task has a short name"));
-            out.extend_from_slice(self.name.as_bytes());
-            out.put_opaque16(self.leader_url.as_bytes());
-            out.put_opaque16(self.helper_url.as_bytes());
-            out.put_u64(self.time_precision_secs);
-            out.put_u64(self.min_batch_size);
-            out.push(TIME_INTERVAL);
-            out.put_opaque16(&[]);
-            out.extend_from_slice(&vdaf_type.to_be_bytes());
-            out.put_opaque16(&vdaf_config);
-            out.put_opaque16(&[]);
+            self.encode_configuration(&mut out);
         }
         out
+    }
+
+    /// Appends DAP-18's `TaskConfiguration`, which holds every field but the ID and the draft.
+    pub(crate) fn encode_configuration(&self, out: &mut Vec<u8>) {
+        let (vdaf_type, vdaf_config) = self.vdaf.encode();
+        out.push(u8::try_from(self.name.len()).expect("a checked task has a short name"));
+        out.extend_from_slice(self.name.as_bytes());
+        out.put_opaque16(self.leader_url.as_bytes());
+        out.put_opaque16(self.helper_url.as_bytes());
+        out.put_u64(self.time_precision_secs);
+        out.put_u64(self.min_batch_size);
+        out.push(TIME_INTERVAL);
+        out.put_opaque16(&[]);
+        out.extend_from_slice(&vdaf_type.to_be_bytes());
+        out.put_opaque16(&vdaf_config);
+        out.put_opaque16(&[]);
     }
 }

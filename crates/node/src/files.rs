@@ -4,13 +4,61 @@ use std::{
     fs,
     io::{Read, Write},
     os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
-    path::Path,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Serialize, de::DeserializeOwned};
 
 const MAX_BYTES: u64 = 4 << 20;
+/// How long a command waits for another that is at work in the same folder. It outlasts a few admin calls that time out.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(120);
+/// How often a waiting command tries the lock.
+const LOCK_POLL: Duration = Duration::from_millis(20);
+
+/// A folder in which no other splitsum command writes until this is dropped. The lock ends with its process, so a
+/// command that is killed leaves none behind.
+pub struct LockedDir {
+    path: PathBuf,
+    _lock: fs::File,
+}
+
+impl LockedDir {
+    /// Makes the folder if it is missing, and waits for its lock.
+    pub async fn new(path: &Path) -> Result<Self> {
+        let lock = fs::create_dir_all(path).and_then(|()| fs::File::open(path));
+        let lock = lock.with_context(|| format!("cannot open the folder {}", path.display()))?;
+        let started = Instant::now();
+        loop {
+            match lock.try_lock() {
+                Ok(()) => return Ok(Self { path: path.into(), _lock: lock }),
+                Err(fs::TryLockError::WouldBlock) => ensure!(
+                    started.elapsed() < LOCK_TIMEOUT,
+                    "another splitsum command has been at work in {} for {LOCK_TIMEOUT:?}",
+                    path.display()
+                ),
+                Err(error) => return Err(error).with_context(|| format!("cannot lock {}", path.display())),
+            }
+            tokio::time::sleep(LOCK_POLL).await;
+        }
+    }
+
+    /// Locks the folder that holds `file`.
+    pub async fn around(file: &Path) -> Result<Self> {
+        Self::new(&folder_of(file)?).await
+    }
+
+    /// The folder, as it was given.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+fn folder_of(file: &Path) -> std::io::Result<PathBuf> {
+    let file = std::path::absolute(file)?;
+    Ok(file.parent().unwrap_or(&file).into())
+}
 
 /// Who may read a file.
 #[derive(Clone, Copy)]
@@ -63,17 +111,22 @@ fn key_of(path: &serde_path_to_error::Path) -> Option<String> {
 /// Replaces a file atomically and durably.
 pub fn write(path: &Path, contents: impl AsRef<[u8]>, access: Access) -> Result<()> {
     let attempt = || -> std::io::Result<()> {
-        let path = std::path::absolute(path)?;
-        let folder = path.parent().unwrap_or(&path);
+        let folder = &folder_of(path)?;
         fs::create_dir_all(folder)?;
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
         file.as_file().set_permissions(fs::Permissions::from_mode(access as u32))?;
         file.write_all(contents.as_ref())?;
         file.as_file().sync_all()?;
-        file.persist(&path)?;
+        file.persist(path)?;
         fs::File::open(folder)?.sync_all()
     };
     attempt().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Gives a file another name in its folder, atomically and durably.
+pub fn rename(from: &Path, to: &Path) -> Result<()> {
+    let renamed = fs::rename(from, to).and_then(|()| fs::File::open(folder_of(to)?)?.sync_all());
+    renamed.with_context(|| format!("cannot rename {} to {}", from.display(), to.display()))
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize, access: Access) -> Result<()> {

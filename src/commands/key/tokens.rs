@@ -1,4 +1,7 @@
 //! The `key` commands that replace a bearer token.
+//!
+//! The new token is staged in a file of its own until the cluster has confirmed it, so no failure locks anybody out.
+//! Commands on one file take turns, and each first finishes a rotation that was cut short.
 
 use std::{
     path::{Path, PathBuf},
@@ -7,15 +10,16 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use client::CollectorCredential;
-use dap::{Role, Secret};
+use dap::{Role, Secret, TaskId};
 use node::{
     admin::{Admin, Profile, api},
     config::Config,
-    files::{self, Access, duration},
-    setup::{new_token, task_name},
+    files::{self, Access, LockedDir, duration},
+    setup::{CollectorKey, credential_with_token, new_token, task_name},
     token_hash,
 };
 use serde_json::json;
+use state::control::TokenHash;
 
 use super::{Operator, print};
 
@@ -37,9 +41,12 @@ pub enum Command {
     RotateCollector {
         #[command(flatten)]
         token: TaskToken,
-        /// The collector's credential, which gets the new token
-        #[arg(long, value_name = "FILE")]
-        credential: PathBuf,
+        /// The public file from the collector's `key new-collector --same-key-as`, which names the new token
+        #[arg(long, value_name = "FILE", required_unless_present = "credential")]
+        collector_key: Option<PathBuf>,
+        /// Instead, the collector's credential, if it is on this machine. It gets the new token
+        #[arg(long, value_name = "FILE", conflicts_with = "collector_key")]
+        credential: Option<PathBuf>,
     },
     /// As the Helper, replace the token that the Leader presents. The Leader then runs `task link`.
     RotatePeer {
@@ -62,92 +69,119 @@ pub struct TaskToken {
 }
 
 pub async fn run(operator: &Operator, command: Command) -> Result<()> {
-    let admin = match &command {
-        Command::ResetAdmin { config } => Admin::new(Profile::for_reset(&Config::load(config)?)?)?,
-        _ => operator.admin()?,
-    };
-    let token = new_token();
-    let text = str::from_utf8(token.expose())?;
     let (file, overlap) = match command {
         Command::RotateAdmin { overlap } => {
-            let profile = toml::to_string(&Profile { token: token.clone(), ..admin.profile().clone() })?;
-            replace(&admin, rotation(None, &token, overlap), operator.profile()?, profile).await?;
+            rotate_admin(operator.profile()?, overlap).await?;
             (operator.profile()?.clone(), overlap)
         }
-        Command::ResetAdmin { .. } => {
-            reset(operator, &admin, token.clone()).await?;
+        Command::ResetAdmin { config } => {
+            reset_admin(operator.profile()?, &Config::load(&config)?).await?;
+            operator.complete_profile(&operator.admin()?, Vec::new()).await?;
             (operator.profile()?.clone(), Duration::ZERO)
         }
-        Command::RotateCollector { token: TaskToken { task, overlap }, credential: file } => {
-            require_task(&admin, Role::Leader, &task).await?;
-            let mut credential = json!(files::read_json::<CollectorCredential>(&file)?);
-            credential["token"] = text.into();
-            replace(&admin, rotation(Some(task), &token, overlap), &file, format!("{credential:#}\n"))
+        Command::RotateCollector { token: TaskToken { task, overlap }, collector_key, credential } => {
+            let admin = operator.admin()?;
+            let task = find_task(&admin, Role::Leader, &task).await?;
+            let order = async |token| admin.call(&rotation(Some(task), token, overlap)).await;
+            if let Some(file) = &collector_key {
+                order(CollectorKey::read(file)?.token_sha256).await?;
+            } else if let Some(file) = &credential {
+                let contents = |token: &Secret| credential_with_token(&files::read_json(file)?, token);
+                replace(file, Some(task), contents, async |staged| {
+                    order(CollectorKey::of(&files::read_json::<CollectorCredential>(staged)?).token_sha256)
+                        .await
+                })
                 .await?;
-            (file, overlap)
+            }
+            (collector_key.or(credential).context("give --collector-key or --credential")?, overlap)
         }
         Command::RotatePeer { token: TaskToken { task, overlap }, out } => {
-            require_task(&admin, Role::Helper, &task).await?;
-            replace(&admin, rotation(Some(task), &token, overlap), &out, format!("{text}\n")).await?;
+            let admin = operator.admin()?;
+            let task = find_task(&admin, Role::Helper, &task).await?;
+            let contents = |token: &Secret| Ok(format!("{}\n", str::from_utf8(token.expose())?));
+            replace(&out, Some(task), contents, async |staged| {
+                let token = token_hash(files::read_text(staged)?.trim().as_bytes());
+                admin.call(&rotation(Some(task), token, overlap)).await
+            })
+            .await?;
             (out, overlap)
         }
     };
     operator.report(&json!({ "file": file, "overlap_secs": overlap.as_secs() }), |_| {
         format!(
-            "{} holds the new token. Older ones work for at most {}.",
+            "The token of {} is now in force. Older ones work for at most {}.",
             file.display(),
             print::span(overlap.as_secs())
         )
     })
 }
 
-async fn reset(operator: &Operator, node: &Admin, token: Secret) -> Result<()> {
-    let (path, call) = (operator.profile()?, api::ResetAdmin { token: token_hash(token.expose()) });
-    let profile = Profile { token, ..node.profile().clone() };
-    let is_ours = || files::read_toml::<Profile>(path).is_ok_and(|old| old.ca.trim() == profile.ca.trim());
-    ensure!(
-        !path.exists() || is_ours(),
-        "{} is not this cluster's profile: name another file",
-        path.display()
-    );
-    replace(node, call, path, toml::to_string(&profile)?).await?;
-    let admin = Admin::new(profile)?;
-    operator.complete_profile(&admin, Vec::new()).await.map(drop)
+async fn rotate_admin(path: &Path, overlap: Duration) -> Result<()> {
+    let contents =
+        |token: &Secret| Ok(toml::to_string(&Profile { token: token.clone(), ..files::read_toml(path)? })?);
+    replace(path, None, contents, async |staged| {
+        let new = Admin::open(staged)?;
+        let call = rotation(None, token_hash(new.profile().token.expose()), overlap);
+        match Admin::open(path)?.call(&call).await {
+            // An earlier try may have worked unheard, and ended the old token. Then the new one is taken.
+            Err(error) => new.call(&call).await.map_err(|_| error),
+            done => done,
+        }
+    })
+    .await
 }
 
-async fn require_task(admin: &Admin, role: Role, task: &str) -> Result<()> {
+async fn reset_admin(path: &Path, config: &Config) -> Result<()> {
+    let node = Admin::new(Profile::for_reset(config)?)?;
+    let contents = |token: &Secret| {
+        let is_ours = |old: Profile| old.ca.trim() == node.profile().ca.trim();
+        ensure!(
+            !path.exists() || files::read_toml(path).is_ok_and(is_ours),
+            "{} is not this cluster's profile: name another file",
+            path.display()
+        );
+        Ok(toml::to_string(&Profile { token: token.clone(), ..node.profile().clone() })?)
+    };
+    replace(path, None, contents, async |staged| {
+        let token = token_hash(files::read_toml::<Profile>(staged)?.token.expose());
+        node.call(&api::ResetAdmin { token }).await
+    })
+    .await
+}
+
+async fn find_task(admin: &Admin, role: Role, word: &str) -> Result<TaskId> {
     let cluster = admin.call(&api::Describe {}).await?;
     ensure!(cluster.role == role, "this command takes the {role}'s profile");
-    let is_known = cluster
-        .tasks
-        .iter()
-        .any(|info| task_name::is_same(&info.task.name, task) || task.parse() == Ok(info.task.id));
-    ensure!(is_known, "no task has the name or ID {task:?}");
-    Ok(())
+    let tasks = || cluster.tasks.iter().map(|info| &info.task);
+    let by_id = tasks().find(|task| word.parse() == Ok(task.id));
+    let task = by_id.or_else(|| tasks().find(|task| task_name::is_same(&task.name, word)));
+    Ok(task.with_context(|| format!("no task has the name or ID {word:?}"))?.id)
 }
 
-fn rotation(task: Option<String>, token: &Secret, overlap: Duration) -> api::RotateToken {
-    api::RotateToken { task, token: token_hash(token.expose()), overlap_secs: overlap.as_secs() }
+fn rotation(task: Option<TaskId>, token: TokenHash, overlap: Duration) -> api::RotateToken {
+    api::RotateToken { task: task.map(|id| id.to_string()), token, overlap_secs: overlap.as_secs() }
 }
 
-/// Both tokens are on disk until the cluster has confirmed the new one, so no failure locks anybody out.
+/// Gives the file at `path` a new token. `contents` makes the file's text, and `activate` tells the cluster of the token
+/// in a staged file. A task's token is staged under that task's ID, so that it is never taken up for another task.
 async fn replace(
-    admin: &Admin,
-    call: impl api::Call<Reply = ()>,
     path: &Path,
-    contents: String,
+    task: Option<TaskId>,
+    contents: impl Fn(&Secret) -> Result<String>,
+    activate: impl AsyncFn(&Path) -> Result<()>,
 ) -> Result<()> {
-    let new = path.with_added_extension("new");
-    ensure!(
-        !new.exists(),
-        "{} is left from a rotation that was cut short: use it if it works, or delete it",
-        new.display()
-    );
-    files::write(&new, contents, Access::Private)?;
-    admin
-        .call(&call)
-        .await
-        .with_context(|| format!("the token in {} may or may not be in force", new.display()))?;
-    std::fs::rename(&new, path)
-        .with_context(|| format!("the new token is in force, and is in {}", new.display()))
+    let _lock = LockedDir::around(path).await?;
+    let staged = path.with_added_extension(task.map_or("new".into(), |id| format!("{id}.new")));
+    let finish = async || {
+        activate(&staged).await.with_context(|| {
+            format!("the token in {} may or may not be in force: run this command again", staged.display())
+        })?;
+        files::rename(&staged, path)
+    };
+    let text = contents(&new_token())?;
+    if staged.exists() {
+        finish().await?;
+    }
+    files::write(&staged, text, Access::Private)?;
+    finish().await
 }

@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use dap::Task;
 use node::{
     admin::api,
-    files,
-    setup::{self, HelperPlan, Offer, TaskSpec, VdafSpec},
+    files::{self, LockedDir},
+    setup::{self, CollectorKey, CollectorPlan, HelperPlan, Offer, TaskSpec, Terms, VdafSpec},
 };
 use serde_json::json;
 
@@ -35,6 +35,10 @@ pub enum Command {
         offers: Vec<PathBuf>,
         #[command(flatten)]
         floor: Floor,
+        /// Take a DAP-09 task whose ID is not a hash of its parameters, as from a Leader that runs 0.1.0. Compare
+        /// the parameters with those in the clients yourself
+        #[arg(long)]
+        allow_unbound: bool,
     },
     /// Add tasks whose parameters were agreed with another implementation.
     Import {
@@ -67,7 +71,10 @@ pub struct Propose {
     /// Send jobs to these URLs in place of the Helper's. Give it once for each
     #[arg(long, value_name = "URL")]
     helper_address: Vec<String>,
-    /// The folder for each task's public file, offer and collector credential
+    /// The collector's public file, from `key new-collector` [default: make the collector's private key here]
+    #[arg(long, value_name = "FILE")]
+    collector_key: Option<PathBuf>,
+    /// The folder for each task's files
     #[arg(long, value_name = "DIR", default_value = ".")]
     out: PathBuf,
 }
@@ -77,7 +84,9 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
         Command::List => list(&operator).await,
         Command::Propose(args) => propose(&operator, args).await,
         Command::Review { offers } => review(&operator, &read_offers(&offers)?),
-        Command::Accept { offers, floor } => accept(&operator, &read_offers(&offers)?, floor.floor).await,
+        Command::Accept { offers, floor, allow_unbound } => {
+            accept(&operator, &read_offers(&offers)?, Terms { floor: floor.floor, allow_unbound }).await
+        }
         Command::Import { file, floor } => import(&operator, &file, floor.floor).await,
         Command::Tend(command) => tend::run(&operator, command).await,
     }
@@ -107,21 +116,35 @@ async fn propose(operator: &Operator, args: Propose) -> Result<()> {
     let ca_pem = args.helper_ca.as_deref().map(read_authority).transpose()?;
     let url = setup::base_url(&args.helper_url).context("--helper-url")?;
     let helper = HelperPlan { url, addresses: args.helper_address, ca_pem };
+    let public = args.collector_key.as_deref().map(CollectorKey::read).transpose()?;
     let mut proposals = Vec::new();
+    let out = LockedDir::new(&args.out).await?;
     for spec in &specs {
-        let credential = args.out.join(format!("{}.collector.json", spec.file_stem()));
-        proposals.push(setup::propose(&admin, spec, &helper, &args.out, &credential).await?);
+        let collector = match &public {
+            Some(key) => CollectorPlan::Public(key.clone()),
+            None => CollectorPlan::Credential(args.out.join(format!("{}.collector.json", spec.file_stem()))),
+        };
+        proposals.push(setup::propose(&admin, spec, &helper, &out, &collector).await?);
+    }
+    // The profile, which has the same kind of lock, is often in that folder.
+    drop(out);
+    if public.is_none() {
+        eprintln!(
+            "warning: the collector's private key is on this machine. Whoever has both it and the Leader can read \
+             single measurements. With --collector-key it never comes here."
+        );
     }
     operator.learn_members(&admin).await?;
     operator.report(&proposals, |proposals| {
         let describe = |proposal: &setup::Proposal| {
-            format!(
-                "{}  for the Helper only   {}\n  for the collector     {}\n  for clients           {}\n\n",
-                describe(&proposal.task, &proposal.fingerprint),
-                proposal.offer_file.display(),
-                proposal.collector_credential.display(),
-                proposal.task_file.display()
-            )
+            let files = [
+                ("for the Helper only", Some(&proposal.offer_file)),
+                ("for the collector", proposal.collector_credential.as_ref()),
+                ("for clients", Some(&proposal.task_file)),
+            ];
+            let files =
+                files.into_iter().filter_map(|(whom, path)| Some((whom, path?.display().to_string())));
+            describe(&proposal.task, &proposal.fingerprint, files)
         };
         proposals.iter().map(describe).collect()
     })
@@ -143,26 +166,33 @@ fn read_offers(paths: &[PathBuf]) -> Result<Vec<Offer>> {
 }
 
 fn review(operator: &Operator, offers: &[Offer]) -> Result<()> {
-    let public: Vec<_> = offers
-        .iter()
-        .map(|offer| json!({ "task": offer.task, "fingerprint": offer.fingerprint() }))
-        .collect();
+    let mut public = Vec::new();
+    for offer @ Offer { task, .. } in offers {
+        task.check_id().map_err(anyhow::Error::msg).with_context(|| format!("task {:?}", task.name))?;
+        public.push(json!({
+            "task": task,
+            "fingerprint": offer.fingerprint(),
+            "collector_key": setup::collector_fingerprint(&offer.collector),
+            "bound": task.binds_parameters(),
+        }));
+    }
     operator.report(&public, |_| {
         let describe = |offer: &Offer| {
-            let [age, expiry] = [offer.max_report_age_secs, offer.expire_after_secs].map(print::span);
-            format!(
-                "{}  max_report_age        {age}\n  expire_after          {expiry}\n\n",
-                describe(&offer.task, &offer.fingerprint())
-            )
+            let more = [
+                ("max_report_age", print::span(offer.max_report_age_secs)),
+                ("expire_after", print::span(offer.expire_after_secs)),
+                ("collector's key", setup::collector_fingerprint(&offer.collector)),
+            ];
+            describe(&offer.task, &offer.fingerprint(), more)
         };
         offers.iter().map(describe).collect()
     })
 }
 
-async fn accept(operator: &Operator, offers: &[Offer], floor: u64) -> Result<()> {
+async fn accept(operator: &Operator, offers: &[Offer], terms: Terms) -> Result<()> {
     let admin = operator.admin()?;
     for offer in offers {
-        setup::accept(&admin, offer, floor).await?;
+        setup::accept(&admin, offer, terms).await?;
         eprintln!("accepted {}", offer.task.name);
     }
     operator.learn_members(&admin).await?;
@@ -178,15 +208,24 @@ async fn import(operator: &Operator, file: &Path, floor: u64) -> Result<()> {
     list(operator).await
 }
 
-fn describe(task: &Task, fingerprint: &str) -> String {
+/// A paragraph on one task, which ends with the lines in `more`.
+fn describe(
+    task: &Task,
+    fingerprint: &str,
+    more: impl IntoIterator<Item = (&'static str, String)>,
+) -> String {
+    let caveat =
+        if task.binds_parameters() { "" } else { " (unbound: clients may be told other parameters)" };
     let lines = [
         ("fingerprint", fingerprint.into()),
-        ("id", task.id.to_string()),
+        ("id", format!("{}{caveat}", task.id)),
         ("measurement", format!("{}, under DAP-{:02}", VdafSpec(task.vdaf), u8::from(task.draft))),
         ("time_precision", print::span(task.time_precision_secs)),
         ("min_batch_size", task.min_batch_size.to_string()),
         ("leader", task.leader_url.clone()),
         ("helper", task.helper_url.clone()),
     ];
-    format!("{}\n{}", task.name, lines.map(|(key, value)| format!("  {key:22}{value}\n")).concat())
+    let lines: String =
+        lines.into_iter().chain(more).map(|(key, value)| format!("  {key:22}{value}\n")).collect();
+    format!("{}\n{lines}\n", task.name)
 }

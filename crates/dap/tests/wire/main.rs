@@ -1,5 +1,6 @@
 //! The bytes on the wire, checked against sources other than this crate's own code.
 
+mod bound_id;
 mod draft09;
 mod draft18;
 mod properties;

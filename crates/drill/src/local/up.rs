@@ -24,8 +24,8 @@ use node::{
         api::{Describe, LinkTask},
     },
     config::Config,
-    files,
-    setup::{self, ClusterPlan, HelperPlan, NodePlan, Offer, TaskSpec, VdafSpec},
+    files::{self, LockedDir},
+    setup::{self, ClusterPlan, CollectorPlan, HelperPlan, NodePlan, Offer, TaskSpec, Terms, VdafSpec},
 };
 use state::GroupKind;
 use tokio_util::task::AbortOnDropHandle;
@@ -190,7 +190,8 @@ impl Builder<'_> {
             let (task, addresses) = (task.id.to_string(), helper.addresses.clone());
             local.leader.admin()?.call(&LinkTask { task, addresses, ..LinkTask::default() }).await?;
         }
-        for task in try_join_all(tasks.iter().map(|spec| self.agree(local, &helper, spec))).await? {
+        let out = LockedDir::new(&self.folder(Role::Leader).join("tasks")).await?;
+        for task in try_join_all(tasks.iter().map(|spec| self.agree(local, &helper, spec, &out))).await? {
             if local.tasks.iter().all(|other| other.id != task.id) {
                 local.tasks.push(task);
             }
@@ -225,7 +226,7 @@ impl Builder<'_> {
             let admin = operator.admin()?;
             let invitation =
                 setup::invite(&admin, PATIENCE).await.with_context(|| operator.nodes[0].log_tail())?;
-            let mut profile: Profile = admin.profile().clone();
+            let mut urls = admin.profile().urls.clone();
             let first = Config::load(&operator.nodes[0].config)?;
             let plans = self.plans(role, missing, Some(&first))?;
             // Nodes are numbered as they join, so those of a small cluster join in order.
@@ -245,10 +246,10 @@ impl Builder<'_> {
                 if failure.is_none() {
                     node.pid = Some(node.spawn(self.binary, &[]).await?);
                     operator.nodes.push(node);
-                    profile.urls.push(plan.member.admin_url);
+                    urls.push(plan.member.admin_url);
                 }
             }
-            profile.write(&operator.profile)?;
+            Profile::set_urls(&operator.profile, urls).await?;
             failure.map_or(Ok(()), Err)?;
         }
         operator.ready().await
@@ -317,13 +318,20 @@ impl Builder<'_> {
         Ok(HelperPlan { url: helper.url.clone(), addresses, ca_pem: Some(helper.ca_pem()?) })
     }
 
-    async fn agree(&self, local: &Local, helper: &HelperPlan, spec: &TaskSpec) -> Result<LocalTask> {
+    async fn agree(
+        &self,
+        local: &Local,
+        helper: &HelperPlan,
+        spec: &TaskSpec,
+        out: &LockedDir,
+    ) -> Result<LocalTask> {
         let credential = self.dir.join(format!("collector/{}.json", spec.file_stem()));
         let [leader_admin, helper_admin] = [&local.leader, &local.helper]
             .map(|side| side.admin().map(|admin| admin.with_patience(PATIENCE)));
-        let out = self.folder(Role::Leader).join("tasks");
-        let proposal = setup::propose(&leader_admin?, spec, helper, &out, &credential).await?;
-        setup::accept(&helper_admin?, &Offer::read(&proposal.offer_file)?, 1).await?;
+        let collector = CollectorPlan::Credential(credential.clone());
+        let proposal = setup::propose(&leader_admin?, spec, helper, out, &collector).await?;
+        let terms = Terms { floor: 1, allow_unbound: true };
+        setup::accept(&helper_admin?, &Offer::read(&proposal.offer_file)?, terms).await?;
         let task = proposal.task;
         Ok(LocalTask {
             name: task.name,
@@ -333,7 +341,7 @@ impl Builder<'_> {
             vdaf: VdafSpec(task.vdaf),
             time_precision_secs: task.time_precision_secs,
             min_batch_size: task.min_batch_size,
-            collector_credential: proposal.collector_credential,
+            collector_credential: credential,
             task_file: proposal.task_file,
         })
     }

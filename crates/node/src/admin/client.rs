@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::api::{Call, Failure, PREFIX};
 use crate::{
     config::{Config, KeyFile},
-    files::{self, Access},
+    files::{self, Access, LockedDir},
     setup::base_url,
 };
 
@@ -52,6 +52,12 @@ impl Profile {
 
     pub fn write(&self, path: &Path) -> Result<()> {
         files::write_toml(path, self, Access::Private)
+    }
+
+    /// Changes only the addresses in the profile at `path`. Its token may have been rotated since it was read.
+    pub async fn set_urls(path: &Path, urls: Vec<String>) -> Result<()> {
+        let _lock = LockedDir::around(path).await?;
+        Self { urls, ..files::read_toml(path)? }.write(path)
     }
 }
 

@@ -77,6 +77,7 @@ impl Session<'_> {
 /// Nothing enters control that a node could not then use.
 fn check(settings: &TaskSettings) -> Result<()> {
     check_task(&settings.task)?;
+    settings.task.check_id().map_err(anyhow::Error::msg)?;
     let (draft, len) = (settings.task.draft, settings.verify_key.expose().len());
     let wanted = verify::verify_key_len(draft);
     ensure!(len == wanted, "verify_key: it has {len} bytes, and DAP-{:02} needs {wanted}", u8::from(draft));

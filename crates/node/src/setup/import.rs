@@ -6,10 +6,10 @@ use anyhow::{Context, Result, ensure};
 use dap::{HpkeConfig, Role, Secret, Task, TaskId};
 use serde::Deserialize;
 
-use super::{Offer, TaskSpec, accept, base_url};
+use super::{Offer, TaskSpec, Terms, accept, base_url};
 use crate::{
     admin::{Admin, api},
-    files,
+    files, token_hash,
 };
 
 /// The `[task.agreed]` table. Byte strings are in unpadded base64url.
@@ -46,14 +46,15 @@ pub async fn import(admin: &Admin, spec: &TaskSpec, folder: &Path, floor: u64) -
 
     let cluster = admin.call(&api::Describe {}).await?;
     if cluster.role == Role::Helper {
-        accept(admin, &offer, floor).await?;
+        // Other servers draw their IDs at random, and the operator has written these parameters by hand.
+        accept(admin, &offer, Terms { floor, allow_unbound: true }).await?;
     } else {
         let own_url = cluster.url + spec.dap.path();
         ensure!(base_url(&offer.task.leader_url)? == own_url, "agreed.leader_url: this cluster is {own_url}");
         let Token(token) = agreed.collector_token.context("agreed.collector_token: the Leader needs it")?;
         let ca_pem = agreed.helper_ca.map(|path| files::read_text(&folder.join(path))).transpose()?;
         let urls = vec![base_url(&offer.task.helper_url).context("agreed.helper_url")?];
-        admin.call(&api::AddTask(offer.for_leader(spec, &token, urls, ca_pem))).await?;
+        admin.call(&api::AddTask(offer.for_leader(spec, token_hash(token.expose()), urls, ca_pem))).await?;
     }
     Ok(offer.task)
 }

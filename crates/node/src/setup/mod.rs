@@ -2,6 +2,7 @@
 //! [`propose`]s a task and the other [`accept`]s it.
 
 pub(crate) mod authority;
+mod collector;
 mod folder;
 mod import;
 mod init;
@@ -17,11 +18,12 @@ use dap::Secret;
 
 pub(crate) use self::renew::keep_certificates_fresh;
 pub use self::{
+    collector::{CollectorKey, CollectorPlan, collector_fingerprint, credential_with_token, make_collector},
     folder::NodePlan,
     import::import,
     init::{ClusterPlan, Founded, init},
     join::{Invitation, invite, join},
-    offer::{HelperPlan, Offer, Proposal, accept, fingerprint, propose},
+    offer::{HelperPlan, Offer, Proposal, Terms, accept, fingerprint, propose},
     task_file::{TaskSpec, VdafSpec},
 };
 

@@ -3,16 +3,18 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use aws_lc_rs::digest::{SHA256, digest};
-use client::CollectorCredential;
+use aws_lc_rs::digest::{Digest, SHA256, digest};
 use dap::{HpkeConfig, Role, Secret, Task, TaskId};
 use serde::{Deserialize, Serialize};
-use state::control::{HelperLink, TaskSettings};
+use state::control::{HelperLink, TaskSettings, TokenHash};
 
-use super::{TaskSpec, base_url, helper_address, new_token, task_file::check_task, task_name};
+use super::{
+    CollectorKey, CollectorPlan, TaskSpec, base_url, collector, helper_address, new_token,
+    task_file::check_task, task_name,
+};
 use crate::{
     admin::{Admin, api},
-    files::{self, Access},
+    files::{self, Access, LockedDir},
     token_hash,
 };
 
@@ -25,7 +27,7 @@ pub struct Offer {
     format: u32,
     pub task: Task,
     verify_key: Secret,
-    collector: HpkeConfig,
+    pub collector: HpkeConfig,
     pub max_report_age_secs: u64,
     pub expire_after_secs: u64,
     /// What the Leader presents to the Helper.
@@ -52,15 +54,28 @@ pub struct Proposal {
     pub task_file: PathBuf,
     /// For the Helper alone.
     pub offer_file: PathBuf,
-    /// For the collector alone.
-    pub collector_credential: PathBuf,
+    /// For the collector alone. It is absent if the collector made its own.
+    pub collector_credential: Option<PathBuf>,
+}
+
+/// What the Helper's operator says about the tasks that one command adds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Terms {
+    /// The least `min_batch_size` to take.
+    pub floor: u64,
+    /// Takes a task whose clients may have been told other parameters.
+    pub allow_unbound: bool,
 }
 
 /// What two operators compare to know that they hold the same task, its verify key included.
 pub fn fingerprint(settings: &TaskSettings) -> String {
     let TaskSettings { task, verify_key, collector, max_report_age_secs, expire_after_secs, .. } = settings;
     let shared = ("splitsum task 1", task, verify_key, collector, max_report_age_secs, expire_after_secs);
-    let hash = digest(&SHA256, &postcard::to_stdvec(&shared).expect("a task is plain data"));
+    short_hash(digest(&SHA256, &postcard::to_stdvec(&shared).expect("a task is plain data")))
+}
+
+/// The start of a hash, in groups that can be read out.
+pub(super) fn short_hash(hash: Digest) -> String {
     hash.as_ref()[..16].chunks(4).map(hex::encode).collect::<Vec<_>>().join("-")
 }
 
@@ -124,30 +139,30 @@ impl Offer {
     pub(super) fn for_leader(
         &self,
         spec: &TaskSpec,
-        collector_token: &Secret,
+        collector_token: TokenHash,
         urls: Vec<String>,
         ca_pem: Option<String>,
     ) -> TaskSettings {
         TaskSettings {
             collect_early: spec.collect_early,
-            tokens: vec![token_hash(collector_token.expose())],
+            tokens: vec![collector_token],
             helper: Some(HelperLink { token: self.aggregator_token.clone(), urls, ca_pem }),
             ..self.for_helper()
         }
     }
 }
 
-/// Adds a task to the Leader, and writes its public file and its offer in `out`. The collector's
-/// credential is made unless its file exists.
+/// Adds a task to the Leader, and writes its public file and its offer in `out`.
 ///
-/// The secrets are on disk before the cluster hears of them, and a second run takes them up again. So a
-/// run that was cut short can be repeated.
+/// The offer's secrets are on disk before the cluster hears of them, and a second run takes them up again. So a run
+/// that was cut short can be repeated. The offer gets its proper name only once the cluster has taken the task, so an
+/// offer that lost a race is never sent to the Helper.
 pub async fn propose(
     admin: &Admin,
     spec: &TaskSpec,
     helper: &HelperPlan,
-    out: &Path,
-    collector_credential: &Path,
+    out: &LockedDir,
+    collector: &CollectorPlan,
 ) -> Result<Proposal> {
     ensure!(
         spec.agreed.is_none(),
@@ -170,58 +185,69 @@ pub async fn propose(
         .with_context(|| format!("task {:?}", spec.name))?;
 
     let [task_file, offer_file] =
-        ["task", "offer"].map(|kind| out.join(format!("{}.{kind}.json", spec.file_stem())));
-    let earlier = offer_file.exists().then(|| Offer::read(&offer_file)).transpose()?;
-    let is_taken = cluster.tasks.iter().any(|other| other.task.name == spec.name);
-    ensure!(
-        earlier.is_some() || !is_taken,
-        "the cluster already has a task named {:?}, and a task never changes",
-        spec.name
-    );
-    if earlier.is_none() && !collector_credential.exists() {
-        files::write_json(collector_credential, &CollectorCredential::generate(), Access::Private)?;
-    }
-    let collector: CollectorCredential = files::read_json(collector_credential)?;
-    let (id, verify_key, token) = match &earlier {
-        Some(offer) => (offer.task.id, offer.verify_key.clone(), offer.aggregator_token.clone()),
-        None => (
-            TaskId(rand::random()),
-            Secret::new(&rand::random::<[u8; 32]>()[..verify::verify_key_len(spec.dap)]),
-            new_token(),
-        ),
+        ["task", "offer"].map(|kind| out.path().join(format!("{}.{kind}.json", spec.file_stem())));
+    let staged_file = offer_file.with_added_extension("new");
+    let read = |path: &Path| path.exists().then(|| Offer::read(path)).transpose();
+    let (published, staged) = (read(&offer_file)?, read(&staged_file)?);
+    let earlier = published.as_ref().or(staged.as_ref());
+    let existing = cluster.tasks.iter().find(|other| other.task.name == spec.name);
+    let taken = || format!("the cluster already has a task named {:?}, and a task never changes", spec.name);
+    ensure!(earlier.is_some() || existing.is_none(), taken());
+
+    let (collector, collector_credential) = match collector {
+        CollectorPlan::Public(key) => (key.clone(), None),
+        CollectorPlan::Credential(path) => {
+            let is_agreed = published.is_some() || existing.is_some();
+            let credential = if is_agreed { files::read_json(path)? } else { collector::read_or_make(path)? };
+            (CollectorKey::of(&credential), Some(path.clone()))
+        }
     };
-    let offer =
-        Offer::new(spec, spec.task(id, leader_url, helper_url), verify_key, collector.hpke_config(), token);
+    let mut task = spec.task(TaskId([0; 32]), leader_url, helper_url);
+    check_task(&task)?;
+    // An offer that 0.1.0 wrote has a random ID.
+    task.id =
+        published.as_ref().map(|offer| offer.task.id).filter(|id| !id.is_bound()).unwrap_or(task.bound_id());
+    let (verify_key, token) = match earlier.filter(|offer| offer.task.draft == spec.dap) {
+        Some(offer) => (offer.verify_key.clone(), offer.aggregator_token.clone()),
+        None => (Secret::new(&rand::random::<[u8; 32]>()[..verify::verify_key_len(spec.dap)]), new_token()),
+    };
+    let offer = Offer::new(spec, task, verify_key, collector.hpke_config.clone(), token);
+    let fingerprint = offer.fingerprint();
     ensure!(
-        earlier.is_none_or(|earlier| earlier.fingerprint() == offer.fingerprint()),
+        published.is_none_or(|published| published.fingerprint() == fingerprint),
         "{} offers {:?} with other parameters, and a task never changes: choose a new name",
         offer_file.display(),
         spec.name
     );
-    files::write_json(&offer_file, &offer, Access::Private)?;
-    admin
-        .call(&api::AddTask(offer.for_leader(spec, collector.token(), addresses, helper.ca_pem.clone())))
-        .await?;
+    ensure!(existing.is_none_or(|existing| existing.fingerprint == fingerprint), taken());
+
+    files::write_json(&staged_file, &offer, Access::Private)?;
+    let settings = offer.for_leader(spec, collector.token_sha256, addresses, helper.ca_pem.clone());
+    admin.call(&api::AddTask(settings)).await?;
     files::write_json(&task_file, &offer.task, Access::Public)?;
-    let collector_credential = collector_credential.into();
-    Ok(Proposal {
-        fingerprint: offer.fingerprint(),
-        task: offer.task,
-        task_file,
-        offer_file,
-        collector_credential,
-    })
+    files::rename(&staged_file, &offer_file)?;
+    Ok(Proposal { fingerprint, task: offer.task, task_file, offer_file, collector_credential })
 }
 
-/// Adds an offered task to the Helper, unless its batches could be smaller than `floor`.
-pub async fn accept(admin: &Admin, offer: &Offer, floor: u64) -> Result<()> {
+/// Adds an offered task to the Helper, if it meets the `terms`.
+pub async fn accept(admin: &Admin, offer: &Offer, terms: Terms) -> Result<()> {
     let Task { name, min_batch_size, helper_url, draft, .. } = &offer.task;
+    let cluster = admin.call(&api::Describe {}).await?;
+    ensure!(cluster.role == Role::Helper, "this profile is a Leader's, and only the Helper accepts a task");
+    task_name::check_distinct(name, cluster.tasks.iter().map(|info| &info.task))
+        .and_then(|()| offer.task.check_id().map_err(anyhow::Error::msg))
+        .with_context(|| format!("task {name:?}"))?;
+    let floor = terms.floor;
     ensure!(
         *min_batch_size >= floor,
         "task {name:?} has min_batch_size {min_batch_size}, which is below the floor of {floor}"
     );
-    let cluster = admin.call(&api::Describe {}).await?;
-    ensure!(cluster.role == Role::Helper, "this profile is a Leader's, and only the Helper accepts a task");
+    let is_known = cluster.tasks.iter().any(|info| info.task == offer.task);
+    ensure!(
+        offer.task.binds_parameters() || terms.allow_unbound || is_known,
+        "task {name:?} has a random ID, so under DAP-09 nothing shows that its clients are told these parameters: \
+         ask the Leader to propose it with a newer splitsum, or compare them yourself and give --allow-unbound"
+    );
     let own_url = cluster.url + draft.path();
     ensure!(
         base_url(helper_url)? == own_url,

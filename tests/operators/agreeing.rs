@@ -1,0 +1,102 @@
+//! What the Helper, clients and the collector can rely on when a task is agreed.
+
+use std::fs;
+
+use dap::TaskId;
+use node::files::{Access, read_json, write_json};
+use serde_json::{Value, json};
+
+use crate::{Clusters, fails, succeeds, sum_task};
+
+const HELPER: &str = "--profile helper/admin.toml";
+const TRUST: &str = "--ca leader/ca.pem --helper-ca helper/ca.pem";
+
+impl Clusters {
+    /// The command that proposes the tasks in `text`, which goes into the file `NAME.toml`.
+    pub(crate) fn proposing(&self, name: &str, text: &str) -> String {
+        fs::write(self.dir().join(format!("{name}.toml")), text).unwrap();
+        let helper = format!("--helper-url {} --helper-ca helper/ca.pem", self.local.helper.url);
+        format!("task propose {name}.toml {helper} --profile leader/admin.toml")
+    }
+
+    /// Writes a copy of a JSON file with some values changed.
+    fn edit(&self, from: &str, to: &str, changes: &[(&str, Value)]) {
+        let mut json: Value = read_json(&self.dir().join(from)).unwrap();
+        for (pointer, value) in changes {
+            *json.pointer_mut(pointer).unwrap() = value.clone();
+        }
+        write_json(&self.dir().join(to), &json, Access::Private).unwrap();
+    }
+
+    /// Uploads ten ones to the task in `NAME.task.json`, and returns the command that collects them.
+    async fn upload_ten(&self, name: &str) -> String {
+        let at = format!("--at {}", self.time.0);
+        succeeds(self.dir(), &format!("upload {name}.task.json {TRUST} {at}{}", " 1".repeat(10))).await;
+        format!("collect {name}.task.json --ca leader/ca.pem {at} --timeout 90s --json")
+    }
+
+    async fn totals(&self, collect: &str) -> Value {
+        serde_json::from_str::<Value>(&succeeds(self.dir(), collect).await).unwrap()["totals"].take()
+    }
+}
+
+#[tokio::test]
+async fn a_leader_cannot_tell_clients_one_minimum_and_the_helper_another() {
+    let clusters = Clusters::up().await;
+    let dir = clusters.dir();
+    succeeds(dir, &clusters.proposing("old", &sum_task("old", 9))).await;
+
+    clusters.edit("old.offer.json", "lie.json", &[("/task/min_batch_size", json!(2))]);
+    fails(dir, "task review lie.json", &["hash of other parameters"]).await;
+    fails(dir, &format!("task accept lie.json --floor 1 --allow-unbound {HELPER}"), &["hash of other"]).await;
+    clusters.edit("lie.json", "lie.json", &[("/task/id", json!(TaskId([7; 32])))]);
+    fails(dir, &format!("task accept lie.json --floor 1 {HELPER}"), &["random ID", "--allow-unbound"]).await;
+
+    succeeds(dir, &format!("task accept old.offer.json --floor 10 {HELPER}")).await;
+    clusters.edit("old.task.json", "lie.json", &[("/min_batch_size", json!(10_000))]);
+    fails(dir, &format!("upload lie.json {TRUST} 1"), &["hash of other parameters"]).await;
+    let credential = "--credential old.collector.json";
+    let collect = format!("collect lie.json --ca leader/ca.pem {credential} --last 1h --timeout 1s");
+    fails(dir, &collect, &["hash of other parameters"]).await;
+    clusters.edit("local.json", "local.json", &[("/tasks/0/min_batch_size", json!(10_000))]);
+    fails(dir, "fleet --dir . sums --rate 10 --seconds 1", &["hash of other parameters"]).await;
+
+    let collect = clusters.upload_ten("old").await;
+    assert_eq!(clusters.totals(&format!("{collect} {credential}")).await, json!([10]));
+}
+
+#[tokio::test]
+async fn an_offer_with_a_random_id_is_taken_under_dap_18_or_on_the_operators_word() {
+    let clusters = Clusters::up().await;
+    let dir = clusters.dir();
+    succeeds(dir, &clusters.proposing("both", &[sum_task("old", 9), sum_task("new", 18)].concat())).await;
+    for (byte, name, option) in [(1, "old", " --allow-unbound"), (2, "new", "")] {
+        let offer = format!("{name}.offer.json");
+        clusters.edit(&offer, &offer, &[("/task/id", json!(TaskId([byte; 32])))]);
+        succeeds(dir, &format!("task accept {offer} --floor 10 {HELPER}{option}")).await;
+        // A task that the Helper has is not judged again.
+        succeeds(dir, &format!("task accept {offer} --floor 10 {HELPER}")).await;
+    }
+    assert_eq!(clusters.json(&clusters.local.helper, "task list").await.as_array().unwrap().len(), 3);
+}
+
+#[tokio::test]
+async fn the_collector_agrees_on_a_task_and_changes_its_token_without_giving_out_a_secret() {
+    let clusters = Clusters::up().await;
+    let dir = clusters.dir();
+    let made: Value =
+        serde_json::from_str(&succeeds(dir, "key new-collector far/a.json --json").await).unwrap();
+    let propose = clusters.proposing("own", &sum_task("own", 18));
+    fails(dir, &format!("{propose} --collector-key far/a.json"), &["private key"]).await;
+    succeeds(dir, &format!("{propose} --collector-key far/a.pub.json")).await;
+    assert!(!dir.join("own.collector.json").exists());
+    let accepted = clusters.json(&clusters.local.helper, "task accept own.offer.json --floor 10").await;
+    assert_eq!(accepted[0]["collector_key"], made["collector_key"]);
+    let collect = clusters.upload_ten("own").await;
+    assert_eq!(clusters.totals(&format!("{collect} --credential far/a.json")).await, json!([10]));
+
+    succeeds(dir, "key new-collector far/b.json --same-key-as far/a.json").await;
+    fails(dir, &format!("{collect} --credential far/b.json"), &["token"]).await;
+    clusters.json(&clusters.local.leader, "key rotate-collector own --collector-key far/b.pub.json").await;
+    assert_eq!(clusters.totals(&format!("{collect} --credential far/b.json")).await, json!([10]));
+}

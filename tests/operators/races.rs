@@ -1,0 +1,120 @@
+//! Commands that run at once in one folder, or that are killed half way.
+
+use std::{fs, path::Path};
+
+use futures::future::join_all;
+use node::{
+    admin::{Profile, api},
+    files::{read_json, read_toml},
+    setup::{Offer, new_token},
+    token_hash,
+};
+use serde_json::Value;
+
+use crate::{Clusters, run, succeeds, sum_task};
+
+/// Runs the commands at once, and returns how many succeeded.
+async fn race(dir: &Path, lines: &[String]) -> usize {
+    join_all(lines.iter().map(|line| run(dir, line)))
+        .await
+        .iter()
+        .filter(|done| done.status.success())
+        .count()
+}
+
+impl Clusters {
+    /// Asserts that the files for `name` in `folder` are those of the Leader's task.
+    async fn assert_files_stand(&self, folder: &Path, name: &str) {
+        let tasks = self.json(&self.local.leader, "task list").await;
+        let held = tasks.as_array().unwrap().iter().find(|task| task["name"] == name).unwrap();
+        let offer = Offer::read(&folder.join(format!("{name}.offer.json"))).unwrap();
+        assert_eq!(held["fingerprint"], offer.fingerprint());
+        assert_eq!(read_json::<dap::Task>(&folder.join(format!("{name}.task.json"))).unwrap(), offer.task);
+        let credential: client::CollectorCredential =
+            read_json(&folder.join(format!("{name}.collector.json"))).unwrap();
+        assert_eq!(credential.hpke_config(), offer.collector);
+    }
+}
+
+#[tokio::test]
+async fn of_two_proposals_at_once_one_wins_and_its_files_stand() {
+    let clusters = Clusters::up().await;
+    let dir = clusters.dir();
+    for name in ["a", "b", "c", "d"] {
+        let [first, second] =
+            [9, 18].map(|dap| clusters.proposing(&format!("{name}{dap}"), &sum_task(name, dap)));
+        assert_eq!(race(dir, &[first, second]).await, 1);
+        clusters.assert_files_stand(dir, name).await;
+
+        let name = name.repeat(2);
+        let same = clusters.proposing(&name, &sum_task(&name, 18));
+        assert_eq!(race(dir, &[same.clone(), same]).await, 2);
+        clusters.assert_files_stand(dir, &name).await;
+    }
+}
+
+#[tokio::test]
+async fn a_proposal_that_loses_to_one_in_another_folder_leaves_no_offer() {
+    let clusters = Clusters::up().await;
+    let (dir, propose) = (clusters.dir(), clusters.proposing("one", &sum_task("one", 18)));
+    assert_eq!(race(dir, &["x", "y"].map(|out| format!("{propose} --out {out}"))).await, 1);
+    let with_offer: Vec<_> = ["x", "y"]
+        .map(|out| dir.join(out))
+        .into_iter()
+        .filter(|out| out.join("one.offer.json").exists())
+        .collect();
+    assert_eq!(with_offer.len(), 1);
+    clusters.assert_files_stand(&with_offer[0], "one").await;
+}
+
+#[tokio::test]
+async fn a_proposal_that_was_cut_short_after_the_cluster_took_it_is_finished_by_the_next_run() {
+    let clusters = Clusters::up().await;
+    let (dir, propose) = (clusters.dir(), clusters.proposing("one", &sum_task("one", 18)));
+    succeeds(dir, &propose).await;
+    fs::rename(dir.join("one.offer.json"), dir.join("one.offer.json.new")).unwrap();
+    fs::remove_file(dir.join("one.task.json")).unwrap();
+    assert_eq!(race(dir, &[clusters.proposing("other", &sum_task("one", 9))]).await, 0);
+    succeeds(dir, &propose).await;
+    clusters.assert_files_stand(dir, "one").await;
+}
+
+#[tokio::test]
+async fn rotations_at_once_leave_the_token_that_is_in_force() {
+    let clusters = Clusters::up().await;
+    let (local, dir) = (&clusters.local, clusters.dir());
+    for _ in 0..3 {
+        // With an address missing, `member list` rewrites the profile too.
+        let mut profile: Profile = read_toml(&local.leader.profile).unwrap();
+        profile.urls.truncate(1);
+        profile.write(&local.leader.profile).unwrap();
+        let lines = ["member list", "key rotate-admin", "key rotate-admin", "member list"];
+        assert_eq!(race(dir, &lines.map(|line| format!("{line} --profile leader/admin.toml"))).await, 4);
+        assert_ne!(
+            read_toml::<Profile>(&local.leader.profile).unwrap().token.expose(),
+            profile.token.expose()
+        );
+    }
+    let admin = "key rotate-admin --overlap 0s --profile leader/admin.toml".to_owned();
+    let peer = "key rotate-peer sums --out token --overlap 0s --profile helper/admin.toml".to_owned();
+    assert_eq!(race(dir, &[admin.clone(), peer.clone(), admin, peer]).await, 4);
+    clusters.json(&local.leader, "task link sums --token-file token").await;
+}
+
+#[tokio::test]
+async fn a_rotation_that_was_cut_short_is_finished_by_the_next() {
+    let clusters = Clusters::up().await;
+    let leader = &clusters.local.leader;
+    let staged = leader.profile.with_added_extension("new");
+    for had_taken_effect in [false, true] {
+        let admin = leader.admin().unwrap();
+        let profile = Profile { token: new_token(), ..admin.profile().clone() };
+        profile.write(&staged).unwrap();
+        if had_taken_effect {
+            let token = token_hash(profile.token.expose());
+            admin.call(&api::RotateToken { task: None, token, overlap_secs: 0 }).await.unwrap();
+        }
+        clusters.json(leader, "key rotate-admin --overlap 0s").await;
+        assert!(matches!(clusters.json(leader, "task list").await, Value::Array(_)) && !staged.exists());
+    }
+}
