@@ -3,13 +3,18 @@
 //! For every account, `stored = aggregated + rejected + duplicate + expired + pending`. A sum is
 //! kept until its bucket is collected or expires, and asking for it after that is an error.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io};
 
 use dap::{Bucket, Interval, Reason, Time};
 use serde::{Deserialize, Serialize};
 use verify::Tally;
 
-use crate::{BucketState, Closed, Format, TaskKey, message::requests};
+use crate::{
+    BucketState, Closed, Format, TaskKey,
+    format::broken_invariant,
+    message::requests,
+    refusals::{CountRefusals, Refusals},
+};
 
 requests! {
     1: Command Close => ();
@@ -124,20 +129,32 @@ impl Account {
         self.counts.pending += count;
     }
 
-    pub fn aggregate(&mut self, tally: &Tally) {
-        self.counts.pending -= tally.count;
+    pub fn aggregate(&mut self, tally: &Tally) -> io::Result<()> {
+        self.take_pending(tally.count)?;
         self.counts.aggregated += tally.count;
         self.tally.add(tally);
+        Ok(())
     }
 
-    pub fn reject(&mut self, reason: Reason) {
-        self.counts.pending -= 1;
+    pub fn reject(&mut self, reason: Reason) -> io::Result<()> {
+        self.take_pending(1)?;
         *self.counts.rejected.entry(reason).or_default() += 1;
+        Ok(())
     }
 
-    pub fn drop_duplicate(&mut self) {
-        self.counts.pending -= 1;
+    pub fn drop_duplicate(&mut self) -> io::Result<()> {
+        self.take_pending(1)?;
         self.counts.duplicate += 1;
+        Ok(())
+    }
+
+    /// To settle more reports than are pending would count one twice, so the replica stops instead.
+    fn take_pending(&mut self, count: u64) -> io::Result<()> {
+        let pending = self.counts.pending;
+        self.counts.pending = pending.checked_sub(count).ok_or_else(|| {
+            broken_invariant(format_args!("{count} reports settle in a bucket that has {pending} pending"))
+        })?;
+        Ok(())
     }
 }
 
@@ -153,6 +170,8 @@ pub(crate) struct Books {
     pub format: Format,
     pub tasks: BTreeMap<TaskKey, Book>,
     pub watermark: Option<Time>,
+    /// Only lanes have any, and only once they have switched to version 2.
+    pub refusals: Refusals,
 }
 
 impl Books {
@@ -193,6 +212,11 @@ impl Books {
         }
     }
 
+    /// Adds a node's counts of refused uploads, unless they have been added before.
+    pub fn count_refusals(&mut self, batch: CountRefusals) -> bool {
+        self.refusals.count(batch, self.watermark.unwrap_or_default())
+    }
+
     pub fn revisions(&self, _: ReadRevisions) -> Revisions {
         let tasks = self.tasks.iter().map(|(&task, book)| (task, book.closed.revision())).collect();
         Revisions { tasks, watermark: self.watermark }
@@ -216,5 +240,24 @@ impl Books {
     pub fn ledger(&self, ReadLedger { task }: ReadLedger) -> Vec<(Bucket, Counts)> {
         let accounts = self.tasks.get(&task).into_iter().flat_map(|book| &book.accounts);
         accounts.map(|(&bucket, account)| (bucket, account.counts.clone())).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn settling_a_report_that_is_not_pending_is_a_broken_invariant_and_changes_no_count() {
+        let mut account = Account::default();
+        account.store(1);
+        let mut two = Tally::default();
+        two.count = 2;
+        let too_many = account.aggregate(&two);
+        account.drop_duplicate().unwrap();
+        for outcome in [too_many, account.drop_duplicate(), account.reject(Reason::InvalidMessage)] {
+            assert!(outcome.unwrap_err().to_string().contains("an invariant is broken"));
+        }
+        assert_eq!(account.counts, Counts { stored: 1, duplicate: 1, ..Counts::default() });
     }
 }

@@ -10,6 +10,7 @@ pub mod format;
 mod id;
 pub mod lane;
 mod message;
+pub mod refusals;
 pub mod shard;
 
 pub use closed::{BucketState, Closed};

@@ -42,7 +42,12 @@ impl From<BooksV1> for Books {
         let book = |(task, BookV1 { closed, accounts })| {
             (task, Book { closed, accounts: accounts.into_iter().map(account).collect() })
         };
-        Self { format: Format::V1, tasks: tasks.into_iter().map(book).collect(), watermark }
+        Self {
+            format: Format::V1,
+            tasks: tasks.into_iter().map(book).collect(),
+            watermark,
+            ..Self::default()
+        }
     }
 }
 

@@ -27,6 +27,7 @@ use crate::{
     BucketState, Machine, Request, Several, Switch, TaskKey,
     books::{Books, Close, ReadFormat, ReadLedger, ReadRevisions, ReadSums},
     message::{Message, requests},
+    refusals::{CountRefusals, ReadRefusals},
     shard::Claimed,
 };
 
@@ -148,8 +149,8 @@ impl Machine for Lane {
         match message.tag {
             Switch::TAG => message.answer(|Switch| ()),
             Store::TAG => message.answer(|command| self.store(index, command)),
-            Fix::TAG => message.answer(|command| self.fix(command)),
-            Settle::TAG => message.answer(|command| self.settle(command)),
+            Fix::TAG => message.try_answer(|command| self.fix(command)),
+            Settle::TAG => message.try_answer(|command| self.settle(command)),
             Halve::TAG => message.answer(|command| self.halve(command)),
             NoteInvalid::TAG => message.answer(|command| self.note_invalid(command)),
             NoteRefusal::TAG => message.answer(|command| self.note_refusal(command)),
@@ -157,6 +158,7 @@ impl Machine for Lane {
                 .answer(|Resend(id)| self.jobs.get_mut(&id).map(|job| job.sends_in_doubt += 1).is_some()),
             Move::TAG => message.answer(|command| self.move_forward(index, command)),
             Several::TAG => message.try_answer(|several: Several| several.each(|one| self.apply(index, one))),
+            CountRefusals::TAG => message.answer(|command| self.books.count_refusals(command)),
             Close::TAG => message.answer(|command| self.close(command)),
             _ => message.unknown(),
         }
@@ -174,6 +176,7 @@ impl Machine for Lane {
             ReadFormat::TAG => message.answer(|ReadFormat| self.books.format),
             ReadRevisions::TAG => message.answer(|query| self.books.revisions(query)),
             ReadSums::TAG => message.answer(|query| self.books.sums(query)),
+            ReadRefusals::TAG => message.answer(|query| self.books.refusals.read(query)),
             ReadLedger::TAG => message.answer(|query| self.books.ledger(query)),
             _ => message.unknown(),
         }
@@ -217,15 +220,15 @@ impl Lane {
         true
     }
 
-    fn fix(&mut self, Fix { id, queue, runs, lost, encoding }: Fix) -> Option<Job> {
+    fn fix(&mut self, Fix { id, queue, runs, lost, encoding }: Fix) -> io::Result<Option<Job>> {
         if self.jobs.contains_key(&id) || !self.take(queue, &runs) {
-            return None;
+            return Ok(None);
         }
         let account = self.books.account(queue.task, queue.bucket);
         for (_, claimed) in &lost {
             match claimed {
-                Claimed::TooOld => account.reject(Reason::ReportDropped),
-                _ => account.drop_duplicate(),
+                Claimed::TooOld => account.reject(Reason::ReportDropped)?,
+                _ => account.drop_duplicate()?,
             }
         }
         let positions = 0..runs.iter().map(|run| run.count).sum();
@@ -240,21 +243,21 @@ impl Lane {
             sends_in_doubt: 1,
             accepted_when_invalid: None,
         };
-        (job.count() > 0).then(|| self.jobs.entry(id).or_insert(job).clone())
+        Ok((job.count() > 0).then(|| self.jobs.entry(id).or_insert(job).clone()))
     }
 
-    fn settle(&mut self, Settle { id, tally, rejected, answered }: Settle) -> bool {
+    fn settle(&mut self, Settle { id, tally, rejected, answered }: Settle) -> io::Result<bool> {
         // An outcome that does not account for each report would unbalance the ledger for good.
         let outcomes = tally.count + rejected.len() as u64;
         let Some(job) = self.jobs.get(&id).filter(|job| job.count() == outcomes) else {
-            return false;
+            return Ok(false);
         };
         let account = self.books.account(job.queue.task, job.queue.bucket);
-        account.aggregate(&tally);
-        rejected.into_iter().for_each(|reason| account.reject(reason));
+        account.aggregate(&tally)?;
+        rejected.into_iter().try_for_each(|reason| account.reject(reason))?;
         *self.accepted.entry(job.queue.task).or_default() += u64::from(answered);
         self.jobs.remove(&id);
-        true
+        Ok(true)
     }
 
     fn halve(&mut self, Halve { id, halves: ids, even_in_doubt }: Halve) -> bool {

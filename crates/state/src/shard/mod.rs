@@ -200,11 +200,11 @@ impl<S: Store> Shard<S> {
             for position in positions {
                 if let Some(reason) = rejected.get(&position).copied().or(closed) {
                     rejected.insert(position, reason);
-                    account.reject(reason);
+                    account.reject(reason)?;
                 }
             }
             if closed.is_none() {
-                account.aggregate(&tally);
+                account.aggregate(&tally)?;
             }
         }
         let rejected: Vec<_> = rejected.into_iter().collect();
