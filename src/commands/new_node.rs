@@ -28,6 +28,9 @@ pub struct NodeArgs {
     /// Where the node's keys are stored, best on another device than the data [default: DIR/NAME/keys]
     #[arg(long, value_name = "DIR")]
     keys_dir: Option<PathBuf>,
+    /// Allow the data and keys to be in memory (tmpfs or ramfs), where a reboot loses them
+    #[arg(long)]
+    disposable: bool,
     /// A folder of the node's own, in storage that a reboot clears [default: one in /dev/shm]
     #[arg(long, value_name = "DIR")]
     mark_dir: Option<PathBuf>,
@@ -86,6 +89,7 @@ impl NodeArgs {
             mark_dir: absolute(&self.mark_dir)?,
             public_tls: public.map(|(certificate, key)| CertificateFiles { certificate, key }),
             settings: self.settings.table()?,
+            is_disposable: self.disposable,
             ..plan
         })
     }

@@ -21,7 +21,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::LocalNode;
 
 const POLL: Duration = Duration::from_millis(20);
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 const KILL_TIMEOUT: Duration = Duration::from_secs(30);
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -55,6 +55,8 @@ impl LocalNode {
 
     /// Starts a node that is known not to run.
     pub(super) async fn spawn(&self, binary: &Path, environment: &[(&str, String)]) -> Result<u32> {
+        // A folder that 0.1.0 set up does not say so yet.
+        node::config::declare_disposable(&self.config)?;
         let log = fs::File::options().create(true).append(true).open(&self.log);
         let log = log.with_context(|| format!("cannot open {}", self.log.display()))?;
         let mut child = Command::new(binary)
@@ -119,9 +121,18 @@ impl LocalNode {
         }
     }
 
-    /// Asks the node to hand over and drain, and kills it if that takes too long.
+    /// Asks the node to hand over and drain at once, and kills it if that takes too long.
     pub async fn stop(&self) -> Result<()> {
-        let Some(pid) = self.signal(Signal::TERM)? else { return Ok(()) };
+        self.end(Signal::INT).await
+    }
+
+    /// As [`Self::stop`], but the node first serves on for a while, and tells its load balancer that it is going.
+    pub async fn terminate(&self) -> Result<()> {
+        self.end(Signal::TERM).await
+    }
+
+    async fn end(&self, signal: Signal) -> Result<()> {
+        let Some(pid) = self.signal(signal)? else { return Ok(()) };
         _ = send(pid, Signal::CONT);
         if ends_within(pid, DRAIN_TIMEOUT).await { Ok(()) } else { self.kill().await }
     }

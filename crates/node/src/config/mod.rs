@@ -3,6 +3,7 @@
 //! `init` and `join` write the file. Nothing in it can found a cluster or change its membership.
 
 mod certificate;
+mod durable;
 
 use std::{
     net::SocketAddr,
@@ -17,7 +18,7 @@ use dap::Secret;
 use rustls::server::ResolvesServerCert;
 use serde::{Deserialize, Serialize};
 
-pub use self::certificate::CertificateFiles;
+pub use self::{certificate::CertificateFiles, durable::declare_disposable};
 use crate::{Settings, files};
 
 /// Relative paths in the file start at the file's own folder.
@@ -42,6 +43,9 @@ pub struct Config {
     pub public_tls: Option<CertificateFiles>,
     #[serde(default, skip_serializing)]
     pub settings: Settings,
+    /// Whether the data and keys may be kept in memory. See [`declare_disposable`].
+    #[serde(skip)]
+    pub is_disposable: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +109,7 @@ impl Config {
         {
             *path = folder.join(&path).components().collect();
         }
+        self.is_disposable |= durable::disposable_marker(path).exists();
         self.check().with_context(|| path.display().to_string())?;
         Ok(self)
     }
@@ -144,6 +149,7 @@ impl Config {
     /// Reads the keys that replication needs.
     pub fn cluster(&self) -> Result<cluster::Config> {
         let read = |file: KeyFile| files::read_text(&file.within(&self.keys_dir));
+        self.check_durable()?;
         let storage_key = self.storage_key()?;
         let mark_dir = self.mark_dir.clone().unwrap_or_else(|| default_mark_dir(&storage_key));
         files::create_private_dir(&mark_dir).context("mark_dir")?;

@@ -11,7 +11,7 @@ use state::{NodeId, control::Member};
 
 use super::authority::{Certificates, PublicKeys, new_key};
 use crate::{
-    config::{CertificateFiles, Config, KeyFile, Listen},
+    config::{CertificateFiles, Config, KeyFile, Listen, declare_disposable},
     files::{self, Access},
 };
 
@@ -26,6 +26,8 @@ pub struct NodePlan {
     pub public_tls: Option<CertificateFiles>,
     /// The `[settings]` that differ from their defaults.
     pub settings: toml::Table,
+    /// Whether the data and keys may be kept in memory.
+    pub is_disposable: bool,
 }
 
 impl NodePlan {
@@ -73,6 +75,7 @@ impl NodePlan {
             mark_dir: None,
             public_tls: None,
             settings: toml::Table::new(),
+            is_disposable: false,
         })
     }
 
@@ -119,8 +122,11 @@ impl<'a> Unsigned<'a> {
             listen: plan.listen,
             public_tls: plan.public_tls.clone(),
             settings: files::parse_toml(&plan.settings.to_string(), "[settings]")?,
+            is_disposable: plan.is_disposable,
         };
-        let Config { data_dir, keys_dir, .. } = config.clone().placed_at(&path)?;
+        let placed = config.clone().placed_at(&path)?;
+        placed.check_durable()?;
+        let Config { data_dir, keys_dir, .. } = placed;
         // A folder that the operator names may be another node's, whose data is lost with its storage key.
         if plan.keys_dir.is_some()
             && let Some(file) =
@@ -162,6 +168,9 @@ impl<'a> Unsigned<'a> {
 
     /// The last step, so that a configuration exists only for a node that is whole.
     pub fn write_config(self) -> Result<PathBuf> {
+        if self.plan.is_disposable {
+            declare_disposable(&self.path)?;
+        }
         let text = format!("{}\n[settings]\n{}", toml::to_string(&self.config)?, self.plan.settings);
         files::write(&self.path, text, Access::Public)?;
         Ok(self.path)
