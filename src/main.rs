@@ -33,6 +33,9 @@ enum Command {
     Upload(upload::Args),
     Collect(collect::Args),
     Fleet(fleet::Args),
+    /// A child process of a fleet of browsers.
+    #[command(name = ::drill::fleet::BROWSERS_COMMAND, hide = true)]
+    Browsers,
     Bench(bench::Args),
     Drill(commands::drill::Args),
     Init(init::Args),
@@ -58,6 +61,7 @@ impl Command {
             Self::Upload(args) => upload::run(args).await,
             Self::Collect(args) => collect::run(args).await,
             Self::Fleet(args) => fleet::run(args).await,
+            Self::Browsers => ::drill::fleet::serve_browsers().await,
             Self::Bench(args) => bench::run(args).await,
             Self::Drill(args) => commands::drill::run(args).await,
             Self::Init(args) => init::run(args).await,
@@ -113,6 +117,9 @@ fn run(Cli { command, log_json }: Cli) -> anyhow::Result<()> {
     keep_secrets(&command)?;
     let (mut runtime, level, writer) = match command.runs_a_node() {
         true => (Builder::new_current_thread(), "info,openraft=off", BoxMakeWriter::new(log_output::start())),
+        false if matches!(command, Command::Browsers) => {
+            (Builder::new_current_thread(), "warn", BoxMakeWriter::new(std::io::stderr))
+        }
         false => (Builder::new_multi_thread(), "warn,openraft=off", BoxMakeWriter::new(std::io::stderr)),
     };
     let filter = EnvFilter::try_new(std::env::var("SPLITSUM_LOG").as_deref().unwrap_or(level));

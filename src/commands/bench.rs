@@ -86,7 +86,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     machine::pin(&cores.nodes)?;
     let yardstick = yardstick::measure()?;
     let bare_connection = match args.traffic.mode {
-        Mode::NewConnection => Some(bare::measure().await.context("cannot time a bare connection")?),
+        Mode::NewConnection | Mode::Browser => {
+            Some(bare::measure().await.context("cannot time a bare connection")?)
+        }
         _ => None,
     };
     eprintln!("Starting 3 + 3 nodes on cores {:?}.", cores.nodes);
@@ -184,7 +186,8 @@ impl Bench<'_> {
 
     fn plan(&self, rate: f64, duration: Duration, time: Time) -> anyhow::Result<Plan> {
         let names: Vec<_> = self.local.tasks.iter().map(|task| &task.name).collect();
-        let plan = self.args.traffic.apply(self.local.plan(&names)?, self.args.rate.unwrap_or(f64::INFINITY));
+        let plan =
+            self.args.traffic.apply(self.local.plan(&names)?, self.args.rate.unwrap_or(f64::INFINITY))?;
         Ok(Plan { rate, duration: Some(duration), when: When::At(time), ..plan })
     }
 
@@ -236,6 +239,7 @@ impl Bench<'_> {
         run: &Summary,
         search: Option<&Summary>,
     ) -> anyhow::Result<Duration> {
+        run.check_shortages()?;
         ensure!(run.accepted == run.sent, "not every upload was accepted: {:?}", run.failures);
         let checks = stream::iter(&plan.targets).map(|target| self.check(&target.task, run, search));
         let waits = checks.buffer_unordered(COLLECTIONS_AT_ONCE);
@@ -308,7 +312,7 @@ impl Bench<'_> {
                 100.0 * plan.late_share
             ),
             mode: plan.mode,
-            connections: plan.connections,
+            connections: if plan.mode == Mode::Browser { summary.sent as usize } else { plan.connections },
             queued_share: summary.queued_share,
             cores,
             fleet_shares_cores: self.cores.fleet == self.cores.nodes,
@@ -324,11 +328,14 @@ impl Bench<'_> {
             helper_cpu_us_per_report: per_report_us(helper.cpu_secs),
             fleet_cpu_us_per_report: per_report_us(fleet.cpu_secs),
             busy_share: (leader.cpu_secs + helper.cpu_secs) / load.seconds / cores as f64,
-            fleet_was_the_limit: summary.is_starved(),
+            fleet_was_the_limit: summary.is_starved()
+                || (plan.mode == Mode::Browser && summary.fell_behind()),
             yardstick_us: 1e6 * self.yardstick.as_secs_f64(),
             bare_connection_us: self.bare_connection.map(|cpu| 1e6 * cpu.as_secs_f64()),
             uploads_per_sec: summary.accepted_per_sec,
             upload_latency: summary.latency,
+            upload_latency_above_network: summary.latency_above_network,
+            fleet_delay: summary.fleet_delay,
             first_try_acceptance: summary.first_try_acceptance,
             oldest_pending_secs: load.oldest_pending_secs,
             peak_memory_bytes: leader.peak_memory_bytes.max(helper.peak_memory_bytes),

@@ -4,7 +4,7 @@ use std::{fmt::Write, path::PathBuf, time::Duration};
 
 use dap::Time;
 use drill::{
-    fleet::{BucketTruth, Fleet, Mode, Plan, Summary, When},
+    fleet::{BucketTruth, Fleet, Mode, Plan, RoundTrip, Summary, When},
     local::Local,
 };
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
@@ -49,7 +49,11 @@ pub struct Args {
 pub struct Traffic {
     #[arg(long, value_enum, default_value_t)]
     pub mode: Mode,
-    /// Connections over all nodes [default: 2048, or 96 for http2 and bulk]
+    /// Each install waits as on a network with a round trip in this range, such as 30ms..300ms, 50ms or 0
+    /// [default: 30ms..300ms for browsers, or else 0]
+    #[arg(long, value_name = "TIMES")]
+    round_trip: Option<RoundTrip>,
+    /// Connections over all nodes; browsers ignore it [default: 2048, or 96 for http2 and bulk]
     #[arg(long, value_name = "N")]
     connections: Option<usize>,
     /// Reports a request, with --mode bulk
@@ -73,12 +77,14 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub fn apply(&self, mut plan: Plan, peak_rate: f64) -> Plan {
+    pub fn apply(&self, mut plan: Plan, peak_rate: f64) -> anyhow::Result<Plan> {
         if self.uneven {
             (1..).zip(&mut plan.targets).for_each(|(rank, target)| target.share /= f64::from(rank));
         }
-        Plan {
+        Ok(Plan {
             mode: self.mode,
+            round_trip: self.round_trip,
+            binary: Some(std::env::current_exe()?),
             connections: self.connections.unwrap_or(self.mode.default_connections()),
             bulk_size: self.bulk_size,
             invalid_share: self.invalid,
@@ -86,7 +92,7 @@ impl Traffic {
             late_share: self.late,
             workers: self.workers.unwrap_or(self.mode.default_workers(peak_rate)),
             ..plan
-        }
+        })
     }
 }
 
@@ -98,7 +104,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         installs: args.installs,
         foreign_helper: args.foreign_helper,
         when: args.at.map_or(When::Now, When::At),
-        ..args.traffic.apply(Local::load(&args.dir)?.plan(&args.tasks)?, args.rate)
+        ..args.traffic.apply(Local::load(&args.dir)?.plan(&args.tasks)?, args.rate)?
     };
     let fleet = Fleet::start(plan).await?;
     let summary = tokio::select! {
@@ -106,6 +112,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         never = stop_on_interrupt(&fleet) => match never? {},
     };
     super::print::text(if args.json { serde_json::to_string(&summary)? } else { describe(&summary) })?;
+    summary.check_shortages()?;
     let lost = summary.sent - summary.accepted;
     anyhow::ensure!(lost == 0, "{lost} of {} reports were refused or got no outcome", summary.sent);
     Ok(())
@@ -142,12 +149,25 @@ fn describe(summary: &Summary) -> String {
         [summary.sent, summary.accepted, summary.accepted_per_sec as u64].map(HumanCount);
     _ = writeln!(text, "{accepted} of {sent} reports accepted in {:.1} s: {rate} a second", summary.seconds);
     _ = writeln!(text, "{:.3}% at the first try; {}", 100.0 * summary.first_try_acceptance, summary.latency);
+    if summary.latency_above_network.p50_ms < summary.latency.p50_ms {
+        _ = writeln!(text, "Above the simulated network's delay: {}", summary.latency_above_network);
+    }
     for node in &summary.nodes {
         let (tries, percent) = (HumanCount(node.first_tries), 100.0 * node.first_try_acceptance);
         _ = writeln!(text, "  {}  {tries} first tries, {percent:.3}% accepted; {}", node.url, node.latency);
     }
     for (cause, count) in &summary.failures {
         _ = writeln!(text, "  {} failed tries: {cause}", HumanCount(*count));
+    }
+    for (cause, count) in &summary.shortages {
+        _ = writeln!(text, "  {} tries failed in the fleet itself: {cause}", HumanCount(*count));
+    }
+    if summary.fell_behind() {
+        _ = writeln!(
+            text,
+            "The fleet lacked CPU, or room for more uploads in flight. The latencies include its own delay: {}",
+            summary.fleet_delay
+        );
     }
     if summary.queued_share > 0.01 {
         _ = writeln!(text, "{:.0}% of uploads waited for a free connection.", 100.0 * summary.queued_share);

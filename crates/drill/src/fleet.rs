@@ -2,15 +2,19 @@
 //!
 //! The load is open-loop. Each upload has a scheduled time that does not depend on earlier replies, and
 //! its latency counts from that time, so a slow server cannot hide a stall by slowing the fleet. Every
-//! report is fresh. An upload without an outcome is sent again, byte for byte, until it has one.
+//! report is fresh. An upload without an outcome is sent again, byte for byte, until it has one,
+//! except by a browser, which tries once.
 //!
 //! The work is split between workers that share nothing on the per-report path. Each has some threads
 //! that make reports ahead of their time (`make`), and one that sends them (`send`) over its own
-//! connections (`link`) and keeps its own counts (`tally`).
+//! connections (`link`), or through child processes (`browsers`), and keeps its own counts (`tally`).
 
+mod browsers;
+mod endpoint;
 mod link;
 mod local;
 mod make;
+mod network;
 mod observe;
 mod plan;
 mod send;
@@ -37,6 +41,8 @@ use verify::Sharder;
 
 use self::tally::Tally;
 pub use self::{
+    browsers::{COMMAND as BROWSERS_COMMAND, serve as serve_browsers},
+    network::{Delays, RoundTrip},
     observe::{Attempt, Content, Observer, Report},
     plan::{LATE_SPAN, Mode, Operator, Plan, Target, When},
     tally::{BucketTruth, Latency, NodeSummary, Progress, Summary, TaskTruth},
@@ -98,7 +104,7 @@ impl Fleet {
             plan,
         });
 
-        let (fail, failures) = mpsc::channel(1);
+        let (fail, mut failures) = mpsc::channel(1);
         let (connecting, mut connected) = mpsc::channel(1);
         let (begin, began) = watch::channel(None);
         for worker in 0..shared.plan.workers {
@@ -111,6 +117,10 @@ impl Fleet {
         }
         drop(connecting);
         connected.recv().await;
+        if let Ok(error) = failures.try_recv() {
+            shared.abandon.cancel();
+            return Err(error);
+        }
         let began = Instant::now();
         begin.send_replace(Some(began));
         let key_refresh = AbortOnDropHandle::new(tokio::spawn(refresh_keys(shared.clone(), clients)));

@@ -35,6 +35,10 @@ pub struct Figures {
     /// While the fleet ran, so without the draining.
     pub uploads_per_sec: f64,
     pub upload_latency: Latency,
+    /// Less each upload's waits for the simulated network.
+    pub upload_latency_above_network: Latency,
+    /// The part of both latencies for which the fleet itself held uploads up.
+    pub fleet_delay: Latency,
     pub first_try_acceptance: f64,
     pub oldest_pending_secs: f64,
     pub peak_memory_bytes: u64,
@@ -76,6 +80,10 @@ impl fmt::Display for Figures {
         }
         row("uploads", format_args!("{:.0} a second, until the draining", self.uploads_per_sec))?;
         row("upload latency", format_args!("{}", self.upload_latency))?;
+        if self.upload_latency_above_network.p50_ms < self.upload_latency.p50_ms {
+            row("above network", format_args!("{}", self.upload_latency_above_network))?;
+            row("fleet's part", format_args!("{}", self.fleet_delay))?;
+        }
         row("first try", format_args!("{:.3}% accepted", 100.0 * self.first_try_acceptance))?;
         row("oldest pending", format_args!("{:.0} s", self.oldest_pending_secs))?;
         row(

@@ -55,7 +55,9 @@ impl Usage {
         for &pid in pids {
             let process = Process::new(pid.try_into()?).with_context(|| format!("process {pid} has died"))?;
             let (stat, peak_kib) = (process.stat()?, process.status()?.vmhwm);
-            usage.cpu_secs += (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
+            // With the children that have ended, since a fleet's browsers run in those.
+            let ticks = (stat.utime + stat.stime) as f64 + (stat.cutime + stat.cstime) as f64;
+            usage.cpu_secs += ticks / procfs::ticks_per_second() as f64;
             usage.written_bytes += process.io()?.write_bytes;
             let peak_kib = peak_kib.with_context(|| format!("process {pid} has died"))?;
             usage.peak_memory_bytes = usage.peak_memory_bytes.max(peak_kib * 1024);

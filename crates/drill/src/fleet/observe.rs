@@ -6,6 +6,8 @@ use client::{SealedReport, upload::Reply};
 use dap::{Bucket, ReportId};
 use verify::{Forgery, Measurement};
 
+use super::Delays;
+
 /// Called on the fleet's sending threads, so it must be quick. Tasks and nodes are positions in the plan.
 pub trait Observer: Send + Sync {
     /// A fresh report, before its first try.
@@ -46,6 +48,8 @@ pub struct Attempt<'a> {
     /// No byte of this try was sent earlier. It may still have waited for a connection.
     pub began: Instant,
     pub ended: Instant,
+    /// What part of this try's time was not the node's doing.
+    pub delays: Delays,
     /// The HTTP status, if there was a response.
     pub status: Option<u16>,
     pub reply: &'a Reply,

@@ -1,13 +1,13 @@
 //! What a fleet sends, to whom and how.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroU64, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::ensure;
 use client::{Aggregator, Client, http::Http};
 use dap::{Draft, Task, Time};
 use serde::{Deserialize, Serialize};
 
-use super::Observer;
+use super::{Observer, RoundTrip};
 
 /// How far back late reports are dated by default: six days, a day inside the default `max_report_age`.
 pub const LATE_SPAN: Duration = Duration::from_secs(6 * 86_400);
@@ -28,7 +28,14 @@ pub struct Plan {
     pub late_share: f64,
     pub late_span: Duration,
     pub mode: Mode,
-    /// Connections over all nodes. With [`Mode::NewConnection`], the most that are open at once.
+    /// The simulated network. Without one it is [`Mode::default_round_trip`].
+    pub round_trip: Option<RoundTrip>,
+    /// The `splitsum` command, which [`Mode::Browser`] runs in child processes.
+    pub binary: Option<PathBuf>,
+    /// The most browsers in one of those processes, if it may open that many files.
+    pub browsers_per_process: NonZeroU64,
+    /// Connections over all nodes. With [`Mode::NewConnection`], the most that are open at once. Browsers
+    /// ignore this, and `timeout` and `patience` too.
     pub connections: usize,
     /// Reports a request, with [`Mode::Bulk`].
     pub bulk_size: usize,
@@ -86,19 +93,26 @@ pub enum Mode {
     NewConnection,
     /// Many reports a request, over HTTP/1.1 (DAP-18 only)
     Bulk,
+    /// As Firefox does: a new connection for each report, left open until the server closes it, and no retry
+    Browser,
 }
 
 impl Mode {
     pub fn default_connections(self) -> usize {
         match self {
-            Self::Pooled | Self::NewConnection => 2048,
+            Self::Pooled | Self::NewConnection | Self::Browser => 2048,
             Self::Http2 | Self::Bulk => 96,
         }
     }
 
+    /// Browsers are on the internet, and the other modes have no simulated network.
+    pub fn default_round_trip(self) -> RoundTrip {
+        if self == Self::Browser { RoundTrip::INTERNET } else { RoundTrip::NONE }
+    }
+
     /// Enough for `rate` and no more, since a thread that wakes for one upload at a time costs more.
     pub fn default_workers(self, rate: f64) -> usize {
-        let (each, most) = if self == Self::NewConnection {
+        let (each, most) = if matches!(self, Self::NewConnection | Self::Browser) {
             (1500.0, cores())
         } else {
             (10_000.0, (3 * cores()).div_ceil(4).min(8))
@@ -142,6 +156,9 @@ impl Plan {
             late_share: 0.0,
             late_span: LATE_SPAN,
             mode: Mode::Pooled,
+            round_trip: None,
+            binary: None,
+            browsers_per_process: NonZeroU64::new(50_000).expect("it is not zero"),
             connections: Mode::Pooled.default_connections(),
             bulk_size: 256,
             invalid_share: 0.0,

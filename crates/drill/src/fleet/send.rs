@@ -7,10 +7,13 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use client::{
     Backoff,
     upload::{Delivery, Reply, read_reply},
 };
+use dap::Draft;
+use http::{Response, StatusCode};
 use parking_lot::MutexGuard;
 use tokio::{
     sync::{Semaphore, mpsc, watch},
@@ -19,9 +22,11 @@ use tokio::{
 };
 
 use super::{
-    Attempt, Report, Shared,
+    Attempt, Mode, Report, Shared,
+    browsers::Browsers,
     link::{Link, Own},
     make::{Upload, Visit},
+    network::Trip,
     tally::Tally,
 };
 
@@ -43,13 +48,15 @@ struct Worker {
     shared: Arc<Shared>,
     index: usize,
     links: Vec<Link>,
+    /// With [`Mode::Browser`], these send in place of the links.
+    browsers: Option<Browsers>,
     turn: Cell<usize>,
     max_in_flight: usize,
 }
 
-/// The connection that one install keeps for its requests, and the node that it goes to.
-#[derive(Default)]
+/// One install's network, the connection that it keeps for its requests, and the node that this goes to.
 struct Session {
+    trip: Trip,
     node: usize,
     connection: Option<Own>,
 }
@@ -62,11 +69,15 @@ pub(super) fn run(
 ) -> anyhow::Result<()> {
     let plan = &shared.plan;
     let roots = client::http::roots(plan.leader.ca_pem.as_deref())?;
-    let links = plan.leader.urls.iter().map(|url| Link::new(plan, url, &roots)).collect::<Result<_, _>>()?;
-    let max_in_flight = MAX_IN_FLIGHT / plan.workers;
-    let worker = Rc::new(Worker { shared, index, links, turn: index.into(), max_in_flight });
-
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let _inside = runtime.enter();
+    let links: Vec<_> =
+        plan.leader.urls.iter().map(|url| Link::new(plan, url, &roots)).collect::<Result<_, _>>()?;
+    let endpoints: Vec<_> = links.iter().map(|link| &link.endpoint).collect();
+    let browsers = (plan.mode == Mode::Browser).then(|| Browsers::start(plan, &endpoints)).transpose()?;
+    let max_in_flight = MAX_IN_FLIGHT / plan.workers;
+    let worker = Rc::new(Worker { shared, index, links, browsers, turn: index.into(), max_in_flight });
+
     let uploads = LocalSet::new();
     uploads.block_on(&runtime, async {
         futures::future::join_all(worker.links.iter().map(Link::warm_up)).await;
@@ -83,7 +94,7 @@ pub(super) fn run(
         anyhow::Ok(())
     })?;
     runtime.block_on(uploads);
-    Ok(())
+    worker.browsers.as_ref().map_or(Ok(()), |browsers| runtime.block_on(browsers.finish()))
 }
 
 impl Worker {
@@ -123,7 +134,7 @@ impl Worker {
 
     async fn visit(&self, visit: Visit, scheduled: Instant) {
         let observer = &self.shared.plan.observer;
-        let (mut session, mut repeats) = (Session::default(), Vec::new());
+        let (mut session, mut repeats) = (self.session(), Vec::new());
         for upload in visit {
             if let Some(observer) = observer {
                 upload.reports.iter().for_each(|report| observer.report(upload.task, report));
@@ -133,7 +144,7 @@ impl Worker {
             let ended = Instant::now();
             for report in upload.reports {
                 let outcome = delivery.outcome(&reply, report.sealed.id);
-                self.tally().settle(upload.task, &report, &outcome, scheduled, ended);
+                self.tally().settle(upload.task, &report, &outcome, scheduled, ended, session.trip.delays);
                 if let Some(observer) = observer {
                     observer.outcome(upload.task, &report, &outcome);
                 }
@@ -151,9 +162,15 @@ impl Worker {
         }
     }
 
+    fn session(&self) -> Session {
+        let plan = &self.shared.plan;
+        let trip = plan.round_trip.unwrap_or(plan.mode.default_round_trip()).draw();
+        Session { trip, node: 0, connection: None }
+    }
+
     async fn repeat(&self, upload: Upload) {
         sleep(REPEAT_SPREAD.mul_f64(rand::random())).await;
-        let (delivery, reply) = self.deliver(&upload, &mut Session::default(), Instant::now(), true).await;
+        let (delivery, reply) = self.deliver(&upload, &mut self.session(), Instant::now(), true).await;
         for report in
             upload.reports.iter().filter(|report| delivery.outcome(&reply, report.sealed.id).is_ok())
         {
@@ -173,16 +190,23 @@ impl Worker {
         for number in 0.. {
             let began = Instant::now();
             if number > 0 || session.connection.is_none() {
-                *session = Session { node: self.choose_node(began), connection: None };
+                (session.node, session.connection) = (self.choose_node(began), None);
             }
             if number == 0 && !is_repeat && session.connection.is_none() && self.links[session.node].is_full()
             {
                 self.tally().queued += upload.reports.len() as u64;
             }
-            let response = self.links[session.node].send(upload, &mut session.connection, plan.timeout).await;
+            let earlier = session.trip.delays;
+            let response = match self.try_once(upload, session).await {
+                Ok(response) => response,
+                Err(shortage) => {
+                    self.tally().ran_short(&shortage, upload.reports.len());
+                    return (delivery, Err(client::Error::Input(shortage)));
+                }
+            };
             let status = response.as_ref().ok().map(|response| response.status().as_u16());
             let draft = plan.targets[upload.task].task.draft;
-            let reply = response.map_err(Into::into).and_then(|response| read_reply(draft, &response));
+            let reply = response.map_err(Into::into).and_then(|response| self.read_reply(draft, &response));
             delivery.note(&reply);
             self.record(&Attempt {
                 task: upload.task,
@@ -193,6 +217,7 @@ impl Worker {
                 scheduled,
                 began,
                 ended: Instant::now(),
+                delays: session.trip.delays.since(earlier),
                 status,
                 reply: &reply,
             });
@@ -204,11 +229,36 @@ impl Worker {
         unreachable!("patience ends long before the tries overflow")
     }
 
+    /// Fails, with the cause, if the fleet itself could not send the request.
+    async fn try_once(
+        &self,
+        upload: &Upload,
+        Session { trip, node, connection }: &mut Session,
+    ) -> Result<Result<Response<Bytes>, client::http::Error>, String> {
+        match &self.browsers {
+            Some(browsers) => browsers.send(*node, upload, trip).await.into_result(),
+            None => Ok(self.links[*node].send(upload, connection, trip, self.shared.plan.timeout).await),
+        }
+    }
+
+    fn read_reply(&self, draft: Draft, response: &Response<Bytes>) -> Reply {
+        let status = response.status();
+        if self.browsers.is_some() && status.is_success() && status != StatusCode::OK {
+            let cause = format!("the status is {status}, and a browser takes only 200 for success");
+            return Err(client::Error::Unknown { cause, after: None });
+        }
+        read_reply(draft, response)
+    }
+
     async fn waits_for_another_try(&self, backoff: &mut Backoff, error: &client::Error) -> bool {
+        if self.browsers.is_some() {
+            return false;
+        }
         Box::pin(self.shared.abandon.run_until_cancelled(backoff.wait(error))).await == Some(true)
     }
 
-    /// Takes nodes in turn, and steps around those that are down or hold more than their part.
+    /// Takes nodes in turn, and steps around those that are down or hold more than their part. Browsers
+    /// know nothing of each other, so they leave no mark on the links, and every node keeps its turn.
     fn choose_node(&self, now: Instant) -> usize {
         let nodes = self.links.len();
         let mut turns = std::iter::repeat_with(|| self.turn.replace(self.turn.get().wrapping_add(1)) % nodes);

@@ -11,10 +11,15 @@ use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{Attempt, Content, Plan, Report};
+use super::{Attempt, Content, Delays, Plan, Report};
 
 /// The most kinds of failure that are told apart. A server chooses their text.
 const MAX_FAILURE_KINDS: usize = 16;
+/// A try that gets no response is put down to the fleet if that was this late with it, since nodes close
+/// connections that stall.
+const OWN_FAULT_DELAY: Duration = Duration::from_secs(1);
+/// A fleet says that it fell behind if one upload in a hundred was held up for this many milliseconds.
+const NOTABLE_DELAY_MS: f64 = 100.0;
 
 pub(super) struct Tally {
     /// When the next upload is scheduled.
@@ -26,8 +31,12 @@ pub(super) struct Tally {
     settled: u64,
     resent: u64,
     last_activity: Option<Instant>,
+    unsent: u64,
     latency_us: Histogram<u64>,
+    above_network_us: Histogram<u64>,
+    fleet_delay_us: Histogram<u64>,
     nodes: Vec<NodeTally>,
+    shortages: BTreeMap<String, u64>,
     failures: BTreeMap<String, u64>,
     truth: BTreeMap<(usize, Bucket), BucketTruth>,
 }
@@ -49,7 +58,11 @@ impl Tally {
             settled: 0,
             resent: 0,
             last_activity: None,
+            unsent: 0,
             latency_us: histogram(),
+            above_network_us: histogram(),
+            fleet_delay_us: histogram(),
+            shortages: BTreeMap::new(),
             nodes: vec![NodeTally { accepted: 0, latency_us: histogram() }; plan.leader.urls.len()],
             failures: BTreeMap::new(),
             truth: BTreeMap::new(),
@@ -64,6 +77,12 @@ impl Tally {
         let reports = attempt.reports.len() as u64;
         match attempt.reply {
             Ok(rejected) => rejected.values().for_each(|&reason| self.failed(&Error::Rejected(reason), 1)),
+            Err(_) if attempt.status.is_none() && attempt.delays.fleet >= OWN_FAULT_DELAY => {
+                self.ran_short(
+                    "no response, after the fleet had been over a second late",
+                    attempt.reports.len(),
+                );
+            }
             Err(error) => self.failed(error, reports),
         }
         if attempt.number > 0 {
@@ -73,7 +92,17 @@ impl Tally {
             let refused = attempt.reply.as_ref().map_or(reports, |rejected| rejected.len() as u64);
             node.accepted += reports.saturating_sub(refused);
             record(&mut node.latency_us, attempt.ended - attempt.scheduled, reports);
+            record(
+                &mut self.fleet_delay_us,
+                attempt.began - attempt.scheduled + attempt.delays.fleet,
+                reports,
+            );
         }
+    }
+
+    /// Counts tries that failed through the fleet's own fault.
+    pub fn ran_short(&mut self, cause: &str, reports: usize) {
+        *self.shortages.entry(cause.into()).or_default() += reports as u64;
     }
 
     pub fn settle(
@@ -83,11 +112,19 @@ impl Tally {
         outcome: &Result<ReportId, Error>,
         scheduled: Instant,
         ended: Instant,
+        delays: Delays,
     ) {
+        if let Err(Error::Input(_)) = outcome {
+            // It never left the fleet, so it says nothing about the nodes.
+            self.sent -= 1;
+            self.unsent += 1;
+            return;
+        }
         self.settled += 1;
         self.accepted += u64::from(outcome.is_ok());
         self.last_activity = Some(ended);
         record(&mut self.latency_us, ended - scheduled, 1);
+        record(&mut self.above_network_us, (ended - scheduled).saturating_sub(delays.network), 1);
         let truth = self.truth.entry((task, report.bucket)).or_default();
         match (outcome, &report.content) {
             (Ok(_), Content::Valid(measurement)) => {
@@ -152,11 +189,23 @@ pub struct Summary {
     pub resent: u64,
     /// From the scheduled time to the outcome, through all tries.
     pub latency: Latency,
+    /// The same, less each upload's waits for the simulated network.
+    #[serde(default)]
+    pub latency_above_network: Latency,
+    /// How long the fleet itself held up first tries. Both latencies include it.
+    #[serde(default)]
+    pub fleet_delay: Latency,
+    /// Reports that the fleet could not send. They are in no other count but `shortages`.
+    #[serde(default)]
+    pub unsent: u64,
+    /// Tries that failed because the fleet itself ran short of something, by cause.
+    #[serde(default)]
+    pub shortages: BTreeMap<String, u64>,
     /// The share of the run in which the fleet had no report ready.
     pub starved_share: f64,
     /// The share of first tries that had to wait for a free connection.
     pub queued_share: f64,
-    /// Failed tries, by cause.
+    /// All other failed tries, by cause.
     pub failures: BTreeMap<String, u64>,
     pub nodes: Vec<NodeSummary>,
     pub tasks: Vec<TaskTruth>,
@@ -172,7 +221,7 @@ pub struct NodeSummary {
     pub latency: Latency,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Latency {
     pub p50_ms: f64,
     pub p99_ms: f64,
@@ -252,10 +301,6 @@ impl Summary {
                 latency: Latency::of(tallies.iter().map(|tally| &tally.nodes[index].latency_us)),
             }
         };
-        let mut failures = BTreeMap::new();
-        for (kind, count) in tallies.iter().flat_map(|tally| &tally.failures) {
-            *failures.entry(kind.clone()).or_default() += count;
-        }
         let at_first_try = sum(&|tally| tally.nodes.iter().map(|node| node.accepted).sum());
         let starved: Duration = tallies.iter().map(|tally| tally.starved).sum();
         Self {
@@ -268,7 +313,11 @@ impl Summary {
             latency: Latency::of(tallies.iter().map(|tally| &tally.latency_us)),
             starved_share: ratio(starved.as_secs_f64(), seconds * tallies.len() as f64),
             queued_share: ratio(sum(&|tally| tally.queued) as f64, sent as f64),
-            failures,
+            latency_above_network: Latency::of(tallies.iter().map(|tally| &tally.above_network_us)),
+            fleet_delay: Latency::of(tallies.iter().map(|tally| &tally.fleet_delay_us)),
+            unsent: sum(&|tally| tally.unsent),
+            shortages: add_by_cause(tallies.iter().map(|tally| &tally.shortages)),
+            failures: add_by_cause(tallies.iter().map(|tally| &tally.failures)),
             nodes: plan.leader.urls.iter().enumerate().map(node).collect(),
             tasks: plan
                 .targets
@@ -282,6 +331,22 @@ impl Summary {
     /// Whether the fleet, and not the servers, set the rate.
     pub fn is_starved(&self) -> bool {
         self.starved_share > 0.1
+    }
+
+    /// Whether the fleet held up its own uploads by enough to show in their latency.
+    pub fn fell_behind(&self) -> bool {
+        self.fleet_delay.p99_ms >= NOTABLE_DELAY_MS
+    }
+
+    /// Fails if any try failed through the fleet's own fault, since the run then misjudges the nodes.
+    pub fn check_shortages(&self) -> anyhow::Result<()> {
+        let each = self.shortages.iter().map(|(cause, count)| format!("{count} tries: {cause}"));
+        anyhow::ensure!(
+            self.shortages.is_empty(),
+            "the fleet itself ran short, which is not the nodes' fault ({})",
+            each.collect::<Vec<_>>().join("; ")
+        );
+        Ok(())
     }
 
     /// The truth about each bucket of a task that the fleet sent to, oldest first.
@@ -346,6 +411,14 @@ fn histogram() -> Histogram<u64> {
 
 fn record(histogram: &mut Histogram<u64>, latency: Duration, reports: u64) {
     histogram.record_n(latency.as_micros() as u64, reports).expect("the histogram grows as needed");
+}
+
+fn add_by_cause<'a>(parts: impl Iterator<Item = &'a BTreeMap<String, u64>>) -> BTreeMap<String, u64> {
+    let mut all = BTreeMap::new();
+    for (cause, count) in parts.flatten() {
+        *all.entry(cause.clone()).or_default() += count;
+    }
+    all
 }
 
 fn ratio(part: f64, whole: f64) -> f64 {

@@ -13,16 +13,20 @@ use rustls::{
 };
 use tokio_rustls::TlsConnector;
 
-use super::{Mode, Plan};
+use super::Mode;
 
 /// A connector for one worker and one node.
-pub(super) fn connector(plan: &Plan, roots: &Arc<rustls::RootCertStore>) -> anyhow::Result<TlsConnector> {
+pub(super) fn connector(mode: Mode, roots: &Arc<rustls::RootCertStore>) -> anyhow::Result<TlsConnector> {
     let mut config = client::http::tls_config_with(roots.clone());
     let full = WebPkiServerVerifier::builder_with_provider(roots.clone(), config.crypto_provider().clone());
     let verifier = ChainOnce { full: full.build()?, verified: Mutex::default() };
     config.dangerous().set_certificate_verifier(Arc::new(verifier));
     config.resumption = Resumption::disabled();
-    config.alpn_protocols = vec![if plan.mode == Mode::Http2 { "h2" } else { "http/1.1" }.into()];
+    config.alpn_protocols = match mode {
+        Mode::Http2 => vec!["h2".into()],
+        Mode::Browser => vec!["h2".into(), "http/1.1".into()],
+        Mode::Pooled | Mode::NewConnection | Mode::Bulk => vec!["http/1.1".into()],
+    };
     Ok(Arc::new(config).into())
 }
 

@@ -1,0 +1,114 @@
+//! What a worker and a process of browsers tell each other, over a socket that is the process's standard input.
+//!
+//! The worker sends a [`Setup`] and then [`Order`]s, and gets one [`Answer`] for each, in any order. Both ends
+//! are the same build.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use bytes::Bytes;
+use client::http::Error;
+use futures::{Stream, StreamExt};
+use http::{Response, header::RETRY_AFTER};
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::net::{
+    UnixStream,
+    unix::{OwnedReadHalf, OwnedWriteHalf},
+};
+use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+
+use crate::fleet::{
+    endpoint::Resource,
+    network::{Delays, Trip},
+};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Setup {
+    /// Each node's URL, and its address, which is looked up only once.
+    pub nodes: Vec<(String, SocketAddr)>,
+    pub ca_pem: Option<String>,
+    pub resources: Vec<Resource>,
+    /// The most orders that the process will get.
+    pub quota: u64,
+}
+
+/// One upload to make. Nodes and tasks are positions in the [`Setup`].
+#[derive(Serialize, Deserialize)]
+pub struct Order {
+    pub number: u64,
+    pub node: usize,
+    pub task: usize,
+    pub body: Bytes,
+    pub trip: Trip,
+    /// By [`now`], so that a process can tell how far behind it is.
+    pub given_at: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Answer {
+    pub number: u64,
+    pub outcome: Outcome,
+    pub delays: Delays,
+}
+
+/// How a browser's try ended.
+#[derive(Serialize, Deserialize)]
+pub enum Outcome {
+    Response {
+        status: u16,
+        retry_after: Option<Bytes>,
+        body: Bytes,
+    },
+    /// The handshake failed, so the report was not sent.
+    NoConnection(String),
+    TimedOut,
+    Broken(String),
+    /// The fleet lacked something, such as a port, and the node never heard of this browser.
+    Unsent(String),
+}
+
+impl Outcome {
+    pub(super) fn of(response: Response<Bytes>) -> Self {
+        let retry_after = response.headers().get(RETRY_AFTER).map(|it| Bytes::copy_from_slice(it.as_bytes()));
+        Self::Response { status: response.status().as_u16(), retry_after, body: response.into_body() }
+    }
+
+    /// The result of the request, or else why the fleet could not make one.
+    pub fn into_result(self) -> Result<Result<Response<Bytes>, Error>, String> {
+        Ok(match self {
+            Self::Response { status, retry_after, body } => {
+                let mut head = Response::builder().status(status);
+                if let Some(value) = retry_after {
+                    head = head.header(RETRY_AFTER, &value[..]);
+                }
+                Ok(head.body(body).expect("the parts come from a response"))
+            }
+            Self::NoConnection(cause) => Err(Error::Connect(cause)),
+            Self::TimedOut => Err(Error::Timeout(super::PATIENCE)),
+            Self::Broken(cause) => Err(Error::Broken(cause)),
+            Self::Unsent(cause) => return Err(cause),
+        })
+    }
+}
+
+/// The time on a clock that all of this machine's processes share.
+pub fn now() -> Duration {
+    clock_gettime(ClockId::Monotonic).try_into().expect("the clock counts up from zero")
+}
+
+pub type Reader = FramedRead<OwnedReadHalf, LengthDelimitedCodec>;
+pub type Writer = FramedWrite<OwnedWriteHalf, LengthDelimitedCodec>;
+
+pub fn split(socket: UnixStream) -> (Reader, Writer) {
+    let (reader, writer) = socket.into_split();
+    (FramedRead::new(reader, Default::default()), FramedWrite::new(writer, Default::default()))
+}
+
+pub fn encode(message: impl Serialize) -> io::Result<Bytes> {
+    postcard::to_stdvec(&message).map(Bytes::from).map_err(io::Error::other)
+}
+
+/// The messages that arrive, until the other end closes.
+pub fn incoming<T: DeserializeOwned>(reader: &mut Reader) -> impl Stream<Item = io::Result<T>> + Unpin {
+    reader.map(|frame| postcard::from_bytes(&frame?).map_err(io::Error::other))
+}

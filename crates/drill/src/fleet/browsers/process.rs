@@ -1,0 +1,125 @@
+//! A process of browsers: each order becomes one connection, which stays open until the node closes it.
+
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    os::fd::AsFd,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use client::http::Error;
+use futures::{StreamExt, TryStreamExt, channel::mpsc};
+use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
+use rustix::io::Errno;
+use tokio::{
+    net::{TcpSocket, TcpStream, UnixStream},
+    time::{Instant, timeout_at},
+};
+
+use super::{
+    PATIENCE,
+    messages::{self, Answer, Order, Outcome, Setup},
+};
+use crate::fleet::{
+    Mode,
+    endpoint::{Connection, Driver, Endpoint},
+};
+
+/// What `connect` says when this machine is short of ports or memory.
+const SHORTAGES: [Errno; 5] =
+    [Errno::ADDRNOTAVAIL, Errno::ADDRINUSE, Errno::AGAIN, Errno::NOBUFS, Errno::NOMEM];
+
+struct Node {
+    endpoint: Endpoint,
+    address: SocketAddr,
+}
+
+/// Serves the fleet at the other end of standard input, until that ends or all work is done. It needs a
+/// runtime with one thread.
+pub async fn serve() -> Result<()> {
+    let socket = std::os::unix::net::UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    socket.local_addr().context("only a fleet runs this command")?;
+    socket.set_nonblocking(true)?;
+    let (mut reader, writer) = messages::split(UnixStream::from_std(socket)?);
+    let Some(setup) = messages::incoming::<Setup>(&mut reader).try_next().await? else { return Ok(()) };
+    let roots = client::http::roots(setup.ca_pem.as_deref())?;
+    let mut nodes = Vec::new();
+    for (url, address) in setup.nodes {
+        let endpoint = Endpoint::new(Mode::Browser, &url, &setup.resources, &roots)?;
+        nodes.push(Arc::new(Node { endpoint, address }));
+    }
+
+    // Each browser holds a sender for as long as its connection is open, so the stream ends after the last.
+    let (answered, answers) = mpsc::unbounded();
+    let taking = async {
+        let mut orders = messages::incoming::<Order>(&mut reader);
+        for answered in std::iter::repeat_n(answered, setup.quota as usize) {
+            let Some(order) = orders.try_next().await? else { return Ok(()) };
+            tokio::spawn(browse(nodes[order.node].clone(), order, answered));
+        }
+        orders.try_next().await.map(drop)
+    };
+    tokio::select! {
+        ended = taking => Ok(ended?),
+        ended = answers.map(messages::encode).forward(writer) => Ok(ended?),
+    }
+}
+
+async fn browse(node: Arc<Node>, mut order: Order, answered: mpsc::UnboundedSender<Answer>) {
+    order.trip.delays.fleet += messages::now().saturating_sub(order.given_at);
+    // Boxed, so that an idle connection does not hold the memory of its handshake.
+    let (outcome, open) = match Box::pin(node.upload(&mut order)).await {
+        Ok((outcome, open)) => (outcome, Some(open)),
+        Err(outcome) => (outcome, None),
+    };
+    _ = answered.unbounded_send(Answer { number: order.number, outcome, delays: order.trip.delays });
+    if let Some((_connection, driver)) = open {
+        _ = driver.await;
+    }
+}
+
+impl Node {
+    /// Returns the node's response with the connection, which is still open.
+    async fn upload(&self, order: &mut Order) -> Result<(Outcome, (Connection, Driver)), Outcome> {
+        let (deadline, trip) = (Instant::now() + PATIENCE, &mut order.trip);
+        let connecting = async {
+            trip.cross(3).await;
+            let handshake = self.endpoint.handshake(self.connect().await?, trip).await;
+            handshake.map_err(|error| Outcome::NoConnection(error.to_string()))
+        };
+        let connected = timeout_at(deadline, connecting).await;
+        let (mut connection, driver) =
+            connected.map_err(|_| Outcome::NoConnection(format!("no handshake within {PATIENCE:?}")))??;
+        let body = std::mem::take(&mut order.body);
+        match timeout_at(deadline, self.endpoint.upload(&mut connection, order.task, body, trip)).await {
+            Ok(Ok(response)) => Ok((Outcome::of(response), (connection, driver))),
+            Ok(Err(Error::Broken(cause))) => Err(Outcome::Broken(cause)),
+            Ok(Err(_)) | Err(_) => Err(Outcome::TimedOut),
+        }
+    }
+
+    async fn connect(&self) -> Result<TcpStream, Outcome> {
+        let unsent = |error: io::Error| Outcome::Unsent(format!("no socket for a browser: {error}"));
+        self.socket().map_err(unsent)?.connect(self.address).await.map_err(
+            |error| match Errno::from_io_error(&error) {
+                Some(errno) if SHORTAGES.contains(&errno) => unsent(error),
+                _ => Outcome::NoConnection(error.to_string()),
+            },
+        )
+    }
+
+    /// On loopback each browser has an address of its own, because one address has only some 28,000 ports.
+    fn socket(&self) -> io::Result<TcpSocket> {
+        if self.address.is_ipv6() {
+            return TcpSocket::new_v6();
+        }
+        let socket = TcpSocket::new_v4()?;
+        if self.address.ip().is_loopback() {
+            // A port that `bind` chose would be closed to every other program's `connect`, from any address.
+            setsockopt(&socket, IpBindAddressNoPort, &true)?;
+            socket.bind((Ipv4Addr::new(127, 1, rand::random(), rand::random()), 0).into())?;
+        }
+        Ok(socket)
+    }
+}

@@ -1,0 +1,185 @@
+//! One node as an install sees it: how to shake hands with it, and what an upload to it looks like.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use bytes::Bytes;
+use client::http::Error;
+use dap::Draft;
+use futures::FutureExt;
+use http::{HeaderValue, Request, Response, Uri, header::HOST};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::client::conn::{http1, http2};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use rustls::pki_types::ServerName;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    task::{JoinHandle, unconstrained},
+};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+
+use super::{Mode, Plan, network::Trip};
+
+const MAX_REPLY_BYTES: usize = 1 << 20;
+
+/// What Firefox sends with an upload, besides the headers that DAP needs. A node has to read past them.
+const BROWSER_HEADERS: [(&str, &str); 8] = [
+    ("user-agent", "Mozilla/5.0 (X11; Linux x86_64; rv:153.0) Gecko/20100101 splitsum-fleet"),
+    ("accept", "*/*"),
+    ("accept-language", "en-US,en;q=0.9"),
+    ("accept-encoding", "gzip, deflate, br, zstd"),
+    ("sec-fetch-dest", "empty"),
+    ("sec-fetch-mode", "cors"),
+    ("sec-fetch-site", "none"),
+    ("priority", "u=4"),
+];
+
+/// Where one task's uploads go, below a node's URL.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Resource {
+    draft: Draft,
+    path: String,
+}
+
+impl Resource {
+    /// One for each of the plan's tasks.
+    pub fn all(plan: &Plan) -> Vec<Self> {
+        let resource = |target: &super::Target| Self {
+            draft: target.task.draft,
+            path: format!("{}{}", target.path, client::upload::resource(&target.task)),
+        };
+        plan.targets.iter().map(resource).collect()
+    }
+}
+
+pub(super) struct Endpoint {
+    mode: Mode,
+    pub host: String,
+    pub port: u16,
+    authority: HeaderValue,
+    tls: Option<TlsConnector>,
+    /// For each task: its draft, the path that HTTP/1.1 sends, and the whole URL that HTTP/2 does.
+    resources: Vec<(Draft, Uri, Uri)>,
+}
+
+pub(super) enum Connection {
+    One(http1::SendRequest<Full<Bytes>>),
+    Two(http2::SendRequest<Full<Bytes>>),
+}
+
+/// The task that does a connection's I/O. It ends when the node closes the connection, or when the
+/// [`Connection`] is dropped.
+pub(super) type Driver = JoinHandle<hyper::Result<()>>;
+
+impl Endpoint {
+    pub fn new(
+        mode: Mode,
+        url: &str,
+        resources: &[Resource],
+        roots: &Arc<rustls::RootCertStore>,
+    ) -> anyhow::Result<Self> {
+        let base: Uri = url.parse()?;
+        client::http::check_url(&base)?;
+        let authority = base.authority().context("a node's URL has no host")?;
+        let is_tls = base.scheme_str() == Some("https");
+        let resources = resources.iter().map(|Resource { draft, path }| {
+            anyhow::Ok((*draft, format!("{}{path}", base.path()).parse()?, format!("{url}{path}").parse()?))
+        });
+        Ok(Self {
+            mode,
+            host: authority.host().trim_matches(['[', ']']).into(),
+            port: authority.port_u16().unwrap_or(if is_tls { 443 } else { 80 }),
+            authority: authority.as_str().parse()?,
+            tls: is_tls.then(|| super::tls::connector(mode, roots)).transpose()?,
+            resources: resources.collect::<Result<_, _>>()?,
+        })
+    }
+
+    /// Begins TLS and HTTP on a new connection.
+    pub async fn handshake(&self, tcp: TcpStream, trip: &mut Trip) -> anyhow::Result<(Connection, Driver)> {
+        tcp.set_nodelay(true)?;
+        let must_be_http2 = self.mode == Mode::Http2;
+        let Some(connector) = &self.tls else { return begin_http(tcp, must_be_http2).await };
+        let tls = self.begin_tls(connector, tcp, trip).await?;
+        let is_http2 = must_be_http2 || tls.get_ref().1.alpn_protocol() == Some(b"h2");
+        begin_http(tls, is_http2).await
+    }
+
+    async fn begin_tls(
+        &self,
+        connector: &TlsConnector,
+        tcp: TcpStream,
+        trip: &mut Trip,
+    ) -> anyhow::Result<TlsStream<TcpStream>> {
+        let mut handshake = connector.connect(ServerName::try_from(self.host.clone())?, tcp);
+        if !trip.round_trip.is_zero() {
+            // One poll sends the hello and no more, since this thread has yet to hear that there is an answer.
+            if let Some(ended) = unconstrained(&mut handshake).now_or_never() {
+                return Ok(ended?);
+            }
+            handshake.get_ref().context("the handshake has ended")?.readable().await?;
+            // The node's answer travels here, and then the end of the handshake and the request travel back.
+            trip.cross(2).await;
+        }
+        Ok(handshake.await?)
+    }
+
+    /// Sends one request at once, and returns when its reply has crossed the network.
+    pub async fn upload(
+        &self,
+        connection: &mut Connection,
+        task: usize,
+        body: Bytes,
+        trip: &mut Trip,
+    ) -> Result<Response<Bytes>, Error> {
+        let (draft, path, url) = &self.resources[task];
+        let mut head = match connection {
+            Connection::One(_) => {
+                client::upload::head(*draft).uri(path.clone()).header(HOST, &self.authority)
+            }
+            Connection::Two(_) => client::upload::head(*draft).uri(url.clone()),
+        };
+        if self.mode == Mode::Browser {
+            for (name, value) in BROWSER_HEADERS {
+                head = head.header(name, HeaderValue::from_static(value));
+            }
+        }
+        let request = head.body(Full::new(body)).expect("the parts were parsed before");
+        let response = connection.exchange(request).await;
+        trip.cross(1).await;
+        response.map_err(|error| Error::Broken(error.to_string()))
+    }
+}
+
+async fn begin_http(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    is_http2: bool,
+) -> anyhow::Result<(Connection, Driver)> {
+    let stream = TokioIo::new(stream);
+    if is_http2 {
+        let (sender, driver) = http2::handshake(TokioExecutor::new(), stream).await?;
+        Ok((Connection::Two(sender), tokio::spawn(driver)))
+    } else {
+        let (sender, driver) = http1::handshake(stream).await?;
+        Ok((Connection::One(sender), tokio::spawn(driver)))
+    }
+}
+
+impl Connection {
+    async fn exchange(
+        &mut self,
+        request: Request<Full<Bytes>>,
+    ) -> Result<Response<Bytes>, Box<dyn std::error::Error + Send + Sync>> {
+        let response = match self {
+            Self::One(sender) => {
+                sender.ready().await?;
+                sender.send_request(request).await?
+            }
+            Self::Two(sender) => sender.send_request(request).await?,
+        };
+        let (head, body) = response.into_parts();
+        Ok(Response::from_parts(head, Limited::new(body, MAX_REPLY_BYTES).collect().await?.to_bytes()))
+    }
+}
