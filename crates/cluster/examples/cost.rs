@@ -67,6 +67,7 @@ async fn start(root: &Path, groups: u64) -> Result<Vec<Host>> {
             ca_pem: authority.pem(),
             cert_pem: CertificateParams::new([node_name(node)])?.signed_by(&key, &authority)?.pem(),
             key_pem: key.serialize_pem(),
+            pins: Default::default(),
             timing: Timing::default(),
         };
         directory.nodes.insert(node, config.address.clone());

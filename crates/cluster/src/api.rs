@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// The most that an entry's head and body may hold together. A larger one is refused.
 pub const MAX_ENTRY_BYTES: usize = 32 << 20;
@@ -37,6 +37,10 @@ pub fn node_name(node: NodeId) -> String {
 
 /// The SHA-256 hash of the public key in a node's certificate, as its `SubjectPublicKeyInfo`.
 pub type KeyPin = [u8; 32];
+
+/// Each member's key. Every node holds the authority's key, so a certificate alone does not show who is a member.
+/// A cluster has no pins until its format version is raised to 2, and takes any of the authority's certificates.
+pub type Pins = BTreeMap<NodeId, KeyPin>;
 
 /// One command in a group's log.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -116,6 +120,14 @@ pub struct Directory {
     pub settled: BTreeSet<GroupId>,
     /// The group that the directory is read from, and whose recovery therefore cannot wait for a fresh one.
     pub source: Option<GroupId>,
+    /// Version 1's directory ends before this field.
+    #[serde(skip_serializing_if = "Pins::is_empty", deserialize_with = "unless_at_end")]
+    pub pins: Pins,
+}
+
+/// A directory is the last thing in its file or message, and both are authenticated. So the only error is its end.
+fn unless_at_end<'de, D: Deserializer<'de>>(from: D) -> Result<Pins, D::Error> {
+    Ok(Pins::deserialize(from).unwrap_or_default())
 }
 
 impl Directory {
@@ -139,6 +151,8 @@ pub struct Config {
     pub ca_pem: String,
     pub cert_pem: String,
     pub key_pem: String,
+    /// Whom to trust until a directory says, as when the data directory is empty.
+    pub pins: Pins,
     pub timing: Timing,
 }
 

@@ -23,7 +23,7 @@ mod serve;
 
 pub use api::{
     Checkpointer, Config, Directory, Entry, Error, GroupId, KeyPin, MAX_ENTRY_BYTES, Machine, Machines,
-    NodeId, ReplicaStatus, Timing, node_name,
+    NodeId, Pins, ReplicaStatus, Timing, node_name,
 };
 pub use audit::unseal;
 pub use host::Host;

@@ -107,6 +107,7 @@ impl Node {
             self.net.set_address(*node, address.clone());
         }
         self.net.shun(&new.removed);
+        self.net.pin(&new.pins);
         *current = Arc::new(new);
         drop(current);
         self.directory_changed.notify_one();

@@ -6,25 +6,27 @@ use std::time::SystemTime;
 use bytes::Bytes;
 
 use crate::message::{Claim, Refusal, Request, blob, reply};
-use crate::net::Packet;
+use crate::net::{Credential, Packet};
 use crate::node::Node;
 use crate::route::{self, Errand};
-use crate::{Entry, NodeId};
+use crate::Entry;
 
-pub async fn answer(node: Arc<Node>, peer: NodeId, request: Packet) -> Packet {
+pub async fn answer(node: Arc<Node>, peer: Credential, request: Packet) -> Packet {
     dispatch(&node, peer, request).await.unwrap_or_else(|refusal| reply::<()>(Err(refusal)))
 }
 
 async fn dispatch(
     node: &Arc<Node>,
-    peer: NodeId,
+    peer: Credential,
     Packet { message, blobs }: Packet,
 ) -> Result<Packet, Refusal> {
     let with_blob = |blob: Bytes| Packet::new(&Ok::<(), Refusal>(()), vec![blob]);
     let request =
         postcard::from_bytes(&message).map_err(|error| Refusal::Failed(format!("a bad request: {error}")))?;
     // The directory holds no secret, and tells such a node why it is refused.
-    if !matches!(request, Request::Directory) && node.directory().removed.contains(&peer) {
+    if !matches!(request, Request::Directory) && !node.net.trusts(peer) {
+        // It may have joined since this node's directory was made.
+        node.seek_directory();
         return Err(Refusal::Unavailable);
     }
     match request {

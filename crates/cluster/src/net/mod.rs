@@ -6,6 +6,7 @@ pub mod frame;
 mod link;
 mod server;
 mod tls;
+mod trust;
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;
@@ -19,8 +20,9 @@ use server::Inbound;
 pub use server::listen;
 use tls::Tls;
 use tokio_util::sync::CancellationToken;
+pub use trust::Credential;
 
-use crate::{Config, KeyPin, NodeId};
+use crate::{Config, KeyPin, NodeId, Pins};
 
 /// Each class has its own connection, so bulk data never delays a vote.
 #[derive(Clone, Copy)]
@@ -72,11 +74,29 @@ impl Net {
 
     /// Makes no more calls to these nodes. Those under way may finish, or a proposal would lose its outcome.
     pub fn shun(&self, nodes: &BTreeSet<NodeId>) {
-        self.tls.shunned.lock().clone_from(nodes);
+        self.tls.trust.lock().removed.clone_from(nodes);
         self.addresses.lock().retain(|node, _| !nodes.contains(node));
+        self.hang_up(nodes);
+    }
+
+    /// Trusts only these keys from now on. A directory from before the first pins changes nothing.
+    pub fn pin(&self, pins: &Pins) {
+        if pins.is_empty() {
+            return;
+        }
+        let before = std::mem::replace(&mut self.tls.trust.lock().pins, pins.clone());
+        let replaced = before.iter().filter(|(node, key)| pins.get(node) != Some(key));
+        self.hang_up(&replaced.map(|(&node, _)| node).collect());
+    }
+
+    fn hang_up(&self, nodes: &BTreeSet<NodeId>) {
         for (_, peer) in self.peers.lock().extract_if(|node, _| nodes.contains(node)) {
             self.loose_links.lock().extend(peer.links.into_iter().flatten());
         }
+    }
+
+    pub fn trusts(&self, peer: Credential) -> bool {
+        self.tls.trust.lock().check(peer).is_ok()
     }
 
     pub fn knows(&self, node: NodeId) -> bool {

@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 use super::Net;
 use super::frame::{self, KEEPALIVE, Packet};
 use super::tls::Stream;
-use crate::NodeId;
+use super::trust::Credential;
 
 const HANDSHAKES: usize = 256;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -23,7 +23,7 @@ const REQUESTS: usize = 4096;
 const ABANDONED_TICKS: u32 = 3000;
 
 /// Answers a node's request. Each future is first polled in the order in which the requests arrived.
-pub type Handler = Arc<dyn Fn(NodeId, Packet) -> BoxFuture<'static, Packet> + Send + Sync>;
+pub type Handler = Arc<dyn Fn(Credential, Packet) -> BoxFuture<'static, Packet> + Send + Sync>;
 
 pub struct Inbound {
     replies: mpsc::Sender<(u64, Packet)>,
@@ -67,7 +67,12 @@ async fn serve(
     let accepted = tokio::time::timeout(HANDSHAKE_TIMEOUT, Box::pin(net.tls.accept(socket))).await?;
     let (stream, peer, address) = accepted.inspect_err(super::warn_if_misconfigured)?;
     drop(handshake);
-    net.heard_from(peer, address);
+    // A caller's address is asked for directories, so only a member's is kept.
+    let trusted = net.tls.trust.lock().check(peer);
+    match trusted {
+        Ok(()) => net.heard_from(peer.node, address),
+        Err(error) => super::warn_if_misconfigured(&error),
+    }
     let (replies, mut frames) = mpsc::channel(REQUESTS);
     let inbound = Arc::new(Inbound {
         replies,
@@ -86,7 +91,7 @@ async fn serve(
 impl Inbound {
     async fn receive(
         self: &Arc<Self>,
-        peer: NodeId,
+        peer: Credential,
         reader: &mut tokio::io::ReadHalf<Stream>,
         handler: Handler,
     ) -> io::Result<()> {

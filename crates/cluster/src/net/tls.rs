@@ -2,9 +2,8 @@
 //!
 //! Each end first states its protocol version and node ID in the clear. The TLS handshake then proves the ID: the
 //! certificate must come from the operator's authority and hold that node's name. Last, the caller sends the
-//! address at which it can be reached.
+//! address at which it can be reached. Whether the other end is a member is for [`Trust`] to say.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -15,15 +14,18 @@ use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use super::trust::{Credential, Trust};
 use crate::{Config, KeyPin, NodeId, node_name};
 
 const MAGIC: [u8; 8] = *b"splitsum";
 const PROTOCOL_VERSION: u32 = 1;
+/// Builds that read format version 2 agree on this by ALPN. Release 0.1.0 neither offers it nor minds it.
+const UPGRADED: &[u8] = b"splitsum/2";
 /// `rustls` reads 4 KB at a time, so the socket is read through a buffer.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
@@ -36,8 +38,7 @@ pub struct Tls {
     pub own_key: KeyPin,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
-    /// Nodes that are not called, whatever their certificates say.
-    pub shunned: Mutex<BTreeSet<NodeId>>,
+    pub trust: Mutex<Trust>,
 }
 
 impl Tls {
@@ -70,10 +71,12 @@ impl Tls {
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain.clone(), key.clone_key())?;
         server.send_tls13_tickets = 0;
-        let client = ClientConfig::builder_with_provider(provider)
+        server.alpn_protocols = vec![UPGRADED.into()];
+        let mut client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
+        client.alpn_protocols = vec![UPGRADED.into()];
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
         Ok(Self {
             node: config.node,
@@ -81,7 +84,7 @@ impl Tls {
             own_key,
             connector,
             acceptor,
-            shunned: Mutex::default(),
+            trust: Trust { pins: config.pins.clone(), ..Trust::default() }.into(),
         })
     }
 
@@ -91,10 +94,9 @@ impl Tls {
         if expected.is_some_and(|expected| expected != peer) {
             return Err(io::Error::other(format!("{address} is node {peer}")));
         }
-        if self.shunned.lock().contains(&peer) {
-            return Err(io::Error::new(io::ErrorKind::PermissionDenied, format!("node {peer} was removed")));
-        }
         let mut stream = self.connector.connect(server_name(peer), socket).await?;
+        let credential = credential(stream.get_ref().1, peer)?;
+        self.trust.lock().check(credential)?;
         stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
         stream.write_u16_le(self.address.len() as u16).await?;
         stream.write_all(self.address.as_bytes()).await?;
@@ -105,10 +107,10 @@ impl Tls {
     }
 
     /// Also returns who the caller is, and its address.
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, NodeId, String)> {
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, Credential, String)> {
         let (socket, peer) = self.introduce(socket).await?;
         let mut stream = self.acceptor.accept(socket).await?;
-        key_of(stream.get_ref().1.peer_certificates(), peer).map_err(io::Error::other)?;
+        let peer = credential(stream.get_ref().1, peer)?;
         let mut address = vec![0; stream.read_u16_le().await?.into()];
         stream.read_exact(&mut address).await?;
         stream.write_u8(0).await?;
@@ -138,6 +140,11 @@ impl Tls {
 
 fn server_name(node: NodeId) -> ServerName<'static> {
     node_name(node).try_into().expect("a valid DNS name")
+}
+
+fn credential(connection: &CommonState, node: NodeId) -> io::Result<Credential> {
+    let key = key_of(connection.peer_certificates(), node).map_err(io::Error::other)?;
+    Ok(Credential { node, key, is_upgraded: connection.alpn_protocol() == Some(UPGRADED) })
 }
 
 /// The key in a certificate, if that is for this node.

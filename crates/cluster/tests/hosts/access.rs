@@ -63,11 +63,9 @@ fn a_certificate_of_another_authority_is_refused_in_both_directions() {
     (config.cert_pem, config.key_pem) = Authority::new().issue(cluster::node_name(NodeId(3)));
     (1..=3).for_each(|node| rig.start(node));
     rig.publish();
-    let reaches =
-        |from, to| rig.on(from, |host| async move { host.clock_of(NodeId(to), PATIENCE).await }).is_ok();
-    assert!(reaches(1, 2));
-    assert!(!reaches(1, 3));
-    assert!(!reaches(3, 2));
+    assert!(reaches(&rig, 1, 2));
+    assert!(!reaches(&rig, 1, 3));
+    assert!(!reaches(&rig, 3, 2));
 }
 
 #[test]
@@ -114,9 +112,6 @@ fn a_caller_needs_the_certificate_of_the_node_that_it_says_it_is() {
 fn a_removed_node_is_neither_answered_nor_called_and_learns_why() {
     let mut rig = Rig::grown(4, timing());
     rig.propose(4, "before");
-    let reaches = |rig: &Rig, from, to| {
-        rig.on(from, |host| async move { host.clock_of(NodeId(to), PATIENCE).await }).is_ok()
-    };
     assert!(reaches(&rig, 1, 4));
 
     // Both ways, the connections are already open. Node 4 is not told.
@@ -130,4 +125,75 @@ fn a_removed_node_is_neither_answered_nor_called_and_learns_why() {
     });
     // Its calls have told the others its address again.
     assert!(!reaches(&rig, 1, 4) && !reaches(&rig, 2, 4) && reaches(&rig, 1, 2));
+}
+
+/// Pins the keys that these nodes hold now.
+fn pin(rig: &mut Rig, members: &[u32]) {
+    let key = |node| rig.on(node, |host| async move { host.mark_format(2).await }).unwrap();
+    rig.directory.pins = members.iter().map(|&node| (NodeId(node), key(node))).collect();
+    rig.publish();
+}
+
+fn reaches(rig: &Rig, from: u32, to: u32) -> bool {
+    rig.on(from, |host| async move { host.clock_of(NodeId(to), PATIENCE).await }).is_ok()
+}
+
+/// Restarts a node with a new key, under a certificate that the authority has signed.
+fn change_key(rig: &mut Rig, node: u32) {
+    rig.kill(node);
+    let issued = rig.authority.issue(cluster::node_name(NodeId(node)));
+    let config = rig.configs.get_mut(&node).unwrap();
+    (config.cert_pem, config.key_pem) = issued;
+    rig.start(node);
+}
+
+#[test]
+fn the_authoritys_key_does_not_make_a_member_once_keys_are_pinned() {
+    let mut rig = Rig::grown(4, timing());
+    rig.propose(4, "before");
+    pin(&mut rig, &[1, 2, 3]);
+    assert!(!reaches(&rig, 4, 1) && !reaches(&rig, 1, 4), "a number that is no member's");
+
+    // The pins outlast a restart, with no word from the directory's source.
+    rig.stop(2);
+    rig.start(2);
+    change_key(&mut rig, 3);
+    until("the members reach each other", || reaches(&rig, 1, 2));
+    for _ in 0..20 {
+        assert!(!reaches(&rig, 3, 2) && !reaches(&rig, 2, 3), "a member's number, with another key");
+        std::thread::sleep(timing().tick);
+    }
+
+    pin(&mut rig, &[1, 2, 3]);
+    until("the new key is taken once it is pinned", || reaches(&rig, 3, 2) && reaches(&rig, 2, 3));
+}
+
+#[test]
+fn a_node_with_an_empty_disk_trusts_only_the_keys_that_it_was_given() {
+    let mut rig = Rig::grown(3, timing());
+    pin(&mut rig, &[1, 2, 3]);
+    change_key(&mut rig, 3);
+    rig.kill(1);
+    rig.kill(2);
+    let pins = rig.directory.pins.clone();
+    let config = rig.configs.get_mut(&2).unwrap();
+    std::fs::remove_dir_all(&config.data_dir).unwrap();
+    config.pins = pins;
+    rig.start(2);
+    rig.host(3).set_directory(rig.directory.clone());
+    for _ in 0..20 {
+        assert!(!reaches(&rig, 3, 2));
+        std::thread::sleep(timing().tick);
+    }
+    rig.start(1);
+    until("a member reaches it", || reaches(&rig, 1, 2));
+}
+
+#[test]
+fn a_format_that_a_machine_cannot_read_halts_its_replica_and_is_no_fault_of_the_disk() {
+    let rig = Rig::grown(3, timing());
+    _ = rig.try_propose(1, "unknown", Vec::new(), PATIENCE / 10);
+    until("the replica halts", || rig.status(1).is_some_and(|status| status.halted.is_some()));
+    assert_eq!(rig.status(1).unwrap().halted.unwrap(), "a newer format");
+    assert!(rig.host(1).healthy() && rig.group_dir(1).exists());
 }

@@ -49,6 +49,7 @@ impl Machine for Diary {
         match head.as_str() {
             "hold" => self.held = Some(index),
             "release" => self.held = None,
+            "unknown" => return Err(io::Error::new(io::ErrorKind::Unsupported, "a newer format")),
             "attach" => self.attached = true,
             _ => {}
         }

@@ -98,6 +98,7 @@ impl Rig {
                 ca_pem: rig.authority.0.pem(),
                 cert_pem,
                 key_pem,
+                pins: Default::default(),
                 timing: timing.clone(),
             };
             rig.configs.insert(node, config);

@@ -225,6 +225,9 @@ pub struct Joined {
     pub certificates: Certificates,
     /// The addresses of some other members.
     pub seeds: Vec<String>,
+    /// Every member's key, once the cluster pins them.
+    #[serde(default)]
+    pub pins: crate::config::pins::Pins,
 }
 
 #[derive(Serialize, Deserialize)]

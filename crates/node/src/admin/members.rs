@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use state::{GroupId, NodeId, control};
+use state::{Format, GroupId, NodeId, control};
 
 use super::{Outcome, Refusal, Session, api};
 use crate::setup::authority::Application;
@@ -60,10 +60,25 @@ impl Session<'_> {
         let application = Application::new(&member, &view.identity.url, &keys).map_err(Refusal::invalid)?;
         let others = view.members.values().filter(|other| other.address != member.address);
         let seeds = others.take(SEEDS).map(|other| other.address.clone()).collect();
+        let (name, key) = (member.name.clone(), application.pin());
+        // A new key would shut out the machine that has the old one.
+        if let Some((&id, _)) = view.members.iter().find(|(_, other)| **other == member)
+            && view.pins.get(&id).is_some_and(|pinned| *pinned != key)
+            && self.answers(id).await
+        {
+            return Err(control::Declined(format!("{name:?} is running: stop it before it joins again")).into());
+        }
         let command = control::Join { token: self.token, now: self.now()?, member };
-        let id = self.node.propose(GroupId::CONTROL, &command).await??;
-        tracing::info!(name = command.member.name, id = id.0, "a node joined");
+        let id = match view.format {
+            Format::V1 => self.node.propose(GroupId::CONTROL, &command).await??,
+            Format::V2 => self.node.propose(GroupId::CONTROL, &control::JoinWithKey(command, key)).await??,
+        };
+        tracing::info!(name, id = id.0, "a node joined");
         let certificates = application.sign(&view.authority, id).map_err(Refusal::invalid)?;
-        Ok(api::Joined { id, certificates, seeds })
+        // The others learn the key from this node's directory, should control go down before they have read it.
+        _ = self.node.refresh().await;
+        let mut pins = view.pins.clone();
+        pins.extend((view.format > Format::V1).then_some((id, key)));
+        Ok(api::Joined { id, certificates, seeds, pins })
     }
 }

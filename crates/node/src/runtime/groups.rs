@@ -14,7 +14,7 @@ use state::{
     control::{KeyPin, Stage, View},
 };
 
-use crate::world::{Entry, GroupError, GroupReply, Groups};
+use crate::{config::pins, world::{Entry, GroupError, GroupReply, Groups}};
 
 /// A group that has grown needs less than this to rebuild its founder's old copy.
 const REBUILT_WITHIN: Duration = Duration::from_secs(5);
@@ -38,6 +38,7 @@ pub fn directory(view: &View) -> Directory {
         retired: placement.scrapped.iter().copied().map(raft).collect(),
         settled: settled.map(|(&group, _)| raft(group)).collect(),
         source: Some(raft(GroupId::CONTROL)),
+        pins: pins::for_replication(&view.pins),
     }
 }
 

@@ -7,6 +7,7 @@ pub mod log_output;
 mod machines;
 mod meters;
 mod platform;
+mod records;
 mod server;
 mod tls;
 
@@ -68,6 +69,7 @@ async fn serve(config: Config) -> Result<()> {
     let answering = Arc::downgrade(&node);
     host.answer_calls(move |call| answering.upgrade()?.pass_on(&call));
     node.spawn(crate::setup::keep_certificates_fresh(node.clone(), config.keys_dir.clone().into()));
+    node.spawn(records::keep_records(node.clone(), host.clone(), config.keys_dir.clone().into()));
     let servers = Servers::default();
     let cannot_listen = |address: SocketAddr| move || format!("cannot listen on {address}");
 

@@ -9,13 +9,13 @@ use dap::{Role, Secret};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType,
     ExtendedKeyUsagePurpose::{self, ClientAuth, ServerAuth},
-    IsCa, Issuer, KeyPair, KeyUsagePurpose, SubjectPublicKeyInfo,
+    IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SubjectPublicKeyInfo,
 };
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use state::{
     NodeId,
-    control::{Authority, Member},
+    control::{Authority, KeyPin, Member},
 };
 use time::{Duration, OffsetDateTime};
 
@@ -90,6 +90,11 @@ impl Application {
             node_key: read(&keys.node)?,
             server_key: read(&keys.server)?,
         })
+    }
+
+    /// What control pins for the node.
+    pub fn pin(&self) -> KeyPin {
+        KeyPin(crate::token_hash(&self.node_key.subject_public_key_info()).0)
     }
 
     pub fn sign(&self, authority: &Authority, id: NodeId) -> Result<Certificates> {

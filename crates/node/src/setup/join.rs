@@ -68,6 +68,7 @@ pub async fn join(dir: &Path, Invitation(profile): &Invitation, plan: &NodePlan)
     let call = api::Join { member: plan.member.clone(), keys: node.public_keys() };
     let joined = Admin::new(profile.clone())?.call(&call).await.context("cannot join")?;
     node.config.seeds = joined.seeds;
-    node.write_keys(joined.id, &profile.ca, &joined.certificates)?;
+    let config = node.write_keys(joined.id, &profile.ca, &joined.certificates)?;
+    crate::config::pins::write(&config.keys_dir, &joined.pins)?;
     node.write_config()
 }

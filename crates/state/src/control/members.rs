@@ -6,7 +6,7 @@ use dap::{Secret, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{Declined, Founded, Group, Stage, TokenHash, View};
-use crate::{GroupId, NodeId, message::requests};
+use crate::{Format, GroupId, NodeId, message::requests};
 
 pub const STILL_MOVING: &str = "some groups are still moving, and may need it";
 pub const STILL_PLACED: &str = "groups are placed on it: drain it first";
@@ -18,6 +18,11 @@ requests! {
     57: Query IsInvited => bool;
     58: Command Remove => Result<(), Declined>;
     59: Command Drain => Result<(), Declined>;
+}
+
+requests! {
+    since V2;
+    183: Command JoinWithKey => Result<NodeId, Declined>;
 }
 
 /// The operator's certificate authority, which signs each node's certificates.
@@ -64,6 +69,10 @@ pub struct Join {
     pub now: Time,
     pub member: Member,
 }
+
+/// [`Join`], which also pins the node's key. A member that joins again, as on a new machine, replaces its key.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct JoinWithKey(pub Join, pub KeyPin);
 
 /// Forgets a node on which no group depends any longer. Its ID is never used again.
 #[derive(Debug, Serialize, Deserialize)]
@@ -112,6 +121,7 @@ impl Founded {
         } else {
             let view = self.change_view();
             view.members.remove(&node);
+            view.pins.remove(&node);
             view.placement.draining.remove(&node);
             Ok(())
         }
@@ -125,7 +135,20 @@ impl Founded {
         self.invitations.get(&token).is_some_and(|&until| until > now)
     }
 
-    pub(super) fn join(&mut self, Join { token, now, member }: Join) -> Result<NodeId, Declined> {
+    pub(super) fn join(&mut self, command: Join) -> Result<NodeId, Declined> {
+        if self.view.format > Format::V1 {
+            return Err(Declined("the cluster's format version has just been raised: try again".into()));
+        }
+        self.admit(command)
+    }
+
+    pub(super) fn join_with_key(&mut self, JoinWithKey(command, key): JoinWithKey) -> Result<NodeId, Declined> {
+        let id = self.admit(command)?;
+        self.change_view().pins.insert(id, key);
+        Ok(id)
+    }
+
+    fn admit(&mut self, Join { token, now, member }: Join) -> Result<NodeId, Declined> {
         self.invitations.retain(|_, until| *until > now);
         if !self.invitations.contains_key(&token) {
             return Err(Declined("the invitation is unknown or has run out".into()));

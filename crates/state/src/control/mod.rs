@@ -29,7 +29,7 @@ pub use self::{
     },
     keys::{HoldKey, Key, KeyState, RotateKey, ScheduleKeys},
     members::{
-        Authority, Drain, Invite, IsInvited, Join, KeyPin, Member, Remove, STILL_MOVING, STILL_PLACED,
+        Authority, Drain, Invite, IsInvited, Join, JoinWithKey, KeyPin, Member, Remove, STILL_MOVING, STILL_PLACED,
     },
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
     raise::Raise,
@@ -154,6 +154,7 @@ impl Machine for Control {
             }
             Invite::TAG => message.answer(|command| state.invite(command)),
             Join::TAG => message.answer(|command| state.join(command)),
+            JoinWithKey::TAG => message.answer(|command| state.join_with_key(command)),
             Drain::TAG => message.answer(|command| state.drain(command)),
             Remove::TAG => message.answer(|command| state.remove(command)),
             Arrange::TAG => message.answer(|command| state.arrange(command)),

@@ -14,7 +14,7 @@ use node::{AlarmKind, Node, Settings, token_hash, world::World};
 use parking_lot::Mutex;
 use state::{
     Command, Format, GroupId, NodeId,
-    control::{Authority, Found, Identity, Invite, Join, Member, Placement, ReadView, View},
+    control::{Authority, Found, Identity, Invite, Join, JoinWithKey, KeyPin, Member, Placement, ReadView, View},
 };
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -126,7 +126,11 @@ impl Cluster {
     pub async fn add_node(self: &Arc<Self>) {
         let id = self.boot();
         let join = Join { token: token_hash(INVITATION), now: self.time(), member: self.member(id) };
-        assert_eq!(self.order(&join).await, Ok(id));
+        let joined = match self.view().format {
+            Format::V1 => self.order(&join).await,
+            Format::V2 => self.order(&JoinWithKey(join, KeyPin([id.0 as u8; 32]))).await,
+        };
+        assert_eq!(joined, Ok(id));
     }
 
     fn boot(self: &Arc<Self>) -> NodeId {
