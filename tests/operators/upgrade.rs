@@ -1,6 +1,7 @@
 //! Today's code opens what an earlier build stored, and refuses what a later one would.
 
 mod fixture;
+mod rolling;
 
 use std::{fs, sync::Arc};
 

@@ -159,6 +159,11 @@ impl Host {
         self.node.offered_format.store(version, Relaxed);
     }
 
+    /// The newest format version that this node agrees to.
+    pub fn offered_format(&self) -> u8 {
+        self.node.offered_format.load(Relaxed)
+    }
+
     /// Marks the data directory, so that no build that lacks this format version starts on it. Returns this node's key.
     pub async fn mark_format(&self, version: u8) -> io::Result<KeyPin> {
         self.node.mark_format(version).await.map(|()| self.node.net.own_key())

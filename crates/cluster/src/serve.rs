@@ -5,11 +5,11 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 
+use crate::Entry;
 use crate::message::{Claim, Refusal, Request, blob, reply};
 use crate::net::{Credential, Packet};
 use crate::node::Node;
 use crate::route::{self, Errand};
-use crate::Entry;
 
 pub async fn answer(node: Arc<Node>, peer: Credential, request: Packet) -> Packet {
     dispatch(&node, peer, request).await.unwrap_or_else(|refusal| reply::<()>(Err(refusal)))

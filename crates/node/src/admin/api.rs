@@ -68,6 +68,9 @@ pub struct Cluster {
     pub fresh: bool,
     /// Whether every group that reports need has been founded.
     pub formed: bool,
+    /// The cluster's format version.
+    #[serde(default)]
+    pub format: state::Format,
     pub time: Option<Time>,
     pub members: Vec<MemberInfo>,
     pub groups: Vec<GroupInfo>,
@@ -142,6 +145,9 @@ pub struct Health {
     /// Whether one device holds both the data and the key that encrypts it.
     #[serde(default)]
     pub keys_share_data_device: bool,
+    /// The newest format version that the node agrees to.
+    #[serde(default)]
+    pub offers_format: state::Format,
 }
 
 #[derive(Serialize, Deserialize)]

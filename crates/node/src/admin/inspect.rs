@@ -50,6 +50,7 @@ impl Session<'_> {
             url: view.identity.url.clone(),
             fresh: self.fresh,
             formed: view.placement.is_ready(view.identity.role),
+            format: view.format,
             time: self.node.now(),
             members: members.collect(),
             groups: groups.collect(),
@@ -74,6 +75,7 @@ impl Session<'_> {
             replicas: self.host.replicas(),
             alarms: self.node.alarms(),
             keys_share_data_device: facts.keys_share_data_device,
+            offers_format: self.host.offered_format().try_into().map_err(super::Refusal::later)?,
         })
     }
 

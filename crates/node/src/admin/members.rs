@@ -66,7 +66,9 @@ impl Session<'_> {
             && view.pins.get(&id).is_some_and(|pinned| *pinned != key)
             && self.answers(id).await
         {
-            return Err(control::Declined(format!("{name:?} is running: stop it before it joins again")).into());
+            return Err(
+                control::Declined(format!("{name:?} is running: stop it before it joins again")).into()
+            );
         }
         let command = control::Join { token: self.token, now: self.now()?, member };
         let id = match view.format {

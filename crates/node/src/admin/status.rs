@@ -3,7 +3,7 @@
 use anyhow::Result;
 use futures::{StreamExt, future::join, stream};
 use serde::{Deserialize, Serialize};
-use state::NodeId;
+use state::{Format, NodeId};
 
 use super::{
     Admin,
@@ -18,6 +18,9 @@ pub struct Status {
     pub role: dap::Role,
     pub url: String,
     pub time: Option<dap::Time>,
+    /// The cluster's format version.
+    #[serde(default)]
+    pub format: Format,
     pub healthy: bool,
     /// Everything that is wrong, alarms included.
     pub problems: Vec<String>,
@@ -103,8 +106,20 @@ impl Status {
             problems.extend((cluster.formed && !names.is_empty()).then(|| format!("{problem}: {names}")));
         }
         let (role, url, time, tasks) = (cluster.role, cluster.url, cluster.time, cluster.tasks);
-        let notes = Vec::from_iter(note_on_keys(&nodes));
-        Self { role, url, time, healthy: problems.is_empty(), problems, notes, nodes, groups, backlog, tasks }
+        let notes = note_on_keys(&nodes).into_iter().chain(note_on_format(cluster.format, &nodes)).collect();
+        Self {
+            role,
+            url,
+            time,
+            format: cluster.format,
+            healthy: problems.is_empty(),
+            problems,
+            notes,
+            nodes,
+            groups,
+            backlog,
+            tasks,
+        }
     }
 }
 
@@ -116,6 +131,21 @@ fn note_on_keys(nodes: &[NodeStatus]) -> Option<String> {
     (!names.is_empty()).then(|| {
         format!(
             "keys and data share a device on {}, so a copy of that disk can be decrypted: move keys_dir to another",
+            names.join(", ")
+        )
+    })
+}
+
+/// Names the nodes that a rise of the format version waits for.
+fn note_on_format(format: Format, nodes: &[NodeStatus]) -> Option<String> {
+    let agrees =
+        |node: &&NodeStatus| node.health.as_ref().is_some_and(|health| health.offers_format > format);
+    let names: Vec<_> =
+        nodes.iter().filter(|node| !agrees(node)).map(|node| &*node.info.member.name).collect();
+    (format < Format::LATEST && !names.is_empty()).then(|| {
+        format!(
+            "the format version stays at {format} while these nodes are silent, not upgraded, or run with \
+             SPLITSUM_HOLD_FORMAT: {}",
             names.join(", ")
         )
     })
@@ -141,6 +171,10 @@ impl NodeStatus {
             problems
                 .extend((!health.disk_healthy).then(|| format!("{name}: its disk is full, failing or hung")));
             problems.extend((!health.ready).then(|| format!("{name}: it is not ready")));
+            problems.extend(health.replicas.iter().filter_map(|replica| {
+                let group = state::GroupId(replica.group.0);
+                Some(format!("{name}: its replica of {group} has halted: {}", replica.halted.as_ref()?))
+            }));
             problems.extend(health.alarms.iter().map(|alarm| {
                 let task = alarm.task.as_ref().map_or(String::new(), |task| format!(" for {task}"));
                 // The other operator wrote part of the detail.

@@ -14,7 +14,10 @@ use state::{
     control::{KeyPin, Stage, View},
 };
 
-use crate::{config::pins, world::{Entry, GroupError, GroupReply, Groups}};
+use crate::{
+    config::pins,
+    world::{Entry, GroupError, GroupReply, Groups},
+};
 
 /// A group that has grown needs less than this to rebuild its founder's old copy.
 const REBUILT_WITHIN: Duration = Duration::from_secs(5);

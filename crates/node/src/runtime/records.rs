@@ -15,7 +15,8 @@ const CHECK_EVERY: Duration = Duration::from_millis(250);
 pub(super) async fn keep_records(node: Arc<Node>, host: Host, keys_dir: Arc<Path>) {
     let (mut watch, mut recorded) = (FailureWatch::new(&node, "record the members' keys"), pins::Pins::new());
     loop {
-        let is_news = |catalog: &Arc<Catalog>| catalog.view.format > Format::V1 && catalog.view.pins != recorded;
+        let is_news =
+            |catalog: &Arc<Catalog>| catalog.view.format > Format::V1 && catalog.view.pins != recorded;
         if let Some(catalog) = node.catalog().filter(is_news)
             && watch.note(record(&host, keys_dir.clone(), catalog.clone()).await).is_some()
         {

@@ -142,7 +142,10 @@ impl Founded {
         self.admit(command)
     }
 
-    pub(super) fn join_with_key(&mut self, JoinWithKey(command, key): JoinWithKey) -> Result<NodeId, Declined> {
+    pub(super) fn join_with_key(
+        &mut self,
+        JoinWithKey(command, key): JoinWithKey,
+    ) -> Result<NodeId, Declined> {
         let id = self.admit(command)?;
         self.change_view().pins.insert(id, key);
         Ok(id)

@@ -29,7 +29,8 @@ pub use self::{
     },
     keys::{HoldKey, Key, KeyState, RotateKey, ScheduleKeys},
     members::{
-        Authority, Drain, Invite, IsInvited, Join, JoinWithKey, KeyPin, Member, Remove, STILL_MOVING, STILL_PLACED,
+        Authority, Drain, Invite, IsInvited, Join, JoinWithKey, KeyPin, Member, Remove, STILL_MOVING,
+        STILL_PLACED,
     },
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
     raise::Raise,

@@ -14,7 +14,9 @@ use node::{AlarmKind, Node, Settings, token_hash, world::World};
 use parking_lot::Mutex;
 use state::{
     Command, Format, GroupId, NodeId,
-    control::{Authority, Found, Identity, Invite, Join, JoinWithKey, KeyPin, Member, Placement, ReadView, View},
+    control::{
+        Authority, Found, Identity, Invite, Join, JoinWithKey, KeyPin, Member, Placement, ReadView, View,
+    },
 };
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};

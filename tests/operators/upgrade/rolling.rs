@@ -1,0 +1,213 @@
+//! A rolling upgrade from the last release, which is built from this repository's history.
+//!
+//! `SPLITSUM_RELEASED` names a binary to use instead, and `SPLITSUM_RATE` sets the reports a second.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    time::Duration,
+};
+
+use dap::{Interval, Time};
+use drill::{
+    fleet::{Fleet, Mode, Plan, Summary, When},
+    local::{Local, LocalNode, Operator},
+};
+use node::admin::{api, status::Status};
+use state::{Format, GroupKind};
+
+use crate::{Clusters, PATIENCE, SPLITSUM, common, eventually};
+
+/// The commit of release 0.1.0.
+const RELEASE: &str = "03869b1";
+const TASKS: [&str; 2] = ["page-load", "errors-09"];
+
+/// What a node runs.
+#[derive(Clone, Copy)]
+enum Build {
+    Released,
+    /// Today's code, holding the format version back.
+    Holding,
+    Current,
+}
+
+struct Upgrade {
+    clusters: Clusters,
+    released: PathBuf,
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "builds the last release, and takes minutes"]
+async fn both_clusters_go_forward_back_and_forward_again_under_load_and_lose_nothing() {
+    let upgrade = Upgrade::from_release().await;
+    let local = &upgrade.clusters.local;
+    let [collected_hour, open_hour] = [48, 2].map(|hours| client::now().minus(hours * 3600));
+    let early = Fleet::start(Plan { installs: Some(2000), ..plan(local, collected_hour) }).await.unwrap();
+    let early = early.finish().await.unwrap();
+    let old_results = collect(local, &early).await;
+
+    // Late reports give the backlog many buckets, none of which is the collected one.
+    let steady = Plan { late_share: 0.1, late_span: Duration::from_secs(86_400), ..plan(local, open_hour) };
+    let steady = Fleet::start(steady).await.unwrap();
+    for (side, other) in [(&local.leader, &local.helper), (&local.helper, &local.leader)] {
+        // Each build reads what the other wrote: log entries, checkpoints, and snapshots for an empty disk.
+        for node in &side.nodes {
+            upgrade.restart(side, node, Build::Holding).await;
+        }
+        await_checkpoints(side).await;
+        upgrade.restart(side, &side.nodes[0], Build::Released).await;
+        side.nodes[1].stop().await.unwrap();
+        fs::remove_dir_all(&side.nodes[1].data_dir).unwrap();
+        upgrade.restart(side, &side.nodes[1], Build::Released).await;
+        upgrade.restart(side, &side.nodes[2], Build::Released).await;
+
+        // The released build makes the backlog and the open jobs, and the version is raised with them in place.
+        let is_leader = side.url == local.leader.url;
+        if is_leader {
+            other.nodes.iter().for_each(|node| node.pause().unwrap());
+            eventually("every task has open jobs", async || has_open_jobs(side).await).await;
+        }
+        for node in &side.nodes {
+            assert_eq!(status(side).await.format, Format::V1);
+            upgrade.restart(side, node, Build::Current).await;
+        }
+        eventually("the version is raised", async || status(side).await.format == Format::V2).await;
+        if is_leader {
+            assert!(has_open_jobs(side).await);
+            other.nodes.iter().for_each(|node| node.resume().unwrap());
+        }
+        upgrade.cannot_go_back(side, &side.nodes[2]).await;
+    }
+
+    steady.stop();
+    let steady = steady.finish().await.unwrap();
+    eprintln!(
+        "{} reports; {:.2}% accepted at the first try",
+        steady.sent,
+        100.0 * steady.first_try_acceptance
+    );
+    collect(local, &steady).await;
+    assert_eq!(collect(local, &early).await, old_results);
+}
+
+impl Upgrade {
+    async fn from_release() -> Self {
+        let released = std::env::var_os("SPLITSUM_RELEASED").map_or_else(build_release, PathBuf::from);
+        let folder = tempfile::tempdir().unwrap();
+        let tasks = drill::local::DEFAULT_TASKS.replace("min_batch_size = 10000", "min_batch_size = 1");
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, tasks).unwrap();
+        let mut up = Command::new(&released);
+        succeed(up.args(["local", "up", "--dir"]).arg(folder.path()).arg("--tasks").arg(file.path()));
+        Self { clusters: Clusters::adopt(folder), released }
+    }
+
+    /// Follows the manual: one node at a time, and the next only when every group is whole again.
+    async fn restart(&self, side: &Operator, node: &LocalNode, build: Build) {
+        node.stop().await.unwrap();
+        match build {
+            Build::Released => node.start(&self.released).await,
+            Build::Holding => {
+                node.start_with(SPLITSUM.as_ref(), &[("SPLITSUM_HOLD_FORMAT", "1".into())]).await
+            }
+            Build::Current => node.start(SPLITSUM.as_ref()).await,
+        }
+        .unwrap();
+        node.ready(&common::http(&self.clusters.local)).await.unwrap();
+        eventually("every group has three replicas", async || {
+            status(side)
+                .await
+                .groups
+                .iter()
+                .all(|group| group.leader.is_some() && group.in_service.len() == 3)
+        })
+        .await;
+    }
+
+    async fn cannot_go_back(&self, side: &Operator, node: &LocalNode) {
+        node.stop().await.unwrap();
+        let mut start = Command::new(&self.released);
+        start.args(["node", "--config"]).arg(&node.config);
+        let refusal = tokio::time::timeout(PATIENCE, common::output(start)).await.expect("it does not run");
+        let said = String::from_utf8_lossy(&refusal.stderr);
+        assert!(said.contains("is in format 2, and this release reads format 1"), "{said}");
+        self.restart(side, node, Build::Current).await;
+    }
+}
+
+fn build_release() -> PathBuf {
+    let source = Path::new(env!("CARGO_TARGET_TMPDIR")).join(RELEASE);
+    let archive = source.join("source.tar");
+    fs::create_dir_all(&source).unwrap();
+    let mut export = Command::new("git");
+    succeed(export.args(["archive", RELEASE, "-o"]).arg(&archive).current_dir(env!("CARGO_MANIFEST_DIR")));
+    succeed(Command::new("tar").arg("-xf").arg(&archive).current_dir(&source));
+    let mut build = Command::new(env!("CARGO"));
+    build.args(["build", "--locked", "--bin", "splitsum", "--target-dir", "target"]);
+    succeed(build.env("CARGO_INCREMENTAL", "0").current_dir(&source));
+    source.join("target/debug/splitsum")
+}
+
+fn succeed(command: &mut Command) {
+    assert!(command.stdout(Stdio::null()).status().unwrap().success(), "{command:?} failed");
+}
+
+fn plan(local: &Local, time: Time) -> Plan {
+    let rate = std::env::var("SPLITSUM_RATE").map_or(1000.0, |rate| rate.parse().unwrap());
+    Plan {
+        rate,
+        when: When::At(time),
+        invalid_share: 0.01,
+        repeat_share: 0.01,
+        workers: Mode::Pooled.default_workers(rate),
+        ..local.plan(&TASKS).unwrap()
+    }
+}
+
+/// Collects every bucket that the fleet used, and checks each against the truth.
+async fn collect(local: &Local, summary: &Summary) -> Vec<client::Batch> {
+    assert_eq!(summary.accepted, summary.sent, "{:?}", summary.failures);
+    let mut batches = Vec::new();
+    for task in TASKS {
+        let collector = local.collector(task).unwrap();
+        for (bucket, truth) in summary.buckets(collector.task()) {
+            batches.push(collector.collect(Interval::of(bucket), 2 * PATIENCE).await.unwrap());
+            truth.check(batches.last().unwrap()).unwrap();
+        }
+    }
+    assert!(batches.len() >= TASKS.len());
+    batches
+}
+
+async fn status(side: &Operator) -> Status {
+    Status::gather(&side.admin().unwrap()).await.unwrap()
+}
+
+async fn has_open_jobs(leader: &Operator) -> bool {
+    let admin = leader.admin().unwrap();
+    let jobs = TASKS.map(async |task| admin.call(&api::ListJobs { task: task.into() }).await);
+    futures::future::join_all(jobs).await.into_iter().all(|jobs| jobs.is_ok_and(|jobs| !jobs.is_empty()))
+}
+
+/// Waits until every node has written a new checkpoint of each kind of group that it holds.
+async fn await_checkpoints(side: &Operator) {
+    let list = |node: &LocalNode| -> BTreeSet<(u64, PathBuf)> {
+        let groups = fs::read_dir(node.data_dir.join("groups")).unwrap().flatten();
+        let of_group = |group: fs::DirEntry| {
+            let id = group.file_name().to_str().unwrap().parse().unwrap();
+            let checkpoints = fs::read_dir(group.path().join("checkpoints")).into_iter().flatten().flatten();
+            checkpoints.map(move |checkpoint| (id, checkpoint.path()))
+        };
+        groups.flat_map(of_group).collect()
+    };
+    let kinds = |checkpoints: &BTreeSet<(u64, PathBuf)>| {
+        let has = |kind| checkpoints.iter().any(|&(id, _)| state::GroupId(id).kind() == kind);
+        [GroupKind::Control, GroupKind::Shard, GroupKind::Lane].map(has)
+    };
+    let wanted = [true, true, status(side).await.role == dap::Role::Leader];
+    for (node, before) in side.nodes.iter().map(|node| (node, list(node))).collect::<Vec<_>>() {
+        eventually("it takes checkpoints", async || kinds(&(&list(node) - &before)) == wanted).await;
+    }
+}
