@@ -36,6 +36,7 @@ impl Bench {
             ca_pem: String::new(),
             cert_pem: String::new(),
             key_pem: String::new(),
+            pins: Default::default(),
             timing: Timing::default(),
         };
         let disk = Disk::open(&config).unwrap();

@@ -4,6 +4,7 @@
 
 mod certificate;
 mod durable;
+pub mod pins;
 
 use std::{
     net::SocketAddr,
@@ -168,6 +169,7 @@ impl Config {
             ca_pem: read(KeyFile::Authority)?,
             cert_pem: read(KeyFile::NodeCertificate)?,
             key_pem: read(KeyFile::NodeKey)?,
+            pins: pins::for_replication(&pins::read(&self.keys_dir)?),
             timing: cluster::Timing { tick: self.settings.tick(), ..Default::default() },
         })
     }
