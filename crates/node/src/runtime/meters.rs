@@ -10,6 +10,7 @@ use crate::{
     Node,
     admin::api::Sample,
     config::{CertificateFiles, Config, KeyFile},
+    failure_watch::FailureWatch,
 };
 
 /// A quarter of an hour.
@@ -27,20 +28,21 @@ pub(super) fn start(node: &Arc<Node>, config: &Config) -> Result<()> {
     let served = [("dap", config.public_tls.clone().unwrap_or(admin.clone())), ("admin", admin)];
     let (shared, data_dir) = (node.clone(), config.data_dir.clone());
     let read_files = move || {
-        for (port, files) in &served {
-            // A pair that cannot be read is not served either, so the last reading still holds.
-            _ = note_expiry(&shared, port, files);
-        }
+        // A pair that cannot be read is not served either, so the last reading still holds.
+        let [dap, admin] = served.each_ref().map(|(port, files)| note_expiry(&shared, port, files));
         if let Ok(disk) = rustix::fs::statvfs(&data_dir) {
             shared.metrics.disk_free_bytes.set((disk.f_bavail * disk.f_frsize) as i64);
             shared.metrics.disk_size_bytes.set((disk.f_blocks * disk.f_frsize) as i64);
         }
+        dap.and(admin)
     };
-    read_files();
+    let mut watch = FailureWatch::new(node, "read its certificate files, so it serves the last good ones");
+    watch.note(read_files());
     node.spawn(async move {
         loop {
             sleep(FILES_CHECK_GAP).await;
-            _ = tokio::task::spawn_blocking(read_files.clone()).await;
+            let reading = tokio::task::spawn_blocking(read_files.clone());
+            watch.note(reading.await.unwrap_or_else(|error| Err(error.into())));
         }
     });
     node.spawn(sample_traffic(node.clone()));

@@ -14,10 +14,16 @@ use super::authority::{Application, CERTIFICATE_LIFE, PublicKeys};
 use crate::{
     Node,
     config::KeyFile,
+    failure_watch::FailureWatch,
     files::{self, Access},
 };
 
+const CHECK_EVERY: Duration = Duration::from_secs(86_400);
+/// After a failure, so that its alarm begins and ends with its cause.
+const RETRY_AFTER: Duration = Duration::from_secs(15);
+
 pub(crate) async fn keep_certificates_fresh(node: Arc<Node>, keys_dir: Arc<Path>) {
+    let mut watch = FailureWatch::new(&node, "renew its certificates");
     loop {
         let Ok((catalog, now)) = node.bearings() else {
             tokio::time::sleep(Duration::from_secs(1)).await;
@@ -25,10 +31,8 @@ pub(crate) async fn keep_certificates_fresh(node: Arc<Node>, keys_dir: Arc<Path>
         };
         let (id, keys_dir) = (node.id, keys_dir.clone());
         let renewal = tokio::task::spawn_blocking(move || renew_if_due(&keys_dir, &catalog.view, id, now));
-        if let Ok(Err(error)) = renewal.await {
-            tracing::warn!("cannot renew this node's certificates: {error:#}");
-        }
-        tokio::time::sleep(Duration::from_secs(86_400)).await;
+        let is_fresh = watch.note(renewal.await.unwrap_or_else(|error| Err(error.into()))).is_some();
+        tokio::time::sleep(if is_fresh { CHECK_EVERY } else { RETRY_AFTER }).await;
     }
 }
 

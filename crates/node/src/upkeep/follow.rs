@@ -10,7 +10,7 @@ use state::{
 };
 
 use super::{HURRIED, rest};
-use crate::{Catalog, Node, Trouble};
+use crate::{Catalog, Node, Trouble, failure_watch::FailureWatch};
 
 /// Founds the groups that control has ordered from this node.
 pub(super) async fn found_ordered(node: &Node, catalog: &Catalog) {
@@ -35,13 +35,12 @@ pub(super) async fn follow(node: Arc<Node>, group: GroupId) {
         _ = node.refresh().await;
     }
     let mut followed = None;
+    let mut watch = FailureWatch::new(&node, format!("bring control's decisions to {group}"));
     loop {
-        if let Some(catalog) = node.catalog().filter(|catalog| followed != Some(catalog.view.version)) {
-            match step(&node, &catalog, group).await {
-                Ok(true) => followed = Some(catalog.view.version),
-                Ok(false) => {}
-                Err(trouble) => tracing::debug!(%group, %trouble, "cannot follow control"),
-            }
+        if let Some(catalog) = node.catalog().filter(|catalog| followed != Some(catalog.view.version))
+            && watch.note(step(&node, &catalog, group).await) == Some(true)
+        {
+            followed = Some(catalog.view.version);
         }
         rest(&node, if followed.is_some() { Duration::from_millis(500) } else { HURRIED }).await;
     }
