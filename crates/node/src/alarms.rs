@@ -28,6 +28,12 @@ pub enum AlarmKind {
     UploadsRefused,
     /// Most of a task's reports are rejected when they are verified.
     ReportsRejected,
+    /// A test has shown that the Helper holds the task with other parameters. Its reports wait.
+    TaskPaused,
+    /// The Helper's time is over a minute from this cluster's.
+    HelperClock,
+    /// The wall clocks of this cluster's nodes disagree.
+    ClocksDisagree,
 }
 
 impl AlarmKind {
@@ -43,6 +49,9 @@ impl AlarmKind {
         Self::RequestsDeferred,
         Self::UploadsRefused,
         Self::ReportsRejected,
+        Self::TaskPaused,
+        Self::HelperClock,
+        Self::ClocksDisagree,
     ];
 
     pub fn name(self) -> String {

@@ -1,15 +1,24 @@
 //! Cluster time: the latest time that a majority of control's voters have passed, carried forward on
 //! this node's monotonic clock. One wrong clock, this node's included, cannot move it.
+//!
+//! A monotonic clock misses a step of the wall clocks, and stands still while the machine is suspended. So before a
+//! timestamp is called too early, [`Node::catch_up_with`] makes sure that cluster time is not merely stale.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use arc_swap::ArcSwapOption;
 use dap::Time;
 use futures::future::join_all;
-use state::GroupId;
-use tokio::time::Instant;
+use state::{GroupId, NodeId, control::TaskSettings};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep_until},
+};
 
-use crate::Node;
+use crate::{AlarmKind, Node, Trouble};
 
 /// A later answer is too old to count as a reading.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -17,10 +26,16 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const AGREE_WITHIN: Duration = Duration::from_secs(30);
 /// How far another node's reading may move this node's time.
 const HEARSAY_WITHIN: Duration = Duration::from_secs(2);
+/// However many timestamps call for it, the voters' clocks are read no more often than this.
+const CATCH_UP_GAP: Duration = Duration::from_millis(100);
 
-/// The last reading, and when it was taken.
 #[derive(Default)]
-pub(crate) struct ClusterClock(ArcSwapOption<(Duration, Instant)>);
+pub(crate) struct ClusterClock {
+    /// The last reading, and when it was taken.
+    last: ArcSwapOption<(Duration, Instant)>,
+    /// When the last reading that a timestamp called for began, and whether it succeeded. Held during the next.
+    caught_up: Mutex<Option<(Instant, bool)>>,
+}
 
 impl ClusterClock {
     pub fn now(&self) -> Option<Time> {
@@ -28,18 +43,18 @@ impl ClusterClock {
     }
 
     fn since_epoch(&self) -> Option<Duration> {
-        self.0.load().as_deref().map(|(time, at)| *time + at.elapsed())
+        self.last.load().as_deref().map(|(time, at)| *time + at.elapsed())
     }
 
     /// The last reading of the voters' clocks, and its age.
     pub fn reading(&self) -> Option<(Duration, Duration)> {
-        self.0.load().as_deref().map(|(time, at)| (*time, at.elapsed()))
+        self.last.load().as_deref().map(|(time, at)| (*time, at.elapsed()))
     }
 
     /// Takes a later reading that another node made, if it bears out this node's own time. Otherwise the
     /// reading here grows old, and this node asks the voters itself.
     pub fn hear(&self, time: Duration, at: Instant) {
-        self.0.rcu(|own| match own.as_deref() {
+        self.last.rcu(|own| match own.as_deref() {
             Some(&(before, then)) if then < at && time.abs_diff(before + (at - then)) <= HEARSAY_WITHIN => {
                 Some((time, at).into())
             }
@@ -57,7 +72,7 @@ impl ClusterClock {
         // went by it would turn sound reports away as too early, so it had better have no time yet.
         let agreed = readings[0].is_some_and(|latest| latest - passed <= AGREE_WITHIN);
         if all_answered || agreed || self.since_epoch().is_some_and(|current| passed > current) {
-            self.0.store(Some((passed, Instant::now()).into()));
+            self.last.store(Some((passed, Instant::now()).into()));
         }
         Some(Time(passed.as_secs()))
     }
@@ -66,15 +81,80 @@ impl ClusterClock {
 impl Node {
     /// Sets cluster time afresh, and returns it if a majority answered.
     pub(crate) async fn read_clocks(&self) -> Option<Time> {
-        let voters = self.catalog()?.view.placement.nodes(GroupId::CONTROL);
-        let readings = join_all(voters.into_iter().map(|voter| async move {
-            let time = self.world.groups.clock_of(voter, ANSWER_WITHIN).await?;
-            Some(time.duration_since(UNIX_EPOCH).unwrap_or_default())
-        }));
+        let catalog = self.catalog()?;
+        let voters = catalog.view.placement.nodes(GroupId::CONTROL);
+        let readings = join_all(voters.iter().map(|&voter| self.wall_clock(voter)));
         let (asked, readings) = (Instant::now(), readings.await);
         // If this process was paused meanwhile, the readings are as old as the pause.
-        (asked.elapsed() < 2 * ANSWER_WITHIN).then(|| self.clock.set(readings))?
+        if asked.elapsed() >= 2 * ANSWER_WITHIN {
+            return None;
+        }
+        let answered = voters.iter().zip(&readings).filter_map(|(&voter, &reading)| Some((voter, reading?)));
+        let mut clocks = BTreeMap::from_iter(answered);
+        let time = self.clock.set(readings);
+        if !clocks.contains_key(&self.id) {
+            clocks.extend(self.wall_clock(self.id).await.map(|own| (self.id, own)));
+        }
+        match disagreement(&clocks) {
+            Some((behind, ahead, gap)) => {
+                let name =
+                    |id| catalog.view.members.get(&id).map_or("a former member", |member| &member.name);
+                let detail = format!(
+                    "the clock of {} is {} s behind that of {}",
+                    name(behind),
+                    gap.as_secs(),
+                    name(ahead)
+                );
+                self.alarms.raise(AlarmKind::ClocksDisagree, None, detail);
+            }
+            None => self.alarms.clear(AlarmKind::ClocksDisagree, None),
+        }
+        time
     }
+
+    /// A node's wall clock, as the time since the epoch.
+    async fn wall_clock(&self, node: NodeId) -> Option<Duration> {
+        let time = self.world.groups.clock_of(node, ANSWER_WITHIN).await?;
+        Some(time.duration_since(UNIX_EPOCH).unwrap_or_default())
+    }
+
+    /// Reads the voters' clocks again if one of `timestamps` is too early by cluster time, but not by this node's
+    /// wall clock. If they cannot be read, nobody knows whether it is too early, and that is the node's own trouble.
+    pub(crate) async fn catch_up_with(&self, timestamps: impl Iterator<Item = Time>) -> Result<(), Trouble> {
+        let latest_allowed = self.now().ok_or(Trouble::Starting)?.plus(TaskSettings::MAX_LEAD_SECS);
+        match timestamps.filter(|&time| time > latest_allowed).min() {
+            // Boxed, because this is rare and every request's future would carry it.
+            Some(early) => Box::pin(self.catch_up(early)).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn catch_up(&self, early: Time) -> Result<(), Trouble> {
+        let own_time = self.wall_clock(self.id).await.map(|own| Time(own.as_secs()));
+        if own_time.is_none_or(|own| early > own.plus(TaskSettings::MAX_LEAD_SECS)) {
+            return Ok(());
+        }
+        let asked = Instant::now();
+        let mut last = self.clock.caught_up.lock().await;
+        let is_read = match *last {
+            Some((began, is_read)) if began > asked => is_read,
+            earlier => {
+                if let Some((began, _)) = earlier {
+                    sleep_until(began + CATCH_UP_GAP).await;
+                }
+                let began = Instant::now();
+                last.insert((began, self.read_clocks().await.is_some())).1
+            }
+        };
+        is_read.then_some(()).ok_or(Trouble::Busy("the cluster's clocks cannot be read"))
+    }
+}
+
+/// The node whose clock is furthest behind, the one furthest ahead, and the gap, if they do not bear each other out.
+fn disagreement(clocks: &BTreeMap<NodeId, Duration>) -> Option<(NodeId, NodeId, Duration)> {
+    let (&behind, &earliest) = clocks.iter().min_by_key(|&(_, time)| time)?;
+    let (&ahead, &latest) = clocks.iter().max_by_key(|&(_, time)| time)?;
+    (latest - earliest > AGREE_WITHIN).then_some((behind, ahead, latest - earliest))
 }
 
 #[cfg(test)]

@@ -26,6 +26,7 @@ mod settings;
 pub mod setup;
 mod share;
 mod shifts;
+mod test_job;
 mod upkeep;
 pub mod world;
 

@@ -15,6 +15,10 @@ use verify::Forgery;
 
 use crate::harness::*;
 
+fn invalid_message() -> Problem {
+    Problem::new(Draft::V09, ProblemType::InvalidMessage, "no")
+}
+
 #[test]
 fn a_job_that_the_helper_calls_invalid_is_halved_down_to_the_report() {
     each_draft(async |sim, task| {
@@ -36,7 +40,7 @@ fn a_helper_that_calls_everything_invalid_costs_no_report() {
         // Neither a job accepted before the refusals nor one settled locally shows that the Helper works.
         sim.upload(NodeId(1), &sim.reports(task, time, 1)).await;
         sim.drain(task).await;
-        sim.wire.script(|_| Act::Refuse(Problem::new(Draft::V09, ProblemType::InvalidMessage, "no")));
+        sim.wire.script(|_| Act::Refuse(invalid_message()));
         sim.upload(NodeId(1), &sim.reports(task, time, 4)).await;
         sleep(secs(5)).await;
         sim.upload(NodeId(1), &[sim.forged(task, time, Forgery::LeaderUndecryptable)]).await;
@@ -50,10 +54,11 @@ fn a_helper_that_calls_everything_invalid_costs_no_report() {
 
 #[test]
 fn any_other_refusal_raises_an_alarm_and_the_job_is_resent_whole_and_slowly() {
-    for status in [400, 413] {
+    for problem in [Problem::plain(400, "no"), invalid_message().with_status(415)] {
         each_draft(async |sim, task| {
             let (time, batch) = sim.past(task);
-            let sends = sim.wire.always(move || Act::Refuse(Problem::plain(status, "no")));
+            let problem = problem.clone();
+            let sends = sim.wire.always(move || Act::Refuse(problem.clone()));
             sim.store(task, time, 4).await;
             sleep(secs(60)).await;
             assert!((3..=7).contains(&sends()), "{} sends", sends());
@@ -108,8 +113,10 @@ fn a_helper_that_answers_later_is_polled() {
     });
 }
 
+type Tampering = fn(&mut Vec<(dap::ReportId, Answer<'_>)>);
+
 /// Changes the answers in each reply to a job.
-fn tamper(sim: &Sim, change: fn(&mut Vec<(dap::ReportId, Answer<'_>)>)) {
+fn tamper(sim: &Sim, change: Tampering) {
     sim.wire.script(move |sent| {
         let draft = sent.task.dap.draft;
         let rewrite = move |body: Bytes| {
@@ -160,13 +167,88 @@ fn answers_for_other_ids_are_rejected_and_the_helpers_count_decides_the_batch() 
 }
 
 #[test]
-fn a_reply_with_an_answer_too_many_is_believed_in_nothing() {
+fn a_reply_that_lists_the_wrong_reports_for_a_while_costs_nothing() {
+    let changes: [Tampering; 5] = [
+        |answers| answers.push(answers[0]),
+        |answers| _ = answers.pop(),
+        |answers| answers[0].0.0[0] ^= 1,
+        |answers| answers.iter_mut().for_each(|(id, _)| id.0[0] ^= 1),
+        |answers| answers[0].1 = Answer::Continue(b"damaged"),
+    ];
+    for change in changes {
+        each_draft(async |sim, task| {
+            let (time, batch) = sim.past(task);
+            tamper(sim, change);
+            sim.upload(NodeId(1), &sim.reports(task, time, 3)).await;
+            sleep(secs(120)).await;
+            assert_eq!(sim.counts(&sim.leader, task).await.pending, 3);
+            assert!(sim.leader.nodes().iter().any(|node| !node.alarms().is_empty()));
+            sim.heal();
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
+            sim.finish().await;
+        });
+    }
+}
+
+#[test]
+fn answers_in_another_order_are_as_good() {
     each_draft(async |sim, task| {
-        tamper(sim, |answers| answers.push(answers[0]));
-        sim.store(task, sim.leader.time(), 2).await;
-        sim.drain(task).await;
-        assert_eq!(sim.counts(&sim.leader, task).await.rejected, [(Reason::ReportDropped, 2)].into());
-        assert!(sim.leader.has_alarm(AlarmKind::HelperDisagrees));
+        let (time, batch) = sim.past(task);
+        tamper(sim, |answers| answers.reverse());
+        let forged = sim.forged(task, time, Forgery::BrokenProof);
+        sim.deliver(&[sim.reports(task, time, 3), vec![forged]].concat()).await;
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
+        assert!(!sim.leader.has_alarm(AlarmKind::HelperDisagrees));
+    });
+}
+
+#[test]
+fn a_job_that_was_counted_stays_whole_whatever_a_proxy_says_later() {
+    let refusals = [invalid_message().with_status(415), invalid_message(), Problem::plain(413, "no")];
+    // The proxy refuses real jobs alone for a while, or everything for a long time.
+    let cases = refusals.iter().flat_map(|it| [(it, false, 25), (it, true, 600)]);
+    for ((refusal, hits_tests, lasts_secs), count) in cases.flat_map(|case| [(case, 1), (case, 4)]) {
+        each_draft(async |sim, task| {
+            let ((time, batch), refusal) = (sim.past(task), refusal.clone());
+            let reports = sim.reports(task, time, count);
+            let (first, mut was_counted) = (reports[0].id, false);
+            let script = move |sent: &Sent| match (sent.reports.contains(&first), was_counted) {
+                (true, false) => {
+                    was_counted = true;
+                    Act::LoseReply
+                }
+                (is_that_job, true) if is_that_job || sent.reports.is_empty() => Act::Refuse(refusal.clone()),
+                _ => Act::Pass,
+            };
+            if hits_tests {
+                sim.wire.proxy(script)
+            } else {
+                sim.wire.script(script)
+            }
+            sim.upload(NodeId(1), &reports).await;
+            sleep(secs(8)).await;
+            // Other jobs pass meanwhile, as they would through another of the proxy's machines.
+            sim.store(task, time, 2).await;
+            sleep(secs(lasts_secs - 8)).await;
+            sim.heal();
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, count as u64 + 2);
+            sim.finish().await;
+        });
+    }
+}
+
+#[test]
+fn an_invalid_job_is_halved_although_an_earlier_send_got_no_answer() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        let reports = sim.reports(task, time, 4);
+        // The driver that takes over cannot know whether the job was sent.
+        let (lane, fix) = (sim.leader.lanes()[0], sim.leader.hold_next::<Fix>(Leg::Reply));
+        sim.wire.poison.lock().insert(reports[0].id);
+        sim.upload(sim.leader.leader_of(lane), &reports).await;
+        fix.caught().await;
+        sim.leader.restart(sim.leader.leader_of(lane));
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
     });
 }
 

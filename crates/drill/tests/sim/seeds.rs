@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use dap::{Bucket, Draft, Interval, Problem, ReportId, Time};
+use dap::{Bucket, Draft, Interval, Problem, ProblemType, ReportId, Time};
 use node::Settings;
 use parking_lot::Mutex;
 use state::shard::Claims;
@@ -135,7 +135,12 @@ async fn storm(sim: Arc<Sim>) {
 /// Makes the Helper a foreign one, behind a bad network.
 fn misbehave(sim: &Sim) {
     let (env, odds) = (sim.env.clone(), sim.env.one_of([0.0, 0.1, 0.4]));
-    sim.wire.script(move |_| match env.chance(odds).then(|| env.number(0..9)) {
+    let body_limit = env.one_of([usize::MAX, usize::MAX, 1000]);
+    sim.wire.proxy(move |sent| match env.chance(odds).then(|| env.number(0..13)) {
+        _ if sent.request.body().len() > body_limit => Act::Refuse(Problem::plain(413, "too large")),
+        Some(9) => Act::Unreachable,
+        Some(10) => Act::Close,
+        Some(11) => Act::Refuse(invalid_message().with_status(415)),
         Some(0) => Act::Lose,
         Some(1) => Act::LoseReply,
         Some(2 | 3) => Act::Repeat,
@@ -145,6 +150,10 @@ fn misbehave(sim: &Sim) {
         Some(7) => Act::Rewrite(Box::new(|_| Bytes::from_static(b"<html>This proxy needs a login</html>"))),
         _ => Act::Pass,
     });
+}
+
+fn invalid_message() -> Problem {
+    Problem::new(Draft::V09, ProblemType::InvalidMessage, "no")
 }
 
 async fn break_things(sim: Arc<Sim>) {
@@ -203,6 +212,12 @@ async fn fault(sim: Arc<Sim>, cluster: Arc<Cluster>) {
         15 => {
             let replies_only = env.chance(0.5);
             sim.wire.script(move |_| if replies_only { Act::LoseReply } else { Act::Lose });
+            sleep(time).await;
+            misbehave(&sim);
+        }
+        17 => {
+            // A proxy damages every body, so the Helper calls invalid even the jobs that it has counted.
+            sim.wire.proxy(|_| Act::Refuse(invalid_message()));
             sleep(time).await;
             misbehave(&sim);
         }

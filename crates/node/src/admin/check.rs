@@ -1,107 +1,94 @@
-//! Tests a task's Helper from a Leader node, with requests that change nothing.
+//! Tests a task's Helper from a Leader node, with requests that count no report.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail};
 use bytes::Bytes;
-use dap::{Draft, HpkeConfig, JobId, Media, ProblemType, Time};
-use futures::future::{join, join_all};
-use http::{Method, Request, Response, header::DATE};
-use state::control::{HelperLink, TaskSettings};
+use dap::{JobId, ProblemType, Time};
+use futures::future::{join_all, join3};
 
 use super::{Outcome, Session, api};
 use crate::{
-    catalog::KnownTask,
-    leader::peer::{Call, PeerError},
+    leader::{
+        peer::{Call, PeerError, Purpose, addresses_of},
+        probe::{Agreement, Prober, usable_key},
+    },
+    test_job,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(3);
-/// Well within the five minutes by which a report may be early.
-const MAX_SKEW_SECS: u64 = 60;
 
 impl Session<'_> {
     pub(super) async fn check(&self, api::CheckTask { task }: api::CheckTask) -> Outcome<Vec<api::Finding>> {
-        let (key, link) = self.led_task(&task)?;
+        let (key, _) = self.led_task(&task)?;
         let task = self.node.task(key).await?;
-        let urls =
-            if link.urls.is_empty() { std::slice::from_ref(&task.dap().helper_url) } else { &link.urls };
-        Ok(join_all(urls.iter().map(|url| self.check_address(&task, link, url))).await.concat())
-    }
-
-    async fn check_address(&self, task: &KnownTask, link: &HelperLink, url: &str) -> Vec<api::Finding> {
-        let finding = |subject: &str, outcome: Result<String>| api::Finding {
-            address: url.into(),
-            subject: subject.into(),
-            ok: outcome.is_ok(),
-            detail: outcome.unwrap_or_else(|error| format!("{error:#}")).chars().take(400).collect(),
-        };
-        let (keys, job) = join(self.fetch_keys(task, link, url), self.send_empty_job(task, link, url)).await;
-        match keys {
-            Err(error) => vec![finding("address", Err(error))],
-            Ok(response) => vec![
-                finding("address", Ok("it answers".into())),
-                finding("keys", check_keys(&response)),
-                finding("clock", check_clock(&response, self.node.now())),
-                finding("task", job),
-            ],
-        }
-    }
-
-    async fn fetch_keys(&self, task: &KnownTask, link: &HelperLink, url: &str) -> Result<Response<Bytes>> {
-        let query = if task.dap().draft == Draft::V09 {
-            format!("?task_id={}", task.dap().id)
-        } else {
-            String::new()
-        };
-        let request =
-            Request::get(format!("{}/hpke_config{query}", url.trim_end_matches('/'))).body(Bytes::new())?;
-        Ok(self.node.world.peer.send(link.ca_pem.as_deref(), request, TIMEOUT).await?)
-    }
-
-    /// A Helper calls an empty body invalid only after it has found the task and accepted the token.
-    async fn send_empty_job(&self, task: &KnownTask, link: &HelperLink, url: &str) -> Result<String> {
-        let helper = Some(HelperLink { urls: vec![url.into()], ..link.clone() });
-        let task = &KnownTask { settings: TaskSettings { helper, ..task.settings.clone() }, ..task.clone() };
-        let (method, resource) = match task.dap().draft {
-            Draft::V09 => (Method::PUT, format!("aggregation_jobs/{}", JobId(rand::random()))),
-            Draft::V18 => (Method::POST, "aggregation_jobs".into()),
-        };
-        let call =
-            Call { task, method, resource, media: Media::JobRequest, body: Bytes::new(), timeout: TIMEOUT };
-        match call.send(self.node).await {
-            Err(PeerError::Refused(problem)) if problem.is(ProblemType::InvalidMessage) => {
-                Ok("it knows the task and takes our token".into())
-            }
-            Err(PeerError::Refused(problem)) if problem.is(ProblemType::UnrecognizedTask) => {
-                bail!("it does not know the task: has it accepted the offer?")
-            }
-            Err(PeerError::Refused(problem))
-                if problem.is(ProblemType::UnauthorizedRequest) || matches!(problem.status, 401 | 403) =>
-            {
-                bail!("it refuses our token")
-            }
-            Err(error) => Err(error.into()),
-            Ok(_) => bail!("it accepted an empty job, which no DAP Helper should"),
-        }
+        let prober = Prober { node: self.node, task: &task, now: self.now()?, timeout: TIMEOUT };
+        Ok(join_all(addresses_of(&task).iter().map(|url| check_address(prober, url))).await.concat())
     }
 }
 
-fn check_keys(response: &Response<Bytes>) -> Result<String> {
-    ensure!(response.status().is_success(), "hpke_config answers {}", response.status());
-    let configs = HpkeConfig::decode_list(response.body()).context("hpke_config")?;
-    let usable = configs.iter().find(|config| verify::hpke::supports(config));
-    Ok(format!(
-        "it advertises key {}",
-        usable.context("none of its keys has the cipher suite that DAP requires")?.id
-    ))
+async fn check_address(prober: Prober<'_>, url: &str) -> Vec<api::Finding> {
+    let finding = |subject: &str, outcome: Result<String>| api::Finding {
+        address: url.into(),
+        subject: subject.into(),
+        ok: outcome.is_ok(),
+        detail: outcome.unwrap_or_else(|error| format!("{error:#}")).chars().take(400).collect(),
+    };
+    // The test takes several requests, and the admin call must end before they could all time out.
+    let test = tokio::time::timeout(TIMEOUT, prober.examine(url));
+    let (keys, job, tested) = join3(prober.fetch_keys(url), send_empty_job(prober, url), test).await;
+    let keys = match keys {
+        Ok(keys) => keys,
+        Err(error) => return vec![finding("address", Err(error))],
+    };
+    let tested = tested.map_err(PeerError::unavailable).and_then(|called| called.outcome);
+    let stated_time = tested.as_ref().ok().and_then(|finding| finding.helper_time);
+    let helper_time = stated_time.or_else(|| test_job::helper_time(keys.headers()));
+    let is_known = job.is_ok();
+    let mut findings = vec![
+        finding("address", Ok("it answers".into())),
+        finding("keys", usable_key(&keys).map(|key| format!("it advertises key {}", key.id))),
+        finding("clock", check_clock(helper_time, prober.now)),
+        finding("task", job),
+    ];
+    if is_known {
+        let agreement = tested.map_err(Into::into).and_then(|finding| check_parameters(finding.agreement));
+        findings.push(finding("parameters", agreement));
+    }
+    findings
 }
 
-fn check_clock(response: &Response<Bytes>, now: Option<Time>) -> Result<String> {
-    let date =
-        response.headers().get(DATE).and_then(|date| httpdate::parse_http_date(date.to_str().ok()?).ok());
-    let Some((date, Time(now))) = date.zip(now) else { return Ok("not compared: it sends no Date".into()) };
-    let theirs = date.duration_since(UNIX_EPOCH)?.as_secs();
-    let (skew, side) = (theirs.abs_diff(now), if theirs < now { "behind" } else { "ahead of" });
-    ensure!(skew <= MAX_SKEW_SECS, "it is {skew} s {side} ours");
-    Ok("it is within a minute of ours".into())
+/// A Helper calls an empty body invalid only after it has found the task and accepted the token.
+async fn send_empty_job(Prober { node, task, .. }: Prober<'_>, url: &str) -> Result<String> {
+    let call = Call::job(task, JobId(rand::random()), Bytes::new(), TIMEOUT);
+    match call.send_to(node, url, Purpose::Real).await.outcome {
+        Err(error) if error.is_invalid_body() => Ok("it knows the task and takes our token".into()),
+        Err(PeerError::Refused(problem)) if problem.is(ProblemType::UnrecognizedTask) => {
+            bail!("it does not know the task: has it accepted the offer?")
+        }
+        Err(PeerError::Refused(problem))
+            if problem.is(ProblemType::UnauthorizedRequest) || matches!(problem.status, 401 | 403) =>
+        {
+            bail!("it refuses our token")
+        }
+        Err(error) => Err(error.into()),
+        Ok(_) => bail!("it accepted an empty job, which no DAP Helper should"),
+    }
+}
+
+fn check_parameters(agreement: Agreement) -> Result<String> {
+    match agreement {
+        Agreement::Confirmed => Ok("it holds the task as we do".into()),
+        Agreement::Decrypted => Ok("it decrypts a test report; the verify keys cannot be compared".into()),
+        Agreement::Unknown(why) => Ok(format!("not compared: {why}")),
+        Agreement::Differs(what) => bail!("{what}"),
+    }
+}
+
+fn check_clock(helper_time: Option<Time>, now: Time) -> Result<String> {
+    let Some(helper_time) = helper_time else { return Ok("not compared: it sends no Date".into()) };
+    match test_job::skew(helper_time, now) {
+        Some(skew) => bail!("it is {skew}"),
+        None => Ok("it is within a minute of ours".into()),
+    }
 }

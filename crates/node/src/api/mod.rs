@@ -28,7 +28,7 @@ pub(crate) use self::{
     lone::LoneReport,
     reply::{Refusal, Reply, empty, located, message},
 };
-use crate::{Catalog, Node, catalog::KnownTask, helper, leader, token_hash};
+use crate::{Catalog, Node, catalog::KnownTask, helper, leader, test_job::TEST_HEADER, token_hash};
 
 /// Requests about a batch are a few dozen bytes, and extensions could add this much.
 const SMALL_BODY_BYTES: usize = 128 << 10;
@@ -133,6 +133,9 @@ async fn serve_task<B: Body<Data = Bytes> + Unpin>(
         Action::Abandon(job) => Box::pin(leader::collect::delete(node, task, job)).await,
         Action::Job(job) => {
             let (body, _memory) = read(Media::JobRequest, helper::job::MAX_BODY_BYTES).await?;
+            if headers.contains_key(TEST_HEADER) {
+                return helper::test::answer(node, task, &body);
+            }
             Box::pin(helper::job::run(node, task, job, body)).await
         }
         Action::Continue(job) => {

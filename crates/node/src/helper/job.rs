@@ -26,6 +26,7 @@ use crate::{
     api::{Refusal, Reply, located, message},
     budget::Permit,
     catalog::KnownTask,
+    test_job::TIME_HEADER,
 };
 
 pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
@@ -99,11 +100,20 @@ pub(crate) async fn run(
     };
     let reply =
         message(StatusCode::CREATED, task.dap().draft, Media::JobResponse, respond(task, &inits, rejected));
+    let reply = stamped(reply, node);
     Ok(if id.is_some() {
         reply
     } else {
         located(reply, task.dap(), Role::Helper, format!("aggregation_jobs/{name}"))
     })
+}
+
+/// Tells the Leader the time that this cluster judges reports by.
+pub(super) fn stamped(mut reply: Reply, node: &Node) -> Reply {
+    if let Some(Time(secs)) = node.now() {
+        reply.headers_mut().insert(TIME_HEADER, secs.into());
+    }
+    reply
 }
 
 /// Prio3 finishes in its first step, so a request to continue names no report that is waiting for one.
@@ -142,6 +152,7 @@ async fn examine(
 ) -> Result<Commit, Trouble> {
     let catalog = node.catalog_for_keys(inits.iter().map(|init| init.share.ciphertext.config_id)).await?;
     let work_bytes = inits.len() * task.verifier.work();
+    node.catch_up_with(inits.iter().map(|init| init.share.metadata.time)).await?;
     // The shift comes first, so that one task cannot fill the queue for memory either.
     let shift = node.shifts.take(task.key).await;
     let memory = node.jobs.take(work_bytes as u64).await?;

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use dap::{Draft, Media, Problem};
+use client::http::Error;
+use dap::{Draft, JobId, Media, Problem, ProblemType};
 use http::{
     HeaderValue, Method, Request, Response, StatusCode, Uri,
     header::{AUTHORIZATION, CONTENT_TYPE, LOCATION},
@@ -12,7 +13,7 @@ use parking_lot::Mutex;
 use state::{NodeId, control::HelperLink};
 use tokio::time::{Instant, sleep};
 
-use crate::{Node, catalog::KnownTask};
+use crate::{Node, catalog::KnownTask, test_job::TEST_HEADER};
 
 /// An address that failed is used only as a last resort for this long.
 const SHUN: Duration = Duration::from_secs(5);
@@ -20,7 +21,7 @@ const SHUN: Duration = Duration::from_secs(5);
 const NEAR_ADDRESSES: usize = 4;
 const POLL_GAP: Duration = Duration::from_millis(250);
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub(crate) enum PeerError {
     /// Nothing is known to be wrong with the request.
     #[error("{cause}")]
@@ -32,6 +33,17 @@ pub(crate) enum PeerError {
 impl PeerError {
     pub fn unavailable(cause: impl ToString) -> Self {
         Self::Unavailable { cause: cause.to_string(), retry_after: None }
+    }
+
+    /// Whether the Helper says that the body is malformed. Other statuses carry `invalidMessage` too, such as the
+    /// 415 for a wrong media type, and they say nothing about the body.
+    pub fn is_invalid_body(&self) -> bool {
+        matches!(self, Self::Refused(problem) if problem.status == 400 && problem.is(ProblemType::InvalidMessage))
+    }
+
+    /// Whether the Helper, or a proxy before it, says that the body is too large.
+    pub fn is_too_large(&self) -> bool {
+        matches!(self, Self::Refused(problem) if problem.status == 413)
     }
 }
 
@@ -94,53 +106,101 @@ pub(crate) struct Call<'a> {
     pub timeout: Duration,
 }
 
-pub(crate) struct Called {
-    /// The body of the Helper's answer.
-    pub outcome: Result<Bytes, PeerError>,
-    /// False only if the call was one request, and the Helper refused it.
+/// What came of a call.
+pub(crate) struct Called<T = Response<Bytes>> {
+    pub outcome: Result<T, PeerError>,
+    /// False only if each of the call's requests was refused, or found no connection.
     pub may_have_acted: bool,
+    /// The last request found no connection, or lost it.
+    pub connection_failed: bool,
 }
 
-impl Call<'_> {
-    pub async fn send(&self, node: &Node) -> Result<Bytes, PeerError> {
-        self.make(node).await.outcome
+/// Whether a request is a real one, or is marked as a [test job](crate::test_job).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Real,
+    Test,
+}
+
+/// How the Leader reaches the task's Helper.
+pub(crate) fn link_of(task: &KnownTask) -> &HelperLink {
+    task.settings.helper.as_ref().expect("control gives each of a Leader's tasks a link")
+}
+
+/// The base URLs of the task's Helper.
+pub(crate) fn addresses_of(task: &KnownTask) -> &[String] {
+    let urls = &link_of(task).urls;
+    if urls.is_empty() { std::slice::from_ref(&task.dap().helper_url) } else { urls }
+}
+
+/// Runs `call` at up to three of the Helper's addresses, until one is available. Also returns the last of them.
+pub(crate) async fn at_any_address<'a, T, F: Future<Output = Called<T>>>(
+    node: &'a Node,
+    task: &'a KnownTask,
+    call: impl Fn(&'a str) -> F,
+) -> (Called<T>, &'a str) {
+    let urls = addresses_of(task);
+    let (mut tries_left, mut may_have_acted) = (urls.len().min(3), false);
+    loop {
+        let address = node.addresses.pick(node.id, urls);
+        let called = call(address.url).await;
+        tries_left -= 1;
+        may_have_acted |= called.may_have_acted;
+        let is_unavailable = matches!(called.outcome, Err(PeerError::Unavailable { .. }));
+        if is_unavailable {
+            address.change(|address| address.shunned_until = Some(Instant::now() + SHUN));
+        }
+        if !is_unavailable || tries_left == 0 {
+            return (Called { may_have_acted, ..called }, address.url);
+        }
+    }
+}
+
+impl<'a> Call<'a> {
+    /// The request that makes an aggregation job. Under DAP-18 the body names the job, and `id` is not sent.
+    pub fn job(task: &'a KnownTask, id: JobId, body: Bytes, timeout: Duration) -> Self {
+        let (method, resource) = match task.dap().draft {
+            Draft::V09 => (Method::PUT, format!("aggregation_jobs/{id}")),
+            Draft::V18 => (Method::POST, "aggregation_jobs".into()),
+        };
+        Self { task, method, resource, media: Media::JobRequest, body, timeout }
     }
 
-    /// Up to three addresses are tried.
-    pub async fn make(&self, node: &Node) -> Called {
-        let link = self.task.settings.helper.as_ref().expect("control gives each of a Leader's tasks a link");
-        let urls =
-            if link.urls.is_empty() { std::slice::from_ref(&self.task.dap().helper_url) } else { &link.urls };
-        let (mut tries_left, mut may_have_acted) = (urls.len().min(3), false);
-        loop {
-            let address = node.addresses.pick(node.id, urls);
-            let outcome = self.send_to(node, link, address.url, &mut may_have_acted).await;
-            tries_left -= 1;
-            let is_unavailable = matches!(outcome, Err(PeerError::Unavailable { .. }));
-            if is_unavailable {
-                may_have_acted = true;
-                address.change(|address| address.shunned_until = Some(Instant::now() + SHUN));
-            }
-            if !is_unavailable || tries_left == 0 {
-                return Called { outcome, may_have_acted };
-            }
+    /// The body of the Helper's answer, from any of its addresses.
+    pub async fn send(&self, node: &Node) -> Result<Bytes, PeerError> {
+        let (called, _) =
+            at_any_address(node, self.task, |base| self.send_to(node, base, Purpose::Real)).await;
+        called.outcome.map(Response::into_body)
+    }
+
+    /// Makes the call at one of the Helper's addresses.
+    pub async fn send_to(&self, node: &Node, base: &str, purpose: Purpose) -> Called {
+        let deadline = Instant::now() + self.timeout;
+        let link = link_of(self.task);
+        let mut dialogue = Dialogue { node, link, deadline, may_have_acted: false, connection_failed: false };
+        let outcome = self.converse(&mut dialogue, base, purpose).await;
+        Called {
+            outcome,
+            may_have_acted: dialogue.may_have_acted,
+            connection_failed: dialogue.connection_failed,
         }
     }
 
-    async fn send_to(
+    async fn converse(
         &self,
-        node: &Node,
-        link: &HelperLink,
+        dialogue: &mut Dialogue<'_>,
         base: &str,
-        is_taken: &mut bool,
-    ) -> Result<Bytes, PeerError> {
-        let (task, deadline) = (self.task.dap(), Instant::now() + self.timeout);
+        purpose: Purpose,
+    ) -> Result<Response<Bytes>, PeerError> {
+        let task = self.task.dap();
         let url = format!("{}/tasks/{}/{}", base.trim_end_matches('/'), task.id, self.resource);
         let mut url: Uri = url.parse().map_err(PeerError::unavailable)?;
-        let request =
+        let mut request =
             Request::builder().method(&self.method).header(CONTENT_TYPE, self.media.name(task.draft));
-        let mut response = exchange(node, link, request.uri(&url), self.body.clone(), deadline).await?;
-        *is_taken = true;
+        if purpose == Purpose::Test {
+            request = request.header(TEST_HEADER, "1");
+        }
+        let mut response = dialogue.exchange(request.uri(&url), self.body.clone()).await?;
         // A DAP-18 Helper may answer later, at a location of its choice.
         while task.draft == Draft::V18 && response.body().is_empty() {
             if let Some(location) = response.headers().get(LOCATION) {
@@ -151,48 +211,63 @@ impl Call<'_> {
                     .map_err(PeerError::unavailable)?;
             }
             let wait = client::retry_after(response.headers()).unwrap_or_default().max(POLL_GAP);
-            if Instant::now() + wait >= deadline {
+            if Instant::now() + wait >= dialogue.deadline {
                 return Err(PeerError::Unavailable {
                     cause: "the answer is not ready".into(),
                     retry_after: Some(wait),
                 });
             }
             sleep(wait).await;
-            response = exchange(node, link, Request::get(&url), Bytes::new(), deadline).await?;
+            response = dialogue.exchange(Request::get(&url), Bytes::new()).await?;
         }
-        Ok(response.into_body())
+        Ok(response)
     }
 }
 
-async fn exchange(
-    node: &Node,
-    link: &HelperLink,
-    request: http::request::Builder,
-    body: Bytes,
+/// The requests of one call to one address: the first, and any polls that follow it.
+struct Dialogue<'a> {
+    node: &'a Node,
+    link: &'a HelperLink,
     deadline: Instant,
-) -> Result<Response<Bytes>, PeerError> {
-    let bearer = HeaderValue::from_bytes(&[b"Bearer ", link.token.expose()].concat());
-    let mut bearer =
-        bearer.map_err(|_| PeerError::unavailable("the Helper's token cannot go in a header"))?;
-    bearer.set_sensitive(true);
-    let request = request.header(AUTHORIZATION, bearer).body(body).map_err(PeerError::unavailable)?;
-    let response = node.world.peer.send(link.ca_pem.as_deref(), request, deadline - Instant::now()).await;
-    let response = response.map_err(PeerError::unavailable)?;
-    let status = response.status();
-    if status.is_success() {
-        return Ok(response);
-    }
-    let problem = serde_json::from_slice(response.body());
-    let problem =
-        problem.unwrap_or_else(|_| Problem::plain(0, "no problem document")).with_status(status.as_u16());
-    if status.is_client_error()
-        && ![StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&status)
-    {
-        Err(PeerError::Refused(problem))
-    } else {
-        Err(PeerError::Unavailable {
-            cause: problem.to_string(),
-            retry_after: client::retry_after(response.headers()),
-        })
+    may_have_acted: bool,
+    connection_failed: bool,
+}
+
+impl Dialogue<'_> {
+    async fn exchange(
+        &mut self,
+        request: http::request::Builder,
+        body: Bytes,
+    ) -> Result<Response<Bytes>, PeerError> {
+        let bearer = HeaderValue::from_bytes(&[b"Bearer ", self.link.token.expose()].concat());
+        let mut bearer =
+            bearer.map_err(|_| PeerError::unavailable("the Helper's token cannot go in a header"))?;
+        bearer.set_sensitive(true);
+        let request = request.header(AUTHORIZATION, bearer).body(body).map_err(PeerError::unavailable)?;
+        let timeout = self.deadline - Instant::now();
+        let response = self.node.world.peer.send(self.link.ca_pem.as_deref(), request, timeout).await;
+        let response = response.map_err(|error| {
+            self.may_have_acted |= error.may_have_arrived();
+            self.connection_failed = matches!(error, Error::Connect(_) | Error::Broken(_));
+            PeerError::unavailable(error)
+        })?;
+        let status = response.status();
+        let is_refusal = status.is_client_error()
+            && ![StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&status);
+        self.may_have_acted |= !is_refusal;
+        if status.is_success() {
+            return Ok(response);
+        }
+        let problem = serde_json::from_slice(response.body());
+        let problem =
+            problem.unwrap_or_else(|_| Problem::plain(0, "no problem document")).with_status(status.as_u16());
+        if is_refusal {
+            Err(PeerError::Refused(problem))
+        } else {
+            Err(PeerError::Unavailable {
+                cause: problem.to_string(),
+                retry_after: client::retry_after(response.headers()),
+            })
+        }
     }
 }

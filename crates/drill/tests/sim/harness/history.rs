@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use dap::{
-    Bucket, Draft, Interval, Problem, ProblemType, Reason, ReportId, Time,
+    Bucket, Draft, Interval, Reason, ReportId, Time,
     collect::ShareRequest,
     job::{Answer, decode_request, decode_response},
 };
@@ -17,7 +17,7 @@ use http::{Request, Response};
 use parking_lot::Mutex;
 use state::{NodeId, TaskKey, control::TaskSettings};
 
-use super::{Env, Mark, Report, Sent, TaskInfo};
+use super::{Env, Mark, Report, Sent, TaskInfo, wire::is_test};
 
 /// Cluster time is read within a second and counted in whole seconds, so it may trail by this.
 pub const CLOCK_SLACK_SECS: u64 = 4;
@@ -56,7 +56,8 @@ impl Fate {
 #[derive(Default)]
 struct Job {
     senders: BTreeSet<NodeId>,
-    called_invalid: bool,
+    /// The sends that were not turned away before they could reach the Helper.
+    unrefused_sends: u32,
     reply: Option<Bytes>,
 }
 
@@ -122,6 +123,9 @@ impl History {
         let record = &mut *self.record.lock();
         let (path, body) = job_key(&request);
         let task = record.tasks.iter().find(|task| path.contains(&task.dap.id.to_string())).unwrap().clone();
+        if is_test(&request) {
+            return Sent { task, reports: Vec::new(), request };
+        }
         if path.ends_with("aggregate_shares") {
             let ShareRequest { count, .. } = ShareRequest::decode(&task.dap, &body).unwrap();
             assert!(count >= task.dap.min_batch_size, "P3: the Leader asks for a share of {count} reports");
@@ -145,20 +149,22 @@ impl History {
                 assert!(fate.report.time <= times[0], "the Leader sends a report before its time");
                 let earlier = fate.job.replace(key.clone());
                 assert!(
-                    earlier.is_none_or(|earlier| record.jobs[&earlier].called_invalid),
-                    "R4, R5: report {} is in a second job, though the Helper never called the first invalid",
+                    earlier.is_none_or(|earlier| record.jobs[&earlier].unrefused_sends == 0),
+                    "R4, R5: report {} is in a second job, though the Helper may have counted the first",
                     report.1
                 );
                 fate.first_sent.get_or_insert(times[1]);
             }
         }
-        record.jobs.entry(key).or_default().senders.insert(from);
+        let job = record.jobs.entry(key).or_default();
+        job.senders.insert(from);
+        job.unrefused_sends += 1;
         Sent { task, reports: reports.into_iter().map(|(_, id, _)| id).collect(), request }
     }
 
-    pub fn helper_refused(&self, sent: &Sent, problem: &Problem) {
+    pub fn helper_refused(&self, sent: &Sent) {
         if let Some(job) = self.record.lock().jobs.get_mut(&job_key(&sent.request)) {
-            job.called_invalid |= problem.is(ProblemType::InvalidMessage);
+            job.unrefused_sends -= 1;
         }
     }
 
@@ -166,6 +172,10 @@ impl History {
     pub fn helper_answered(&self, sent: &Sent, now: Time, reply: &Response<Bytes>) {
         if reply.status().is_server_error() {
             return;
+        }
+        if is_test(&sent.request) {
+            let answers = decode_response(sent.task.dap.draft, reply.body()).unwrap();
+            return assert!(matches!(answers[..], [(_, Answer::Reject(_))]), "a test report counts");
         }
         if sent.reports.is_empty() {
             return self.share_answered(sent, now, reply);

@@ -43,12 +43,9 @@ pub use self::{
     seams::{Hold, Leg},
     task::{COLLECTOR_TOKEN, LEADER_TOKEN, Report, TaskInfo, TaskSpec},
     users::{Refusal, Upload, problem},
-    wire::Act,
+    wire::{Act, Sent},
 };
-use self::{
-    history::History,
-    wire::{Sent, Wire},
-};
+use self::{history::History, wire::Wire};
 
 /// How long anything may take in a cluster without faults. It covers the longest back-offs, in a row.
 const PATIENCE: Duration = Duration::from_secs(900);

@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -18,9 +21,16 @@ use super::{Cluster, History, Mark, TaskInfo, seams::or_never};
 /// A request of the Leader's.
 pub struct Sent {
     pub task: Arc<TaskInfo>,
-    /// Empty if it asks for a share.
+    /// Empty if it asks for a share, or is a test job.
     pub reports: Vec<ReportId>,
     pub request: Request<Bytes>,
+}
+
+const TEST_HEADER: &str = "splitsum-test";
+
+/// Whether the Leader sends this to test the Helper.
+pub fn is_test(request: &Request<Bytes>) -> bool {
+    request.headers().contains_key(TEST_HEADER)
 }
 
 /// What becomes of a request.
@@ -34,6 +44,10 @@ pub enum Act {
     Defer,
     /// The Helper's nodes never see it.
     Refuse(Problem),
+    /// No connection can be made.
+    Unreachable,
+    /// A proxy closes the connection, and passes nothing on.
+    Close,
     /// Changes the body of a successful reply.
     Rewrite(Box<dyn FnOnce(Bytes) -> Bytes + Send>),
 }
@@ -41,10 +55,18 @@ pub enum Act {
 type Script = Box<dyn FnMut(&Sent) -> Act + Send>;
 type Reply = Result<Response<Bytes>, Error>;
 
+fn broken() -> Error {
+    Error::Broken("reset".into())
+}
+
 pub struct Wire {
     helper: Arc<Cluster>,
     history: Arc<History>,
     script: Mutex<Option<Script>>,
+    /// Whether the script gets test jobs too. Otherwise they pass.
+    scripts_tests: AtomicBool,
+    /// The Helper knows nothing of splitsum's own headers, and so takes a test job for a real one.
+    pub is_foreign: AtomicBool,
     /// The Helper calls every job that holds one of these invalid. That depends on the bytes alone, so never heals.
     pub poison: Mutex<BTreeSet<ReportId>>,
     /// Deferred answers by their path, once they are ready.
@@ -54,12 +76,20 @@ pub struct Wire {
 impl Wire {
     pub fn new(helper: &Arc<Cluster>, history: &Arc<History>) -> Arc<Self> {
         let (helper, history) = (helper.clone(), history.clone());
-        let (script, poison, deferred) = Default::default();
-        Arc::new(Self { helper, history, script, poison, deferred })
+        let (script, scripts_tests, is_foreign, poison, deferred) = Default::default();
+        Arc::new(Self { helper, history, script, scripts_tests, is_foreign, poison, deferred })
     }
 
+    /// Decides the fate of each real job, and of each request for a share.
     pub fn script(&self, script: impl FnMut(&Sent) -> Act + Send + 'static) {
         *self.script.lock() = Some(Box::new(script));
+        self.scripts_tests.store(false, Relaxed);
+    }
+
+    /// Like [`Self::script`], for test jobs too, which a proxy cannot tell from the others.
+    pub fn proxy(&self, script: impl FnMut(&Sent) -> Act + Send + 'static) {
+        self.script(script);
+        self.scripts_tests.store(true, Relaxed);
     }
 
     /// Treats every request alike. The function that it returns counts them.
@@ -83,14 +113,20 @@ impl Wire {
             env.mark(Mark::AnswerPolled);
             return answer.clone().unwrap_or_else(|| Ok(Response::default()));
         }
+        let host = request.uri().host().and_then(|host| host.strip_prefix("helper-")?.parse().ok());
+        let to = NodeId(host.expect("the Leader uses the addresses that it was given"));
+        if request.uri().path().ends_with("/hpke_config") {
+            let reply = if env.transit().await { self.helper.serve(to, request).await } else { None };
+            return reply.ok_or_else(broken);
+        }
         let sent = Arc::new(self.history.leader_sent(from, [now, self.helper.time()], request));
         let act = if sent.reports.iter().any(|id| self.poison.lock().contains(id)) {
             Act::Refuse(Problem::new(sent.task.dap.draft, ProblemType::InvalidMessage, "poison"))
+        } else if is_test(&sent.request) && !self.scripts_tests.load(Relaxed) {
+            Act::Pass
         } else {
             self.script.lock().as_mut().map_or(Act::Pass, |script| script(&sent))
         };
-        let host = sent.request.uri().host().and_then(|host| host.strip_prefix("helper-")?.parse().ok());
-        let to = NodeId(host.expect("the Leader uses the addresses that it was given"));
         match act {
             Act::Lose => std::future::pending().await,
             Act::LoseReply => {
@@ -105,10 +141,19 @@ impl Wire {
             }
             Act::Defer if sent.task.dap.draft == Draft::V18 => Ok(self.defer(to, sent)),
             Act::Refuse(problem) => {
-                self.history.helper_refused(&sent, &problem);
+                self.history.helper_refused(&sent);
                 super::env::pass(env.delay()).await;
                 let reply = Response::builder().status(problem.status).header("retry-after", "1");
                 Ok(reply.body(serde_json::to_vec(&problem).unwrap().into()).unwrap())
+            }
+            Act::Unreachable => {
+                self.history.helper_refused(&sent);
+                super::env::pass(env.delay()).await;
+                Err(Error::Connect("refused".into()))
+            }
+            Act::Close => {
+                super::env::pass(env.delay()).await;
+                Err(broken())
             }
             Act::Rewrite(change) => {
                 let reply = self.exchange(to, &sent).await?;
@@ -130,9 +175,12 @@ impl Wire {
     }
 
     async fn deliver(self: Arc<Self>, to: NodeId, sent: Arc<Sent>) -> Reply {
-        let broken = || Error::Broken("reset".into());
         self.helper.env.transit().await.then_some(()).ok_or_else(broken)?;
-        let reply = self.helper.serve(to, sent.request.clone()).await.ok_or_else(broken)?;
+        let mut request = sent.request.clone();
+        if self.is_foreign.load(Relaxed) {
+            request.headers_mut().remove(TEST_HEADER);
+        }
+        let reply = self.helper.serve(to, request).await.ok_or_else(broken)?;
         self.history.helper_answered(&sent, self.helper.time(), &reply);
         self.helper.env.transit().await.then_some(reply).ok_or_else(broken)
     }

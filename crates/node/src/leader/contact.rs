@@ -1,0 +1,186 @@
+//! What this node has learned about each task's Helper: whether it holds the task as we do, whether its clock is
+//! right, and how large a job gets through to it.
+//!
+//! All of it comes from [test jobs](super::probe) and from the Helper's replies, so nothing that a client sends can
+//! pause a task. None of it is stored: a node that restarts asks again.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use dap::Time;
+use parking_lot::Mutex;
+use state::TaskKey;
+use tokio::time::{Instant, sleep};
+
+use super::{
+    body_limit::BodyLimit,
+    peer::{PeerError, at_any_address, link_of},
+    probe::{Agreement, Finding, Prober},
+};
+use crate::{AlarmKind, Node, catalog::KnownTask, test_job};
+
+/// The least time between two tests of a Helper that answers, and the time between tests while an alarm lasts.
+const RETEST_AFTER: Duration = Duration::from_secs(5);
+
+/// This node's [`Contact`] for each task.
+#[derive(Default)]
+pub(crate) struct Contacts(Mutex<BTreeMap<TaskKey, Arc<Contact>>>);
+
+/// What is known of one task's Helper. It holds for one set of parameters and one link.
+pub(crate) struct Contact {
+    task: Arc<KnownTask>,
+    pub body_limit: BodyLimit,
+    knowledge: Mutex<Knowledge>,
+    /// Held during a test, so that all who wait share its outcome.
+    testing: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct Knowledge {
+    /// The last test's outcome, and when it ended.
+    tested: Option<(Result<Finding, PeerError>, Instant)>,
+    /// Most reports of a job have been rejected since that test.
+    is_doubted: bool,
+    is_clock_wrong: bool,
+    /// A task is running that tests again until the alarms end.
+    is_watched: bool,
+}
+
+impl Knowledge {
+    fn has_alarm(&self) -> bool {
+        let differs = |finding: &Finding| matches!(finding.agreement, Agreement::Differs(_));
+        self.is_clock_wrong || self.tested.as_ref().is_some_and(|(last, _)| last.as_ref().is_ok_and(differs))
+    }
+}
+
+impl Node {
+    /// What is known of the task's Helper. Nothing is, after a change to the task or its link.
+    pub(crate) fn contact(&self, task: &Arc<KnownTask>) -> Arc<Contact> {
+        let mut contacts = self.contacts.0.lock();
+        match contacts.get(&task.key) {
+            Some(contact) if contact.holds_for(task) => return contact.clone(),
+            Some(outdated) => {
+                for kind in [AlarmKind::TaskPaused, AlarmKind::HelperClock] {
+                    self.alarms.clear(kind, outdated.task_name());
+                }
+            }
+            None => {}
+        }
+        let (body_limit, knowledge, testing) = Default::default();
+        let contact = Arc::new(Contact { task: task.clone(), body_limit, knowledge, testing });
+        contacts.insert(task.key, contact.clone());
+        contact
+    }
+}
+
+impl Contact {
+    fn holds_for(&self, task: &KnownTask) -> bool {
+        let (old, new) = (&self.task.settings, &task.settings);
+        let (old_link, new_link) = (link_of(&self.task), link_of(task));
+        old.task == new.task
+            && old.verify_key.expose() == new.verify_key.expose()
+            && old.collector == new.collector
+            && old_link.urls == new_link.urls
+    }
+
+    fn task_name(&self) -> Option<&str> {
+        Some(&self.task.dap().name)
+    }
+
+    /// What a test shows of the Helper. It is tested only if no earlier test still stands.
+    pub async fn finding(
+        self: &Arc<Self>,
+        node: &Arc<Node>,
+        prober: Prober<'_>,
+    ) -> Result<Finding, PeerError> {
+        let asked = Instant::now();
+        if let Some(outcome) = self.standing(asked) {
+            return outcome;
+        }
+        let _testing = self.testing.lock().await;
+        if let Some(outcome) = self.standing(asked) {
+            return outcome;
+        }
+        let (called, _) = at_any_address(node, prober.task, |base| prober.examine(base)).await;
+        self.record(node, called.outcome.clone());
+        called.outcome
+    }
+
+    /// The last test's outcome, if it will do for a caller that has waited since `asked`.
+    fn standing(&self, asked: Instant) -> Option<Result<Finding, PeerError>> {
+        let knowledge = self.knowledge.lock();
+        let (outcome, at) = knowledge.tested.as_ref()?;
+        let stands = match outcome {
+            Ok(_) => !(knowledge.is_doubted || knowledge.has_alarm()) || at.elapsed() < RETEST_AFTER,
+            Err(_) => *at >= asked,
+        };
+        stands.then(|| outcome.clone())
+    }
+
+    fn record(self: &Arc<Self>, node: &Arc<Node>, outcome: Result<Finding, PeerError>) {
+        match &outcome {
+            Ok(Finding { agreement: Agreement::Differs(what), .. }) => {
+                let detail = format!("{what}. Reports wait until `splitsum task repair` mends either side");
+                node.alarms.raise(AlarmKind::TaskPaused, self.task_name(), detail);
+            }
+            _ => node.alarms.clear(AlarmKind::TaskPaused, self.task_name()),
+        }
+        let helper_time = outcome.as_ref().ok().and_then(|finding| finding.helper_time);
+        {
+            let mut knowledge = self.knowledge.lock();
+            knowledge.tested = Some((outcome, Instant::now()));
+            knowledge.is_doubted = false;
+        }
+        self.compare_clocks(node, helper_time);
+    }
+
+    /// Raises or ends the alarm about the Helper's clock, given the time in a reply that has just come.
+    pub fn compare_clocks(self: &Arc<Self>, node: &Arc<Node>, helper_time: Option<Time>) {
+        let skew = helper_time.zip(node.now()).and_then(|(theirs, ours)| test_job::skew(theirs, ours));
+        let mut knowledge = self.knowledge.lock();
+        match &skew {
+            Some(skew) => {
+                node.alarms.raise(
+                    AlarmKind::HelperClock,
+                    self.task_name(),
+                    format!("the Helper's time is {skew}"),
+                );
+            }
+            None if knowledge.is_clock_wrong => node.alarms.clear(AlarmKind::HelperClock, self.task_name()),
+            None => {}
+        }
+        knowledge.is_clock_wrong = skew.is_some();
+        if knowledge.has_alarm() && !knowledge.is_watched {
+            knowledge.is_watched = true;
+            node.spawn(self.clone().watch(node.clone()));
+        }
+    }
+
+    /// Tests again until the alarms end, since this node may get no other job of the task.
+    async fn watch(self: Arc<Self>, node: Arc<Node>) {
+        loop {
+            sleep(RETEST_AFTER).await;
+            let (Ok(task), Some(now)) = (node.task(self.task.key).await, node.now()) else { continue };
+            if !Arc::ptr_eq(&self, &node.contact(&task)) {
+                return;
+            }
+            // The outcome is recorded, and a failure has an alarm of its own once a job meets it.
+            _ = self.finding(&node, Prober { node: &node, task: &task, now, timeout: RETEST_AFTER }).await;
+            let mut knowledge = self.knowledge.lock();
+            if !knowledge.has_alarm() {
+                knowledge.is_watched = false;
+                return;
+            }
+        }
+    }
+
+    /// Has the Helper tested again soon, because most reports of a job were rejected.
+    pub fn doubt(&self) {
+        self.knowledge.lock().is_doubted = true;
+    }
+
+    /// Has everything tested again before the next job. Whatever answers next may be another Helper, or a new proxy.
+    pub fn forget(&self) {
+        self.knowledge.lock().tested = None;
+        self.body_limit.forget();
+    }
+}
