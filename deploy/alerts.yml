@@ -33,11 +33,23 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} replicas on {{ $labels.instance }} are not full members"}
 
+      - alert: SplitsumReplicaHalted
+        expr: splitsum_replicas_halted > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} replicas on {{ $labels.instance }} have halted, and `status` says why"}
+
+      # This covers every kind of alarm. The next rule is quicker for those that mean lost reports.
       - alert: SplitsumAlarm
         expr: splitsum_alarms > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has raised {{ $labels.kind }}"}
+
+      - alert: SplitsumLosingReports
+        expr: splitsum_alarms{kind=~"requests_deferred|uploads_refused|reports_rejected"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has raised {{ $labels.kind }}, and `status` says why"}
 
       # Many clients never retry, so a 503 is lost data.
       - alert: SplitsumRequestsDeferred
@@ -80,6 +92,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The disk of {{ $labels.instance }} is full, failing or hung"}
+
+      - alert: SplitsumLogLinesDropped
+        expr: increase(splitsum_log_lines_dropped_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot write its log"}
 
       - alert: SplitsumCertificateExpiring
         expr: splitsum_certificate_expiry_timestamp_seconds - time() < 14 * 86400

@@ -9,7 +9,9 @@ tests:
       - {series: 'splitsum_ready{job="splitsum-l",instance="a"}', values: 0x60}
       - {series: 'splitsum_replicas_leaderless{job="splitsum-l",instance="a"}', values: 2x60}
       - {series: 'splitsum_replicas_recovering{job="splitsum-l",instance="a"}', values: 1x60}
-      - {series: 'splitsum_alarms{job="splitsum-l",instance="a"}', values: 1x60}
+      - {series: 'splitsum_alarms{job="splitsum-l",instance="a",kind="uploads_refused"}', values: 1x60}
+      - {series: 'splitsum_replicas_halted{job="splitsum-l",instance="a"}', values: 1x60}
+      - {series: 'splitsum_log_lines_dropped_total{job="splitsum-l",instance="a"}', values: 0+1x60}
       - {series: 'splitsum_requests_deferred_total{job="splitsum-l",instance="a"}', values: 0+20x60}
       - {series: 'splitsum_upload_entry_seconds_bucket{job="splitsum-l",instance="a",le="0.25"}', values: 0+90x60}
       - {series: 'splitsum_upload_entry_seconds_bucket{job="splitsum-l",instance="a",le="0.5"}', values: 0+100x60}
@@ -27,7 +29,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 55m
-        exp_samples: [{value: 13}]
+        exp_samples: [{value: 16}]
       - expr: count(ALERTS{alertstate="firing",alertname="SplitsumClusterDown"})
         eval_time: 55m
         exp_samples: [{value: 2}]
@@ -38,7 +40,9 @@ tests:
       - {series: 'splitsum_ready{job="splitsum-l",instance="a"}', values: 1x60}
       - {series: 'splitsum_replicas_leaderless{job="splitsum-l",instance="a"}', values: 0x60}
       - {series: 'splitsum_replicas_recovering{job="splitsum-l",instance="a"}', values: 0x60}
-      - {series: 'splitsum_alarms{job="splitsum-l",instance="a"}', values: 0x60}
+      - {series: 'splitsum_alarms{job="splitsum-l",instance="a",kind="uploads_refused"}', values: 0x60}
+      - {series: 'splitsum_replicas_halted{job="splitsum-l",instance="a"}', values: 0x60}
+      - {series: 'splitsum_log_lines_dropped_total{job="splitsum-l",instance="a"}', values: 7x60}
       - {series: 'splitsum_requests_deferred_total{job="splitsum-l",instance="a"}', values: 0+5x60}
       - {series: 'splitsum_upload_entry_seconds_bucket{job="splitsum-l",instance="a",le="0.25"}', values: 0+100x60}
       - {series: 'splitsum_upload_entry_seconds_bucket{job="splitsum-l",instance="a",le="0.5"}', values: 0+100x60}

@@ -1,11 +1,13 @@
 //! `splitsum ledger`.
 
+use std::{collections::BTreeMap, fmt::Display};
+
 use anyhow::Result;
 use node::admin::api::{Ledger, LedgerRow};
 
 use super::{Operator, print};
 
-/// Show what became of every stored report of a task, by bucket.
+/// Show what became of every stored report and refused upload of a task, by bucket.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -18,14 +20,22 @@ pub struct Args {
 pub async fn run(Args { operator, task }: Args) -> Result<()> {
     let rows = operator.admin()?.call(&Ledger { task }).await?;
     operator.report(&rows, |rows| {
-        let headings =
-            ["start", "state", "stored", "aggregated", "duplicate", "expired", "pending", "rejected"];
+        let headings = [
+            "start",
+            "state",
+            "stored",
+            "aggregated",
+            "duplicate",
+            "expired",
+            "pending",
+            "rejected",
+            "refused",
+        ];
         print::table(headings, rows.iter().map(cells))
     })
 }
 
-fn cells(LedgerRow { start, state, counts: row }: &LedgerRow) -> [String; 8] {
-    let reasons: Vec<_> = row.rejected.iter().map(|(reason, count)| format!("{count} {reason}")).collect();
+fn cells(LedgerRow { start, state, counts: row, refused }: &LedgerRow) -> [String; 9] {
     [
         print::time(*start),
         format!("{state:?}").to_lowercase(),
@@ -34,6 +44,12 @@ fn cells(LedgerRow { start, state, counts: row }: &LedgerRow) -> [String; 8] {
         row.duplicate.to_string(),
         row.expired.to_string(),
         row.pending.to_string(),
-        if reasons.is_empty() { "0".into() } else { reasons.join(", ") },
+        by_reason(&row.rejected),
+        by_reason(refused),
     ]
+}
+
+fn by_reason(counts: &BTreeMap<impl Display, u64>) -> String {
+    let reasons: Vec<_> = counts.iter().map(|(reason, count)| format!("{count} {reason}")).collect();
+    if reasons.is_empty() { "0".into() } else { reasons.join(", ") }
 }

@@ -6,8 +6,9 @@ use dap::{Bucket, Interval, Role, Time};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use state::{
-    BucketState, GroupId, TaskKey,
+    BucketState, GroupId, Request, TaskKey,
     books::{Close, Counts, Gone, ReadLedger, ReadSums, Sums},
+    refusals::ReadRefusals,
 };
 
 use crate::{Node, Trouble};
@@ -19,6 +20,9 @@ pub struct LedgerRow {
     pub state: BucketState,
     #[serde(flatten)]
     pub counts: Counts,
+    /// The uploads that the Leader turned away, by reason. They are no part of `stored`.
+    #[serde(default)]
+    pub refused: BTreeMap<String, u64>,
 }
 
 impl Node {
@@ -32,6 +36,15 @@ impl Node {
         for part in try_join_all(groups.iter().map(|&group| self.read(group, &query))).await? {
             part.iter().for_each(|(bucket, counts)| buckets.entry(*bucket).or_default().add(counts));
         }
+        let mut refused = BTreeMap::<Bucket, BTreeMap<String, u64>>::new();
+        if catalog.role() == Role::Leader && catalog.view.format >= ReadRefusals::FORMAT {
+            let query = ReadRefusals(task);
+            let parts = try_join_all(groups.iter().map(|&lane| self.read(lane, &query))).await?;
+            for (bucket, reason, count) in parts.into_iter().flatten() {
+                buckets.entry(bucket).or_default();
+                *refused.entry(bucket).or_default().entry(reason.name().into()).or_default() += count;
+            }
+        }
         let task = self.task(task).await?;
         let row = |(bucket, mut counts): (Bucket, Counts)| {
             let state = task.closed.state(bucket);
@@ -39,7 +52,8 @@ impl Node {
                 // A group may not have heard yet.
                 counts.expire();
             }
-            LedgerRow { start: task.dap().start_of(bucket), state, counts }
+            let refused = refused.remove(&bucket).unwrap_or_default();
+            LedgerRow { start: task.dap().start_of(bucket), state, counts, refused }
         };
         Ok(buckets.into_iter().map(row).collect())
     }

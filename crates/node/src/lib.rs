@@ -19,6 +19,7 @@ mod hash;
 mod helper;
 mod leader;
 mod ledger;
+mod losses;
 mod metrics;
 mod node;
 pub mod runtime;

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 
 use parking_lot::Mutex;
 use prometheus::{
-    Histogram, HistogramOpts, IntCounter, IntGauge, IntGaugeVec, Opts, Registry, TextEncoder, core::Collector,
+    Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry, TextEncoder,
+    core::Collector,
 };
-use state::{GroupKind, lane::ReadBacklog};
+use state::{GroupKind, lane::ReadBacklog, refusals::RefusalReason};
 
 use crate::{
     AlarmKind, Node,
@@ -19,6 +20,9 @@ pub(crate) struct Metrics {
     pub reports_stored: IntCounter,
     pub reports_refused: IntCounter,
     pub requests_deferred: IntCounter,
+    pub refusals: IntCounterVec,
+    pub deferrals: IntCounterVec,
+    pub rejections: IntCounterVec,
     pub second_offers: IntCounter,
     pub reports_aggregated: IntCounter,
     pub reports_rejected: IntCounter,
@@ -42,7 +46,22 @@ impl Default for Metrics {
             "upload_entry_seconds",
             "For each log entry of uploads, how long its first report waited for an outcome",
         );
+        // A series that is there from the start shows its first step as an increase.
+        let counters = |name: &str, help: &str, label: &str, known: &[&str]| {
+            let family = series.add(IntCounterVec::new(Opts::new(format!("{name}_total"), help), &[label]));
+            known.iter().for_each(|value| drop(family.with_label_values(&[value])));
+            family
+        };
+        let refusal_reasons = Vec::from_iter(RefusalReason::all().map(RefusalReason::name));
         Self {
+            refusals: counters("refusals", "Uploads that were turned away", "reason", &refusal_reasons),
+            deferrals: counters("deferrals", "Requests that were answered with 503", "cause", &[]),
+            rejections: counters(
+                "rejections",
+                "Reports rejected in jobs that this node finished",
+                "reason",
+                &dap::Reason::ALL.map(dap::Reason::name),
+            ),
             reports_stored: counter("reports_stored", "Uploaded reports that were stored"),
             reports_refused: counter("reports_refused", "Uploaded reports that were refused for good"),
             requests_deferred: counter("requests_deferred", "Requests that were answered with 503"),
@@ -108,7 +127,7 @@ impl Node {
         TextEncoder::new().encode_to_string(&families).expect("gathering leaves out empty families")
     }
 
-    async fn gauges(&self, host: &cluster::Host) -> [(&'static str, &'static str, u64); 12] {
+    async fn gauges(&self, host: &cluster::Host) -> [(&'static str, &'static str, u64); 13] {
         let (replicas, waiting) = (host.replicas(), self.own_backlog().await);
         let count =
             |holds: fn(&&cluster::ReplicaStatus) -> bool| replicas.iter().filter(holds).count() as u64;
@@ -132,6 +151,11 @@ impl Node {
                 "replicas_leaderless",
                 "Replicas here that hear from no leader",
                 count(|one| one.leader.is_none()),
+            ),
+            (
+                "replicas_halted",
+                "Replicas here that met a broken invariant or an unknown format",
+                count(|one| one.halted.is_some()),
             ),
             ("groups_led", "Groups that this node leads", self.world.groups.leading().len() as u64),
             (

@@ -37,6 +37,12 @@ pub enum RefusalReason {
 }
 
 impl RefusalReason {
+    /// Every reason.
+    pub fn all() -> impl Iterator<Item = Self> {
+        let of_requests = [Self::Unavailable, Self::TooLarge, Self::TooSlow, Self::WrongProtocol];
+        Reason::ALL.into_iter().map(Self::Report).chain(of_requests)
+    }
+
     /// Its name in the ledger and the metrics.
     pub fn name(self) -> &'static str {
         match self {

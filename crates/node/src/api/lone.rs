@@ -1,8 +1,8 @@
 //! The commonest request, an upload of one report that passes every check, in two steps that need no task.
 
-use dap::{Draft, Media, ReportId, Role, TaskId, Time};
+use dap::{Draft, Media, Reason, ReportId, Role, TaskId, Time};
 use http::Method;
-use state::lane::QueueKey;
+use state::{lane::QueueKey, refusals::RefusalReason};
 
 use super::{
     Reply, conclude, find_task,
@@ -47,8 +47,16 @@ impl LoneReport {
     /// The reply, given what became of the report's entry.
     pub fn reply(self, node: &Node, applied: Result<&Applied, &Trouble>) -> Reply {
         let outcome = applied.map_err(Clone::clone).and_then(|applied| upload::fate(applied, self.queue));
+        if let Some(reason) = refusal_reason(&outcome) {
+            node.count_refusal_in(self.queue.task, self.queue.bucket, reason);
+        }
         let outcome = outcome.map_err(Into::into);
         let outcome = outcome.and_then(|fate| upload::answer(node, self.draft, [(self.id, fate)]));
         conclude(node, outcome, Some(self.task), self.has_origin)
     }
+}
+
+/// Why a report with this fate was turned away, if it was.
+fn refusal_reason(fate: &Result<Result<(), Reason>, Trouble>) -> Option<RefusalReason> {
+    fate.as_ref().map_or(Some(RefusalReason::Unavailable), |fate| fate.err().map(RefusalReason::Report))
 }

@@ -2,6 +2,7 @@
 
 mod body;
 mod lone;
+mod refused;
 mod reply;
 mod route;
 
@@ -20,12 +21,14 @@ use http::{
 use hyper::body::Body;
 use state::control::Key;
 
+pub use self::refused::turn_away;
 use self::{
     body::Sender,
     route::{Action, Resource, Route},
 };
 pub(crate) use self::{
     lone::LoneReport,
+    refused::refuse,
     reply::{Refusal, Reply, empty, located, message},
 };
 use crate::{Catalog, Node, catalog::KnownTask, helper, leader, test_job::TEST_HEADER, token_hash};
@@ -64,13 +67,7 @@ fn conclude(
     task: Option<TaskId>,
     is_for_any_page: bool,
 ) -> Reply {
-    let mut reply = outcome.unwrap_or_else(|refusal| {
-        if let Refusal::Later(trouble) = &refusal {
-            tracing::debug!(%trouble, "a request must be sent again");
-            node.metrics.requests_deferred.inc();
-        }
-        refusal.into_reply(task)
-    });
+    let mut reply = outcome.unwrap_or_else(|refusal| refuse(node, refusal, task));
     if is_for_any_page {
         reply.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
         reply.headers_mut().insert(ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("retry-after"));

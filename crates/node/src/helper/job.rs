@@ -89,8 +89,8 @@ pub(crate) async fn run(
                 committed?.ok_or(Trouble::Busy("this node's time is far behind its cluster's"))?;
             if is_first && let Decided::Rejected(rejected) = &decided {
                 node.metrics.jobs_finished.inc();
-                node.metrics.reports_aggregated.inc_by((inits.len() - rejected.len()) as u64);
-                node.metrics.reports_rejected.inc_by(rejected.len() as u64);
+                let aggregated = (inits.len() - rejected.len()) as u64;
+                node.note_verdicts(task.key, aggregated, rejected.iter().map(|&(_, reason)| reason));
             }
             decided
         }

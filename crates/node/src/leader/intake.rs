@@ -254,6 +254,9 @@ impl Batch for Uploads {
         let lanes = node.intake.lanes(node, &catalog, now, self.bytes);
         let outcome = node.intake.store(node, &lanes, &command, body.into()).await;
         drop(self.memory);
+        if outcome.is_ok() {
+            command.sections.iter().for_each(|one| node.note_stored(one.queue.task, one.count.into()));
+        }
         let waited = self.opened.expect("an entry is opened by a report").elapsed();
         node.metrics.upload_entry_seconds.observe(waited.as_secs_f64());
         outcome

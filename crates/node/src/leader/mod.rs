@@ -8,6 +8,7 @@ mod intake;
 mod lane;
 pub(crate) mod peer;
 pub(crate) mod probe;
+mod refusals;
 mod throttle;
 pub(crate) mod upload;
 
@@ -17,5 +18,6 @@ pub(crate) use self::{
     intake::{Applied, Intake},
     lane::{drive_lane, tidy_lane},
     peer::Addresses,
+    refusals::{RefusalCounter, keep_writing_refusals},
     throttle::Throttle,
 };

@@ -33,6 +33,8 @@ use crate::{Node, api, config::Config, world::World};
 
 /// How long requests under way may take to finish when the node is told to stop.
 const DRAIN: Duration = Duration::from_secs(5);
+/// How long it then tries to write its counts of refused uploads.
+const LAST_WRITE: Duration = Duration::from_secs(2);
 /// While any member runs with this variable set, the cluster's format version is not raised. It is no key of the
 /// configuration file, because the release to go back to would refuse an unknown key.
 const HOLD_FORMAT: &str = "SPLITSUM_HOLD_FORMAT";
@@ -108,6 +110,9 @@ async fn serve(config: Config) -> Result<()> {
     tracing::info!("stopping");
     if tokio::time::timeout(DRAIN, servers.drain()).await.is_err() {
         tracing::warn!("some requests did not finish in time");
+    }
+    if !matches!(tokio::time::timeout(LAST_WRITE, node.write_refusals()).await, Ok(Ok(()))) {
+        tracing::warn!("the last refused uploads may be missing from the ledger");
     }
     node.stop();
     host.shutdown().await;

@@ -12,7 +12,7 @@ use dap::Role;
 use state::{GroupId, GroupKind};
 use tokio::{task::JoinSet, time::sleep};
 
-use crate::{AlarmKind, Node, failure_watch::FailureWatch, leader};
+use crate::{AlarmKind, Node, failure_watch::FailureWatch, leader, losses};
 
 /// Every loop runs at this pace until the cluster is ready, so that it starts quickly.
 const HURRIED: Duration = Duration::from_millis(100);
@@ -24,6 +24,8 @@ pub(crate) fn start(node: &Arc<Node>) {
     node.spawn(watch_clocks(node.clone()));
     node.spawn(tree::listen(node.clone()));
     node.spawn(keys::hold_keys(node.clone()));
+    node.spawn(losses::watch_losses(node.clone()));
+    node.spawn(leader::keep_writing_refusals(node.clone()));
     node.spawn(drive_led_groups(node.clone()));
 }
 

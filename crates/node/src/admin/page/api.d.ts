@@ -17,6 +17,7 @@ export interface Status {
   time: number | null;
   healthy: boolean;
   problems: string[];
+  notes: string[];
   nodes: NodeStatus[];
   groups: { leader: number | null }[];
   backlog: { waiting: { reports: number; bytes: number; since: number | null } | null }[];
@@ -52,4 +53,5 @@ export interface LedgerRow
   start: number;
   state: string;
   rejected: Record<string, number>;
+  refused: Record<string, number>;
 }

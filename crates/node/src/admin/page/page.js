@@ -72,6 +72,7 @@ function showOverview({ status, recent }) {
   show("strain-title", leads ? "Backlog, in reports" : "Requests answered with 503, a second");
   show("strain", ...lines(width, recent, [leads ? "pending" : "deferred"]));
   show("nodes", nodeTable(status));
+  show("notes", ...status.notes.map((note) => html("p", "note", `Note: ${note}`)));
   // Replacing the options would close the list under the reader's pointer.
   if (status.tasks.length !== taskField.length) {
     const chosen = taskField.value;
@@ -169,8 +170,8 @@ async function ledger(task) {
   const rows = (await call("ledger", { task: task.id })).slice(-LEDGER_ROWS).reverse();
   if (!rows.length) return [html("p", "note", "No reports yet.")];
   const rejected = (/** @type {LedgerRow} */ row) => sum(Object.values(row.rejected));
-  const reasons = (/** @type {LedgerRow} */ row) =>
-    Object.entries(row.rejected).map(([reason, reports]) => `${count(reports)} ${reason}`);
+  const reasons = (/** @type {Record<string, number>} */ counts) =>
+    Object.entries(counts).map(([reason, reports]) => `${count(reports)} ${reason}`);
   const totals = rows.map((row) => ({ ...row, rejected: rejected(row) }));
   const parts = /** @type {const} */ (["aggregated", "pending", "rejected", "duplicate", "expired"]);
   return [
@@ -184,7 +185,9 @@ async function ledger(task) {
       ["Duplicate", (row) => count(row.duplicate), "number"],
       ["Expired", (row) => count(row.expired), "number"],
       ["Rejected", (row) => count(rejected(row)), "number"],
-      ["Why", (row) => reasons(row).join(", "), "note"],
+      ["Why", (row) => reasons(row.rejected).join(", "), "note"],
+      ["Refused", (row) => count(sum(Object.values(row.refused))), "number"],
+      ["Why", (row) => reasons(row.refused).join(", "), "note"],
     ]),
   ];
 }

@@ -1,0 +1,48 @@
+//! Turns refusals into replies, and sees that none goes uncounted.
+
+use dap::{ProblemType, Reason, Role, TaskId};
+use http::{Method, Uri};
+use state::refusals::RefusalReason;
+
+use super::{
+    Refusal, Reply,
+    route::{Resource, Route},
+};
+use crate::{Node, Trouble};
+
+/// The reply for a refusal. A 503 is noted for the metrics and its alarm.
+pub(crate) fn refuse(node: &Node, refusal: Refusal, task: Option<TaskId>) -> Reply {
+    if let Refusal::Later(trouble) = &refusal {
+        node.note_deferred(trouble);
+    }
+    refusal.into_reply(task)
+}
+
+/// Answers 503 to a request that the server has no room to pass to [`super::handle`], and counts it.
+pub fn turn_away(node: &Node, method: &Method, uri: &Uri, trouble: Trouble) -> Reply {
+    let refusal = Refusal::Later(trouble);
+    if let Ok(route) = Route::parse(uri.path(), None) {
+        count_unread(node, &route, method, &refusal);
+    }
+    refuse(node, refusal, None)
+}
+
+/// Counts a request that was refused before any report was read from it, if it was an upload to a known task.
+/// It counts as one, whatever it held.
+pub(super) fn count_unread(node: &Node, route: &Route, method: &Method, refusal: &Refusal) {
+    let is_upload = route.resource == Resource::Reports && [Method::PUT, Method::POST].contains(method);
+    let catalog = node.catalog().filter(|catalog| is_upload && catalog.role() == Role::Leader);
+    let Some(task) = catalog.as_ref().and_then(|catalog| catalog.task(&route.task?)) else { return };
+    let reason = match refusal {
+        Refusal::Later(_) => RefusalReason::Unavailable,
+        Refusal::Method(_) => RefusalReason::WrongProtocol,
+        Refusal::Problem(problem) => match problem.status {
+            408 => RefusalReason::TooSlow,
+            413 => RefusalReason::TooLarge,
+            415 => RefusalReason::WrongProtocol,
+            _ if problem.is(ProblemType::UnrecognizedTask) => RefusalReason::WrongProtocol,
+            _ => RefusalReason::Report(Reason::InvalidMessage),
+        },
+    };
+    node.count_refusal(task, None, reason);
+}

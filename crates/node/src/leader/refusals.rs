@@ -1,0 +1,119 @@
+//! Counts the uploads that this node turns away, and writes the counts to a lane for the ledger.
+//!
+//! Counts wait in memory for about a second, so a crash loses those of its last moments. None is written twice:
+//! see [`state::refusals`].
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use dap::{Bucket, Time};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use state::{
+    GroupId, Request, TaskKey,
+    control::TaskSettings,
+    refusals::{CountRefusals, RefusalCounts, RefusalReason},
+};
+
+use crate::{Node, Trouble, catalog::KnownTask, failure_watch::FailureWatch};
+
+/// The pause between two writes. A node that refuses nothing writes nothing.
+const WRITE_EVERY: Duration = Duration::from_secs(1);
+/// Clients choose their timestamps, so a refusal gets a ledger row of its own only this many buckets before the
+/// oldest that the task admits, and [`BUCKETS_AHEAD`] after the newest.
+const BUCKETS_BEHIND: u64 = 1000;
+const BUCKETS_AHEAD: u64 = 24;
+/// With this many counts unwritten, a refusal joins another bucket's count for its task and reason. That bounds
+/// the node's memory and the size of an entry.
+const MAX_UNWRITTEN: usize = 16_384;
+
+/// The counts that no lane is known to hold yet.
+#[derive(Default)]
+pub(crate) struct RefusalCounter {
+    unwritten: Mutex<RefusalCounts>,
+    /// Held during a write, so that there is one at a time.
+    outbox: tokio::sync::Mutex<Outbox>,
+}
+
+#[derive(Default)]
+struct Outbox {
+    sender: Option<[u8; 16]>,
+    batches_made: u64,
+    /// The batch that each lane has not yet answered. It may have been added there, so it goes nowhere else.
+    unanswered: BTreeMap<GroupId, CountRefusals>,
+}
+
+impl Node {
+    /// Counts one refused upload. `time` is its report's timestamp, if the body was read that far.
+    pub(crate) fn count_refusal(&self, task: &KnownTask, time: Option<Time>, reason: RefusalReason) {
+        // A node that has just started may know its tasks before it knows the time.
+        let now = self.now().or_else(|| self.catalog()?.view.watermark).unwrap_or_default();
+        self.count_refusal_in(task.key, ledger_bucket(&task.settings, time, now), reason);
+    }
+
+    /// Counts one refused upload in a bucket that the task has admitted.
+    pub(crate) fn count_refusal_in(&self, task: TaskKey, bucket: Bucket, reason: RefusalReason) {
+        self.note_refused(task, reason);
+        let mut counts = self.refusals.unwritten.lock();
+        let mut key = (task, reason, bucket);
+        if counts.len() >= MAX_UNWRITTEN && !counts.contains_key(&key) {
+            let mut similar = counts.range((task, reason, Bucket(0))..=(task, reason, Bucket(u64::MAX)));
+            key = similar.next_back().map_or(key, |(&other, _)| other);
+        }
+        *counts.entry(key).or_default() += 1;
+    }
+
+    /// Writes every count so far to the ledger. Until the format version is raised, they stay in memory.
+    pub async fn write_refusals(&self) -> Result<(), Trouble> {
+        let mut outbox = self.refusals.outbox.lock().await;
+        self.make_batch(&mut outbox);
+        let sends =
+            outbox.unanswered.iter().map(async |(&lane, batch)| (lane, self.propose(lane, batch).await));
+        let mut outcome = Ok(());
+        for (lane, reply) in join_all(sends.collect::<Vec<_>>()).await {
+            match reply {
+                Ok(is_counted) => {
+                    if !is_counted {
+                        tracing::warn!(%lane, "counts of refused uploads waited too long to be written");
+                    }
+                    outbox.unanswered.remove(&lane);
+                }
+                Err(trouble) => outcome = Err(trouble),
+            }
+        }
+        outcome
+    }
+
+    /// Gives the unwritten counts to a lane that owes no answer, if possible one that this node leads.
+    fn make_batch(&self, outbox: &mut Outbox) {
+        if self.refusals.unwritten.lock().is_empty() || self.format() < CountRefusals::FORMAT {
+            return;
+        }
+        let (Some(catalog), leading) = (self.catalog(), self.world.groups.leading()) else { return };
+        let free = catalog.lanes.iter().filter(|lane| !outbox.unanswered.contains_key(lane));
+        let lane = free.min_by_key(|lane| !leading.contains(lane));
+        let Some((&lane, made_at)) = lane.zip(catalog.view.watermark) else { return };
+        let sender = *outbox.sender.get_or_insert_with(|| self.world.platform.random());
+        let counts = std::mem::take(&mut *self.refusals.unwritten.lock());
+        outbox
+            .unanswered
+            .insert(lane, CountRefusals { sender, number: outbox.batches_made, made_at, counts });
+        outbox.batches_made += 1;
+    }
+}
+
+/// Runs on every node.
+pub(crate) async fn keep_writing_refusals(node: Arc<Node>) {
+    let mut watch = FailureWatch::new(&node, "write refused uploads to the ledger");
+    loop {
+        tokio::time::sleep(WRITE_EVERY).await;
+        watch.note(node.write_refusals().await);
+    }
+}
+
+/// The report's own bucket, unless its timestamp is unknown or wild. Then it is the bucket in which it arrived.
+fn ledger_bucket(settings: &TaskSettings, time: Option<Time>, now: Time) -> Bucket {
+    let span = |buckets: u64| buckets.saturating_mul(settings.task.time_precision_secs);
+    let earliest = now.minus(settings.max_report_age_secs).minus(span(BUCKETS_BEHIND));
+    let latest = now.plus(TaskSettings::MAX_LEAD_SECS).plus(span(BUCKETS_AHEAD));
+    settings.task.bucket_of(time.filter(|time| (earliest..=latest).contains(time)).unwrap_or(now))
+}
