@@ -12,10 +12,10 @@ use super::{Operator, operator::Family, print};
 
 pub type Args = Family<Command>;
 
-/// List and rotate the HPKE keys, and rotate credentials.
+/// Look after the HPKE keys, and rotate credentials.
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List the HPKE keys. This is the default.
+    /// List the HPKE keys, and when each was last used. This is the default.
     List,
     /// Make a new HPKE key. It is advertised once every node holds it, and the old one stays in use.
     Rotate,
@@ -23,6 +23,27 @@ pub enum Command {
     Schedule {
         /// Such as 30d, or `off`
         every: String,
+    },
+    /// Take no more uploads under a retired key, and delete it once no report can need it.
+    Close {
+        /// The key's ID, from `key list`
+        id: u8,
+        /// Close it although it may be in use. Clients that have it built in then lose their reports
+        #[arg(long)]
+        force: bool,
+    },
+    /// Take uploads under a closed key again.
+    Reopen {
+        /// The key's ID, from `key list`
+        id: u8,
+    },
+    /// Add another server's HPKE keys, so that clients that have them built in can upload here.
+    Import {
+        /// A JSON or YAML file with keys as Janus or Daphne writes them
+        file: PathBuf,
+        /// Replace a key that has the same ID. The cluster must have no task yet
+        #[arg(long)]
+        replace: bool,
     },
     /// On the collector's machine, make its private key and token, and a public file for the Leader.
     NewCollector {
@@ -50,6 +71,14 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
             let every_secs = every.map_err(anyhow::Error::msg)?.map(|every| every.as_secs());
             operator.admin()?.call(&api::ScheduleKeys { every_secs }).await?;
         }
+        Command::Close { id, force } => operator.admin()?.call(&api::CloseKey { id, force }).await?,
+        Command::Reopen { id } => operator.admin()?.call(&api::ReopenKey { id }).await?,
+        Command::Import { file, replace } => {
+            let admin = operator.admin()?;
+            for (id, secret) in setup::read_keys(&file)? {
+                admin.call(&api::ImportKey { id, secret, replace }).await?;
+            }
+        }
         Command::NewCollector { credential, same_key_as } => {
             let (public, key) = setup::make_collector(&credential, same_key_as.as_deref()).await?;
             let fingerprint = setup::collector_fingerprint(&key.hpke_config);
@@ -70,17 +99,26 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
 }
 
 async fn list(operator: &Operator) -> Result<()> {
-    let api::Cluster { keys, rotate_keys_every_secs: every, .. } =
+    let api::Cluster { keys, rotate_keys_every_secs: every, rotation_waits_for, .. } =
         operator.admin()?.call(&api::Describe {}).await?;
-    operator.report(&json!({ "keys": keys, "rotate_every_secs": every }), |_| {
+    let listed =
+        json!({ "keys": keys, "rotate_every_secs": every, "rotation_waits_for": rotation_waits_for });
+    operator.report(&listed, |_| {
         let rows = keys.iter().map(|key| {
             [
                 key.id.to_string(),
                 format!("{:?}", key.state).to_lowercase(),
                 key.since.map_or("-".into(), print::time),
+                key.last_used.map_or("-".into(), print::time),
+                if key.imported { "imported" } else { "made here" }.into(),
             ]
         });
         let schedule = every.map_or("only by command".into(), |secs| format!("every {}", print::span(secs)));
-        format!("{}\nThe key rotates {schedule}.", print::table(["id", "state", "since"], rows))
+        let wait =
+            rotation_waits_for.as_ref().map_or(String::new(), |what| format!(" Rotation waits for {what}."));
+        format!(
+            "{}\nThe key rotates {schedule}.{wait}",
+            print::table(["id", "state", "since", "last used", "origin"], rows)
+        )
     })
 }

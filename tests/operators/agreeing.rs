@@ -3,7 +3,10 @@
 use std::fs;
 
 use dap::TaskId;
-use node::files::{Access, read_json, write_json};
+use node::{
+    admin::api,
+    files::{Access, read_json, write_json},
+};
 use serde_json::{Value, json};
 
 use crate::{Clusters, fails, succeeds, sum_task};
@@ -99,4 +102,42 @@ async fn the_collector_agrees_on_a_task_and_changes_its_token_without_giving_out
     fails(dir, &format!("{collect} --credential far/b.json"), &["token"]).await;
     clusters.json(&clusters.local.leader, "key rotate-collector own --collector-key far/b.pub.json").await;
     assert_eq!(clusters.totals(&format!("{collect} --credential far/b.json")).await, json!([10]));
+}
+
+#[tokio::test]
+async fn the_helper_refuses_a_task_outside_its_policy_until_that_is_changed() {
+    let mut lasting = crate::serving(&(sum_task("local", 18) + "expire_after = '36500d'\n"));
+    lasting.shards = Some(1);
+    // `local up` takes such a task, and leaves the policy as it is.
+    let clusters = Clusters::start(&lasting).await;
+    let (helper, dir) = (&clusters.local.helper, clusters.dir());
+    let outside = [
+        ("expire_after", sum_task("a", 18) + "expire_after = '36500d'\n"),
+        ("max_report_age", sum_task("b", 9) + "max_report_age = '80d'\n"),
+        ("time_precision", sum_task("c", 18).replace("1h", "365d")),
+    ];
+    for (name, (key, text)) in ["a", "b", "c"].into_iter().zip(outside) {
+        succeeds(dir, &clusters.proposing(name, &text)).await;
+        fails(dir, &format!("task accept {name}.offer.json --floor 10 {HELPER}"), &[key, "policy"]).await;
+    }
+
+    // The node judges too, whatever command sends it the task.
+    let offer: Value = read_json(&dir.join("a.offer.json")).unwrap();
+    let call = json!({
+        "task": offer["task"], "verify_key": offer["verify_key"], "collector": offer["collector"],
+        "max_report_age_secs": 1, "expire_after_secs": 86_401, "collect_early": false, "tokens": [vec![0; 32]],
+    });
+    let refusal = helper.admin().unwrap().call::<api::AddTask>(&serde_json::from_value(call).unwrap()).await;
+    assert!(refusal.unwrap_err().to_string().contains("below the floor of 100"));
+
+    clusters.json(helper, "task policy --max-expire-after 36500d").await;
+    clusters.json(helper, "task accept a.offer.json --floor 10").await;
+    let policy = clusters.json(helper, "task policy --min-batch-size 1000 --max-report-age 80d").await;
+    assert_eq!(
+        (&policy["min_batch_size"], &policy["max_expire_after_secs"]),
+        (&json!(1000), &json!(3_153_600_000_u64))
+    );
+    fails(dir, &format!("task accept b.offer.json --floor 10 {HELPER}"), &["below the floor of 1000"]).await;
+    clusters.json(helper, "task policy --min-batch-size 10").await;
+    clusters.json(helper, "task accept b.offer.json").await;
 }

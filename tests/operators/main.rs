@@ -1,13 +1,16 @@
 //! The operator's commands, run as a person would run them.
 
 mod access;
+mod agreeing;
 #[path = "../common/mod.rs"]
 mod common;
 mod deployment;
 mod elastic;
 mod files;
+mod keys;
 mod loaded;
 mod local;
+mod races;
 mod rotation;
 mod tasks;
 mod upgrade;

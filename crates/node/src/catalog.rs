@@ -87,7 +87,7 @@ impl Catalog {
         Ok(Self {
             is_ready: view.placement.is_ready(view.identity.role),
             lanes: view.placement.lanes_near(node),
-            keys: keys.into_iter().collect(),
+            keys: Keyring::from_iter(keys).succeeding(last.map(|last| &last.keys)),
             configs: HpkeConfig::encode_list(&advertised).into(),
             hasher: Hasher::new(&view.identity.secret),
             by_id: by_key.values().map(|task| (task.dap().id, task.clone())).collect(),

@@ -120,6 +120,7 @@ pub fn open_batch_on(backend: Backend, keys: &Keyring, info: &[u8], items: &[Sea
         shared.get(index).ok_or(Error::BadCiphertext)?;
         let range = end..end + item.body.len();
         cipher.open(item.aad, item.body, item.tag, &mut bytes[range.clone()])?;
+        keys.note_use(item.key_id);
         end = range.end;
         Ok(range)
     };
@@ -129,6 +130,7 @@ pub fn open_batch_on(backend: Backend, keys: &Keyring, info: &[u8], items: &[Sea
 
 /// An item that is worth the public-key work.
 struct Parsed<'a> {
+    key_id: u8,
     key: &'a KeyPair,
     enc: &'a [u8; 32],
     aad: &'a [u8],
@@ -141,7 +143,7 @@ impl<'a> Parsed<'a> {
         let key = keys.get(ciphertext.config_id).ok_or(Error::UnknownKey)?;
         let enc = ciphertext.enc.try_into().map_err(|_| Error::BadCiphertext)?;
         let (body, tag) = ciphertext.payload.split_last_chunk().ok_or(Error::BadCiphertext)?;
-        Ok(Self { key, enc, aad, body, tag })
+        Ok(Self { key_id: ciphertext.config_id, key, enc, aad, body, tag })
     }
 }
 

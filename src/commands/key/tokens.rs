@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use client::CollectorCredential;
-use dap::{Role, Secret, TaskId};
+use dap::{Role, Secret, Task, TaskId};
 use node::{
     admin::{Admin, Profile, api},
     config::Config,
@@ -81,10 +81,17 @@ pub async fn run(operator: &Operator, command: Command) -> Result<()> {
         }
         Command::RotateCollector { token: TaskToken { task, overlap }, collector_key, credential } => {
             let admin = operator.admin()?;
-            let task = find_task(&admin, Role::Leader, &task).await?;
+            let api::TaskInfo { task: Task { id: task, .. }, collector, .. } =
+                find_task(&admin, Role::Leader, &task).await?;
             let order = async |token| admin.call(&rotation(Some(task), token, overlap)).await;
             if let Some(file) = &collector_key {
-                order(CollectorKey::read(file)?.token_sha256).await?;
+                let key = CollectorKey::read(file)?;
+                ensure!(
+                    collector.is_none_or(|collector| collector == key.hpke_config),
+                    "{} has another key than the task's, which never changes: make it with --same-key-as",
+                    file.display()
+                );
+                order(key.token_sha256).await?;
             } else if let Some(file) = &credential {
                 let contents = |token: &Secret| credential_with_token(&files::read_json(file)?, token);
                 replace(file, Some(task), contents, async |staged| {
@@ -97,7 +104,7 @@ pub async fn run(operator: &Operator, command: Command) -> Result<()> {
         }
         Command::RotatePeer { token: TaskToken { task, overlap }, out } => {
             let admin = operator.admin()?;
-            let task = find_task(&admin, Role::Helper, &task).await?;
+            let task = find_task(&admin, Role::Helper, &task).await?.task.id;
             let contents = |token: &Secret| Ok(format!("{}\n", str::from_utf8(token.expose())?));
             replace(&out, Some(task), contents, async |staged| {
                 let token = token_hash(files::read_text(staged)?.trim().as_bytes());
@@ -149,13 +156,12 @@ async fn reset_admin(path: &Path, config: &Config) -> Result<()> {
     .await
 }
 
-async fn find_task(admin: &Admin, role: Role, word: &str) -> Result<TaskId> {
-    let cluster = admin.call(&api::Describe {}).await?;
-    ensure!(cluster.role == role, "this command takes the {role}'s profile");
-    let tasks = || cluster.tasks.iter().map(|info| &info.task);
-    let by_id = tasks().find(|task| word.parse() == Ok(task.id));
-    let task = by_id.or_else(|| tasks().find(|task| task_name::is_same(&task.name, word)));
-    Ok(task.with_context(|| format!("no task has the name or ID {word:?}"))?.id)
+async fn find_task(admin: &Admin, role: Role, word: &str) -> Result<api::TaskInfo> {
+    let api::Cluster { role: own_role, mut tasks, .. } = admin.call(&api::Describe {}).await?;
+    ensure!(own_role == role, "this command takes the {role}'s profile");
+    let by_id = tasks.iter().position(|info| word.parse() == Ok(info.task.id));
+    let at = by_id.or_else(|| tasks.iter().position(|info| task_name::is_same(&info.task.name, word)));
+    Ok(tasks.swap_remove(at.with_context(|| format!("no task has the name or ID {word:?}"))?))
 }
 
 fn rotation(task: Option<TaskId>, token: TokenHash, overlap: Duration) -> api::RotateToken {

@@ -1,5 +1,6 @@
 //! `splitsum task`.
 
+mod policy;
 mod tend;
 
 use std::path::{Path, PathBuf};
@@ -47,15 +48,17 @@ pub enum Command {
         #[command(flatten)]
         floor: Floor,
     },
+    /// As the Helper, show or change the limits within which it takes new tasks.
+    Policy(policy::Args),
     #[command(flatten)]
     Tend(tend::Command),
 }
 
 #[derive(clap::Args)]
 pub struct Floor {
-    /// As the Helper, refuse a task whose minimum batch size is below this
-    #[arg(long, value_name = "N", default_value_t = 100)]
-    floor: u64,
+    /// As the Helper, refuse a task whose minimum batch size is below this [default: the policy's, or else 100]
+    #[arg(long, value_name = "N")]
+    floor: Option<u64>,
 }
 
 #[derive(clap::Args)]
@@ -85,9 +88,15 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
         Command::Propose(args) => propose(&operator, args).await,
         Command::Review { offers } => review(&operator, &read_offers(&offers)?),
         Command::Accept { offers, floor, allow_unbound } => {
-            accept(&operator, &read_offers(&offers)?, Terms { floor: floor.floor, allow_unbound }).await
+            accept(
+                &operator,
+                &read_offers(&offers)?,
+                Terms { floor: floor.floor, allow_unbound, waive_all: false },
+            )
+            .await
         }
         Command::Import { file, floor } => import(&operator, &file, floor.floor).await,
+        Command::Policy(args) => policy::run(&operator, args).await,
         Command::Tend(command) => tend::run(&operator, command).await,
     }
 }
@@ -199,7 +208,7 @@ async fn accept(operator: &Operator, offers: &[Offer], terms: Terms) -> Result<(
     review(operator, offers)
 }
 
-async fn import(operator: &Operator, file: &Path, floor: u64) -> Result<()> {
+async fn import(operator: &Operator, file: &Path, floor: Option<u64>) -> Result<()> {
     let admin = operator.admin()?;
     for spec in TaskSpec::read(file)? {
         let imported = setup::import(&admin, &spec, file.parent().unwrap_or(file), floor).await;

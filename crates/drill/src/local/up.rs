@@ -330,7 +330,7 @@ impl Builder<'_> {
             .map(|side| side.admin().map(|admin| admin.with_patience(PATIENCE)));
         let collector = CollectorPlan::Credential(credential.clone());
         let proposal = setup::propose(&leader_admin?, spec, helper, out, &collector).await?;
-        let terms = Terms { floor: 1, allow_unbound: true };
+        let terms = Terms { waive_all: true, ..Terms::default() };
         setup::accept(&helper_admin?, &Offer::read(&proposal.offer_file)?, terms).await?;
         let task = proposal.task;
         Ok(LocalTask {

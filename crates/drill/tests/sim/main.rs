@@ -9,6 +9,7 @@ mod format;
 mod harness;
 mod helper;
 mod jobs;
+mod keys;
 mod requests;
 mod seeds;
 mod time;

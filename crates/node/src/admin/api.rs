@@ -1,14 +1,17 @@
 //! The admin calls. Each is a JSON `POST` to its name below [`PREFIX`], and can safely be repeated.
 //! A `task` is a name or an ID.
 
-use dap::{JobId, Role, Secret, Task, Time};
+use dap::{HpkeConfig, JobId, Role, Secret, Task, Time};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{
     GroupId, GroupKind, NodeId,
-    control::{KeyState, Member, TaskSettings, TokenHash},
+    control::{KeyState, Member, Policy, TaskSettings, TokenHash},
 };
 
+pub use state::control::ChangePolicy;
+
 pub use crate::LedgerRow;
+use crate::setup::Terms;
 use crate::setup::authority::{Certificates, PublicKeys};
 
 pub const PREFIX: &str = "/v1/";
@@ -45,6 +48,10 @@ calls! {
     "list-jobs": ListJobs => Vec<JobInfo>;
     "halve-job": HalveJob => bool;
     "rotate-key": RotateKey => ();
+    "close-key": CloseKey => ();
+    "reopen-key": ReopenKey => ();
+    "import-key": ImportKey => ();
+    "change-policy": ChangePolicy => ();
     "schedule-keys": ScheduleKeys => ();
     "rotate-token": RotateToken => ();
     "reset-admin": ResetAdmin => ();
@@ -78,6 +85,12 @@ pub struct Cluster {
     /// The oldest first.
     pub keys: Vec<KeyInfo>,
     pub rotate_keys_every_secs: Option<u64>,
+    /// What holds up scheduled rotation, if anything does.
+    #[serde(default)]
+    pub rotation_waits_for: Option<String>,
+    /// The limits within which a Helper takes new tasks.
+    #[serde(default)]
+    pub policy: Policy,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -85,6 +98,14 @@ pub struct KeyInfo {
     pub id: u8,
     pub state: KeyState,
     pub since: Option<Time>,
+    /// When it last decrypted a report, to within an hour.
+    #[serde(default)]
+    pub last_used: Option<Time>,
+    #[serde(default)]
+    pub imported: bool,
+    /// Its public half.
+    #[serde(default)]
+    pub config: Option<HpkeConfig>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -123,6 +144,9 @@ pub struct TaskInfo {
     #[serde(flatten)]
     pub task: Task,
     pub fingerprint: String,
+    /// The collector's public key.
+    #[serde(default)]
+    pub collector: Option<HpkeConfig>,
     pub max_report_age_secs: u64,
     pub expire_after_secs: u64,
     pub ends_at: Option<Time>,
@@ -237,7 +261,13 @@ pub struct Joined {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct AddTask(pub TaskSettings);
+pub struct AddTask {
+    #[serde(flatten)]
+    pub settings: TaskSettings,
+    /// Only a Helper looks at them.
+    #[serde(default)]
+    pub terms: Terms,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct DrainMembers {
@@ -313,6 +343,29 @@ pub struct HalveJob {
 pub struct RotateKey {
     /// The ID of the newest key that the caller knows.
     pub after: u8,
+}
+
+/// Closes a retired HPKE key.
+#[derive(Serialize, Deserialize)]
+pub struct CloseKey {
+    pub id: u8,
+    /// Close it even if it may be in use.
+    pub force: bool,
+}
+
+/// Takes uploads under a closed HPKE key again.
+#[derive(Serialize, Deserialize)]
+pub struct ReopenKey {
+    pub id: u8,
+}
+
+/// Adds another server's X25519 private key under its configuration ID.
+#[derive(Serialize, Deserialize)]
+pub struct ImportKey {
+    pub id: u8,
+    pub secret: Secret,
+    /// Replace a key with that ID, if the cluster has no task yet.
+    pub replace: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -41,6 +41,7 @@ impl Session<'_> {
         let tasks = view.tasks.values().map(|record| api::TaskInfo {
             task: record.settings.task.clone(),
             fingerprint: fingerprint(&record.settings),
+            collector: Some(record.settings.collector.clone()),
             max_report_age_secs: record.settings.max_report_age_secs,
             expire_after_secs: record.settings.expire_after_secs,
             ends_at: record.ends_at,
@@ -55,11 +56,9 @@ impl Session<'_> {
             members: members.collect(),
             groups: groups.collect(),
             tasks: tasks.collect(),
-            keys: view
-                .keys
-                .iter()
-                .map(|key| api::KeyInfo { id: key.id, state: key.state, since: key.since })
-                .collect(),
+            keys: view.keys.iter().map(Into::into).collect(),
+            rotation_waits_for: super::keys::rotation_waits_for(view),
+            policy: view.policy,
             rotate_keys_every_secs: view.rotate_keys_every_secs,
         })
     }

@@ -1,15 +1,32 @@
-//! The calls that rotate keys and tokens.
+//! The calls that change keys and tokens.
 
 use state::{
-    GroupId,
+    Format, GroupId,
     control::{self, Bearer},
 };
 
-use super::{Outcome, Session, api};
+use super::{Outcome, Refusal, Session, api};
 
 impl Session<'_> {
     pub(super) async fn rotate_key(&self, api::RotateKey { after }: api::RotateKey) -> Outcome<()> {
         Ok(self.node.rotate_key(after).await??)
+    }
+
+    pub(super) async fn close_key(&self, api::CloseKey { id, force }: api::CloseKey) -> Outcome<()> {
+        Ok(self.order(&control::CloseKey { id, force, now: self.now()? }).await??)
+    }
+
+    pub(super) async fn reopen_key(&self, api::ReopenKey { id }: api::ReopenKey) -> Outcome<()> {
+        Ok(self.order(&control::ReopenKey { id, now: self.now()? }).await??)
+    }
+
+    pub(super) async fn import_key(
+        &self,
+        api::ImportKey { id, secret, replace }: api::ImportKey,
+    ) -> Outcome<()> {
+        // Nothing enters control that a node could not then use.
+        verify::hpke::PrivateKey::from_secret(&secret).map_err(Refusal::invalid)?;
+        Ok(self.order(&control::ImportKey { id, secret, replace, now: self.now()? }).await??)
     }
 
     pub(super) async fn schedule_keys(
@@ -39,4 +56,30 @@ impl Session<'_> {
         };
         Ok(self.order(&command).await??)
     }
+}
+
+impl From<&control::Key> for api::KeyInfo {
+    fn from(key: &control::Key) -> Self {
+        let private = verify::hpke::PrivateKey::from_secret(&key.secret).ok();
+        Self {
+            id: key.id,
+            state: key.state,
+            since: key.since,
+            last_used: key.usage.last_used,
+            imported: key.usage.is_imported,
+            config: private.map(|private| private.config(key.id)),
+        }
+    }
+}
+
+/// What holds up the scheduled rotation of keys, in words that follow "waits for".
+pub(super) fn rotation_waits_for(view: &control::View) -> Option<String> {
+    let what = if view.format == Format::V1 {
+        "every node to be upgraded: until then a key closes two days after it is retired, and its use is not recorded"
+    } else if !view.has_room_for_key() {
+        "a closed key to be deleted: close those that are no longer used"
+    } else {
+        return None;
+    };
+    Some(what.into())
 }

@@ -156,6 +156,10 @@ impl<'a> Session<'a> {
             api::EndTask::NAME => answer(body, |call| self.end_task(call)).await,
             api::HalveJob::NAME => answer(body, |call| self.halve(call)).await,
             api::RotateKey::NAME => answer(body, |call| self.rotate_key(call)).await,
+            api::CloseKey::NAME => answer(body, |call| self.close_key(call)).await,
+            api::ReopenKey::NAME => answer(body, |call| self.reopen_key(call)).await,
+            api::ImportKey::NAME => answer(body, |call| self.import_key(call)).await,
+            api::ChangePolicy::NAME => answer(body, |call| self.change_policy(call)).await,
             api::ScheduleKeys::NAME => answer(body, |call| self.schedule_keys(call)).await,
             api::RotateToken::NAME => answer(body, |call| self.rotate_token(call)).await,
             _ => {
@@ -217,7 +221,11 @@ impl Refusal {
 
 impl From<Trouble> for Refusal {
     fn from(trouble: Trouble) -> Self {
-        Self::later(trouble)
+        match trouble {
+            // Waiting does not help until an operator has upgraded the other nodes.
+            Trouble::NotRaised(_) => Self(StatusCode::CONFLICT, trouble.to_string()),
+            _ => Self::later(trouble),
+        }
     }
 }
 

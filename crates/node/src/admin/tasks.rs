@@ -1,6 +1,7 @@
 //! The calls that add and change tasks.
 
 use anyhow::{Context, Result, ensure};
+use dap::Role;
 use http::StatusCode;
 use state::{
     TaskKey,
@@ -56,11 +57,19 @@ impl Session<'_> {
         Ok(self.order(&command).await??)
     }
 
-    pub(super) async fn add_task(&self, api::AddTask(settings): api::AddTask) -> Outcome<()> {
+    pub(super) async fn change_policy(&self, change: control::ChangePolicy) -> Outcome<()> {
+        Ok(self.order(&change).await??)
+    }
+
+    pub(super) async fn add_task(&self, api::AddTask { settings, terms }: api::AddTask) -> Outcome<()> {
         let view = &self.catalog.view;
         let others = view.tasks.values().map(|record| &record.settings.task);
         check(&settings)
-            .and_then(|()| task_name::check_distinct(&settings.task.name, others))
+            .and_then(|()| task_name::check_distinct(&settings.task.name, others.clone()))
+            .and_then(|()| match view.identity.role {
+                Role::Leader => Ok(()),
+                Role::Helper => terms.check(&view.policy, &settings, others),
+            })
             .with_context(|| format!("task {:?}", settings.task.name))
             .map_err(Refusal::invalid)?;
         if view.watermark.is_none() {

@@ -32,7 +32,7 @@ pub(super) struct Agreed {
 struct Token(#[serde(with = "files::token")] Secret);
 
 /// Adds a task in this cluster's role. A relative `helper_ca` starts at `folder`, and `floor` binds a Helper.
-pub async fn import(admin: &Admin, spec: &TaskSpec, folder: &Path, floor: u64) -> Result<Task> {
+pub async fn import(admin: &Admin, spec: &TaskSpec, folder: &Path, floor: Option<u64>) -> Result<Task> {
     let agreed = spec
         .agreed
         .clone()
@@ -47,14 +47,15 @@ pub async fn import(admin: &Admin, spec: &TaskSpec, folder: &Path, floor: u64) -
     let cluster = admin.call(&api::Describe {}).await?;
     if cluster.role == Role::Helper {
         // Other servers draw their IDs at random, and the operator has written these parameters by hand.
-        accept(admin, &offer, Terms { floor, allow_unbound: true }).await?;
+        accept(admin, &offer, Terms { floor, allow_unbound: true, waive_all: false }).await?;
     } else {
         let own_url = cluster.url + spec.dap.path();
         ensure!(base_url(&offer.task.leader_url)? == own_url, "agreed.leader_url: this cluster is {own_url}");
         let Token(token) = agreed.collector_token.context("agreed.collector_token: the Leader needs it")?;
         let ca_pem = agreed.helper_ca.map(|path| files::read_text(&folder.join(path))).transpose()?;
         let urls = vec![base_url(&offer.task.helper_url).context("agreed.helper_url")?];
-        admin.call(&api::AddTask(offer.for_leader(spec, token_hash(token.expose()), urls, ca_pem))).await?;
+        let settings = offer.for_leader(spec, token_hash(token.expose()), urls, ca_pem);
+        admin.call(&api::AddTask { settings, terms: Terms::default() }).await?;
     }
     Ok(offer.task)
 }

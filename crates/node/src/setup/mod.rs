@@ -7,10 +7,12 @@ mod folder;
 mod import;
 mod init;
 mod join;
+mod key_file;
 mod offer;
 mod renew;
 pub(crate) mod task_file;
 pub mod task_name;
+mod terms;
 
 use anyhow::{Context, Result, ensure};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
@@ -23,8 +25,10 @@ pub use self::{
     import::import,
     init::{ClusterPlan, Founded, init},
     join::{Invitation, invite, join},
-    offer::{HelperPlan, Offer, Proposal, Terms, accept, fingerprint, propose},
+    key_file::read_keys,
+    offer::{HelperPlan, Offer, Proposal, accept, fingerprint, propose},
     task_file::{TaskSpec, VdafSpec},
+    terms::Terms,
 };
 
 /// A new bearer token.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use state::control::{HelperLink, TaskSettings, TokenHash};
 
 use super::{
-    CollectorKey, CollectorPlan, TaskSpec, base_url, collector, helper_address, new_token,
+    CollectorKey, CollectorPlan, TaskSpec, Terms, base_url, collector, helper_address, new_token,
     task_file::check_task, task_name,
 };
 use crate::{
@@ -56,15 +56,6 @@ pub struct Proposal {
     pub offer_file: PathBuf,
     /// For the collector alone. It is absent if the collector made its own.
     pub collector_credential: Option<PathBuf>,
-}
-
-/// What the Helper's operator says about the tasks that one command adds.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Terms {
-    /// The least `min_batch_size` to take.
-    pub floor: u64,
-    /// Takes a task whose clients may have been told other parameters.
-    pub allow_unbound: bool,
 }
 
 /// What two operators compare to know that they hold the same task, its verify key included.
@@ -223,35 +214,26 @@ pub async fn propose(
 
     files::write_json(&staged_file, &offer, Access::Private)?;
     let settings = offer.for_leader(spec, collector.token_sha256, addresses, helper.ca_pem.clone());
-    admin.call(&api::AddTask(settings)).await?;
+    admin.call(&api::AddTask { settings, terms: Terms::default() }).await?;
     files::write_json(&task_file, &offer.task, Access::Public)?;
     files::rename(&staged_file, &offer_file)?;
     Ok(Proposal { fingerprint, task: offer.task, task_file, offer_file, collector_credential })
 }
 
-/// Adds an offered task to the Helper, if it meets the `terms`.
+/// Adds an offered task to the Helper, if it meets the `terms` and the Helper's policy.
 pub async fn accept(admin: &Admin, offer: &Offer, terms: Terms) -> Result<()> {
-    let Task { name, min_batch_size, helper_url, draft, .. } = &offer.task;
+    let Task { name, helper_url, draft, .. } = &offer.task;
     let cluster = admin.call(&api::Describe {}).await?;
     ensure!(cluster.role == Role::Helper, "this profile is a Leader's, and only the Helper accepts a task");
-    task_name::check_distinct(name, cluster.tasks.iter().map(|info| &info.task))
+    let (settings, known) = (offer.for_helper(), cluster.tasks.iter().map(|info| &info.task));
+    task_name::check_distinct(name, known.clone())
         .and_then(|()| offer.task.check_id().map_err(anyhow::Error::msg))
+        .and_then(|()| terms.check(&cluster.policy, &settings, known))
         .with_context(|| format!("task {name:?}"))?;
-    let floor = terms.floor;
-    ensure!(
-        *min_batch_size >= floor,
-        "task {name:?} has min_batch_size {min_batch_size}, which is below the floor of {floor}"
-    );
-    let is_known = cluster.tasks.iter().any(|info| info.task == offer.task);
-    ensure!(
-        offer.task.binds_parameters() || terms.allow_unbound || is_known,
-        "task {name:?} has a random ID, so under DAP-09 nothing shows that its clients are told these parameters: \
-         ask the Leader to propose it with a newer splitsum, or compare them yourself and give --allow-unbound"
-    );
     let own_url = cluster.url + draft.path();
     ensure!(
         base_url(helper_url)? == own_url,
         "task {name:?} names the Helper {helper_url}, but this cluster is {own_url}"
     );
-    admin.call(&api::AddTask(offer.for_helper())).await
+    admin.call(&api::AddTask { settings, terms }).await
 }

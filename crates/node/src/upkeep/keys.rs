@@ -1,19 +1,21 @@
 //! Each node's part in rotating the HPKE keys.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use dap::Secret;
 use state::{
     GroupId,
-    control::{Declined, HoldKey, KeyState, RotateKey},
+    control::{Declined, HoldKey, KeyState, NoteKeyUse, RotateKey},
 };
 use tokio::time::sleep;
 
-use crate::{Node, Trouble};
+use crate::{Node, Trouble, failure_watch::FailureWatch};
 
-/// Tells control of each pending key that this node holds.
+/// Tells control of each pending key that this node holds, and of the keys that reports still arrive under.
 pub(super) async fn hold_keys(node: Arc<Node>) {
     let mut told = None;
+    let mut used = BTreeSet::new();
+    let mut watch = FailureWatch::new(&node, "record which HPKE keys are in use");
     loop {
         if let Ok((catalog, now)) = node.bearings()
             && let key = catalog.view.newest_key()
@@ -23,8 +25,21 @@ pub(super) async fn hold_keys(node: Arc<Node>) {
         {
             told = Some(key.id);
         }
+        watch.note(note_use(&node, &mut used).await);
         sleep(node.settings.paced(Duration::from_millis(500))).await;
     }
+}
+
+/// `used` keeps the IDs that control has yet to hear of, so that a rare key's one report is not forgotten in an election.
+async fn note_use(node: &Node, used: &mut BTreeSet<u8>) -> Result<(), Trouble> {
+    let Some(catalog) = node.catalog() else { return Ok(()) };
+    used.extend(catalog.keys.take_used());
+    used.retain(|&id| catalog.view.wants_use_noted(id));
+    if !used.is_empty() {
+        node.propose(GroupId::CONTROL, &NoteKeyUse { ids: used.iter().copied().collect() }).await?;
+        used.clear();
+    }
+    Ok(())
 }
 
 /// Runs on control's leader.

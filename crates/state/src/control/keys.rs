@@ -5,25 +5,76 @@
 //!
 //! - A key is advertised once every member holds it. A member that stays silent is not waited for
 //!   beyond a minute: it treats no key as unknown until it has read control afresh.
-//! - A retired key admits uploads until clients' caches have long run out.
-//! - A closed key is deleted once every bucket that could hold one of its reports has expired, so keys
+//! - A retired key goes on admitting uploads, because some clients ship with their keys and never fetch others.
+//!   A command closes it. Only when the keys grow too many does one that has been idle for over a year close by itself.
+//! - A closed key is deleted once every job and bucket that could hold one of its reports has expired, so keys
 //!   outlive unsettled reports (R4) whatever the backlog is, on either side.
+//!
+//! In format version 1 a key closes two days after it is retired. Raising the version reopens it.
 
 use dap::{Secret, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{Declined, Founded, TaskSettings, View};
-use crate::{NodeId, message::requests};
+use crate::{Format, NodeId, message::requests};
 
 const DAY_SECS: u64 = 86_400;
 const WAIT_FOR_SILENT_SECS: u64 = 60;
 /// Leaves some of the 256 IDs unused, so that a deleted key's ID is not given out again at once.
 const MAX_KEYS: usize = 200;
+/// With more retired keys than this, abandoned ones close by themselves. The other half of [`MAX_KEYS`] is room for
+/// closed keys to await their deletion.
+const CROWD_OF_RETIRED_KEYS: usize = MAX_KEYS / 2;
+/// A key that has opened no report for this long counts as abandoned. It outlasts a measurement that is made once a year.
+const ABANDONED_AFTER_SECS: u64 = 400 * DAY_SECS;
+/// A key that has been advertised or used within this long is closed only by force.
+const IN_USE_WITHIN_SECS: u64 = 30 * DAY_SECS;
+/// How stale [`KeyUsage::last_used`] may become before a node renews it.
+const NOTE_USE_EVERY_SECS: u64 = 3600;
 
 requests! {
     73: Command RotateKey => Result<(), Declined>;
     74: Command HoldKey => ();
     75: Command ScheduleKeys => Result<(), Declined>;
+}
+
+requests! {
+    since V2;
+    150: Command NoteKeyUse => ();
+    151: Command CloseKey => Result<(), Declined>;
+    152: Command ReopenKey => Result<(), Declined>;
+    153: Command ImportKey => Result<(), Declined>;
+}
+
+/// A node says that it has just decrypted reports with these keys.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteKeyUse {
+    pub ids: Vec<u8>,
+}
+
+/// Closes a retired key, unless it may still be in use and `force` is not set.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CloseKey {
+    pub id: u8,
+    pub force: bool,
+    pub now: Time,
+}
+
+/// Makes a closed key a retired one again.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReopenKey {
+    pub id: u8,
+    pub now: Time,
+}
+
+/// Adds another server's key as a retired one. Adding the very same key again only reopens it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ImportKey {
+    pub id: u8,
+    pub secret: Secret,
+    /// Lets it take the place of another key with its ID, if the cluster has no task yet.
+    pub replace: bool,
+    pub now: Time,
 }
 
 /// Adds a pending key. It does nothing if `after` is no longer the newest key, so it can be repeated.
@@ -55,6 +106,18 @@ pub struct Key {
     pub state: KeyState,
     /// When it entered that state. The first key learns this with the first watermark.
     pub since: Option<Time>,
+    pub usage: KeyUsage,
+}
+
+/// What is known of who still needs a key. It is empty in format version 1.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct KeyUsage {
+    /// The watermark at which the key last decrypted a report, to within an hour.
+    pub last_used: Option<Time>,
+    /// It came from another server, so clients hold on to it, and it never closes by itself.
+    pub is_imported: bool,
+    /// It was closed by force, so reports that still arrive under it do not put off its deletion.
+    pub is_forced_shut: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,9 +126,9 @@ pub enum KeyState {
     Pending,
     /// Clients are told to use it.
     Advertised,
-    /// Clients may still have it in their caches.
+    /// Clients may still have it in their caches, or built in.
     Retired,
-    /// The Leader takes no more uploads under it.
+    /// The Leader takes no more uploads under it. The Helper cannot refuse a report without losing it, and goes on.
     Closed,
 }
 
@@ -78,8 +141,20 @@ impl Key {
         self.since.is_some_and(|since| since.plus(secs) <= now)
     }
 
+    /// Whether it has neither changed state nor decrypted a report for this long.
+    fn has_idled(&self, secs: u64, now: Time) -> bool {
+        self.has_lasted(secs, now) && self.usage.last_used.is_none_or(|used| used.plus(secs) <= now)
+    }
+
     fn enter(&mut self, state: KeyState, now: Time) {
         (self.state, self.since) = (state, Some(now));
+        self.usage.is_forced_shut = false;
+    }
+
+    fn reopen(&mut self, now: Time) {
+        if self.state == KeyState::Closed {
+            self.enter(KeyState::Retired, now);
+        }
     }
 }
 
@@ -93,10 +168,24 @@ impl View {
         self.keys.iter().any(|key| key.id == id && key.state != KeyState::Closed)
     }
 
+    /// Whether control should be told that this key has just decrypted a report.
+    pub fn wants_use_noted(&self, id: u8) -> bool {
+        let is_stale = |used: Time| Some(used.plus(NOTE_USE_EVERY_SECS)) <= self.watermark;
+        self.format >= Format::V2
+            && self.keys.iter().any(|key| key.id == id && key.usage.last_used.is_none_or(is_stale))
+    }
+
+    /// Whether another key can be made or imported.
+    pub fn has_room_for_key(&self) -> bool {
+        self.keys.len() < MAX_KEYS
+    }
+
+    /// Whether the schedule calls for a new key. It never does in format version 1, which would close the old one.
     pub fn is_rotation_due(&self, now: Time) -> bool {
         let newest = self.newest_key();
         newest.state == KeyState::Advertised
-            && self.keys.len() < MAX_KEYS
+            && self.format >= Format::V2
+            && self.has_room_for_key()
             && self.rotate_keys_every_secs.is_some_and(|secs| newest.has_lasted(secs, now))
     }
 }
@@ -107,15 +196,98 @@ impl Founded {
         if newest.id != after || newest.state == KeyState::Pending {
             return Ok(());
         }
-        if keys.len() >= MAX_KEYS {
-            return Err(Declined(format!(
-                "the cluster holds {MAX_KEYS} keys, and reports may still need each"
-            )));
-        }
+        self.check_room_for_key()?;
         let mut ids = (1..=u8::MAX).map(|step| after.wrapping_add(step));
         let id = ids.find(|&id| keys.iter().all(|key| key.id != id)).expect("some IDs are always unused");
         self.key_holders.clear();
-        self.change_view().keys.push(Key { id, secret, state: KeyState::Pending, since: Some(now) });
+        let usage = KeyUsage::default();
+        self.change_view().keys.push(Key { id, secret, state: KeyState::Pending, since: Some(now), usage });
+        Ok(())
+    }
+
+    fn check_room_for_key(&self) -> Result<(), Declined> {
+        let is_full =
+            || Declined(format!("the cluster holds {MAX_KEYS} keys, and reports may still need each"));
+        self.view.has_room_for_key().then_some(()).ok_or_else(is_full)
+    }
+
+    /// The key with this ID, for a change that nodes must hear of.
+    fn change_key(&mut self, id: u8) -> Result<&mut Key, Declined> {
+        let key = self.change_view().keys.iter_mut().find(|key| key.id == id);
+        key.ok_or_else(|| Declined(format!("no key has the ID {id}")))
+    }
+
+    pub(super) fn note_key_use(&mut self, NoteKeyUse { ids }: NoteKeyUse) {
+        let watermark = self.view.watermark;
+        for id in ids {
+            if self.view.wants_use_noted(id)
+                && let Ok(key) = self.change_key(id)
+            {
+                key.usage.last_used = watermark;
+            }
+        }
+    }
+
+    pub(super) fn close_key(&mut self, CloseKey { id, force, now }: CloseKey) -> Result<(), Declined> {
+        let watermark = self.view.watermark.unwrap_or(now);
+        let key = self.change_key(id)?;
+        match key.state {
+            KeyState::Pending | KeyState::Advertised => {
+                return Err(Declined(format!(
+                    "key {id} is not retired yet: run `splitsum key rotate` first"
+                )));
+            }
+            KeyState::Retired if !force && !key.has_idled(IN_USE_WITHIN_SECS, watermark) => {
+                return Err(Declined(format!(
+                    "key {id} was advertised, imported or used in the last {} days, and clients that have it built \
+                     in would lose every report: wait, or give --force",
+                    IN_USE_WITHIN_SECS / DAY_SECS
+                )));
+            }
+            KeyState::Retired => key.enter(KeyState::Closed, now.max(watermark)),
+            KeyState::Closed => {}
+        }
+        key.usage.is_forced_shut |= force;
+        Ok(())
+    }
+
+    pub(super) fn reopen_key(&mut self, ReopenKey { id, now }: ReopenKey) -> Result<(), Declined> {
+        self.change_key(id).map(|key| key.reopen(now))
+    }
+
+    /// Undoes the closings of format version 1, which did not ask whether a key was in use.
+    pub(super) fn reopen_all_keys(&mut self) {
+        if let Some(watermark) = self.view.watermark {
+            self.change_view().keys.iter_mut().for_each(|key| key.reopen(watermark));
+        }
+    }
+
+    pub(super) fn import_key(
+        &mut self,
+        ImportKey { id, secret, replace, now }: ImportKey,
+    ) -> Result<(), Declined> {
+        let usage = KeyUsage { is_imported: true, ..KeyUsage::default() };
+        let has_tasks = !self.view.tasks.is_empty();
+        let Ok(key) = self.change_key(id) else {
+            self.check_room_for_key()?;
+            let key = Key { id, secret, state: KeyState::Retired, since: Some(now), usage };
+            self.change_view().keys.insert(0, key);
+            return Ok(());
+        };
+        // Under another key a stored report would decrypt differently, and its job would not be resent as it was.
+        if key.secret.expose() != secret.expose() && (has_tasks || !replace) {
+            let way_out = match has_tasks {
+                true => {
+                    "stored reports may need it: import into a cluster that has no task yet, or close that \
+                         key and wait until it is deleted"
+                }
+                false => "no task uses it yet: give --replace if no client has it either",
+            };
+            return Err(Declined(format!("this cluster has another key with the ID {id}, and {way_out}")));
+        }
+        key.secret = secret;
+        key.usage.is_imported = true;
+        key.reopen(now);
         Ok(())
     }
 
@@ -147,20 +319,48 @@ impl Founded {
         if newest.state == KeyState::Pending && newest.has_lasted(WAIT_FOR_SILENT_SECS, now) {
             self.advertise_newest_key(now);
         }
-        let lives = self.view.tasks.values().map(|record| {
-            let TaskSettings { task, expire_after_secs, .. } = &record.settings;
-            expire_after_secs.saturating_add(task.time_precision_secs)
-        });
-        // The day covers timestamps from the near future, and nodes that hear late of the closing.
-        let needed_secs = lives.max().unwrap_or(0).saturating_add(DAY_SECS);
+        let (format, needed_secs) = (self.view.format, self.closed_key_life_secs());
         let keys = &mut self.change_view().keys;
-        keys.retain(|key| !(key.state == KeyState::Closed && key.has_lasted(needed_secs, watermark)));
+        // Reports that reach the Helper under a closed key show that the Leader still takes such reports.
+        let is_spent = |key: &Key| match key.usage.is_forced_shut {
+            true => key.has_lasted(needed_secs, watermark),
+            false => key.has_idled(needed_secs, watermark),
+        };
+        keys.retain(|key| !(key.state == KeyState::Closed && is_spent(key)));
+        let mut retired = keys.iter().filter(|key| key.state == KeyState::Retired).count();
         for key in keys {
             key.since.get_or_insert(now);
-            if key.state == KeyState::Retired && key.has_lasted(2 * Key::CACHE_SECS, watermark) {
+            let is_due = match format {
+                Format::V1 => key.has_lasted(2 * Key::CACHE_SECS, watermark),
+                Format::V2 => {
+                    retired > CROWD_OF_RETIRED_KEYS
+                        && !key.usage.is_imported
+                        && key.has_idled(ABANDONED_AFTER_SECS, watermark)
+                }
+            };
+            if key.state == KeyState::Retired && is_due {
                 key.enter(KeyState::Closed, now);
+                retired -= 1;
             }
         }
+    }
+
+    /// How long after a key's last upload some job or bucket may still need it.
+    fn closed_key_life_secs(&self) -> u64 {
+        let lives = self.view.tasks.values().map(|record| {
+            let TaskSettings { task, max_report_age_secs, expire_after_secs, .. } = &record.settings;
+            // A job can span buckets. The report may join one for as long as its ID is remembered, and that job lasts
+            // until its newest bucket expires.
+            let until_in_job = match self.view.format {
+                Format::V1 => 0,
+                Format::V2 => {
+                    max_report_age_secs.saturating_add(task.time_precision_secs + TaskSettings::ID_GRACE_SECS)
+                }
+            };
+            expire_after_secs.saturating_add(task.time_precision_secs).saturating_add(until_in_job)
+        });
+        // The day covers timestamps from the near future, and nodes that hear late of the closing.
+        lives.max().unwrap_or(0).saturating_add(DAY_SECS)
     }
 
     fn advertise_newest_key(&mut self, now: Time) {

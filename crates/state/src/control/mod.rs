@@ -7,6 +7,7 @@ mod batches;
 mod keys;
 mod members;
 mod placement;
+mod policy;
 mod raise;
 #[cfg(test)]
 mod rotation_tests;
@@ -27,12 +28,15 @@ pub use self::{
         Agenda, Ask, Batch, BatchError, Fail, Finish, Finished, Forget, Progress, ReadAgenda, ReadBatch,
         ReadProgress, Seal,
     },
-    keys::{HoldKey, Key, KeyState, RotateKey, ScheduleKeys},
+    keys::{
+        CloseKey, HoldKey, ImportKey, Key, KeyState, KeyUsage, NoteKeyUse, ReopenKey, RotateKey, ScheduleKeys,
+    },
     members::{
         Authority, Drain, Invite, IsInvited, Join, JoinWithKey, KeyPin, Member, Remove, STILL_MOVING,
         STILL_PLACED,
     },
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
+    policy::{ChangePolicy, Policy},
     raise::Raise,
     tasks::{AddTask, Advance, EndTask, HelperLink, SetHelperLink, TaskRecord, TaskSettings},
     tokens::{AsAdmin, Bearer, RotateToken},
@@ -114,6 +118,8 @@ pub struct View {
     /// The oldest first.
     pub keys: Vec<Key>,
     pub rotate_keys_every_secs: Option<u64>,
+    /// The limits within which a Helper takes new tasks.
+    pub policy: Policy,
     /// Cluster time, followed at a limited pace. IDs and buckets expire by this alone.
     pub watermark: Option<Time>,
 }
@@ -166,6 +172,11 @@ impl Machine for Control {
             EndTask::TAG => message.answer(|command| state.end_task(command)),
             RotateKey::TAG => message.answer(|command| state.rotate_key(command)),
             HoldKey::TAG => message.answer(|command| state.hold_key(command)),
+            NoteKeyUse::TAG => message.answer(|command| state.note_key_use(command)),
+            CloseKey::TAG => message.answer(|command| state.close_key(command)),
+            ReopenKey::TAG => message.answer(|command| state.reopen_key(command)),
+            ImportKey::TAG => message.answer(|command| state.import_key(command)),
+            ChangePolicy::TAG => message.answer(|command| state.change_policy(command)),
             ScheduleKeys::TAG => message.answer(|command| state.schedule_keys(command)),
             RotateToken::TAG => message.answer(|command| state.rotate_token(command)),
             Advance::TAG => message.answer(|command| state.advance(command)),
@@ -215,7 +226,14 @@ impl Control {
             last_node: first,
             placement: Placement::new(first),
             tasks: BTreeMap::new(),
-            keys: vec![Key { id: 1, secret: hpke_key, state: KeyState::Advertised, since: None }],
+            keys: vec![Key {
+                id: 1,
+                secret: hpke_key,
+                state: KeyState::Advertised,
+                since: None,
+                usage: KeyUsage::default(),
+            }],
+            policy: Policy::default(),
             rotate_keys_every_secs: Some(Key::DEFAULT_ROTATION_SECS),
             watermark: None,
         };

@@ -10,8 +10,20 @@ use super::{
 const START: Time = Time(1_800_000_000);
 const DAY: u64 = 86_400;
 
-/// A Helper of two nodes, with one task whose hourly buckets expire after 10 days.
 fn cluster() -> Founded {
+    let mut state = released_cluster();
+    raise(&mut state);
+    state
+}
+
+fn raise(state: &mut Founded) {
+    assert!(
+        state.raise(Raise { marked: state.view.members.keys().map(|&id| (id, KeyPin([0; 32]))).collect() })
+    );
+}
+
+/// A Helper of two nodes in format version 1, with one task whose hourly buckets expire after 10 days.
+fn released_cluster() -> Founded {
     let secret = || Secret::new([1; 32]);
     let text = String::new;
     let member = Member { name: text(), zone: text(), address: text(), url: text(), admin_url: text() };
@@ -64,6 +76,17 @@ fn rotate(state: &mut Founded, after: u8) -> Result<(), Declined> {
     state.rotate_key(RotateKey { after, secret: Secret::new([2; 32]), now: now(state) })
 }
 
+/// Passes whole days, in the watermark's longest steps.
+fn pass_days(state: &mut Founded, days: u64) {
+    for _ in 0..days * DAY / Advance::MAX_STEP_SECS {
+        state.advance(Advance { now: now(state).plus(Advance::MAX_STEP_SECS) });
+    }
+}
+
+fn close(state: &mut Founded, id: u8, force: bool) -> Result<(), Declined> {
+    state.close_key(CloseKey { id, force, now: now(state) })
+}
+
 fn keys(state: &Founded) -> Vec<(u8, KeyState)> {
     state.view.keys.iter().map(|key| (key.id, key.state)).collect()
 }
@@ -84,8 +107,8 @@ fn a_key_is_advertised_once_every_member_holds_it() {
 }
 
 #[test]
-fn a_key_outlives_caches_and_every_bucket_that_can_hold_its_reports() {
-    let mut state = cluster();
+fn before_the_raise_a_key_outlives_caches_and_every_bucket_that_can_hold_its_reports() {
+    let mut state = released_cluster();
     rotate(&mut state, 1).unwrap();
     pass(&mut state, 60 + Key::CACHE_SECS);
     assert_eq!(keys(&state), [(1, Retired), (2, Advertised)]);
@@ -104,8 +127,117 @@ fn a_key_outlives_caches_and_every_bucket_that_can_hold_its_reports() {
 }
 
 #[test]
-fn a_time_that_leaps_ahead_neither_closes_nor_deletes_a_key() {
+fn a_retired_key_stays_open_for_years_without_a_report() {
     let mut state = cluster();
+    rotate(&mut state, 1).unwrap();
+    pass_days(&mut state, 800);
+    assert_eq!(keys(&state), [(1, Retired), (2, Advertised)]);
+}
+
+#[test]
+fn the_schedule_waits_for_the_raise_which_reopens_closed_keys() {
+    let mut state = released_cluster();
+    rotate(&mut state, 1).unwrap();
+    pass_days(&mut state, 3);
+    assert_eq!(keys(&state), [(1, Closed), (2, Advertised)]);
+    assert!(!state.view.is_rotation_due(START.plus(40 * DAY)));
+    raise(&mut state);
+    pass_days(&mut state, 40);
+    assert!(state.view.admits_key(1) && state.view.is_rotation_due(now(&state)));
+}
+
+#[test]
+fn a_key_that_may_be_in_use_is_closed_only_by_force() {
+    let mut state = cluster();
+    assert!(close(&mut state, 1, true).is_err() && close(&mut state, 9, true).is_err());
+    rotate(&mut state, 1).unwrap();
+    for _ in 0..3 {
+        pass_days(&mut state, 29);
+        assert!(close(&mut state, 1, false).is_err());
+        state.note_key_use(NoteKeyUse { ids: vec![1] });
+    }
+    close(&mut state, 1, true).unwrap();
+    assert!(!state.view.admits_key(1));
+    state.reopen_key(ReopenKey { id: 1, now: now(&state) }).unwrap();
+    assert!(state.view.admits_key(1));
+    pass_days(&mut state, 30);
+    close(&mut state, 1, false).unwrap();
+}
+
+#[test]
+fn a_closed_key_outlives_every_bucket_of_a_job_that_can_hold_its_reports() {
+    let mut state = cluster();
+    rotate(&mut state, 1).unwrap();
+    pass(&mut state, 60);
+    close(&mut state, 1, true).unwrap();
+    let settings = state.view.tasks[&TaskKey(1)].settings.clone();
+    let last_upload = settings.task.bucket_of(now(&state).plus(TaskSettings::MAX_LEAD_SECS));
+    let newest_in_its_job = settings.task.bucket_of(settings.remembers_until(last_upload));
+    while now(&state) <= settings.expires_at(newest_in_its_job) {
+        assert_eq!(keys(&state)[0], (1, Closed));
+        pass(&mut state, 600);
+    }
+    pass_days(&mut state, 2);
+    assert_eq!(keys(&state), [(2, Advertised)]);
+}
+
+#[test]
+fn reports_that_reach_the_helper_put_off_a_deletion_unless_it_was_forced() {
+    for force in [false, true] {
+        let mut state = cluster();
+        rotate(&mut state, 1).unwrap();
+        pass_days(&mut state, 31);
+        close(&mut state, 1, force).unwrap();
+        for _ in 0..5 {
+            pass_days(&mut state, 10);
+            state.note_key_use(NoteKeyUse { ids: vec![1] });
+        }
+        assert_eq!(keys(&state).contains(&(1, Closed)), !force);
+        pass_days(&mut state, 14);
+        assert_eq!(keys(&state), [(2, Advertised)]);
+    }
+}
+
+#[test]
+fn daily_rotation_goes_on_past_the_limit_and_spares_a_key_that_is_used_once_a_year() {
+    let mut state = cluster();
+    state.schedule_keys(ScheduleKeys { every_secs: Some(DAY) }).unwrap();
+    let import = ImportKey { id: 77, secret: Secret::new([7; 32]), replace: false, now: START };
+    state.import_key(import).unwrap();
+    let mut rotations = 0;
+    for day in 0..620 {
+        pass_days(&mut state, 1);
+        if day % 365 == 200 {
+            state.note_key_use(NoteKeyUse { ids: vec![1] });
+        }
+        if state.view.is_rotation_due(now(&state).plus(3600)) {
+            let newest = state.view.newest_key().id;
+            rotate(&mut state, newest).unwrap();
+            rotations += 1;
+        }
+    }
+    assert!(rotations > 350, "{rotations}");
+    let first_two = state.view.keys.iter().take(2).map(|key| (key.id, key.secret.expose()[0], key.state));
+    assert_eq!(Vec::from_iter(first_two), [(77, 7, Retired), (1, 1, Retired)]);
+}
+
+#[test]
+fn an_imported_key_takes_the_id_of_another_only_on_request_and_before_any_task() {
+    let mut state = cluster();
+    let import = |state: &mut Founded, id, replace| {
+        state.import_key(ImportKey { id, secret: Secret::new([7; 32]), replace, now: START }).is_ok()
+    };
+    assert!(import(&mut state, 2, false) && import(&mut state, 2, false) && !import(&mut state, 1, true));
+    rotate(&mut state, 1).unwrap();
+    assert_eq!(keys(&state), [(2, Retired), (1, Advertised), (3, Pending)]);
+    state.view.tasks.clear();
+    assert!(!import(&mut state, 1, false) && import(&mut state, 1, true));
+    assert_eq!(state.view.keys[1].secret.expose(), [7; 32]);
+}
+
+#[test]
+fn a_time_that_leaps_ahead_neither_closes_nor_deletes_a_key() {
+    let mut state = released_cluster();
     rotate(&mut state, 1).unwrap();
     pass(&mut state, 60);
     for _ in 0..3 {

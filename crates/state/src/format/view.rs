@@ -75,7 +75,8 @@ impl ViewV1 {
         let task = |(key, TaskRecordV1 { settings, closed, ends_at })| {
             (key, TaskRecord { settings, closed, ends_at })
         };
-        let key = |KeyV1 { id, secret, state, since }| Key { id, secret, state, since };
+        let key =
+            |KeyV1 { id, secret, state, since }| Key { id, secret, state, since, usage: Default::default() };
         View {
             version,
             format: Format::V1,
@@ -88,6 +89,7 @@ impl ViewV1 {
             placement: self.placement,
             tasks: self.tasks.into_iter().map(task).collect(),
             keys: self.keys.into_iter().map(key).collect(),
+            policy: Default::default(),
             rotate_keys_every_secs: self.rotate_keys_every_secs,
             watermark: self.watermark,
         }

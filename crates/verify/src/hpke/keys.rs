@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use dap::{HpkeConfig, Secret};
 
@@ -40,23 +41,50 @@ impl fmt::Debug for PrivateKey {
     }
 }
 
-/// Private keys by configuration ID.
-#[derive(Clone, Debug, Default)]
-pub struct Keyring(BTreeMap<u8, PrivateKey>);
+/// Private keys by configuration ID. It notes which of them have decrypted something.
+#[derive(Clone, Debug)]
+pub struct Keyring {
+    keys: BTreeMap<u8, PrivateKey>,
+    used: Arc<[AtomicBool; 256]>,
+}
+
+impl Default for Keyring {
+    fn default() -> Self {
+        Self::from_iter([])
+    }
+}
 
 impl Keyring {
     pub fn contains(&self, id: u8) -> bool {
-        self.0.contains_key(&id)
+        self.keys.contains_key(&id)
+    }
+
+    /// Shares the notes of the keyring that this one replaces, which may still be at work.
+    pub fn succeeding(self, earlier: Option<&Self>) -> Self {
+        Self { used: earlier.map_or(self.used, |earlier| earlier.used.clone()), keys: self.keys }
+    }
+
+    /// The IDs of the keys that have decrypted something since the last call.
+    pub fn take_used(&self) -> impl Iterator<Item = u8> {
+        self.keys.keys().copied().filter(|&id| self.used[usize::from(id)].swap(false, Relaxed))
+    }
+
+    /// It writes only when the note is new, so that threads do not fight over the cache line.
+    pub(super) fn note_use(&self, id: u8) {
+        let used = &self.used[usize::from(id)];
+        if !used.load(Relaxed) {
+            used.store(true, Relaxed);
+        }
     }
 
     pub(super) fn get(&self, id: u8) -> Option<&KeyPair> {
-        self.0.get(&id).map(|key| &*key.0)
+        self.keys.get(&id).map(|key| &*key.0)
     }
 }
 
 impl FromIterator<(u8, PrivateKey)> for Keyring {
     fn from_iter<I: IntoIterator<Item = (u8, PrivateKey)>>(keys: I) -> Self {
-        Self(keys.into_iter().collect())
+        Self { keys: keys.into_iter().collect(), used: Arc::new([const { AtomicBool::new(false) }; 256]) }
     }
 }
 

@@ -1,0 +1,74 @@
+//! Whether the Helper takes a task.
+//!
+//! The node that receives a task judges it. The command does so first, since a node that runs 0.1.0 would not.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use dap::Task;
+use humantime::format_duration;
+use serde::{Deserialize, Serialize};
+use state::control::{Policy, TaskSettings};
+
+/// What the Helper's operator says about the tasks that one command adds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Terms {
+    /// The least `min_batch_size` to take. It replaces the default, but cannot undercut a minimum that the policy sets.
+    pub floor: Option<u64>,
+    /// Takes a task whose clients may have been told other parameters.
+    pub allow_unbound: bool,
+    /// Takes any task. This is for `local up`, where one person is both operators.
+    pub waive_all: bool,
+}
+
+impl Terms {
+    /// Refuses a task that is outside these terms or `policy`, unless it is among the `known` ones.
+    pub fn check<'a>(
+        &self,
+        policy: &Policy,
+        settings: &TaskSettings,
+        known: impl IntoIterator<Item = &'a Task>,
+    ) -> Result<()> {
+        let task = &settings.task;
+        // Control takes a known task again only if nothing in it differs.
+        if self.waive_all || known.into_iter().any(|other| other == task) {
+            return Ok(());
+        }
+        let (least, floor) = (task.min_batch_size, self.floor.max(policy.min_batch_size));
+        let floor = floor.unwrap_or(Policy::DEFAULT_FLOOR);
+        ensure!(
+            least >= floor,
+            "min_batch_size: {least} is below the floor of {floor}; see `splitsum task policy`"
+        );
+        let precisions = policy.min_time_precision_secs..=policy.max_time_precision_secs;
+        let spans = [
+            ("expire_after", settings.expire_after_secs, 0..=policy.max_expire_after_secs),
+            ("max_report_age", settings.max_report_age_secs, 0..=policy.max_report_age_secs),
+            ("time_precision", task.time_precision_secs, precisions),
+        ];
+        for (key, secs, allowed) in spans {
+            let limit = secs.clamp(*allowed.start(), *allowed.end());
+            ensure!(
+                secs == limit,
+                "{key}: {} is beyond the limit of {} in this Helper's policy; see `splitsum task policy`",
+                span(secs),
+                span(limit)
+            );
+        }
+        ensure!(
+            task.binds_parameters() || self.allow_unbound,
+            "it has a random ID, so under DAP-09 nothing shows that its clients are told these parameters: ask the \
+             Leader to propose it with a newer splitsum, or compare them yourself and give --allow-unbound"
+        );
+        Ok(())
+    }
+}
+
+/// Whole days stay days, as task files write them.
+fn span(secs: u64) -> String {
+    const DAY_SECS: u64 = 86_400;
+    match secs.is_multiple_of(DAY_SECS) {
+        true => format!("{}d", secs / DAY_SECS),
+        false => format_duration(Duration::from_secs(secs)).to_string(),
+    }
+}

@@ -1,0 +1,76 @@
+//! The Helper's policy: the limits within which it takes a task that the other operator has written.
+//!
+//! Control only stores it. It is applied when a task is offered, and never to a task that the cluster already has.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Declined, Founded};
+use crate::message::requests;
+
+const DAY_SECS: u64 = 86_400;
+
+requests! {
+    since V2;
+    155: Command ChangePolicy => Result<(), Declined>;
+}
+
+/// The limits on a new task's parameters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    /// The least `min_batch_size`. Until an operator sets it, each command's own floor applies.
+    pub min_batch_size: Option<u64>,
+    /// The longest `max_report_age`, for which every report ID is kept in memory and on disk.
+    pub max_report_age_secs: u64,
+    /// The longest `expire_after`, for which sums, verdicts and every closed HPKE key are kept.
+    pub max_expire_after_secs: u64,
+    /// The shortest bucket. Short ones reveal when a report was made, and each costs a sum.
+    pub min_time_precision_secs: u64,
+    /// The longest bucket. Its length adds to both of the ages above.
+    pub max_time_precision_secs: u64,
+}
+
+impl Policy {
+    /// The least `min_batch_size` if neither the policy nor the command names one.
+    pub const DEFAULT_FLOOR: u64 = 100;
+}
+
+impl Default for Policy {
+    /// Allows monthly buckets, reports that are a month late, and collection within a year.
+    fn default() -> Self {
+        Self {
+            min_batch_size: None,
+            max_report_age_secs: 31 * DAY_SECS,
+            max_expire_after_secs: 366 * DAY_SECS,
+            min_time_precision_secs: 1,
+            max_time_precision_secs: 31 * DAY_SECS,
+        }
+    }
+}
+
+/// Sets the limits of [`Policy`] that are given, and leaves the others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangePolicy {
+    pub min_batch_size: Option<u64>,
+    pub max_report_age_secs: Option<u64>,
+    pub max_expire_after_secs: Option<u64>,
+    pub min_time_precision_secs: Option<u64>,
+    pub max_time_precision_secs: Option<u64>,
+}
+
+impl Founded {
+    pub(super) fn change_policy(&mut self, change: ChangePolicy) -> Result<(), Declined> {
+        let old = self.view.policy;
+        let new = Policy {
+            min_batch_size: change.min_batch_size.or(old.min_batch_size),
+            max_report_age_secs: change.max_report_age_secs.unwrap_or(old.max_report_age_secs),
+            max_expire_after_secs: change.max_expire_after_secs.unwrap_or(old.max_expire_after_secs),
+            min_time_precision_secs: change.min_time_precision_secs.unwrap_or(old.min_time_precision_secs),
+            max_time_precision_secs: change.max_time_precision_secs.unwrap_or(old.max_time_precision_secs),
+        };
+        if new.min_time_precision_secs > new.max_time_precision_secs {
+            return Err(Declined("the shortest time precision would be above the longest".into()));
+        }
+        self.change_view().policy = new;
+        Ok(())
+    }
+}

@@ -1,0 +1,109 @@
+//! HPKE keys that clients have built in: importing them, seeing them in use, and closing them.
+
+use std::fs;
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use client::{Error, Measurement, SealedReport};
+use dap::{HpkeConfig, ReportId};
+use node::setup::read_keys;
+use serde_json::{Value, json};
+use verify::{Sharder, hpke::PrivateKey};
+
+use crate::{Clusters, eventually, fails};
+
+/// A key as Janus lists it in a task's YAML.
+fn janus_file(id: u8, key: &PrivateKey) -> String {
+    let [public, private] = [&key.config(id).public_key[..], key.to_secret().expose()]
+        .map(|bytes| BASE64_URL_SAFE_NO_PAD.encode(bytes));
+    format!(
+        "- role: Leader\r\n  query_type: TimeInterval\r\n  vdaf: !Prio3Sum\r\n    bits: 8\r\n  hpke_keys:\r\n  - config:\r\n      \
+         id: {id}\r\n      kem_id: X25519HkdfSha256\r\n      kdf_id: HkdfSha256\r\n      aead_id: Aes128Gcm\r\n      \
+         public_key: {public}\r\n    private_key: {private}\r\n"
+    )
+}
+
+/// A key as Daphne writes it.
+fn daphne_key(id: u8, key: &PrivateKey) -> Value {
+    let hex = |bytes: &[u8]| bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
+    let config = json!({
+        "id": id, "kem_id": "x25519_hkdf_sha256", "kdf_id": "hkdf_sha256", "aead_id": "aes128_gcm",
+        "public_key": hex(&key.config(id).public_key),
+    });
+    json!({ "config": config, "private_key": hex(key.to_secret().expose()) })
+}
+
+impl Clusters {
+    /// Uploads ten reports of `value` to `sums`, as a client that has these keys built in.
+    async fn upload_pinned(&self, [leader, helper]: [HpkeConfig; 2], value: u64) -> Result<(), Error> {
+        let client = self.local.client("sums").unwrap();
+        let items = [(); 10].map(|()| (ReportId(rand::random()), self.time, Measurement::Sum(value)));
+        let encoded = Sharder::new(client.task(), leader, helper).unwrap().reports(&items).unwrap();
+        let reports =
+            items.iter().zip(encoded).map(|(item, bytes)| SealedReport { id: item.0, bytes: bytes.into() });
+        client.send(&Vec::from_iter(reports)).await.into_iter().try_for_each(|outcome| outcome.map(drop))
+    }
+}
+
+#[tokio::test]
+async fn clients_with_another_servers_keys_are_counted_until_the_key_is_closed() {
+    let clusters = Clusters::up().await;
+    let (leader, helper, dir) = (&clusters.local.leader, &clusters.local.helper, clusters.dir());
+    let (of_janus, of_daphne) = (PrivateKey::generate(), PrivateKey::generate());
+    let pinned = || [of_janus.config(134), of_daphne.config(0)];
+    assert!(clusters.upload_pinned(pinned(), 100).await.unwrap_err().is_outdated_config());
+
+    fs::write(dir.join("clash.yaml"), janus_file(1, &of_janus)).unwrap();
+    fails(dir, "key import clash.yaml --replace --profile leader/admin.toml", &["another key with the ID 1"])
+        .await;
+    fs::write(dir.join("janus.yaml"), janus_file(134, &of_janus)).unwrap();
+    fs::write(dir.join("daphne.json"), json!([daphne_key(0, &of_daphne)]).to_string()).unwrap();
+    for (operator, file) in [(leader, "janus.yaml"), (helper, "daphne.json")] {
+        let listed = clusters.json(operator, &format!("key import {file}")).await;
+        assert_eq!(
+            (&listed["keys"][0]["imported"], &listed["keys"][0]["last_used"]),
+            (&json!(true), &Value::Null)
+        );
+    }
+    clusters.upload_pinned(pinned(), 1).await.unwrap();
+    for operator in [leader, helper] {
+        let keys = async || clusters.json(operator, "key list").await["keys"].take();
+        eventually("the key shows as used", async || keys().await[0]["last_used"].is_u64()).await;
+    }
+
+    fails(dir, "key close 134 --profile leader/admin.toml", &["--force"]).await;
+    assert_eq!(clusters.json(leader, "key close 134 --force").await["keys"][0]["state"], "closed");
+    let mut accepted = 10;
+    eventually("uploads are refused", async || {
+        let outcome = clusters.upload_pinned(pinned(), 0).await;
+        accepted += 10 * u64::from(outcome.is_ok());
+        outcome.is_err_and(|error| error.is_outdated_config())
+    })
+    .await;
+    clusters.json(leader, "key reopen 134").await;
+    eventually("uploads are taken", async || clusters.upload_pinned(pinned(), 2).await.is_ok()).await;
+    assert_eq!(clusters.collect().await, (accepted + 10, 30));
+}
+
+#[test]
+fn a_key_file_that_cannot_work_is_refused_without_being_quoted() {
+    let (folder, key, other) = (tempfile::tempdir().unwrap(), PrivateKey::generate(), PrivateKey::generate());
+    let (sound, path) = (janus_file(7, &key), folder.path().join("keys"));
+    let secret = BASE64_URL_SAFE_NO_PAD.encode(key.to_secret().expose());
+    let faults = [
+        (sound.replace("Aes128Gcm", "ChaCha20Poly1305"), "aead_id"),
+        (sound.replace("id: 7", "id: 256"), "0 to 255"),
+        (sound.replace(&secret, &secret[1..]), "32 bytes"),
+        (
+            janus_file(7, &other).replace("private_key:", &format!("private_key: {secret} #")),
+            "does not belong",
+        ),
+        (sound.clone() + &janus_file(7, &other), "two keys have the ID 7"),
+        (format!("{{\"private_key\": \"{secret}"), "neither JSON nor YAML"),
+        (secret.clone(), "no key was found"),
+    ];
+    for (text, cause) in faults {
+        fs::write(&path, text).unwrap();
+        let said = format!("{:#}", read_keys(&path).unwrap_err());
+        assert!(said.contains(cause) && !said.contains(&secret[1..]), "{said}");
+    }
+}
