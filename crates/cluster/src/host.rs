@@ -19,7 +19,7 @@ use crate::node::Node;
 use crate::raft::{ReplicaId, is_quorum};
 use crate::route::{self, Errand};
 use crate::{
-    Config, Directory, Entry, Error, GroupId, KeyPin, MAX_ENTRY_BYTES, Machines, NodeId, ReplicaStatus,
+    Config, Directory, Entry, Error, GroupId, KeyPin, MAX_ENTRY_BYTES, Machines, Need, NodeId, ReplicaStatus,
 };
 use crate::{net, pulse, rescue, serve};
 
@@ -101,7 +101,31 @@ impl Host {
     /// Queries the leader's machine, from any node. The answer reflects every entry committed before the call.
     pub async fn read(&self, group: GroupId, query: Bytes, timeout: Duration) -> Result<Bytes, Error> {
         check_size(query.len())?;
-        route::run(&self.node, group, Errand::Read(query), timeout).await
+        route::run(&self.node, group, Errand::Read(query, None), timeout).await
+    }
+
+    /// As [`Self::read`], but the leader answers only if it would take an entry that has this need.
+    pub async fn probe(
+        &self,
+        group: GroupId,
+        need: Need,
+        query: Bytes,
+        timeout: Duration,
+    ) -> Result<Bytes, Error> {
+        check_size(query.len())?;
+        route::run(&self.node, group, Errand::Read(query, Some(need)), timeout).await
+    }
+
+    /// Sets, once, the disk's reserve and what says which entries must leave it alone. That must not block.
+    ///
+    /// A leader refuses an entry with [`NO_ROOM`](crate::NO_ROOM) unless a quorum of its voters meets the need.
+    pub fn keep_reserve(
+        &self,
+        reserve_bytes: u64,
+        need_of: impl Fn(GroupId, &Entry) -> Option<Need> + Send + Sync + 'static,
+    ) {
+        self.node.disk.space.configure_reserve(reserve_bytes);
+        _ = self.node.need_of.set(Box::new(need_of));
     }
 
     /// Queries this node's replica. Its state may be stale, and after a restart may be older than it was.
@@ -212,7 +236,18 @@ impl Host {
 
     /// The disk's free space when it was last examined.
     pub fn free_bytes(&self) -> Option<u64> {
-        *self.node.disk.free_bytes.lock()
+        Some(self.node.disk.space.free_bytes())
+    }
+
+    /// The free space at which the disk is down to its reserve. It includes the level at which the disk is full,
+    /// and grows with the logs.
+    pub fn reserve_bytes(&self) -> u64 {
+        self.node.disk.space.reserve_bytes()
+    }
+
+    /// The disk's free space above [`Self::reserve_bytes`].
+    pub fn room_bytes(&self) -> u64 {
+        self.node.disk.space.room_bytes()
     }
 
     /// Hands over leaderships, stops, and unlocks the data directory. It does not outwait a hung disk.

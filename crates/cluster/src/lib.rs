@@ -26,5 +26,6 @@ pub use api::{
     NodeId, Pins, ReplicaStatus, Timing, node_name,
 };
 pub use audit::unseal;
+pub use disk::{NO_ROOM, Need};
 pub use host::Host;
 pub use rescue::{Forced, force_sole_voter, stored_groups};

@@ -19,7 +19,8 @@ pub enum Request {
     Clock,
     /// Answered with a `Directory`.
     Directory,
-    /// "I lead these groups." Answered with a `Result<Echo, Refusal>` for each.
+    /// "I lead these groups." Answered with a `Result<Echo, Refusal>` for each. The reply's blob is the node's
+    /// `Room`, which 0.1.0 neither sends nor reads.
     Beat(Vec<Claim>),
     /// Answered with the `Standing` of whichever replica of the group the node has.
     Ask {
@@ -30,7 +31,8 @@ pub enum Request {
     Enlist(GroupId, Roster),
     /// The blobs are the entry's head and body. The reply's blob is the machine's.
     Propose(Forward),
-    /// The blob is the query. The reply's blob is the machine's.
+    /// The blob is the query. The reply's blob is the machine's. A second blob is a `Need` that the group's disks
+    /// must meet, which 0.1.0 ignores.
     Read(Forward),
     Raft {
         group: GroupId,
@@ -195,6 +197,10 @@ impl Append {
 
 pub fn blob(blobs: &mut impl Iterator<Item = Bytes>) -> Result<Bytes, Refusal> {
     blobs.next().ok_or_else(|| Refusal::Failed("a message lacks a part".into()))
+}
+
+pub fn to_blob(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("a plain value can be encoded").into()
 }
 
 pub fn reply<T: Serialize>(result: Result<T, Refusal>) -> Packet {

@@ -16,9 +16,13 @@ use crate::message::{self, Refusal, Request, Roster, Standing};
 use crate::net::Net;
 use crate::raft::ReplicaId;
 use crate::replica::{Exit, Replica, awaited};
-use crate::{Config, Directory, GroupId, KeyPin, Machines, NodeId, ReplicaStatus, Timing};
+use crate::{Config, Directory, Entry, GroupId, KeyPin, Machines, Need, NodeId, ReplicaStatus, Timing};
+
+/// Long enough for replicas whose disks are full, which stand late, to hold two elections.
+const STEP_ASIDE_TICKS: u32 = 50;
 
 type Answerer = Box<dyn Fn(Bytes) -> Option<Bytes> + Send + Sync>;
+type NeedOf = Box<dyn Fn(GroupId, &Entry) -> Option<Need> + Send + Sync>;
 
 pub struct Node {
     pub id: NodeId,
@@ -28,6 +32,7 @@ pub struct Node {
     pub net: Arc<Net>,
     pub machines: Arc<dyn Machines>,
     pub answerer: OnceLock<Answerer>,
+    pub need_of: OnceLock<NeedOf>,
     /// The newest format version that this node agrees to.
     pub offered_format: AtomicU8,
     pub leading: watch::Sender<BTreeSet<GroupId>>,
@@ -77,6 +82,7 @@ impl Node {
             disk,
             machines,
             answerer: OnceLock::new(),
+            need_of: OnceLock::new(),
             offered_format: AtomicU8::new(files::FIRST_FORMAT),
             leading: watch::Sender::default(),
             routes: Mutex::default(),
@@ -218,6 +224,9 @@ impl Node {
             };
             match exit {
                 None | Some(Exit::Restart) => {}
+                Some(Exit::StepAside) => {
+                    stop.run_until_cancelled(tokio::time::sleep(STEP_ASIDE_TICKS * self.timing.tick)).await;
+                }
                 Some(Exit::Removed) => return true,
                 Some(Exit::Fault(Fault::Failure)) => tokio::select! {
                     () = stop.cancelled() => {}
@@ -241,7 +250,7 @@ impl Node {
     async fn wait_for_disk(&self) {
         loop {
             tokio::time::sleep(10 * self.timing.tick).await;
-            if self.disk.healthy() {
+            if self.disk.works() {
                 return;
             }
         }

@@ -9,9 +9,9 @@ use futures::stream::FuturesUnordered;
 use rand::seq::IndexedRandom;
 use tokio::time::MissedTickBehavior;
 
-use crate::disk::files;
-use crate::message::{self, Claim, Echo, Refusal, Request, decode_reply};
-use crate::net::Packet;
+use crate::disk::{Room, files};
+use crate::message::{Claim, Echo, Refusal, Request, decode_reply};
+use crate::net::{Class, Packet};
 use crate::node::Node;
 use crate::{Directory, NodeId};
 
@@ -49,10 +49,10 @@ async fn tick(node: &Node) {
 }
 
 fn collect_claims(node: &Node) -> BTreeMap<NodeId, Vec<Claim>> {
-    let (directory, healthy) = (node.directory(), node.disk.healthy());
+    let directory = node.directory();
     let mut claims = BTreeMap::<_, Vec<_>>::new();
     for replica in node.open_replicas() {
-        for claim in replica.tick(directory.wanted(replica.group), healthy) {
+        for claim in replica.tick(directory.wanted(replica.group), &node.disk) {
             claims.entry(claim.to.node).or_default().push(claim);
         }
     }
@@ -63,13 +63,15 @@ async fn beat(node: &Node, peer: NodeId, claims: Vec<Claim>) -> NodeId {
     if !node.net.knows(peer) {
         node.seek_directory();
     }
-    let echoes =
-        message::call::<Vec<Result<Echo, Refusal>>>(&node.net, peer, &Request::Beat(claims.clone())).await;
+    let request = Packet::new(&Request::Beat(claims.clone()), Vec::new());
+    let reply = node.net.call(peer, Class::Urgent, request).await.ok();
+    let room = reply.as_ref().and_then(|reply| postcard::from_bytes::<Room>(reply.blobs.first()?).ok());
+    let echoes = reply.and_then(|reply| decode_reply::<Vec<Result<Echo, Refusal>>>(&reply).ok());
     let mut echoes = echoes.unwrap_or_default().into_iter();
     for claim in &claims {
         let echo = echoes.next().unwrap_or(Err(Refusal::NotSent));
         if let Ok(replica) = node.replica(claim.group) {
-            replica.hear_echo(claim, echo);
+            replica.hear_echo(claim, echo, room);
         }
     }
     peer
@@ -77,13 +79,21 @@ async fn beat(node: &Node, peer: NodeId, claims: Vec<Claim>) -> NodeId {
 
 /// The check runs among the log's writes, so a disk that hangs is noticed even when nothing is being written.
 async fn watch_disk(node: &Node) {
+    let mut was_full = false;
     loop {
         let disk = node.disk.clone();
+        disk.space.note_log_size(node.open_replicas().iter().map(|replica| replica.log.size_bytes()).sum());
         let examine = move || {
             disk.examine();
             Ok(())
         };
         _ = node.disk.syncs.run(examine).await;
+        let is_full = node.disk.space.is_full();
+        match (std::mem::replace(&mut was_full, is_full), is_full) {
+            (false, true) => tracing::error!("the disk is full: this node is out of service"),
+            (true, false) => tracing::info!("the disk is no longer full"),
+            _ => {}
+        }
         tokio::time::sleep(10 * node.timing.tick).await;
     }
 }

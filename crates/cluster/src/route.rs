@@ -7,10 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::{Instant, timeout_at};
 
-use crate::message::{Forward, Refusal, Request, blob, decode_reply};
+use crate::message::{Forward, Refusal, Request, blob, decode_reply, to_blob};
 use crate::net::{Class, Packet};
 use crate::node::Node;
-use crate::{Entry, Error, GroupId, NodeId};
+use crate::{Entry, Error, GroupId, Need, NodeId};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(40);
@@ -19,7 +19,8 @@ const LONGEST_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
 pub enum Errand {
     Propose(Entry),
-    Read(Bytes),
+    /// With a need, the leader answers only if it would admit an entry that has it.
+    Read(Bytes, Option<Need>),
 }
 
 pub async fn run(node: &Node, group: GroupId, errand: Errand, timeout: Duration) -> Result<Bytes, Error> {
@@ -99,8 +100,15 @@ async fn attempt(
     if target == node.id {
         let replica = node.replica(group)?;
         return match errand {
-            Errand::Propose(entry) => replica.propose(entry.clone(), deadline).await,
-            Errand::Read(query) => replica.read(query.clone(), deadline).await,
+            Errand::Propose(entry) => {
+                let need = node.need_of.get().and_then(|need_of| need_of(group, entry));
+                need.map_or(Ok(()), |need| replica.admit(need))?;
+                replica.propose(entry.clone(), deadline).await
+            }
+            Errand::Read(query, need) => {
+                need.map_or(Ok(()), |need| replica.admit(need))?;
+                replica.read(query.clone(), deadline).await
+            }
         };
     }
     let slot = timeout_at(deadline, node.net.reserve(target, Class::Entries))
@@ -113,7 +121,10 @@ async fn attempt(
         Errand::Propose(Entry { head, body }) => {
             Packet::new(&Request::Propose(forward), vec![head.clone(), body.clone()])
         }
-        Errand::Read(query) => Packet::new(&Request::Read(forward), vec![query.clone()]),
+        Errand::Read(query, need) => {
+            let blobs = [query.clone()].into_iter().chain(need.as_ref().map(to_blob));
+            Packet::new(&Request::Read(forward), blobs.collect())
+        }
     };
     let late = |_| Refusal::Unknown(format!("node {target} did not answer in time"));
     let reply = timeout_at(deadline, slot.send(request)).await.map_err(late)??;

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 
 use crate::Entry;
-use crate::message::{Claim, Refusal, Request, blob, reply};
+use crate::message::{Claim, Refusal, Request, blob, reply, to_blob};
 use crate::net::{Credential, Packet};
 use crate::node::Node;
 use crate::route::{self, Errand};
@@ -34,10 +34,12 @@ async fn dispatch(
         Request::Clock => Ok(reply(Ok(SystemTime::now()))),
         Request::Directory => Ok(reply(Ok(node.directory()))),
         Request::Beat(claims) => {
-            let healthy = node.disk.healthy();
-            let echo =
-                |claim: &Claim| node.replica_named(claim.group, claim.to)?.answer_claim(claim, healthy);
-            Ok(reply(Ok(claims.iter().map(echo).collect::<Vec<_>>())))
+            let room = node.disk.room();
+            let echo = |claim: &Claim| {
+                node.replica_named(claim.group, claim.to)?.answer_claim(claim, room.is_healthy)
+            };
+            let echoes: Vec<_> = claims.iter().map(echo).collect();
+            Ok(Packet::new(&Ok::<_, Refusal>(echoes), vec![to_blob(&room)]))
         }
         Request::Ask { group, asker } => Ok(reply(Ok(node.replica(group)?.answer_inquiry(asker)))),
         Request::Keeps(group) => Ok(reply(Ok(node.keeps(group)))),
@@ -53,8 +55,10 @@ async fn dispatch(
             node.answerer.get().and_then(|answer| answer(call)).map(with_blob).ok_or(Refusal::Unavailable)
         }
         Request::Read(forward) => {
-            let query = blob(&mut blobs.into_iter())?;
-            route::receive(node, forward, Errand::Read(query)).await.map(with_blob)
+            let mut blobs = blobs.into_iter();
+            let query = blob(&mut blobs)?;
+            let need = blobs.next().and_then(|need| postcard::from_bytes(&need).ok());
+            route::receive(node, forward, Errand::Read(query, need)).await.map(with_blob)
         }
     }
 }

@@ -3,6 +3,7 @@
 pub mod files;
 mod pool;
 mod seal;
+mod space;
 
 use std::fs::{self, File};
 use std::io;
@@ -13,14 +14,10 @@ use std::time::Duration;
 
 pub use pool::Pool;
 pub use seal::Cipher;
+pub use space::{NO_ROOM, Need, Room, Space};
 use tokio::sync::watch;
 
 use crate::{Config, GroupId, NodeId};
-
-/// The disk counts as full when less than a hundredth of it is free, within these bounds. The rest is kept for the
-/// checkpoints and snapshots that let the log be deleted.
-const MIN_RESERVE_BYTES: u64 = 16 << 20;
-const MAX_RESERVE_BYTES: u64 = 1 << 30;
 
 pub struct Disk {
     root: PathBuf,
@@ -38,7 +35,7 @@ pub struct Disk {
     /// Bytes of entries that all logs together hold in memory.
     pub cached_bytes: AtomicUsize,
     failing: AtomicBool,
-    pub free_bytes: parking_lot::Mutex<Option<u64>>,
+    pub space: Space,
     timeout: Duration,
 }
 
@@ -63,12 +60,13 @@ impl Disk {
             chores: Pool::new("disk-chore", 2)?,
             cached_bytes: AtomicUsize::new(0),
             failing: AtomicBool::new(false),
-            free_bytes: Default::default(),
+            space: Space::default(),
             timeout: config.timing.disk_timeout,
             root,
         };
         disk.claim(config.node)?;
         files::empty_dir(&disk.root.join("scratch"))?;
+        disk.space.measure(&disk.root)?;
         Ok(Arc::new(disk))
     }
 
@@ -146,8 +144,19 @@ impl Disk {
         Scratch { path, chores: self.chores.clone() }
     }
 
+    /// Whether the disk takes small entries, such as those that settle a backlog. A full one still does.
+    pub fn works(&self) -> bool {
+        !self.failing.load(Relaxed) && self.syncs.longest_running() < self.timeout && self.space.fits(0)
+    }
+
+    /// Whether the disk works, and is not full.
     pub fn healthy(&self) -> bool {
-        !self.failing.load(Relaxed) && self.syncs.longest_running() < self.timeout
+        self.works() && !self.space.is_full()
+    }
+
+    pub fn room(&self) -> Room {
+        let refuses_bodies = self.works() && !self.space.takes_bodies();
+        Room { is_healthy: self.healthy(), refuses_bodies, bytes: self.space.room_bytes() }
     }
 
     /// Finds out whether the disk has room and, if it has failed, whether it takes writes again.
@@ -165,11 +174,8 @@ impl Disk {
     }
 
     fn check_room(&self) -> io::Result<()> {
-        let space = rustix::fs::statvfs(&self.root)?;
-        let reserve = (space.f_blocks / 100 * space.f_frsize).clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
-        let free = space.f_bavail.saturating_mul(space.f_frsize);
-        *self.free_bytes.lock() = Some(free);
-        if free < reserve {
+        self.space.measure(&self.root)?;
+        if !self.space.fits(0) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         Ok(())

@@ -136,6 +136,7 @@ impl Store {
             None => open_direct(&self.segments.path(indexes.start))?,
         };
         let (offsets, end) = write_batch(self.codec(), &file, start, entries)?;
+        self.disk.space.note_written(end - start);
         file.sync_data()?;
         self.file = Some(file);
         self.segments.record_batch(&offsets, end);
@@ -164,6 +165,11 @@ impl Store {
             self.start_segment()?;
         }
         self.release_segments()
+    }
+
+    /// Frees the purged segments that were kept to be written over.
+    pub fn delete_spares(&mut self) {
+        self.spares.delete_older_than(Duration::ZERO);
     }
 
     fn start_segment(&mut self) -> io::Result<()> {

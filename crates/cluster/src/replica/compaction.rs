@@ -22,21 +22,36 @@ const CHECKPOINTS: usize = 32;
 const LAGGING_INTERVALS: u32 = 20;
 /// A follower may always lack this fraction of `checkpoint_bytes`, and never more than this many times that.
 const HELD_RATIO: u64 = 8;
+/// A disk is short of room when it is this close to its reserve: about what one log keeps between two checkpoints.
+const SHORT_BYTES: u64 = 384 << 20;
+/// While the disk is short of room, a long log takes its checkpoints this many times as often.
+const SHORT_SPEED_UP: u32 = 10;
 
 pub async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
     let (applier, timing) = (&replica.applier, &replica.timing);
     // Groups should not all take their checkpoints at once.
     let next = || Instant::now() + timing.checkpoint_interval.mul_f64(rand::random_range(0.75..1.0));
-    let mut due = next();
+    let (mut due, mut last_taken) = (next(), Instant::now());
     loop {
         _ = tokio::time::timeout(10 * timing.tick, applier.checkpoint_due.notified()).await;
         let is_wanted = applier.progress.lock().wants_checkpoint;
-        if is_wanted || Instant::now() >= due || would_shorten_catch_up(replica, raft) {
+        let is_short = applier.setting.disk.space.room_bytes() < SHORT_BYTES;
+        let may_free_room = is_short
+            && replica.log.size_bytes() > timing.checkpoint_bytes / HELD_RATIO
+            && last_taken.elapsed() >= timing.checkpoint_interval / SHORT_SPEED_UP;
+        if is_wanted || may_free_room || Instant::now() >= due || would_shorten_catch_up(replica, raft) {
             take_checkpoint(applier, timing.checkpoint_interval).await?;
-            due = next();
+            (due, last_taken) = (next(), Instant::now());
         }
         advance_snapshot(replica, raft).await?;
         drop_spare_checkpoints(applier).await?;
+        if is_short {
+            let delete_spares = replica.log.write(|store| {
+                store.delete_spares();
+                Ok(())
+            });
+            delete_spares.await?;
+        }
     }
 }
 
@@ -96,7 +111,9 @@ async fn advance_snapshot(replica: &Replica, raft: &Raft) -> io::Result<()> {
     let is_held = |checkpoint: &Checkpoint| {
         followers.iter().any(|one| {
             let patience = if one.alive { LAGGING_INTERVALS * interval } else { interval / 2 };
+            // A follower whose disk is full cannot take what it lacks. Only a snapshot frees that disk.
             one.matched < Some(checkpoint.manifest.last)
+                && one.room.is_none_or(|room| room.is_healthy)
                 && checkpoint.seen_at.elapsed() < patience
                 && lacking_bytes(replica, one, checkpoint.index() + 1)
                     <= worth_bytes(replica, checkpoint.bytes)

@@ -12,6 +12,7 @@ use openraft::{LogIdOptionExt, ServerState};
 
 use super::Replica;
 use crate::NodeId;
+use crate::disk::{Disk, Room};
 use crate::message::{Claim, Echo, Refusal};
 use crate::node::Node;
 use crate::raft::{LogId, Raft, ReplicaId, Vote, is_alone, is_quorum, members, term_of};
@@ -21,6 +22,8 @@ const LOYAL_TICKS: u32 = 4;
 /// The first in line stands after this many silent ticks, and each next one `STAGGER_TICKS` later.
 const ELECTION_TICKS: u32 = 6;
 const STAGGER_TICKS: u32 = 2;
+/// A replica whose disk is full stands this many places later, so it leads only if no other can.
+const FULL_DISK_PLACES: u32 = 4;
 /// A leader counts a follower as alive for this long after its last echo.
 const ALIVE_TICKS: u32 = 10;
 
@@ -50,6 +53,7 @@ struct Contact {
     fit_echoes: u32,
     applied: Option<u64>,
     empty: bool,
+    room: Option<Room>,
 }
 
 /// What a leader knows of another member.
@@ -62,24 +66,26 @@ pub struct Follower {
     pub fit_echoes: u32,
     /// Its node says that it no longer has this replica.
     pub empty: bool,
+    /// What its node last said of its disk.
+    pub room: Option<Room>,
 }
 
 impl Replica {
     /// Returns the claims to send, if this replica leads.
-    pub fn tick(&self, wanted: &[NodeId], healthy: bool) -> Vec<Claim> {
+    pub fn tick(&self, wanted: &[NodeId], disk: &Disk) -> Vec<Claim> {
         let Some(raft) = self.raft.get() else {
             self.liveness.lock().silent_ticks += 1;
             return Vec::new();
         };
         let Some(vote) = self.update_reign(raft) else {
             self.log.note_followers(None);
-            self.tick_follower(raft, wanted, healthy);
+            self.tick_follower(raft, wanted, disk);
             return Vec::new();
         };
         let followers = self.followers(raft);
         let lacking = followers.iter().filter(|one| one.alive).map(|one| one.matched.next_index()).min();
         self.log.note_followers(Some(lacking.unwrap_or(u64::MAX)));
-        if !healthy {
+        if !disk.healthy() {
             self.nudge.notify_one();
         }
         let mut liveness = self.liveness.lock();
@@ -114,13 +120,14 @@ impl Replica {
         Some(vote)
     }
 
-    fn tick_follower(&self, raft: &Raft, wanted: &[NodeId], healthy: bool) {
+    fn tick_follower(&self, raft: &Raft, wanted: &[NodeId], disk: &Disk) {
         let mut liveness = self.liveness.lock();
         liveness.silent_ticks += 1;
         let line = wanted.iter().filter(|node| Some(**node) != liveness.leader);
         let place = line.take_while(|node| **node != self.id.node).count() as u32;
+        let place = place + if disk.space.is_full() { FULL_DISK_PLACES } else { 0 };
         let patience = liveness.wait_until.max(ELECTION_TICKS + place * STAGGER_TICKS);
-        if liveness.silent_ticks < patience || !healthy || self.is_recovering() {
+        if liveness.silent_ticks < patience || !disk.works() || self.is_recovering() {
             return;
         }
         // Each real election that fails doubles the wait, since a slow disk can make one outlast it.
@@ -204,7 +211,7 @@ impl Replica {
         Ok(Echo { follows, fit: healthy && !self.is_recovering(), applied: self.applier.applied().index() })
     }
 
-    pub fn hear_echo(&self, claim: &Claim, echo: Result<Echo, Refusal>) {
+    pub fn hear_echo(&self, claim: &Claim, echo: Result<Echo, Refusal>, room: Option<Room>) {
         let applied = self.applier.applied().index();
         let mut liveness = self.liveness.lock();
         let reign = liveness.reign.as_mut().filter(|reign| reign.vote == claim.vote);
@@ -215,7 +222,7 @@ impl Replica {
             self.nudge.notify_one();
         }
         let (Ok(echo), Some(raft)) = (echo, self.raft.get()) else { return };
-        contact.applied = echo.applied;
+        (contact.applied, contact.room) = (echo.applied, room);
         if echo.follows {
             contact.silent_ticks = 0;
             contact.fit_echoes = if echo.fit { before.fit_echoes.saturating_add(1) } else { 0 };
@@ -239,6 +246,7 @@ impl Replica {
             alive: contact.is_alive(),
             fit_echoes: if contact.silent_ticks <= LOYAL_TICKS { contact.fit_echoes } else { 0 },
             empty: contact.empty,
+            room: contact.room,
         };
         contacts.map(follower).collect()
     }

@@ -1,5 +1,6 @@
 //! One replica of one group, from when its files are opened until it stops or a fault stops it.
 
+mod admission;
 mod applier;
 mod compaction;
 mod inquiry;
@@ -66,6 +67,8 @@ pub enum Exit {
     Fault(Fault),
     /// It is to be opened again at once.
     Restart,
+    /// It is to stay closed until the others have had time to elect a leader without it.
+    StepAside,
     /// It is no longer a member, and is to be deleted.
     Removed,
 }
@@ -127,6 +130,7 @@ impl Replica {
             biased;
             () = alarm.raised() => {}
             () = self.wait_for_removal(node) => return Exit::Removed,
+            () = self.wait_until_stuck() => return Exit::StepAside,
             result = self.take_part(node) => if alarm.check(result).is_ok() { return Exit::Restart },
         }
         Exit::Fault(alarm.silence())

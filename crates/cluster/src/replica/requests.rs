@@ -20,8 +20,9 @@ const PROPOSAL_BYTES: usize = 16 << 10;
 impl Replica {
     /// Any refusal but `Unknown` means that the entry was not appended.
     pub async fn propose(&self, entry: Entry, deadline: Instant) -> Result<Bytes, Refusal> {
-        let raft =
-            self.raft.get().filter(|_| self.applier.setting.disk.healthy()).ok_or_else(|| self.redirect())?;
+        let disk = &self.applier.setting.disk;
+        let can_store = if entry.body.is_empty() { disk.works() } else { disk.healthy() };
+        let raft = self.raft.get().filter(|_| can_store).ok_or_else(|| self.redirect())?;
         let room = self.admission.acquire_many(entry.size_bytes().max(PROPOSAL_BYTES) as u32);
         let _room = timeout_at(deadline, room)
             .await
@@ -56,7 +57,7 @@ impl Replica {
         raft.get_read_linearizer(ReadPolicy::ReadIndex).await.map(drop).map_err(|_| self.redirect())
     }
 
-    fn redirect(&self) -> Refusal {
+    pub(super) fn redirect(&self) -> Refusal {
         Refusal::NotLeader(self.leader().filter(|leader| *leader != self.id.node))
     }
 
@@ -86,8 +87,9 @@ impl Replica {
         match message {
             RaftMessage::Append(append) => {
                 let raft = self.hear_leader(&append.vote)?;
-                let has_entries = !blobs.is_empty();
-                if has_entries && !self.applier.setting.disk.healthy() {
+                let (disk, has_entries) = (&self.applier.setting.disk, !blobs.is_empty());
+                let has_bodies = blobs.iter().skip(1).step_by(2).any(|body| !body.is_empty());
+                if (has_entries && !disk.works()) || (has_bodies && !disk.space.takes_bodies()) {
                     return Err(Refusal::Unavailable);
                 }
                 let result = raft.append_entries(append.join(blobs)?).await.map_err(stopped)?;

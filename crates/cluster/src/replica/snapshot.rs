@@ -115,7 +115,7 @@ pub async fn receive(
         }
         SnapshotStep::File(position) => {
             let (incoming, chunk) = (current()?, blob(&mut blobs.into_iter())?);
-            chores.run(move || incoming.append(position, &chunk).map(|()| incoming)).await
+            chores.run(move || incoming.append(&disk, position, &chunk).map(|()| incoming)).await
         }
         SnapshotStep::Install(vote) => {
             let incoming = current()?;
@@ -131,8 +131,18 @@ pub async fn receive(
     Ok(reply(Ok(())))
 }
 
+/// A snapshot's files must not take the space that a snapshot without files needs, since that one frees a backlog.
+fn check_fits(disk: &Disk, file_bytes: u64) -> io::Result<()> {
+    if file_bytes == 0 || disk.space.fits(file_bytes) {
+        Ok(())
+    } else {
+        Err(io::ErrorKind::StorageFull.into())
+    }
+}
+
 impl Incoming {
     fn new(disk: &Disk, transfer: u64, manifest: Manifest) -> io::Result<Self> {
+        check_fits(disk, manifest.files.iter().map(|(_, length)| length).sum())?;
         let draft = Draft::new(disk)?;
         for (name, _) in &manifest.files {
             if Path::new(name).file_name() != Some(name.as_ref()) {
@@ -143,7 +153,10 @@ impl Incoming {
         Ok(Self { transfer, manifest, draft, state: Vec::new() })
     }
 
-    fn append(&self, position: usize, chunk: &[u8]) -> io::Result<()> {
+    fn append(&self, disk: &Disk, position: usize, chunk: &[u8]) -> io::Result<()> {
+        // Other groups' snapshots may be arriving too.
+        check_fits(disk, chunk.len() as u64)?;
+        disk.space.note_written(chunk.len() as u64);
         let (name, _) = self.manifest.files.get(position).ok_or_else(|| io::Error::other("no such file"))?;
         let mut file = File::options().append(true).open(self.draft.files_dir().join(name))?;
         file.write_all(chunk)?;

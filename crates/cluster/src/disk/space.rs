@@ -1,0 +1,159 @@
+//! How much of a disk is free, and which writes that still allows.
+//!
+//! Settling a backlog takes entries of its own, so the writes that fill a disk must stop before the writes that
+//! empty it. From the top, the levels of free space are:
+//!
+//! | Below | What stops |
+//! |---|---|
+//! | the reserve, which lies on top of "full" | Entries that [`Need::AboveReserve`], once a quorum is down to it. |
+//! | full | Entries that [`Need::NotFull`], likewise. The node is out of service, and leads only if no other can. |
+//! | half of that | Entries with bodies, even from a leader. Until here, a follower can finish its leader's tail. |
+//! | an eighth of that | Every entry. The rest is for the checkpoints and snapshots that let a log be deleted. |
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use serde::{Deserialize, Serialize};
+
+/// A disk is full when less than a hundredth of it is free, within these bounds.
+const MIN_FULL_BYTES: u64 = 16 << 20;
+const MAX_FULL_BYTES: u64 = 1 << 30;
+/// The reserve grows by one byte for this many bytes of log.
+///
+/// A backlog is freed one checkpoint at a time, in steps of up to a sixteenth, and about three steps' worth may be
+/// settled before the first one is freed. What that settling stores is at most a quarter of the size of what it settles.
+const LOG_BYTES_PER_RESERVE_BYTE: u64 = 20;
+
+/// The cause in the [`Error::Refused`](crate::Error::Refused) of an entry whose [`Need`] is not met.
+pub const NO_ROOM: &str = "too few of its disks have room";
+
+/// What an entry demands of a quorum of its group's disks before the leader appends it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    /// For an entry that takes space, but may be needed while the disk is down to its reserve.
+    NotFull,
+    /// For an entry that adds to a backlog.
+    AboveReserve,
+}
+
+/// The state of a node's disk, as the node tells the leaders that it follows.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Room {
+    /// The disk works, and is not full.
+    pub is_healthy: bool,
+    /// The disk works, but is too full for entries with bodies.
+    pub refuses_bodies: bool,
+    /// The free space above the reserve.
+    pub bytes: u64,
+}
+
+impl Room {
+    /// Whether the disk meets `need`, once it has also stored `lacking_bytes`.
+    pub fn meets(self, need: Need, lacking_bytes: u64) -> bool {
+        self.is_healthy && (need == Need::NotFull || self.bytes > lacking_bytes)
+    }
+}
+
+/// A disk's free space and its levels. It is measured now and then, and counted down in between.
+#[derive(Default)]
+pub struct Space {
+    free_bytes: AtomicU64,
+    full_bytes: AtomicU64,
+    configured_reserve_bytes: AtomicU64,
+    log_bytes: AtomicU64,
+}
+
+impl Space {
+    /// Asks the file system that holds `dir`.
+    pub fn measure(&self, dir: &Path) -> io::Result<()> {
+        let disk = rustix::fs::statvfs(dir)?;
+        self.set(disk.f_blocks * disk.f_frsize, disk.f_bavail.saturating_mul(disk.f_frsize));
+        Ok(())
+    }
+
+    fn set(&self, size_bytes: u64, free_bytes: u64) {
+        self.full_bytes.store((size_bytes / 100).clamp(MIN_FULL_BYTES, MAX_FULL_BYTES), Relaxed);
+        self.free_bytes.store(free_bytes, Relaxed);
+    }
+
+    /// Counts a write at once, since a busy log takes over 100 MB between two measurements.
+    pub fn note_written(&self, bytes: u64) {
+        _ = self.free_bytes.fetch_update(Relaxed, Relaxed, |free| Some(free.saturating_sub(bytes)));
+    }
+
+    /// Sets the part of the reserve that the operator chooses.
+    pub fn configure_reserve(&self, bytes: u64) {
+        self.configured_reserve_bytes.store(bytes, Relaxed);
+    }
+
+    /// Sets the size of all logs on the disk, which the reserve follows.
+    pub fn note_log_size(&self, bytes: u64) {
+        self.log_bytes.store(bytes, Relaxed);
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.free_bytes.load(Relaxed)
+    }
+
+    /// The free space at which the disk is down to its reserve.
+    pub fn reserve_bytes(&self) -> u64 {
+        self.full_bytes.load(Relaxed)
+            + self.configured_reserve_bytes.load(Relaxed)
+            + self.log_bytes.load(Relaxed) / LOG_BYTES_PER_RESERVE_BYTE
+    }
+
+    /// The free space above the reserve.
+    pub fn room_bytes(&self) -> u64 {
+        self.free_bytes().saturating_sub(self.reserve_bytes())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.free_bytes() < self.full_bytes.load(Relaxed)
+    }
+
+    /// Whether a follower takes entries that have bodies.
+    pub fn takes_bodies(&self) -> bool {
+        self.free_bytes() >= self.full_bytes.load(Relaxed) / 2
+    }
+
+    /// Whether this many more bytes leave the space that is kept for checkpoints.
+    pub fn fits(&self, bytes: u64) -> bool {
+        self.free_bytes() >= bytes.saturating_add(self.full_bytes.load(Relaxed) / 8)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_level_is_reached_well_before_the_next_on_a_disk_of_any_size() {
+        for size_bytes in [2 << 30, 107 << 30, 200 << 30, 16 << 40] {
+            let space = Space::default();
+            space.configure_reserve(1 << 30);
+            space.set(size_bytes, 3 << 30);
+            let free_when_lost = |holds: fn(&Space) -> bool| {
+                while holds(&space) {
+                    space.note_written(1 << 16);
+                }
+                space.free_bytes()
+            };
+            let reserve = free_when_lost(|space| space.room_bytes() > 0);
+            let full = free_when_lost(|space| !space.is_full());
+            let bodies = free_when_lost(Space::takes_bodies);
+            let entries = free_when_lost(|space| space.fits(0));
+            assert!(reserve - full >= 1 << 30, "{size_bytes}");
+            assert!(full > bodies && bodies > entries && entries > 1 << 20, "{size_bytes}");
+        }
+    }
+
+    #[test]
+    fn the_reserve_grows_with_the_backlog_that_it_must_drain() {
+        let space = Space::default();
+        space.set(4 << 40, 50 << 30);
+        assert!(space.room_bytes() > 0);
+        space.note_log_size(2 << 40);
+        assert_eq!(space.room_bytes(), 0);
+    }
+}
