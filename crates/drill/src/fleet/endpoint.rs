@@ -14,7 +14,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite},
     net::TcpStream,
     task::{JoinHandle, unconstrained},
 };
@@ -23,6 +23,8 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use super::{Mode, Plan, network::Trip};
 
 const MAX_REPLY_BYTES: usize = 1 << 20;
+/// Room for a TLS alert. A socket that is closed with bytes unread is reset, which a browser does not do.
+const MAX_FAREWELL_BYTES: usize = 64;
 
 /// What Firefox sends with an upload, besides the headers that DAP needs. A node has to read past them.
 const BROWSER_HEADERS: [(&str, &str); 8] = [
@@ -70,7 +72,7 @@ pub(super) enum Connection {
 }
 
 /// The task that does a connection's I/O. It ends when the node closes the connection, or when the
-/// [`Connection`] is dropped.
+/// [`Connection`] is dropped. But a browser's HTTP/1.1 connection outlasts that, as a bare socket.
 pub(super) type Driver = JoinHandle<hyper::Result<()>>;
 
 impl Endpoint {
@@ -101,10 +103,36 @@ impl Endpoint {
     pub async fn handshake(&self, tcp: TcpStream, trip: &mut Trip) -> anyhow::Result<(Connection, Driver)> {
         tcp.set_nodelay(true)?;
         let must_be_http2 = self.mode == Mode::Http2;
-        let Some(connector) = &self.tls else { return begin_http(tcp, must_be_http2).await };
+        let Some(connector) = &self.tls else { return self.begin_http(tcp, must_be_http2, |tcp| tcp).await };
         let tls = self.begin_tls(connector, tcp, trip).await?;
         let is_http2 = must_be_http2 || tls.get_ref().1.alpn_protocol() == Some(b"h2");
-        begin_http(tls, is_http2).await
+        self.begin_http(tls, is_http2, |tls| tls.into_inner().0).await
+    }
+
+    async fn begin_http<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
+        &self,
+        stream: S,
+        is_http2: bool,
+        into_socket: fn(S) -> TcpStream,
+    ) -> anyhow::Result<(Connection, Driver)> {
+        let stream = TokioIo::new(stream);
+        if is_http2 {
+            let (sender, driver) = http2::handshake(TokioExecutor::new(), stream).await?;
+            return Ok((Connection::Two(sender), tokio::spawn(driver)));
+        }
+        let (sender, driver) = http1::handshake(stream).await?;
+        if self.mode != Mode::Browser {
+            return Ok((Connection::One(sender), tokio::spawn(driver)));
+        }
+        let driver = Box::pin(driver.without_shutdown());
+        let driver = tokio::spawn(async move {
+            // An idle connection needs none of the 25 KB that TLS and HTTP hold.
+            let mut socket = into_socket(driver.await?.io.into_inner());
+            // All that a node can still say is that it is closing.
+            _ = socket.read(&mut [0; MAX_FAREWELL_BYTES]).await;
+            Ok(())
+        });
+        Ok((Connection::One(sender), driver))
     }
 
     async fn begin_tls(
@@ -150,20 +178,6 @@ impl Endpoint {
         let response = connection.exchange(request).await;
         trip.cross(1).await;
         response.map_err(|error| Error::Broken(error.to_string()))
-    }
-}
-
-async fn begin_http(
-    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-    is_http2: bool,
-) -> anyhow::Result<(Connection, Driver)> {
-    let stream = TokioIo::new(stream);
-    if is_http2 {
-        let (sender, driver) = http2::handshake(TokioExecutor::new(), stream).await?;
-        Ok((Connection::Two(sender), tokio::spawn(driver)))
-    } else {
-        let (sender, driver) = http1::handshake(stream).await?;
-        Ok((Connection::One(sender), tokio::spawn(driver)))
     }
 }
 

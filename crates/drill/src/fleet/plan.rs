@@ -112,10 +112,11 @@ impl Mode {
 
     /// Enough for `rate` and no more, since a thread that wakes for one upload at a time costs more.
     pub fn default_workers(self, rate: f64) -> usize {
-        let (each, most) = if matches!(self, Self::NewConnection | Self::Browser) {
-            (1500.0, cores())
-        } else {
-            (10_000.0, (3 * cores()).div_ceil(4).min(8))
+        let (each, most) = match self {
+            // Browsers cannot catch up by trying again, so they get room for a machine that is busy.
+            Self::Browser => (1000.0, cores()),
+            Self::NewConnection => (1500.0, cores()),
+            Self::Pooled | Self::Http2 | Self::Bulk => (10_000.0, (3 * cores()).div_ceil(4).min(8)),
         };
         ((rate / each).ceil() as usize).clamp(1, most)
     }

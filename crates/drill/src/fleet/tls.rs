@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustls::{
-    DigitallySignedStruct, Error, SignatureScheme,
+    ClientConfig, DigitallySignedStruct, Error, SignatureScheme,
     client::{
         Resumption, WebPkiServerVerifier,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
+    crypto::{CryptoProvider, aws_lc_rs::kx_group},
     pki_types::{CertificateDer, ServerName, UnixTime},
 };
 use tokio_rustls::TlsConnector;
@@ -17,10 +18,17 @@ use super::Mode;
 
 /// A connector for one worker and one node.
 pub(super) fn connector(mode: Mode, roots: &Arc<rustls::RootCertStore>) -> anyhow::Result<TlsConnector> {
-    let mut config = client::http::tls_config_with(roots.clone());
-    let full = WebPkiServerVerifier::builder_with_provider(roots.clone(), config.crypto_provider().clone());
+    let mut provider = CryptoProvider::clone(client::http::tls_config_with(roots.clone()).crypto_provider());
+    // With the default list, every hello also carries a new P-384 key, which is slow to make and never used.
+    provider.kx_groups = vec![kx_group::X25519MLKEM768, kx_group::X25519, kx_group::SECP256R1];
+    let provider = Arc::new(provider);
+    let full = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
     let verifier = ChainOnce { full: full.build()?, verified: Mutex::default() };
-    config.dangerous().set_certificate_verifier(Arc::new(verifier));
+    let mut config = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier))
+        .with_no_client_auth();
     config.resumption = Resumption::disabled();
     config.alpn_protocols = match mode {
         Mode::Http2 => vec!["h2".into()],

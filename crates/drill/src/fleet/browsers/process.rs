@@ -74,7 +74,9 @@ async fn browse(node: Arc<Node>, mut order: Order, answered: mpsc::UnboundedSend
         Err(outcome) => (outcome, None),
     };
     _ = answered.unbounded_send(Answer { number: order.number, outcome, delays: order.trip.delays });
-    if let Some((_connection, driver)) = open {
+    if let Some((connection, driver)) = open {
+        // Only HTTP/2 needs more than its socket to stay open, since it has to answer pings.
+        let _kept = matches!(connection, Connection::Two(_)).then_some(connection);
         _ = driver.await;
     }
 }
@@ -92,11 +94,14 @@ impl Node {
         let (mut connection, driver) =
             connected.map_err(|_| Outcome::NoConnection(format!("no handshake within {PATIENCE:?}")))??;
         let body = std::mem::take(&mut order.body);
-        match timeout_at(deadline, self.endpoint.upload(&mut connection, order.task, body, trip)).await {
-            Ok(Ok(response)) => Ok((Outcome::of(response), (connection, driver))),
-            Ok(Err(Error::Broken(cause))) => Err(Outcome::Broken(cause)),
-            Ok(Err(_)) | Err(_) => Err(Outcome::TimedOut),
-        }
+        let failure =
+            match timeout_at(deadline, self.endpoint.upload(&mut connection, order.task, body, trip)).await {
+                Ok(Ok(response)) => return Ok((Outcome::of(response), (connection, driver))),
+                Ok(Err(Error::Broken(cause))) => Outcome::Broken(cause),
+                Ok(Err(_)) | Err(_) => Outcome::TimedOut,
+            };
+        driver.abort();
+        Err(failure)
     }
 
     async fn connect(&self) -> Result<TcpStream, Outcome> {
