@@ -5,6 +5,7 @@ use std::{path::Path, time::Duration};
 use client::http::Http;
 use drill::{
     faults::Rig,
+    fleet::Mode,
     scenario::{Kind, Scenario},
 };
 
@@ -20,6 +21,10 @@ fn the_shipped_scenarios_are_sound_and_a_seed_repeats_its_faults() {
         ["burst", "churn", "disks", "helper-outage", "large", "mid-job", "one-node", "random", "running"]
     {
         read(name).unwrap();
+    }
+    for name in ["browsers", "ci-browsers"] {
+        let fleets = read(name).unwrap().fleet;
+        assert!(fleets.iter().any(|load| load.mode == Mode::Browser && load.late > 0.0), "{name}");
     }
     let mut scenario = read("ci").unwrap();
     let faults = drill::faults::schedule(&scenario, false).unwrap();

@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use self::{audit::Audit, collect::Collectors};
 use crate::{
     faults::{self, Injector, Rig},
-    fleet::{Fleet, Plan, When},
+    fleet::{Fleet, Mode, Plan, When},
     history::{Event, FleetRecorder, Reader, Recorder},
     local::Local,
     scenario::{Fault, Load, Scenario},
@@ -33,7 +33,7 @@ const REPORTS_PER_WORKER_SEC: f64 = 4000.0;
 
 pub struct Drill<'a> {
     pub scenario: &'a Scenario,
-    /// The `splitsum` command, to run nodes with.
+    /// The `splitsum` command, to run nodes and browsers with.
     pub binary: &'a Path,
     /// Where clusters of the drill's own go.
     pub dir: &'a Path,
@@ -84,7 +84,7 @@ impl Drill<'_> {
 
         let loading = async {
             try_join(injector.inject(schedule), tokio::time::sleep(scenario.duration).map(Ok)).await?;
-            self.drain(&fleets).await.map(|()| stop.cancel())
+            self.drain(&fleets, recorder).await.map(|()| stop.cancel())
         };
         let is_live = scenario.collectors.during && scenario.fleet.iter().all(|load| load.backdate.is_zero());
         let follow = |task: &Arc<Collectors>| task.clone().follow(scenario.collectors.race, stop.clone());
@@ -111,23 +111,31 @@ impl Drill<'_> {
         plan.targets.retain(|target| !audit::is_planted(&target.task));
         let mut tasks = Vec::new();
         for task in plan.targets.iter().map(|target| &target.task) {
+            // Late reports go to batches that have ended, so the drill has only the others to wait for.
+            let lead = if load.late < 1.0 { load.backdate } else { load.late_span / 2 };
             ensure!(
-                task.time_precision_secs <= MAX_PRECISION_SECS.max(load.backdate.as_secs()),
+                task.time_precision_secs <= MAX_PRECISION_SECS.max(lead.as_secs()),
                 "backdate: a batch of {} is {} s long, so stamp its reports at least that far back",
                 task.name,
                 task.time_precision_secs
             );
             tasks.extend(recorder.header.tasks.iter().position(|known| known == task));
         }
-        let workers =
-            load.workers.unwrap_or(((load.rate / REPORTS_PER_WORKER_SEC).ceil() as usize).clamp(1, 16));
+        let workers = load.workers.unwrap_or(match load.mode {
+            Mode::Browser => load.mode.default_workers(load.rate),
+            _ => ((load.rate / REPORTS_PER_WORKER_SEC).ceil() as usize).clamp(1, 16),
+        });
         let plan = Plan {
             rate: load.rate,
             when: match load.backdate.as_secs() {
                 0 => When::Now,
                 secs => When::At(client::now().minus(secs)),
             },
+            late_share: load.late,
+            late_span: load.late_span,
             mode: load.mode,
+            round_trip: load.round_trip,
+            binary: Some(self.binary.into()),
             connections: (load.connections)
                 .unwrap_or(load.mode.default_connections().min(load.rate as usize / 4 + 12)),
             invalid_share: load.invalid,
@@ -142,7 +150,7 @@ impl Drill<'_> {
     }
 
     /// Stops the fleets, and lets every upload get its outcome.
-    async fn drain(&self, fleets: &[Fleet]) -> Result<()> {
+    async fn drain(&self, fleets: &[Fleet], recorder: &Recorder) -> Result<()> {
         fleets.iter().for_each(Fleet::stop);
         let finish = || try_join_all(fleets.iter().map(Fleet::finish));
         if tokio::time::timeout(self.scenario.patience, finish()).await.is_err() {
@@ -153,6 +161,13 @@ impl Drill<'_> {
             (self.progress)(&format!(
                 "a fleet had {accepted} reports accepted in {secs:.0} s: {rate:.0} a second"
             ));
+            // The history is still true, so the promises can be judged. Only acceptance reads too low.
+            for (cause, &tries) in &summary.shortages {
+                recorder.count(&format!("tries that failed in the fleet itself ({cause})"), tries);
+            }
+            if summary.fell_behind() {
+                (self.progress)(&format!("that fleet held up its own uploads: {}", summary.fleet_delay));
+            }
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use clap::ValueEnum;
 use node::{files, setup::TaskSpec};
 use serde::{Deserialize, Deserializer, de::Error};
 
-use crate::fleet::Mode;
+use crate::fleet::{LATE_SPAN, Mode, RoundTrip};
 
 /// Short batches under both drafts, for a scenario that has no tasks of its own.
 const DEFAULT_TASKS: &str = include_str!("../../../scenarios/tasks.toml");
@@ -61,6 +61,7 @@ pub struct Load {
     pub rate: f64,
     #[serde(default, deserialize_with = "word")]
     pub mode: Mode,
+    pub round_trip: Option<RoundTrip>,
     pub connections: Option<usize>,
     pub workers: Option<usize>,
     /// The shares of reports that are forged, and that are sent again after they were accepted.
@@ -68,7 +69,12 @@ pub struct Load {
     pub invalid: f64,
     #[serde(default = "one_percent")]
     pub repeat: f64,
-    /// Stamps every report this far in the past, for a task whose batches are longer than the drill.
+    /// The share of reports that are dated in the past, evenly over the last `late_span`.
+    #[serde(default)]
+    pub late: f64,
+    #[serde(with = "files::duration", default = "secs::<{ LATE_SPAN.as_secs() }>")]
+    pub late_span: Duration,
+    /// Stamps the reports that are not late this far in the past, for a task whose batches are longer than the drill.
     #[serde(with = "files::duration", default)]
     pub backdate: Duration,
 }
