@@ -38,8 +38,9 @@ impl Route {
     pub fn parse(path: &str, query: Option<&str>) -> Result<Self, Problem> {
         let unknown =
             || Problem::plain(404, "DAP resources are under /v09/ and /v18/, and this is none of them");
-        let path = path.strip_prefix('/').ok_or_else(unknown)?;
-        let under = |draft: Draft| Some((draft, path.strip_prefix(draft.path())?));
+        // Clients append `/tasks/…` to a URL whether or not it ends in a slash, and ours do.
+        let path = path.strip_prefix('/').ok_or_else(unknown)?.trim_start_matches('/');
+        let under = |draft: Draft| Some((draft, path.strip_prefix(draft.path())?.trim_start_matches('/')));
         let (draft, path) = Draft::ALL.into_iter().find_map(under).ok_or_else(unknown)?;
         let invalid = |error: dap::InvalidId| {
             Problem::new(draft, ProblemType::InvalidMessage, format!("bad ID: {error}"))
@@ -101,6 +102,22 @@ impl Route {
             (_, Shares(None)) => pick(&[("POST", Action::Share)], "POST"),
             (V18, Shares(Some(_))) => pick(&[("DELETE", Action::Discard)], "DELETE"),
             _ => Err(Problem::plain(404, "this draft has no such resource").into()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slash_too_many_after_a_published_url_names_the_same_resource() {
+        let id = TaskId([7; 32]);
+        for (base, draft) in [("/v09/", Draft::V09), ("/v18/", Draft::V18), ("//v09", Draft::V09)] {
+            let upload = Route::parse(&format!("{base}/tasks/{id}/reports"), None).unwrap();
+            assert!((upload.draft, upload.task, upload.resource) == (draft, Some(id), Resource::Reports));
+            let keys = Route::parse(&format!("{base}/hpke_config"), None).unwrap();
+            assert!((keys.draft, keys.resource) == (draft, Resource::HpkeConfig));
         }
     }
 }
