@@ -8,10 +8,10 @@ use drill::local::{Guard, LocalNode};
 use futures::future::try_join_all;
 use node::files;
 use serde_json::Value;
+use state::Format;
 
 use crate::{SPLITSUM, eventually, succeeds, sum_task};
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1.tar.gz");
 const MAX_ARCHIVE_BYTES: u64 = 300_000;
 /// A cluster stores its members' addresses, so these are fixed, and one test at a time uses them.
 const NETWORK: &str = "127.83.51";
@@ -32,6 +32,10 @@ pub const PENDING: u64 = AGGREGATED + 3600;
 
 const DRILL: &str = "duration = '3s'\n[clusters]\nshards = 1\n[[fleet]]\nrate = 20\ninvalid = 0.1\nconnections = 3\n\
     [[fault]]\nat = '1s'\nkind = 'crash'\nnodes = ['helper-2']\nfor = '1s'\n";
+
+fn archive(format: Format) -> String {
+    format!("{}/tests/fixtures/format-{format}.tar.gz", env!("CARGO_MANIFEST_DIR"))
+}
 
 pub struct Stored {
     pub nodes: Vec<LocalNode>,
@@ -68,7 +72,7 @@ impl Stored {
     /// The archive has no marks, so the nodes start as they would after a reboot.
     pub fn unpack() -> Self {
         let stored = Self::empty();
-        stored.tar(&["-xzf", ARCHIVE]);
+        stored.tar(&["-xzf", &archive(Format::V1)]);
         stored
     }
 
@@ -219,6 +223,6 @@ async fn write_the_fixture() {
     stored.tar(&[&left_out[..], &["--owner=0", "--group=0", "-czf", made.to_str().unwrap(), "."]].concat());
     assert!(fs::metadata(&made).unwrap().len() <= MAX_ARCHIVE_BYTES);
     if std::env::var_os("SPLITSUM_WRITE_FIXTURE").is_some() {
-        fs::copy(made, ARCHIVE).unwrap();
+        fs::copy(made, archive(Format::LATEST)).unwrap();
     }
 }
