@@ -6,6 +6,7 @@ mod common;
 mod exact;
 mod framing;
 mod outages;
+mod report_size;
 
 use std::time::Duration;
 

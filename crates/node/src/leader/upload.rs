@@ -16,8 +16,11 @@ use crate::{
 
 /// The most that a DAP-18 upload may hold, unless one report of the task is larger.
 const BULK_BYTES: usize = 4 << 20;
-/// Room for a Helper with another cipher suite, or with extensions of its own.
-const REPORT_SLACK_BYTES: usize = 1024;
+/// The longest encapsulated key of any HPKE KEM, which is MLKEM1024-P384's. Every AEAD has the same 16-byte tag.
+const MAX_ENCAPSULATED_KEY_BYTES: usize = 1665;
+/// Room for extensions that only the Helper reads. It holds a token and a post-quantum signature, and still leaves a
+/// report of a few kilobytes short enough to be read without a charge to the memory for bodies.
+const HELPER_EXTENSIONS_BYTES: usize = 8 << 10;
 /// Reports from the near future fall due in steps of this, so that they share jobs.
 const DUE_STEP_SECS: u64 = 5;
 
@@ -38,8 +41,9 @@ pub(crate) async fn await_turn<'a>(
     if is_bulk { Box::pin(node.throttle.admit(bytes as u32)).await } else { Ok(Turn::default()) }
 }
 
+/// The Leader cannot see what a Helper's share holds, so it allows for any cipher suite and for extensions.
 fn max_report_bytes(task: &KnownTask) -> usize {
-    task.verifier.report_len() + REPORT_SLACK_BYTES
+    task.verifier.report_len() + MAX_ENCAPSULATED_KEY_BYTES + HELPER_EXTENSIONS_BYTES
 }
 
 pub(crate) async fn upload(node: &Arc<Node>, task: &KnownTask, body: Bytes) -> Result<Reply, Refusal> {
