@@ -48,6 +48,16 @@ impl Source {
         Ok(Collector::via(task, leader, read_json(credential)?)?)
     }
 
+    /// The folder of `local up`, if the task comes from one.
+    pub fn local_dir(&self) -> anyhow::Result<Option<PathBuf>> {
+        self.dir.as_deref().map(|dir| Ok(Local::load(dir)?.dir)).transpose()
+    }
+
+    /// The file of the Leader's authority, if one was named.
+    pub fn ca(&self) -> Option<&Path> {
+        self.ca.as_deref()
+    }
+
     fn task_file(&self) -> anyhow::Result<Task> {
         read_json(self.task.as_ref()).context("without --dir, the task is a file")
     }

@@ -1,6 +1,7 @@
 //! `splitsum upload`: a client for any DAP server.
 
 mod input;
+mod key_cache;
 
 use std::{path::PathBuf, time::Duration};
 
@@ -9,6 +10,7 @@ use client::Error;
 use dap::Time;
 use serde_json::json;
 
+use self::key_cache::KeyCache;
 use super::{print, source::Source, times};
 
 /// Upload measurements, one report each.
@@ -31,6 +33,9 @@ pub struct Args {
     /// How long a request is sent again while it has no outcome
     #[arg(long, value_name = "SPAN", value_parser = node::files::duration::parse, default_value = "30s")]
     timeout: Duration,
+    /// Where the operators' keys are saved between runs [default: D/client-keys with --dir, or ~/.cache/splitsum]
+    #[arg(long, value_name = "FOLDER")]
+    key_cache: Option<PathBuf>,
     /// Print each report's outcome as JSON
     #[arg(long)]
     json: bool,
@@ -43,7 +48,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         None => input::parse_lines(vdaf, &args.measurements.join("\n"), "measurement")?,
         Some(path) => input::read(vdaf, path)?,
     };
-    let outcomes = client.upload_all(&measurements, args.at).await?;
+    let cache = KeyCache::open(&args, client.task())?;
+    let client = cache.restore(client);
+    let outcomes = client.upload_all(&measurements, args.at).await;
+    cache.save(&client).await;
+    let outcomes = outcomes?;
     let failed: Vec<_> =
         (1..).zip(&outcomes).filter_map(|(n, outcome)| Some((n, outcome.as_ref().err()?))).collect();
     print::text(match args.json {

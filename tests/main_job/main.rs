@@ -7,6 +7,7 @@ mod exact;
 mod framing;
 mod outages;
 mod report_size;
+mod saved_keys;
 
 use std::time::Duration;
 

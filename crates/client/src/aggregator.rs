@@ -17,6 +17,7 @@ use crate::{
     Error,
     error::check_status,
     http::{Http, check_url},
+    keys::FetchedKey,
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -48,14 +49,19 @@ impl Aggregator {
 
     /// The operator's most preferred key among those that this library can use.
     pub async fn hpke_config(&self, task: &Task, patience: Duration) -> Result<HpkeConfig, Error> {
+        Ok(self.fetch_key(task, patience).await?.config)
+    }
+
+    pub(crate) async fn fetch_key(&self, task: &Task, patience: Duration) -> Result<FetchedKey, Error> {
         let path = match task.draft {
             Draft::V09 => self.path(&format!("hpke_config?task_id={}", task.id)),
             Draft::V18 => self.path("hpke_config"),
         };
         let mut backoff = Backoff::new(patience);
-        let response = loop {
+        let (response, asked_at) = loop {
+            let asked_at = crate::now();
             match self.send(Request::builder(), &path, Bytes::new()).await {
-                Ok(response) => break response,
+                Ok(response) => break (response, asked_at),
                 Err(error) if backoff.wait(&error).await => {}
                 Err(Error::Unknown { cause, after }) => return Err(Error::Retry { cause, after }),
                 Err(error) => return Err(error),
@@ -63,7 +69,14 @@ impl Aggregator {
         };
         let configs = HpkeConfig::decode_list(response.body()).map_err(Error::reply)?;
         let usable = configs.into_iter().find(verify::hpke::supports);
-        usable.ok_or_else(|| Error::reply("no HPKE key is for X25519, HKDF-SHA256 and AES-128-GCM"))
+        let config =
+            usable.ok_or_else(|| Error::reply("no HPKE key is for X25519, HKDF-SHA256 and AES-128-GCM"))?;
+        Ok(FetchedKey::new(config, response.headers(), asked_at))
+    }
+
+    /// The first of the operator's addresses, to name it by.
+    pub(crate) fn url(&self) -> &Uri {
+        &self.bases[0]
     }
 
     /// The absolute path of a resource.
@@ -110,7 +123,8 @@ impl Backoff {
         error.is_transient() && self.pause(error.retry_after()).await
     }
 
-    pub(crate) async fn pause(&mut self, asked: Option<Duration>) -> bool {
+    /// Waits before another try, for at least as long as the server `asked`, or says at once that there is no time.
+    pub async fn pause(&mut self, asked: Option<Duration>) -> bool {
         // The random part keeps clients that failed together from coming back together.
         let wait = asked.unwrap_or_default() + self.step.mul_f64(rand::random_range(0.5..1.0));
         self.step = (self.step * 2).min(Duration::from_secs(2));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use dap::{Draft, Interval, JobId, Media, Role, Task, collect::Collection};
+use dap::{Draft, Interval, JobId, Media, ProblemType, Role, Task, collect::Collection};
 use http::{
     HeaderValue, Method, Request, Response, StatusCode, Uri,
     header::{AUTHORIZATION, CONTENT_TYPE, LOCATION},
@@ -12,7 +12,7 @@ use http::{
 use serde::{Deserialize, Serialize};
 use verify::hpke;
 
-use crate::{Aggregator, Backoff, CollectorCredential, Error, error::retry_after, http::Http};
+use crate::{Aggregator, Backoff, CollectorCredential, Error, Stage, error::retry_after, http::Http};
 
 /// The header in which a splitsum Leader says why it withholds a result.
 const WAITING: &str = "splitsum-waiting";
@@ -36,12 +36,19 @@ pub struct CollectionJob {
     /// The Leader has said that it has no such job, and has not been asked since.
     #[serde(skip)]
     is_gone: bool,
+    #[serde(skip)]
+    stage: Option<Stage>,
 }
 
 impl CollectionJob {
     /// Nothing is sent until the job is polled.
     pub fn new(query: Interval) -> Self {
-        Self { query, id: JobId(rand::random()), path: None, is_gone: false }
+        Self { query, id: JobId(rand::random()), path: None, is_gone: false, stage: None }
+    }
+
+    /// What the job waits for, if the Leader said so in its reply to the last poll.
+    pub fn stage(&self) -> Option<Stage> {
+        self.stage
     }
 
     /// Makes the next poll ask afresh.
@@ -95,6 +102,7 @@ impl Collector {
 
     /// Polls through transient failures until the batch is ready, and tells `waiting` why it is not yet.
     /// When `patience` runs out the error is [`Error::Retry`], and the job can be waited for again.
+    /// A batch that can never reach its minimum size is refused with `invalidBatchSize`, and stays open to a wider request.
     pub async fn wait(
         &self,
         job: &mut CollectionJob,
@@ -124,7 +132,7 @@ impl Collector {
             return Err(Error::input("an interval must end after it starts"));
         }
         let jobs = self.jobs_path();
-        job.is_gone = false;
+        (job.is_gone, job.stage) = (false, None);
         let response = match (self.task.draft, job.path.clone()) {
             (Draft::V09, None) => {
                 let path = format!("{jobs}/{}", job.id);
@@ -157,6 +165,7 @@ impl Collector {
         if !is_waiting {
             return self.open(job.query, response.body()).map(Progress::Ready);
         }
+        job.stage = Stage::of(response.headers());
         let reason = response.headers().get(WAITING).and_then(|text| text.to_str().ok()).map(String::from);
         Ok(Progress::Waiting { reason, retry_after: retry_after(response.headers()) })
     }
@@ -172,13 +181,20 @@ impl Collector {
             (_, Some(_)) => {}
             _ if job.is_gone => {}
             (Draft::V09, None) => job.path = Some(format!("{}/{}", self.jobs_path(), job.id)),
-            (Draft::V18, None) => _ = self.poll(job).await?,
+            (Draft::V18, None) => match self.poll(job).await {
+                // The job has failed, so nothing stands.
+                Err(Error::Refused(problem)) if problem.is(ProblemType::InvalidBatchSize) => {}
+                outcome => _ = outcome?,
+            },
         }
-        let Some(path) = job.path.take() else { return Ok(()) };
-        match self.fetch(Method::DELETE, &path).await {
-            Err(Error::Refused(problem)) if problem.status == 404 => Ok(()),
-            outcome => outcome.map(drop),
+        let Some(path) = &job.path else { return Ok(()) };
+        match self.fetch(Method::DELETE, path).await {
+            Err(Error::Refused(problem)) if problem.status == 404 => {}
+            outcome => _ = outcome?,
         }
+        // Only now is the path forgotten, so that a withdrawal that failed can be tried again.
+        (job.path, job.is_gone) = (None, true);
+        Ok(())
     }
 
     fn jobs_path(&self) -> String {

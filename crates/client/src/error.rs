@@ -54,6 +54,20 @@ impl Error {
         }
     }
 
+    /// Puts `context`, such as the operator that failed, before the cause.
+    pub(crate) fn context(mut self, context: impl std::fmt::Display) -> Self {
+        let cause = match &mut self {
+            Self::Rejected(_) => return self,
+            Self::Refused(problem) => &mut problem.detail,
+            Self::Retry { cause, .. }
+            | Self::Unknown { cause, .. }
+            | Self::Input(cause)
+            | Self::Reply(cause) => cause,
+        };
+        *cause = format!("{context}: {cause}");
+        self
+    }
+
     pub(crate) fn input(cause: impl ToString) -> Self {
         Self::Input(cause.to_string())
     }

@@ -31,12 +31,16 @@ mod collect;
 mod credential;
 mod error;
 pub mod http;
+mod keys;
+mod stage;
 pub mod upload;
 
 pub use aggregator::{Aggregator, Backoff};
 pub use collect::{Batch, CollectionJob, Collector, Progress};
 pub use credential::CollectorCredential;
 pub use error::Error;
+pub use keys::SavedKeys;
+pub use stage::Stage;
 pub use upload::{Client, SealedReport};
 pub use verify::Measurement;
 

@@ -3,15 +3,18 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use dap::{Draft, Media, Reason, ReportId, Task, Time};
+use dap::{Draft, HpkeConfig, Media, Reason, ReportId, Task, Time};
 use http::{Method, Request, Response, header::CONTENT_TYPE, request};
-use tokio::{sync::Mutex, time::Instant};
+use tokio::sync::Mutex;
 use verify::Sharder;
 
-use crate::{Aggregator, Backoff, Error, Measurement, error::check_status, http::Http};
+use crate::{
+    Aggregator, Backoff, Error, Measurement, SavedKeys,
+    error::check_status,
+    http::Http,
+    keys::{self, FetchedKey},
+};
 
-/// How long fetched keys are used before they are fetched again.
-const KEY_LIFETIME: Duration = Duration::from_secs(3600);
 /// A bulk request is cut at this size, unless one report alone is larger.
 const BULK_BYTES: usize = 512 << 10;
 
@@ -21,7 +24,16 @@ pub struct Client {
     leader: Aggregator,
     helper: Aggregator,
     patience: Duration,
-    keys: Mutex<Option<(Instant, Arc<Sharder>)>>,
+    keys: Mutex<Keys>,
+}
+
+/// The operators' keys, as far as the client has them.
+#[derive(Default)]
+struct Keys {
+    leader: Option<FetchedKey>,
+    helper: Option<FetchedKey>,
+    /// The last sharder that was made, with the two keys that it encrypts to.
+    sharder: Option<([HpkeConfig; 2], Arc<Sharder>)>,
 }
 
 /// An encoded report, whose shares only the two operators can decrypt.
@@ -51,6 +63,21 @@ impl Client {
     /// How long a request is tried again after transient failures. The default is 30 seconds.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// Starts from the keys that an earlier client saved, so that an upload need not reach the Helper.
+    /// Keys that were saved for another task are ignored, and so is a key that has outlived its lifetime.
+    pub fn with_saved_keys(self, SavedKeys { task, leader, helper }: SavedKeys) -> Self {
+        if task != self.task {
+            return self;
+        }
+        Self { keys: Mutex::new(Keys { leader, helper, sharder: None }), ..self }
+    }
+
+    /// The keys that this client has now. Store them after an upload, for [`Client::with_saved_keys`].
+    pub async fn saved_keys(&self) -> SavedKeys {
+        let Keys { leader, helper, .. } = &*self.keys.lock().await;
+        SavedKeys { task: self.task.clone(), leader: leader.clone(), helper: helper.clone() }
     }
 
     pub fn task(&self) -> &Task {
@@ -120,24 +147,32 @@ impl Client {
         outcomes
     }
 
-    /// What encrypts reports to both operators' current keys, which are fetched at most once an hour.
+    /// What encrypts reports to both operators' current keys. Each key is fetched again once the lifetime that its
+    /// operator gave it has passed. If the operator then cannot be reached, the key serves for half as long again.
     pub async fn sharder(&self) -> Result<Arc<Sharder>, Error> {
-        let mut keys = self.keys.lock().await;
-        if let Some((_, sharder)) = keys.as_ref().filter(|(fetched, _)| fetched.elapsed() < KEY_LIFETIME) {
+        let Keys { leader, helper, sharder } = &mut *self.keys.lock().await;
+        let key_of = async |name: &str, operator: &Aggregator, cached: &mut Option<FetchedKey>| {
+            let key = keys::current(cached, operator, &self.task, self.patience).await;
+            key.map_err(|error| error.context(format!("cannot get the {name}'s key from {}", operator.url())))
+        };
+        let configs: [_; 2] =
+            tokio::try_join!(key_of("Leader", &self.leader, leader), key_of("Helper", &self.helper, helper))?
+                .into();
+        if let Some((_, sharder)) = sharder.as_ref().filter(|(made_for, _)| *made_for == configs) {
             return Ok(sharder.clone());
         }
-        let (leader, helper) = tokio::try_join!(
-            self.leader.hpke_config(&self.task, self.patience),
-            self.helper.hpke_config(&self.task, self.patience)
-        )?;
-        let sharder = Arc::new(Sharder::new(&self.task, leader, helper).map_err(Error::input)?);
-        *keys = Some((Instant::now(), sharder.clone()));
-        Ok(sharder)
+        let [leader, helper] = configs.clone();
+        let made = Arc::new(Sharder::new(&self.task, leader, helper).map_err(Error::input)?);
+        *sharder = Some((configs, made.clone()));
+        Ok(made)
     }
 
-    /// Makes the next report fetch the operators' keys again.
+    /// Makes the next report fetch the operators' keys again, as it must once the Leader has called its key outdated.
+    /// That says nothing about the Helper's key, which still stands in if the Helper cannot be reached.
     pub async fn forget_keys(&self) {
-        *self.keys.lock().await = None;
+        let mut keys = self.keys.lock().await;
+        keys.leader = None;
+        keys.helper.iter_mut().for_each(FetchedKey::mark_stale);
     }
 
     async fn deliver(&self, body: Bytes) -> (Delivery, Reply) {
@@ -146,6 +181,7 @@ impl Client {
         loop {
             let response = self.leader.send(head(self.task.draft), &path, body.clone()).await;
             let reply = response.and_then(|response| read_reply(self.task.draft, &response));
+            let reply = reply.map_err(|error| error.context(format!("the Leader at {}", self.leader.url())));
             delivery.note(&reply);
             match &reply {
                 Err(error) if backoff.wait(error).await => {}

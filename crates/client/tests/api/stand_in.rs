@@ -25,6 +25,8 @@ pub struct Seen {
     pub connections: usize,
     /// Each fetch gets keys with a new configuration ID.
     pub key_fetches: u8,
+    /// The headers of each reply with keys.
+    pub key_headers: http::HeaderMap,
     /// All other requests.
     pub requests: Vec<Request<Bytes>>,
 }
@@ -87,7 +89,9 @@ impl Seen {
             self.key_fetches += 1;
             let usable = verify::hpke::PrivateKey::generate().config(self.key_fetches);
             let foreign = HpkeConfig { id: 0, kem_id: 0x10, ..usable.clone() };
-            return reply(200, HpkeConfig::encode_list(&[foreign, usable]));
+            let mut response = Response::new(HpkeConfig::encode_list(&[foreign, usable]).into());
+            *response.headers_mut() = self.key_headers.clone();
+            return Some(response);
         }
         let response = script(self.requests.len(), &request);
         self.requests.push(request);

@@ -1,0 +1,105 @@
+//! A client's cache of the operators' HPKE keys.
+//!
+//! A report that is encrypted to a key which the Helper has dropped is lost in silence: the Leader cannot tell, and
+//! accepts it. So a key is used only while its operator has promised to keep it. Both drafts ask operators to take
+//! reports under a key for twice the lifetime that they gave it in `Cache-Control`.
+
+use std::time::Duration;
+
+use dap::{HpkeConfig, Task, Time};
+use http::{
+    HeaderMap,
+    header::{AGE, CACHE_CONTROL},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Aggregator, Error};
+
+/// The lifetime of a key whose operator names none.
+const DEFAULT_LIFETIME_SECS: u64 = 3600;
+/// How long a report waits for a fresh key, when an older one can stand in.
+const REVALIDATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// After a failed fetch, the older key stands in for this long before a report waits for the operator again.
+const REVALIDATION_GAP_SECS: u64 = 60;
+
+/// The keys that a [`crate::Client`] has fetched, for a later client of the same task.
+///
+/// It holds no secret. But whoever can change it can read the measurements, so store it where only you can write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedKeys {
+    pub(crate) task: Task,
+    pub(crate) leader: Option<FetchedKey>,
+    pub(crate) helper: Option<FetchedKey>,
+}
+
+/// One operator's key, with its lifetime. Times are by this machine's wall clock, which goes on during a suspend.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FetchedKey {
+    pub config: HpkeConfig,
+    fetched_at: Time,
+    /// Until then it is used without asking the operator.
+    fresh_until: Time,
+    /// Until then it stands in while the operator cannot be reached.
+    usable_until: Time,
+}
+
+impl FetchedKey {
+    /// Reads the lifetime from the headers of the reply to a request made at `fetched_at` (RFC 9111).
+    pub fn new(config: HpkeConfig, headers: &HeaderMap, fetched_at: Time) -> Self {
+        let (mut lifetime_secs, mut may_be_kept, mut may_be_stale) = (DEFAULT_LIFETIME_SECS, true, true);
+        let lines = headers.get_all(CACHE_CONTROL).iter().filter_map(|line| line.to_str().ok());
+        for directive in lines.flat_map(|line| line.split(',')) {
+            let (name, value) = directive.split_once('=').unwrap_or((directive, ""));
+            match name.trim().to_ascii_lowercase().as_str() {
+                "max-age" => lifetime_secs = value.trim().trim_matches('"').parse().unwrap_or(0),
+                "no-store" | "no-cache" => may_be_kept = false,
+                "must-revalidate" => may_be_stale = false,
+                _ => {}
+            }
+        }
+        let lifetime_secs = if may_be_kept { lifetime_secs } else { 0 };
+        // The reply may already have spent part of its life in a shared cache.
+        let age_secs = headers.get(AGE).and_then(|age| age.to_str().ok()?.parse().ok()).unwrap_or(0);
+        let fresh_until = fetched_at.minus(age_secs).plus(lifetime_secs);
+        // The operator keeps the key for one more lifetime. Half of that is left for the report to reach it.
+        let usable_until = fresh_until.plus(if may_be_stale { lifetime_secs / 2 } else { 0 });
+        Self { config, fetched_at, fresh_until, usable_until }
+    }
+
+    /// Makes the next report ask the operator first.
+    pub fn mark_stale(&mut self) {
+        self.fresh_until = self.fetched_at;
+    }
+
+    /// If the clock has gone back past the fetch, the key's age is unknown, and it is not used.
+    fn is_before(&self, deadline: Time, now: Time) -> bool {
+        (self.fetched_at..deadline).contains(&now)
+    }
+}
+
+/// The operator's key for a report made now: the one in `cached` if that will do, or else one that replaces it.
+pub(crate) async fn current(
+    cached: &mut Option<FetchedKey>,
+    operator: &Aggregator,
+    task: &Task,
+    patience: Duration,
+) -> Result<HpkeConfig, Error> {
+    let now = crate::now();
+    let fetched = match cached.as_mut().filter(|key| key.is_before(key.usable_until, now)) {
+        None => operator.fetch_key(task, patience).await?,
+        Some(key) if key.is_before(key.fresh_until, now) => return Ok(key.config.clone()),
+        Some(key) => {
+            let fetch = operator.fetch_key(task, patience.min(REVALIDATION_TIMEOUT / 4));
+            match tokio::time::timeout(REVALIDATION_TIMEOUT, fetch).await {
+                Ok(Ok(fetched)) => fetched,
+                // An operator that answers with a refusal may have dropped the task, and its key with it.
+                Ok(Err(error)) if !error.is_transient() => return Err(error),
+                _ => {
+                    key.fresh_until = now.plus(REVALIDATION_GAP_SECS).min(key.usable_until);
+                    return Ok(key.config.clone());
+                }
+            }
+        }
+    };
+    Ok(cached.insert(fetched).config.clone())
+}
