@@ -1,64 +1,91 @@
-//! Drives each batch from a collector's request to its stored result. It runs on control's leader.
+//! Drives one batch, once it has enough reports, to its stored result. It runs on control's leader.
 //!
-//! The order is: enough reports, seal in control, seal in every lane, drain, add up, get the Helper's
-//! share, store the result. Each step can be repeated, and none deletes anything.
+//! The order is: seal in control, seal in every lane, drain, add up, get the Helper's share, store the result.
+//! Each step can be repeated, and none deletes anything.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+mod agenda;
+
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dap::{
     Ciphertext, Interval, Media, Problem, ProblemType, Role,
     collect::{Collection, ShareRequest},
 };
-use futures::future::join_all;
 use http::Method;
 use state::{
     GroupId, TaskKey,
-    books::{ReadSums, Sums},
-    control::{Batch, BatchError, Fail, Finish, Finished, ReadAgenda, ReadBatch, Seal},
+    books::Sums,
+    control::{Batch, BatchError, Fail, Finish, Finished, ReadBatch, Seal},
 };
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep},
 };
-use tokio_util::task::AbortOnDropHandle;
 
-use super::peer::{Call, PeerError};
-use crate::{AlarmKind, Node, Trouble, catalog::KnownTask, share::seal_share};
+pub(crate) use self::agenda::drive_batches;
+use super::{
+    collect::census,
+    peer::{Call, PeerError},
+};
+use crate::{AlarmKind, Node, Trouble, catalog::KnownTask, failure_watch::FailureWatch, share::seal_share};
 
-const AGENDA_TICK: Duration = Duration::from_millis(100);
-const STEPS_AT_ONCE: usize = 32;
+/// How many of one task's batches may be on their way to the Helper's share at once.
+const BATCHES_AT_ONCE: usize = 32;
+/// How many more may be trying again after the Helper has failed them.
+const RETRIES_AT_ONCE: usize = 8;
+/// A retry that fails keeps its place for this long, which limits a task to 32 failed retries a second.
+const RETRY_SPACING: Duration = Duration::from_millis(250);
+const ASK_UNAVAILABLE_AFTER: Duration = Duration::from_secs(1);
 const SHARE_SLACK_BYTES: usize = 4096;
 const SHARE_TIMEOUT: Duration = Duration::from_secs(20);
 const ASK_REFUSED_AFTER: Duration = Duration::from_secs(10);
 
-pub(crate) async fn drive_batches(node: Arc<Node>) {
-    let (mut drivers, steps) = (BTreeMap::new(), Arc::new(Semaphore::new(STEPS_AT_ONCE)));
-    loop {
-        if let Ok(agenda) = node.peek(GroupId::CONTROL, &ReadAgenda).await {
-            drivers.retain(|item, _| agenda.contains(item));
-            for (task, interval) in agenda {
-                drivers.entry((task, interval)).or_insert_with(|| {
-                    let driver = Driver {
-                        node: node.clone(),
-                        task,
-                        interval,
-                        lanes: None,
-                        alarm: None,
-                        since: Instant::now(),
-                    };
-                    AbortOnDropHandle::new(tokio::spawn(driver.run(steps.clone())))
-                });
-            }
+/// The time until the next look at something that has been awaited `since`. The longer the wait, the rarer the looks.
+fn wait_since(node: &Node, since: Instant) -> Duration {
+    let wait = (since.elapsed() / 8).clamp(Duration::from_millis(50), Duration::from_secs(2));
+    // A look reads every lane.
+    node.spaced(wait, 48)
+}
+
+/// What one task's drivers share. A batch that waits for the Helper holds nothing that another task needs, and one
+/// that the Helper has failed holds nothing that the task's other batches need (bulkheads).
+struct Limits {
+    batches: Semaphore,
+    retries: Semaphore,
+    /// Shared with all other tasks, and never held while the Helper is asked.
+    lane_steps: Arc<Semaphore>,
+}
+
+impl Limits {
+    fn new(lane_steps: Arc<Semaphore>) -> Self {
+        Self {
+            batches: Semaphore::new(BATCHES_AT_ONCE),
+            retries: Semaphore::new(RETRIES_AT_ONCE),
+            lane_steps,
         }
-        sleep(AGENDA_TICK).await;
     }
 }
 
+/// How far a step got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    /// Control or a lane is not ready, so the next step starts over.
+    Stalled,
+    /// The batch is sealed, and some of its reports are not yet settled.
+    Draining,
+    /// The Helper gave no share, and is asked again after this long.
+    HelperFailed(Duration),
+    Finished,
+}
+
+/// Takes one interval from enough reports to a stored result.
 struct Driver {
     node: Arc<Node>,
     task: TaskKey,
     interval: Interval,
+    /// The count that justifies the seal, unless the batch was found sealed.
+    aggregated: Option<u64>,
     /// The batch's lanes, once each has applied the seal.
     lanes: Option<Vec<GroupId>>,
     /// When the present wait began. The longer it has lasted, the less often the driver looks.
@@ -77,51 +104,58 @@ impl Drop for Driver {
 }
 
 impl Driver {
-    async fn run(mut self, steps: Arc<Semaphore>) {
+    fn new(node: Arc<Node>, task: TaskKey, interval: Interval, aggregated: Option<u64>) -> Self {
+        Self { node, task, interval, aggregated, lanes: None, since: Instant::now(), alarm: None }
+    }
+
+    async fn run(mut self, limits: Arc<Limits>) {
+        let mut failures = FailureWatch::new(&self.node, format!("collect a batch of task {}", self.task.0));
+        let mut last = Step::Stalled;
         loop {
-            let turn = steps.acquire().await;
-            let at_least = self.step().await.unwrap_or_else(|trouble| {
-                tracing::debug!(task = self.task.0, %trouble, "a batch must wait");
-                Duration::ZERO
-            });
-            drop(turn);
-            let wait = (self.since.elapsed() / 8).clamp(Duration::from_millis(50), Duration::from_secs(2));
-            // A step reads every lane.
-            sleep(self.node.spaced(wait, 48).max(at_least)).await;
+            last = failures.note(self.step(last, &limits).await).unwrap_or(last);
+            let at_least = match last {
+                Step::Finished => return,
+                Step::HelperFailed(wait) => wait,
+                Step::Stalled | Step::Draining => Duration::ZERO,
+            };
+            sleep(wait_since(&self.node, self.since).max(at_least)).await;
         }
     }
 
-    /// Goes as far as it can, and returns the least time to wait before going on.
-    async fn step(&mut self) -> Result<Duration, Trouble> {
-        let task = self.node.task(self.task).await?;
+    /// Goes as far as it can.
+    async fn step(&mut self, last: Step, limits: &Limits) -> Result<Step, Trouble> {
+        // All of a task's draining batches share one census, where each would read sums of its own.
+        if last == Step::Draining
+            && census::take(&self.node, self.task).await?.fill(self.interval).pending > 0
+        {
+            return Ok(Step::Draining);
+        }
+        let is_retry = matches!(last, Step::HelperFailed(_));
+        let _place = if is_retry { &limits.retries } else { &limits.batches }.acquire().await;
+        let lane_step = limits.lane_steps.acquire().await;
         if self.lanes.is_none() {
-            let (_, now) = self.node.bearings()?;
-            if now < task.settings.seals_at(self.interval) {
-                self.since = Instant::now();
-                return Ok(Duration::from_millis(500));
-            }
-            self.lanes = self.seal(&task).await?;
+            self.lanes = self.seal().await?;
         }
-        let Some(lanes) = &self.lanes else { return Ok(Duration::ZERO) };
-        match self.node.sums(lanes, self.task, self.interval).await? {
-            Ok(sums) if !sums.unsettled => self.finish(&task, sums).await,
-            _ => Ok(Duration::ZERO),
+        let Some(lanes) = &self.lanes else { return Ok(Step::Stalled) };
+        let sums = match self.node.sums(lanes, self.task, self.interval).await? {
+            Ok(sums) if !sums.unsettled => sums,
+            _ => return Ok(Step::Draining),
+        };
+        drop(lane_step);
+        let task = self.node.task(self.task).await?;
+        let step = self.finish(&task, sums).await?;
+        if is_retry && step != Step::Finished {
+            sleep(RETRY_SPACING).await;
         }
+        Ok(step)
     }
 
-    /// Seals the batch in control and in its lanes, if it has enough reports.
-    async fn seal(&mut self, known: &KnownTask) -> Result<Option<Vec<GroupId>>, Trouble> {
+    /// Seals the batch in control and in its lanes.
+    async fn seal(&mut self) -> Result<Option<Vec<GroupId>>, Trouble> {
         let (node, task, interval) = (&self.node, self.task, self.interval);
         let mut batch = node.read(GroupId::CONTROL, &ReadBatch { task, interval }).await?;
-        if batch == Ok(None) {
-            let ((catalog, now), query) = (node.bearings()?, ReadSums { task, interval });
-            // Counts only grow, so a lane that does not answer can be left out here.
-            let lanes: Vec<_> = catalog.view.placement.lanes().collect();
-            let parts = join_all(lanes.into_iter().map(|lane| node.read(lane, &query))).await;
-            let aggregated = parts.into_iter().flatten().flatten().map(|sums| sums.tally.count).sum();
-            if aggregated < known.dap().min_batch_size {
-                return Ok(None);
-            }
+        if let (Ok(None), Some(aggregated)) = (&batch, self.aggregated) {
+            let (_, now) = node.bearings()?;
             node.propose(GroupId::CONTROL, &Seal { task, interval, aggregated, now }).await?;
             batch = node.read(GroupId::CONTROL, &ReadBatch { task, interval }).await?;
         }
@@ -131,7 +165,7 @@ impl Driver {
         Ok(Some(lanes))
     }
 
-    async fn finish(&mut self, task: &KnownTask, sums: Sums) -> Result<Duration, Trouble> {
+    async fn finish(&mut self, task: &KnownTask, sums: Sums) -> Result<Step, Trouble> {
         let (node, interval, name) = (&self.node, self.interval, Some(task.dap().name.as_str()));
         let request = ShareRequest {
             query: interval,
@@ -149,11 +183,13 @@ impl Driver {
                     format!("the batch that starts at {start}: {error}"),
                 );
                 self.alarm = name.map(Into::into);
-                let PeerError::Refused(problem) = error else { return Ok(Duration::from_secs(1)) };
+                let PeerError::Refused(problem) = error else {
+                    return Ok(Step::HelperFailed(ASK_UNAVAILABLE_AFTER));
+                };
                 if let Some(cause) = batch_error(&problem) {
                     node.propose(GroupId::CONTROL, &Fail { task: self.task, interval, cause }).await?;
                 }
-                return Ok(ASK_REFUSED_AFTER);
+                return Ok(Step::HelperFailed(ASK_REFUSED_AFTER));
             }
         };
         let leader_share = seal_share(task, Role::Leader, interval, &sums.tally)?;
@@ -164,10 +200,11 @@ impl Driver {
             helper_share: Ciphertext::decode(&helper_share).map_err(Trouble::local)?,
         };
         let result = Finished { request, body: collection.encode(task.dap()).into() };
-        if node.propose(GroupId::CONTROL, &Finish { task: self.task, result }).await?.is_ok() {
-            node.metrics.batches_finished.inc();
+        if node.propose(GroupId::CONTROL, &Finish { task: self.task, result }).await?.is_err() {
+            return Ok(Step::Stalled);
         }
-        Ok(Duration::from_secs(1))
+        node.metrics.batches_finished.inc();
+        Ok(Step::Finished)
     }
 
     async fn fetch_share(&self, task: &KnownTask, request: &ShareRequest) -> Result<Bytes, PeerError> {

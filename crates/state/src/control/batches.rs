@@ -4,6 +4,7 @@
 //! - A task's batches never overlap, and none is made from an expired bucket or below the minimum size.
 //! - A request closes nothing. A sealed batch is driven on whether or not anybody still asks.
 //! - The first result stored for a batch is its result for good.
+//! - A job waits exactly while its interval is on the agenda.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,11 +12,11 @@ use bytes::Bytes;
 use dap::{Bucket, Interval, JobId, Time, collect::ShareRequest};
 use serde::{Deserialize, Serialize};
 
-use super::Founded;
-use crate::{Closed, GroupId, TaskKey, message::requests};
-
-/// The most collection jobs that one task may have. They are forgotten when deleted, or with their buckets.
-const MAX_REQUESTS: usize = 100_000;
+use super::{
+    Founded,
+    collection_jobs::{CollectionJobs, Job, JobState, MAX_JOBS},
+};
+use crate::{Closed, Format, GroupId, TaskKey, message::requests};
 
 requests! {
     80: Command Ask => Result<(), BatchError>;
@@ -26,6 +27,35 @@ requests! {
     85: Query ReadProgress => Option<(Interval, Result<Progress, BatchError>)>;
     86: Query ReadBatch => Result<Option<Batch>, BatchError>;
     87: Query ReadAgenda => Agenda;
+}
+
+requests! {
+    since V2;
+    140: Command GiveUp => ();
+    141: Command RenewJob => ();
+    142: Query IsJobAging => bool;
+}
+
+/// Fails the jobs that wait for these intervals, which can never reach the minimum size. It closes nothing: the
+/// same interval, or a wider one, can be asked for again. An interval that has been sealed is left alone.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GiveUp {
+    pub task: TaskKey,
+    pub intervals: Vec<Interval>,
+}
+
+/// Makes a waiting job the last in line for eviction.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RenewJob {
+    pub task: TaskKey,
+    pub job: JobId,
+}
+
+/// Asks whether a job needs [`RenewJob`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct IsJobAging {
+    pub task: TaskKey,
+    pub job: JobId,
 }
 
 /// A collector's request.
@@ -123,24 +153,67 @@ pub enum BatchError {
     Mismatch,
     #[error("this collection job was made for another interval")]
     OtherInterval,
-    #[error("the task has too many collection jobs: delete some")]
+    #[error("the task has too many collection jobs: delete some, or upgrade every node of the Leader")]
     TooManyRequests,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Batches {
     pub batches: BTreeMap<(TaskKey, Interval), Batch>,
-    pub requests: BTreeMap<TaskKey, BTreeMap<JobId, Interval>>,
+    pub jobs: BTreeMap<TaskKey, CollectionJobs>,
     pub agenda: Agenda,
 }
 
 impl Batches {
+    /// Each job's interval, which is all that version 1 stores of it.
+    pub fn job_intervals(&self) -> BTreeMap<TaskKey, BTreeMap<JobId, Interval>> {
+        self.jobs.iter().map(|(&task, jobs)| (task, jobs.intervals())).collect()
+    }
+
+    /// Replaces the jobs with those that version 1 stored.
+    pub fn set_job_intervals(&mut self, intervals: BTreeMap<TaskKey, BTreeMap<JobId, Interval>>) {
+        let table = |(task, jobs)| {
+            (task, CollectionJobs::from_intervals(jobs, |interval| self.agenda.contains(&(task, interval))))
+        };
+        self.jobs = intervals.into_iter().map(table).collect();
+    }
+
+    /// Version 1 stores no order of use, so replicas that started from different checkpoints differ in it. Eviction
+    /// depends on the order, so every replica makes it anew from what they share.
+    pub(super) fn enter_v2(&mut self) {
+        self.set_job_intervals(self.job_intervals());
+    }
+
     pub fn expire(&mut self, task: TaskKey, before: Bucket) {
-        self.agenda.retain(|&(other, interval)| other != task || interval.start >= before);
-        self.requests
-            .entry(task)
-            .or_default()
-            .retain(|_, interval| interval.start >= before || self.batches.contains_key(&(task, *interval)));
+        self.dismiss_where(task, |interval| interval.start < before);
+        let is_gone =
+            |interval: Interval| interval.start < before && !self.batches.contains_key(&(task, interval));
+        self.jobs.entry(task).or_default().remove_intervals(is_gone);
+    }
+
+    /// Takes an interval off the agenda, and moves the jobs that wait for it to `state`.
+    fn dismiss(&mut self, task: TaskKey, interval: Interval, state: JobState) {
+        self.agenda.remove(&(task, interval));
+        self.jobs.get_mut(&task).into_iter().for_each(|jobs| jobs.answer(interval, state));
+    }
+
+    fn dismiss_where(&mut self, task: TaskKey, is_answered: impl Fn(Interval) -> bool) {
+        let first = (task, Interval { start: Bucket(0), end: Bucket(0) });
+        let asked =
+            self.agenda.range(first..).map_while(|&(key, interval)| (key == task).then_some(interval));
+        for interval in Vec::from_iter(asked.filter(|&interval| is_answered(interval))) {
+            self.dismiss(task, interval, JobState::Answered);
+        }
+    }
+
+    /// Follows the deletion or eviction of a job. An interval that nobody waits for must not be sealed.
+    fn note_removed(&mut self, task: TaskKey, job: Option<Job>) {
+        if let Some(Job { interval, .. }) = job
+            && !self.batches.contains_key(&(task, interval))
+            && !self.jobs[&task].awaits(interval)
+        {
+            self.agenda.remove(&(task, interval));
+        }
     }
 }
 
@@ -172,7 +245,10 @@ impl Founded {
         &self,
         ReadProgress { task, job }: ReadProgress,
     ) -> Option<(Interval, Result<Progress, BatchError>)> {
-        let interval = *self.batches.requests.get(&task)?.get(&job)?;
+        let Job { interval, state, .. } = self.batches.jobs.get(&task)?.get(job)?;
+        if state == JobState::TooSmall {
+            return Some((interval, Err(BatchError::TooSmall)));
+        }
         let progress = self.batch(ReadBatch { task, interval }).and_then(|batch| match batch {
             None => Ok(Progress::Waiting),
             Some(Batch::Sealed { failure, .. }) => failure.map_or(Ok(Progress::Sealed), Err),
@@ -183,27 +259,48 @@ impl Founded {
 
     pub(super) fn ask(&mut self, Ask { task, job, interval }: Ask) -> Result<(), BatchError> {
         let batch = self.batch(ReadBatch { task, interval });
-        let requests = self.batches.requests.entry(task).or_default();
-        match requests.get(&job) {
-            Some(&first) if first != interval => return Err(BatchError::OtherInterval),
-            None if requests.len() >= MAX_REQUESTS => return Err(BatchError::TooManyRequests),
+        let jobs = self.batches.jobs.entry(task).or_default();
+        match jobs.get(job) {
+            Some(first) if first.interval != interval => return Err(BatchError::OtherInterval),
+            None if self.view.format == Format::V1 && jobs.len() >= MAX_JOBS => {
+                return Err(BatchError::TooManyRequests);
+            }
             _ => {}
         }
-        if batch?.is_none() {
-            self.batches.agenda.insert((task, interval));
-        }
-        requests.insert(job, interval);
+        let state = match batch? {
+            Some(Batch::Finished(_)) => JobState::Answered,
+            _ => {
+                self.batches.agenda.insert((task, interval));
+                JobState::Waiting
+            }
+        };
+        let evicted = jobs.insert(job, interval, state);
+        self.batches.note_removed(task, evicted);
         Ok(())
     }
 
     pub(super) fn forget(&mut self, Forget { task, job }: Forget) {
-        let Batches { batches, requests, agenda } = &mut self.batches;
-        if let Some(requests) = requests.get_mut(&task)
-            && let Some(interval) = requests.remove(&job)
-            && !batches.contains_key(&(task, interval))
-            && !requests.values().any(|&other| other == interval)
+        let deleted = self.batches.jobs.get_mut(&task).and_then(|jobs| jobs.remove(job));
+        self.batches.note_removed(task, deleted);
+    }
+
+    pub(super) fn is_job_aging(&self, IsJobAging { task, job }: IsJobAging) -> bool {
+        self.batches.jobs.get(&task).is_some_and(|jobs| jobs.is_aging(job))
+    }
+
+    pub(super) fn renew_job(&mut self, RenewJob { task, job: id }: RenewJob) {
+        if let Some(jobs) = self.batches.jobs.get_mut(&task)
+            && let Some(job) = jobs.get(id)
         {
-            agenda.remove(&(task, interval));
+            jobs.insert(id, job.interval, job.state);
+        }
+    }
+
+    pub(super) fn give_up(&mut self, GiveUp { task, intervals }: GiveUp) {
+        for interval in intervals {
+            if !self.batches.batches.contains_key(&(task, interval)) {
+                self.batches.dismiss(task, interval, JobState::TooSmall);
+            }
         }
     }
 
@@ -219,9 +316,7 @@ impl Founded {
         }
         let lanes = self.view.placement.lanes().collect();
         self.batches.batches.insert((task, interval), Batch::Sealed { lanes, failure: None });
-        self.batches
-            .agenda
-            .retain(|&(key, other)| key != task || other == interval || !other.overlaps(&interval));
+        self.batches.dismiss_where(task, |other| other != interval && other.overlaps(&interval));
         self.closed(task).seal(interval);
         true
     }
@@ -241,7 +336,7 @@ impl Founded {
             return Err(BatchError::TooSmall);
         }
         self.batches.batches.insert((task, interval), Batch::Finished(result.clone()));
-        self.batches.agenda.remove(&(task, interval));
+        self.batches.dismiss(task, interval, JobState::Answered);
         self.closed(task).collect(interval);
         Ok(result)
     }

@@ -4,6 +4,7 @@
 //! batches and when the cache cannot explain a request.
 
 mod batches;
+mod collection_jobs;
 mod keys;
 mod members;
 mod placement;
@@ -25,8 +26,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::batches::Batches;
 pub use self::{
     batches::{
-        Agenda, Ask, Batch, BatchError, Fail, Finish, Finished, Forget, Progress, ReadAgenda, ReadBatch,
-        ReadProgress, Seal,
+        Agenda, Ask, Batch, BatchError, Fail, Finish, Finished, Forget, GiveUp, IsJobAging, Progress,
+        ReadAgenda, ReadBatch, ReadProgress, RenewJob, Seal,
     },
     keys::{
         CloseKey, HoldKey, ImportKey, Key, KeyState, KeyUsage, NoteKeyUse, ReopenKey, RotateKey, ScheduleKeys,
@@ -182,6 +183,8 @@ impl Machine for Control {
             Advance::TAG => message.answer(|command| state.advance(command)),
             Ask::TAG => message.answer(|command| state.ask(command)),
             Forget::TAG => message.answer(|command| state.forget(command)),
+            RenewJob::TAG => message.answer(|command| state.renew_job(command)),
+            GiveUp::TAG => message.answer(|command| state.give_up(command)),
             Seal::TAG => message.answer(|command| state.seal(command)),
             Fail::TAG => message.answer(|command| state.fail(command)),
             Finish::TAG => message.answer(|command| state.finish(command)),
@@ -198,6 +201,7 @@ impl Machine for Control {
             }),
             IsInvited::TAG => message.answer(|query| state.is_some_and(|state| state.is_invited(query))),
             ReadProgress::TAG => message.answer(|query| state.and_then(|state| state.progress(query))),
+            IsJobAging::TAG => message.answer(|query| state.is_some_and(|state| state.is_job_aging(query))),
             ReadBatch::TAG => message.answer(|query| state.map_or(Ok(None), |state| state.batch(query))),
             ReadAgenda::TAG => message.answer(|ReadAgenda| state.map(Founded::agenda).unwrap_or_default()),
             _ => message.unknown(),

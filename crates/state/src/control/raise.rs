@@ -34,6 +34,7 @@ impl Founded {
     /// Makes the one-time changes that version 2 brings.
     fn enter_v2(&mut self) {
         self.change_view().format = Format::V2;
+        self.batches.enter_v2();
         self.reopen_all_keys();
     }
 }

@@ -61,13 +61,15 @@ impl Checkpoint for Control {
 }
 
 impl From<Batches> for BatchesV1 {
-    fn from(Batches { batches, requests, agenda }: Batches) -> Self {
-        Self { batches, requests, agenda }
+    fn from(live: Batches) -> Self {
+        Self { requests: live.job_intervals(), batches: live.batches, agenda: live.agenda }
     }
 }
 
 impl From<BatchesV1> for Batches {
     fn from(BatchesV1 { batches, requests, agenda }: BatchesV1) -> Self {
-        Self { batches, requests, agenda }
+        let mut live = Self { batches, jobs: BTreeMap::new(), agenda };
+        live.set_job_intervals(requests);
+        live
     }
 }

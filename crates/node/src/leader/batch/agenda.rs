@@ -1,0 +1,140 @@
+//! Watches the intervals that collectors wait for. It runs on control's leader.
+//!
+//! Each task has one watcher, which judges all of its intervals by one [`census`]. An interval with enough reports
+//! gets a [`Driver`]. One that can never have enough is given up. The others cost a comparison each.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use dap::Interval;
+use state::{GroupId, TaskKey, control::ReadAgenda};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::{Instant, sleep, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Driver, Limits, wait_since};
+use crate::{Node, Trouble, failure_watch::FailureWatch, leader::collect::census};
+
+/// How often a short agenda is read.
+const AGENDA_TICK: Duration = Duration::from_millis(100);
+/// A long agenda is read less often, by this for each interval, which keeps the reads below a hundredth of a core.
+const TICK_PER_INTERVAL: Duration = Duration::from_micros(50);
+/// How often a watcher looks at the time while none of its intervals has ended.
+const CLOCK_TICK: Duration = Duration::from_millis(500);
+/// How many batches, of all tasks, may be sealing or reading their lanes at once.
+const LANE_STEPS_AT_ONCE: usize = 32;
+
+pub(crate) async fn drive_batches(node: Arc<Node>) {
+    let (mut watchers, lane_steps) = (BTreeMap::new(), Arc::new(Semaphore::new(LANE_STEPS_AT_ONCE)));
+    let mut failures = FailureWatch::new(&node, "read what collectors wait for");
+    loop {
+        let agenda = failures.note(node.peek(GroupId::CONTROL, &ReadAgenda).await);
+        let tick = AGENDA_TICK + TICK_PER_INTERVAL * agenda.as_ref().map_or(0, |agenda| agenda.len() as u32);
+        if let Some(agenda) = agenda {
+            let mut by_task = BTreeMap::<TaskKey, Vec<Interval>>::new();
+            agenda.into_iter().for_each(|(task, interval)| by_task.entry(task).or_default().push(interval));
+            watchers.retain(|task, _| by_task.contains_key(task));
+            for (task, intervals) in by_task {
+                let (asked, _) =
+                    watchers.entry(task).or_insert_with(|| Watcher::spawn(&node, task, &lane_steps));
+                if **asked.borrow() != intervals {
+                    asked.send_replace(intervals.into());
+                }
+            }
+        }
+        sleep(tick).await;
+    }
+}
+
+/// One task's intervals on the agenda, in order.
+type Asked = Arc<[Interval]>;
+
+/// Watches one task's intervals, and owns their drivers.
+struct Watcher {
+    node: Arc<Node>,
+    task: TaskKey,
+    limits: Arc<Limits>,
+    drivers: BTreeMap<Interval, AbortOnDropHandle<()>>,
+    /// The intervals that the last census was taken for.
+    due: BTreeSet<Interval>,
+    /// When the latest of them fell due.
+    since: Instant,
+}
+
+impl Watcher {
+    fn spawn(
+        node: &Arc<Node>,
+        task: TaskKey,
+        lane_steps: &Arc<Semaphore>,
+    ) -> (watch::Sender<Asked>, AbortOnDropHandle<()>) {
+        let (sender, receiver) = watch::channel(Asked::default());
+        let watcher = Self {
+            node: node.clone(),
+            task,
+            limits: Arc::new(Limits::new(lane_steps.clone())),
+            drivers: BTreeMap::new(),
+            due: BTreeSet::new(),
+            since: Instant::now(),
+        };
+        (sender, AbortOnDropHandle::new(tokio::spawn(watcher.run(receiver))))
+    }
+
+    async fn run(mut self, mut agenda: watch::Receiver<Asked>) {
+        let mut failures =
+            FailureWatch::new(&self.node, format!("judge the batches of task {}", self.task.0));
+        loop {
+            let asked = agenda.borrow_and_update().clone();
+            self.drivers.retain(|interval, _| asked.binary_search(interval).is_ok());
+            failures.note(self.judge(&asked).await);
+            let wait = if self.due.is_empty() { CLOCK_TICK } else { wait_since(&self.node, self.since) };
+            if let Ok(Err(_closed)) = timeout(wait, agenda.changed()).await {
+                return;
+            }
+        }
+    }
+
+    /// Starts a driver for each interval that is ready for one, and gives up those that never will be.
+    async fn judge(&mut self, asked: &[Interval]) -> Result<(), Trouble> {
+        let task = self.node.task(self.task).await?;
+        // The time is read before the census, so that the census holds every report stored until then.
+        let (_, now) = self.node.bearings()?;
+        let has_ended = |interval| now >= task.settings.seals_at(interval);
+
+        let mut due = Vec::new();
+        for &interval in asked {
+            if self.drivers.contains_key(&interval) {
+                continue;
+            } else if !task.closed.is_open(interval.start) {
+                self.drive(interval, None);
+            } else if has_ended(interval) {
+                due.push(interval);
+            }
+        }
+        if due.iter().any(|interval| !self.due.contains(interval)) {
+            self.since = Instant::now();
+        }
+        self.due = due.iter().copied().collect();
+        if due.is_empty() {
+            return Ok(());
+        }
+
+        let census = census::take(&self.node, self.task).await?;
+        for interval in due {
+            let fill = census.fill(interval);
+            if fill.aggregated >= task.dap().min_batch_size && has_ended(interval) {
+                self.drive(interval, Some(fill.aggregated));
+            }
+        }
+        Ok(())
+    }
+
+    fn drive(&mut self, interval: Interval, aggregated: Option<u64>) {
+        let driver = Driver::new(self.node.clone(), self.task, interval, aggregated);
+        self.drivers.insert(interval, AbortOnDropHandle::new(tokio::spawn(driver.run(self.limits.clone()))));
+    }
+}

@@ -1,0 +1,122 @@
+//! Counts a task's reports in every lane, once for all of the batches and pollers that wait on them.
+//!
+//! One census answers for any interval, so the cost of waiting does not grow with the number of collection jobs.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use dap::{Bucket, Interval, Time};
+use futures::future::join_all;
+use state::{GroupId, TaskKey, books::ReadLedger};
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Node, Trouble, catalog::KnownTask};
+
+/// While callers keep coming, a node counts one task no more often than this.
+const CENSUS_GAP: Duration = Duration::from_millis(200);
+/// How long after the Leader has stopped admitting an interval's reports the last of them may still be stored. It
+/// covers an upload's wait for a lane, and nodes that differ a little on the time or hear late that a task has ended.
+const IN_FLIGHT_SECS: u64 = 20;
+
+/// The reports of an interval that count towards its minimum size, or still may.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Fill {
+    pub aggregated: u64,
+    pub pending: u64,
+}
+
+impl Fill {
+    /// Whether only reports that are not yet stored could bring it to the task's minimum.
+    pub fn is_short(&self, task: &KnownTask) -> bool {
+        self.aggregated + self.pending < task.dap().min_batch_size
+    }
+}
+
+/// When every report of `interval` that the Leader will ever acknowledge has been stored.
+pub(crate) fn last_report_at(task: &KnownTask, interval: Interval) -> Time {
+    let too_old_at = task.settings.admits_until(Bucket(interval.end.0.saturating_sub(1)));
+    task.ends_at.map_or(too_old_at, |end| end.min(too_old_at)).plus(IN_FLIGHT_SECS)
+}
+
+/// One task's counts, from the lanes that answered. The counts of aggregated reports only grow, so these are a floor.
+pub(crate) struct Census {
+    lanes: Vec<GroupId>,
+    /// For each bucket with reports, the fill of it and all earlier buckets together.
+    running_totals: BTreeMap<Bucket, Fill>,
+}
+
+impl Census {
+    pub fn fill(&self, interval: Interval) -> Fill {
+        let before =
+            |edge| self.running_totals.range(..edge).next_back().map_or(Fill::default(), |(_, &fill)| fill);
+        let (start, end) = (before(interval.start), before(interval.end));
+        Fill { aggregated: end.aggregated - start.aggregated, pending: end.pending - start.pending }
+    }
+
+    /// Checks that no lane is missing, not even one that this node had not heard of. Only then can it show that an
+    /// interval is short.
+    pub async fn check_complete(&self, node: &Node) -> Result<(), Trouble> {
+        match node.refresh().await?.view.placement.lanes().find(|lane| !self.lanes.contains(lane)) {
+            Some(lane) => Err(Trouble::local(format!("{lane} has not given its counts"))),
+            None => Ok(()),
+        }
+    }
+}
+
+/// The latest census of one task, and when it began. It is locked while the next is taken.
+type Slot = tokio::sync::Mutex<Option<(Instant, Arc<Census>)>>;
+
+/// Lets callers that want a census of one task at about the same time share it (single flight).
+#[derive(Default)]
+pub(crate) struct Censuses(parking_lot::Mutex<BTreeMap<TaskKey, Weak<Slot>>>);
+
+impl Censuses {
+    /// A slot lives only while somebody waits on it.
+    fn slot(&self, task: TaskKey) -> Arc<Slot> {
+        let mut slots = self.0.lock();
+        let held = slots.entry(task).or_default();
+        let slot = held.upgrade().unwrap_or_default();
+        *held = Arc::downgrade(&slot);
+        slot
+    }
+}
+
+/// A census that began after this call did, so each lane in it has counted every report acknowledged before.
+pub(crate) async fn take(node: &Node, task: TaskKey) -> Result<Arc<Census>, Trouble> {
+    let (called_at, slot) = (Instant::now(), node.censuses.slot(task));
+    let mut latest = slot.lock().await;
+    match &*latest {
+        Some((began_at, census)) if *began_at > called_at => return Ok(census.clone()),
+        Some((began_at, _)) => sleep_until(*began_at + node.spaced(CENSUS_GAP, 48)).await,
+        None => {}
+    }
+    let began_at = Instant::now();
+    let census = Arc::new(count(node, task).await?);
+    *latest = Some((began_at, census.clone()));
+    Ok(census)
+}
+
+async fn count(node: &Node, task: TaskKey) -> Result<Census, Trouble> {
+    let (asked, query) = (Vec::from_iter(node.bearings()?.0.view.placement.lanes()), ReadLedger { task });
+    let ledgers = join_all(asked.iter().map(|&lane| node.read(lane, &query))).await;
+    let (mut lanes, mut fills) = (Vec::new(), BTreeMap::<Bucket, Fill>::new());
+    for (lane, ledger) in asked.into_iter().zip(ledgers) {
+        let Ok(ledger) = ledger else { continue };
+        lanes.push(lane);
+        for (bucket, counts) in ledger {
+            let fill = fills.entry(bucket).or_default();
+            fill.aggregated += counts.aggregated;
+            fill.pending += counts.pending;
+        }
+    }
+    let mut total = Fill::default();
+    for fill in fills.values_mut() {
+        total =
+            Fill { aggregated: total.aggregated + fill.aggregated, pending: total.pending + fill.pending };
+        *fill = total;
+    }
+    Ok(Census { lanes, running_totals: fills })
+}
