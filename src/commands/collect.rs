@@ -1,7 +1,9 @@
 //! `splitsum collect`: a collector for any DAP server.
 
+mod follow;
 pub mod output;
 mod position;
+mod resumable;
 
 use std::{
     io::{Write, stdout},
@@ -11,10 +13,10 @@ use std::{
 
 use anyhow::{Context, ensure};
 use client::{CollectionJob, Collector};
-use dap::{Bucket, Interval, Task, Time};
+use dap::{Bucket, Interval, ProblemType, Task, Time};
 use node::files::{self};
 
-use self::output::Format;
+use self::{follow::Follower, output::Format, position::PositionFile};
 use super::{print, signals::interruptible, source::Source, times};
 
 const WITHDRAWAL_PATIENCE: Duration = Duration::from_secs(5);
@@ -44,10 +46,13 @@ pub struct Args {
     /// Collect each bucket as a batch of its own
     #[arg(long)]
     each: bool,
-    /// Go on collecting each bucket as it ends, and keep the position in this file
+    /// Go on collecting each bucket as it ends, joining a short one to the next, and keep the position in this file
     #[arg(long, value_name = "STATE_FILE")]
     follow: Option<PathBuf>,
-    /// Give up on a batch after this long; --each and --follow then go on to the next [default: wait for ever]
+    /// Give up on a batch after this long; --each then goes on to the next [default: wait for ever]
+    ///
+    /// --follow never gives up. If the Leader does not say why a batch waits, it joins the next bucket after this long
+    /// [default: 10m]
     #[arg(long, value_name = "SPAN", value_parser = files::duration::parse)]
     timeout: Option<Duration>,
     #[arg(long, value_enum, default_value = "table", default_value_if("json", "true", "json"))]
@@ -62,6 +67,25 @@ struct Session {
     collector: Collector,
     /// The request that has no result yet.
     waiting: Option<CollectionJob>,
+}
+
+/// Says on standard error what a request waits for, whenever that changes.
+struct Narrator {
+    start: String,
+    said: String,
+}
+
+impl Narrator {
+    fn new(task: &Task, query: Interval) -> Self {
+        Self { start: print::time(task.start_of(query.start)), said: String::new() }
+    }
+
+    fn say(&mut self, reason: &str) {
+        if reason != self.said {
+            eprintln!("{}: waiting: {reason}", self.start);
+            self.said = reason.into();
+        }
+    }
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -113,35 +137,23 @@ impl Session {
         Ok(())
     }
 
-    /// The position moves after a batch is printed, so a crash repeats a batch and never skips one.
     async fn follow(&mut self, path: &Path, from: Option<Interval>) -> anyhow::Result<()> {
-        let task = self.collector.task().clone();
-        let mut job = if path.exists() {
-            position::load(path, &task)?
-        } else {
-            let latest_ended = task.bucket_of(client::now().minus(task.time_precision_secs));
-            self.args.print_header()?;
-            CollectionJob::new(Interval::of(from.map_or(latest_ended, |from| from.start)))
-        };
-        loop {
-            position::save(path, &task, &job)?;
-            let (next, end) = (Interval::of(job.query.end), task.start_of(job.query.end));
-            if client::now() < end {
-                eprintln!("waiting for the bucket to end, at {}", print::time(end));
-            }
-            // The wall clock is read again and again, since the machine may be suspended meanwhile.
-            while client::now() < end {
-                tokio::time::sleep(Duration::from_secs(1)).await;
-            }
-            self.collect_or_skip(job).await?;
-            job = CollectionJob::new(next);
-        }
+        let Self { args, collector, waiting } = self;
+        let task = collector.task();
+        let latest_ended = task.bucket_of(client::now().minus(task.time_precision_secs));
+        let position = PositionFile::new(path, task.id);
+        let follower = Follower { collector, position, format: args.format, timeout: args.timeout, waiting };
+        follower.run(path, from.map_or(latest_ended, |from| from.start)).await
     }
 
     /// Returns whether the batch was released in time.
     async fn collect_or_skip(&mut self, job: CollectionJob) -> anyhow::Result<bool> {
+        let concerns_this_bucket = |error: &client::Error| match error {
+            client::Error::Refused(problem) => problem.is(ProblemType::InvalidBatchSize),
+            other => other.is_transient(),
+        };
         match self.collect(job).await {
-            Err(error) if error.downcast_ref().is_some_and(client::Error::is_transient) => {
+            Err(error) if error.downcast_ref().is_some_and(concerns_this_bucket) => {
                 eprintln!("skipped: {error:#}");
                 self.withdraw().await;
                 Ok(false)
@@ -153,15 +165,10 @@ impl Session {
     async fn collect(&mut self, job: CollectionJob) -> anyhow::Result<()> {
         let (task, query) = (self.collector.task(), job.query);
         let start = print::time(task.start_of(query.start));
-        let mut said = String::new();
-        let say = |reason: &str| {
-            if reason != said {
-                eprintln!("{start}: waiting: {reason}");
-                said = reason.into();
-            }
-        };
+        let mut narrator = Narrator::new(task, query);
         let patience = self.args.timeout.unwrap_or(Duration::MAX);
-        let batch = self.collector.wait(self.waiting.insert(job), patience, say).await;
+        let batch =
+            self.collector.wait(self.waiting.insert(job), patience, |reason| narrator.say(reason)).await;
         if !batch.as_ref().is_err_and(client::Error::is_transient) {
             self.waiting = None;
         }

@@ -4,6 +4,7 @@ mod batches;
 #[path = "../common/mod.rs"]
 mod common;
 mod exact;
+mod following;
 mod framing;
 mod outages;
 mod report_size;

@@ -1,0 +1,172 @@
+//! `splitsum collect --follow`, through quiet hours, outages and crashes.
+
+use std::{fs, path::Path, process::Stdio, time::Duration};
+
+use dap::{Bucket, Interval, JobId, Role};
+use serde_json::{Value, json};
+use tokio::process::{Child, Command};
+use verify::Measurement;
+
+use crate::{
+    Clusters, PATIENCE, SPLITSUM,
+    common::{command, eventually, serving},
+};
+
+const TASKS: [&str; 2] = ["old", "new"];
+
+async fn start() -> Clusters {
+    let task = |(name, draft)| {
+        format!(
+            "[[task]]\nname = \"{name}\"\ndap = {draft}\nvdaf = {{ type = \"count\" }}\n\
+             time_precision = \"1h\"\nmin_batch_size = 3\n"
+        )
+    };
+    Clusters::start(&serving(&TASKS.into_iter().zip([9, 18]).map(task).collect::<String>())).await
+}
+
+/// One task's hours, numbered from a first that lies well in the past.
+struct Hours<'a> {
+    clusters: &'a Clusters,
+    name: &'a str,
+    client: client::Client,
+    first: u64,
+}
+
+impl<'a> Hours<'a> {
+    fn new(clusters: &'a Clusters, name: &'a str) -> Self {
+        let client = clusters.local.client(name).unwrap();
+        Self { clusters, name, client, first: clusters.time.0 / 3600 - 100 }
+    }
+
+    fn interval(&self, start: u64, end: u64) -> Interval {
+        Interval { start: Bucket(self.first + start), end: Bucket(self.first + end) }
+    }
+
+    /// Uploads this many reports to each hour from `start` on.
+    async fn upload(&self, start: u64, counts: &[usize]) {
+        for (hour, &count) in (self.first + start..).zip(counts) {
+            let reports = vec![Measurement::Count(true); count];
+            let outcomes = self.client.upload_all(&reports, dap::Time(hour * 3600)).await.unwrap();
+            assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+        }
+    }
+
+    async fn collect(&self, start: u64, end: u64) {
+        self.clusters
+            .local
+            .collector(self.name)
+            .unwrap()
+            .collect(self.interval(start, end), PATIENCE)
+            .await
+            .unwrap();
+    }
+
+    fn file(&self, kind: &str) -> std::path::PathBuf {
+        self.clusters.dir().join(format!("{}.{kind}", self.name))
+    }
+
+    /// Starts a follower that appends to the task's files. It is killed when it is dropped.
+    fn follow(&self, options: &str) -> Child {
+        let append = |path: &Path| fs::File::options().create(true).append(true).open(path).unwrap();
+        let (name, from) = (self.name, self.first * 3600);
+        let line = format!("collect --dir . {name} --from {from} --follow {name}.position --json{options}");
+        let mut command = Command::from(command(self.clusters.dir(), &line));
+        command.stdin(Stdio::null()).stdout(append(&self.file("out"))).stderr(append(&self.file("err")));
+        command.kill_on_drop(true).spawn().unwrap()
+    }
+
+    /// The start, end and count of each batch that has been printed.
+    fn printed(&self) -> Vec<[u64; 3]> {
+        let row = |line: &str| {
+            let batch: Value = serde_json::from_str(line).ok()?;
+            let [start, end, count] = ["start", "end", "count"].map(|key| batch[key].as_u64().unwrap());
+            Some([start / 3600 - self.first, end / 3600 - self.first, count])
+        };
+        fs::read_to_string(self.file("out")).unwrap().lines().filter_map(row).collect()
+    }
+
+    fn said(&self) -> String {
+        fs::read_to_string(self.file("err")).unwrap()
+    }
+
+    async fn assert_prints(&self, follower: &mut Child, batches: &[[u64; 3]]) {
+        eventually("the batches are printed", async || {
+            assert!(follower.try_wait().unwrap().is_none(), "the follower has ended:\n{}", self.said());
+            self.printed().last().is_some_and(|last| last[1] >= batches[batches.len() - 1][1])
+        })
+        .await;
+        assert_eq!(self.printed(), batches, "{}", self.said());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_joins_short_hours_and_waits_out_outages_of_both_operators() {
+    let clusters = start().await;
+    let tasks = TASKS.map(|name| Hours::new(&clusters, name));
+    for hours in &tasks {
+        hours.client.sharder().await.unwrap();
+    }
+    for node in &clusters.local.helper.nodes {
+        node.kill().await.unwrap();
+    }
+    for hours in &tasks {
+        hours.upload(0, &[3, 4, 1, 0, 2, 5]).await;
+    }
+    let mut followers = [tasks[0].follow(" --timeout 100ms"), tasks[1].follow("")];
+    for hours in &tasks {
+        eventually("the follower waits", async || hours.said().contains("being verified")).await;
+    }
+    for node in &clusters.local.leader.nodes {
+        node.kill().await.unwrap();
+    }
+    for hours in &tasks {
+        eventually("it misses the Leader", async || hours.said().contains("cannot connect")).await;
+        assert!(!hours.said().contains("minimum"), "{}", hours.said());
+    }
+    for node in [Role::Leader, Role::Helper].into_iter().flat_map(|role| &clusters.local.operator(role).nodes)
+    {
+        clusters.local.start(SPLITSUM.as_ref(), &node.name).await.unwrap();
+    }
+    for (hours, follower) in tasks.iter().zip(&mut followers) {
+        hours.assert_prints(follower, &[[0, 1, 3], [1, 2, 4], [2, 5, 3], [5, 6, 5]]).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_finds_its_way_past_batches_that_were_closed_behind_its_back() {
+    let clusters = start().await;
+    for hours in TASKS.map(|name| Hours::new(&clusters, name)) {
+        hours.upload(0, &[3, 3, 1, 1, 1, 2, 3, 3]).await;
+        for (start, end) in [(0, 1), (2, 5), (6, 7)] {
+            hours.collect(start, end).await;
+        }
+        // The file, in its first layout, of a follower whose first hour was sealed as it went on to ask for three.
+        let job = json!({ "query": hours.interval(0, 3), "id": JobId([7; 16]), "path": null });
+        let position = json!({ "version": 1, "task": hours.client.task().id, "job": job });
+        fs::write(hours.file("position"), position.to_string()).unwrap();
+        hours
+            .assert_prints(&mut hours.follow(""), &[[0, 1, 3], [1, 2, 3], [2, 5, 3], [6, 7, 3], [7, 8, 3]])
+            .await;
+        assert_eq!(hours.said().matches("skipped").count(), 1, "the sixth hour has nothing to join");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_is_killed_again_and_again_loses_and_repeats_nothing() {
+    let clusters = start().await;
+    for hours in TASKS.map(|name| Hours::new(&clusters, name)) {
+        hours.upload(0, &[1, 2, 3].repeat(5)).await;
+        let batches = Vec::from_iter((0..5).flat_map(|n| [[3 * n, 3 * n + 2, 3], [3 * n + 2, 3 * n + 3, 3]]));
+        for _ in 1..batches.len() {
+            // The kill comes as soon as a batch shows, which is mostly before the position has moved.
+            let (mut follower, printed) = (hours.follow(""), hours.printed().len());
+            let began = std::time::Instant::now();
+            while hours.printed().len() == printed && printed < batches.len() {
+                assert!(began.elapsed() < PATIENCE, "{}", hours.said());
+                std::thread::sleep(Duration::from_micros(50));
+            }
+            follower.kill().await.unwrap();
+        }
+        hours.assert_prints(&mut hours.follow(""), &batches).await;
+    }
+}
