@@ -54,6 +54,7 @@ struct Up {
 pub async fn run(args: Args) -> Result<()> {
     match args.command {
         Command::Up(args) => up(args).await,
+        Command::Down { dir } if Local::stop_unfinished(&dir) => Ok(()),
         Command::Down { dir } => Local::load(&dir)?.down().await,
     }
 }

@@ -1,17 +1,19 @@
 //! Commands that run at once in one folder, or that are killed half way.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Stdio, time::Duration};
 
+use drill::local::{Guard, Local};
 use futures::future::join_all;
 use node::{
     admin::{Profile, api},
+    config::{Config, KeyFile},
     files::{read_json, read_toml},
     setup::{Offer, new_token},
     token_hash,
 };
 use serde_json::Value;
 
-use crate::{Clusters, run, succeeds, sum_task};
+use crate::{Clusters, PATIENCE, common, fails, run, succeeds, sum_task};
 
 /// Runs the commands at once, and returns how many succeeded.
 async fn race(dir: &Path, lines: &[String]) -> usize {
@@ -20,6 +22,17 @@ async fn race(dir: &Path, lines: &[String]) -> usize {
         .iter()
         .filter(|done| done.status.success())
         .count()
+}
+
+/// Kills a command as soon as `file` exists, unless it has ended by then.
+fn kill_at(dir: &Path, line: &str, file: &str) {
+    let mut child = common::command(dir, line).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let started = std::time::Instant::now();
+    while !dir.join(file).exists() {
+        assert!(started.elapsed() < PATIENCE, "`{line}` never made {file}");
+        std::thread::sleep(Duration::from_micros(50));
+    }
+    child.kill().and_then(|()| child.wait()).unwrap();
 }
 
 impl Clusters {
@@ -117,4 +130,75 @@ async fn a_rotation_that_was_cut_short_is_finished_by_the_next() {
         clusters.json(leader, "key rotate-admin --overlap 0s").await;
         assert!(matches!(clusters.json(leader, "task list").await, Value::Array(_)) && !staged.exists());
     }
+}
+
+/// Asserts that the profile and the node's keys in `dir` are of one cluster.
+fn assert_one_cluster(dir: &Path, name: &str) {
+    let profile: Profile = read_toml(&dir.join("admin.toml")).unwrap();
+    let keys = Config::load(&dir.join(name).join("node.toml")).unwrap().keys_dir;
+    for file in [dir.join("ca.pem"), KeyFile::Authority.within(&keys)] {
+        assert_eq!(fs::read_to_string(file).unwrap(), profile.ca);
+    }
+}
+
+/// The command that founds a cluster on ports of its own, which it needs only for a moment.
+fn init(name: &str) -> String {
+    let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+    format!("init --role leader --name {name} --host {host} --mark-dir marks-{name}")
+}
+
+#[tokio::test]
+async fn of_two_foundings_at_once_one_wins_and_its_files_stand() {
+    for other in ["a", "b"] {
+        let folder = tempfile::tempdir().unwrap();
+        assert_eq!(race(folder.path(), &[init("a"), init(other)]).await, 1);
+        let winner = if folder.path().join("a/node.toml").exists() { "a" } else { other };
+        assert_one_cluster(folder.path(), winner);
+    }
+}
+
+#[tokio::test]
+async fn a_founding_that_was_killed_can_be_run_again_but_a_whole_node_is_never_emptied() {
+    for file in ["keys/storage.key", "data/lock", "data/groups/0", "admin.toml"] {
+        let folder = tempfile::tempdir().unwrap();
+        let (dir, line) = (folder.path(), init("a") + " --data-dir data --keys-dir keys");
+        kill_at(dir, &line, file);
+        if !dir.join("a/node.toml").exists() {
+            succeeds(dir, &line).await;
+        }
+        assert_one_cluster(dir, "a");
+        fails(dir, &(init("b") + " --dir other --data-dir data"), &["is not empty"]).await;
+        assert!(dir.join("data/groups/0").exists());
+    }
+}
+
+#[tokio::test]
+async fn of_two_joins_at_once_one_wins() {
+    let clusters = Clusters::up().await;
+    let dir = clusters.dir();
+    fs::write(dir.join("invitation"), succeeds(dir, "member invite --profile leader/admin.toml").await)
+        .unwrap();
+    // The node never runs, so this takes the other members' calls to it.
+    let stand_in = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = stand_in.local_addr().unwrap().port() - 3;
+    let join = format!("join invitation --name twin --host 127.0.0.1 --port {port}");
+    assert_eq!(race(dir, &[join.clone(), join]).await, 1);
+}
+
+#[tokio::test]
+async fn a_local_up_that_was_killed_can_be_run_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, _kill) = (folder.path(), Guard::new(folder.path()));
+    let up = "local up --dir . --shards 1";
+    kill_at(dir, up, "leader/leader-2/node.log");
+    succeeds(dir, up).await;
+    for (count, file) in [(4, "leader/leader-4/node.log"), (5, "leader/leader-5/keys")] {
+        let grow = format!("{up} --leaders {count}");
+        kill_at(dir, &grow, file);
+        succeeds(dir, &grow).await;
+    }
+    let local = Local::load(dir).unwrap();
+    let members = local.leader.admin().unwrap().call(&api::Describe {}).await.unwrap().members;
+    let urls = Vec::from_iter(local.leader.nodes.iter().map(|node| &node.url));
+    assert_eq!((urls.len(), Vec::from_iter(members.iter().map(|info| &info.member.url))), (5, urls));
 }

@@ -5,6 +5,7 @@
 //! node's folder exists. The node's marks live in its reservation, and are swept away with it.
 
 use std::{
+    collections::BTreeMap,
     fs,
     net::{Ipv4Addr, TcpListener},
     os::unix::fs::{MetadataExt, symlink},
@@ -12,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use node::files;
+use node::{config::Config, files};
 use rand::seq::SliceRandom;
 
 const FIRST: u16 = 10_001;
@@ -42,19 +43,35 @@ impl Ports {
         Ok(Self { dir, _lock: lock })
     }
 
-    /// Reserves a free block for each of the nodes whose folders are `owners`.
+    /// Reserves a block for each of the nodes whose folders are `owners`.
+    ///
+    /// A `local up` that was killed may have told its cluster a node's ports. So a node that has its configuration keeps
+    /// them, and any other gets its earlier block again if that is free.
     pub fn reserve(&self, owners: &[PathBuf]) -> Result<Vec<Reservation>> {
+        let config_of = |owner: &Path| Config::load(&owner.join("node.toml")).ok();
+        let mut earlier = BTreeMap::new();
         for entry in fs::read_dir(&self.dir)? {
             let path = entry?.path();
-            if !fs::read_link(path.join("owner"))
-                .is_ok_and(|other| other.exists() && !owners.contains(&other))
-            {
-                // A node that has lost its folder may still be writing marks. The next sweep tries again.
-                _ = fs::remove_dir_all(path);
+            match fs::read_link(path.join("owner")).ok().filter(|owner| owner.exists()) {
+                Some(owner) if !owners.contains(&owner) || config_of(&owner).is_some() => continue,
+                Some(owner) => {
+                    let port = path.file_name().and_then(|name| name.to_str()?.parse::<u16>().ok());
+                    earlier.extend(port.map(|port| (owner, port)));
+                }
+                None => {}
             }
+            // A node that has lost its folder may still be writing marks. The next sweep tries again.
+            _ = fs::remove_dir_all(path);
         }
-        let mut blocks = blocks(&fs::read_to_string(OUTGOING_PORTS).unwrap_or_default()).into_iter();
-        owners.iter().map(|owner| self.reserve_one(&mut blocks, owner)).collect()
+        let blocks = blocks(&fs::read_to_string(OUTGOING_PORTS).unwrap_or_default());
+        let mut unused = blocks.into_iter().filter(|port| !earlier.values().any(|other| other == port));
+        let reserve = |owner: &PathBuf| match config_of(owner) {
+            Some(Config { listen, mark_dir: Some(mark_dir), .. }) => {
+                Ok(Reservation { mark_dir, ..self.keep(listen.dap.port(), owner)? })
+            }
+            _ => self.reserve_one(&mut earlier.get(owner).copied().into_iter().chain(&mut unused), owner),
+        };
+        owners.iter().map(reserve).collect()
     }
 
     fn reserve_one(&self, blocks: &mut impl Iterator<Item = u16>, owner: &Path) -> Result<Reservation> {

@@ -38,6 +38,8 @@ use super::{
 
 /// Larkspur's two tasks, under each draft.
 pub const DEFAULT_TASKS: &str = include_str!("tasks.toml");
+/// This file exists while a first `local up` has made folders that `local.json` does not describe yet.
+const UNFINISHED: &str = "local.unfinished";
 const PATIENCE: Duration = Duration::from_secs(120);
 /// In each cluster.
 pub const MAX_NODES: usize = 1000;
@@ -92,6 +94,7 @@ impl Local {
         ensure!(lock.try_lock().is_ok(), "another `local up` is at work in {}", dir.display());
         let builder = Builder { binary, dir: &dir, options };
         if dir.join(FILE_NAME).exists() {
+            _ = fs::remove_file(dir.join(UNFINISHED));
             let mut local = Self::load(&dir)?;
             let is_here = local.nodes().all(|node| node.config.starts_with(&dir));
             ensure!(
@@ -104,6 +107,15 @@ impl Local {
         } else {
             builder.create().await
         }
+    }
+
+    /// Kills the nodes that a first `local up` left when it was itself killed. Returns whether `dir` holds such a set-up.
+    pub fn stop_unfinished(dir: &Path) -> bool {
+        let is_unfinished = dir.join(UNFINISHED).exists() && !dir.join(FILE_NAME).exists();
+        if is_unfinished {
+            drop(Guard::new(dir));
+        }
+        is_unfinished
     }
 
     /// Starts one node unless it runs, and records its process in `local.json`. It may not be ready yet.
@@ -155,10 +167,14 @@ struct Builder<'a> {
 
 impl Builder<'_> {
     async fn create(&self) -> Result<Local> {
+        let is_repeat = Local::stop_unfinished(self.dir);
         for folder in ["leader", "helper", "collector"].map(|name| self.dir.join(name)) {
+            if is_repeat && folder.exists() {
+                fs::remove_dir_all(&folder).with_context(|| format!("cannot delete {}", folder.display()))?;
+            }
             ensure!(
                 !folder.exists(),
-                "{} exists without a {FILE_NAME} beside it: delete what an unfinished set-up left, or use another folder",
+                "{} exists without a {FILE_NAME} beside it: delete it, or use another folder",
                 folder.display()
             );
         }
@@ -166,6 +182,7 @@ impl Builder<'_> {
         files::parse_toml::<node::Settings>(&self.options.settings.to_string(), "[settings]")?;
         // Without a `local.json`, nothing else could stop the nodes of a set-up that failed or was dropped.
         let guard = Guard::new(self.dir);
+        files::write(&self.dir.join(UNFINISHED), "", files::Access::Public)?;
         let (leader, helper) = try_join(self.found(Role::Leader), self.found(Role::Helper)).await?;
         let mut local = Local { leader, helper, tasks: Vec::new(), dir: self.dir.into() };
         self.complete(&mut local, self.options.tasks.as_ref().unwrap_or(&defaults)).await?;
@@ -174,6 +191,7 @@ impl Builder<'_> {
         }
         local.save()?;
         std::mem::forget(guard);
+        fs::remove_file(self.dir.join(UNFINISHED))?;
         Ok(local)
     }
 
@@ -213,13 +231,14 @@ impl Builder<'_> {
     /// Starts an operator's nodes, and joins more until there are `count`.
     async fn run(&self, role: Role, operator: &mut Operator, count: Option<usize>) -> Result<()> {
         let running: BTreeMap<_, _> = running_nodes().map(|(pid, config)| (config, pid)).collect();
+        let start = async |node: &LocalNode| match running.get(&node.config.canonicalize()?) {
+            Some(&pid) => Ok(pid),
+            None => node.spawn(self.binary, &[]).await,
+        };
         for node in &mut operator.nodes {
             let folder = node.config.parent().context("a node has no configuration")?;
             Ports::lock()?.keep(Config::load(&node.config)?.listen.dap.port(), folder)?;
-            node.pid = match running.get(&node.config.canonicalize()?) {
-                Some(&pid) => Some(pid),
-                None => Some(node.spawn(self.binary, &[]).await?),
-            };
+            node.pid = Some(start(node).await?);
         }
         let missing = operator.nodes.len() + 1..=count.unwrap_or(3);
         if !missing.is_empty() {
@@ -234,9 +253,11 @@ impl Builder<'_> {
             // Each is a task of its own, since it waits for the disk.
             let join = |plan: NodePlan| {
                 let (folder, invitation) = (self.folder(role), invitation.clone());
-                AbortOnDropHandle::new(tokio::spawn(
-                    async move { setup::join(&folder, &invitation, &plan).await },
-                ))
+                AbortOnDropHandle::new(tokio::spawn(async move {
+                    // A run that was killed may have joined it, without adding it to `local.json`.
+                    let has_joined = plan.config_path(&folder).exists();
+                    if has_joined { Ok(()) } else { setup::join(&folder, &invitation, &plan).await.map(drop) }
+                }))
             };
             let joins: Vec<_> = plans.iter().map(|(plan, _)| plan.clone()).collect();
             let outcomes: Vec<_> = stream::iter(joins).map(join).buffered(at_once).collect().await;
@@ -244,9 +265,11 @@ impl Builder<'_> {
             for ((plan, mut node), outcome) in plans.into_iter().zip(outcomes) {
                 failure = failure.or(outcome?.err());
                 if failure.is_none() {
-                    node.pid = Some(node.spawn(self.binary, &[]).await?);
+                    node.pid = Some(start(&node).await?);
                     operator.nodes.push(node);
-                    urls.push(plan.member.admin_url);
+                    if !urls.contains(&plan.member.admin_url) {
+                        urls.push(plan.member.admin_url);
+                    }
                 }
             }
             Profile::set_urls(&operator.profile, urls).await?;

@@ -5,14 +5,17 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rcgen::KeyPair;
 use state::{NodeId, control::Member};
 
-use super::authority::{Certificates, PublicKeys, new_key};
+use super::{
+    authority::{Certificates, PublicKeys, new_key},
+    unfinished::{Place, Unfinished},
+};
 use crate::{
     config::{CertificateFiles, Config, KeyFile, Listen, declare_disposable},
-    files::{self, Access},
+    files::{self, Access, LockedDir},
 };
 
 /// What a node will be. The addresses in `member` are what others dial, and may differ from `listen`.
@@ -100,12 +103,23 @@ pub(super) struct Unsigned<'a> {
     pub config: Config,
     node_key: KeyPair,
     server_key: KeyPair,
+    /// The hold on the data directory, for a set-up that writes there.
+    pub data: Option<Unfinished>,
+    _keys: Option<Unfinished>,
+    /// On the node's folder. It is declared last, so that it is dropped last.
+    _lock: LockedDir,
 }
 
 impl<'a> Unsigned<'a> {
     /// Finds what is wrong with `plan` before the cluster hears of the node.
-    pub fn new(dir: &Path, plan: &'a NodePlan) -> Result<Self> {
+    pub async fn new(dir: &Path, plan: &'a NodePlan) -> Result<Self> {
+        let name = &plan.member.name;
+        ensure!(
+            Path::new(name).file_name() == Some(name.as_ref()),
+            "name: {name:?} cannot name the node's folder"
+        );
         let path = std::path::absolute(plan.config_path(dir))?;
+        let lock = LockedDir::around(&path).await?;
         ensure!(
             !path.exists(),
             "{0} exists already: start that node with `splitsum node --config {0}`",
@@ -128,21 +142,20 @@ impl<'a> Unsigned<'a> {
         placed.check_durable()?;
         let Config { data_dir, keys_dir, .. } = placed;
         // A folder that the operator names may be another node's, whose data is lost with its storage key.
-        if plan.keys_dir.is_some()
-            && let Some(file) =
-                KeyFile::ALL.iter().map(|file| file.within(&keys_dir)).find(|file| file.exists())
-        {
-            bail!("{} exists already: give each node a keys folder of its own", file.display());
-        }
-        let is_used = data_dir
-            .read_dir()
-            .into_iter()
-            .flatten()
-            .flatten()
-            .any(|entry| entry.file_name() != "lost+found");
-        ensure!(!is_used, "{} is not empty, and a new node cannot read another's data", data_dir.display());
+        let keys =
+            plan.keys_dir.is_some().then(|| Unfinished::begin(Place::Keys, &keys_dir, &path)).transpose()?;
+        let data = Some(Unfinished::begin(Place::Data, &data_dir, &path)?);
         plan.public_tls.iter().try_for_each(|tls| tls.read().map(drop))?;
-        Ok(Self { plan, path, config, node_key: new_key()?, server_key: new_key()? })
+        Ok(Self {
+            plan,
+            path,
+            config,
+            node_key: new_key()?,
+            server_key: new_key()?,
+            data,
+            _keys: keys,
+            _lock: lock,
+        })
     }
 
     pub fn public_keys(&self) -> PublicKeys {
@@ -154,7 +167,6 @@ impl<'a> Unsigned<'a> {
         self.config.id = id.0;
         let config = self.config.clone().placed_at(&self.path)?;
         files::create_private_dir(&config.keys_dir)?;
-        files::create_private_dir(&config.data_dir)?;
         let write =
             |file: KeyFile, text: &str, access| files::write(&file.within(&config.keys_dir), text, access);
         write(KeyFile::Authority, ca_pem, Access::Public)?;

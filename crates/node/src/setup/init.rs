@@ -21,11 +21,12 @@ use super::{
     base_url,
     folder::Unsigned,
     new_token,
+    unfinished::{Place, Unfinished},
 };
 use crate::{
     admin::Profile,
     config::Config,
-    files::{self, Access},
+    files::{self, Access, LockedDir},
     runtime, token_hash,
 };
 
@@ -53,15 +54,16 @@ pub struct Founded {
     pub config: PathBuf,
 }
 
-/// Makes an operator's authority, admin profile and first node in `dir`.
+/// Makes an operator's authority, admin profile and first node in `dir`. A run that was cut short can be repeated.
 pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<Founded> {
     let dir = std::path::absolute(dir)?;
     let (ca, profile) = (dir.join("ca.pem"), dir.join("admin.toml"));
-    ensure!(!profile.exists(), "{} exists, so a cluster was already founded here", profile.display());
+    let _lock = LockedDir::new(&dir).await?;
+    let _profile = Unfinished::begin(Place::Profile, &dir, &plan.config_path(&dir))?;
     ensure!((1..=4096).contains(&cluster.shards), "a cluster has from 1 to 4,096 shards");
     let url = base_url(cluster.url.as_ref().unwrap_or(&plan.member.url))?;
 
-    let mut node = Unsigned::new(&dir, plan)?;
+    let mut node = Unsigned::new(&dir, plan).await?;
     let authority = authority::generate(cluster.role)?;
     let certificates =
         Application::new(&plan.member, &url, &node.public_keys())?.sign(&authority, NodeId(1))?;
@@ -75,11 +77,7 @@ pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<
         member: plan.member.clone(),
         hpke_key: verify::hpke::PrivateKey::generate().to_secret(),
     };
-    if let Err(error) = found_control(&config, &command).await {
-        // The folder was empty before, and must be so for the next try.
-        _ = std::fs::remove_dir_all(&config.data_dir);
-        return Err(error.context("cannot found the cluster"));
-    }
+    found_control(&config, &command).await.context("cannot found the cluster")?;
     files::write(&ca, &ca_pem, Access::Public)?;
     Profile { urls: vec![plan.member.admin_url.clone()], token, ca: ca_pem }.write(&profile)?;
     Ok(Founded { url, ca, profile, config: node.write_config()? })

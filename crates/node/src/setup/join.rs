@@ -64,7 +64,9 @@ pub async fn invite(admin: &Admin, valid_for: Duration) -> Result<Invitation> {
 
 /// Joins a node to the cluster, makes its folder in `dir`, and returns the path of its configuration.
 pub async fn join(dir: &Path, Invitation(profile): &Invitation, plan: &NodePlan) -> Result<PathBuf> {
-    let mut node = Unsigned::new(dir, plan)?;
+    let mut node = Unsigned::new(dir, plan).await?;
+    // A join writes no data, so a repeat of it must never delete any.
+    drop(node.data.take());
     let call = api::Join { member: plan.member.clone(), keys: node.public_keys() };
     let joined = Admin::new(profile.clone())?.call(&call).await.context("cannot join")?;
     node.config.seeds = joined.seeds;

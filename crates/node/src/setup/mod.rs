@@ -13,6 +13,7 @@ mod renew;
 pub(crate) mod task_file;
 pub mod task_name;
 mod terms;
+mod unfinished;
 
 use anyhow::{Context, Result, ensure};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
