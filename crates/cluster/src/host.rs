@@ -234,11 +234,6 @@ impl Host {
         !groups.is_empty() && !groups.iter().any(is_led)
     }
 
-    /// The disk's free space when it was last examined.
-    pub fn free_bytes(&self) -> Option<u64> {
-        Some(self.node.disk.space.free_bytes())
-    }
-
     /// The free space at which the disk is down to its reserve. It includes the level at which the disk is full,
     /// and grows with the logs.
     pub fn reserve_bytes(&self) -> u64 {

@@ -22,6 +22,7 @@ mod ledger;
 mod losses;
 mod metrics;
 mod node;
+mod room;
 pub mod runtime;
 mod settings;
 pub mod setup;

@@ -133,12 +133,16 @@ impl Node {
             |holds: fn(&&cluster::ReplicaStatus) -> bool| replicas.iter().filter(holds).count() as u64;
         let age = waiting.since.zip(self.now()).map_or(0, |(since, now)| now.minus(since.0).0);
         [
-            ("ready", "Whether this node can take reports", crate::runtime::can_serve(self, host).into()),
+            (
+                "ready",
+                "Whether this node can take reports",
+                crate::runtime::can_serve(self, host).await.into(),
+            ),
             ("disk_healthy", "0 while the data disk is full, failing or hung", host.healthy().into()),
             (
                 "disk_reserve_bytes",
-                "The free space below which uploads are refused",
-                u64::from(self.settings.disk_reserve_mb) << 20,
+                "The free space at which the disk is down to its reserve",
+                host.reserve_bytes(),
             ),
             ("log_bytes", "The size of this node's logs", replicas.iter().map(|one| one.log_bytes).sum()),
             ("replicas", "Groups of which this node has a replica", replicas.len() as u64),

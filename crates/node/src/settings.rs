@@ -14,11 +14,13 @@ pub struct Settings {
     pub jobs_memory_mb: u32,
     /// Request bodies being read, and again uploads waiting for a lane, in megabytes.
     pub requests_memory_mb: u32,
-    /// Uploads are refused while the data directory's disk has fewer megabytes free.
+    /// The megabytes that uploads leave free for draining a backlog, above the level at which the disk is full.
     pub disk_reserve_mb: u32,
     pub max_connections: u32,
     /// A member that is silent for this long is replaced, if another can take its place.
     pub replace_after_secs: u32,
+    /// After SIGTERM, the node says for this long that it is not ready, and serves on, before it closes its port.
+    pub stop_notice_secs: u32,
     /// How often nodes exchange beats, in milliseconds. Failover, idle work and the wait for a fuller job all
     /// scale with it. Every node of a cluster needs the same value.
     pub tick_ms: Tick,
@@ -34,6 +36,7 @@ impl Default for Settings {
             disk_reserve_mb: 1024,
             max_connections: 16_000,
             replace_after_secs: 600,
+            stop_notice_secs: 10,
             tick_ms: Tick::USUAL,
         }
     }

@@ -10,12 +10,15 @@ use std::{
 };
 
 use bytes::Bytes;
+pub use cluster::{NO_ROOM, Need};
 use futures::future::BoxFuture;
 use http::{Request, Response};
 use state::{
     Format, GroupId, NodeId,
     control::{KeyPin, View},
 };
+
+pub use crate::room::need_of;
 
 #[derive(Clone)]
 pub struct World {
@@ -46,9 +49,13 @@ pub type GroupReply<'a> = BoxFuture<'a, Result<Bytes, GroupError>>;
 /// The cluster's replicated groups, as one node sees them.
 pub trait Groups: Send + Sync {
     /// Appends an entry. The reply is the state machine's, once a majority has synced the entry.
+    ///
+    /// It is refused with [`NO_ROOM`] unless a majority of the group's disks meets what [`need_of`] says of it.
     fn propose(&self, group: GroupId, entry: Entry, timeout: Duration) -> GroupReply<'_>;
     /// Asks a state that holds every entry committed before the call.
     fn read(&self, group: GroupId, query: Bytes, timeout: Duration) -> GroupReply<'_>;
+    /// As [`Self::read`], but the group answers only if it would take an entry that has this need.
+    fn probe(&self, group: GroupId, need: Need, query: Bytes, timeout: Duration) -> GroupReply<'_>;
     /// Asks this node's replica, which may be behind.
     fn peek(&self, group: GroupId, query: Bytes) -> GroupReply<'_>;
     /// An applied entry of this node's replica, or `None` if it holds no command.
@@ -92,6 +99,6 @@ pub trait Platform: Send + Sync {
     /// Runs work that would hold up an async thread.
     fn compute(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()>;
     fn random(&self) -> [u8; 16];
-    /// Whether the disk is within its budget, which leaves room for the entries that drain the queue.
+    /// Whether this node's own disk is above its reserve.
     fn has_room(&self) -> bool;
 }

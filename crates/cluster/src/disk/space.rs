@@ -92,7 +92,7 @@ impl Space {
         self.log_bytes.store(bytes, Relaxed);
     }
 
-    pub fn free_bytes(&self) -> u64 {
+    fn free_bytes(&self) -> u64 {
         self.free_bytes.load(Relaxed)
     }
 

@@ -64,13 +64,12 @@ impl Session<'_> {
     }
 
     pub(super) async fn health(&self, _: api::ReadHealth, facts: NodeFacts) -> Outcome<api::Health> {
-        let reserve_bytes = u64::from(self.node.settings.disk_reserve_mb) << 20;
         Ok(api::Health {
             node: self.node.id,
             version: env!("CARGO_PKG_VERSION").into(),
-            ready: crate::runtime::can_serve(self.node, self.host),
+            ready: crate::runtime::can_serve(self.node, self.host).await,
             disk_healthy: self.host.healthy(),
-            room_bytes: self.host.free_bytes().map(|free| free.saturating_sub(reserve_bytes)),
+            room_bytes: Some(self.host.room_bytes()),
             replicas: self.host.replicas(),
             alarms: self.node.alarms(),
             keys_share_data_device: facts.keys_share_data_device,

@@ -2,9 +2,14 @@
 //!
 //! An entry goes to a lane that this node leads or, while its traffic is light, to one that it shares
 //! with its neighbours. If that fails or is slow it goes to another too, and claims later remove the
-//! copy. A report is refused for good only if no attempt can have stored it.
+//! copy. A lane whose disks are down to their reserve refuses the entry, and is passed over for a
+//! moment. A report is refused for good only if no attempt can have stored it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use dap::Time;
@@ -44,11 +49,16 @@ const SECOND_OFFER_BURST_BYTES: usize = 16 << 20;
 const LIGHT_BYTES: f64 = 256_000.0;
 /// The shared lane changes this often, so that every node comes to store its part.
 const SHARED_LANE_SECS: u64 = 10;
+/// How long a lane that had no room is passed over, so that entries do not travel only to be refused.
+const FULL_LANE_SKIPPED_FOR: Duration = Duration::from_millis(250);
+const ALL_LANES_FULL: Trouble = Trouble::Busy("the backlog has filled the disks");
 
 pub(crate) struct Intake {
     gather: Gather<Uploads>,
     waiting: Budget,
     routing: Mutex<Routing>,
+    pub probes: tokio::sync::Mutex<crate::room::Probes>,
+    pub leaving: tokio_util::sync::CancellationToken,
 }
 
 struct Routing {
@@ -58,11 +68,16 @@ struct Routing {
     usual_wait: Duration,
     /// About a second's worth of the bytes stored, and when that was so.
     recent_bytes: (f64, Instant),
+    /// When each lane that lately had no room said so.
+    full_lanes: BTreeMap<GroupId, Instant>,
+    /// When a lane last took an entry.
+    last_stored: Option<Instant>,
 }
 
 impl Routing {
-    /// It rises slowly, so that one stall leaves it nearly where it was.
-    fn note_wait(&mut self, wait: Duration) {
+    /// Notes an entry that took `wait`. The usual wait rises slowly, so that one stall leaves it nearly where it was.
+    fn note_stored(&mut self, wait: Duration) {
+        self.last_stored = Some(Instant::now());
         let (usual, weight) = (self.usual_wait, if wait < self.usual_wait { 8 } else { 32 });
         self.usual_wait = usual - usual / weight + wait.min(2 * usual + PATIENCE) / weight;
     }
@@ -107,12 +122,16 @@ impl Intake {
     pub fn new(settings: &Settings) -> Self {
         Self {
             gather: Gather::default(),
+            probes: Default::default(),
+            leaving: Default::default(),
             waiting: Budget::megabytes(settings.requests_memory_mb),
             routing: Mutex::new(Routing {
                 detour: None,
                 second_offer_bytes: SECOND_OFFER_BURST_BYTES,
                 usual_wait: Duration::ZERO,
                 recent_bytes: (0.0, Instant::now()),
+                full_lanes: BTreeMap::new(),
+                last_stored: None,
             }),
         }
     }
@@ -127,9 +146,6 @@ impl Intake {
         let bytes: usize = reports.clone().map(|(_, report)| report.len()).sum();
         if bytes == 0 {
             return Ok(None);
-        }
-        if !node.world.platform.has_room() {
-            return Err(Trouble::Busy("the backlog has filled this node's disk"));
         }
         let memory =
             self.waiting.try_take(bytes as u64).ok_or(Trouble::Busy("too many uploads are waiting"))?;
@@ -148,10 +164,22 @@ impl Intake {
         Ok(Some(receipt))
     }
 
-    /// Lanes in the order to try them. A busy node's differ from its neighbours', so that detours spread.
+    /// Whether a lane has taken an entry from this node within `span`.
+    pub fn has_stored_within(&self, span: Duration) -> bool {
+        self.routing.lock().last_stored.is_some_and(|stored| stored.elapsed() < span)
+    }
+
+    /// Stops passing over a lane that was found to have room again.
+    pub fn note_room_in(&self, lane: GroupId) {
+        self.routing.lock().full_lanes.remove(&lane);
+    }
+
+    /// Lanes that may have room, in the order to try them. A busy node's differ from its neighbours', so that detours spread.
     fn lanes(&self, node: &Node, catalog: &Catalog, now: Time, bytes: usize) -> Vec<GroupId> {
         let (mut lanes, leading) = (catalog.lanes.clone(), node.world.groups.leading());
         let mut routing = self.routing.lock();
+        routing.full_lanes.retain(|_, refused| refused.elapsed() < FULL_LANE_SKIPPED_FOR);
+        lanes.retain(|lane| !routing.full_lanes.contains_key(lane));
         // One triple's lanes make too few jobs to be worth the extra hop.
         let first = if routing.is_light_after(bytes) && lanes.len() > 3 {
             (now.0 / SHARED_LANE_SECS) as usize
@@ -186,21 +214,25 @@ impl Intake {
     ) -> Result<Applied, Trouble> {
         let usual = (USUAL_WAITS * self.routing.lock().usual_wait).min(MAX_PATIENCE);
         let (deadline, patience) = (Instant::now() + MAX_WAIT, node.settings.paced(PATIENCE).max(usual));
-        let mut untried = lanes.iter().copied().cycle();
+        let mut candidates = VecDeque::from_iter(lanes.iter().copied());
         let offer = |lane| {
             let (body, offered) = (body.clone(), Instant::now());
             async move { (lane, offered, node.propose_with(lane, command, body).await) }
         };
-        let mut attempts: FuturesUnordered<_> = untried.next().map(offer).into_iter().collect();
+        let mut attempts: FuturesUnordered<_> =
+            next_in_turn(&mut candidates).map(offer).into_iter().collect();
         let (mut next_offer, mut any_unknown, mut trouble) =
             (Instant::now() + patience, false, Trouble::Starting);
         loop {
+            if candidates.is_empty() && attempts.is_empty() {
+                return Err(ALL_LANES_FULL);
+            }
             tokio::select! {
                 biased;
                 Some((lane, offered, outcome)) = attempts.next() => {
                     match outcome {
                         Ok(Ok(states)) => {
-                            self.routing.lock().note_wait(offered.elapsed());
+                            self.routing.lock().note_stored(offered.elapsed());
                             if lane != lanes[0] {
                                 self.routing.lock().detour = Some((lane, Instant::now() + node.settings.paced(DETOUR)));
                             }
@@ -208,24 +240,36 @@ impl Intake {
                             return Ok(Applied { states, is_only_attempt: !any_unknown && attempts.is_empty() });
                         }
                         Ok(Err(NotStarted)) => {}
+                        Err(cause) if cause.is_lack_of_room() => {
+                            self.routing.lock().full_lanes.insert(lane, Instant::now());
+                            candidates.retain(|&candidate| candidate != lane);
+                            trouble = cause;
+                        }
                         Err(cause) => (any_unknown, trouble) = (any_unknown || cause.is_unknown(), cause),
                     }
                     next_offer = Instant::now() + RETRY_GAP;
                 }
                 () = sleep_until(next_offer) => {
-                    if next_offer > deadline || lanes.is_empty() {
+                    if next_offer > deadline {
                         return Err(trouble);
                     }
                     let is_second = !attempts.is_empty();
-                    if !is_second || (attempts.len() < lanes.len().min(3) && self.may_offer_again(body.len())) {
+                    if !is_second || (attempts.len() < candidates.len().min(3) && self.may_offer_again(body.len())) {
                         node.metrics.second_offers.inc_by(is_second.into());
-                        attempts.extend(untried.next().map(offer));
+                        attempts.extend(next_in_turn(&mut candidates).map(offer));
                     }
                     next_offer = Instant::now() + patience;
                 }
             }
         }
     }
+}
+
+/// The first lane, which then goes to the back.
+fn next_in_turn(lanes: &mut VecDeque<GroupId>) -> Option<GroupId> {
+    let lane = lanes.pop_front()?;
+    lanes.push_back(lane);
+    Some(lane)
 }
 
 impl Batch for Uploads {
@@ -251,6 +295,9 @@ impl Batch for Uploads {
             sections.push(Section { queue, count: reports.len() as u32, bytes: (body.len() - start) as u32 });
         }
         let command = Store { now, run_bytes: node.settings.job_bytes() / 2, sections };
+        if catalog.lanes.is_empty() {
+            return Err(Trouble::Starting);
+        }
         let lanes = node.intake.lanes(node, &catalog, now, self.bytes);
         let outcome = node.intake.store(node, &lanes, &command, body.into()).await;
         drop(self.memory);

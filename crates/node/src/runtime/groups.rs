@@ -3,11 +3,13 @@
 use std::{
     collections::BTreeSet,
     io,
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
-use cluster::{Directory, Host};
+use cluster::{Directory, Host, Need};
+use dap::Role;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use state::{
     Format, GroupId, NodeId,
@@ -15,8 +17,9 @@ use state::{
 };
 
 use crate::{
+    Node,
     config::pins,
-    world::{Entry, GroupError, GroupReply, Groups},
+    world::{Entry, GroupError, GroupReply, Groups, need_of},
 };
 
 /// A group that has grown needs less than this to rebuild its founder's old copy.
@@ -69,6 +72,16 @@ pub(super) async fn removed(host: &Host, node: NodeId) -> anyhow::Error {
     anyhow::anyhow!("this node was removed from its cluster: destroy its keys and its data")
 }
 
+/// Has the groups that `node` leads refuse the entries that would take their disks' reserve.
+pub(super) fn keep_reserve(host: &Host, node: &Arc<Node>) {
+    let (reserve_bytes, node) = (u64::from(node.settings.disk_reserve_mb) << 20, Arc::downgrade(node));
+    host.keep_reserve(reserve_bytes, move |group, entry| {
+        // A node can lead before it has read control. Only a Leader has lanes, and its rule spares the shards.
+        let role = node.upgrade().and_then(|node| node.catalog()).map_or(Role::Leader, |known| known.role());
+        need_of(role, GroupId(group.0), &Entry { command: entry.head.clone(), body: entry.body.clone() })
+    });
+}
+
 fn raft(group: GroupId) -> cluster::GroupId {
     cluster::GroupId(group.0)
 }
@@ -93,6 +106,10 @@ impl Groups for Replicated {
 
     fn read(&self, group: GroupId, query: Bytes, timeout: Duration) -> GroupReply<'_> {
         self.0.read(raft(group), query, timeout).err_into().boxed()
+    }
+
+    fn probe(&self, group: GroupId, need: Need, query: Bytes, timeout: Duration) -> GroupReply<'_> {
+        self.0.probe(raft(group), need, query, timeout).err_into().boxed()
     }
 
     fn peek(&self, group: GroupId, query: Bytes) -> GroupReply<'_> {

@@ -9,6 +9,7 @@ mod meters;
 mod platform;
 mod records;
 mod server;
+mod stopping;
 mod tls;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
@@ -18,15 +19,13 @@ use bytes::Bytes;
 use cluster::Host;
 use http::{HeaderValue, Request, Response, StatusCode, header::CONTENT_TYPE};
 use hyper::body::Incoming;
-use tokio::{
-    runtime::Builder,
-    signal::unix::{SignalKind, signal},
-};
+use tokio::runtime::Builder;
 
 use self::{
     groups::Replicated,
     platform::{Internet, ThisMachine},
     server::Servers,
+    stopping::StopSignals,
 };
 pub use self::{groups::directory, machines::Machines};
 use crate::{Node, api, config::Config, world::World};
@@ -41,8 +40,8 @@ const HOLD_FORMAT: &str = "SPLITSUM_HOLD_FORMAT";
 /// For the admin and metrics addresses.
 const PRIVATE_CONNECTIONS: u32 = 256;
 
-/// Runs the node, on threads of its own, until SIGTERM or SIGINT. Then it finishes its requests and hands
-/// over its groups.
+/// Runs the node, on threads of its own, until SIGINT, or until it has given the notice that SIGTERM asks for.
+/// Then it finishes its requests and hands over its groups.
 pub async fn run(config: Config) -> Result<()> {
     // Browsers' requests and verification have threads of their own, and each idle one here costs wake-ups.
     let workers = config.settings.cores().div_ceil(2);
@@ -54,7 +53,7 @@ pub async fn run(config: Config) -> Result<()> {
 }
 
 async fn serve(config: Config) -> Result<()> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut signals = StopSignals::catch()?;
     platform::raise_file_limit()?;
     let kernels = verify::lanes::Backend::from_environment()?.kind().name();
     let host =
@@ -65,9 +64,10 @@ async fn serve(config: Config) -> Result<()> {
     let world = World {
         groups: Arc::new(Replicated(host.clone())),
         peer: Arc::new(Internet::default()),
-        platform: ThisMachine::watch(config.data_dir.clone(), &config.settings)?,
+        platform: Arc::new(ThisMachine::new(host.clone(), &config.settings)?),
     };
     let node = Node::start(state::NodeId(config.id), config.settings.clone(), world);
+    groups::keep_reserve(&host, &node);
     let answering = Arc::downgrade(&node);
     host.answer_calls(move |call| answering.upgrade()?.pass_on(&call));
     node.spawn(crate::setup::keep_certificates_fresh(node.clone(), config.keys_dir.clone().into()));
@@ -102,8 +102,7 @@ async fn serve(config: Config) -> Result<()> {
 
     tracing::info!(name = config.name, dap = %listen.dap, kernels, "serving");
     let outcome = tokio::select! {
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
+        () = signals.wait(&node, &servers) => Ok(()),
         error = groups::stranded_founder(&host) => Err(error),
         error = groups::removed(&host, node.id) => Err(error),
     };
@@ -119,9 +118,10 @@ async fn serve(config: Config) -> Result<()> {
     outcome
 }
 
-/// What the load balancer is told. Many clients never retry, so it must step around a node that is cut off.
-pub(crate) fn can_serve(node: &Node, host: &Host) -> bool {
-    host.healthy() && node.is_ready() && !host.is_cut_off()
+/// What the load balancer is told. Many clients never retry, so it must step around a node that cannot
+/// store an upload, or is about to close its port.
+pub(crate) async fn can_serve(node: &Node, host: &Host) -> bool {
+    !node.intake.leaving.is_cancelled() && host.healthy() && !host.is_cut_off() && node.can_take_work().await
 }
 
 async fn probe(node: Arc<Node>, host: Host, request: Request<Incoming>) -> Response<Bytes> {
@@ -129,7 +129,7 @@ async fn probe(node: Arc<Node>, host: Host, request: Request<Incoming>) -> Respo
         |is_good| api::empty(if is_good { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE });
     match request.uri().path() {
         "/healthz" => verdict(host.healthy()),
-        "/readyz" => verdict(can_serve(&node, &host)),
+        "/readyz" => verdict(can_serve(&node, &host).await),
         "/metrics" => {
             let mut reply = Response::new(node.metrics_page(&host).await.into());
             let format = HeaderValue::from_static(prometheus::TEXT_FORMAT);

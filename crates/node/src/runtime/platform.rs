@@ -1,19 +1,10 @@
 //! The real machine and the real network, behind [`Platform`] and [`Peer`].
 
-use std::{
-    collections::HashMap,
-    io,
-    mem::ManuallyDrop,
-    path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
-};
+use std::{collections::HashMap, io, mem::ManuallyDrop, time::Duration};
 
 use bytes::Bytes;
 use client::http::{Error, Http};
+use cluster::Host;
 use futures::{FutureExt, future::BoxFuture};
 use http::{Request, Response};
 use parking_lot::Mutex;
@@ -26,7 +17,6 @@ use crate::{
 };
 
 const VERIFY_NICENESS: i32 = 3;
-const DISK_CHECK_GAP: Duration = Duration::from_millis(500);
 
 /// Each connection takes a file descriptor, and the usual soft limit is 1,024.
 pub(super) fn raise_file_limit() -> io::Result<()> {
@@ -37,31 +27,18 @@ pub(super) fn raise_file_limit() -> io::Result<()> {
 pub(super) struct ThisMachine {
     /// Only its blocking threads are used. They start when needed, and end when idle.
     verifiers: ManuallyDrop<Runtime>,
-    has_room: AtomicBool,
+    host: Host,
 }
 
 impl ThisMachine {
-    pub fn watch(data_dir: PathBuf, settings: &Settings) -> io::Result<Arc<Self>> {
-        let reserve_mb = settings.disk_reserve_mb;
-        let has_room = move |dir: &Path| {
-            rustix::fs::statvfs(dir).map(|disk| disk.f_bavail * disk.f_frsize >= u64::from(reserve_mb) << 20)
-        };
+    pub fn new(host: Host, settings: &Settings) -> io::Result<Self> {
         let verifiers = Builder::new_current_thread()
             .thread_name("verify")
             .max_blocking_threads(settings.cores())
             // A client waits for each upload, and nobody for a job, so these threads give way.
             .on_thread_start(|| _ = rustix::process::nice(VERIFY_NICENESS))
             .build()?;
-        let machine =
-            Arc::new(Self { verifiers: ManuallyDrop::new(verifiers), has_room: has_room(&data_dir)?.into() });
-        let watched = Arc::downgrade(&machine);
-        tokio::spawn(async move {
-            while let Some(machine) = watched.upgrade() {
-                machine.has_room.store(has_room(&data_dir).unwrap_or(false), Ordering::Relaxed);
-                tokio::time::sleep(DISK_CHECK_GAP).await;
-            }
-        });
-        Ok(machine)
+        Ok(Self { verifiers: ManuallyDrop::new(verifiers), host })
     }
 }
 
@@ -75,7 +52,7 @@ impl Platform for ThisMachine {
     }
 
     fn has_room(&self) -> bool {
-        self.has_room.load(Ordering::Relaxed)
+        self.host.room_bytes() > 0
     }
 }
 

@@ -66,7 +66,7 @@ async fn watch_control(node: Arc<Node>) {
         if node.world.platform.has_room() {
             node.alarms.clear(AlarmKind::DiskLow, None);
         } else {
-            node.alarms.raise(AlarmKind::DiskLow, None, "free space is below disk_reserve_mb");
+            node.alarms.raise(AlarmKind::DiskLow, None, "the disk is down to its reserve");
         }
         let wait = match (node.is_ready(), is_changing()) {
             (false, _) => node.spaced(HURRIED, 32).max(node.settings.tick()),

@@ -13,7 +13,7 @@ use futures::{
     future::{BoxFuture, OptionFuture},
 };
 use http::{Request, Response};
-use node::world::{Entry, GroupError, GroupReply, Groups, Peer, Platform};
+use node::world::{Entry, GroupError, GroupReply, Groups, NO_ROOM, Need, Peer, Platform, need_of};
 use state::{GroupId, NodeId, control::View};
 use tokio::{
     sync::oneshot,
@@ -126,7 +126,7 @@ pub struct Seams {
 #[derive(Clone)]
 enum Errand {
     Propose(Entry),
-    Read(Bytes),
+    Read(Bytes, Option<Need>),
 }
 
 enum Outcome {
@@ -134,6 +134,7 @@ enum Outcome {
     /// No leader took the errand, so it is safe to look for one again.
     NotTaken,
     LeaderChanged,
+    NoRoom,
 }
 
 impl Seams {
@@ -148,6 +149,7 @@ impl Seams {
                 match timeout_at(deadline, or_never(receiver)).await {
                     Ok(Outcome::Answered(reply)) => break Ok(reply),
                     Ok(Outcome::NotTaken) => {}
+                    Ok(Outcome::NoRoom) => break Err(GroupError::Refused(NO_ROOM.into())),
                     Ok(Outcome::LeaderChanged) => {
                         break Err(GroupError::Unknown("the leader changed".into()));
                     }
@@ -174,7 +176,7 @@ impl Seams {
 
     async fn deliver(self, group: GroupId, errand: Errand, sender: oneshot::Sender<Outcome>) {
         let (cluster, env) = (&self.cluster, &self.cluster.env);
-        let (Errand::Propose(Entry { command: request, .. }) | Errand::Read(request)) = &errand;
+        let (Errand::Propose(Entry { command: request, .. }) | Errand::Read(request, _)) = &errand;
         let tags = BTreeSet::from_iter(super::marks::unpack(request).iter().map(|request| request[1]));
         tags.iter().for_each(|&tag| *cluster.machines.lock().requests.entry(tag).or_default() += 1);
         let catch = |leg| cluster.catch(leg, self.me, group, &tags);
@@ -183,8 +185,9 @@ impl Seams {
             return;
         }
         let outcome = match errand {
+            _ if self.lacks_room(group, &errand) => Outcome::NoRoom,
             Errand::Propose(entry) => self.append(group, entry, &sender).await,
-            Errand::Read(query) => self
+            Errand::Read(query, _) => self
                 .with_group(group, |group, links| group.read(links, &query))
                 .flatten()
                 .map_or(Outcome::NotTaken, Outcome::Answered),
@@ -194,6 +197,25 @@ impl Seams {
         if env.transit().await {
             _ = sender.send(outcome);
         }
+    }
+
+    /// The leader's check. A simulated disk can be down to its reserve, but is never out of service.
+    fn lacks_room(&self, group: GroupId, errand: &Errand) -> bool {
+        let need = match errand {
+            Errand::Propose(entry) => need_of(self.cluster.role, group, entry),
+            Errand::Read(_, need) => *need,
+        };
+        let Machines { groups, links, hosts, .. } = &*self.cluster.machines.lock();
+        let Some(group) = groups.get(&group).filter(|_| need == Some(Need::AboveReserve)) else {
+            return false;
+        };
+        let heard = Vec::from_iter(
+            group
+                .voters()
+                .into_iter()
+                .filter(|&voter| group.leader().is_some_and(|it| links.joins(it, voter))),
+        );
+        heard.len() >= 2 && heard.iter().filter(|voter| !hosts[voter].disk_is_full).count() < 2
     }
 
     async fn append(&self, id: GroupId, entry: Entry, sender: &oneshot::Sender<Outcome>) -> Outcome {
@@ -245,7 +267,11 @@ impl Groups for Seams {
     }
 
     fn read(&self, group: GroupId, query: Bytes, timeout: Duration) -> GroupReply<'_> {
-        self.run(group, Errand::Read(query), timeout).boxed()
+        self.run(group, Errand::Read(query, None), timeout).boxed()
+    }
+
+    fn probe(&self, group: GroupId, need: Need, query: Bytes, timeout: Duration) -> GroupReply<'_> {
+        self.run(group, Errand::Read(query, Some(need)), timeout).boxed()
     }
 
     fn peek(&self, group: GroupId, query: Bytes) -> GroupReply<'_> {
