@@ -12,6 +12,7 @@ mod loaded;
 mod local;
 mod races;
 mod rotation;
+mod seeing;
 mod tasks;
 mod upgrade;
 

@@ -1,0 +1,122 @@
+//! What an operator sees of lost reports, of a log that nobody reads, and of where the keys are.
+
+use std::{io::Write, process::Stdio};
+
+use client::Measurement;
+use dap::Interval;
+use drill::local::LocalNode;
+use rustix::fs::{OFlags, fcntl_setfl};
+use serde_json::json;
+
+use crate::{
+    Clusters, PATIENCE,
+    common::{command, http, serving},
+    eventually, fails, run, succeeds, sum_task,
+};
+
+const CHECK: &str = "status --check --profile leader/admin.toml";
+
+/// The value of one series of a node's metrics, if the node answers.
+async fn metric(clusters: &Clusters, node: &LocalNode, series: &str) -> Option<u64> {
+    let request = http::Request::get(&node.metrics_url).body(Default::default()).unwrap();
+    let page = http(&clusters.local).send(request, PATIENCE).await.ok()?.into_body();
+    let prefix = format!("splitsum_{series} ");
+    str::from_utf8(&page).unwrap().lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
+}
+
+/// A pipe that is full, and whose reader never reads.
+fn full_pipe() -> (std::io::PipeReader, std::io::PipeWriter) {
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    fcntl_setfl(&writer, OFlags::NONBLOCK).unwrap();
+    while writer.write(b".").is_ok() {}
+    fcntl_setfl(&writer, OFlags::empty()).unwrap();
+    (reader, writer)
+}
+
+#[tokio::test]
+async fn refused_uploads_fail_the_status_check_and_are_in_the_ledger_after_a_stop() {
+    let clusters = Clusters::up_with(serving(&sum_task("sums", 9))).await;
+    let (local, dir) = (&clusters.local, clusters.dir());
+    let client = local.client("sums").unwrap();
+    clusters.upload(&client, 3).await;
+    assert_eq!(clusters.collect().await, (10, 30));
+    eventually("the check passes", async || run(dir, CHECK).await.status.success()).await;
+    let upload_late = async |count| {
+        let outcomes = client.upload_all(&vec![Measurement::Sum(1); count], clusters.time).await.unwrap();
+        assert!(outcomes.iter().all(Result::is_err));
+    };
+
+    upload_late(60).await;
+    eventually("the check fails", async || !run(dir, CHECK).await.status.success()).await;
+    fails(dir, CHECK, &["NEEDS ATTENTION", "uploads_refused for sums", "batch_collected", "collect later"])
+        .await;
+    assert_eq!(clusters.json(&local.leader, "status").await["healthy"], false);
+    let mut counted = 0;
+    for node in &local.leader.nodes {
+        counted += metric(&clusters, node, r#"refusals_total{reason="batch_collected"}"#).await.unwrap();
+    }
+    assert_eq!(counted, 60);
+
+    // These are still in memory when the nodes are told to stop.
+    upload_late(7).await;
+    succeeds(dir, "local down --dir .").await;
+    succeeds(dir, "local up --dir .").await;
+    let rows = clusters.json(&local.leader, "ledger sums").await;
+    assert_eq!((&rows[0]["stored"], &rows[0]["refused"]), (&json!(10), &json!({ "batch_collected": 67 })));
+    assert!(succeeds(dir, "ledger sums --profile leader/admin.toml").await.contains("67 batch_collected"));
+}
+
+#[tokio::test]
+async fn a_node_whose_output_is_a_full_pipe_drops_lines_serves_and_stops() {
+    let clusters = Clusters::up().await;
+    let (local, dir) = (&clusters.local, clusters.dir());
+    let (blocked, killed) = (&local.leader.nodes[0], &local.leader.nodes[2]);
+    blocked.kill().await.unwrap();
+    let (_reader, pipe) = full_pipe();
+    let start = |config: &str| {
+        let mut node = tokio::process::Command::from(command(dir, &format!("node --config {config}")));
+        node.env("SPLITSUM_LOG", "trace").stdin(Stdio::null()).kill_on_drop(true);
+        node.stdout(pipe.try_clone().unwrap()).stderr(pipe.try_clone().unwrap()).spawn().unwrap()
+    };
+    let mut node = start("leader/leader-1/node.toml");
+    let dropped = async || metric(&clusters, blocked, "log_lines_dropped_total").await;
+    eventually("lines are dropped", async || dropped().await > Some(0)).await;
+    eventually("the cluster is whole", async || run(dir, CHECK).await.status.success()).await;
+
+    // Nothing commits now without the blocked node.
+    killed.kill().await.unwrap();
+    let client = local.client("sums").unwrap().with_patience(PATIENCE);
+    clusters.upload(&client, 3).await;
+    let collector = local.collector("sums").unwrap();
+    let batch = collector.collect(Interval::of(collector.task().bucket_of(clusters.time)), PATIENCE).await;
+    assert_eq!(batch.unwrap().count, 10);
+
+    let pid = rustix::process::Pid::from_raw(node.id().unwrap() as i32).unwrap();
+    rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
+    assert!(tokio::time::timeout(PATIENCE, node.wait()).await.expect("it stops").unwrap().success());
+    let failed = tokio::time::timeout(PATIENCE, start("missing.toml").wait()).await;
+    assert_eq!(failed.expect("it gives up").unwrap().code(), Some(1));
+}
+
+#[tokio::test]
+async fn keys_go_where_they_are_told_and_status_names_the_nodes_that_keep_them_with_the_data() {
+    let clusters = Clusters::up().await;
+    let (dir, elsewhere) = (clusters.dir(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let invitation = succeeds(dir, "member invite --profile leader/admin.toml").await;
+    std::fs::write(dir.join("invitation"), invitation).unwrap();
+    let host = format!("127.{}.{}.2", rand::random_range(1..255), rand::random::<u8>());
+    let join = |name: &str, keys: &str| {
+        format!("join invitation --dir leader --name {name} --host {host} --disposable --keys-dir {keys}")
+    };
+    fails(dir, &join("thief", "leader/leader-1/keys"), &["exists already", "of its own"]).await;
+    fails(dir, &join("inside", "leader/inside/data/keys"), &["outside data_dir"]).await;
+    let (keys, marks) = (elsewhere.path().join("keys"), elsewhere.path().join("marks"));
+    succeeds(dir, &format!("{} --mark-dir {}", join("apart", keys.to_str().unwrap()), marks.display())).await;
+    assert!(keys.join("storage.key").exists() && !dir.join("leader/apart/keys").exists());
+
+    let mut node = tokio::process::Command::from(command(dir, "node --config leader/apart/node.toml"));
+    let _node = node.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    eventually("all four are healthy", async || run(dir, CHECK).await.status.success()).await;
+    let status = succeeds(dir, CHECK).await;
+    assert!(status.contains("keys and data share a device on leader-1, leader-2, leader-3, so"), "{status}");
+}
