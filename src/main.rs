@@ -32,6 +32,7 @@ enum Command {
     Local(local::Args),
     Upload(upload::Args),
     Collect(collect::Args),
+    Firefox(firefox::Args),
     Fleet(fleet::Args),
     /// A child process of a fleet of browsers.
     #[command(name = ::drill::fleet::BROWSERS_COMMAND, hide = true)]
@@ -60,6 +61,7 @@ impl Command {
             Self::Demo(args) => demo::run(args).await,
             Self::Upload(args) => upload::run(args).await,
             Self::Collect(args) => collect::run(args).await,
+            Self::Firefox(args) => firefox::run(args).await,
             Self::Fleet(args) => fleet::run(args).await,
             Self::Browsers => ::drill::fleet::serve_browsers().await,
             Self::Bench(args) => bench::run(args).await,

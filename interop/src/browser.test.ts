@@ -9,7 +9,7 @@ import { test } from "node:test";
 import type { Task } from "@divviup/dap";
 import type { Page } from "playwright-core";
 import { launch } from "./chromium.js";
-import { collect, eventually, local, parameters, splitsum } from "./local.js";
+import { collect, eventually, parameters, rotateKeys } from "./local.js";
 
 /** The library's own record of the keys that it fetched. */
 type Keys = { aggregators: { hpkeConfigList: { configs: [{ id: number }] } }[] };
@@ -31,23 +31,6 @@ function upload(page: Page, value: number) {
     await task.sendMeasurement(value);
     return task.aggregators.map((aggregator) => aggregator.hpkeConfigList.configs[0].id);
   }, value);
-}
-
-async function rotateKeys() {
-  for (const { profile, url } of [local.leader, local.helper]) {
-    splitsum("key", "rotate", "--profile", profile);
-    await eventually(() => {
-      const { keys } = JSON.parse(splitsum("key", "list", "--profile", profile, "--json"));
-      assert.deepEqual(
-        keys.map((key: { state: string }) => key.state),
-        ["retired", "advertised"],
-      );
-    });
-    await eventually(async () => {
-      const configs = new Uint8Array(await (await fetch(`${url}v09/hpke_config`)).arrayBuffer());
-      assert.equal(configs[2], 2);
-    });
-  }
 }
 
 test("a page on another origin loses no report to a change of keys", async (t) => {

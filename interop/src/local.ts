@@ -8,6 +8,7 @@ import { setTimeout } from "node:timers/promises";
 
 export interface Operator {
   url: string;
+  ca: string;
   profile: string;
   nodes: { name: string; metrics_url: string; pid: number; config: string }[];
 }
@@ -58,5 +59,23 @@ export async function eventually(check: () => unknown): Promise<void> {
     } catch (error) {
       if (Date.now() > deadline) throw error;
     }
+  }
+}
+
+/** Makes both operators advertise their second key. */
+export async function rotateKeys() {
+  for (const { profile, url } of [local.leader, local.helper]) {
+    splitsum("key", "rotate", "--profile", profile);
+    await eventually(() => {
+      const { keys } = JSON.parse(splitsum("key", "list", "--profile", profile, "--json"));
+      assert.deepEqual(
+        keys.map((key: { state: string }) => key.state),
+        ["retired", "advertised"],
+      );
+    });
+    await eventually(async () => {
+      const configs = new Uint8Array(await (await fetch(`${url}v09/hpke_config`)).arrayBuffer());
+      assert.equal(configs[2], 2);
+    });
   }
 }

@@ -4,6 +4,7 @@ pub mod bench;
 pub mod collect;
 pub mod demo;
 pub mod drill;
+pub mod firefox;
 pub mod fleet;
 pub mod init;
 pub mod join;

@@ -1,6 +1,7 @@
 //! Upload, verify, sum and collect, on real processes.
 
 mod batches;
+mod browsers;
 #[path = "../common/mod.rs"]
 mod common;
 mod exact;

@@ -47,16 +47,22 @@ impl Forgery {
 pub struct Sharder {
     task: Task,
     prio3: Prio3,
+    keys: [HpkeConfig; 2],
     recipients: [Recipient; 2],
 }
 
 impl Sharder {
     pub fn new(task: &Task, leader: HpkeConfig, helper: HpkeConfig) -> Result<Self, ConfigError> {
         let recipient = |key, config| {
-            Recipient::new(&config).map_err(|error| ConfigError { key, cause: error.to_string() })
+            Recipient::new(config).map_err(|error| ConfigError { key, cause: error.to_string() })
         };
-        let recipients = [recipient("the Leader's key", leader)?, recipient("the Helper's key", helper)?];
-        Ok(Self { prio3: Prio3::for_task(task)?, task: task.clone(), recipients })
+        let recipients = [recipient("the Leader's key", &leader)?, recipient("the Helper's key", &helper)?];
+        Ok(Self { prio3: Prio3::for_task(task)?, task: task.clone(), keys: [leader, helper], recipients })
+    }
+
+    /// The Leader's key and the Helper's.
+    pub fn keys(&self) -> &[HpkeConfig; 2] {
+        &self.keys
     }
 
     /// Makes an encoded report of each measurement, with fresh randomness.
