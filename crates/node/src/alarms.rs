@@ -28,6 +28,10 @@ pub enum AlarmKind {
     UploadsRefused,
     /// Most of a task's reports are rejected when they are verified.
     ReportsRejected,
+    /// The Helper called reports too early, so the operators' clocks disagree. They are kept, and sent again.
+    ReportsRetried,
+    /// This node's log of a lane lacks reports that the lane's state lists.
+    LogIncomplete,
     /// A test has shown that the Helper holds the task with other parameters. Its reports wait.
     TaskPaused,
     /// The Helper's time is over a minute from this cluster's.
@@ -49,6 +53,8 @@ impl AlarmKind {
         Self::RequestsDeferred,
         Self::UploadsRefused,
         Self::ReportsRejected,
+        Self::ReportsRetried,
+        Self::LogIncomplete,
         Self::TaskPaused,
         Self::HelperClock,
         Self::ClocksDisagree,

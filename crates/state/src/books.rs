@@ -189,6 +189,27 @@ impl Books {
         self.tasks.get(&task).map_or(BucketState::Open, |book| book.closed.state(bucket))
     }
 
+    /// Whether nothing in `buckets` can count any more. Of several, some may have been collected before they expired.
+    pub fn has_expired(&self, task: TaskKey, buckets: Interval) -> bool {
+        if buckets == Interval::of(buckets.start) {
+            return self.state(task, buckets.start) == BucketState::Expired;
+        }
+        self.tasks.get(&task).is_some_and(|book| buckets.end <= book.closed.expired_before())
+    }
+
+    /// How many reports of a bucket are pending.
+    pub fn pending(&self, task: TaskKey, bucket: Bucket) -> u64 {
+        let account = self.tasks.get(&task).and_then(|book| book.accounts.get(&bucket));
+        account.map_or(0, |account| account.counts.pending)
+    }
+
+    /// Each bucket that has pending reports, with their number, in order.
+    pub fn pending_by_bucket(&self, task: TaskKey) -> impl Iterator<Item = (Bucket, u64)> {
+        let live = self.tasks.get(&task).map(|book| book.accounts.range(book.closed.expired_before()..));
+        let counts = live.into_iter().flatten().map(|(&bucket, account)| (bucket, account.counts.pending));
+        counts.filter(|&(_, pending)| pending > 0)
+    }
+
     pub fn account(&mut self, task: TaskKey, bucket: Bucket) -> &mut Account {
         self.tasks.entry(task).or_default().accounts.entry(bucket).or_default()
     }

@@ -6,7 +6,7 @@ use dap::{Draft, JobId, Reason};
 use node::AlarmKind;
 use state::{
     NodeId,
-    lane::{Fix, QueueWork, ReadWork, Settle},
+    lane::{Fix, ReadWork, Settle},
     shard::{Claims, Commit},
 };
 use tokio::time::sleep;
@@ -222,9 +222,8 @@ fn a_job_that_a_newer_version_fixed_is_kept_and_not_sent() {
         let work = sim
             .leader
             .group(lane, |lane| lane.ask(&ReadWork { now, runs_per_task: 1, asked: Default::default() }));
-        let QueueWork { key, runs, .. } = &work[&task.key].queues[0];
-        let fix =
-            Fix { id: JobId([1; 16]), queue: *key, runs: runs.clone(), lost: Vec::new(), encoding: u8::MAX };
+        let stretches = work[&task.key].ready[0].stretches.clone();
+        let fix = Fix { id: JobId([1; 16]), task: task.key, stretches, lost: Vec::new(), encoding: u8::MAX };
         sim.leader.any_node().unwrap().propose(lane, &fix).await.unwrap().unwrap();
         drop(claims);
         sleep(secs(10)).await;
@@ -258,12 +257,12 @@ fn a_drain_frees_the_log_as_it_goes_though_the_asked_bucket_comes_first() {
         let (at_first, mut job) = (pinned(), sim.collection(&task, batch));
         sim.keeps_waiting(&mut job, secs(3)).await;
         drop(claims);
-        let settled = || sim.leader.committed::<Settle>().iter().map(|(it, _)| it.tally.count).sum::<u64>();
+        let settled = || sim.leader.committed::<Settle>().iter().map(|(it, _)| it.aggregated()).sum::<u64>();
         until("half has drained", async || settled() >= 400).await;
         assert!(pinned() < at_first / 4 * 3, "{} of {at_first} bytes are still on disk", pinned());
         sim.drain(&task).await;
         let last = sim.leader.committed::<Fix>().pop().unwrap().0;
-        assert_eq!(last.queue.bucket, batch.end, "the later bucket ends last");
+        assert_eq!(last.stretches.last().unwrap().buckets.start, batch.end, "the later bucket ends last");
         assert_eq!(sim.wait(&mut job).await.unwrap().count, 400);
     });
 }
@@ -276,10 +275,13 @@ fn many_small_jobs_share_their_entries_on_both_sides() {
         scenario(setup, async |sim| {
             let (task, node) = (sim.task(0), sim.leader.leader_of(sim.leader.lanes()[0]));
             let (time, batch) = sim.past(&task);
-            // Each bucket makes a job.
-            let buckets = (0..300).map(|back| time.minus(back * task.dap.time_precision_secs));
-            let reports = Vec::from_iter(buckets.flat_map(|time| sim.reports(&task, time, 2)));
-            sim.upload(node, &reports).await;
+            // Each entry makes a job, and they all wait for their claims.
+            let claims = sim.leader.hold::<Claims>(Leg::Request, None);
+            for back in 0..300 {
+                sim.upload(node, &sim.reports(&task, time.minus(back * task.dap.time_precision_secs), 2))
+                    .await;
+            }
+            drop(claims);
             sim.drain(&task).await;
             assert!(sim.helper.committed::<Commit>().len() >= 300);
             let entries =
@@ -358,7 +360,7 @@ fn an_asked_bucket_gets_most_of_a_drain_though_another_is_older() {
         sim.drain(&task).await;
         let fixes = sim.leader.committed::<Fix>();
         let middle = &fixes[fixes.len() / 4..fixes.len() / 2];
-        let ahead = middle.iter().filter(|(fix, _)| fix.queue.bucket == batch.start).count();
+        let ahead = middle.iter().filter(|(fix, _)| fix.stretches[0].buckets == batch).count();
         assert!(10 * ahead >= 6 * middle.len(), "{ahead} of {} jobs", middle.len());
     });
 }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use dap::{Bucket, Draft, Interval, Problem, ProblemType, ReportId, Time};
 use node::Settings;
 use parking_lot::Mutex;
-use state::shard::Claims;
+use state::{Format, shard::Claims};
 use tokio::{
     task::{JoinSet, spawn_local},
     time::{Instant, sleep},
@@ -43,6 +43,7 @@ fn draw_setup(env: &Env) -> Setup {
         nodes: [(); 2].map(|()| env.one_of([3, 3, 3, 4, 6])),
         clock_error_secs: env.one_of([[0, 0], [0, 0], [0, 0], [0, 0], [0, 600], [600, 0]]),
         founder_error_secs: [(); 2].map(|()| if env.chance(0.15) { clock_error(env) } else { 0 }),
+        format: env.one_of([Format::V1, Format::LATEST, Format::LATEST, Format::LATEST]),
         settings: Settings {
             cores: 2,
             job_kb: env.one_of([0, 0, 6, 2048]),
@@ -81,6 +82,13 @@ async fn tell(env: Arc<Env>, is_stormy: bool) {
     }
     let traffic = Traffic { sim: sim.clone(), start: sim.leader.time(), has_poison: env.chance(0.15) };
     let mut users = JoinSet::new();
+    for cluster in [&sim.leader, &sim.helper].into_iter().filter(|_| env.chance(0.9)) {
+        let (cluster, wait) = (cluster.clone(), env.millis(0..25_000));
+        users.spawn_local(async move {
+            sleep(wait).await;
+            cluster.raise_format().await;
+        });
+    }
     with_faults(&sim, traffic.run(&mut users, env.millis(5000..25_000))).await;
     if is_stormy || env.chance(if setup.clock_error_secs[1] > 0 { 0.3 } else { 0.05 }) {
         let storm = is_stormy.then(|| spawn_local(storm(sim.clone())));
@@ -277,6 +285,7 @@ impl Traffic {
             3 => now.plus(env.one_of([330, 1 << 40])),
             4 => now.minus(MAX_AGE_SECS - 20 + env.number(0..40)),
             5 => Time(0),
+            6..14 => now.minus(env.number(0..env.one_of([60, MAX_AGE_SECS]))),
             _ => self.usual_time(),
         };
         let earlier = {

@@ -92,7 +92,7 @@ fn buckets_without_a_result_expire_and_results_stay() {
 
 #[test]
 fn operators_whose_clocks_are_ten_minutes_apart_agree_on_each_batch() {
-    for (clock_error_secs, accepted) in [([0, 600], 6), ([600, 0], 3)] {
+    for clock_error_secs in [[0, 600], [600, 0]] {
         for draft in Draft::ALL {
             scenario(Setup { clock_error_secs, ..Setup::new([TaskSpec::new(draft)]) }, async |sim| {
                 let (task, now) = (sim.task(0), sim.leader.time());
@@ -106,7 +106,7 @@ fn operators_whose_clocks_are_ten_minutes_apart_agree_on_each_batch() {
                 sim.store(&task, now, 3).await;
                 sim.finish().await;
                 let counts = sim.counts(&sim.leader, &task).await;
-                assert_eq!((counts.stored, counts.aggregated), (6, accepted));
+                assert_eq!((counts.stored, counts.aggregated), (6, 6));
             });
         }
     }

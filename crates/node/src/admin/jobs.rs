@@ -6,6 +6,7 @@ use http::StatusCode;
 use state::{GroupId, TaskKey, lane};
 
 use super::{Outcome, Refusal, Session, api};
+use crate::leader::Replica;
 
 const LISTED_A_LANE: usize = 100;
 
@@ -20,10 +21,8 @@ impl Session<'_> {
     }
 
     async fn jobs_in(&self, lane: GroupId, task: TaskKey) -> Outcome<Vec<api::JobInfo>> {
-        let mut work = self
-            .node
-            .read(lane, &lane::ReadWork { now: self.now()?, runs_per_task: 0, asked: Default::default() })
-            .await?;
+        let query = lane::ReadWork { now: self.now()?, runs_per_task: 0, asked: Default::default() };
+        let mut work = self.node.lane_work(Replica::Current, lane, query).await?;
         let jobs = work.remove(&task).unwrap_or_default().jobs;
         let jobs =
             try_join_all(jobs.into_iter().take(LISTED_A_LANE).map(|job| self.job(lane, job.id))).await?;
@@ -31,10 +30,10 @@ impl Session<'_> {
     }
 
     async fn job(&self, lane: GroupId, id: JobId) -> Outcome<Option<(TaskKey, api::JobInfo)>> {
-        Ok(self.node.read(lane, &lane::ReadJob(id)).await?.map(|job| {
-            let since = job.runs.iter().map(|run| run.since.time).min().unwrap_or_default();
+        Ok(self.node.open_job(Replica::Current, lane, id).await?.map(|job| {
+            let since = job.waiting_since();
             let (refused, in_doubt) = (job.is_refused, job.sends_in_doubt > 0);
-            (job.queue.task, api::JobInfo { id, lane, reports: job.count(), since, refused, in_doubt })
+            (job.task, api::JobInfo { id, lane, reports: job.count(), since, refused, in_doubt })
         }))
     }
 

@@ -16,7 +16,7 @@ pub(crate) use self::{
     batch::drive_batches,
     contact::Contacts,
     intake::{Applied, Intake},
-    lane::{drive_lane, tidy_lane},
+    lane::{Replica, drive_lane, tidy_lane},
     peer::Addresses,
     refusals::{RefusalCounter, keep_writing_refusals},
     throttle::Throttle,

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use cluster::{Checkpointer, Entry};
 use replay::Index;
 use state::{
-    GroupId, GroupKind, Machine, Request,
+    GroupId, GroupKind, Machine,
     control::Control,
-    lane::{Lane, Store},
+    lane::Lane,
     shard::{Accounts, Shard},
 };
 
@@ -33,25 +33,19 @@ impl cluster::Machines for Machines {
 
 struct InMemory<M> {
     machine: M,
-    find_oldest: fn(&M) -> Option<u64>,
-    oldest_needed: Option<u64>,
+    oldest_needed: fn(&M) -> Option<u64>,
 }
 
 impl<M: Default + state::format::Checkpoint> InMemory<M> {
-    fn open(from: Checkpoint<'_>, find_oldest: fn(&M) -> Option<u64>) -> io::Result<Self> {
+    fn open(from: Checkpoint<'_>, oldest_needed: fn(&M) -> Option<u64>) -> io::Result<Self> {
         let machine = from.map(|(bytes, _)| state::load(bytes)).transpose()?.unwrap_or_default();
-        Ok(Self { oldest_needed: find_oldest(&machine), machine, find_oldest })
+        Ok(Self { machine, oldest_needed })
     }
 }
 
 impl<M: Machine + Clone + state::format::Checkpoint + Send + 'static> cluster::Machine for InMemory<M> {
     fn apply(&mut self, index: u64, entry: &Entry) -> io::Result<Bytes> {
-        let reply = self.machine.apply(index, &entry.head)?;
-        // The search visits every queue, and an upload can change its answer only from none.
-        if self.oldest_needed.is_none() || !Store::is(&entry.head) {
-            self.oldest_needed = (self.find_oldest)(&self.machine);
-        }
-        Ok(reply.into())
+        self.machine.apply(index, &entry.head).map(Bytes::from)
     }
 
     fn query(&self, query: &[u8]) -> io::Result<Bytes> {
@@ -68,7 +62,7 @@ impl<M: Machine + Clone + state::format::Checkpoint + Send + 'static> cluster::M
     }
 
     fn oldest_needed(&self) -> Option<u64> {
-        self.oldest_needed
+        (self.oldest_needed)(&self.machine)
     }
 
     fn blocks(&self) -> bool {
@@ -126,9 +120,12 @@ mod tests {
     use cluster::Machines as _;
     use dap::{Bucket, JobId, Reason, Time};
     use state::{
-        TaskKey,
+        Request, TaskKey,
         books::Close,
-        lane::{Fix, QueueKey, Run, Section, Settle, Stamp},
+        lane::{
+            QueueKey, Run, Section, Stamp, Store,
+            v1::{Fix, Settle},
+        },
     };
 
     use super::*;

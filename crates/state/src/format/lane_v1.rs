@@ -1,4 +1,4 @@
-//! A lane, as version 1 stores it.
+//! A lane, as version 1 stores it: each queue and each job holds one bucket.
 
 use std::collections::BTreeMap;
 
@@ -8,16 +8,22 @@ use serde::{Deserialize, Serialize};
 use super::{Checkpoint, Format, books_v1::BooksV1};
 use crate::{
     TaskKey,
-    lane::{Job, Lane, Queue, QueueKey},
+    lane::{Lane, QueueKey, QueueName, Run, Stretch, Unsettled, v1},
 };
 
 #[derive(Serialize, Deserialize)]
 pub struct LaneV1 {
     books: BooksV1,
-    queues: BTreeMap<QueueKey, Queue>,
-    jobs: BTreeMap<JobId, Job>,
+    queues: BTreeMap<QueueKey, QueueV1>,
+    jobs: BTreeMap<JobId, v1::Job>,
     accepted: BTreeMap<TaskKey, u64>,
     written: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct QueueV1 {
+    runs: BTreeMap<(u64, bool), Run>,
+    tail: u64,
 }
 
 impl Checkpoint for Lane {
@@ -28,16 +34,35 @@ impl Checkpoint for Lane {
     }
 
     fn to_v1(&self) -> LaneV1 {
+        let mut queues = BTreeMap::new();
+        for (&task, of_task) in self.unsettled.tasks() {
+            for (&name, queue) in of_task {
+                let QueueName::Bucket { bucket, due } = name else {
+                    unreachable!("a lane has no late queue until it switches");
+                };
+                let runs = queue.runs.iter().map(|(&name, stretch)| (name, stretch.run)).collect();
+                queues.insert(QueueKey { task, bucket, due }, QueueV1 { runs, tail: queue.tail });
+            }
+        }
+        let released = |job| v1::Job::try_from(job).expect("only a command of version 2 makes any other job");
         LaneV1 {
             books: (&self.books).into(),
-            queues: self.queues.clone(),
-            jobs: self.jobs.clone(),
+            queues,
+            jobs: self.unsettled.jobs().iter().map(|(&id, job)| (id, released(job))).collect(),
             accepted: self.accepted.clone(),
             written: self.written,
         }
     }
 
     fn from_v1(LaneV1 { books, queues, jobs, accepted, written }: LaneV1) -> Self {
-        Self { books: books.into(), queues, jobs, accepted, written }
+        let mut unsettled = Unsettled::default();
+        for (key @ QueueKey { task, bucket, due }, QueueV1 { runs, tail }) in queues {
+            unsettled.change_queue(task, QueueName::Bucket { bucket, due }, |queue| {
+                queue.runs = runs.into_iter().map(|(name, run)| (name, Stretch::of(key, run))).collect();
+                queue.tail = tail;
+            });
+        }
+        jobs.into_iter().for_each(|(id, job)| unsettled.insert_job(id, job.into()));
+        Self { books: books.into(), unsettled, accepted, written, ..Self::default() }
     }
 }

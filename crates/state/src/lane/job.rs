@@ -1,20 +1,22 @@
 use std::ops::Range;
 
+use dap::{Interval, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{QueueKey, Run};
+use super::Stretch;
+use crate::TaskKey;
 
-/// A fixed aggregation job. With the task and the keys, this determines every byte that is sent.
+/// A fixed aggregation job. With its ID, the task and the keys, this determines every byte that is sent.
 ///
-/// A job's reports are all in one bucket, so it is sealed, drained and expired as a whole.
+/// Its reports may be of many buckets. It stays as it is when some of them expire, and ends when all have.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Job {
-    pub queue: QueueKey,
-    /// A *position* counts reports through these runs, in order.
-    pub runs: Vec<Run>,
-    /// All positions at first, and fewer once the job has been halved.
+    pub task: TaskKey,
+    /// At least one. A *position* counts reports through them, in order.
+    pub stretches: Vec<Stretch>,
+    /// All positions at first, and fewer in a half or a successor.
     pub positions: Range<u32>,
-    /// The positions of reports that did not win their claim, in order.
+    /// The positions of reports that did not win their claim, or that an earlier job settled, in order.
     pub skipped: Vec<u32>,
     /// The version of the code that turns the reports into a request.
     pub encoding: u8,
@@ -25,13 +27,19 @@ pub struct Job {
     pub sends_in_doubt: u64,
     /// How many jobs of the task the Helper had accepted when it first called this job, or one
     /// that it is half of, invalid.
-    pub(super) accepted_when_invalid: Option<u64>,
+    pub(crate) accepted_when_invalid: Option<u64>,
+    /// If the Helper called these reports too early in an earlier job, when to send them again.
+    pub retry_at: Option<Time>,
 }
 
 impl Job {
     /// The positions of the job's reports.
     pub fn members(&self) -> impl Iterator<Item = u32> {
-        self.positions.clone().filter(|position| self.skipped.binary_search(position).is_err())
+        self.positions.clone().filter(|&position| self.has_member(position))
+    }
+
+    pub(super) fn has_member(&self, position: u32) -> bool {
+        self.positions.contains(&position) && self.skipped.binary_search(&position).is_err()
     }
 
     pub fn count(&self) -> u64 {
@@ -45,7 +53,28 @@ impl Job {
 
     /// The bytes that must be read to send it.
     pub fn bytes(&self) -> u64 {
-        self.runs.iter().map(|run| run.bytes).sum()
+        self.stretches.iter().map(|stretch| stretch.run.bytes).sum()
+    }
+
+    /// The first entry that it needs.
+    pub fn first(&self) -> u64 {
+        self.oldest().run.first
+    }
+
+    /// When the report that has waited longest arrived or, if it was held, fell due.
+    pub fn waiting_since(&self) -> Time {
+        self.stretches.iter().map(Stretch::waiting_since).min().expect("a job has a stretch")
+    }
+
+    /// The stretch that lies furthest back in the log.
+    pub(super) fn oldest(&self) -> &Stretch {
+        self.stretches.iter().min_by_key(|stretch| stretch.run.first).expect("a job has a stretch")
+    }
+
+    /// No report lies outside these buckets.
+    pub(super) fn buckets(&self) -> Interval {
+        let each = self.stretches.iter().map(|stretch| stretch.buckets);
+        each.reduce(Interval::spanning).expect("a job has a stretch")
     }
 
     /// Two jobs that share the reports, or `None` if there is only one report.
@@ -58,5 +87,19 @@ impl Job {
             sends_in_doubt: 0,
             ..self.clone()
         }))
+    }
+
+    /// The job that sends the members at `kept`, which are in order, again from `retry_at` on.
+    pub(super) fn successor(self, kept: &[u32], retry_at: Time) -> Option<Self> {
+        let positions = *kept.first()?..kept.last()? + 1;
+        Some(Self {
+            skipped: positions.clone().filter(|position| kept.binary_search(position).is_err()).collect(),
+            positions,
+            is_refused: false,
+            sends_in_doubt: 0,
+            accepted_when_invalid: None,
+            retry_at: Some(retry_at),
+            ..self
+        })
     }
 }

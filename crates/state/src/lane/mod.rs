@@ -1,74 +1,78 @@
 //! A lane: one of the Leader's report logs, with its jobs and its sums.
 //!
 //! The reports stay in the log's entries, and this state says where. Invariants:
-//! - A stored report is in exactly one place: a queue's run, an open job, or a count in the books.
+//! - A stored report is in exactly one place: a queue's run, an open job, or a count in the books. Only an
+//!   expired report may be in two, since runs and jobs stay as they are until all their buckets have expired.
 //! - Only an open bucket takes reports, and none does until the lane has heard of every earlier seal.
-//! - An open job's reports never change. It ends by settling, by halving or with its bucket.
+//! - An open job's reports never change. It ends by settling, by halving or with the last of its buckets.
+//!
+//! A command that finds an invariant broken stops the replica.
 
 mod job;
 mod queue;
 mod section;
+mod store;
+mod unsettled;
+pub mod v1;
 mod work;
 
 use std::{collections::BTreeMap, io};
 
-use dap::{JobId, Reason, Time};
+use dap::{Bucket, JobId, Reason, Time};
 use serde::{Deserialize, Serialize};
 use verify::Tally;
 
-pub(crate) use self::queue::Queue;
+pub(crate) use self::unsettled::Unsettled;
 pub use self::{
     job::Job,
-    queue::{QueueKey, Run, Stamp},
+    queue::{Filter, QueueKey, QueueName, Run, Stamp, Stretch},
     section::{Contents, Origin, Section, Stored},
-    work::{Backlog, OpenJob, QueueWork, ReadBacklog, ReadJob, ReadWork, TaskWork},
+    store::{NotStarted, Store},
+    work::{Backlog, OpenJob, ReadBacklog, ReadJob, ReadOldest, ReadWork, Ready, TaskWork, Urgency},
 };
 use crate::{
-    BucketState, Machine, Request, Several, Switch, TaskKey,
-    books::{Books, Close, ReadFormat, ReadLedger, ReadRevisions, ReadSums},
+    BucketState, Format, Machine, Request, Several, Switch, TaskKey,
+    books::{Account, Books, Close, ReadFormat, ReadLedger, ReadRevisions, ReadSums},
+    format::broken_invariant,
     message::{Message, requests},
     refusals::{CountRefusals, ReadRefusals},
     shard::Claimed,
 };
 
+/// The most bytes of reports in a job of several buckets. Such a job has a sum for each bucket, and no sum is longer
+/// than a report. So all of its sums fit one entry, both here and at the Helper.
+pub const MAX_MIXED_JOB_BYTES: u64 = 16 << 20;
+
 requests! {
     10: Command Store => Result<Vec<BucketState>, NotStarted>;
-    11: Command Fix => Option<Job>;
-    12: Command Settle => bool;
     13: Command Halve => bool;
     14: Command NoteInvalid => bool;
-    15: Command Move => bool;
     20: Command NoteRefusal => ();
     21: Command Resend => bool;
-    16: Query ReadWork => BTreeMap<TaskKey, TaskWork>;
-    17: Query ReadJob => Option<Job>;
     18: Query ReadBacklog => Backlog;
     19: Query ReadAccepted => u64;
 }
 
-/// Uploaded reports. The reply is the state of each section's bucket; only open ones took the reports.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Store {
-    pub now: Time,
-    /// The size up to which runs grow.
-    pub run_bytes: u64,
-    /// At most one for each queue.
-    pub sections: Vec<Section>,
+requests! {
+    since V2;
+    100: Command Fix => Option<Job>;
+    101: Command Settle => bool;
+    102: Command Move => bool;
+    103: Query ReadWork => BTreeMap<TaskKey, TaskWork>;
+    104: Query ReadJob => Option<Job>;
+    105: Query ReadOldest => Option<Source>;
 }
-
-/// The lane has not yet heard which buckets were sealed before it existed, and stored nothing.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NotStarted;
 
 /// Makes a job of runs whose IDs have been claimed. The reply is the job, or `None` if some of the
 /// reports were already taken or none won its claim.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Fix {
     pub id: JobId,
-    pub queue: QueueKey,
-    pub runs: Vec<Run>,
-    /// Each claim that did not win, by position, in order.
-    pub lost: Vec<(u32, Claimed)>,
+    pub task: TaskKey,
+    /// From any of the task's queues.
+    pub stretches: Vec<Stretch>,
+    /// Each claim that did not win, with its report's position and bucket, in order.
+    pub lost: Vec<(u32, Bucket, Claimed)>,
     pub encoding: u8,
 }
 
@@ -76,11 +80,42 @@ pub struct Fix {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Settle {
     pub id: JobId,
-    pub tally: Tally,
-    /// One for each report that is not in the tally.
-    pub rejected: Vec<Reason>,
+    /// With `retry`, this accounts for each of the job's reports.
+    pub buckets: BTreeMap<Bucket, BucketOutcome>,
+    pub retry: Option<Retry>,
     /// The job was sent, and the Helper answered it.
     pub answered: bool,
+}
+
+impl Settle {
+    /// How many reports it adds to the sums.
+    pub fn aggregated(&self) -> u64 {
+        self.buckets.values().map(|outcome| outcome.tally.count).sum()
+    }
+
+    /// The reason for each report that it rejects.
+    pub fn rejected(&self) -> impl Iterator<Item = Reason> {
+        self.buckets.values().flat_map(|outcome| outcome.rejected.iter().copied())
+    }
+}
+
+/// What became of a job's reports in one bucket.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BucketOutcome {
+    pub tally: Tally,
+    /// One for each report that is rejected for good.
+    pub rejected: Vec<Reason>,
+}
+
+/// The reports of a job that the Helper called too early. They stay pending, and keep their claims, in a successor job.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Retry {
+    /// The successor's.
+    pub id: JobId,
+    /// At least one, in order.
+    pub positions: Vec<u32>,
+    /// When to send the successor.
+    pub at: Time,
 }
 
 /// Closes a job and opens its two halves. The reply says whether that happened.
@@ -125,21 +160,25 @@ pub struct Move {
     pub sections: Vec<(Origin, Section)>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// A queued run or an open job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Source {
-    Run(QueueKey, Run),
+    Run(TaskKey, Stretch),
     Job(JobId),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Lane {
     pub(crate) books: Books,
-    pub(crate) queues: BTreeMap<QueueKey, Queue>,
-    pub(crate) jobs: BTreeMap<JobId, Job>,
+    pub(crate) unsettled: Unsettled,
     /// How many jobs the Helper has answered, by task.
     pub(crate) accepted: BTreeMap<TaskKey, u64>,
     /// The bytes of reports that the log has taken.
     pub(crate) written: u64,
+    /// Each task's latest bucket of which an upload was not held. Reports of earlier ones are late.
+    pub(crate) newest: BTreeMap<TaskKey, Bucket>,
+    /// Each task's sealed buckets that had pending reports at its last [`Close`], in order.
+    pub(crate) sealed: BTreeMap<TaskKey, Vec<Bucket>>,
 }
 
 impl Machine for Lane {
@@ -155,11 +194,14 @@ impl Machine for Lane {
             NoteInvalid::TAG => message.answer(|command| self.note_invalid(command)),
             NoteRefusal::TAG => message.answer(|command| self.note_refusal(command)),
             Resend::TAG => message
-                .answer(|Resend(id)| self.jobs.get_mut(&id).map(|job| job.sends_in_doubt += 1).is_some()),
-            Move::TAG => message.answer(|command| self.move_forward(index, command)),
+                .answer(|Resend(id)| self.unsettled.job_mut(id).map(|job| job.sends_in_doubt += 1).is_some()),
+            Move::TAG => message.try_answer(|command| self.move_forward(index, command)),
             Several::TAG => message.try_answer(|several: Several| several.each(|one| self.apply(index, one))),
             CountRefusals::TAG => message.answer(|command| self.books.count_refusals(command)),
-            Close::TAG => message.answer(|command| self.close(command)),
+            Close::TAG => message.try_answer(|command| self.close(command)),
+            v1::Fix::TAG => message.try_answer(|command| self.fix_v1(command)),
+            v1::Settle::TAG => message.try_answer(|command| self.settle_v1(command)),
+            v1::Move::TAG => message.try_answer(|command: v1::Move| self.move_forward(index, command.into())),
             _ => message.unknown(),
         }
     }
@@ -167,8 +209,9 @@ impl Machine for Lane {
     fn query(&self, query: &[u8]) -> io::Result<Vec<u8>> {
         let message = Message::parse(query)?;
         match message.tag {
-            ReadWork::TAG => message.answer(|query| self.work(query)),
-            ReadJob::TAG => message.answer(|ReadJob(id)| self.jobs.get(&id).cloned()),
+            ReadWork::TAG => message.answer(|query| self.work(&query)),
+            ReadJob::TAG => message.answer(|ReadJob(id)| self.unsettled.jobs().get(&id).cloned()),
+            ReadOldest::TAG => message.answer(|ReadOldest| self.oldest().map(|(_, source)| source)),
             ReadAccepted::TAG => {
                 message.answer(|ReadAccepted(task)| self.accepted.get(&task).map_or(0, |&n| n))
             }
@@ -178,129 +221,171 @@ impl Machine for Lane {
             ReadSums::TAG => message.answer(|query| self.books.sums(query)),
             ReadRefusals::TAG => message.answer(|query| self.books.refusals.read(query)),
             ReadLedger::TAG => message.answer(|query| self.books.ledger(query)),
+            v1::ReadWork::TAG => message.answer(|query| self.work_v1(query)),
+            v1::ReadJob::TAG => message.answer(|v1::ReadJob(id)| self.job_v1(id)),
             _ => message.unknown(),
         }
     }
 }
 
+/// Stops the replica unless `holds`. `otherwise` says what has gone wrong.
+fn require(holds: bool, otherwise: &str) -> io::Result<()> {
+    if holds { Ok(()) } else { Err(broken_invariant(otherwise)) }
+}
+
 impl Lane {
-    fn store(&mut self, index: u64, command: Store) -> Result<Vec<BucketState>, NotStarted> {
-        self.books.watermark().ok_or(NotStarted)?;
-        let mut states = Vec::with_capacity(command.sections.len());
-        for Section { queue, count, bytes } in command.sections {
-            let run = self.append(index, command.now, count, bytes.into());
-            let state = self.books.state(queue.task, queue.bucket);
-            if state == BucketState::Open {
-                self.books.account(queue.task, queue.bucket).store(count.into());
-                self.queues.entry(queue).or_default().push(run, command.run_bytes);
-            }
-            states.push(state);
-        }
-        Ok(states)
+    /// A bucket's account, unless it has expired. Its pending reports were counted as expired then.
+    fn live_account(&mut self, task: TaskKey, bucket: Bucket) -> Option<&mut Account> {
+        (self.books.state(task, bucket) != BucketState::Expired).then(|| self.books.account(task, bucket))
     }
 
-    /// Notes that the entry at `index` holds reports, and describes them as a run.
-    fn append(&mut self, index: u64, time: Time, count: u32, bytes: u64) -> Run {
-        let since = Stamp { time, written: self.written };
-        self.written += bytes;
-        let until = Stamp { time, written: self.written };
-        Run { first: index, last: index, moved: false, count, bytes, since, until }
-    }
-
-    /// Takes all of `runs` out of their queue, or none.
-    fn take(&mut self, key: QueueKey, runs: &[Run]) -> bool {
-        let Some(queue) = self.queues.get_mut(&key).filter(|queue| runs.iter().all(|run| queue.holds(run)))
-        else {
-            return false;
-        };
-        runs.iter().for_each(|run| queue.take(run));
-        if queue.is_empty() {
-            self.queues.remove(&key);
-        }
-        true
-    }
-
-    fn fix(&mut self, Fix { id, queue, runs, lost, encoding }: Fix) -> io::Result<Option<Job>> {
-        if self.jobs.contains_key(&id) || !self.take(queue, &runs) {
+    fn fix(&mut self, Fix { id, task, stretches, lost, encoding }: Fix) -> io::Result<Option<Job>> {
+        if self.unsettled.jobs().contains_key(&id) || !self.unsettled.take(task, &stretches)? {
             return Ok(None);
         }
-        let account = self.books.account(queue.task, queue.bucket);
-        for (_, claimed) in &lost {
-            match claimed {
-                Claimed::TooOld => account.reject(Reason::ReportDropped)?,
-                _ => account.drop_duplicate()?,
+        let positions = 0..stretches.iter().map(|stretch| stretch.run.count).sum();
+        let skipped = Vec::from_iter(lost.iter().map(|&(position, ..)| position));
+        let is_sound = skipped.is_sorted_by(|a, b| a < b) && skipped.last() < Some(&positions.end);
+        require(is_sound, "a job's lost claims are not among its reports")?;
+        for (_, bucket, claimed) in lost {
+            match (self.live_account(task, bucket), claimed) {
+                (Some(account), Claimed::TooOld) => account.reject(Reason::ReportDropped)?,
+                (Some(account), _) => account.drop_duplicate()?,
+                (None, _) => {}
             }
         }
-        let positions = 0..runs.iter().map(|run| run.count).sum();
-        let skipped = lost.into_iter().map(|(position, _)| position).collect();
         let job = Job {
-            queue,
-            runs,
+            task,
+            stretches,
             positions,
             skipped,
             encoding,
             is_refused: false,
             sends_in_doubt: 1,
             accepted_when_invalid: None,
+            retry_at: None,
         };
-        Ok((job.count() > 0).then(|| self.jobs.entry(id).or_insert(job).clone()))
+        if job.count() == 0 {
+            return Ok(None);
+        }
+        self.unsettled.insert_job(id, job.clone());
+        Ok(Some(job))
     }
 
-    fn settle(&mut self, Settle { id, tally, rejected, answered }: Settle) -> io::Result<bool> {
-        // An outcome that does not account for each report would unbalance the ledger for good.
-        let outcomes = tally.count + rejected.len() as u64;
-        let Some(job) = self.jobs.get(&id).filter(|job| job.count() == outcomes) else {
-            return Ok(false);
+    /// Whether the job is open, and `outcome` accounts for each of its reports. Any other outcome would unbalance the
+    /// ledger for good.
+    fn is_settled_by(&self, outcome: &Settle) -> bool {
+        let jobs = self.unsettled.jobs();
+        let Some(job) = jobs.get(&outcome.id) else { return false };
+        let is_sound = |Retry { id, positions, .. }: &Retry| {
+            !jobs.contains_key(id)
+                && positions.is_sorted_by(|a, b| a < b)
+                && positions.iter().all(|&position| job.has_member(position))
         };
-        let account = self.books.account(job.queue.task, job.queue.bucket);
-        account.aggregate(&tally)?;
-        rejected.into_iter().try_for_each(|reason| account.reject(reason))?;
-        *self.accepted.entry(job.queue.task).or_default() += u64::from(answered);
-        self.jobs.remove(&id);
+        let retried = outcome.retry.as_ref().map_or(0, |retry| retry.positions.len());
+        let buckets = job.buckets();
+        job.count() == outcome.aggregated() + (outcome.rejected().count() + retried) as u64
+            && outcome.buckets.keys().all(|&bucket| buckets.contains(bucket))
+            && outcome.retry.as_ref().is_none_or(is_sound)
+    }
+
+    fn settle(&mut self, outcome: Settle) -> io::Result<bool> {
+        let job = self.is_settled_by(&outcome).then(|| self.unsettled.remove_job(outcome.id));
+        let Some(job) = job.flatten() else { return Ok(false) };
+        for (bucket, BucketOutcome { tally, rejected }) in outcome.buckets {
+            if let Some(account) = self.live_account(job.task, bucket) {
+                account.aggregate(&tally)?;
+                rejected.into_iter().try_for_each(|reason| account.reject(reason))?;
+            }
+        }
+        *self.accepted.entry(job.task).or_default() += u64::from(outcome.answered);
+        if let Some(Retry { id, positions, at }) = outcome.retry
+            && let Some(successor) = job.successor(&positions, at)
+        {
+            self.unsettled.insert_job(id, successor);
+        }
         Ok(true)
     }
 
     fn halve(&mut self, Halve { id, halves: ids, even_in_doubt }: Halve) -> bool {
-        let job = self.jobs.get(&id).filter(|job| even_in_doubt || job.sends_in_doubt == 0);
+        let job = self.unsettled.jobs().get(&id).filter(|job| even_in_doubt || job.sends_in_doubt == 0);
         let Some(halves) = job.and_then(Job::halves) else { return false };
-        self.jobs.remove(&id);
-        self.jobs.extend(ids.into_iter().zip(halves));
+        self.unsettled.remove_job(id);
+        ids.into_iter().zip(halves).for_each(|(id, half)| self.unsettled.insert_job(id, half));
         true
     }
 
     fn note_refusal(&mut self, NoteRefusal { id, may_have_acted }: NoteRefusal) {
-        if let Some(job) = self.jobs.get_mut(&id) {
+        if let Some(job) = self.unsettled.job_mut(id) {
             job.is_refused = true;
             job.sends_in_doubt = job.sends_in_doubt.saturating_sub((!may_have_acted).into());
         }
     }
 
     fn note_invalid(&mut self, NoteInvalid { id, accepted }: NoteInvalid) -> bool {
-        self.jobs
-            .get_mut(&id)
+        self.unsettled
+            .job_mut(id)
             .is_some_and(|job| accepted > *job.accepted_when_invalid.get_or_insert(accepted))
     }
 
-    fn move_forward(&mut self, index: u64, Move { source, sections }: Move) -> bool {
-        let first = match source {
-            Source::Run(key, run) => self.take(key, &[run]).then_some(run),
-            Source::Job(id) => self.jobs.get(&id).map(|job| job.runs[0]),
-        };
-        let Some(first) = first else { return false };
-        let count = sections.iter().map(|(_, section)| section.count).sum();
-        let bytes = sections.iter().map(|(_, section)| u64::from(section.bytes)).sum();
-        let run = Run { moved: true, ..self.append(index, first.since.time, count, bytes) };
+    fn move_forward(&mut self, index: u64, Move { source, sections }: Move) -> io::Result<bool> {
         match source {
-            Source::Run(key, _) => self.queues.entry(key).or_default().push(run, 0),
-            Source::Job(id) => self.jobs.get_mut(&id).expect("the job was found above").runs = vec![run],
+            Source::Run(task, stretch) => {
+                let stretches = [stretch];
+                if !self.unsettled.take(task, &stretches)? {
+                    return Ok(false);
+                }
+                let moved = self.append_moved(index, &stretches, &sections)?;
+                self.unsettled.push(task, moved, 0);
+            }
+            Source::Job(id) => {
+                let Some(job) = self.unsettled.remove_job(id) else { return Ok(false) };
+                let stretches = vec![self.append_moved(index, &job.stretches, &sections)?];
+                self.unsettled.insert_job(id, Job { stretches, ..job });
+            }
         }
-        true
+        Ok(true)
     }
 
-    fn close(&mut self, command: Close) {
+    /// Notes that the entry at `index` holds the reports of `stretches`, and describes them as one.
+    fn append_moved(
+        &mut self,
+        index: u64,
+        stretches: &[Stretch],
+        sections: &[(Origin, Section)],
+    ) -> io::Result<Stretch> {
+        let count = sections.iter().map(|(_, section)| section.count).sum();
+        let bytes = sections.iter().map(|(_, section)| u64::from(section.bytes)).sum();
+        let expected: u32 = stretches.iter().map(|stretch| stretch.run.count).sum();
+        require(count == expected, "a move holds other reports than its source")?;
+        let first = &stretches[0];
+        let buckets = stretches.iter().fold(first.buckets, |all, stretch| all.spanning(stretch.buckets));
+        let filter = if stretches.iter().all(|stretch| stretch.filter == first.filter) {
+            first.filter.clone()
+        } else {
+            Filter::Late { before: buckets.end, refused: Vec::new() }
+        };
+        let run = Run { moved: true, ..self.append(index, first.run.since.time, count, bytes) };
+        Ok(Stretch { run, filter, buckets })
+    }
+
+    /// Only the tasks that `command` names can have changed, so no other's queues are visited.
+    fn close(&mut self, command: Close) -> io::Result<()> {
+        let tasks = Vec::from_iter(command.tasks.iter().map(|&(task, _)| task));
         self.books.close(command);
-        let lives = |key: &QueueKey| self.books.state(key.task, key.bucket) != BucketState::Expired;
-        self.queues.retain(|key, _| lives(key));
-        self.jobs.retain(|_, job| lives(&job.queue));
+        let books = &self.books;
+        for (task, listed) in
+            self.unsettled.drop_expired(&tasks, |task, buckets| books.has_expired(task, buckets))
+        {
+            let pending: u64 = books.pending_by_bucket(task).map(|(_, count)| count).sum();
+            require(pending <= listed, "reports are pending that are in no queue and no job")?;
+            // Format 1 has no late queue, which alone needs this.
+            if books.format >= Format::V2 {
+                let buckets = books.pending_by_bucket(task).map(|(bucket, _)| bucket);
+                let sealed = buckets.filter(|&bucket| books.state(task, bucket) == BucketState::Sealed);
+                self.sealed.insert(task, sealed.collect());
+            }
+        }
+        Ok(())
     }
 }

@@ -1,25 +1,36 @@
 //! Where in the log the reports that are in no job lie.
 //!
-//! The state holds no row for a report, or even for an entry. It holds *runs*: stretches of the log
-//! with up to a job's worth of one queue's reports. The runs of one queue never overlap.
+//! The state holds no row for a report, or even for an entry. It holds *runs*: ranges of the log with up to
+//! half a job's worth of one queue's reports. The runs of one queue never overlap.
+//!
+//! A task's uploads go to two queues at a time: that of its newest bucket, and the *late* queue, which takes every
+//! older bucket. So an entry is read twice at most for a task, however many buckets its reports are spread over.
+//! Reports from the near future wait in queues of their own, and a backlog leaves the queues of past buckets behind.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io};
 
-use dap::{Bucket, Time};
+use dap::{Bucket, Interval, Time};
 use serde::{Deserialize, Serialize};
 
+use super::require;
 use crate::TaskKey;
 
 /// Reading a run reads every entry in it, so a run does not reach across more foreign entries than this.
 const MAX_GAP: u64 = 16;
 
-/// Reports that may share a job.
+/// What the reports of one section of an entry have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct QueueKey {
     pub task: TaskKey,
     pub bucket: Bucket,
     /// Reports from the near future are held until this time. It is zero for all others.
     pub due: Time,
+}
+
+impl QueueKey {
+    pub(super) fn is_held(&self) -> bool {
+        self.due != Time(0)
+    }
 }
 
 /// A moment in a lane's life.
@@ -50,56 +61,125 @@ impl Run {
     }
 }
 
+/// Which of a task's sections, in the entries of a run, belong to that run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Filter {
+    /// Those of one bucket that fall due at one time.
+    Bucket { bucket: Bucket, due: Time },
+    /// Those of any bucket before `before`, unless they are held or their bucket is one of `refused`. A section is
+    /// refused if its bucket had closed when the entry was applied.
+    Late { before: Bucket, refused: Vec<Bucket> },
+}
+
+impl Filter {
+    pub(super) fn admits(&self, section: &QueueKey) -> bool {
+        match self {
+            Self::Bucket { bucket, due } => (section.bucket, section.due) == (*bucket, *due),
+            Self::Late { before, refused } => {
+                section.bucket < *before && !section.is_held() && !refused.contains(&section.bucket)
+            }
+        }
+    }
+}
+
+/// Names one of a task's queues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum QueueName {
+    Bucket { bucket: Bucket, due: Time },
+    Late,
+}
+
+/// A run, with all that is needed to find its reports in the log and to judge how urgent they are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    pub run: Run,
+    pub filter: Filter,
+    /// No report lies outside these buckets.
+    pub buckets: Interval,
+}
+
+impl Stretch {
+    /// A run of the sections that have this key.
+    pub fn of(QueueKey { bucket, due, .. }: QueueKey, run: Run) -> Self {
+        Self { run, filter: Filter::Bucket { bucket, due }, buckets: Interval::of(bucket) }
+    }
+
+    /// The queue that it is in, or was taken from.
+    pub fn queue(&self) -> QueueName {
+        match self.filter {
+            Filter::Bucket { bucket, due } => QueueName::Bucket { bucket, due },
+            Filter::Late { .. } => QueueName::Late,
+        }
+    }
+
+    /// When its first report arrived or, if it was held, fell due.
+    pub fn waiting_since(&self) -> Time {
+        match self.filter {
+            Filter::Bucket { due, .. } => self.run.since.time.max(due),
+            Filter::Late { .. } => self.run.since.time,
+        }
+    }
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Queue {
-    runs: BTreeMap<(u64, bool), Run>,
-    /// The last upload. Only a run that ends there may grow, or it would cover reports that were taken.
-    tail: u64,
+    pub(crate) runs: BTreeMap<(u64, bool), Stretch>,
+    /// The last upload. Only a run that ends there may grow, or it would cover reports that were taken or refused.
+    pub(crate) tail: u64,
 }
 
 impl Queue {
-    pub fn runs(&self) -> impl Iterator<Item = &Run> {
+    /// In the order of the log.
+    pub(super) fn stretches(&self) -> impl Iterator<Item = &Stretch> {
         self.runs.values()
     }
 
     /// The first entry that it needs.
-    pub fn first(&self) -> u64 {
-        self.runs().next().map_or(u64::MAX, |run| run.first)
+    pub(super) fn first(&self) -> Option<u64> {
+        self.stretches().next().map(|stretch| stretch.run.first)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.runs.is_empty()
-    }
-
-    /// Adds the run of one entry, joining it to the run before while both fit in `run_bytes`.
-    pub fn push(&mut self, new: Run, run_bytes: u64) {
-        match self.runs.values_mut().next_back() {
-            Some(run)
-                if !(run.moved || new.moved)
-                    && run.last == self.tail
-                    && new.first - run.last <= MAX_GAP
-                    && run.bytes + new.bytes <= run_bytes =>
-            {
-                (run.last, run.until) = (new.last, new.until);
-                run.count += new.count;
-                run.bytes += new.bytes;
-            }
-            _ => drop(self.runs.insert(new.name(), new)),
+    /// Adds the stretch of one entry, joining it to the one before while both fit in `run_bytes`.
+    pub(super) fn push(&mut self, new: Stretch, run_bytes: u64) {
+        let tail = self.tail;
+        if !new.run.moved {
+            self.tail = new.run.last;
         }
-        if !new.moved {
-            self.tail = new.last;
+        match self.runs.values_mut().next_back() {
+            Some(Stretch { run, filter, buckets })
+                if !(run.moved || new.run.moved)
+                    && run.last == tail
+                    && *filter == new.filter
+                    && new.run.first - run.last <= MAX_GAP
+                    && run.bytes + new.run.bytes <= run_bytes =>
+            {
+                (run.last, run.until) = (new.run.last, new.run.until);
+                run.count += new.run.count;
+                run.bytes += new.run.bytes;
+                *buckets = buckets.spanning(new.buckets);
+            }
+            _ => drop(self.runs.insert(new.run.name(), new)),
         }
     }
 
     /// Whether `seen`, an earlier sight of a run, is still wholly here. The run may have grown since.
-    pub fn holds(&self, seen: &Run) -> bool {
-        self.runs.get(&seen.name()).is_some_and(|run| seen.last <= run.last)
+    pub(super) fn holds(&self, seen: &Stretch) -> bool {
+        self.runs.get(&seen.run.name()).is_some_and(|held| seen.run.last <= held.run.last)
     }
 
-    /// Removes the reports of `seen`, and keeps those that joined the run later.
-    pub fn take(&mut self, seen: &Run) {
-        let run = self.runs.remove(&seen.name()).expect("the caller checked that the queue holds the run");
-        if run.last > seen.last {
+    /// Removes the reports of a stretch that it holds, and keeps those that joined the run later.
+    pub(super) fn take(&mut self, Stretch { run: seen, filter, .. }: &Stretch) -> io::Result<()> {
+        let Some(held) = self.runs.remove(&seen.name()) else {
+            return require(false, "a run is taken twice");
+        };
+        let run = held.run;
+        let has_grown = run.last > seen.last && run.count >= seen.count && run.bytes >= seen.bytes;
+        let is_same = (run.last, run.count, run.bytes) == (seen.last, seen.count, seen.bytes);
+        require(
+            held.filter == *filter && (has_grown || is_same),
+            "a run differs from an earlier sight of it",
+        )?;
+        if has_grown {
             let rest = Run {
                 first: seen.last + 1,
                 count: run.count - seen.count,
@@ -107,7 +187,8 @@ impl Queue {
                 since: seen.until,
                 ..run
             };
-            self.runs.insert(rest.name(), rest);
+            self.runs.insert(rest.name(), Stretch { run: rest, ..held });
         }
+        Ok(())
     }
 }

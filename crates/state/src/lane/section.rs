@@ -5,10 +5,10 @@ use std::io;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Move, QueueKey, Run, Store};
-use crate::{Request, format::damaged, message::Message};
+use super::{Move, QueueKey, Store, Stretch, v1};
+use crate::{Request, TaskKey, format::damaged, message::Message};
 
-/// Reports of one queue, one after another, as their clients encoded them.
+/// Reports of one task and bucket, one after another, as their clients encoded them.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Section {
     pub queue: QueueKey,
@@ -27,6 +27,7 @@ pub struct Origin {
 #[derive(Clone)]
 pub struct Stored {
     pub origin: Origin,
+    pub key: QueueKey,
     pub count: u32,
     pub reports: Bytes,
 }
@@ -47,34 +48,41 @@ impl Contents {
                 origins.zip(message.decode::<Store>()?.sections).collect()
             }
             Move::TAG => message.decode::<Move>()?.sections,
+            v1::Move::TAG => message.decode::<v1::Move>()?.sections,
             _ => Vec::new(),
         };
-        Ok(Self { index, moved: message.tag == Move::TAG, sections })
+        Ok(Self { index, moved: message.tag != Store::TAG, sections })
     }
 
     pub fn section_count(&self) -> usize {
         self.sections.len()
     }
 
-    /// Whether any of them belongs to `run`, a run of `queue` that covers this entry.
-    pub fn holds(&self, queue: QueueKey, run: &Run) -> bool {
-        self.moved == run.moved && self.sections.iter().any(|(_, section)| section.queue == queue)
+    /// A move's entry holds one run and nothing else. Runs of uploads reach across it.
+    fn belongs(&self, section: &Section, task: TaskKey, stretch: &Stretch) -> bool {
+        let key = &section.queue;
+        key.task == task && self.moved == stretch.run.moved && (self.moved || stretch.filter.admits(key))
+    }
+
+    /// Whether any of them belongs to `stretch`, a stretch of `task` that covers this entry.
+    pub fn holds(&self, task: TaskKey, stretch: &Stretch) -> bool {
+        self.sections.iter().any(|(_, section)| self.belongs(section, task, stretch))
     }
 
     /// Those that do.
-    pub fn read(&self, queue: QueueKey, run: &Run, body: &Bytes) -> io::Result<Vec<Stored>> {
+    pub fn read(&self, task: TaskKey, stretch: &Stretch, body: &Bytes) -> io::Result<Vec<Stored>> {
         let (mut found, mut start) = (Vec::new(), 0);
         for &(origin, section) in &self.sections {
             let end = start + section.bytes as usize;
             if end > body.len() {
                 return Err(damaged(format!("entry {} is shorter than its sections", self.index)));
             }
-            if section.queue == queue && self.moved == run.moved {
+            if self.belongs(&section, task, stretch) {
                 // A slice would keep the whole entry in memory, and a job is charged only for its own reports.
                 let is_small = end - start < body.len() / 2;
                 let reports =
                     if is_small { Bytes::copy_from_slice(&body[start..end]) } else { body.slice(start..end) };
-                found.push(Stored { origin, count: section.count, reports });
+                found.push(Stored { origin, key: section.queue, count: section.count, reports });
             }
             start = end;
         }

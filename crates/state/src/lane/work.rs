@@ -4,31 +4,31 @@
 use std::collections::BTreeMap;
 
 use dap::{Bucket, Interval, JobId, Time};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{Lane, QueueKey, Run, Source};
+use super::{Job, Lane, QueueName, Source, Stretch, queue::Queue, unsettled::TaskQueues, v1};
 use crate::{BucketState, TaskKey, control::Agenda};
 
-/// How many queues are listed for their place in the log alone. They share a second `runs_per_task`.
-const OLDEST_QUEUES: usize = 4;
-
+/// Asks for each task's open jobs, and for the runs that could make new ones.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadWork {
     pub now: Time,
-    /// The most runs to list for each task, in order of urgency.
+    /// The most runs to list for each task and [`Urgency`].
     pub runs_per_task: usize,
     /// What collectors wait for.
     pub asked: Agenda,
 }
 
+/// What there is to do for one task.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct TaskWork {
     pub jobs: Vec<OpenJob>,
-    /// The queues that are due: those of sealed buckets, then those asked for, then the rest, oldest first.
-    /// Those that lie furthest back in the log are listed even if the others leave no room.
-    pub queues: Vec<QueueWork>,
+    /// The queued reports that are not held, the most urgent first. No list is empty.
+    pub ready: Vec<Ready>,
 }
 
+/// The summary of an open job.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct OpenJob {
     pub id: JobId,
@@ -36,17 +36,40 @@ pub struct OpenJob {
     pub bytes: u64,
     /// The first entry that it needs.
     pub first: u64,
+    /// See [`Job::retry_at`].
+    pub retry_at: Option<Time>,
 }
 
+impl OpenJob {
+    pub(super) fn of(id: JobId, job: &Job) -> Self {
+        Self { id, count: job.count(), bytes: job.bytes(), first: job.first(), retry_at: job.retry_at }
+    }
+}
+
+/// Runs that may share jobs, in the order of the log.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct QueueWork {
-    pub key: QueueKey,
-    pub sealed: bool,
-    pub runs: Vec<Run>,
+pub struct Ready {
+    pub urgency: Urgency,
+    pub stretches: Vec<Stretch>,
 }
 
+/// How soon a run's reports are needed. A run of several buckets is as urgent as the most urgent that it may hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    /// A sealed batch waits for them.
+    Sealed,
+    /// A collector has asked for a batch that may need them to reach its minimum.
+    Asked,
+    Usual,
+}
+
+/// Asks for an open job.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadJob(pub JobId);
+
+/// Asks for the run or the job that lies furthest back in the log.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadOldest;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadBacklog;
@@ -58,89 +81,130 @@ pub struct Backlog {
     pub bytes: u64,
     /// When the report that has waited longest arrived or, if it was held, fell due.
     pub waiting_since: Option<Time>,
-    /// What lies furthest back in the log.
-    pub oldest: Option<Source>,
-    /// The bytes of reports, settled or not, that `oldest` keeps on disk.
+    /// What lies furthest back in the log, if format 1 can name it. [`ReadOldest`] always can.
+    pub oldest: Option<v1::Source>,
+    /// The bytes of reports, settled or not, that the oldest run or job keeps on disk.
     pub pinned_bytes: u64,
 }
 
+/// Some batches of one task, as intervals that are in order and do not overlap.
+pub(super) struct Batches(Vec<Interval>);
+
+impl Batches {
+    pub(super) fn asked(task: TaskKey, agenda: &Agenda) -> Self {
+        let from_start = agenda.range((task, Interval { start: Bucket(0), end: Bucket(0) })..);
+        let intervals = from_start.take_while(|(of, _)| *of == task).map(|&(_, interval)| interval);
+        Self(
+            intervals.coalesce(|a, b| if a.overlaps(&b) { Ok(a.spanning(b)) } else { Err((a, b)) }).collect(),
+        )
+    }
+
+    fn overlaps(&self, buckets: Interval) -> bool {
+        let next = self.0.partition_point(|interval| interval.end <= buckets.start);
+        self.0.get(next).is_some_and(|interval| interval.overlaps(&buckets))
+    }
+}
+
 impl Lane {
-    pub(super) fn work(
-        &self,
-        ReadWork { now, runs_per_task, asked }: ReadWork,
-    ) -> BTreeMap<TaskKey, TaskWork> {
+    pub(super) fn work(&self, query: &ReadWork) -> BTreeMap<TaskKey, TaskWork> {
         let mut work = BTreeMap::<TaskKey, TaskWork>::new();
-        for (&id, job) in &self.jobs {
-            let open = OpenJob { id, count: job.count(), bytes: job.bytes(), first: job.runs[0].first };
-            work.entry(job.queue.task).or_default().jobs.push(open);
+        for (&id, job) in self.unsettled.jobs() {
+            work.entry(job.task).or_default().jobs.push(OpenJob::of(id, job));
         }
-        let start_of = |task| QueueKey { task, bucket: Bucket(0), due: Time(0) };
-        let mut next = TaskKey(0);
-        while let Some((&QueueKey { task, .. }, _)) = self.queues.range(start_of(next)..).next() {
-            next = TaskKey(task.0 + 1);
-            let due = self.queues.range(start_of(task)..start_of(next)).filter(|(key, _)| key.due <= now);
-            let is_sealed = |key: &QueueKey| self.books.state(task, key.bucket) == BucketState::Sealed;
-            let is_asked = |key: &QueueKey| {
-                asked.iter().any(|(of, interval)| *of == task && interval.overlaps(&Interval::of(key.bucket)))
-            };
-            let mut due: Vec<_> = due.collect();
-            due.sort_by_cached_key(|(key, _)| (!is_sealed(key), !is_asked(key)));
-            let mut room = runs_per_task;
-            let mut starts: Vec<_> = due.iter().map(|(_, queue)| queue.first()).collect();
-            starts.sort_unstable();
-            let last_of_oldest = starts.iter().take(OLDEST_QUEUES).next_back();
-            for (&key, queue) in due {
-                let at_least =
-                    if Some(&queue.first()) <= last_of_oldest { runs_per_task / OLDEST_QUEUES } else { 0 };
-                let runs: Vec<_> = queue.runs().take(room.max(at_least)).copied().collect();
-                room = room.saturating_sub(runs.len());
-                if !runs.is_empty() {
-                    work.entry(task).or_default().queues.push(QueueWork {
-                        key,
-                        sealed: is_sealed(&key),
-                        runs,
-                    });
-                }
+        for (&task, queues) in self.unsettled.tasks() {
+            let ready = self.ready(task, queues, query);
+            if !ready.is_empty() {
+                work.entry(task).or_default().ready = ready;
             }
         }
         work
     }
 
-    pub(super) fn backlog(&self, _: ReadBacklog) -> Backlog {
-        let mut backlog = Backlog::default();
-        let mut note = |key: &QueueKey, run: &Run| {
-            let since = run.since.time.max(key.due);
-            backlog.waiting_since = Some(backlog.waiting_since.map_or(since, |other| other.min(since)));
-            backlog.bytes += run.bytes;
-        };
-        let mut reports = 0;
-        for (key, queue) in &self.queues {
-            for run in queue.runs() {
-                note(key, run);
-                reports += u64::from(run.count);
+    /// The first runs of each urgency. So whatever lies furthest back in the log is always among them.
+    fn ready(&self, task: TaskKey, queues: &TaskQueues, query: &ReadWork) -> Vec<Ready> {
+        let asked = Batches::asked(task, &query.asked);
+        let mut by_urgency = BTreeMap::<Urgency, Vec<&Queue>>::new();
+        for (name, queue) in queues {
+            if let &QueueName::Bucket { bucket, due } = name
+                && due <= query.now
+            {
+                by_urgency.entry(self.urgency(task, bucket, &asked)).or_default().push(queue);
             }
         }
-        for job in self.jobs.values() {
-            job.runs.iter().for_each(|run| note(&job.queue, run));
-            reports += job.count();
+        let is_draining = |bucket: &&Bucket| self.books.pending(task, **bucket) > 0;
+        let sealed = self.sealed.get(&task).into_iter().flatten().filter(is_draining);
+        let sealed = Batches(sealed.map(|&bucket| Interval::of(bucket)).collect());
+        let late_urgency = |stretch: &Stretch| match stretch.buckets {
+            buckets if sealed.overlaps(buckets) => Urgency::Sealed,
+            buckets if asked.overlaps(buckets) => Urgency::Asked,
+            _ => Urgency::Usual,
+        };
+        let list = |(urgency, may_be_late): (Urgency, bool)| {
+            let of_buckets = by_urgency.get(&urgency).into_iter().flatten().map(|queue| queue.stretches());
+            let late =
+                queues.get(&QueueName::Late).filter(|_| may_be_late).into_iter().flat_map(Queue::stretches);
+            let in_order = of_buckets
+                .kmerge_by(|a, b| a.run.first < b.run.first)
+                .merge_by(late.filter(|stretch| late_urgency(stretch) == urgency), |a, b| {
+                    a.run.first <= b.run.first
+                });
+            let stretches = Vec::from_iter(in_order.take(query.runs_per_task).cloned());
+            (!stretches.is_empty()).then_some(Ready { urgency, stretches })
+        };
+        // The late queue is searched for urgent runs only while a batch is due.
+        let urgencies = [
+            (Urgency::Sealed, !sealed.0.is_empty()),
+            (Urgency::Asked, !asked.0.is_empty()),
+            (Urgency::Usual, true),
+        ];
+        urgencies.into_iter().filter_map(list).collect()
+    }
+
+    pub(super) fn urgency(&self, task: TaskKey, bucket: Bucket, asked: &Batches) -> Urgency {
+        if self.books.state(task, bucket) == BucketState::Sealed {
+            Urgency::Sealed
+        } else if asked.overlaps(Interval::of(bucket)) {
+            Urgency::Asked
+        } else {
+            Urgency::Usual
         }
-        let (pinned_bytes, oldest) =
-            self.oldest().map(|(run, source)| (self.written - run.since.written, source)).unzip();
-        Backlog { reports, oldest, pinned_bytes: pinned_bytes.unwrap_or(0), ..backlog }
+    }
+
+    /// Each task's queues.
+    fn queues(&self) -> impl Iterator<Item = (TaskKey, &Queue)> {
+        let tasks = self.unsettled.tasks().iter();
+        tasks.flat_map(|(&task, of_task)| of_task.values().map(move |queue| (task, queue)))
+    }
+
+    pub(super) fn backlog(&self, _: ReadBacklog) -> Backlog {
+        let jobs = self.unsettled.jobs().values();
+        let mut backlog = Backlog { reports: jobs.clone().map(Job::count).sum(), ..Backlog::default() };
+        let queued = self.queues().flat_map(|(_, queue)| queue.stretches());
+        let queued = queued.inspect(|stretch| backlog.reports += u64::from(stretch.run.count));
+        for stretch in queued.chain(jobs.flat_map(|job| &job.stretches)) {
+            backlog.waiting_since = backlog.waiting_since.into_iter().chain([stretch.waiting_since()]).min();
+            backlog.bytes += stretch.run.bytes;
+        }
+        if let Some((stretch, source)) = self.oldest() {
+            backlog.pinned_bytes = self.written - stretch.run.since.written;
+            backlog.oldest = v1::Source::try_from(source).ok();
+        }
+        backlog
     }
 
     /// The lowest log index that holds an unsettled report. Everything before it may be deleted.
     pub fn oldest_needed(&self) -> Option<u64> {
-        self.oldest().map(|(run, _)| run.first)
+        self.unsettled.oldest_needed()
     }
 
-    fn oldest(&self) -> Option<(&Run, Source)> {
-        let queued = self.queues.iter().filter_map(|(&key, queue)| {
-            let run = queue.runs().next()?;
-            Some((run, Source::Run(key, *run)))
-        });
-        let fixed =
-            self.jobs.iter().flat_map(|(&id, job)| job.runs.iter().map(move |run| (run, Source::Job(id))));
-        queued.chain(fixed).min_by_key(|(run, _)| run.first)
+    pub(super) fn oldest(&self) -> Option<(&Stretch, Source)> {
+        let index = self.oldest_needed()?;
+        let queued =
+            self.queues().filter(|(_, queue)| queue.first() == Some(index)).filter_map(|(task, queue)| {
+                let stretch = queue.stretches().next()?;
+                Some((stretch, Source::Run(task, stretch.clone())))
+            });
+        let fixed = self.unsettled.jobs().iter().filter(|(_, job)| job.first() == index);
+        queued.chain(fixed.map(|(&id, job)| (job.oldest(), Source::Job(id)))).next()
     }
 }

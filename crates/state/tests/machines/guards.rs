@@ -7,7 +7,10 @@ use splitsum_state::{
     Request,
     books::{Gone, ReadLedger, ReadSums},
     control::*,
-    lane::{Contents, Fix, Lane, QueueKey, ReadWork, Run, Section, Settle, Stamp},
+    lane::{
+        Contents, Lane, QueueKey, Run, Section, Stamp, Stretch,
+        v1::{Fix, ReadWork, Settle},
+    },
     shard::{Accounts, Commit, Decided, Expiry, JobKey, Part, Shard},
 };
 use verify::Tally;
@@ -189,7 +192,8 @@ fn a_small_section_does_not_keep_its_whole_entry_in_memory() {
     });
     let (since, until) = (Stamp::default(), Stamp::default());
     let run = Run { first: 1, last: 1, moved: false, count: 1, bytes: 1, since, until };
-    let found = Contents::of(1, &store.encode()).unwrap().read(QUEUE, &run, &body).unwrap();
+    let found =
+        Contents::of(1, &store.encode()).unwrap().read(TASK, &Stretch::of(QUEUE, run), &body).unwrap();
     assert_eq!(found[0].reports, [7][..]);
     assert!(body.is_unique());
 }

@@ -2,4 +2,5 @@
 
 mod fixture;
 mod guards;
+mod late;
 mod race;

@@ -18,7 +18,7 @@ use splitsum_state::{
     BucketState,
     books::{ReadSums, Sums},
     control::{Ask, Batch, Control, ReadBatch, Seal},
-    lane::{Fix, Lane, ReadWork, Settle},
+    lane::{BucketOutcome, Fix, Lane, ReadWork, Settle},
     shard::{Accounts, Claim, Claimed, Claims, Commit, Decided, Expiry, JobKey, Part, Shard},
 };
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -165,10 +165,11 @@ impl Race {
                 let work = world.lanes[lane]
                     .ask(&ReadWork { now: NOW, runs_per_task: 9, asked: Default::default() })
                     .remove(&TASK)?;
-                let runs = work.queues[0].runs.iter().copied().filter(|run| run.first == index).collect();
+                let listed = work.ready.into_iter().flat_map(|ready| ready.stretches);
+                let stretches = listed.filter(|stretch| stretch.run.first == index).collect();
                 let claimed = self.claim(&mut world.shards[0], report, copy as u64);
-                let lost = Vec::from_iter((claimed != Claimed::Won).then_some((0, claimed)));
-                let job = world.lanes[lane].run(&Fix { id, queue: QUEUE, runs, lost, encoding: 1 });
+                let lost = Vec::from_iter((claimed != Claimed::Won).then_some((0, BUCKET, claimed)));
+                let job = world.lanes[lane].run(&Fix { id, task: TASK, stretches, lost, encoding: 1 });
                 job.map_or(Copy::Done, |_| Copy::Fixed)
             }
             Copy::Fixed => Copy::Answered(self.help(world, copy, false), false),
@@ -178,7 +179,8 @@ impl Race {
                 } else {
                     (Tally::default(), vec![Reason::ReportReplayed])
                 };
-                world.lanes[lane].run(&Settle { id, tally, rejected, answered: true });
+                let buckets = [(BUCKET, BucketOutcome { tally, rejected })].into();
+                world.lanes[lane].run(&Settle { id, buckets, retry: None, answered: true });
                 answered
             }
             Copy::Done => return None,

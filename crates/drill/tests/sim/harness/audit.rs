@@ -7,7 +7,7 @@ use client::Batch;
 use dap::{Bucket, Interval, Problem, ProblemType, Reason};
 use futures::future::join_all;
 use node::{AlarmKind, LedgerRow};
-use state::{BucketState, books::Counts};
+use state::{BucketState, books::Counts, control::TaskSettings, lane::v1};
 use tokio::time::{Instant, sleep};
 use verify::Forgery;
 
@@ -94,8 +94,10 @@ impl Sim {
             // A report that is refused alone stays until the Helper accepts another job.
             if !self.wire.poison.lock().is_empty() && prompted.elapsed() > Duration::from_secs(12) {
                 prompted = Instant::now();
+                // A report that is too early for the Helper would itself stay pending.
+                let time = self.leader.time().min(self.helper.time().plus(TaskSettings::MAX_LEAD_SECS / 2));
                 for id in self.leader.ids() {
-                    self.upload(id, &self.reports(task, self.leader.time(), 1)).await;
+                    self.upload(id, &self.reports(task, time, 1)).await;
                 }
             }
             sleep(Duration::from_millis(300)).await;
@@ -175,11 +177,11 @@ impl Sim {
             || self.wire.poison.lock().contains(&report.id)
             || self.may_be_forgotten(&report.task, report.bucket())
             || record.twins(report).any(Fate::may_be_stored);
-        assert!(
-            !acknowledged || verdict.is_some() || has_cause,
-            "P1: acknowledged report {} is lost",
-            report.id
-        );
+        // "Too early" is no final verdict, except at format 1.
+        let has_verdict = verdict.is_some_and(|verdict| {
+            verdict != Err(Reason::ReportTooEarly) || !self.leader.committed::<v1::Fix>().is_empty()
+        });
+        assert!(!acknowledged || has_verdict || has_cause, "P1: acknowledged report {} is lost", report.id);
     }
 
     fn check_ledgers(&self, task: &TaskInfo, ledgers: [Vec<LedgerRow>; 2]) {

@@ -124,6 +124,10 @@ pub struct Group {
     deposed: BTreeMap<NodeId, Instant>,
     /// No election or change of voters happens before this.
     steady_until: Instant,
+    /// How often drivers have read each entry.
+    pub reads: BTreeMap<u64, u32>,
+    /// Every replica's log has lost its commands.
+    pub hides_entries: bool,
 }
 
 impl Group {
@@ -137,6 +141,8 @@ impl Group {
             leader: Some(founder),
             deposed: BTreeMap::new(),
             steady_until: Instant::now() + env.millis(0..400),
+            reads: BTreeMap::new(),
+            hides_entries: false,
         };
         group.commit(env, None);
         group.install_snapshot(env, founder);
@@ -217,7 +223,8 @@ impl Group {
     pub fn entry(&mut self, env: &Env, links: &Links, node: NodeId, index: u64) -> io::Result<Option<Entry>> {
         match self.catch_up(env, links, node) {
             Some(replica) if (replica.first_kept..replica.applied).contains(&index) => {
-                Ok(self.log[index as usize].entry.clone())
+                *self.reads.entry(index).or_default() += 1;
+                Ok(self.log[index as usize].entry.clone().filter(|_| !self.hides_entries))
             }
             _ => {
                 env.mark(Mark::EntryUnavailable);

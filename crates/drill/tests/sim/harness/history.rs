@@ -36,6 +36,11 @@ pub struct Fate {
     job: Option<JobKey>,
     /// The Helper's time when the Leader first sent it.
     first_sent: Option<Time>,
+    /// The Helper's time when the Leader first sent that latest job.
+    job_sent: Time,
+    /// A job that was delivered more than once called it too early. Another delivery may have found it in time, and
+    /// claimed its ID, before that verdict was stored.
+    may_be_claimed: bool,
     pub verdict: Option<Result<(), Reason>>,
 }
 
@@ -58,6 +63,7 @@ struct Job {
     senders: BTreeSet<NodeId>,
     /// The sends that were not turned away before they could reach the Helper.
     unrefused_sends: u32,
+    deliveries: u32,
     reply: Option<Bytes>,
 }
 
@@ -90,10 +96,12 @@ impl Record {
         all.filter(|(key, _)| key.2 != report.bucket()).map(|(_, fate)| fate)
     }
 
+    /// The reports of a job, without the filler that ends a DAP-18 successor. No stored report has that timestamp.
     fn keys_of(&self, task: &TaskInfo, body: &[u8]) -> Vec<ReportKey> {
         let inits = decode_request(&task.dap, body).expect("the Leader's jobs are well formed");
         let key = |metadata: dap::Metadata<'_>| (task.key, metadata.id, task.dap.bucket_of(metadata.time));
-        inits.iter().map(|init| key(init.share.metadata)).collect()
+        let has_filler = inits.len() > 1 && inits[inits.len() - 1].share.metadata.time == Time(0);
+        inits[..inits.len() - usize::from(has_filler)].iter().map(|init| key(init.share.metadata)).collect()
     }
 }
 
@@ -113,8 +121,16 @@ impl History {
 
     pub fn report_made(&self, report: &Arc<Report>) {
         let (report, key) = (report.clone(), (report.task.key, report.id, report.bucket()));
-        let fate =
-            Fate { report, acknowledged: false, open_uploads: 0, job: None, first_sent: None, verdict: None };
+        let fate = Fate {
+            report,
+            acknowledged: false,
+            open_uploads: 0,
+            job: None,
+            first_sent: None,
+            job_sent: Time(0),
+            may_be_claimed: false,
+            verdict: None,
+        };
         assert!(self.record.lock().fates.insert(key, fate).is_none(), "a run makes each report once");
     }
 
@@ -148,11 +164,16 @@ impl History {
                 assert!(fate.may_be_stored(), "R2: a report that was only ever refused is in a job");
                 assert!(fate.report.time <= times[0], "the Leader sends a report before its time");
                 let earlier = fate.job.replace(key.clone());
+                let earlier = earlier.map(|earlier| &record.jobs[&earlier]);
+                let was_too_early =
+                    |job: &&Job| job.reply.is_some() && fate.verdict == Some(Err(Reason::ReportTooEarly));
                 assert!(
-                    earlier.is_none_or(|earlier| record.jobs[&earlier].unrefused_sends == 0),
+                    earlier.is_none_or(|job| job.unrefused_sends == 0 || was_too_early(&job)),
                     "R4, R5: report {} is in a second job, though the Helper may have counted the first",
                     report.1
                 );
+                fate.may_be_claimed |= earlier.filter(was_too_early).is_some_and(|job| job.deliveries > 1);
+                fate.job_sent = times[1];
                 fate.first_sent.get_or_insert(times[1]);
             }
         }
@@ -160,6 +181,13 @@ impl History {
         job.senders.insert(from);
         job.unrefused_sends += 1;
         Sent { task, reports: reports.into_iter().map(|(_, id, _)| id).collect(), request }
+    }
+
+    /// A request is on its way to one of the Helper's nodes.
+    pub fn delivered(&self, sent: &Sent) {
+        if let Some(job) = self.record.lock().jobs.get_mut(&job_key(&sent.request)) {
+            job.deliveries += 1;
+        }
     }
 
     pub fn helper_refused(&self, sent: &Sent) {
@@ -186,11 +214,13 @@ impl History {
         let job = record.jobs.get_mut(&job_key(&sent.request)).expect("the job was sent");
         if let Some(first) = &job.reply {
             self.env.mark(Mark::ReplyRepeated);
-            let is_expired = now >= task.settings.expires_at(reports[0].2);
+            let is_expired = reports.iter().all(|report| now >= task.settings.expires_at(report.2));
             return assert!(first == reply.body() || is_expired, "R6: two replies to one job differ");
         }
         job.reply = Some(reply.body().clone());
-        let answers = decode_response(task.dap.draft, reply.body()).unwrap();
+        let mut answers = decode_response(task.dap.draft, reply.body()).unwrap();
+        let of_filler = answers.split_off(reports.len());
+        assert!(matches!(of_filler[..], [] | [(_, Answer::Reject(_))]), "a filler counts");
         assert!(answers.iter().map(|(id, _)| id).eq(&sent.reports), "the Helper answers for other reports");
         for (key, (_, answer)) in reports.iter().zip(answers) {
             let verdict = if let Answer::Reject(reason) = answer { Err(reason) } else { Ok(()) };
@@ -214,11 +244,11 @@ impl History {
             Ok(()) => report.forgery.is_none() && report.time <= now.plus(300) && !twin_counts(),
             Err(Reason::ReportTooEarly) => {
                 self.env.mark(Mark::HelperSaidTooEarly);
-                report.time.plus(CLOCK_SLACK_SECS) > first_sent.unwrap().plus(TaskSettings::MAX_LEAD_SECS)
+                report.time.plus(CLOCK_SLACK_SECS) > fate.job_sent.plus(TaskSettings::MAX_LEAD_SECS)
             }
             Err(Reason::ReportDropped) => is_forgotten(report),
             // The Leader may forget an ID before the Helper does.
-            Err(Reason::ReportReplayed) => record.twins(report).any(Fate::was_sent),
+            Err(Reason::ReportReplayed) => fate.may_be_claimed || record.twins(report).any(Fate::was_sent),
             Err(reason) => report.forgery.is_some_and(|forgery| forgery.reason() == reason),
         };
         assert!(

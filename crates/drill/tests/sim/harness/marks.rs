@@ -4,7 +4,7 @@ use bytes::Bytes;
 use state::{
     BucketState, Request, Several,
     control::{Fail, Finish, Seal},
-    lane::{Fix, Halve, Move, NotStarted, NoteInvalid, Settle, Source, Store},
+    lane::{Fix, Halve, Move, NotStarted, NoteInvalid, QueueName, Settle, Source, Store, v1},
     shard::{Claimed, Claims},
 };
 
@@ -28,6 +28,7 @@ marks! {
     // Jobs
     ClaimLost, ClaimTooOld, FixFoundReportsTaken, SettledTwice, SettledLocally, JobHalved, RefusedAlone,
     RunMoved, JobMoved, JobResent, JobResentByAnotherNode, ReplyRepeated, AnswerPolled, HelperSaidTooEarly,
+    JobRetried, JobSpannedBuckets, LateRunMoved, JobFixedAtFormat1,
     // Collection
     SealDeclined, ShareAskedTwice, SecondResultIgnored, BatchFailed, BatchOverlapped, BatchExpired,
 }
@@ -70,13 +71,19 @@ pub fn of_command(command: &[u8], reply: &[u8]) -> Option<Mark> {
         Fix::TAG => decode::<Fix>(command, reply).and_then(|(fix, job)| {
             (job.is_none() && fix.lost.is_empty()).then_some(Mark::FixFoundReportsTaken)
         }),
+        v1::Fix::TAG => Some(Mark::JobFixedAtFormat1),
         Settle::TAG => match decode::<Settle>(command, reply)? {
             (_, false) => Some(Mark::SettledTwice),
+            (Settle { retry: Some(_), .. }, true) => Some(Mark::JobRetried),
+            (settle, true) if settle.buckets.len() > 1 => Some(Mark::JobSpannedBuckets),
             (settle, true) => (!settle.answered).then_some(Mark::SettledLocally),
         },
         Halve::TAG => Halve::decode_reply(reply).unwrap().then_some(Mark::JobHalved),
         NoteInvalid::TAG => NoteInvalid::decode_reply(reply).unwrap().then_some(Mark::RefusedAlone),
         Move::TAG => match decode::<Move>(command, reply)? {
+            (Move { source: Source::Run(_, run), .. }, true) if run.queue() == QueueName::Late => {
+                Some(Mark::LateRunMoved)
+            }
             (Move { source: Source::Run(..), .. }, true) => Some(Mark::RunMoved),
             (Move { source: Source::Job(_), .. }, true) => Some(Mark::JobMoved),
             (_, false) => None,

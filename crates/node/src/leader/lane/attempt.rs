@@ -3,13 +3,13 @@
 //! An attempt can stop anywhere, and another can follow on any node. Nothing is sent before the job
 //! is fixed in the lane, and from then on the request follows from the fixed job alone.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use dap::{JobId, Reason, Report, ReportId, Role, job::Init};
+use dap::{Bucket, JobId, Reason, Report, ReportId, Role, Time, job::Init};
 use state::{
     GroupId, TaskKey,
-    lane::{Fix, Job, QueueKey, ReadJob, Resend, Run, Settle},
+    lane::{BucketOutcome, Fix, Job, Resend, Retry, Settle, Stretch},
     shard::{Claim, Claimed, Expiry},
 };
 use verify::Leading;
@@ -18,6 +18,8 @@ pub(super) use super::deliver::Failure;
 use super::{
     reply::Verdicts,
     reports::{Reader, Reports},
+    requests::Replica,
+    retry::{Filler, RetryPolicy},
 };
 use crate::{Catalog, Node, Trouble, budget::Permit, catalog::KnownTask};
 
@@ -37,19 +39,21 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    /// Makes the job of `runs` if they are given, and otherwise takes up the open job.
-    pub async fn run(&self, runs: Option<(QueueKey, Vec<Run>)>) -> Result<(), Failure> {
+    /// Makes the job of `stretches` if they are given, and otherwise takes up the open job.
+    pub async fn run(&self, stretches: Option<Vec<Stretch>>) -> Result<(), Failure> {
         let task = self.node.task(self.task).await?;
-        let is_new = runs.is_some();
-        let fixed = match runs {
-            Some((queue, runs)) => self.fix(&task, queue, runs).await?,
+        let is_new = stretches.is_some();
+        let fixed = match stretches {
+            Some(stretches) => self.fix(&task, stretches).await?,
             None => self.recall(&task).await?,
         };
         let Some(fixed) = fixed else { return Ok(()) };
         let (was_invalid, known, memory) =
             (fixed.job.was_called_invalid(), task.clone(), self.memory.clone());
+        let (id, retries) = (self.id, RetryPolicy::new(&self.node, &fixed.catalog, &task, &fixed.job)?);
         let shift = self.node.shifts.take(self.task).await;
-        let prepared = self.node.verify(shift, move || Prepared::new(&known, &fixed, memory)).await;
+        let prepared =
+            self.node.verify(shift, move || Prepared::new(&known, id, &fixed, retries, memory)).await;
         if prepared.sent.is_empty() {
             return self.settle(prepared.outcome(self.id, Verdicts::default(), false)).await;
         }
@@ -59,36 +63,40 @@ impl Attempt {
         self.deliver(&task, prepared, was_invalid).await
     }
 
-    async fn fix(&self, task: &KnownTask, queue: QueueKey, runs: Vec<Run>) -> Result<Option<Fixed>, Trouble> {
-        let reports = self.reader.load(&self.node, queue, &runs).await?;
+    async fn fix(&self, task: &KnownTask, stretches: Vec<Stretch>) -> Result<Option<Fixed>, Trouble> {
+        let reports = self.reader.load(&self.node, task.key, &stretches).await?;
         let decoded = reports.decode(task.dap());
         let catalog = self.catalog_for(&decoded).await?;
-        let expiry = Expiry::at(task.settings.remembers_until(queue.bucket));
-        let owners = reports.0.iter().flat_map(|section| {
+        let copies = reports.0.iter().flat_map(|section| {
             let first = catalog.hasher.copy(self.lane, section.origin);
-            (0..section.count).map(move |position| first.wrapping_add(position.into()))
+            let expiry = Expiry::at(task.settings.remembers_until(section.key.bucket));
+            (0..section.count).map(move |position| (first.wrapping_add(position.into()), expiry))
         });
         let keys = decoded.iter().map(|report| catalog.hasher.report(task.key, report.metadata.id));
-        let claims = keys.zip(owners).map(|(key, owner)| Claim { key, owner, expiry }).collect();
+        let claims = keys.zip(copies).map(|(key, (owner, expiry))| Claim { key, owner, expiry }).collect();
         drop(decoded);
-        let outcomes = self.node.claim(task, claims).await?;
-        let lost = (0..).zip(outcomes).filter(|(_, claimed)| *claimed != Claimed::Won).collect();
-        let job = self
-            .node
-            .dispatch(self.lane, &Fix { id: self.id, queue, runs, lost, encoding: ENCODING })
-            .await?;
+        let outcomes = (0..).zip(reports.buckets()).zip(self.node.claim(task, claims).await?);
+        let lost = outcomes.filter(|(_, claimed)| *claimed != Claimed::Won);
+        let lost = lost.map(|((position, bucket), claimed)| (position, bucket, claimed)).collect();
+        let fix = Fix { id: self.id, task: task.key, stretches, lost, encoding: ENCODING };
+        let job = self.node.fix_job(self.lane, &fix).await?;
         Ok(job.map(|job| Fixed { job, reports, catalog }))
     }
 
     async fn recall(&self, task: &KnownTask) -> Result<Option<Fixed>, Trouble> {
         // A job that was halved or settled elsewhere must not be sent from a replica that is behind.
-        let Some(job) = self.node.read(self.lane, &ReadJob(self.id)).await? else { return Ok(None) };
+        let Some(job) = self.open_job().await? else { return Ok(None) };
         if job.encoding != ENCODING {
             return Err(Trouble::local("a newer version of splitsum fixed this job"));
         }
-        let reports = self.reader.load(&self.node, job.queue, &job.runs).await?;
+        let reports = self.reader.load(&self.node, job.task, &job.stretches).await?;
         let catalog = self.catalog_for(&reports.decode(task.dap())).await?;
         Ok(Some(Fixed { job, reports, catalog }))
+    }
+
+    /// The job as the lane has it now, unless it is no longer open.
+    pub(super) async fn open_job(&self) -> Result<Option<Job>, Trouble> {
+        self.node.open_job(Replica::Current, self.lane, self.id).await
     }
 
     async fn catalog_for(&self, reports: &[Report<'_>]) -> Result<Arc<Catalog>, Trouble> {
@@ -96,10 +104,9 @@ impl Attempt {
     }
 
     pub(super) async fn settle(&self, outcome: Settle) -> Result<(), Failure> {
-        if self.node.dispatch(self.lane, &outcome).await? {
+        if self.node.settle_job(self.lane, &outcome).await? {
             self.node.metrics.jobs_finished.inc();
-            self.node.metrics.reports_aggregated.inc_by(outcome.tally.count);
-            self.node.metrics.reports_rejected.inc_by(outcome.rejected.len() as u64);
+            self.node.note_verdicts(self.task, outcome.aggregated(), outcome.rejected());
         }
         Ok(())
     }
@@ -112,40 +119,79 @@ struct Fixed {
     catalog: Arc<Catalog>,
 }
 
+/// One report of a job.
+struct Member {
+    position: u32,
+    bucket: Bucket,
+    time: Time,
+}
+
 /// A job whose verification the Leader has begun. Its shares exist only here, in memory.
 pub(super) struct Prepared {
     pub leading: Leading,
-    /// Each report in the request, by its place in `leading`.
+    /// The job's reports, in the order of their places in `leading`.
+    members: Vec<Member>,
+    /// Each of them that is in the request, by its place.
     pub sent: Vec<(usize, ReportId)>,
     /// Why each of the others is not.
-    rejected: Vec<Reason>,
+    rejected: Vec<(usize, Reason)>,
+    /// The ID of the [`Filler`] that ends the request, if one does.
+    pub filler: Option<ReportId>,
     pub request: Bytes,
+    retries: RetryPolicy,
     _memory: Arc<Permit>,
 }
 
 impl Prepared {
-    fn new(task: &KnownTask, Fixed { job, reports, catalog }: &Fixed, _memory: Arc<Permit>) -> Self {
-        let all = reports.decode(task.dap());
-        let members: Vec<&Report<'_>> = job.members().map(|position| &all[position as usize]).collect();
-        let shares: Vec<_> = members.iter().map(|report| report.share(Role::Leader)).collect();
+    fn new(task: &KnownTask, id: JobId, fixed: &Fixed, retries: RetryPolicy, _memory: Arc<Permit>) -> Self {
+        let Fixed { job, reports, catalog } = fixed;
+        let (all, buckets) = (reports.decode(task.dap()), Vec::from_iter(reports.buckets()));
+        let member = |position| {
+            let (bucket, time) = (buckets[position as usize], all[position as usize].metadata.time);
+            Member { position, bucket, time }
+        };
+        let members: Vec<_> = job.members().map(member).collect();
+        let reports = members.iter().map(|member| &all[member.position as usize]);
+        let shares: Vec<_> = reports.clone().map(|report| report.share(Role::Leader)).collect();
         let leading = task.verifier.lead(&catalog.keys, &shares);
+        let filler = Filler::of(task.dap(), id, job);
         let (mut sent, mut inits, mut rejected) = (Vec::new(), Vec::new(), Vec::new());
-        for (at, report) in members.iter().enumerate() {
+        for (at, report) in reports.enumerate() {
             match leading.message(at) {
                 Ok(message) => {
                     sent.push((at, report.metadata.id));
                     inits.push(Init { share: report.share(Role::Helper), message });
                 }
-                Err(reason) => rejected.push(reason),
+                Err(reason) => rejected.push((at, reason)),
             }
         }
+        inits.extend(filler.as_ref().zip(inits.first().copied()).map(|(filler, model)| filler.init(model)));
         let request = dap::job::encode_request(task.dap().draft, &inits).into();
-        Self { leading, sent, rejected, request, _memory }
+        let filler = filler.map(|filler| filler.id);
+        Self { leading, members, sent, rejected, filler, request, retries, _memory }
     }
 
     /// The job's outcome, given a verdict on each report that was sent.
     pub fn outcome(self, id: JobId, verdicts: Verdicts, answered: bool) -> Settle {
-        let rejected = verdicts.rejected.into_iter().map(|(_, reason)| reason).chain(self.rejected).collect();
-        Settle { id, tally: self.leading.tally(&verdicts.accepted), rejected, answered }
+        let mut accepted = BTreeMap::<Bucket, Vec<usize>>::new();
+        for at in verdicts.accepted {
+            accepted.entry(self.members[at].bucket).or_default().push(at);
+        }
+        let sum = |places: Vec<_>| BucketOutcome { tally: self.leading.tally(&places), rejected: Vec::new() };
+        let mut buckets =
+            BTreeMap::from_iter(accepted.into_iter().map(|(bucket, places)| (bucket, sum(places))));
+        let (mut positions, mut latest) = (Vec::new(), Time(0));
+        for (at, reason) in verdicts.rejected.into_iter().chain(self.rejected) {
+            let Member { position, bucket, time } = self.members[at];
+            if self.retries.retries(reason, bucket) {
+                positions.push(position);
+                latest = latest.max(time);
+            } else {
+                buckets.entry(bucket).or_default().rejected.push(reason);
+            }
+        }
+        positions.sort_unstable();
+        let retry = Retry { id: self.retries.successor, positions, at: self.retries.send_at(latest) };
+        Settle { id, buckets, retry: Some(retry).filter(|retry| !retry.positions.is_empty()), answered }
     }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use dap::{JobId, Reason};
 use futures::future::try_join_all;
 use http::Response;
-use state::lane::{Halve, NoteInvalid, NoteRefusal, ReadAccepted, ReadJob};
+use state::lane::{Halve, NoteInvalid, NoteRefusal, ReadAccepted};
 use tokio::time::sleep;
 
 use super::{
@@ -98,7 +98,7 @@ impl Attempt {
         if matches!(admitted, Ok(true)) {
             return Ok(Fit::Send);
         }
-        let Some(job) = self.node.read(self.lane, &ReadJob(self.id)).await? else { return Ok(Fit::Closed) };
+        let Some(job) = self.open_job().await? else { return Ok(Fit::Closed) };
         if job.sends_in_doubt > u64::from(is_counted) {
             return Ok(Fit::Send);
         }
@@ -179,7 +179,7 @@ impl Attempt {
 
     /// Whether the job is open, and the Helper cannot have counted it.
     async fn is_surely_uncounted(&self) -> Result<bool, Trouble> {
-        Ok(self.node.read(self.lane, &ReadJob(self.id)).await?.is_some_and(|job| job.sends_in_doubt == 0))
+        Ok(self.open_job().await?.is_some_and(|job| job.sends_in_doubt == 0))
     }
 
     async fn halve(&self, even_in_doubt: bool) -> Result<bool, Trouble> {
@@ -236,8 +236,8 @@ impl Delivery<'_> {
     }
 
     async fn judge(self, response: Response<Bytes>) -> Result<(), Failure> {
-        let (node, Prepared { leading, sent, .. }) = (&self.attempt.node, &self.prepared);
-        let (verdicts, faults) = reply::read(self.task.dap().draft, leading, sent, response.body())?;
+        let (node, Prepared { leading, sent, filler, .. }) = (&self.attempt.node, &self.prepared);
+        let (verdicts, faults) = reply::read(self.task.dap().draft, leading, sent, *filler, response.body())?;
         self.contact.compare_clocks(node, test_job::helper_time(response.headers()));
         self.contact.body_limit.note_answered(self.call.body.len());
         if faults > 0 {
@@ -279,7 +279,7 @@ impl Delivery<'_> {
         let attempt = self.attempt;
         let is_alone = self.prepared.sent.len() == 1;
         let others_pass = (is_alone || !was_invalid) && attempt.note_invalid().await?;
-        let Some(job) = attempt.node.read(attempt.lane, &ReadJob(attempt.id)).await? else { return Ok(()) };
+        let Some(job) = attempt.open_job().await? else { return Ok(()) };
         let is_in_doubt = may_have_acted || job.sends_in_doubt > 1;
         let waits = match (is_alone, is_in_doubt) {
             (true, _) if !others_pass => {

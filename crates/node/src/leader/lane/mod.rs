@@ -4,6 +4,7 @@
 //! Tasks take turns at the node's memory for jobs. Each has its own window and back-off, so a task
 //! whose Helper is slow or down holds up no other.
 
+mod alarms;
 mod asked;
 mod attempt;
 mod deliver;
@@ -11,6 +12,8 @@ mod pace;
 mod plan;
 mod reply;
 mod reports;
+mod requests;
+mod retry;
 mod size;
 mod tidy;
 mod turns;
@@ -25,8 +28,8 @@ use std::{
 use state::{GroupId, TaskKey, lane::ReadWork};
 use tokio::{task::JoinSet, time::sleep};
 
-pub(crate) use self::tidy::tidy_lane;
 use self::{
+    alarms::WorkAlarms,
     asked::Asked,
     attempt::{Attempt, Failure},
     pace::Pace,
@@ -34,7 +37,8 @@ use self::{
     reports::Reader,
     turns::{Full, Turns},
 };
-use crate::{AlarmKind, Node, Trouble};
+pub(crate) use self::{requests::Replica, tidy::tidy_lane};
+use crate::{AlarmKind, Node, Trouble, failure_watch::FailureWatch};
 
 const BUSY_TICK: Duration = Duration::from_millis(25);
 const IDLE_TICK: Duration = Duration::from_millis(200);
@@ -49,10 +53,17 @@ struct Driver {
     /// The tasks for which an attempt may have raised an alarm.
     troubled: BTreeSet<TaskKey>,
     asked: Asked,
+    alarms: WorkAlarms,
+    /// Watches for attempts that fail through no fault of the Helper's.
+    own_failures: FailureWatch,
 }
 
 pub(crate) async fn drive_lane(node: Arc<Node>, lane: GroupId) {
+    let mut watch = FailureWatch::new(&node, format!("read the work of {lane}"));
     let mut driver = Driver {
+        alarms: WorkAlarms::new(&node, lane),
+        own_failures: FailureWatch::new(&node, format!("run the jobs of {lane}")),
+        asked: Asked::default(),
         node,
         lane,
         attempts: JoinSet::new(),
@@ -60,7 +71,6 @@ pub(crate) async fn drive_lane(node: Arc<Node>, lane: GroupId) {
         reader: Reader::new(lane).into(),
         paces: BTreeMap::new(),
         troubled: BTreeSet::new(),
-        asked: Asked::default(),
     };
     let mut turns = Turns::default();
     loop {
@@ -68,11 +78,9 @@ pub(crate) async fn drive_lane(node: Arc<Node>, lane: GroupId) {
             let (plan, outcome) = ended.expect("an attempt is not cancelled while its driver runs");
             driver.note(plan, outcome);
         }
-        if let Err(trouble) = driver.schedule(&mut turns).await {
-            tracing::debug!(%lane, %trouble, "cannot read the lane's work");
-        }
+        watch.note(driver.schedule(&mut turns).await);
         let (idle_tick, busy_tick) =
-            (driver.node.settings.paced(IDLE_TICK), BUSY_TICK * driver.planner.stretch());
+            (driver.node.settings.paced(IDLE_TICK), BUSY_TICK * driver.planner.slowdown());
         sleep(if driver.attempts.is_empty() { idle_tick } else { busy_tick }).await;
     }
 }
@@ -81,7 +89,9 @@ impl Driver {
     async fn schedule(&mut self, turns: &mut Turns) -> Result<(), Trouble> {
         let (_, now) = self.node.bearings()?;
         let query = ReadWork { now, runs_per_task: 512, asked: self.asked.current() };
-        let work = self.node.peek(self.lane, &query).await?;
+        let failed_reads = self.reader.failures();
+        let work = self.node.lane_work(Replica::Local, self.lane, query).await?;
+        self.alarms.update(&work, &self.reader.still_needed(failed_reads, &work));
         let is_failing = |task: &TaskKey| {
             work.get(task)
                 .into_iter()
@@ -92,7 +102,10 @@ impl Driver {
         self.troubled
             .extract_if(.., |task| !is_failing(task))
             .for_each(|task| clear_alarms(&self.node, task));
-        let plans = self.planner.plan(&self.node, &work);
+        if work.is_empty() {
+            self.own_failures.reset();
+        }
+        let plans = self.planner.plan(&self.node, now, &work);
         if !turns.deal(&plans, |plan| self.start(plan)) {
             self.asked.update(&self.node);
         }
@@ -121,7 +134,7 @@ impl Driver {
         };
         let plan = plan.clone();
         self.attempts.spawn(async move {
-            let outcome = attempt.run(plan.runs.clone()).await;
+            let outcome = attempt.run(plan.stretches.clone()).await;
             (plan, outcome)
         });
         ControlFlow::Continue(())
@@ -129,11 +142,12 @@ impl Driver {
 
     fn note(&mut self, plan: Plan, outcome: Result<(), Failure>) {
         self.planner.end(&plan, outcome.as_ref().err());
+        self.own_failures.note(if let Err(Failure::Own(trouble)) = &outcome { Err(trouble) } else { Ok(()) });
         let pace = self.paces.get_mut(&plan.task).expect("the attempt began at this pace");
         match outcome {
             Ok(()) => {
                 pace.succeed(plan.charge());
-                let since = plan.runs.map(|(queue, runs)| runs[0].since.time.max(queue.due));
+                let since = plan.stretches.map(|stretches| stretches[0].waiting_since());
                 let waited = since.zip(self.node.now()).map_or(0, |(since, now)| now.minus(since.0).0);
                 self.node.throttle.note_settled(plan.bytes, waited);
             }

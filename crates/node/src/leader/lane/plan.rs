@@ -5,36 +5,44 @@ use std::{
     time::Duration,
 };
 
-use dap::JobId;
+use dap::{JobId, Time};
 use state::{
     TaskKey,
-    lane::{OpenJob, QueueKey, QueueWork, Run, TaskWork},
+    lane::{OpenJob, QueueName, Ready, Stretch, TaskWork, Urgency},
 };
 use tokio::time::Instant;
 
-use super::{attempt::Failure, pace::Backoff, size::Size};
+use super::{attempt::Failure, pace::Backoff, retry, size::Size};
 use crate::{Node, shifts::weight};
 
 /// How long a few reports wait for more to share their job.
 const LINGER: Duration = Duration::from_secs(1);
-/// With many queues, waits and ticks stretch by one for each this many, so that small jobs stay few.
-const QUEUES_PER_STRETCH: usize = 16;
-const MAX_STRETCH: usize = 4;
+/// With many lists of runs, waits and ticks grow by their usual length for each this many, so that small jobs stay few.
+const LISTS_PER_SLOWDOWN: usize = 16;
+const MAX_SLOWDOWN: usize = 4;
 /// While this many of a task's jobs wait to be resent, the only new ones are probes.
 const MAX_WAITING_JOBS: usize = 256;
+/// A task makes no new job while this many of its reports, or of its jobs, wait to be retried. The new reports would be
+/// too early as well, and in their queues they cost nothing until they are old enough for the Helper.
+const MAX_RETRIED_REPORTS: u64 = 250_000;
+const MAX_RETRIED_JOBS: usize = 4096;
 /// The wait between probes doubles from the first to the second.
 const PROBE_GAPS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(600)];
 /// Even a tiny job costs a request and a connection.
 const MIN_JOB_CHARGE_BYTES: u64 = 128 << 10;
 
-type RunName = (QueueKey, (u64, bool));
+type RunName = (TaskKey, QueueName, (u64, bool));
 
-/// A job to attempt: an open one, or one to be made of `runs`.
+fn name_of(task: TaskKey, stretch: &Stretch) -> RunName {
+    (task, stretch.queue(), stretch.run.name())
+}
+
+/// A job to attempt: an open one, or one to be made of `stretches`.
 #[derive(Clone)]
 pub(super) struct Plan {
     pub task: TaskKey,
     pub id: JobId,
-    pub runs: Option<(QueueKey, Vec<Run>)>,
+    pub stretches: Option<Vec<Stretch>>,
     pub count: u64,
     pub bytes: u64,
     /// The first entry that it keeps in the log.
@@ -47,7 +55,7 @@ impl Plan {
     }
 
     fn run_names(&self) -> impl Iterator<Item = RunName> {
-        self.runs.iter().flat_map(|(queue, runs)| runs.iter().map(|run| (*queue, run.name())))
+        self.stretches.iter().flatten().map(|stretch| name_of(self.task, stretch))
     }
 }
 
@@ -71,22 +79,28 @@ pub(super) struct Planner {
     failed: BTreeMap<JobId, Failed>,
     probes: BTreeMap<TaskKey, Probe>,
     lingering: BTreeMap<RunName, Instant>,
-    queues: usize,
+    /// How many lists of runs the lane last gave.
+    lists: usize,
 }
 
 impl Planner {
     /// Each task's plans, most urgent first.
-    pub fn plan(&mut self, node: &Node, work: &BTreeMap<TaskKey, TaskWork>) -> BTreeMap<TaskKey, Vec<Plan>> {
+    pub fn plan(
+        &mut self,
+        node: &Node,
+        now: Time,
+        work: &BTreeMap<TaskKey, TaskWork>,
+    ) -> BTreeMap<TaskKey, Vec<Plan>> {
         let open: BTreeSet<_> = work.values().flat_map(|work| &work.jobs).map(|job| job.id).collect();
         self.failed.retain(|id, _| open.contains(id));
         self.probes.retain(|task, _| work.get(task).is_some_and(|work| work.jobs.len() >= MAX_WAITING_JOBS));
-        self.queues = work.values().map(|work| work.queues.len()).sum();
+        self.lists = work.values().map(|work| work.ready.len()).sum();
         let lingered = std::mem::take(&mut self.lingering);
-        work.iter().map(|(&task, work)| (task, self.plan_task(node, task, work, &lingered))).collect()
+        work.iter().map(|(&task, work)| (task, self.plan_task(node, now, task, work, &lingered))).collect()
     }
 
-    pub fn stretch(&self) -> u32 {
-        (self.queues / QUEUES_PER_STRETCH).clamp(1, MAX_STRETCH) as u32
+    pub fn slowdown(&self) -> u32 {
+        (self.lists / LISTS_PER_SLOWDOWN).clamp(1, MAX_SLOWDOWN) as u32
     }
 
     pub fn failures(&self, id: JobId) -> u32 {
@@ -96,7 +110,7 @@ impl Planner {
     pub fn begin(&mut self, plan: &Plan) {
         self.busy_jobs.insert(plan.id);
         self.busy_runs.extend(plan.run_names());
-        if let Some(probe) = self.probes.get_mut(&plan.task).filter(|_| plan.runs.is_some()) {
+        if let Some(probe) = self.probes.get_mut(&plan.task).filter(|_| plan.stretches.is_some()) {
             (probe.due, probe.gap) = (Instant::now() + probe.gap, (2 * probe.gap).min(PROBE_GAPS[1]));
         }
     }
@@ -115,13 +129,18 @@ impl Planner {
     fn plan_task(
         &mut self,
         node: &Node,
+        now: Time,
         task: TaskKey,
         work: &TaskWork,
         lingered: &BTreeMap<RunName, Instant>,
     ) -> Vec<Plan> {
-        let mut waiting: Vec<_> = work.jobs.iter().filter(|job| !self.busy_jobs.contains(&job.id)).collect();
+        let is_due = |job: &&OpenJob| job.retry_at.is_none_or(|at| at <= now);
+        let idle = work.jobs.iter().filter(|job| !self.busy_jobs.contains(&job.id));
+        let mut waiting: Vec<_> = idle.filter(is_due).collect();
         let is_refused = |id| self.failed.get(&id).is_some_and(|failed| failed.is_refused);
-        let most_new = if waiting.len() < MAX_WAITING_JOBS {
+        let most_new = if has_too_many_retries(work, now) {
+            0
+        } else if waiting.len() < MAX_WAITING_JOBS {
             usize::MAX
         } else {
             let probe = self.probes.entry(task).or_insert(Probe { due: Instant::now(), gap: PROBE_GAPS[0] });
@@ -129,41 +148,64 @@ impl Planner {
         };
         waiting.retain(|job| self.failed.get(&job.id).is_none_or(|failed| failed.backoff.is_over()));
         waiting.sort_by_cached_key(|job| self.failures(job.id));
-        let resend =
-            |&OpenJob { id, count, bytes, first }| Plan { task, id, runs: None, count, bytes, first };
+        let resend = |&OpenJob { id, count, bytes, first, .. }| Plan {
+            task,
+            id,
+            stretches: None,
+            count,
+            bytes,
+            first,
+        };
         let (refused, mut plans): (Vec<_>, Vec<_>) =
             waiting.into_iter().map(resend).partition(|plan| is_refused(plan.id));
-        plans.extend(work.queues.iter().flat_map(|queue| self.cut(node, queue, lingered)).take(most_new));
+        plans.extend(
+            work.ready.iter().flat_map(|ready| self.cut(node, now, task, ready, lingered)).take(most_new),
+        );
         plans.extend(refused);
         plans
     }
 
-    /// The new jobs that a queue is ready for.
-    fn cut(&mut self, node: &Node, queue: &QueueWork, lingered: &BTreeMap<RunName, Instant>) -> Vec<Plan> {
-        let &QueueWork { key, sealed, ref runs } = queue;
-        let linger = node.settings.paced(LINGER / 2).max(LINGER).max(LINGER / 2 * self.stretch());
-        let mut free = runs.iter().filter(|run| !self.busy_runs.contains(&(key, run.name()))).peekable();
+    /// The new jobs that a list of runs is ready for. Each takes runs that follow one another in the log.
+    fn cut(
+        &mut self,
+        node: &Node,
+        now: Time,
+        task: TaskKey,
+        Ready { urgency, stretches }: &Ready,
+        lingered: &BTreeMap<RunName, Instant>,
+    ) -> Vec<Plan> {
+        let linger = node.settings.paced(LINGER / 2).max(LINGER).max(LINGER / 2 * self.slowdown());
+        let mut free =
+            stretches.iter().filter(|stretch| !self.busy_runs.contains(&name_of(task, stretch))).peekable();
         let mut plans = Vec::new();
-        while let Some(&first) = free.next() {
-            let (mut runs, mut size) = (vec![first], Size::of(&first, node.settings.job_bytes()));
-            while let Some(&run) = free.next_if(|run| size.try_add(run)) {
-                runs.push(run);
+        while let Some(first) = free.next() {
+            let (mut taken, mut size) =
+                (vec![first.clone()], Size::of(&first.run, node.settings.job_bytes()));
+            while let Some(next) = free.next_if(|next| size.try_add(&next.run)) {
+                taken.push(next.clone());
             }
-            let name = (key, first.name());
-            let since = lingered.get(&name).copied().unwrap_or_else(Instant::now);
-            self.lingering.insert(name, since);
-            if sealed || size.is_enough() || free.peek().is_some() || since.elapsed() >= linger {
+            // Reports linger from their arrival, however late they are listed. Cluster time counts only whole
+            // seconds, so fresh ones are timed from their first listing too.
+            let name = name_of(task, first);
+            let listed = lingered.get(&name).copied().unwrap_or_else(Instant::now);
+            self.lingering.insert(name, listed);
+            let surely_waited = Duration::from_secs(now.minus(first.waiting_since().0).minus(1).0);
+            let has_lingered = listed.elapsed().max(surely_waited) >= linger;
+            if *urgency == Urgency::Sealed || size.is_enough() || free.peek().is_some() || has_lingered {
                 let (id, Size { count, bytes, .. }) = (JobId(node.world.platform.random()), size);
-                plans.push(Plan {
-                    task: key.task,
-                    id,
-                    runs: Some((key, runs)),
-                    count,
-                    bytes,
-                    first: first.first,
-                });
+                plans.push(Plan { task, id, stretches: Some(taken), count, bytes, first: first.run.first });
             }
         }
         plans
     }
+}
+
+/// Retries that are due count as waiting jobs. Those that lie further ahead than any back-off wait for their own
+/// timestamps, and say nothing of new reports.
+fn has_too_many_retries(work: &TaskWork, now: Time) -> bool {
+    let is_backing_off =
+        |job: &&OpenJob| job.retry_at.is_some_and(|at| now < at && at <= now.plus(retry::MAX_WAIT_SECS));
+    let retries = work.jobs.iter().filter(is_backing_off);
+    retries.clone().count() >= MAX_RETRIED_JOBS
+        || retries.map(|job| job.count).sum::<u64>() >= MAX_RETRIED_REPORTS
 }

@@ -20,9 +20,16 @@ pub(super) fn read(
     draft: Draft,
     leading: &Leading,
     sent: &[(usize, ReportId)],
+    filler: Option<ReportId>,
     response: &[u8],
 ) -> Result<(Verdicts, usize), PeerError> {
-    let answers = dap::job::decode_response(draft, response).map_err(PeerError::unavailable)?;
+    let mut answers = dap::job::decode_response(draft, response).map_err(PeerError::unavailable)?;
+    if let Some(filler) = filler {
+        // Its rejection is expected. Any other answer for it counts as an extra one.
+        answers.retain(|(id, answer)| {
+            *id != filler || !matches!(answer, Answer::Reject(_) | Answer::RejectOther(_))
+        });
+    }
     let is_in_order = answers.iter().map(|(id, _)| id).eq(sent.iter().map(|(_, id)| id));
     let by_id: Option<HashMap<_, _>> = (!is_in_order).then(|| answers.iter().copied().collect());
     if by_id.as_ref().is_some_and(|by_id| !sent.iter().any(|(_, id)| by_id.contains_key(id))) {

@@ -1,12 +1,13 @@
 //! Reads the reports of runs back from the lane's log.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
-use dap::{Report, Task};
+use bytes::Bytes;
+use dap::{Bucket, Report, Task};
 use parking_lot::Mutex;
 use state::{
-    GroupId,
-    lane::{Contents, QueueKey, Run, Stored},
+    GroupId, TaskKey,
+    lane::{Contents, Stored, Stretch, TaskWork},
 };
 
 use crate::{Node, Trouble};
@@ -20,7 +21,11 @@ const ENTRY_COST: usize = 4;
 pub(super) struct Reader {
     lane: GroupId,
     known: Mutex<Known>,
+    unreadable: Mutex<Unreadable>,
 }
+
+/// Why the last reading of some stretches failed, by their task and the first entry that they need.
+pub(super) type Unreadable = BTreeMap<(TaskKey, u64), String>;
 
 #[derive(Default)]
 struct Known {
@@ -43,38 +48,78 @@ impl Known {
 
 impl Reader {
     pub fn new(lane: GroupId) -> Self {
-        Self { lane, known: Mutex::default() }
+        Self { lane, known: Mutex::default(), unreadable: Mutex::default() }
     }
 
-    pub async fn load(&self, node: &Node, queue: QueueKey, runs: &[Run]) -> Result<Reports, Trouble> {
-        let mut sections = Vec::new();
-        for run in runs {
-            for index in run.first..=run.last {
-                sections.extend(self.sections(node, queue, run, index).await.map_err(Trouble::local)?);
+    /// The reports of `stretches`. A failure is remembered until they have been read, or are no longer needed.
+    pub async fn load(&self, node: &Node, task: TaskKey, stretches: &[Stretch]) -> Result<Reports, Trouble> {
+        let outcome = self.read(node, task, stretches).await;
+        let key = (task, stretches.iter().map(|stretch| stretch.run.first).min().unwrap_or_default());
+        match &outcome {
+            Ok(_) => self.unreadable.lock().remove(&key),
+            Err(error) => self.unreadable.lock().insert(key, error.to_string()),
+        };
+        outcome.map_err(Trouble::local)
+    }
+
+    /// The failures so far.
+    pub fn failures(&self) -> Unreadable {
+        self.unreadable.lock().clone()
+    }
+
+    /// Those of `failures` whose reports the lane still needs. The others are forgotten: another driver had settled
+    /// or moved the reports, so their entries were rightly deleted. `work` must have been read after `failures`.
+    pub fn still_needed(&self, mut failures: Unreadable, work: &BTreeMap<TaskKey, TaskWork>) -> Unreadable {
+        let needs = |work: &TaskWork, first| {
+            let mut queued = work.ready.iter().flat_map(|ready| &ready.stretches);
+            work.jobs.iter().any(|job| job.first == first) || queued.any(|stretch| stretch.run.first == first)
+        };
+        let is_over =
+            |&(task, first): &(TaskKey, u64)| work.get(&task).is_none_or(|work| !needs(work, first));
+        for (key, _) in failures.extract_if(.., |key, _| is_over(key)) {
+            self.unreadable.lock().remove(&key);
+        }
+        failures
+    }
+
+    /// Reads each entry once, however many of the stretches reach across it.
+    async fn read(&self, node: &Node, task: TaskKey, stretches: &[Stretch]) -> io::Result<Reports> {
+        let mut covering = BTreeMap::<u64, Vec<usize>>::new();
+        for (place, Stretch { run, .. }) in stretches.iter().enumerate() {
+            (run.first..=run.last).for_each(|index| covering.entry(index).or_default().push(place));
+        }
+        let mut found = vec![Vec::new(); stretches.len()];
+        for (index, places) in covering {
+            let is_wanted =
+                |contents: &Contents| places.iter().any(|&at| contents.holds(task, &stretches[at]));
+            let Some((contents, body)) = self.entry(node, index, is_wanted).await? else { continue };
+            for place in places {
+                found[place].extend(contents.read(task, &stretches[place], &body)?);
             }
         }
-        let found: u32 = sections.iter().map(|section| section.count).sum();
-        if found != runs.iter().map(|run| run.count).sum::<u32>() {
-            let lane = self.lane;
-            return Err(Trouble::local(format!(
-                "the log of {lane} does not hold the reports that its state lists"
-            )));
+        for (Stretch { run, .. }, sections) in stretches.iter().zip(&found) {
+            let count: u32 = sections.iter().map(|section| section.count).sum();
+            if count != run.count {
+                let (lane, first, last, listed) = (self.lane, run.first, run.last, run.count);
+                let cause = format!("entries {first} to {last} of {lane} hold {count} reports, not {listed}");
+                return Err(io::Error::other(cause));
+            }
         }
-        Ok(Reports(sections))
+        Ok(Reports(found.into_iter().flatten().collect()))
     }
 
-    async fn sections(
+    /// An entry's sections and body, unless it is known not to be wanted.
+    async fn entry(
         &self,
         node: &Node,
-        queue: QueueKey,
-        run: &Run,
         index: u64,
-    ) -> std::io::Result<Vec<Stored>> {
+        is_wanted: impl Fn(&Contents) -> bool,
+    ) -> io::Result<Option<(Arc<Contents>, Bytes)>> {
         let known = self.known.lock().entries.get(&index).cloned();
-        if known.as_ref().is_some_and(|contents| !contents.holds(queue, run)) {
-            return Ok(Vec::new());
+        if known.as_ref().is_some_and(|contents| !is_wanted(contents)) {
+            return Ok(None);
         }
-        let Some(entry) = node.world.groups.entry(self.lane, index).await? else { return Ok(Vec::new()) };
+        let Some(entry) = node.world.groups.entry(self.lane, index).await? else { return Ok(None) };
         let contents = match known {
             Some(contents) => contents,
             None => {
@@ -83,7 +128,7 @@ impl Reader {
                 contents
             }
         };
-        contents.read(queue, run, &entry.body)
+        Ok(Some((contents, entry.body)))
     }
 }
 
@@ -91,6 +136,11 @@ impl Reader {
 pub(super) struct Reports(pub Vec<Stored>);
 
 impl Reports {
+    /// The bucket of the report at each position.
+    pub fn buckets(&self) -> impl Iterator<Item = Bucket> {
+        self.0.iter().flat_map(|section| std::iter::repeat_n(section.key.bucket, section.count as usize))
+    }
+
     /// The report at each position.
     pub fn decode(&self, task: &Task) -> Vec<Report<'_>> {
         let mut reports = Vec::with_capacity(self.0.iter().map(|section| section.count as usize).sum());

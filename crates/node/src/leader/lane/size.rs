@@ -1,6 +1,6 @@
 //! How many reports make a job.
 
-use state::lane::Run;
+use state::lane::{MAX_MIXED_JOB_BYTES, Run};
 
 /// Reports are verified this many at a time, and fewer cost nearly as much.
 const GROUP: u64 = 8;
@@ -11,8 +11,8 @@ const WANTED_LONG_REPORTS: u64 = 48;
 /// A job of long reports may be this many times the usual size. Its request is still short, since the Leader's
 /// shares stay behind.
 const MAX_OVERSIZE: u64 = 8;
-/// A job that is moved is one entry.
-const MAX_OVERSIZE_BYTES: u64 = 16 << 20;
+/// No job grows past this, whatever the settings say. Its sums must fit one entry, and so must its reports if it is moved.
+const MAX_JOB_BYTES: u64 = MAX_MIXED_JOB_BYTES;
 
 /// A job that is being put together.
 pub(super) struct Size {
@@ -23,7 +23,7 @@ pub(super) struct Size {
 
 impl Size {
     pub fn of(first: &Run, usual_bytes: u64) -> Self {
-        Self { bytes: first.bytes, count: first.count.into(), usual_bytes }
+        Self { bytes: first.bytes, count: first.count.into(), usual_bytes: usual_bytes.min(MAX_JOB_BYTES) }
     }
 
     /// Whether it need not wait for more.
@@ -42,7 +42,7 @@ impl Size {
     }
 
     fn oversize(&self) -> u64 {
-        (MAX_OVERSIZE * self.usual_bytes).min(MAX_OVERSIZE_BYTES).max(self.usual_bytes)
+        (MAX_OVERSIZE * self.usual_bytes).min(MAX_JOB_BYTES)
     }
 
     /// Whether the reports are long, and either few or so many that over an eighth of the work is for empty places.
@@ -77,5 +77,10 @@ mod tests {
         assert_eq!(job_of(1, 1_300_000, 2 << 20), 8);
         assert_eq!(job_of(1, 5 << 20, 2 << 20), 3);
         assert_eq!(job_of(1, 1_300_000, 0), 1);
+    }
+
+    #[test]
+    fn no_setting_makes_a_job_whose_sums_could_overflow_an_entry() {
+        assert_eq!(job_of(1, 1 << 20, 1 << 30), 16);
     }
 }

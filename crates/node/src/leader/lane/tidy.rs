@@ -4,11 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use state::{
     GroupId,
-    lane::{Move, ReadBacklog, ReadJob, Section, Source},
+    lane::{Move, ReadBacklog, Section, Source},
 };
 
-use super::reports::Reader;
-use crate::{Node, Trouble};
+use super::{reports::Reader, requests::Replica};
+use crate::{Node, Trouble, failure_watch::FailureWatch};
 
 /// A move is worth it once the log holds this many times its unsettled reports, and this many jobs'
 /// worth besides. So moving adds at most a fraction to the writes, and a plain backlog never moves.
@@ -16,11 +16,9 @@ const PINNED_RATIO: u64 = 4;
 const PINNED_JOBS: u64 = 128;
 
 pub(crate) async fn tidy_lane(node: Arc<Node>, lane: GroupId) {
+    let mut watch = FailureWatch::new(&node, format!("move the stuck reports of {lane}"));
     loop {
-        let moved = move_oldest(&node, lane).await.unwrap_or_else(|trouble| {
-            tracing::debug!(%lane, %trouble, "cannot move stuck reports");
-            false
-        });
+        let moved = watch.note(move_oldest(&node, lane).await).unwrap_or(false);
         if !moved {
             tokio::time::sleep(node.settings.paced(Duration::from_secs(2))).await;
         }
@@ -30,21 +28,22 @@ pub(crate) async fn tidy_lane(node: Arc<Node>, lane: GroupId) {
 async fn move_oldest(node: &Node, lane: GroupId) -> Result<bool, Trouble> {
     let backlog = node.peek(lane, &ReadBacklog).await?;
     let allowed = PINNED_RATIO * backlog.bytes + PINNED_JOBS * node.settings.job_bytes();
-    let Some(source) = backlog.oldest.filter(|_| backlog.pinned_bytes > allowed) else { return Ok(false) };
-    let (queue, runs) = match source {
-        Source::Run(queue, run) => (queue, vec![run]),
-        Source::Job(id) => match node.peek(lane, &ReadJob(id)).await? {
-            Some(job) => (job.queue, job.runs),
+    if backlog.pinned_bytes <= allowed {
+        return Ok(false);
+    }
+    let Some(source) = node.oldest_in(lane, &backlog).await? else { return Ok(false) };
+    let (task, stretches) = match &source {
+        Source::Run(task, stretch) => (*task, vec![stretch.clone()]),
+        Source::Job(id) => match node.open_job(Replica::Local, lane, *id).await? {
+            Some(job) => (job.task, job.stretches),
             None => return Ok(false),
         },
     };
     let (mut sections, mut body) = (Vec::new(), Vec::new());
-    for stored in Reader::new(lane).load(node, queue, &runs).await?.0 {
-        sections.push((
-            stored.origin,
-            Section { queue, count: stored.count, bytes: stored.reports.len() as u32 },
-        ));
+    for stored in Reader::new(lane).load(node, task, &stretches).await?.0 {
+        let section = Section { queue: stored.key, count: stored.count, bytes: stored.reports.len() as u32 };
+        sections.push((stored.origin, section));
         body.extend_from_slice(&stored.reports);
     }
-    node.propose_with(lane, &Move { source, sections }, body.into()).await
+    node.move_reports(lane, Move { source, sections }, body.into()).await
 }

@@ -1,0 +1,116 @@
+//! Sends a lane its requests about jobs, in the newest format that the cluster has reached.
+//!
+//! Everything else in the driver works with the current types. At format 1 the lane lists each queue apart, so the
+//! jobs that are cut from its answer have one bucket, and convert to the requests of that format.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use dap::JobId;
+use state::{
+    Format, GroupId, TaskKey,
+    lane::{
+        Backlog, Fix, Job, Move, ReadJob, ReadOldest, ReadWork, Settle, Source, TaskWork,
+        v1::{self, NeedsLaterFormat},
+    },
+};
+
+use crate::{Node, Trouble};
+
+impl From<NeedsLaterFormat> for Trouble {
+    fn from(_: NeedsLaterFormat) -> Self {
+        Self::NotRaised(Format::V2)
+    }
+}
+
+/// Which replica of a lane answers.
+#[derive(Clone, Copy)]
+pub(crate) enum Replica {
+    /// This node's, which may be behind.
+    Local,
+    /// One that holds every committed entry.
+    Current,
+}
+
+impl Node {
+    async fn ask_replica<Q: state::Query>(
+        &self,
+        replica: Replica,
+        lane: GroupId,
+        query: &Q,
+    ) -> Result<Q::Reply, Trouble> {
+        match replica {
+            Replica::Local => self.peek(lane, query).await,
+            Replica::Current => self.read(lane, query).await,
+        }
+    }
+
+    pub(crate) async fn lane_work(
+        &self,
+        replica: Replica,
+        lane: GroupId,
+        query: ReadWork,
+    ) -> Result<BTreeMap<TaskKey, TaskWork>, Trouble> {
+        if self.format() > Format::V1 {
+            return self.ask_replica(replica, lane, &query).await;
+        }
+        let ReadWork { now, runs_per_task, asked } = query;
+        let work = self.ask_replica(replica, lane, &v1::ReadWork { now, runs_per_task, asked }).await?;
+        Ok(work.into_iter().map(|(task, work)| (task, work.into())).collect())
+    }
+
+    pub(crate) async fn open_job(
+        &self,
+        replica: Replica,
+        lane: GroupId,
+        id: JobId,
+    ) -> Result<Option<Job>, Trouble> {
+        if self.format() > Format::V1 {
+            return self.ask_replica(replica, lane, &ReadJob(id)).await;
+        }
+        Ok(self.ask_replica(replica, lane, &v1::ReadJob(id)).await?.map(Job::from))
+    }
+
+    /// What lies furthest back in the log of this node's replica, whose backlog is given.
+    pub(super) async fn oldest_in(
+        &self,
+        lane: GroupId,
+        backlog: &Backlog,
+    ) -> Result<Option<Source>, Trouble> {
+        if self.format() > Format::V1 {
+            return self.peek(lane, &ReadOldest).await;
+        }
+        Ok(backlog.oldest.map(Source::from))
+    }
+
+    pub(super) async fn fix_job(self: &Arc<Self>, lane: GroupId, fix: &Fix) -> Result<Option<Job>, Trouble> {
+        if self.format() > Format::V1 {
+            return self.dispatch(lane, fix).await;
+        }
+        Ok(self.dispatch(lane, &v1::Fix::try_from(fix)?).await?.map(Job::from))
+    }
+
+    pub(super) async fn settle_job(
+        self: &Arc<Self>,
+        lane: GroupId,
+        outcome: &Settle,
+    ) -> Result<bool, Trouble> {
+        if self.format() > Format::V1 {
+            return self.dispatch(lane, outcome).await;
+        }
+        self.dispatch(lane, &v1::Settle::try_from(outcome)?).await
+    }
+
+    pub(super) async fn move_reports(
+        &self,
+        lane: GroupId,
+        command: Move,
+        body: Bytes,
+    ) -> Result<bool, Trouble> {
+        if self.format() > Format::V1 {
+            return self.propose_with(lane, &command, body).await;
+        }
+        let Move { source, sections } = command;
+        self.propose_with(lane, &v1::Move { source: source.try_into()?, sections }, body).await
+    }
+}

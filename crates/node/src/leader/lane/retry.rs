@@ -1,0 +1,87 @@
+//! Sending reports again that the Helper called too early, which happens when the operators' clocks disagree.
+//!
+//! The Helper counts nothing that it rejects, and both drafts let the Leader put such a report in a later job. They
+//! forbid that after any other verdict, so every other one is final.
+
+use std::sync::Arc;
+
+use dap::{Bucket, Ciphertext, Draft, JobId, Metadata, Reason, ReportId, ReportShare, Task, Time, job::Init};
+use state::{Format, lane::Job};
+
+use crate::{Catalog, Node, Trouble, catalog::KnownTask};
+
+/// The shortest wait before a successor job is sent.
+const MIN_WAIT_SECS: u64 = 2;
+/// The longest wait, and so the longest that reports stay pending once the clocks agree again.
+pub(super) const MAX_WAIT_SECS: u64 = 120;
+/// Between those, the wait is this fraction of the time that the reports have waited: an exponential back-off.
+const WAITED_PER_WAIT: u64 = 4;
+
+/// Decides which of one job's rejected reports go into a successor, and when that is sent.
+pub(super) struct RetryPolicy {
+    /// The ID of the successor, if one is needed.
+    pub successor: JobId,
+    task: Arc<KnownTask>,
+    /// Control's watermark, or `None` while the cluster's format has no successor jobs.
+    watermark: Option<Time>,
+    not_before: Time,
+}
+
+impl RetryPolicy {
+    pub fn new(node: &Node, catalog: &Catalog, task: &Arc<KnownTask>, job: &Job) -> Result<Self, Trouble> {
+        let now = node.now().ok_or(Trouble::Starting)?;
+        let waited = now.minus(job.waiting_since().0).0;
+        Ok(Self {
+            successor: JobId(node.world.platform.random()),
+            task: task.clone(),
+            watermark: catalog.view.watermark.filter(|_| node.format() > Format::V1),
+            not_before: now.plus((waited / WAITED_PER_WAIT).clamp(MIN_WAIT_SECS, MAX_WAIT_SECS)),
+        })
+    }
+
+    /// Whether a report of `bucket` that the Helper rejected for `reason` is sent again. Retries end when
+    /// the bucket's IDs are forgotten, since no Helper could then tell the report from a replay.
+    pub fn retries(&self, reason: Reason, bucket: Bucket) -> bool {
+        let is_remembered = |watermark| watermark < self.task.settings.remembers_until(bucket);
+        reason == Reason::ReportTooEarly && self.watermark.is_some_and(is_remembered)
+    }
+
+    /// When to send a successor whose latest timestamp is `latest`. That lies ahead only if cluster time went back.
+    pub fn send_at(&self, latest: Time) -> Time {
+        self.not_before.max(latest)
+    }
+}
+
+/// A report that is added to a DAP-18 successor, only to make its bytes differ from those of every other job.
+///
+/// A DAP-18 job is named by its body, so the same reports would get the stored verdict for ever, and a request has no
+/// other field that may vary. The filler takes the job's random ID as its own. It is well framed, but holds nothing that
+/// a Helper could decrypt, so it is rejected by itself and never counts. Its timestamp is the epoch, which keeps it out
+/// of the ledger of a Helper that is splitsum.
+pub(super) struct Filler {
+    pub id: ReportId,
+    metadata: Vec<u8>,
+}
+
+impl Filler {
+    /// A ping-pong `initialize` message with an empty verifier share.
+    const MESSAGE: [u8; 5] = [0; 5];
+    /// As long as an authentication tag, which is the shortest payload that there can be.
+    const PAYLOAD: [u8; 16] = [0; 16];
+
+    /// The filler of a job that needs one. A DAP-09 job is named by its ID.
+    pub fn of(task: &Task, id: JobId, job: &Job) -> Option<Self> {
+        (task.draft == Draft::V18 && job.retry_at.is_some()).then(|| {
+            let (id, mut metadata) = (ReportId(id.0), Vec::new());
+            Metadata::encode(task, id, Time(0), &mut metadata);
+            Self { id, metadata }
+        })
+    }
+
+    /// The filler as it is sent, addressed to the same key as `model`, one of the job's reports.
+    pub fn init<'a>(&'a self, model: Init<'a>) -> Init<'a> {
+        let metadata = Metadata { id: self.id, time: Time(0), has_extensions: false, bytes: &self.metadata };
+        let ciphertext = Ciphertext { payload: &Self::PAYLOAD, ..model.share.ciphertext };
+        Init { share: ReportShare { metadata, public_share: &[], ciphertext }, message: &Self::MESSAGE }
+    }
+}

@@ -1,0 +1,103 @@
+//! Applies an entry of uploads: counts its reports, and notes each section in a queue.
+
+use std::collections::BTreeMap;
+
+use dap::{Bucket, Interval, Time};
+use serde::{Deserialize, Serialize};
+
+use super::{Filter, Lane, MAX_MIXED_JOB_BYTES, QueueKey, QueueName, Run, Section, Stamp, Stretch};
+use crate::{BucketState, Format, TaskKey};
+
+/// Uploaded reports. The reply is the state of each section's bucket; only open ones took the reports.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Store {
+    pub now: Time,
+    /// The size up to which runs grow.
+    pub run_bytes: u64,
+    /// At most one for each key.
+    pub sections: Vec<Section>,
+}
+
+/// The lane has not yet heard which buckets were sealed before it existed, and stored nothing.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NotStarted;
+
+/// One entry's sections for one task's late queue.
+#[derive(Default)]
+struct LateSections {
+    /// Those that were taken, added up.
+    taken: Option<(Run, Interval)>,
+    refused: Vec<Bucket>,
+}
+
+impl LateSections {
+    fn take(&mut self, run: Run, bucket: Bucket) {
+        let Some((all, buckets)) = &mut self.taken else {
+            self.taken = Some((run, Interval::of(bucket)));
+            return;
+        };
+        all.until = run.until;
+        all.count += run.count;
+        all.bytes += run.bytes;
+        *buckets = buckets.spanning(Interval::of(bucket));
+    }
+}
+
+impl Lane {
+    pub(super) fn store(&mut self, index: u64, command: Store) -> Result<Vec<BucketState>, NotStarted> {
+        self.books.watermark().ok_or(NotStarted)?;
+        // Format 1 has no late queue. While no bucket is the newest, none is late.
+        if self.books.format >= Format::V2 {
+            command.sections.iter().for_each(|section| self.note_newest(section.queue));
+        }
+        let mut states = Vec::with_capacity(command.sections.len());
+        let mut late = BTreeMap::<TaskKey, LateSections>::new();
+        for Section { queue: key, count, bytes } in command.sections {
+            let run = self.append(index, command.now, count, bytes.into());
+            let state = self.books.state(key.task, key.bucket);
+            let is_open = state == BucketState::Open;
+            if is_open {
+                self.books.account(key.task, key.bucket).store(count.into());
+            }
+            match (self.is_late(key), is_open) {
+                (true, true) => late.entry(key.task).or_default().take(run, key.bucket),
+                (true, false) => late.entry(key.task).or_default().refused.push(key.bucket),
+                (false, true) => self.unsettled.push(key.task, Stretch::of(key, run), command.run_bytes),
+                // A closed bucket never opens again, so its runs will not grow across this entry.
+                (false, false) => {}
+            }
+            states.push(state);
+        }
+        for (task, LateSections { taken, refused }) in late {
+            let filter = Filter::Late { before: self.newest[&task], refused };
+            match taken {
+                Some((run, buckets)) => {
+                    let run_bytes = command.run_bytes.min(MAX_MIXED_JOB_BYTES);
+                    self.unsettled.push(task, Stretch { run, filter, buckets }, run_bytes);
+                }
+                // No run may grow across the refused sections, since its filter would admit them.
+                None => self.unsettled.change_queue(task, QueueName::Late, |queue| queue.tail = index),
+            }
+        }
+        Ok(states)
+    }
+
+    fn note_newest(&mut self, key: QueueKey) {
+        if !key.is_held() {
+            let newest = self.newest.entry(key.task).or_default();
+            *newest = key.bucket.max(*newest);
+        }
+    }
+
+    fn is_late(&self, key: QueueKey) -> bool {
+        !key.is_held() && self.newest.get(&key.task).is_some_and(|&newest| key.bucket < newest)
+    }
+
+    /// Notes that the entry at `index` holds reports, and describes them as a run.
+    pub(super) fn append(&mut self, index: u64, time: Time, count: u32, bytes: u64) -> Run {
+        let since = Stamp { time, written: self.written };
+        self.written += bytes;
+        let until = Stamp { time, written: self.written };
+        Run { first: index, last: index, moved: false, count, bytes, since, until }
+    }
+}

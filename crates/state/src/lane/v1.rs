@@ -1,0 +1,299 @@
+//! The requests that format 1 has for jobs, where a job holds one bucket. Their encodings are frozen.
+//!
+//! Each is a special case of the request of the same name in [`super`], and a lane handles it by converting it. A
+//! driver converts the other way for as long as its cluster is at format 1. What only a later format can describe,
+//! such as a job of several buckets, is left out of the replies: a driver that knows of that format will take it up.
+
+use std::{collections::BTreeMap, io, ops::Range};
+
+use dap::{JobId, Reason, Time};
+use serde::{Deserialize, Serialize};
+use verify::Tally;
+
+use super::{
+    self as current, BucketOutcome, Lane, Origin, QueueKey, QueueName, Ready, Run, Section, Stretch, Urgency,
+    work::Batches,
+};
+use crate::{TaskKey, control::Agenda, message::requests, shard::Claimed};
+
+/// How many queues are listed for their place in the log alone. They share a second `runs_per_task`.
+const OLDEST_QUEUES: usize = 4;
+
+requests! {
+    11: Command Fix => Option<Job>;
+    12: Command Settle => bool;
+    15: Command Move => bool;
+    16: Query ReadWork => BTreeMap<TaskKey, TaskWork>;
+    17: Query ReadJob => Option<Job>;
+}
+
+/// The value needs a later format.
+#[derive(Debug, thiserror::Error)]
+#[error("format 1 cannot describe a job of several buckets, or a retry")]
+pub struct NeedsLaterFormat;
+
+/// The one key of all these stretches' sections, and their runs.
+fn of_one_key(task: TaskKey, stretches: &[Stretch]) -> Result<(QueueKey, Vec<Run>), NeedsLaterFormat> {
+    match stretches.first().map(Stretch::queue) {
+        Some(name @ QueueName::Bucket { bucket, due }) if stretches.iter().all(|it| it.queue() == name) => {
+            Ok((QueueKey { task, bucket, due }, stretches.iter().map(|stretch| stretch.run).collect()))
+        }
+        _ => Err(NeedsLaterFormat),
+    }
+}
+
+fn stretches(key: QueueKey, runs: Vec<Run>) -> Vec<Stretch> {
+    runs.into_iter().map(|run| Stretch::of(key, run)).collect()
+}
+
+/// A [`current::Job`] of one queue's runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Job {
+    pub queue: QueueKey,
+    pub runs: Vec<Run>,
+    pub positions: Range<u32>,
+    pub skipped: Vec<u32>,
+    pub encoding: u8,
+    pub is_refused: bool,
+    pub sends_in_doubt: u64,
+    accepted_when_invalid: Option<u64>,
+}
+
+impl From<Job> for current::Job {
+    fn from(job: Job) -> Self {
+        Self {
+            task: job.queue.task,
+            stretches: stretches(job.queue, job.runs),
+            positions: job.positions,
+            skipped: job.skipped,
+            encoding: job.encoding,
+            is_refused: job.is_refused,
+            sends_in_doubt: job.sends_in_doubt,
+            accepted_when_invalid: job.accepted_when_invalid,
+            retry_at: None,
+        }
+    }
+}
+
+impl TryFrom<&current::Job> for Job {
+    type Error = NeedsLaterFormat;
+
+    fn try_from(job: &current::Job) -> Result<Self, Self::Error> {
+        let (queue, runs) = of_one_key(job.task, &job.stretches)?;
+        let released = Self {
+            queue,
+            runs,
+            positions: job.positions.clone(),
+            skipped: job.skipped.clone(),
+            encoding: job.encoding,
+            is_refused: job.is_refused,
+            sends_in_doubt: job.sends_in_doubt,
+            accepted_when_invalid: job.accepted_when_invalid,
+        };
+        job.retry_at.is_none().then_some(released).ok_or(NeedsLaterFormat)
+    }
+}
+
+/// A [`current::Fix`] of one queue's runs.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Fix {
+    pub id: JobId,
+    pub queue: QueueKey,
+    pub runs: Vec<Run>,
+    pub lost: Vec<(u32, Claimed)>,
+    pub encoding: u8,
+}
+
+impl From<Fix> for current::Fix {
+    fn from(Fix { id, queue, runs, lost, encoding }: Fix) -> Self {
+        let lost = lost.into_iter().map(|(position, claimed)| (position, queue.bucket, claimed)).collect();
+        Self { id, task: queue.task, stretches: stretches(queue, runs), lost, encoding }
+    }
+}
+
+impl TryFrom<&current::Fix> for Fix {
+    type Error = NeedsLaterFormat;
+
+    fn try_from(fix: &current::Fix) -> Result<Self, Self::Error> {
+        let (queue, runs) = of_one_key(fix.task, &fix.stretches)?;
+        let lost = fix.lost.iter().map(|&(position, _, claimed)| (position, claimed)).collect();
+        Ok(Self { id: fix.id, queue, runs, lost, encoding: fix.encoding })
+    }
+}
+
+/// A [`current::Settle`] of one bucket, with no successor.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Settle {
+    pub id: JobId,
+    pub tally: Tally,
+    pub rejected: Vec<Reason>,
+    pub answered: bool,
+}
+
+impl TryFrom<&current::Settle> for Settle {
+    type Error = NeedsLaterFormat;
+
+    fn try_from(settle: &current::Settle) -> Result<Self, Self::Error> {
+        let (Some((_, outcome)), 1, None) =
+            (settle.buckets.first_key_value(), settle.buckets.len(), &settle.retry)
+        else {
+            return Err(NeedsLaterFormat);
+        };
+        let BucketOutcome { tally, rejected } = outcome.clone();
+        Ok(Self { id: settle.id, tally, rejected, answered: settle.answered })
+    }
+}
+
+/// A [`current::Move`] of one queue's reports.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Move {
+    pub source: Source,
+    pub sections: Vec<(Origin, Section)>,
+}
+
+impl From<Move> for current::Move {
+    fn from(Move { source, sections }: Move) -> Self {
+        Self { source: source.into(), sections }
+    }
+}
+
+/// A [`current::Source`] that is not in a late queue.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Source {
+    Run(QueueKey, Run),
+    Job(JobId),
+}
+
+impl From<Source> for current::Source {
+    fn from(source: Source) -> Self {
+        match source {
+            Source::Run(key, run) => Self::Run(key.task, Stretch::of(key, run)),
+            Source::Job(id) => Self::Job(id),
+        }
+    }
+}
+
+impl TryFrom<current::Source> for Source {
+    type Error = NeedsLaterFormat;
+
+    fn try_from(source: current::Source) -> Result<Self, Self::Error> {
+        match source {
+            current::Source::Run(task, stretch) => {
+                of_one_key(task, &[stretch]).map(|(key, runs)| Self::Run(key, runs[0]))
+            }
+            current::Source::Job(id) => Ok(Self::Job(id)),
+        }
+    }
+}
+
+/// A [`current::ReadJob`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadJob(pub JobId);
+
+/// A [`current::ReadWork`] whose reply keeps each queue apart.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadWork {
+    pub now: Time,
+    /// The most runs to list for each task, in order of urgency.
+    pub runs_per_task: usize,
+    pub asked: Agenda,
+}
+
+/// What there is to do for one task.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct TaskWork {
+    pub jobs: Vec<OpenJob>,
+    /// The queues that are due: those of sealed buckets, then those asked for, then the rest, oldest first.
+    /// Those that lie furthest back in the log are listed even if the others leave no room.
+    pub queues: Vec<QueueWork>,
+}
+
+/// The summary of an open job.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OpenJob {
+    pub id: JobId,
+    pub count: u64,
+    pub bytes: u64,
+    pub first: u64,
+}
+
+/// The first runs of one queue.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct QueueWork {
+    pub key: QueueKey,
+    pub sealed: bool,
+    pub runs: Vec<Run>,
+}
+
+impl From<TaskWork> for current::TaskWork {
+    /// Each queue becomes a list of its own, so no job that is cut from them has two buckets.
+    fn from(TaskWork { jobs, queues }: TaskWork) -> Self {
+        let job = |OpenJob { id, count, bytes, first }| current::OpenJob {
+            id,
+            count,
+            bytes,
+            first,
+            retry_at: None,
+        };
+        let ready = |QueueWork { key, sealed, runs }| Ready {
+            urgency: if sealed { Urgency::Sealed } else { Urgency::Usual },
+            stretches: stretches(key, runs),
+        };
+        Self { jobs: jobs.into_iter().map(job).collect(), ready: queues.into_iter().map(ready).collect() }
+    }
+}
+
+impl Lane {
+    /// The job, if format 1 can describe it.
+    pub(super) fn job_v1(&self, id: JobId) -> Option<Job> {
+        self.unsettled.jobs().get(&id)?.try_into().ok()
+    }
+
+    pub(super) fn fix_v1(&mut self, command: Fix) -> io::Result<Option<Job>> {
+        Ok(self.fix(command.into())?.and_then(|job| Job::try_from(&job).ok()))
+    }
+
+    pub(super) fn settle_v1(&mut self, Settle { id, tally, rejected, answered }: Settle) -> io::Result<bool> {
+        let Some(job) = self.job_v1(id) else { return Ok(false) };
+        let buckets = [(job.queue.bucket, BucketOutcome { tally, rejected })].into();
+        self.settle(current::Settle { id, buckets, retry: None, answered })
+    }
+
+    pub(super) fn work_v1(
+        &self,
+        ReadWork { now, runs_per_task, asked }: ReadWork,
+    ) -> BTreeMap<TaskKey, TaskWork> {
+        let mut work = BTreeMap::<TaskKey, TaskWork>::new();
+        for (&id, job) in self.unsettled.jobs().iter().filter(|(_, job)| Job::try_from(*job).is_ok()) {
+            let open = OpenJob { id, count: job.count(), bytes: job.bytes(), first: job.first() };
+            work.entry(job.task).or_default().jobs.push(open);
+        }
+        for (&task, of_task) in self.unsettled.tasks() {
+            let asked = Batches::asked(task, &asked);
+            let due = of_task.iter().filter_map(|(name, queue)| match *name {
+                QueueName::Bucket { bucket, due } if due <= now => {
+                    Some((self.urgency(task, bucket, &asked), QueueKey { task, bucket, due }, queue))
+                }
+                _ => None,
+            });
+            let mut due = Vec::from_iter(due);
+            due.sort_by_key(|&(urgency, ..)| urgency);
+            let mut starts: Vec<_> = due.iter().map(|(.., queue)| queue.first()).collect();
+            starts.sort_unstable();
+            let last_of_oldest = starts.iter().take(OLDEST_QUEUES).next_back();
+            let mut room = runs_per_task;
+            for (urgency, key, queue) in due {
+                let at_least =
+                    if Some(&queue.first()) <= last_of_oldest { runs_per_task / OLDEST_QUEUES } else { 0 };
+                let runs =
+                    Vec::from_iter(queue.stretches().take(room.max(at_least)).map(|stretch| stretch.run));
+                room = room.saturating_sub(runs.len());
+                if !runs.is_empty() {
+                    let sealed = urgency == Urgency::Sealed;
+                    work.entry(task).or_default().queues.push(QueueWork { key, sealed, runs });
+                }
+            }
+        }
+        work
+    }
+}
