@@ -1,5 +1,8 @@
 //! Follows docs/deployment.md word for word, with a folder and a loopback address for each machine.
 
+mod balancer;
+mod durability;
+
 use std::{
     collections::BTreeMap,
     fs,

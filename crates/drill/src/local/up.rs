@@ -315,6 +315,7 @@ impl Builder<'_> {
         plan.member.address = self.advertise(&name, Door::Cluster, plan.listen.cluster)?.to_string();
         plan.member.url = format!("https://{}/", self.advertise(&name, Door::Dap, plan.listen.dap)?);
         plan.mark_dir = Some(reservation.mark_dir.clone());
+        plan.is_disposable = true;
         plan.settings = settings.clone();
         plan.settings.extend(self.options.node_settings.get(&name).cloned().unwrap_or_default());
         let node = LocalNode {

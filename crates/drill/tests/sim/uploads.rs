@@ -1,5 +1,7 @@
 //! What an upload's answer promises.
 
+mod disks;
+
 use std::{slice, time::Duration};
 
 use dap::{Draft, TaskId};

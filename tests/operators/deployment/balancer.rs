@@ -1,0 +1,152 @@
+//! What a load balancer is told, and what its clients see while nodes restart.
+
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
+
+use client::Measurement;
+use dap::Interval;
+use drill::{
+    fleet::{Fleet, Mode, Plan, When},
+    local::{LocalNode, Options},
+};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::net::TcpStream;
+
+use crate::{Clusters, PATIENCE, SPLITSUM, common, eventually};
+
+impl Clusters {
+    async fn with_spares() -> Self {
+        Self::up_with(Options { leaders: Some(4), helpers: Some(4), ..Options::default() }).await
+    }
+
+    async fn readiness_becomes(&self, node: &LocalNode, is_ready: bool) {
+        let (http, what) = (common::http(&self.local), format!("{} is ready: {is_ready}", node.name));
+        eventually(&what, async || node.is_ready(&http).await == is_ready).await;
+    }
+
+    /// The status of one upload to this node.
+    async fn upload_status(&self, node: &LocalNode) -> u16 {
+        let client = self.local.client("sums").unwrap();
+        let report = client.seal(&[Measurement::Sum(1)], self.time).await.unwrap();
+        let url = format!("{}v18/{}", node.url, client::upload::resource(client.task()));
+        let request = client::upload::head(dap::Draft::V18).uri(url).body(client::upload::join(&report));
+        common::http(&self.local).send(request.unwrap(), PATIENCE).await.unwrap().status().as_u16()
+    }
+}
+
+/// Restarts a node with another `disk_reserve_mb`.
+async fn set_reserve(node: &LocalNode, megabytes: u32) {
+    node.stop().await.unwrap();
+    let mut config: toml::Table = fs::read_to_string(&node.config).unwrap().parse().unwrap();
+    config["settings"].as_table_mut().unwrap().insert("disk_reserve_mb".into(), megabytes.into());
+    fs::write(&node.config, config.to_string()).unwrap();
+    node.start(SPLITSUM.as_ref()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_spare_is_not_ready_while_its_cluster_has_no_quorum_and_recovers_without_traffic() {
+    let clusters = Clusters::with_spares().await;
+    for operator in [&clusters.local.leader, &clusters.local.helper] {
+        let [first, second, _, spare] = &operator.nodes[..] else { unreachable!() };
+        first.kill().await.unwrap();
+        second.kill().await.unwrap();
+        clusters.readiness_becomes(spare, false).await;
+        second.start(SPLITSUM.as_ref()).await.unwrap();
+        clusters.readiness_becomes(spare, true).await;
+    }
+}
+
+#[tokio::test]
+async fn every_node_takes_uploads_and_is_ready_just_while_two_voters_are_above_their_reserve() {
+    let clusters = Clusters::with_spares().await;
+    let nodes = &clusters.local.leader.nodes;
+    let all_answer = async |status| {
+        for node in nodes {
+            clusters.readiness_becomes(node, status == 200).await;
+            eventually("the status follows", async || clusters.upload_status(node).await == status).await;
+        }
+    };
+    set_reserve(&nodes[0], u32::MAX).await;
+    set_reserve(&nodes[3], u32::MAX).await;
+    all_answer(200).await;
+    set_reserve(&nodes[3], 1).await;
+    set_reserve(&nodes[1], u32::MAX).await;
+    all_answer(503).await;
+    set_reserve(&nodes[0], 1).await;
+    all_answer(200).await;
+}
+
+#[tokio::test]
+async fn after_sigterm_a_node_serves_but_is_not_ready_until_a_second_signal_ends_it() {
+    let settings = "stop_notice_secs = 3600".parse().unwrap();
+    let clusters = Clusters::up_with(Options { settings, ..Options::default() }).await;
+    let node = &clusters.local.leader.nodes[0];
+    let pid = Pid::from_raw(node.running().unwrap() as i32).unwrap();
+    kill_process(pid, Signal::TERM).unwrap();
+    clusters.readiness_becomes(node, false).await;
+    assert_eq!(clusters.upload_status(node).await, 200);
+    kill_process(pid, Signal::TERM).unwrap();
+    eventually("the node ends", async || node.running().is_none()).await;
+}
+
+/// A TCP balancer over the Leader's nodes, with haproxy's default intervals for its checks.
+fn haproxy_config(address: &str, stats: &str, nodes: &[LocalNode]) -> String {
+    let server = |node: &LocalNode| {
+        let (dap, checks) = (common::address_of(&node.url), common::address_of(&node.metrics_url).port());
+        format!("  server {} {dap} check port {checks}\n", node.name)
+    };
+    format!(
+        "defaults\n  timeout connect 5s\n  timeout client 120s\n  timeout server 120s\n\
+         listen stats\n  mode http\n  bind {stats}\n  stats uri /\n\
+         listen dap\n  mode tcp\n  bind {address}\n  option httpchk GET /readyz\n{}",
+        nodes.iter().map(server).collect::<String>()
+    )
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy, and waits out each node's notice"]
+async fn no_upload_fails_behind_haproxy_while_each_node_is_restarted_in_turn() {
+    let clusters = Clusters::up().await;
+    let (local, http) = (&clusters.local, common::http(&clusters.local));
+    let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let [address, stats] = listeners.map(|listener| listener.local_addr().unwrap().to_string());
+    let config = clusters.dir().join("haproxy.cfg");
+    fs::write(&config, haproxy_config(&address, &stats, &local.leader.nodes)).unwrap();
+    let mut haproxy = tokio::process::Command::new("haproxy");
+    let _haproxy = haproxy.arg("-f").arg(config).kill_on_drop(true).spawn().unwrap();
+    eventually("haproxy listens", async || TcpStream::connect(&address).await.is_ok()).await;
+    let is_in_rotation = async |node: &LocalNode| {
+        let request = http::Request::get(format!("http://{stats}/;csv")).body(Default::default()).unwrap();
+        let page = String::from_utf8(http.send(request, PATIENCE).await.unwrap().into_body().into()).unwrap();
+        page.lines().any(|row| row.starts_with(&format!("dap,{},", node.name)) && row.contains(",UP,"))
+    };
+
+    let mut fleets = Vec::new();
+    for (mode, rate) in [(Mode::NewConnection, 300.0), (Mode::Pooled, 2000.0), (Mode::Http2, 1000.0)] {
+        let mut plan = local.plan(&["sums"]).unwrap();
+        plan.leader.urls = vec![format!("https://{address}/")];
+        let plan = Plan { mode, rate, connections: 128, workers: 1, when: When::At(clusters.time), ..plan };
+        fleets.push((mode, Fleet::start(plan).await.unwrap()));
+    }
+    for node in &local.leader.nodes {
+        let told = Instant::now();
+        node.terminate().await.unwrap();
+        assert!(told.elapsed() >= Duration::from_secs(10), "the notice lasted {:?}", told.elapsed());
+        node.start(SPLITSUM.as_ref()).await.unwrap();
+        eventually("haproxy takes the node back", async || is_in_rotation(node).await).await;
+    }
+
+    let collector = local.collector("sums").unwrap();
+    let bucket = collector.task().bucket_of(clusters.time);
+    let mut truth = drill::fleet::BucketTruth::default();
+    for (mode, fleet) in fleets {
+        fleet.stop();
+        let summary = fleet.finish().await.unwrap();
+        eprintln!("{mode:?}: {} sent, {} resent, {:?}", summary.sent, summary.resent, summary.failures);
+        assert!(summary.failures.is_empty() && summary.resent == 0, "{mode:?}: {:?}", summary.failures);
+        truth.absorb(&summary.truth(collector.task(), bucket));
+    }
+    truth.check(&collector.collect(Interval::of(bucket), PATIENCE).await.unwrap()).unwrap();
+}
