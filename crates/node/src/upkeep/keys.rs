@@ -16,14 +16,17 @@ pub(super) async fn hold_keys(node: Arc<Node>) {
     let mut told = None;
     let mut used = BTreeSet::new();
     let mut watch = FailureWatch::new(&node, "record which HPKE keys are in use");
+    let mut holding = FailureWatch::new(&node, "tell control that it holds the new HPKE key");
     loop {
         if let Ok((catalog, now)) = node.bearings()
             && let key = catalog.view.newest_key()
             && key.state == KeyState::Pending
             && told != Some(key.id)
-            && node.propose(GroupId::CONTROL, &HoldKey { node: node.id, id: key.id, now }).await.is_ok()
         {
-            told = Some(key.id);
+            let outcome = node.propose(GroupId::CONTROL, &HoldKey { node: node.id, id: key.id, now }).await;
+            told = holding.note(outcome).map(|_| key.id);
+        } else {
+            holding.reset();
         }
         watch.note(note_use(&node, &mut used).await);
         sleep(node.settings.paced(Duration::from_millis(500))).await;
@@ -44,6 +47,7 @@ async fn note_use(node: &Node, used: &mut BTreeSet<u8>) -> Result<(), Trouble> {
 
 /// Runs on control's leader.
 pub(super) async fn rotate_on_schedule(node: Arc<Node>) {
+    let mut watch = FailureWatch::new(&node, "rotate the HPKE key on schedule");
     loop {
         sleep(Duration::from_secs(60)).await;
         if let Ok((catalog, now)) = node.bearings()
@@ -51,6 +55,9 @@ pub(super) async fn rotate_on_schedule(node: Arc<Node>) {
         {
             let outcome = node.rotate_key(catalog.view.newest_key().id).await;
             tracing::info!(?outcome, "rotating the HPKE key, as scheduled");
+            watch.note(outcome.and_then(|answer| answer.map_err(|Declined(cause)| Trouble::Local(cause))));
+        } else {
+            watch.reset();
         }
     }
 }
