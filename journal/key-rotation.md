@@ -16,3 +16,5 @@ a stale cache would go on being admitted. Hence the `closed` state, in which the
 
 A new key waits for every member to say that it holds it, but for only a minute if one is silent: otherwise one dead node
 would block rotation for ever. That is safe because a node calls a key unknown only after a fresh read of control.
+
+The automatic closing described here was later [given up](pinned-keys.md).

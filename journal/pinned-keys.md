@@ -1,27 +1,35 @@
-# Pinning members' keys
+# When a retired HPKE key closes
+**The problem.** 0.1.0 rotated the key every 30 days and closed the old one two days later, on the assumption that clients fetch
+keys daily. Firefox has both keys in its preferences and never fetches or retries, so from day 32 every upload would be refused. On
+the Helper the key would be deleted 91 days after that, and acknowledged reports rejected.
 
-## The problem
-Every node holds the authority's key, since any node signs a joiner's certificates and renews its own. So a removed node could sign
-a certificate for any member's number. The list of removed numbers stopped only a node that did not try.
+The options differ in safety and not in speed, so only the chosen one was built.
 
-## Options
-Keeping the authority's key off the nodes would mend this at the root, but then joining and renewing need a person, and clusters of
-0.1.0 have already spread the key. Pinning works for those too: the question that precedes the raise brings back each member's key.
-That is trust on first use, so a node that was posing as a member at that very moment would be pinned.
+| Option | For | Against |
+|---|---|---|
+| Close a key once it has been idle for some days | Old keys go by themselves | A measurement that is switched off for a season, or a key that is shipped before it is used, loses every report when it resumes |
+| Never rotate by default | Simplest | One key for everything, for good. A key that an operator rotates by hand still needs a rule. |
+| Close only by command | No report is ever lost to a timer | Monthly rotation reaches the limit of 200 keys in 16 years, and daily rotation in 200 days, for good |
+| By command, or when over 100 keys are retired and this one has been idle for 400 days | Both of the above | A key that sleeps for over 400 days in a cluster with that many keys is closed |
 
-## What the first sketch missed
-- **A caller's address is remembered, and later asked for directories.** Checking requests alone would have let a stranger register
-  an address and then serve a forged directory, with its own pins. Only a member's address is kept, and outgoing calls are checked too.
-- **An empty disk has no pins.** The node would believe the first caller with a certificate. So there is a copy in `keys_dir`, which
-  survives the disk, and `join` gets it with the certificates. A founder that is alone writes none, or the backup that the manual
-  asks for after `init` would trust nobody.
-- **A stale node must still learn.** A refused caller may be a member that has just joined, so each refusal makes the node ask the
-  members for their directories. The check is made for each request, not each connection, so news takes effect at once both ways.
-- **Joining again replaces the key,** which would shut out a machine that is still running. That is now refused while it answers.
+**Chosen:** the last. With the default schedule, nothing closes by itself for the first eight years. A daily schedule pauses from day 200
+until the first keys are deleted, at about day 500, and then goes on. The limit cannot simply be raised, since a key's ID is one byte.
 
-The handshake's protocol number stays at 1, because a node with an empty disk does not know the cluster's version and must still be
-heard. A new build shows itself by ALPN instead, which 0.1.0 ignores.
+**What it costs in forward secrecy.** All of it, unless the operator acts. In 0.1.0 a key was gone 93 days after it retired, so
+someone who had recorded reports and later took a node got this operator's shares from the last four months. Now they get every share
+since the oldest key that nobody closed. They still need the other operator's key to read a measurement, and TLS has to have been
+ended or broken for the recording. With pinned clients the old bound was never available: the choice was between a key that lives on
+and no reports. `key list` shows which keys are idle, and closing one restores the bound for it, 99 days later.
 
-## What remains
-The authority also signs the server certificates that clients and `admin.toml` trust. A removed node on the network path can still
-pose as a node to them. The threat model says so.
+**Seeing use.** The keyring sets a flag when a key decrypts, which is one relaxed load for each report, and a node tells control at most once
+an hour for each key. Counting only reports that pass their proof would have meant a hook in each role's job code, and gains nothing:
+anyone can make a valid report.
+
+**Deleting.** The first rule kept a closed key until its last bucket had expired. That is too short once a job spans buckets: the report can
+join a job for `max_report_age` and a day, and the job lives as long as its newest bucket. So those spans are added. The Helper cannot see
+the Leader's backlog, and the Leader cannot see the Helper's keys close. So on the Helper a closed key goes on decrypting, and each use
+puts off its deletion. A thief could keep a stolen key alive that way, which is why `--force` turns it off.
+
+**A clash of IDs on import.** A new cluster's first key has ID 1, and so may another server's. Trying both keys under one ID was rejected.
+A report for the foreign key may already sit in an open job, where it failed to decrypt. After the import it would decrypt, the
+job would be resent with other bytes, and the Helper would call its other reports replays. So a key is replaced only while the cluster has no task.

@@ -54,8 +54,8 @@ test("a page on another origin loses no report to a change of keys", async (t) =
   await visit(page, url);
   assert.deepEqual(await upload(page, 4), [1, 1], "so does a new page, from the browser's cache");
 
-  // A retired key is closed after two days, which a test cannot wait for. The Leader refuses a closed key and
-  // an unknown one alike, so the page is given an unknown one. By then the cache, good for a day, has run out.
+  // The Leader refuses a closed key and an unknown one alike, so the page is given an unknown one.
+  // By the time that a key is closed, the cache, good for a day, has run out.
   await page.evaluate(() => {
     for (const { hpkeConfigList } of task.aggregators.slice(0, 1)) hpkeConfigList.configs[0].id = 200;
   });
