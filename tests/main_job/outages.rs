@@ -1,7 +1,8 @@
-use dap::Role;
-use drill::fleet::Fleet;
+use dap::{Interval, Role};
+use drill::fleet::{Fleet, Plan};
+use node::admin::api::ReadBacklog;
 
-use crate::{Clusters, SPLITSUM, eventually};
+use crate::{Clusters, PATIENCE, SPLITSUM, eventually};
 
 const TASKS: [&str; 2] = ["page-load", "errors-09"];
 
@@ -40,4 +41,31 @@ async fn uploads_succeed_and_totals_are_exact_when_the_whole_helper_is_down_for_
     for name in TASKS {
         clusters.assert_exact(name, &summary).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "the outage lasts 45 seconds"]
+async fn a_backlog_drains_while_late_reports_keep_coming() {
+    let clusters = Clusters::up().await;
+    let plan = Plan { installs: None, late_share: 3.0 / 8.0, ..clusters.plan(&TASKS[..1], 0, 8_000.0) };
+    let (fleet, admin) = (Fleet::start(plan).await.unwrap(), clusters.local.leader.admin().unwrap());
+    let pending = async || {
+        let lanes = admin.call(&ReadBacklog {}).await.unwrap();
+        lanes.iter().map(|lane| Some(lane.waiting?.reports)).sum::<Option<u64>>()
+    };
+    eventually("the load is under way", async || fleet.progress().accepted > 10_000).await;
+    for node in &clusters.local.helper.nodes {
+        node.kill().await.unwrap();
+    }
+    eventually("45 seconds of reports are waiting", async || pending().await > Some(360_000)).await;
+    for node in &clusters.local.helper.nodes {
+        clusters.local.start(SPLITSUM.as_ref(), &node.name).await.unwrap();
+    }
+    eventually("the backlog has drained", async || pending().await.is_some_and(|reports| reports < 24_000))
+        .await;
+    fleet.stop();
+    let (summary, task) = (fleet.finish().await.unwrap(), clusters.task(TASKS[0]).0);
+    let span = summary.buckets(&task).map(|(bucket, _)| Interval::of(bucket)).reduce(Interval::spanning);
+    let batch = clusters.local.collector(&task.name).unwrap().collect(span.unwrap(), PATIENCE).await;
+    summary.tasks[0].whole().check(&batch.unwrap()).unwrap();
 }

@@ -28,7 +28,7 @@ pub use self::{
     queue::{Filter, QueueKey, QueueName, Run, Stamp, Stretch},
     section::{Contents, Origin, Section, Stored},
     store::{NotStarted, Store},
-    work::{Backlog, OpenJob, ReadBacklog, ReadJob, ReadOldest, ReadWork, Ready, TaskWork, Urgency},
+    work::{Backlog, OpenJob, ReadBacklog, ReadJob, ReadOldest, ReadWork, Ready, TaskWork, Urgency, merged},
 };
 use crate::{
     BucketState, Format, Machine, Request, Several, Switch, TaskKey,

@@ -87,16 +87,23 @@ pub struct Backlog {
     pub pinned_bytes: u64,
 }
 
+/// Joins each task's intervals that touch, so that a month of batches costs the lane no more than one.
+pub fn merged(agenda: Agenda) -> Agenda {
+    let joined = agenda.into_iter().coalesce(|(task, before), (next_task, next)| {
+        let touches = task == next_task && next.start <= before.end;
+        if touches { Ok((task, before.spanning(next))) } else { Err(((task, before), (next_task, next))) }
+    });
+    joined.collect()
+}
+
 /// Some batches of one task, as intervals that are in order and do not overlap.
 pub(super) struct Batches(Vec<Interval>);
 
 impl Batches {
     pub(super) fn asked(task: TaskKey, agenda: &Agenda) -> Self {
         let from_start = agenda.range((task, Interval { start: Bucket(0), end: Bucket(0) })..);
-        let intervals = from_start.take_while(|(of, _)| *of == task).map(|&(_, interval)| interval);
-        Self(
-            intervals.coalesce(|a, b| if a.overlaps(&b) { Ok(a.spanning(b)) } else { Err((a, b)) }).collect(),
-        )
+        let of_task = from_start.take_while(|(of, _)| *of == task).copied().collect();
+        Self(merged(of_task).into_iter().map(|(_, interval)| interval).collect())
     }
 
     fn overlaps(&self, buckets: Interval) -> bool {
@@ -206,5 +213,21 @@ impl Lane {
             });
         let fixed = self.unsettled.jobs().iter().filter(|(_, job)| job.first() == index);
         queued.chain(fixed.map(|(&id, job)| (job.oldest(), Source::Job(id)))).next()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_intervals_of_one_task_that_touch_are_joined() {
+        let agenda = |rows: &[(u32, u64, u64)]| {
+            let row =
+                |&(task, start, end)| (TaskKey(task), Interval { start: Bucket(start), end: Bucket(end) });
+            rows.iter().map(row).collect::<Agenda>()
+        };
+        let asked = agenda(&[(1, 1, 2), (1, 2, 6), (1, 3, 4), (1, 7, 8), (2, 8, 9)]);
+        assert_eq!(merged(asked), agenda(&[(1, 1, 6), (1, 7, 8), (2, 8, 9)]));
     }
 }

@@ -127,12 +127,18 @@ impl Cluster {
 
     pub async fn add_node(self: &Arc<Self>) {
         let id = self.boot();
-        let join = Join { token: token_hash(INVITATION), now: self.time(), member: self.member(id) };
-        let joined = match self.view().format {
-            Format::V1 => self.order(&join).await,
-            Format::V2 => self.order(&JoinWithKey(join, KeyPin([id.0 as u8; 32]))).await,
-        };
-        assert_eq!(joined, Ok(id));
+        // A join that meets the raise is told to try again.
+        loop {
+            let format = self.view().format;
+            let join = Join { token: token_hash(INVITATION), now: self.time(), member: self.member(id) };
+            let joined = match format {
+                Format::V1 => self.order(&join).await,
+                Format::V2 => self.order(&JoinWithKey(join, KeyPin([id.0 as u8; 32]))).await,
+            };
+            if joined.is_ok() || self.view().format == format {
+                return assert_eq!(joined, Ok(id));
+            }
+        }
     }
 
     fn boot(self: &Arc<Self>) -> NodeId {

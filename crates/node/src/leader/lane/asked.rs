@@ -6,12 +6,15 @@ use std::{sync::Arc, time::Duration};
 use state::{
     GroupId,
     control::{Agenda, ReadAgenda},
+    lane::merged,
 };
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::Node;
 
 const READ_EVERY: Duration = Duration::from_secs(2);
+/// A lane that has not needed to ask for this long has caught up, and forgets what it heard.
+const FORGET_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Asked {
@@ -25,6 +28,9 @@ impl Asked {
         if let Some(Ok(Some(agenda))) = self.reads.try_join_next() {
             self.agenda = agenda;
         }
+        if self.next_read.is_some_and(|due| due.elapsed() > FORGET_AFTER) {
+            self.agenda.clear();
+        }
         self.agenda.clone()
     }
 
@@ -33,7 +39,7 @@ impl Asked {
         if self.reads.is_empty() && self.next_read.is_none_or(|due| due <= Instant::now()) {
             self.next_read = Some(Instant::now() + node.spaced(READ_EVERY, 48));
             let node = node.clone();
-            self.reads.spawn(async move { node.read(GroupId::CONTROL, &ReadAgenda).await.ok() });
+            self.reads.spawn(async move { node.read(GroupId::CONTROL, &ReadAgenda).await.ok().map(merged) });
         }
     }
 }

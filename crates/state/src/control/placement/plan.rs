@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use dap::Role;
 
 use super::{Arrange, Group, Placement, Stage};
-use crate::{GroupId, GroupKind, NodeId, control::View};
+use crate::{Format, GroupId, GroupKind, NodeId, control::View};
 
 /// A group that does not have three voters by then is scrapped.
 const FOUNDING_SECS: u64 = 120;
@@ -229,11 +229,12 @@ impl Round<'_> {
     fn scrap_stalled(&mut self) {
         for (id, group) in self.next.groups.clone() {
             let (Stage::Ordered(since) | Stage::Founding(since)) = group.stage else { continue };
+            let now = self.command.now;
+            // The first groups are ordered by the founder's clock alone, which may have been far ahead.
+            let is_misdated = self.view.format > Format::V1 && since > now.plus(FOUNDING_SECS);
+            let has_stalled = now > since.plus(FOUNDING_SECS) || is_misdated;
             // A new ID helps only once the whole triple is there to take it.
-            if id != GroupId::CONTROL
-                && self.is_whole(group.triple)
-                && self.command.now > since.plus(FOUNDING_SECS)
-            {
+            if id != GroupId::CONTROL && self.is_whole(group.triple) && has_stalled {
                 self.next.groups.remove(&id);
                 self.next.scrapped.insert(id);
                 let new = self.order(id.kind(), (group.triple, group.turn));

@@ -170,3 +170,13 @@ fn a_node_offers_uploads_to_few_lanes_among_which_is_its_own() {
         assert!(leaders.windows(2).all(|pair| !pair[0].contains(&pair[1][0])));
     }
 }
+
+#[test]
+fn an_order_that_a_wrong_clock_dated_in_the_future_does_not_wait_for_that_time() {
+    let mut cluster = Cluster::of(3);
+    cluster.state.view.format = crate::Format::V2;
+    let shard = cluster.placement().shards[0];
+    cluster.state.view.placement.groups.get_mut(&shard).unwrap().stage = Stage::Founding(Time(900_000_000));
+    cluster.arrange();
+    assert!(cluster.placement().scrapped.contains(&shard));
+}
