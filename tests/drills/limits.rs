@@ -1,25 +1,21 @@
 //! The limits on connections, headers, bodies and slow clients.
 
-use std::{convert::Infallible, time::Duration};
+use std::time::Duration;
 
-use bytes::Bytes;
 use client::Measurement;
-use futures::{StreamExt, future::join_all, stream};
-use http_body_util::StreamBody;
-use hyper::{body::Frame, client::conn::http2};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use futures::future::join_all;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use super::{Clusters, PATIENCE, dial, eventually, get, task};
+use super::{Clusters, PATIENCE, dial, get, task};
 
-const MAX_CONNECTIONS: usize = 40;
+pub const MAX_CONNECTIONS: usize = 40;
 
-async fn clusters() -> Clusters {
+pub async fn clusters() -> Clusters {
     Clusters::up(&task("sums", 18, "1h", 10), "info", &[&format!("max_connections={MAX_CONNECTIONS}")]).await
 }
 
 /// The head of an upload whose body has this length.
-fn upload_head(clusters: &Clusters, length: usize) -> String {
+pub fn upload_head(clusters: &Clusters, length: usize) -> String {
     format!(
         "POST /v18/tasks/{}/reports HTTP/1.1\r\nhost: leader\r\ncontent-type: {}\r\ncontent-length: {length}\r\n\r\n",
         clusters.local.tasks[0].id,
@@ -47,19 +43,10 @@ async fn trickle(stream: impl AsyncRead + AsyncWrite, start: &[u8]) -> String {
 }
 
 #[tokio::test]
-async fn connections_headers_and_bodies_past_their_limits_are_refused() {
+async fn headers_and_bodies_past_their_limits_are_refused() {
     let clusters = clusters().await;
     let url = &clusters.local.leader.nodes[0].url;
     let connect = async || clusters.connect(url, "http/1.1").await;
-
-    let mut held = Vec::new();
-    while held.len() < MAX_CONNECTIONS {
-        held.push(connect().await.unwrap());
-    }
-    assert!(connect().await.is_err());
-    assert!(clusters.serves_keys(&clusters.local.leader.nodes[1].url).await);
-    drop(held);
-    eventually("closed connections free their places", async || clusters.serves_keys(url).await).await;
 
     for (protocol, bytes) in [("http/1.1", 200 << 10), ("h2", 20 << 10)] {
         let mut request = get(&format!("{url}v18/hpke_config"));
@@ -122,31 +109,6 @@ async fn stalled_bodies_do_not_keep_bulk_uploads_out() {
             clusters.send("http/1.1", upload.body(client::upload::join(&reports)).unwrap()).await.unwrap();
         assert_eq!(response.status(), 200, "{:?}", response.body());
     }
-}
-
-#[tokio::test]
-async fn stalled_streams_are_limited_over_all_connections() {
-    let clusters = clusters().await;
-    let (url, client) = (&clusters.local.leader.nodes[0].url, clusters.local.client("sums").unwrap());
-    let (mut replies, mut senders) = (stream::FuturesUnordered::new(), Vec::new());
-    for _ in 0..2 {
-        let stream = TokioIo::new(clusters.connect(url, "h2").await.unwrap());
-        let (mut sender, driver) = http2::handshake(TokioExecutor::new(), stream).await.unwrap();
-        tokio::spawn(driver);
-        replies.extend((0..MAX_CONNECTIONS).map(|_| {
-            let upload = client::upload::head(dap::Draft::V18)
-                .uri(format!("{url}v18/{}", client::upload::resource(client.task())));
-            let never = StreamBody::new(stream::pending::<Result<Frame<Bytes>, Infallible>>());
-            sender.send_request(upload.body(never).unwrap())
-        }));
-        senders.push(sender);
-    }
-    // Each connection has four places of its own.
-    for _ in 0..MAX_CONNECTIONS - 2 * 4 {
-        let reply = replies.next().await.unwrap().unwrap();
-        assert!(reply.status() == 503 && reply.headers().contains_key("retry-after"), "{reply:?}");
-    }
-    assert_eq!(clusters.send("h2", get(&format!("{url}v18/hpke_config"))).await.unwrap().status(), 200);
 }
 
 #[tokio::test]

@@ -18,6 +18,8 @@ pub enum AlarmKind {
     BatchRefused,
     /// Uploads are refused, because the disk is down to its reserve.
     DiskLow,
+    /// A port has no place or memory for new clients, or had none in the last half minute.
+    ClientsTurnedAway,
     /// This node has not been able to read control for some time, so it works from its cache.
     ControlUnreadable,
     /// Some background work keeps failing. The detail says which, and why.
@@ -48,6 +50,7 @@ impl AlarmKind {
         Self::HelperDisagrees,
         Self::BatchRefused,
         Self::DiskLow,
+        Self::ClientsTurnedAway,
         Self::ControlUnreadable,
         Self::WorkStalled,
         Self::RequestsDeferred,

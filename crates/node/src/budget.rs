@@ -8,7 +8,8 @@ use crate::Trouble;
 
 /// How long a request waits for memory before it is told to come back.
 pub(crate) const MAX_WAIT: Duration = Duration::from_secs(2);
-const BUSY: Trouble = Trouble::Busy("this node has more work than it can take");
+/// What a request is told when it has waited in vain.
+pub(crate) const BUSY: Trouble = Trouble::Busy("this node has more work than it can take");
 
 /// A number of bytes. Work that is larger than the whole budget runs alone.
 pub(crate) struct Budget {
@@ -20,7 +21,12 @@ pub(crate) type Permit = OwnedSemaphorePermit;
 
 impl Budget {
     pub fn megabytes(size: u32) -> Self {
-        let size = size.max(1).saturating_mul(1 << 20);
+        Self::bytes(u64::from(size.max(1)) << 20)
+    }
+
+    /// A budget of this size, up to 4 GiB.
+    pub fn bytes(size: u64) -> Self {
+        let size = size.try_into().unwrap_or(u32::MAX);
         Self { bytes: Arc::new(Semaphore::new(size as usize)), size }
     }
 
@@ -32,12 +38,12 @@ impl Budget {
         self.bytes.clone().try_acquire_many_owned(self.charge(bytes)).ok()
     }
 
-    /// Makes `held` cover `bytes` in all, or gives it up.
-    pub fn try_grow(&self, held: Option<Permit>, bytes: u64) -> Result<Permit, Trouble> {
-        let more = u64::from(self.charge(bytes)) - held.as_ref().map_or(0, Permit::num_permits) as u64;
-        let mut permit = self.try_take(more).ok_or(BUSY)?;
-        held.into_iter().for_each(|held| permit.merge(held));
-        Ok(permit)
+    /// Waits its turn to make `held` cover `bytes` in all.
+    pub async fn grow(&self, held: &mut Option<Permit>, bytes: u64) {
+        let covered = held.as_ref().map_or(0, Permit::num_permits) as u64;
+        let mut permit = self.wait_for(u64::from(self.charge(bytes)) - covered).await;
+        held.take().into_iter().for_each(|held| permit.merge(held));
+        *held = Some(permit);
     }
 
     /// Waits its turn, however long that takes.

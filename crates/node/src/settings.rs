@@ -16,7 +16,11 @@ pub struct Settings {
     pub requests_memory_mb: u32,
     /// The megabytes that uploads leave free for draining a backlog, above the level at which the disk is full.
     pub disk_reserve_mb: u32,
+    /// The most DAP connections at once. Zero means as many as the process's open files and memory allow.
     pub max_connections: u32,
+    /// The buffers of all DAP connections, in megabytes. It is raised to suit `max_connections`, and held to a
+    /// quarter of the process's memory.
+    pub connections_memory_mb: u32,
     /// A member that is silent for this long is replaced, if another can take its place.
     pub replace_after_secs: u32,
     /// After SIGTERM, the node says for this long that it is not ready, and serves on, before it closes its port.
@@ -34,7 +38,8 @@ impl Default for Settings {
             jobs_memory_mb: 96,
             requests_memory_mb: 64,
             disk_reserve_mb: 1024,
-            max_connections: 16_000,
+            max_connections: 0,
+            connections_memory_mb: 320,
             replace_after_secs: 600,
             stop_notice_secs: 10,
             tick_ms: Tick::USUAL,

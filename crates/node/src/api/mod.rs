@@ -2,6 +2,7 @@
 
 mod body;
 mod lone;
+pub(crate) mod min_rate;
 mod refused;
 mod reply;
 mod route;
@@ -27,6 +28,7 @@ use self::{
     route::{Action, Resource, Route},
 };
 pub(crate) use self::{
+    body::{BodyBudget, SMALL_BYTES},
     lone::LoneReport,
     refused::refuse,
     reply::{Refusal, Reply, empty, located, message},
@@ -108,16 +110,18 @@ async fn serve_task<B: Body<Data = Bytes> + Unpin>(
                     .into());
             }
             let sender = if action == Action::Upload { Sender::Anyone } else { Sender::Authorized };
-            body::read(node, body, limit, sender).await
+            body::read(&node.bodies, body, limit, sender).await
         }
     };
     // The rare actions are boxed, so that an upload's future stays small.
     match action {
         Action::Upload => {
             let turn = leader::upload::await_turn(node, task, declared.unwrap_or(0)).await?;
-            let (body, _memory) = read(Media::Upload, leader::upload::max_body_bytes(task)).await?;
-            match declared {
-                Some(_) => turn.spend(),
+            let reading = std::pin::pin!(read(Media::Upload, leader::upload::max_body_bytes(task)));
+            let (outcome, turn) = turn.hold_during(reading).await;
+            let (body, _memory) = outcome?;
+            match turn.filter(|_| declared.is_some()) {
+                Some(turn) => turn.spend(),
                 None => leader::upload::await_turn(node, task, body.len() as u64).await?.spend(),
             }
             leader::upload::upload(node, task, body).await

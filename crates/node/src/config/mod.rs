@@ -139,7 +139,8 @@ impl Config {
             ("job_kb", settings.job_kb, 8192),
             ("jobs_memory_mb", settings.jobs_memory_mb, 4095),
             ("requests_memory_mb", settings.requests_memory_mb, 4095),
-            ("max_connections", settings.max_connections, 1 << 24),
+            ("max_connections", settings.max_connections.max(1), 1 << 24),
+            ("connections_memory_mb", settings.connections_memory_mb, 1 << 20),
             ("replace_after_secs", settings.replace_after_secs, u32::MAX),
         ] {
             ensure!((1..=most).contains(&value), "settings.{key}: it must be from 1 to {most}, not {value}");

@@ -4,7 +4,7 @@
 //! the jobs. Their senders retry. A browser does not, so its lone report is never held back here. Nor is
 //! anything while the Helper is away, or while a backlog shrinks.
 
-use std::time::Duration;
+use std::{pin::Pin, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::{
@@ -19,6 +19,8 @@ const BEHIND_SECS: u64 = 4;
 /// How long one such job counts as news.
 const NEWS_FOR: Duration = Duration::from_secs(2);
 const BURST_BYTES: usize = 64 << 20;
+/// How long credit stays set aside for a body that has not yet arrived.
+const TURN_LASTS: Duration = Duration::from_millis(250);
 
 pub(crate) struct Throttle {
     /// Bytes that were settled, and so may be uploaded.
@@ -31,6 +33,20 @@ pub(crate) struct Throttle {
 pub(crate) struct Turn<'a>(Option<SemaphorePermit<'a>>);
 
 impl Turn<'_> {
+    /// Waits for a body. A slow one loses its turn, so that stalled uploads cannot hold all the credit.
+    pub async fn hold_during<T>(self, mut read: Pin<&mut impl Future<Output = T>>) -> (T, Option<Self>) {
+        if self.0.is_none() {
+            return (read.await, Some(self));
+        }
+        match Box::pin(tokio::time::timeout(TURN_LASTS, read.as_mut())).await {
+            Ok(body) => (body, Some(self)),
+            Err(_) => {
+                drop(self);
+                (read.await, None)
+            }
+        }
+    }
+
     pub fn spend(self) {
         self.0.into_iter().for_each(SemaphorePermit::forget);
     }
@@ -90,6 +106,18 @@ mod tests {
         throttle.note_settled(0, BEHIND_SECS);
         drop(throttle.admit(4 * MB).await.unwrap());
         assert_eq!(admitted(&throttle), 64);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stalled_body_does_not_keep_others_from_their_turn() {
+        let throttle = Throttle::default();
+        throttle.note_settled(0, BEHIND_SECS);
+        let never = std::pin::pin!(std::future::pending::<()>());
+        let stalled = throttle.admit(64 * MB).await.unwrap().hold_during(never);
+        tokio::select! {
+            _ = stalled => unreachable!(),
+            turn = throttle.admit(MB) => assert!(turn.unwrap().0.is_some()),
+        }
     }
 
     #[tokio::test(start_paused = true)]

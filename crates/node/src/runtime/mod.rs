@@ -1,6 +1,7 @@
 //! Runs a node as a process: real groups, sockets, disks and threads.
 
 mod activity;
+mod admission;
 mod direct;
 mod groups;
 pub mod log_output;
@@ -22,6 +23,7 @@ use hyper::body::Incoming;
 use tokio::runtime::Builder;
 
 use self::{
+    admission::{ConnectionTable, Limits},
     groups::Replicated,
     platform::{Internet, ThisMachine},
     server::Servers,
@@ -37,8 +39,6 @@ const LAST_WRITE: Duration = Duration::from_secs(2);
 /// While any member runs with this variable set, the cluster's format version is not raised. It is no key of the
 /// configuration file, because the release to go back to would refuse an unknown key.
 const HOLD_FORMAT: &str = "SPLITSUM_HOLD_FORMAT";
-/// For the admin and metrics addresses.
-const PRIVATE_CONNECTIONS: u32 = 256;
 
 /// Runs the node, on threads of its own, until SIGINT, or until it has given the notice that SIGTERM asks for.
 /// Then it finishes its requests and hands over its groups.
@@ -54,7 +54,7 @@ pub async fn run(config: Config) -> Result<()> {
 
 async fn serve(config: Config) -> Result<()> {
     let mut signals = StopSignals::catch()?;
-    platform::raise_file_limit()?;
+    let limits = Limits::of_this_process(&config.settings)?;
     let kernels = verify::lanes::Backend::from_environment()?.kind().name();
     let host =
         Host::start(config.cluster()?, Arc::new(Machines)).await.context("cannot open the data directory")?;
@@ -73,6 +73,7 @@ async fn serve(config: Config) -> Result<()> {
     node.spawn(crate::setup::keep_certificates_fresh(node.clone(), config.keys_dir.clone().into()));
     node.spawn(records::keep_records(node.clone(), host.clone(), config.keys_dir.clone().into()));
     let servers = Servers::default();
+    let table = |port, limits| ConnectionTable::start(port, limits, &node);
     let cannot_listen = |address: SocketAddr| move || format!("cannot listen on {address}");
 
     let (listen, shared) = (&config.listen, node.clone());
@@ -81,7 +82,7 @@ async fn serve(config: Config) -> Result<()> {
         async move { api::handle(&node, request).await }
     };
     servers
-        .listen_for_dap(listen.dap, config.dap_tls()?, node.clone(), dap)
+        .listen_for_dap(listen.dap, config.dap_tls()?, table("dap", &limits.dap), node.clone(), dap)
         .with_context(cannot_listen(listen.dap))?;
 
     let (shared, facts) = ((node.clone(), host.clone()), crate::admin::NodeFacts::read(&config)?);
@@ -90,14 +91,14 @@ async fn serve(config: Config) -> Result<()> {
         async move { crate::admin::handle(&node, &host, facts, request).await }
     };
     servers
-        .listen(listen.admin, Some(config.admin_tls()?), PRIVATE_CONNECTIONS, admin)
+        .listen(listen.admin, Some(config.admin_tls()?), table("admin", &limits.private), admin)
         .with_context(cannot_listen(listen.admin))?;
 
     meters::start(&node, &config)?;
     let shared = (node.clone(), host.clone());
     let probes = move |request| probe(shared.0.clone(), shared.1.clone(), request);
     servers
-        .listen(listen.metrics, None, PRIVATE_CONNECTIONS, probes)
+        .listen(listen.metrics, None, table("metrics", &limits.private), probes)
         .with_context(cannot_listen(listen.metrics))?;
 
     tracing::info!(name = config.name, dap = %listen.dap, kernels, "serving");

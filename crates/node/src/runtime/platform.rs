@@ -8,7 +8,6 @@ use cluster::Host;
 use futures::{FutureExt, future::BoxFuture};
 use http::{Request, Response};
 use parking_lot::Mutex;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{
@@ -17,12 +16,6 @@ use crate::{
 };
 
 const VERIFY_NICENESS: i32 = 3;
-
-/// Each connection takes a file descriptor, and the usual soft limit is 1,024.
-pub(super) fn raise_file_limit() -> io::Result<()> {
-    let limit = getrlimit(Resource::Nofile);
-    Ok(setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?)
-}
 
 pub(super) struct ThisMachine {
     /// Only its blocking threads are used. They start when needed, and end when idle.

@@ -13,22 +13,25 @@ mod requests;
 mod session;
 mod worker;
 
-use std::{io, sync::Arc, thread};
+use std::{
+    io,
+    sync::{Arc, atomic::AtomicBool},
+    task::Wake,
+    thread,
+};
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 use rustls::{ServerConfig, ServerConnection};
-use tokio::{runtime::Handle, sync::OwnedSemaphorePermit};
+use tokio::runtime::Handle;
 use tokio_util::task::TaskTracker;
 
 use self::{door::Door, requests::Answers, worker::Worker};
+use super::admission::{ConnectionPermit, ConnectionTable};
 use crate::Node;
 
 const INBOX: Token = Token(usize::MAX);
 const DOOR: Token = Token(usize::MAX - 1);
-
-/// One of the node's `max_connections`.
-pub(super) type Place = OwnedSemaphorePermit;
 
 /// A connection that this module will not serve any further.
 pub(super) struct Handover {
@@ -36,19 +39,22 @@ pub(super) struct Handover {
     pub tls: ServerConnection,
     /// Plaintext that has been taken from `tls`, from the start of a request.
     pub unread: Vec<u8>,
-    pub place: Place,
+    pub permit: ConnectionPermit,
 }
 
 /// What the threads share.
 pub(super) struct Setting {
     pub node: Arc<Node>,
     pub tls: Arc<ServerConfig>,
+    /// Whether every reply is its connection's last.
+    pub shedding: Arc<AtomicBool>,
     pub hand_over: Box<dyn Fn(Handover) + Send + Sync>,
 }
 
 /// Starts the threads, which `tracker` waits for. Returns what tells them to finish their requests and end.
 pub(super) fn start(
     listener: std::net::TcpListener,
+    table: Arc<ConnectionTable>,
     setting: Setting,
     tracker: &TaskTracker,
 ) -> io::Result<impl FnOnce() + use<>> {
@@ -56,7 +62,7 @@ pub(super) fn start(
     let polls = (0..settings.cores()).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
     let inboxes = polls.iter().map(Inbox::new).collect::<io::Result<Vec<_>>>()?;
     let first = inboxes[0].clone();
-    let mut door = Some(Door::new(listener, polls[0].registry(), settings.max_connections, inboxes.clone())?);
+    let mut door = Some(Door::new(listener, polls[0].registry(), table, inboxes.clone())?);
     for (poll, inbox) in polls.into_iter().zip(inboxes) {
         let worker = Worker::new(setting.clone(), poll, inbox, door.take());
         let (runtime, token) = (Handle::current(), tracker.token());
@@ -69,8 +75,10 @@ pub(super) fn start(
 }
 
 enum Message {
-    Accepted(Vec<(mio::net::TcpStream, Place)>),
+    Accepted(Vec<(mio::net::TcpStream, ConnectionPermit)>),
     Answered(Answers),
+    /// The connection with this key may have been evicted.
+    Evicted(usize),
     /// No connection comes after this.
     Drain,
 }
@@ -89,8 +97,26 @@ impl Inbox {
     }
 
     fn send(&self, message: Message) {
-        self.messages.lock().push(message);
-        self.waker.wake().expect("an eventfd can be written");
-        self.thread.get().inspect(|thread| thread.unpark());
+        let mut messages = self.messages.lock();
+        messages.push(message);
+        let is_first = messages.len() == 1;
+        drop(messages);
+        // The thread takes all messages at once, so evictions by the hundred cost one system call.
+        if is_first {
+            self.waker.wake().expect("an eventfd can be written");
+            self.thread.get().inspect(|thread| thread.unpark());
+        }
+    }
+}
+
+/// How the port's table reaches the thread that owns a connection.
+struct Owner {
+    inbox: Arc<Inbox>,
+    key: usize,
+}
+
+impl Wake for Owner {
+    fn wake(self: Arc<Self>) {
+        self.inbox.send(Message::Evicted(self.key));
     }
 }

@@ -50,8 +50,14 @@ impl Session {
         self.tls.is_handshaking()
     }
 
-    pub fn speaks_http2(&self) -> bool {
-        self.tls.alpn_protocol() == Some(b"h2")
+    /// How many bytes have been read since the last reply.
+    pub fn read_bytes(&self) -> usize {
+        self.read_bytes
+    }
+
+    /// Makes the next read ask the kernel, though no event has told of new bytes.
+    pub fn assume_readable(&mut self) {
+        self.socket.is_readable = true;
     }
 
     /// Whether [`Self::receive`] reads no more of this request.

@@ -3,7 +3,7 @@
 use std::{
     io::{self, ErrorKind},
     mem,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::{Duration, Instant, SystemTime},
 };
@@ -13,7 +13,7 @@ use rustls::ServerConnection;
 use slab::Slab;
 
 use super::{
-    DOOR, Handover, Inbox, Message, Place, Setting,
+    DOOR, Handover, Inbox, Message, Owner, Setting,
     connection::{Awaits, Connection, Step},
     door::Door,
     head::Head,
@@ -21,7 +21,7 @@ use super::{
     requests::Requests,
     session::Session,
 };
-use crate::runtime::tls;
+use crate::runtime::{admission::ConnectionPermit, tls};
 
 /// Requests gather in their sockets for this long. They would wait for their entry anyway, and a wake-up costs
 /// more than a request does. A reply does not wait.
@@ -125,17 +125,18 @@ impl Worker {
 
     fn hear(&mut self, message: Message, ready: &mut Vec<usize>) {
         match message {
-            Message::Accepted(streams) => {
-                ready.extend(streams.into_iter().filter_map(|(stream, place)| self.open(stream, place).ok()))
-            }
+            Message::Accepted(streams) => ready
+                .extend(streams.into_iter().filter_map(|(stream, permit)| self.open(stream, permit).ok())),
             Message::Answered(answers) => {
+                let is_last = self.setting.shedding.load(Relaxed);
                 for (key, reply) in answers {
-                    match self.connections[key].reply(&reply, &mut self.encoder, self.now, self.is_draining) {
+                    match self.connections[key].reply(&reply, &mut self.encoder, self.now, is_last) {
                         Ok(()) => self.advance(key),
                         Err(error) => self.take_step(key, Err(error)),
                     }
                 }
             }
+            Message::Evicted(key) => self.evict(key),
             // The door passes it on to every thread, this one included, behind its last connections.
             Message::Drain => match self.door.take() {
                 Some(door) => door.close(self.now),
@@ -144,12 +145,25 @@ impl Worker {
         }
     }
 
-    fn open(&mut self, mut stream: TcpStream, place: Place) -> io::Result<usize> {
+    fn open(&mut self, mut stream: TcpStream, permit: ConnectionPermit) -> io::Result<usize> {
         let tls = ServerConnection::new(self.setting.tls.clone()).map_err(io::Error::other)?;
         self.long_turns_until = self.now + LONG_TURNS_FOR;
         let key = self.connections.vacant_key();
         self.poll.registry().register(&mut stream, Token(key), Interest::READABLE)?;
-        Ok(self.connections.insert(Connection::new(Session::new(stream, tls), place, self.now)))
+        permit.set_owner(Arc::new(Owner { inbox: self.inbox.clone(), key }).into());
+        Ok(self.connections.insert(Connection::new(Session::new(stream, tls), permit, self.now)))
+    }
+
+    /// Closes an evicted connection, unless a last look finds that a request has begun to arrive. HTTP/1.1 has no
+    /// way to warn a client, so one that is still on the wire is left for its client to send again.
+    fn evict(&mut self, key: usize) {
+        let is_evicted = |connection: &&mut Connection| connection.permit.is_evicted();
+        let Some(connection) = self.connections.get_mut(key).filter(is_evicted) else { return };
+        connection.session.assume_readable();
+        self.advance(key);
+        if self.connections.get_mut(key).filter(is_evicted).is_some() {
+            self.take_step(key, Ok(Step::Close));
+        }
     }
 
     /// Answers the hellos that have arrived, with one batch of X25519 for them all.
@@ -181,6 +195,9 @@ impl Worker {
         let start = self.buffer.len();
         let take = |head: &Head<'_>, body: &[u8]| self.requests.take(key, start, head, body);
         let step = connection.advance(&mut self.buffer, self.now, take);
+        if step.is_ok() {
+            connection.update_permit(self.now);
+        }
         self.take_step(key, step);
         if self.buffer.len() >= BUFFER_BYTES {
             self.requests.submit(&mut self.buffer);
@@ -194,9 +211,9 @@ impl Worker {
             Ok(Step::Wait) if connection.awaits == Awaits::Reply => {}
             Ok(Step::Wait) if connection.watch_writes_if_full(registry, key).is_ok() => {}
             Ok(Step::HandOver) if registry.deregister(connection.session.stream()).is_ok() => {
-                let Connection { session, place, unread, .. } = self.connections.remove(key);
+                let Connection { session, permit, unread, .. } = self.connections.remove(key);
                 let (stream, tls) = session.into_parts();
-                (self.setting.hand_over)(Handover { stream: stream.into(), tls, unread, place });
+                (self.setting.hand_over)(Handover { stream: stream.into(), tls, unread, permit });
             }
             _ => drop(self.connections.remove(key)),
         }

@@ -1,0 +1,89 @@
+//! Takes connections from a listening socket as fast as its port has places for them.
+
+use std::{
+    io::{self, ErrorKind},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use rustix::io::Errno;
+
+use super::{ConnectionPermit, ConnectionTable, MAX_IDLE_PATIENCE, Shortage};
+
+/// When no place has come free for this long, every connection is in use. Newcomers are then closed, so that
+/// their clients can try another node.
+const TURN_AWAY_AFTER: Duration = MAX_IDLE_PATIENCE.saturating_add(Duration::from_secs(2));
+/// A queue that places do come free for, but not fast enough to empty it in this long, raises the alarm. The
+/// kernel drops the clients that overflow it, unseen.
+const LONG_QUEUE: Duration = Duration::from_secs(10);
+/// How soon a newcomer without a place is tried again. Most evictions take effect within it.
+const RETRY_GAP: Duration = Duration::from_millis(2);
+
+/// The head of a port's queue of newcomers. The rest of the queue is the kernel's.
+pub(in crate::runtime) struct Acceptor<S> {
+    table: Arc<ConnectionTable>,
+    /// A newcomer that has been accepted, and has no place yet.
+    first: Option<S>,
+    /// When the queue first had to wait, since it was last empty.
+    queued_since: Option<Instant>,
+    /// The same, since a newcomer was last admitted.
+    stuck_since: Option<Instant>,
+}
+
+/// What an [`Acceptor`] has for its caller.
+pub(in crate::runtime) enum Next<S> {
+    Admitted(S, ConnectionPermit),
+    /// Ask again when the socket is ready.
+    Nobody,
+    /// Ask again at this time.
+    Later(Instant),
+}
+
+impl<S> Acceptor<S> {
+    /// An acceptor for the port that has this table.
+    pub fn new(table: Arc<ConnectionTable>) -> Self {
+        Self { table, first: None, queued_since: None, stuck_since: None }
+    }
+
+    /// Admits the next newcomer. `accept` takes one from the socket without blocking.
+    pub fn next(&mut self, now: Instant, mut accept: impl FnMut() -> io::Result<S>) -> Next<S> {
+        let stream = match self.first.take().map_or_else(&mut accept, Ok) {
+            Ok(stream) => stream,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                (self.queued_since, self.stuck_since) = (None, None);
+                return Next::Nobody;
+            }
+            Err(error) => {
+                self.recover_from(&error, now);
+                return Next::Later(now + RETRY_GAP);
+            }
+        };
+        let shortage = match self.table.admit(now) {
+            Ok(permit) => {
+                self.stuck_since = None;
+                return Next::Admitted(stream, permit);
+            }
+            Err(shortage) => shortage,
+        };
+        if now - *self.queued_since.get_or_insert(now) > LONG_QUEUE {
+            self.table.note_shortage(shortage, now);
+        }
+        if now - *self.stuck_since.get_or_insert(now) > TURN_AWAY_AFTER {
+            self.table.turn_away(shortage, now);
+            return Next::Later(now);
+        }
+        self.first = Some(stream);
+        Next::Later(now + RETRY_GAP)
+    }
+
+    /// If the rest of the node has used more files than were kept back for it, an eighth of the clients make way.
+    /// Other errors concern one newcomer, or pass by themselves.
+    fn recover_from(&self, error: &io::Error, now: Instant) {
+        if matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE)) {
+            self.table.note_shortage(Shortage::Files, now);
+            self.table.evict(self.table.open.load(Relaxed).div_ceil(8), 0, now);
+        } else {
+            tracing::debug!(%error, "cannot accept a connection");
+        }
+    }
+}
