@@ -165,7 +165,7 @@ impl Bench<'_> {
         let plan = self.plan(rate, duration, time)?;
         let fleet = Fleet::start(plan.clone()).await?;
         let before = self.usage()?;
-        let load = self.load(&fleet, rate, duration).await?;
+        let load = self.load(&fleet, &plan).await?;
         let after = self.usage()?;
         let seal_to_result = self.collect(&plan, &load.summary, search.as_ref()).await?;
         self.figures(&plan, &load, std::array::from_fn(|i| after[i].since(before[i])), seal_to_result)
@@ -175,8 +175,8 @@ impl Bench<'_> {
     async fn search(&self) -> anyhow::Result<Load> {
         eprintln!("Finding the rate that is sustained.");
         let rate = self.cores.nodes.len() as f64 / self.yardstick.as_secs_f64() / 2.0;
-        let fleet = Fleet::start(self.plan(rate, SEARCH, self.buckets_ago(4))?).await?;
-        self.load(&fleet, rate, SEARCH).await
+        let plan = self.plan(rate, SEARCH, self.buckets_ago(4))?;
+        self.load(&Fleet::start(plan.clone()).await?, &plan).await
     }
 
     fn buckets_ago(&self, buckets: u64) -> Time {
@@ -191,9 +191,11 @@ impl Bench<'_> {
         Ok(Plan { rate, duration: Some(duration), when: When::At(time), ..plan })
     }
 
-    async fn load(&self, fleet: &Fleet, rate: f64, duration: Duration) -> anyhow::Result<Load> {
+    async fn load(&self, fleet: &Fleet, plan: &Plan) -> anyhow::Result<Load> {
+        let duration = plan.duration.context("a run needs an end")?;
         let urls: Vec<_> = self.local.leader.nodes.iter().map(|node| node.metrics_url.clone()).collect();
-        let (mut throttle, mut oldest_pending_secs, mut finished) = (Throttle::new(rate), 0.0_f64, None);
+        let mut throttle = Throttle::new(plan.rate, plan.mean_network_delay());
+        let (mut oldest_pending_secs, mut finished) = (0.0_f64, None);
         loop {
             match finished {
                 None => {
@@ -321,7 +323,8 @@ impl Bench<'_> {
             reports_per_sec: reports / load.seconds,
             reports_per_sec_per_core: reports / load.seconds / cores as f64,
             // An upload that waits for its reply is a backlog too.
-            sustained: load.oldest_pending_secs.max(summary.latency.max_ms / 1e3) < MAX_PENDING_SECS
+            sustained: load.oldest_pending_secs.max(summary.latency_above_network.max_ms / 1e3)
+                < MAX_PENDING_SECS
                 && self.args.rate.is_none_or(|rate| reports >= 0.99 * rate * f64::from(self.args.seconds)),
             cpu_us_per_report: per_report_us(leader.cpu_secs + helper.cpu_secs),
             leader_cpu_us_per_report: per_report_us(leader.cpu_secs),

@@ -104,7 +104,7 @@ impl Fleet {
             plan,
         });
 
-        let (fail, mut failures) = mpsc::channel(1);
+        let (fail, failures) = mpsc::channel(1);
         let (connecting, mut connected) = mpsc::channel(1);
         let (begin, began) = watch::channel(None);
         for worker in 0..shared.plan.workers {
@@ -117,10 +117,6 @@ impl Fleet {
         }
         drop(connecting);
         connected.recv().await;
-        if let Ok(error) = failures.try_recv() {
-            shared.abandon.cancel();
-            return Err(error);
-        }
         let began = Instant::now();
         begin.send_replace(Some(began));
         let key_refresh = AbortOnDropHandle::new(tokio::spawn(refresh_keys(shared.clone(), clients)));

@@ -49,14 +49,16 @@ fn series(page: &str, name: &str) -> anyhow::Result<Vec<f64>> {
 /// Offers what the clusters have lately settled, plus or minus what brings the queue to its target.
 pub struct Throttle {
     rate: f64,
+    /// An upload's mean time on the simulated network. Those that are on it are in no queue.
+    network_delay: Duration,
     /// When, and how many reports had been settled by then.
     samples: VecDeque<(Duration, f64)>,
     throughput: f64,
 }
 
 impl Throttle {
-    pub fn new(rate: f64) -> Self {
-        Self { rate, samples: VecDeque::new(), throughput: rate }
+    pub fn new(rate: f64, network_delay: Duration) -> Self {
+        Self { rate, network_delay, samples: VecDeque::new(), throughput: rate }
     }
 
     /// The reports settled a second, lately.
@@ -73,7 +75,9 @@ impl Throttle {
             self.throughput = (settled - settled_then) / (now - then).as_secs_f64();
         }
         let throughput = self.throughput();
-        let uploading = progress.in_flight as f64 + progress.lag.as_secs_f64() * self.rate;
+        let travelling = self.network_delay.as_secs_f64() * self.rate.max(throughput);
+        let uploading =
+            (progress.in_flight as f64 - travelling).max(0.0) + progress.lag.as_secs_f64() * self.rate;
         let queue = backlog.reports + UPLOAD_WEIGHT * uploading;
         let rate = throughput + (TARGET_QUEUE_SECS * throughput - queue) / CORRECTION_SECS;
         self.rate = rate.max(throughput / 2.0);
@@ -87,18 +91,29 @@ mod tests {
 
     #[test]
     fn the_throttle_finds_a_capacity_from_above_and_below_without_a_long_queue() {
-        for capacity in [15_000.0, 30_000.0, 250_000.0] {
-            let (mut throttle, mut rate) = (Throttle::new(30_000.0), 30_000.0);
+        // Uploads spend this many ticks, of a tenth of a second, on the network.
+        for (capacity, network_ticks) in
+            [15_000.0, 30_000.0, 250_000.0].into_iter().flat_map(|it| [(it, 0), (it, 5)])
+        {
+            let mut throttle = Throttle::new(30_000.0, Duration::from_millis(100 * network_ticks));
+            let (mut rate, mut travelling) = (30_000.0, VecDeque::from(vec![0.0; network_ticks as usize]));
             let (mut accepted, mut queue) = (0.0, 0.0_f64);
             for tick in 1..=150 {
-                accepted += rate / 10.0;
-                queue = (queue + (rate - capacity) / 10.0).max(0.0);
+                travelling.push_back(rate / 10.0);
+                let arrived = travelling.pop_front().unwrap();
+                accepted += arrived;
+                queue = (queue + arrived - capacity / 10.0).max(0.0);
                 assert!(queue < 3.0 * capacity);
-                let elapsed = Duration::from_millis(100 * tick);
-                let progress = Progress { elapsed, accepted: accepted as u64, ..Progress::default() };
+                let (elapsed, in_flight) =
+                    (Duration::from_millis(100 * tick), travelling.iter().sum::<f64>() as u64);
+                let progress =
+                    Progress { elapsed, accepted: accepted as u64, in_flight, ..Progress::default() };
                 rate = throttle.next_rate(&progress, Backlog { reports: queue, oldest_secs: 0.0 });
             }
-            assert!((rate / capacity - 1.0).abs() < 0.05, "{rate} for {capacity}");
+            assert!(
+                (rate / capacity - 1.0).abs() < 0.05,
+                "{rate} for {capacity}, {network_ticks} ticks away"
+            );
         }
     }
 

@@ -25,6 +25,10 @@ impl RoundTrip {
     pub const INTERNET: Self =
         Self { shortest: Duration::from_millis(30), longest: Duration::from_millis(300) };
 
+    pub(super) fn mean(self) -> Duration {
+        (self.shortest + self.longest) / 2
+    }
+
     pub(super) fn draw(self) -> Trip {
         Trip { round_trip: rand::random_range(self.shortest..=self.longest), delays: Delays::default() }
     }

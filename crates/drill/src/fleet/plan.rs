@@ -173,6 +173,16 @@ impl Plan {
         }
     }
 
+    /// About how long an upload spends on the simulated network, on average.
+    pub fn mean_network_delay(&self) -> Duration {
+        let round_trips = if matches!(self.mode, Mode::NewConnection | Mode::Browser) { 3 } else { 1 };
+        self.network().mean() * round_trips
+    }
+
+    pub(super) fn network(&self) -> RoundTrip {
+        self.round_trip.unwrap_or(self.mode.default_round_trip())
+    }
+
     pub(super) fn check(&self) -> anyhow::Result<()> {
         let is_share = |share: f64| (0.0..=1.0).contains(&share);
         ensure!((0.001..=1e9).contains(&self.rate), "the rate must be between 0.001 and a billion a second");

@@ -163,9 +163,7 @@ impl Worker {
     }
 
     fn session(&self) -> Session {
-        let plan = &self.shared.plan;
-        let trip = plan.round_trip.unwrap_or(plan.mode.default_round_trip()).draw();
-        Session { trip, node: 0, connection: None }
+        Session { trip: self.shared.plan.network().draw(), node: 0, connection: None }
     }
 
     async fn repeat(&self, upload: Upload) {
