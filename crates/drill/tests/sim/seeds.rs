@@ -14,7 +14,11 @@ use bytes::Bytes;
 use dap::{Bucket, Draft, Interval, Problem, ProblemType, ReportId, Time};
 use node::Settings;
 use parking_lot::Mutex;
-use state::{Format, shard::Claims};
+use state::{
+    Format, GroupId,
+    control::{CloseKey, ReopenKey},
+    shard::Claims,
+};
 use tokio::{
     task::{JoinSet, spawn_local},
     time::{Instant, sleep},
@@ -94,7 +98,10 @@ async fn tell(env: Arc<Env>, is_stormy: bool) {
         let storm = is_stormy.then(|| spawn_local(storm(sim.clone())));
         age(&traffic, &mut users).await;
         storm.inspect(|storm| storm.abort());
-        use_newest_keys(&sim);
+        // Clients may hold on to their keys, except in format version 1, which has closed them by now.
+        if setup.format == Format::V1 || env.chance(0.5) {
+            use_newest_keys(&sim);
+        }
         with_faults(&sim, traffic.run(&mut users, secs(5))).await;
     }
     until("every user has an answer", async || {
@@ -231,8 +238,23 @@ async fn fault(sim: Arc<Sim>, cluster: Arc<Cluster>) {
         }
         16 => {
             if let Some(node) = cluster.any_node() {
-                _ = node.rotate_key(cluster.view().newest_key().id).await;
-                use_newest_keys(&sim);
+                let id = cluster.view().newest_key().id;
+                _ = node.rotate_key(id).await;
+                if env.chance(0.6) {
+                    use_newest_keys(&sim);
+                }
+                // An operator closes the old key while reports under it are stored and arriving, and may think again.
+                if env.chance(0.3) {
+                    sleep(time).await;
+                    _ = node
+                        .propose(GroupId::CONTROL, &CloseKey { id, force: true, now: cluster.time() })
+                        .await;
+                    sleep(time).await;
+                    if env.chance(0.5) {
+                        _ = node.propose(GroupId::CONTROL, &ReopenKey { id, now: cluster.time() }).await;
+                    }
+                    use_newest_keys(&sim);
+                }
             }
         }
         _ => {

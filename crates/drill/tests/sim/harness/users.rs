@@ -7,7 +7,10 @@ use client::Batch;
 use dap::{Draft, Interval, JobId, Problem, ProblemType, Reason, ReportId, Time};
 use futures::future::join_all;
 use http::{Method, Request, Response, StatusCode};
-use state::{NodeId, control::TaskSettings};
+use state::{
+    NodeId,
+    control::{CloseKey, TaskSettings},
+};
 use verify::Forgery;
 
 use super::{
@@ -36,6 +39,10 @@ pub struct Collection {
     id: JobId,
     /// Below the task, once the Leader has made the job.
     resource: Option<String>,
+}
+
+fn leader_key_of(report: &Report) -> u8 {
+    dap::Report::decode_all(&report.task.dap, &report.bytes).unwrap()[0].leader_share.config_id
 }
 
 pub fn problem(reply: &Response<Bytes>) -> Problem {
@@ -130,15 +137,21 @@ impl Sim {
                 self.env.mark(Mark::UploadRefusedAsLate);
                 Refusal::TooLate
             }
+            Reason::OutdatedConfig if self.was_key_closed_by_command(report) => Refusal::TooLate,
             // The key's state is the Leader's own word, so it excuses no report whose time is sound.
             Reason::OutdatedConfig if (is_old || is_early) && self.has_closed_key(report) => Refusal::TooLate,
             _ => panic!("R8: at {sent_at:?} a report from {:?} is refused as {reason}", report.time),
         }
     }
 
-    /// A key is closed two days after it is retired, so never in a run's first two days.
+    fn was_key_closed_by_command(&self, report: &Report) -> bool {
+        let closings = self.leader.committed::<CloseKey>();
+        closings.iter().any(|(close, reply)| close.id == leader_key_of(report) && reply.is_ok())
+    }
+
+    /// In format version 1 a key is closed two days after it is retired, so never in a run's first two days.
     fn has_closed_key(&self, report: &Report) -> bool {
-        let id = dap::Report::decode_all(&report.task.dap, &report.bytes).unwrap()[0].leader_share.config_id;
+        let id = leader_key_of(report);
         !self.leader.view().admits_key(id) && self.leader.time() >= Time(EPOCH_SECS + 2 * DAY_SECS)
     }
 
