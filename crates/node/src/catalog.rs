@@ -61,7 +61,8 @@ impl Catalog {
         let mut by_key = BTreeMap::new();
         for (&key, record) in &view.tasks {
             let settings = record.settings.clone();
-            let verifier = match last.and_then(|last| last.by_key.get(&key)) {
+            let known = last.and_then(|last| last.by_key.get(&key));
+            let verifier = match known.filter(|known| known.settings.has_same_parameters(&settings)) {
                 Some(known) => known.verifier.clone(),
                 None => {
                     Arc::new(Verifier::new(&settings.task, &settings.verify_key).map_err(Trouble::local)?)

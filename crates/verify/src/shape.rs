@@ -176,7 +176,12 @@ impl Shape {
     }
 
     pub fn ciphertext_bytes(&self, role: Role) -> usize {
-        1 + (2 + 32) + (4 + dap::input_share_len(self.input_share_bytes(role)) + 16)
+        1 + (2 + 32) + (4 + self.payload_bytes(role))
+    }
+
+    /// An encrypted input share without extensions. Every AEAD's tag has 16 bytes.
+    pub fn payload_bytes(&self, role: Role) -> usize {
+        dap::input_share_len(self.input_share_bytes(role)) + 16
     }
 }
 

@@ -3,7 +3,7 @@
 //! Everything here is a pure function of the task, the keys and the reports' bytes.
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
-use dap::{Draft, Reason, ReportId, ReportShare, Role, Secret, Task, job::Init};
+use dap::{Draft, Reason, Report, ReportId, ReportShare, Role, Secret, Task, job::Init};
 
 use crate::{
     ConfigError, Messages, Tally,
@@ -37,6 +37,14 @@ impl Verifier {
     /// The size of a well-formed upload of one report.
     pub fn report_len(&self) -> usize {
         self.prio3.shape().report_bytes()
+    }
+
+    /// Whether the parts of a report that the Leader reads have the lengths that the task's parameters give them.
+    /// If not, the Leader is certain to reject it. The Helper's share may be for any cipher suite, so it says nothing.
+    pub fn has_right_lengths(&self, report: &Report<'_>) -> bool {
+        let shape = self.prio3.shape();
+        report.public_share.len() == shape.public_share_bytes()
+            && report.leader_share.payload.len() == shape.payload_bytes(Role::Leader)
     }
 
     /// About how many bytes one report takes in a [`Leading`] or a [`Verified`].

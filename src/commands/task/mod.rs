@@ -48,6 +48,13 @@ pub enum Command {
         #[command(flatten)]
         floor: Floor,
     },
+    /// Correct the parameters of tasks that have counted no report yet, as when an alarm says that one is paused.
+    Repair {
+        /// A task file as for `import`, with the right parameters. Each task is found by its ID
+        file: PathBuf,
+        #[command(flatten)]
+        floor: Floor,
+    },
     /// As the Helper, show or change the limits within which it takes new tasks.
     Policy(policy::Args),
     #[command(flatten)]
@@ -96,6 +103,7 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
             .await
         }
         Command::Import { file, floor } => import(&operator, &file, floor.floor).await,
+        Command::Repair { file, floor } => repair(&operator, &file, floor.floor).await,
         Command::Policy(args) => policy::run(&operator, args).await,
         Command::Tend(command) => tend::run(&operator, command).await,
     }
@@ -213,6 +221,15 @@ async fn import(operator: &Operator, file: &Path, floor: Option<u64>) -> Result<
     for spec in TaskSpec::read(file)? {
         let imported = setup::import(&admin, &spec, file.parent().unwrap_or(file), floor).await;
         imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
+    }
+    list(operator).await
+}
+
+async fn repair(operator: &Operator, file: &Path, floor: Option<u64>) -> Result<()> {
+    let admin = operator.admin()?;
+    for spec in TaskSpec::read(file)? {
+        let repaired = spec.repair(&admin, file.parent().unwrap_or(file), floor).await;
+        repaired.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
     }
     list(operator).await
 }

@@ -43,6 +43,7 @@ calls! {
     "drain-members": DrainMembers => ();
     "remove-member": RemoveMember => ();
     "check-task": CheckTask => Vec<Finding>;
+    "repair-task": RepairTask => ();
     "link-task": LinkTask => ();
     "end-task": EndTask => ();
     "list-jobs": ListJobs => Vec<JobInfo>;
@@ -268,6 +269,10 @@ pub struct AddTask {
     #[serde(default)]
     pub terms: Terms,
 }
+
+/// Corrects the parameters of the task that has this one's ID, unless it has counted a report.
+#[derive(Serialize, Deserialize)]
+pub struct RepairTask(pub AddTask);
 
 #[derive(Serialize, Deserialize)]
 pub struct DrainMembers {

@@ -11,6 +11,7 @@ mod jobs;
 mod keys;
 mod members;
 mod page;
+mod repair;
 pub mod status;
 mod tasks;
 
@@ -152,6 +153,7 @@ impl<'a> Session<'a> {
             api::AddTask::NAME => answer(body, |call| self.add_task(call)).await,
             api::DrainMembers::NAME => answer(body, |call| self.drain(call)).await,
             api::RemoveMember::NAME => answer(body, |call| self.remove(call)).await,
+            api::RepairTask::NAME => answer(body, |call| self.repair_task(call)).await,
             api::LinkTask::NAME => answer(body, |call| self.link_task(call)).await,
             api::EndTask::NAME => answer(body, |call| self.end_task(call)).await,
             api::HalveJob::NAME => answer(body, |call| self.halve(call)).await,

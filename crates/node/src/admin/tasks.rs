@@ -1,7 +1,7 @@
 //! The calls that add and change tasks.
 
 use anyhow::{Context, Result, ensure};
-use dap::Role;
+use dap::{Role, Task};
 use http::StatusCode;
 use state::{
     TaskKey,
@@ -9,7 +9,7 @@ use state::{
 };
 
 use super::{Outcome, Refusal, Session, api};
-use crate::setup::{base_url, helper_address, task_file::check_task, task_name};
+use crate::setup::{Terms, base_url, helper_address, task_file::check_task, task_name};
 
 impl Session<'_> {
     /// Finds a task by its ID or, failing that, its name.
@@ -61,17 +61,28 @@ impl Session<'_> {
         Ok(self.order(&change).await??)
     }
 
-    pub(super) async fn add_task(&self, api::AddTask { settings, terms }: api::AddTask) -> Outcome<()> {
+    /// Refuses a task that is unusable, looks like one of the `others`, or is one that this Helper does not take.
+    pub(super) fn check_task<'t>(
+        &self,
+        settings: &TaskSettings,
+        terms: Terms,
+        others: impl Iterator<Item = &'t Task> + Clone,
+    ) -> Outcome<()> {
         let view = &self.catalog.view;
-        let others = view.tasks.values().map(|record| &record.settings.task);
-        check(&settings)
+        check(settings)
             .and_then(|()| task_name::check_distinct(&settings.task.name, others.clone()))
             .and_then(|()| match view.identity.role {
                 Role::Leader => Ok(()),
-                Role::Helper => terms.check(&view.policy, &settings, others),
+                Role::Helper => terms.check(&view.policy, settings, others),
             })
             .with_context(|| format!("task {:?}", settings.task.name))
-            .map_err(Refusal::invalid)?;
+            .map_err(Refusal::invalid)
+    }
+
+    pub(super) async fn add_task(&self, api::AddTask { settings, terms }: api::AddTask) -> Outcome<()> {
+        let view = &self.catalog.view;
+        let others = view.tasks.values().map(|record| &record.settings.task);
+        self.check_task(&settings, terms, others)?;
         if view.watermark.is_none() {
             let joined = view.members.len();
             return Err(Refusal::later(format!(

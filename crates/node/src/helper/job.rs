@@ -161,6 +161,13 @@ async fn examine(
     let (mut findings, claims) =
         node.verify(shift, move || Findings::new(&catalog, &known, key, now, &body, memory)).await;
     let passed: Vec<_> = (0..inits.len() as u32).filter(|at| !findings.rejected.contains_key(at)).collect();
+    // Other parameters fail every report, and the task may have been repaired since this node last read control.
+    if passed.is_empty() {
+        let current = node.refresh().await?;
+        if !current.task(&task.dap().id).is_some_and(|now| now.settings.has_same_parameters(&task.settings)) {
+            return Err(Trouble::Busy("the task has just been repaired"));
+        }
+    }
     for (at, claimed) in passed.into_iter().zip(node.claim(task, claims).await?) {
         match claimed {
             Claimed::Won => {}

@@ -74,12 +74,8 @@ impl Node {
 
 impl Contact {
     fn holds_for(&self, task: &KnownTask) -> bool {
-        let (old, new) = (&self.task.settings, &task.settings);
-        let (old_link, new_link) = (link_of(&self.task), link_of(task));
-        old.task == new.task
-            && old.verify_key.expose() == new.verify_key.expose()
-            && old.collector == new.collector
-            && old_link.urls == new_link.urls
+        self.task.settings.has_same_parameters(&task.settings)
+            && link_of(&self.task).urls == link_of(task).urls
     }
 
     fn task_name(&self) -> Option<&str> {

@@ -49,6 +49,7 @@ fn max_report_bytes(task: &KnownTask) -> usize {
 pub(crate) async fn upload(node: &Arc<Node>, task: &KnownTask, body: Bytes) -> Result<Reply, Refusal> {
     let reports = dap::upload::decode_request(task.dap(), &body)?;
     let catalog = node.catalog_for_keys(reports.iter().map(|report| report.leader_share.config_id)).await?;
+    node.catch_up_with(reports.iter().map(|report| report.metadata.time)).await?;
     let now = node.now().ok_or(Trouble::Starting)?;
     let queues: Vec<_> = reports.iter().map(|report| admit(&catalog, task, now, report)).collect();
     let admitted =
@@ -99,7 +100,8 @@ pub(crate) fn admit(
     let bucket = task.dap().bucket_of(time);
     // Jobs are budgeted by the bytes uploaded, but the shortest report needs as much memory as a sound one.
     let lengths = task.verifier.report_len() / 2..=max_report_bytes(task);
-    if report.metadata.has_extensions || !lengths.contains(&report.bytes.len()) {
+    let fits = lengths.contains(&report.bytes.len()) && task.verifier.has_right_lengths(report);
+    if report.metadata.has_extensions || !fits {
         Err(Reason::InvalidMessage)
     } else if task.ends_at.is_some_and(|end| time.max(now) >= end) {
         Err(Reason::TaskExpired)
@@ -136,6 +138,11 @@ fn problem(reason: Reason) -> Problem {
         Reason::TaskExpired => (ProblemType::ReportRejected, "the task has ended"),
         Reason::BatchCollected => (ProblemType::ReportRejected, "the report's batch is closed"),
         Reason::ReportDropped => (ProblemType::ReportRejected, "the report is older than the task allows"),
+        Reason::InvalidMessage => (
+            ProblemType::InvalidMessage,
+            "the report's length does not fit the task: it has extensions, or was made with another vdaf type, \
+             length, max or chunk_length",
+        ),
         other => (ProblemType::InvalidMessage, other.name()),
     };
     Problem::new(Draft::V09, kind, detail)

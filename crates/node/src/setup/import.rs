@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use dap::{HpkeConfig, Role, Secret, Task, TaskId};
 use serde::Deserialize;
 
-use super::{Offer, TaskSpec, Terms, accept, base_url};
+use super::{Offer, TaskSpec, Terms, accept, base_url, offer::check_helper_url};
 use crate::{
     admin::{Admin, api},
     files, token_hash,
@@ -33,6 +33,29 @@ struct Token(#[serde(with = "files::token")] Secret);
 
 /// Adds a task in this cluster's role. A relative `helper_ca` starts at `folder`, and `floor` binds a Helper.
 pub async fn import(admin: &Admin, spec: &TaskSpec, folder: &Path, floor: Option<u64>) -> Result<Task> {
+    let (offer, call) = prepare(admin, spec, folder, floor).await?;
+    match call.settings.helper {
+        Some(_) => admin.call(&call).await?,
+        None => accept(admin, &offer, call.terms).await?,
+    }
+    Ok(offer.task)
+}
+
+impl TaskSpec {
+    /// Gives this task's parameters to the cluster's task with the same ID. The arguments are those of [`import`].
+    pub async fn repair(&self, admin: &Admin, folder: &Path, floor: Option<u64>) -> Result<()> {
+        let (_, call) = prepare(admin, self, folder, floor).await?;
+        admin.call(&api::RepairTask(call)).await
+    }
+}
+
+/// The task as both operators share it, and as this cluster would hold it.
+async fn prepare(
+    admin: &Admin,
+    spec: &TaskSpec,
+    folder: &Path,
+    floor: Option<u64>,
+) -> Result<(Offer, api::AddTask)> {
     let agreed = spec
         .agreed
         .clone()
@@ -45,9 +68,11 @@ pub async fn import(admin: &Admin, spec: &TaskSpec, folder: &Path, floor: Option
     let offer = Offer::new(spec, task, agreed.verify_key, collector, agreed.aggregator_token.0);
 
     let cluster = admin.call(&api::Describe {}).await?;
-    if cluster.role == Role::Helper {
+    let call = if cluster.role == Role::Helper {
+        check_helper_url(&offer.task, &cluster.url)?;
         // Other servers draw their IDs at random, and the operator has written these parameters by hand.
-        accept(admin, &offer, Terms { floor, allow_unbound: true, waive_all: false }).await?;
+        let terms = Terms { floor, allow_unbound: true, waive_all: false };
+        api::AddTask { settings: offer.for_helper(), terms }
     } else {
         let own_url = cluster.url + spec.dap.path();
         ensure!(base_url(&offer.task.leader_url)? == own_url, "agreed.leader_url: this cluster is {own_url}");
@@ -55,7 +80,7 @@ pub async fn import(admin: &Admin, spec: &TaskSpec, folder: &Path, floor: Option
         let ca_pem = agreed.helper_ca.map(|path| files::read_text(&folder.join(path))).transpose()?;
         let urls = vec![base_url(&offer.task.helper_url).context("agreed.helper_url")?];
         let settings = offer.for_leader(spec, token_hash(token.expose()), urls, ca_pem);
-        admin.call(&api::AddTask { settings, terms: Terms::default() }).await?;
-    }
-    Ok(offer.task)
+        api::AddTask { settings, terms: Terms::default() }
+    };
+    Ok((offer, call))
 }

@@ -114,7 +114,7 @@ impl Offer {
         fingerprint(&self.for_helper())
     }
 
-    fn for_helper(&self) -> TaskSettings {
+    pub(super) fn for_helper(&self) -> TaskSettings {
         TaskSettings {
             task: self.task.clone(),
             verify_key: self.verify_key.clone(),
@@ -222,7 +222,7 @@ pub async fn propose(
 
 /// Adds an offered task to the Helper, if it meets the `terms` and the Helper's policy.
 pub async fn accept(admin: &Admin, offer: &Offer, terms: Terms) -> Result<()> {
-    let Task { name, helper_url, draft, .. } = &offer.task;
+    let name = &offer.task.name;
     let cluster = admin.call(&api::Describe {}).await?;
     ensure!(cluster.role == Role::Helper, "this profile is a Leader's, and only the Helper accepts a task");
     let (settings, known) = (offer.for_helper(), cluster.tasks.iter().map(|info| &info.task));
@@ -230,10 +230,16 @@ pub async fn accept(admin: &Admin, offer: &Offer, terms: Terms) -> Result<()> {
         .and_then(|()| offer.task.check_id().map_err(anyhow::Error::msg))
         .and_then(|()| terms.check(&cluster.policy, &settings, known))
         .with_context(|| format!("task {name:?}"))?;
-    let own_url = cluster.url + draft.path();
+    check_helper_url(&offer.task, &cluster.url)?;
+    admin.call(&api::AddTask { settings, terms }).await
+}
+
+/// Refuses a task that names another Helper than the cluster at `cluster_url`.
+pub(super) fn check_helper_url(Task { name, helper_url, draft, .. }: &Task, cluster_url: &str) -> Result<()> {
+    let own_url = format!("{cluster_url}{}", draft.path());
     ensure!(
         base_url(helper_url)? == own_url,
         "task {name:?} names the Helper {helper_url}, but this cluster is {own_url}"
     );
-    admin.call(&api::AddTask { settings, terms }).await
+    Ok(())
 }

@@ -10,6 +10,7 @@ mod members;
 mod placement;
 mod policy;
 mod raise;
+mod repair;
 #[cfg(test)]
 mod rotation_tests;
 mod tasks;
@@ -39,6 +40,7 @@ pub use self::{
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
     policy::{ChangePolicy, Policy},
     raise::Raise,
+    repair::RepairTask,
     tasks::{AddTask, Advance, EndTask, HelperLink, SetHelperLink, TaskRecord, TaskSettings},
     tokens::{AsAdmin, Bearer, RotateToken},
 };
@@ -170,6 +172,7 @@ impl Machine for Control {
             Settled::TAG => message.answer(|command| state.settled(command)),
             AddTask::TAG => message.answer(|command| state.add_task(command)),
             SetHelperLink::TAG => message.answer(|command| state.set_helper_link(command)),
+            RepairTask::TAG => message.answer(|command| state.repair_task(command)),
             EndTask::TAG => message.answer(|command| state.end_task(command)),
             RotateKey::TAG => message.answer(|command| state.rotate_key(command)),
             HoldKey::TAG => message.answer(|command| state.hold_key(command)),

@@ -104,11 +104,11 @@ impl TaskSettings {
         if self.collect_early { Time(0) } else { end.plus(self.task.time_precision_secs / 60) }
     }
 
-    fn expired_before(&self, watermark: Time) -> Bucket {
+    pub(super) fn expired_before(&self, watermark: Time) -> Bucket {
         self.task.bucket_of(watermark.minus(self.expire_after_secs))
     }
 
-    fn check(&self, role: Role) -> Result<(), &'static str> {
+    pub(super) fn check(&self, role: Role) -> Result<(), &'static str> {
         self.task.check()?;
         if self.expire_after_secs < self.max_report_age_secs.saturating_add(Self::ID_GRACE_SECS) {
             Err("expire_after must be at least a day longer than max_report_age")
@@ -139,19 +139,20 @@ impl Founded {
         let clashes = |other: &Task| other.id == settings.task.id || other.name == settings.task.name;
         if let Some((&key, other)) = self.view.tasks.iter().find(|(_, other)| clashes(&other.settings.task)) {
             let other = &other.settings;
-            let same = other.task == settings.task
-                && other.collector == settings.collector
-                && other.verify_key.expose() == settings.verify_key.expose();
             let taken = || {
                 Declined(format!("task {:?} has that name or ID, and a task never changes", other.task.name))
             };
-            return same.then_some(key).ok_or_else(taken);
+            return other.has_same_parameters(&settings).then_some(key).ok_or_else(taken);
         }
-        let key = TaskKey(self.view.tasks.last_key_value().map_or(1, |(key, _)| key.0 + 1));
+        let key = self.next_task_key();
         let mut closed = Closed::default();
         closed.expire_before(settings.expired_before(watermark));
         self.change_view().tasks.insert(key, TaskRecord { settings, closed, ends_at: None });
         Ok(key)
+    }
+
+    pub(super) fn next_task_key(&self) -> TaskKey {
+        TaskKey(self.view.tasks.last_key_value().map_or(1, |(key, _)| key.0 + 1))
     }
 
     pub(super) fn set_helper_link(
