@@ -57,6 +57,9 @@ where
         (&Method::GET | &Method::HEAD, _) => hpke_config(node, &route).await,
         _ => Err(Refusal::Method("GET, HEAD")),
     };
+    if let Err(refusal) = &outcome {
+        refused::count_unread(node, &route, &head.method, refusal);
+    }
     // Any page may upload. Keys are cached, so their replies must not depend on who asked.
     let is_for_any_page =
         route.resource == Resource::HpkeConfig || (is_public && head.headers.contains_key(ORIGIN));

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use dap::{Draft, Media, Problem, ProblemType, Reason, Report, ReportId, Time};
 use http::StatusCode;
-use state::{BucketState, control::TaskSettings, lane::QueueKey};
+use state::{BucketState, control::TaskSettings, lane::QueueKey, refusals::RefusalReason};
 
 use super::{Applied, throttle::Turn};
 use crate::{
     Catalog, Node, Trouble,
-    api::{Refusal, Reply, empty, message},
+    api::{Refusal, Reply, empty, message, refuse},
     catalog::KnownTask,
 };
 
@@ -46,22 +46,47 @@ fn max_report_bytes(task: &KnownTask) -> usize {
     task.verifier.report_len() + MAX_ENCAPSULATED_KEY_BYTES + HELPER_EXTENSIONS_BYTES
 }
 
+/// An error means that the body holds no reports to count. Any other refusal is a reply, and is counted here.
 pub(crate) async fn upload(node: &Arc<Node>, task: &KnownTask, body: Bytes) -> Result<Reply, Refusal> {
     let reports = dap::upload::decode_request(task.dap(), &body)?;
+    let count = |report: &Report<'_>, reason| node.count_refusal(task, Some(report.metadata.time), reason);
+    let outcome = match store(node, task, &body, &reports).await {
+        Ok(fates) => {
+            for (report, fate) in reports.iter().zip(&fates) {
+                if let Err(reason) = fate {
+                    count(report, RefusalReason::Report(*reason));
+                }
+            }
+            answer(node, task.dap().draft, reports.iter().map(|report| report.metadata.id).zip(fates))
+        }
+        Err(trouble) => {
+            reports.iter().for_each(|report| count(report, RefusalReason::Unavailable));
+            Err(trouble.into())
+        }
+    };
+    Ok(outcome.unwrap_or_else(|refusal| refuse(node, refusal, Some(task.dap().id))))
+}
+
+/// Stores those of `reports` that are admitted, and returns the fate of each.
+async fn store(
+    node: &Arc<Node>,
+    task: &KnownTask,
+    body: &Bytes,
+    reports: &[Report<'_>],
+) -> Result<Vec<Result<(), Reason>>, Trouble> {
     let catalog = node.catalog_for_keys(reports.iter().map(|report| report.leader_share.config_id)).await?;
     node.catch_up_with(reports.iter().map(|report| report.metadata.time)).await?;
     let now = node.now().ok_or(Trouble::Starting)?;
     let queues: Vec<_> = reports.iter().map(|report| admit(&catalog, task, now, report)).collect();
-    let admitted =
-        queues.iter().zip(&reports).filter_map(|(queue, report)| Some((queue.ok()?, report.bytes)));
+    let admitted = queues.iter().zip(reports).filter_map(|(queue, report)| Some((queue.ok()?, report.bytes)));
     let mut fates: Vec<_> = queues.iter().map(|queue| queue.map(drop)).collect();
-    if let Some(receipt) = node.intake.submit(node, &body, admitted)? {
+    if let Some(receipt) = node.intake.submit(node, body, admitted)? {
         let applied = receipt.wait().await.as_ref().map_err(Clone::clone)?;
         for (at, queue) in queues.into_iter().enumerate().filter_map(|(at, queue)| Some((at, queue.ok()?))) {
             fates[at] = fate(applied, queue)?;
         }
     }
-    answer(node, task.dap().draft, reports.iter().map(|report| report.metadata.id).zip(fates))
+    Ok(fates)
 }
 
 /// Whether an admitted report is durable, or else why it was refused.
