@@ -3,15 +3,18 @@
 
 use std::{fs, io};
 
-use replay::{Index, Record, Store};
+use replay::{Index, Minute, Record, Store};
 use splitsum_fuzz::{Harm, harm};
 
 libfuzzer_sys::fuzz_target!(|input: (u16, u32, bool, Vec<Harm>)| {
     let ((count, spread, spares_manifest, harms), dir) = (input, tempfile::tempdir().unwrap());
     let [work, again, saved, manifest] =
         ["work", "again", "saved", "manifest"].map(|name| dir.path().join(name));
-    let record =
-        |n: u64| Record { key: n.into(), value: !n, expires: (n as u32).wrapping_mul(spread).max(1) };
+    let record = |n: u64| Record {
+        key: n.into(),
+        value: !n,
+        expires: Minute::from_le_bytes((n as u32).wrapping_mul(spread).max(1).to_le_bytes()),
+    };
     let records: Vec<_> = (0..u64::from(count % 600)).map(record).collect();
     let mut index = Index::open(&work, "ids", None).unwrap();
     index.insert(&records).unwrap();

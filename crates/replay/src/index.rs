@@ -16,7 +16,7 @@ use std::{
 use parking_lot::RwLock;
 
 use crate::{
-    Record, Store, key,
+    Minute, Record, Store, key,
     manifest::Manifest,
     merge,
     run::{Folder, Run},
@@ -52,7 +52,7 @@ pub(crate) struct Shared {
 
 #[derive(Default)]
 pub(crate) struct State {
-    pub watermark: u32,
+    pub watermark: Minute,
     /// Tables that checkpoints have frozen but not yet written.
     frozen: Vec<Arc<Table>>,
     pub runs: Vec<Arc<Run>>,
@@ -147,7 +147,7 @@ impl Store for Index {
         Ok(state.find(&[key])?[0].or_else(|| self.table.get(key, state.watermark)))
     }
 
-    fn forget_through(&mut self, watermark: u32) {
+    fn forget_through(&mut self, watermark: Minute) {
         let mut state = self.shared.state.write();
         state.watermark = state.watermark.max(watermark);
         drop(state);
@@ -157,7 +157,7 @@ impl Store for Index {
 
 impl Shared {
     /// Replaces frozen tables with a run.
-    fn flush(&self, tables: &[Arc<Table>], watermark: u32) -> io::Result<Option<Arc<Run>>> {
+    fn flush(&self, tables: &[Arc<Table>], watermark: Minute) -> io::Result<Option<Arc<Run>>> {
         let run = table::flush(tables, watermark, &self.folder)?.map(Arc::new);
         let mut state = self.state.write();
         remove(&mut state.frozen, tables);

@@ -2,7 +2,9 @@
 //!
 //! [`Index`] keeps new records in a memory table. A checkpoint writes that table out as a *run*: an immutable
 //! sorted file, with a filter that stays in memory. A background thread merges runs of like size and deletes
-//! those that have expired. The index has no log of its own: after a crash, the caller opens the last
+//! records within a day of their expiry.
+//!
+//! The index has no log of its own: after a crash, the caller opens the last
 //! checkpoint and repeats the calls made since.
 
 mod filter;
@@ -11,6 +13,7 @@ mod key;
 mod manifest;
 mod memory;
 mod merge;
+mod minute;
 mod page;
 mod run;
 mod table;
@@ -19,6 +22,7 @@ use std::io;
 
 pub use index::{Checkpoint, Index, Stats};
 pub use memory::Memory;
+pub use minute::Minute;
 
 /// One claimed report ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +32,7 @@ pub struct Record {
     /// The owner of the claim.
     pub value: u64,
     /// The record is absent once the watermark has reached this.
-    pub expires: u32,
+    pub expires: Minute,
 }
 
 /// A first-writer-wins map whose every answer depends only on the calls made so far.
@@ -43,7 +47,7 @@ pub trait Store: Send {
     fn get(&self, key: u128) -> io::Result<Option<u64>>;
 
     /// Makes every record with `expires <= watermark` absent. A lower watermark than before changes nothing.
-    fn forget_through(&mut self, watermark: u32);
+    fn forget_through(&mut self, watermark: Minute);
 }
 
 /// Stored bytes are not what was written.

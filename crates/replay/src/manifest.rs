@@ -4,13 +4,13 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{invalid, run::Description};
+use crate::{Minute, invalid, run::Description};
 
 const VERSION: u8 = 1;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Manifest {
-    pub watermark: u32,
+    pub watermark: Minute,
     pub runs: Vec<Description>,
 }
 

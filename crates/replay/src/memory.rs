@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, io};
 
-use crate::{Record, Store};
+use crate::{Minute, Record, Store};
 
 /// A [`Store`] in a plain map: the simulator's store, and what the index on disk is tested against.
 #[derive(Clone, Default)]
 pub struct Memory {
     records: BTreeMap<u128, Record>,
-    watermark: u32,
+    watermark: Minute,
 }
 
 impl Store for Memory {
@@ -27,7 +27,7 @@ impl Store for Memory {
         Ok(self.records.get(&key).map(|record| record.value))
     }
 
-    fn forget_through(&mut self, watermark: u32) {
+    fn forget_through(&mut self, watermark: Minute) {
         if watermark > self.watermark {
             self.watermark = watermark;
             self.records.retain(|_, record| record.expires > watermark);

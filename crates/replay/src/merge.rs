@@ -12,9 +12,11 @@ use std::{
     io,
     sync::{Arc, LazyLock, Weak, mpsc},
     thread,
+    time::Duration,
 };
 
 use crate::{
+    Minute,
     index::{self, Shared, State},
     key,
     run::{Run, Writer},
@@ -23,8 +25,9 @@ use crate::{
 const FAN_IN: usize = 16;
 /// Tiers start at 1,024, 16,384, 262,144 and so on, which puts a full table well inside one.
 const SMALLEST_RECORDS: usize = 64;
-/// How long a half-expired run is left to expire whole, before it is rewritten.
-const LINGER_SECONDS: u32 = 24 * 60 * 60;
+/// How long after its first record has expired a run is left to expire whole, before it is rewritten. So a run is
+/// rewritten about once a day at most, and an hour of the day is left for the rewriting and the next checkpoint.
+const LINGER: Duration = Duration::from_hours(23);
 /// Merges up to this size never wait for room, since small files would soon pile up.
 const SMALL_BYTES: u64 = 64 << 20;
 
@@ -101,7 +104,8 @@ fn room(index: &Shared) -> u64 {
     disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize / 2).max(SMALL_BYTES)
 }
 
-/// The runs to replace next: expired ones, else a full tier with all below it, else one that is mostly expired.
+/// The runs to replace next: expired ones, else a full tier with all below it, else one with records that
+/// expired long ago. Of those, the one that is furthest gone comes first.
 fn choose(State { runs, watermark, .. }: &State, room_bytes: u64) -> Vec<Arc<Run>> {
     let expired: Vec<_> =
         runs.iter().filter(|run| run.description.format.last_expiry <= *watermark).cloned().collect();
@@ -111,8 +115,10 @@ fn choose(State { runs, watermark, .. }: &State, room_bytes: u64) -> Vec<Arc<Run
     let is_full = |&level: &u32| runs.iter().filter(|run| tier(run) == level).count() >= FAN_IN;
     let levels: BTreeSet<_> = runs.iter().map(|run| tier(run)).collect();
     let through = |level| runs.iter().filter(|run| tier(run) <= level).cloned().collect();
-    let is_stale = |run: &&Arc<Run>| run.description.median_expiry < watermark.saturating_sub(LINGER_SECONDS);
-    let stale = runs.iter().filter(is_stale).map(|run| vec![run.clone()]);
+    let is_stale = |run: &&Arc<Run>| run.earliest_expiry.since_epoch() + LINGER <= watermark.since_epoch();
+    let mut stale = Vec::from_iter(runs.iter().filter(is_stale));
+    stale.sort_by_key(|run| run.description.median_expiry);
+    let stale = stale.into_iter().map(|run| vec![run.clone()]);
     let fits = |inputs: &Vec<Arc<Run>>| inputs.iter().map(|run| run.disk_bytes()).sum::<u64>() <= room_bytes;
     levels.into_iter().rev().filter(is_full).map(through).chain(stale).find(fits).unwrap_or_default()
 }
@@ -122,11 +128,12 @@ fn tier(run: &Run) -> u32 {
 }
 
 /// Writes the inputs' unexpired records, if there are any, as one run.
-fn merge(index: &Arc<Shared>, inputs: &[Arc<Run>], watermark: u32) -> io::Result<Option<Run>> {
+fn merge(index: &Arc<Shared>, inputs: &[Arc<Run>], watermark: Minute) -> io::Result<Option<Run>> {
     let formats = inputs.iter().map(|run| run.description.format);
     let last_expiry = formats.clone().map(|format| format.last_expiry).max();
     let Some(last_expiry) = last_expiry.filter(|&last| last > watermark) else { return Ok(None) };
-    let first_expiry = formats.map(|format| format.first_expiry).fold(last_expiry, u32::min).max(watermark);
+    let first_expiry =
+        formats.map(|format| format.first_expiry).fold(last_expiry, Minute::min).max(watermark);
     let most_records = inputs.iter().map(|run| run.description.records).sum();
 
     let mut scans = inputs.iter().map(|run| run.scan()).collect::<io::Result<Vec<_>>>()?;
@@ -162,9 +169,9 @@ mod tests {
         for records in [[10; FAN_IN], [2000; FAN_IN]].concat() {
             let mut table = Table::default();
             for _ in 0..records {
-                table.insert(Record { key: rand::random(), value: 0, expires: 1 }, 0);
+                table.insert(Record { key: rand::random(), value: 0, expires: Minute(1) }, Minute(0));
             }
-            state.runs.extend(table::flush(&[table.into()], 0, &folder).unwrap().map(Arc::new));
+            state.runs.extend(table::flush(&[table.into()], Minute(0), &folder).unwrap().map(Arc::new));
         }
         let bytes: u64 = state.runs.iter().map(|run| run.disk_bytes()).sum();
         assert_eq!([bytes, bytes - 1, 0].map(|room| choose(&state, room).len()), [2 * FAN_IN, FAN_IN, 0]);

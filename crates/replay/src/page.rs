@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Record;
+use crate::{Minute, Record};
 
 pub(crate) const PAGE_RECORDS: usize = 128;
 const KEY_AND_VALUE_BYTES: usize = 24;
@@ -18,9 +18,9 @@ const CHECKSUM_BYTES: usize = 4;
 pub(crate) struct Format {
     pub run_id: u64,
     /// No record expires before this.
-    pub first_expiry: u32,
+    pub first_expiry: Minute,
     /// No record expires after this.
-    pub last_expiry: u32,
+    pub last_expiry: Minute,
 }
 
 impl Format {
@@ -43,7 +43,7 @@ impl Format {
             let bytes = &mut out[start + at * width..][..KEY_AND_VALUE_BYTES + 4];
             bytes[..16].copy_from_slice(&record.key.to_le_bytes());
             bytes[16..24].copy_from_slice(&record.value.to_le_bytes());
-            bytes[24..].copy_from_slice(&(record.expires - self.first_expiry).to_le_bytes());
+            bytes[24..].copy_from_slice(&(record.expires.0 - self.first_expiry.0).to_le_bytes());
         }
         let checksum = self.checksum(page, &out[start..end]);
         out[end..].copy_from_slice(&checksum);
@@ -59,14 +59,14 @@ impl Format {
             Record {
                 key: u128::from_le_bytes(field(bytes, 0)),
                 value: u64::from_le_bytes(field(bytes, 16)),
-                expires: self.first_expiry + (u32::from_le_bytes(field(bytes, 24)) & expiry_mask),
+                expires: Minute(self.first_expiry.0 + (u32::from_le_bytes(field(bytes, 24)) & expiry_mask)),
             }
         };
         (self.checksum(page, body) == *checksum).then(|| (0..body.len() / width).map(record))
     }
 
     fn record_bytes(&self) -> usize {
-        let expiry_bits = u32::BITS - (self.last_expiry - self.first_expiry).leading_zeros();
+        let expiry_bits = u32::BITS - (self.last_expiry.0 - self.first_expiry.0).leading_zeros();
         KEY_AND_VALUE_BYTES + expiry_bits.div_ceil(8) as usize
     }
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use crate::{
-    Record, key,
+    Minute, Record, key,
     run::{Folder, Run, Writer},
 };
 
@@ -20,12 +20,12 @@ pub(crate) struct Table(HashMap<u128, Claim, BuildHasherDefault<KeyHasher>>);
 
 struct Claim {
     value: u64,
-    expires: u32,
+    expires: Minute,
 }
 
 impl Table {
     /// Inserts the record, unless an unexpired one is there: then gives that one's value.
-    pub fn insert(&mut self, Record { key, value, expires }: Record, watermark: u32) -> Option<u64> {
+    pub fn insert(&mut self, Record { key, value, expires }: Record, watermark: Minute) -> Option<u64> {
         match self.0.entry(key) {
             Entry::Occupied(held) if held.get().expires > watermark => Some(held.get().value),
             entry => {
@@ -35,7 +35,7 @@ impl Table {
         }
     }
 
-    pub fn get(&self, key: u128, watermark: u32) -> Option<u64> {
+    pub fn get(&self, key: u128, watermark: Minute) -> Option<u64> {
         self.0.get(&key).filter(|claim| claim.expires > watermark).map(|claim| claim.value)
     }
 
@@ -54,7 +54,7 @@ impl Table {
 }
 
 /// Writes the tables' unexpired records, if there are any, as one run.
-pub(crate) fn flush(tables: &[Arc<Table>], watermark: u32, folder: &Folder) -> io::Result<Option<Run>> {
+pub(crate) fn flush(tables: &[Arc<Table>], watermark: Minute, folder: &Folder) -> io::Result<Option<Run>> {
     let mut records = Vec::with_capacity(tables.iter().map(|table| table.len()).sum());
     for table in tables {
         let live = table.0.iter().filter(|(_, claim)| claim.expires > watermark);

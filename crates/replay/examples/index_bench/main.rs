@@ -6,16 +6,21 @@
 mod node;
 mod usage;
 
-use std::{ops::Range, path::PathBuf, thread, time::Instant};
+use std::{
+    ops::Range,
+    path::PathBuf,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use splitsum_replay::{Record, Store};
+use splitsum_replay::{Minute, Record, Store};
 
 use crate::{node::Node, usage::Meter};
 
-const DAY: u64 = 24 * 60 * 60;
+const DAY_SECS: u64 = 24 * 60 * 60;
 const REPLAYS: u64 = 200_000;
 
 #[derive(Parser)]
@@ -72,7 +77,7 @@ fn main() -> Result<()> {
     meter.print("replays after restart", REPLAYS)?;
 
     let (meter, half) = (Meter::start()?, load.each / 2);
-    let watermark = load.record(0, half).expires - 1;
+    let watermark = Minute::floor(load.record(0, half).expires.since_epoch() - Duration::from_mins(1));
     node.expire(watermark)?;
     meter.print("expiry of the older half", total / 2)?;
     usage::print_size(dir.path(), total / 2)?;
@@ -131,7 +136,7 @@ impl Load<'_> {
 
     fn record(&self, index: u64, number: u64) -> Record {
         let mut rng = SmallRng::seed_from_u64(number << 8 | index);
-        let expires = (8 * DAY + 7 * DAY * number / self.each) as u32;
+        let expires = Minute::ceil(Duration::from_secs(8 * DAY_SECS + 7 * DAY_SECS * number / self.each));
         Record { key: rng.random::<u128>() << 16 | u128::from(index), value: rng.random(), expires }
     }
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::Result;
-use splitsum_replay::{Index, Record, Store};
+use splitsum_replay::{Index, Minute, Record, Store};
 use tempfile::TempDir;
 
 pub struct Node {
@@ -68,7 +68,7 @@ impl Store for Shard {
         self.index.get(key)
     }
 
-    fn forget_through(&mut self, watermark: u32) {
+    fn forget_through(&mut self, watermark: Minute) {
         self.index.forget_through(watermark);
     }
 }
@@ -105,7 +105,7 @@ impl Node {
     }
 
     /// Forgets, and gives back the disk space.
-    pub fn expire(&mut self, watermark: u32) -> Result<()> {
+    pub fn expire(&mut self, watermark: Minute) -> Result<()> {
         self.shards.iter_mut().for_each(|shard| shard.forget_through(watermark));
         self.settle()
     }

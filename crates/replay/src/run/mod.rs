@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::write::Writer;
 use crate::{
-    Record,
+    Minute, Record,
     filter::{Filter, Shape},
     invalid, key,
     page::{Format, PAGE_RECORDS},
@@ -37,13 +37,15 @@ pub(crate) struct Description {
     pub format: Format,
     pub records: usize,
     /// About half of the records have expired by then.
-    pub median_expiry: u32,
+    pub median_expiry: Minute,
     filter: Shape,
     summary_checksum: u32,
 }
 
 pub(crate) struct Run {
     pub description: Description,
+    /// No record expires before this. It is exact, unless the run was opened from a checkpoint.
+    pub earliest_expiry: Minute,
     file: WorkFile,
     filter: Filter,
     /// The [`key::place`] of each page's first record.
@@ -56,6 +58,7 @@ impl Run {
         let source = folder.path_in(checkpoint, description.format.run_id);
         let mut run = Self {
             description,
+            earliest_expiry: description.format.first_expiry,
             file: folder.new_file(),
             filter: Filter::default(),
             fences: vec![0; description.records.div_ceil(PAGE_RECORDS)],
@@ -89,7 +92,7 @@ impl Run {
     }
 
     /// Fills in `owners[i]` wherever this run holds an unexpired record under `keys[i]`.
-    pub fn find(&self, keys: &[u128], watermark: u32, owners: &mut [Option<u64>]) -> io::Result<()> {
+    pub fn find(&self, keys: &[u128], watermark: Minute, owners: &mut [Option<u64>]) -> io::Result<()> {
         let mut candidates = self.filter.candidates(keys);
         candidates.retain(|&at| owners[at].is_none());
         if candidates.is_empty() {
@@ -229,11 +232,11 @@ mod tests {
         let keys: Vec<u128> = (0..1200).map(|number| (number % 3) << 64 | number).collect();
         let mut table = Table::default();
         for &key in &keys {
-            table.insert(Record { key, value: key as u64, expires: 1 }, 0);
+            table.insert(Record { key, value: key as u64, expires: Minute(1) }, Minute(0));
         }
-        let run = table::flush(&[Arc::new(table)], 0, &folder).unwrap().unwrap();
+        let run = table::flush(&[Arc::new(table)], Minute(0), &folder).unwrap().unwrap();
         let mut owners = vec![None; keys.len()];
-        run.find(&keys, 0, &mut owners).unwrap();
+        run.find(&keys, Minute(0), &mut owners).unwrap();
         assert_eq!(owners, (0..1200).map(Some).collect::<Vec<_>>());
     }
 }

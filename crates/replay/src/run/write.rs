@@ -8,7 +8,7 @@ use std::{
 
 use super::{Description, Folder, Run, WorkFile, checksum, summary};
 use crate::{
-    Record,
+    Minute, Record,
     filter::Builder,
     key,
     page::{Format, PAGE_RECORDS},
@@ -24,13 +24,14 @@ pub(crate) struct Writer {
     filter: Builder,
     fences: Vec<u64>,
     records: usize,
-    median_expiry: u32,
+    earliest_expiry: Minute,
+    median_expiry: Minute,
     synced_pages: usize,
     buffer: Vec<u8>,
 }
 
 impl Writer {
-    pub fn new(folder: &Folder, most_records: usize, expiries: RangeInclusive<u32>) -> io::Result<Self> {
+    pub fn new(folder: &Folder, most_records: usize, expiries: RangeInclusive<Minute>) -> io::Result<Self> {
         let name = folder.new_file();
         let (first_expiry, last_expiry) = expiries.into_inner();
         Ok(Self {
@@ -40,6 +41,7 @@ impl Writer {
             filter: Builder::new(most_records),
             fences: Vec::with_capacity(most_records.div_ceil(PAGE_RECORDS)),
             records: 0,
+            earliest_expiry: last_expiry,
             median_expiry: last_expiry,
             synced_pages: 0,
             buffer: Vec::new(),
@@ -76,6 +78,8 @@ impl Writer {
             self.fences.push(key::place(page[0].key));
         }
         self.records += records.len();
+        self.earliest_expiry =
+            records.iter().map(|record| record.expires).fold(self.earliest_expiry, Minute::min);
         self.file.write_all(&self.buffer)?;
         if self.fences.len() >= self.synced_pages + SYNC_PAGES {
             self.synced_pages = self.fences.len();
@@ -85,7 +89,8 @@ impl Writer {
     }
 
     fn finish(self) -> io::Result<Run> {
-        let Self { name, mut file, format, filter, fences, records, median_expiry, .. } = self;
+        let Self { name, mut file, format, filter, fences, records, earliest_expiry, median_expiry, .. } =
+            self;
         let filter = filter.finish();
         for part in summary(&filter, &fences) {
             file.write_all(part)?;
@@ -94,6 +99,6 @@ impl Writer {
         let summary_checksum = checksum(summary(&filter, &fences));
         let description =
             Description { format, records, median_expiry, filter: filter.shape(), summary_checksum };
-        Ok(Run { description, file: name, filter, fences })
+        Ok(Run { description, earliest_expiry, file: name, filter, fences })
     }
 }

@@ -2,19 +2,19 @@
 
 use super::*;
 
-const DAY: u32 = 24 * 60 * 60;
+const DAY: u32 = 24 * 60;
 
 #[test]
 fn the_first_writer_wins_until_its_record_expires() {
     let disk = Disk::new();
     let mut index = disk.empty();
-    let record = |value, expires| Record { key: 7, value, expires };
+    let record = |value, expires| Record { key: 7, value, expires: minute(expires) };
     assert_eq!(index.insert(&[record(1, 10), record(2, 99)]).unwrap(), [None, Some(1)]);
     disk.save(index.checkpoint()).unwrap();
-    index.forget_through(9);
+    index.forget_through(minute(9));
     assert_eq!(index.get(7).unwrap(), Some(1));
-    index.forget_through(10);
-    index.forget_through(3);
+    index.forget_through(minute(10));
+    index.forget_through(minute(3));
     assert_eq!(index.get(7).unwrap(), None);
     assert_eq!(index.insert(&[record(3, 20), record(4, 20)]).unwrap(), [None, Some(3)]);
 }
@@ -66,22 +66,34 @@ fn expired_files_leave_the_disk() {
     let mut index = disk.empty();
     disk.add(&mut index, &records(0..1000, 10));
     disk.add(&mut index, &records(1000..1500, 11));
-    index.forget_through(10);
+    index.forget_through(minute(10));
     wait_for_merges(&index);
     assert_eq!((index.stats().records, files(&disk.work_dir()).len()), (500, 1));
     assert_holds(&mut index, &records(1000..1500, 11));
 }
 
 #[test]
-fn a_few_lasting_records_do_not_keep_an_expired_file() {
-    let disk = Disk::new();
-    let mut index = disk.empty();
-    let lasting = records(0..5, u32::MAX);
-    disk.add(&mut index, &[lasting.clone(), records(5..2000, DAY)].concat());
-    index.forget_through(3 * DAY);
-    wait_for_merges(&index);
-    assert_eq!(index.stats().records, 5);
-    assert_holds(&mut index, &lasting);
+fn expired_records_leave_the_disk_within_a_day_however_many_others_share_their_file() {
+    for (lasting_records, is_reopened) in [(5, false), (5, true), (1995, false), (1995, true)] {
+        let disk = Disk::new();
+        let mut index = disk.empty();
+        let lasting = records(0..lasting_records, 91 * DAY);
+        let saved =
+            disk.add(&mut index, &[lasting.clone(), records(lasting_records..2000, 8 * DAY)].concat());
+        if is_reopened {
+            index = disk.open(&saved).unwrap();
+        }
+        index.forget_through(minute(9 * DAY));
+        wait_for_merges(&index);
+        assert_eq!(index.stats().records, lasting_records);
+        assert_holds(&mut index, &lasting);
+
+        // What is left has nothing to drop, so it is not written again.
+        let before = files(&disk.work_dir());
+        index.forget_through(minute(90 * DAY));
+        wait_for_merges(&index);
+        assert_eq!(files(&disk.work_dir()), before);
+    }
 }
 
 #[test]
@@ -92,7 +104,7 @@ fn a_checkpoint_holds_the_state_at_its_freeze() {
     index.insert(&records(100..200, 10)).unwrap();
     let checkpoint = index.checkpoint();
     index.insert(&records(200..300, 20)).unwrap();
-    index.forget_through(10);
+    index.forget_through(minute(10));
     wait_for_merges(&index);
     drop(index);
     let mut index = disk.open(&disk.save(checkpoint).unwrap()).unwrap();

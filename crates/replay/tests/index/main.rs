@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use splitsum_replay::{Checkpoint, Index, Record, Store};
+use splitsum_replay::{Checkpoint, Index, Minute, Record, Store};
 use tempfile::TempDir;
 
 /// A work directory, with room for checkpoints beside it.
@@ -52,7 +52,12 @@ impl Disk {
     }
 }
 
-fn records(numbers: Range<u64>, expires: u32) -> Vec<Record> {
+fn minute(number: u32) -> Minute {
+    Minute::floor(Duration::from_mins(number.into()))
+}
+
+fn records(numbers: Range<u64>, expiry_minute: u32) -> Vec<Record> {
+    let expires = minute(expiry_minute);
     numbers.map(|number| Record { key: u128::from(number) << 16, value: !number, expires }).collect()
 }
 

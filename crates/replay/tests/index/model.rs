@@ -56,7 +56,7 @@ fn check(seed: u64) {
         }
     }
     let all: Vec<_> =
-        (0..history.keys).map(|n| Record { key: key(n), value: 0, expires: u32::MAX }).collect();
+        (0..history.keys).map(|n| Record { key: key(n), value: 0, expires: Minute::MAX }).collect();
     assert!(history.index.insert(&all).unwrap() == history.model.insert(&all).unwrap(), "seed {seed}");
 }
 
@@ -72,7 +72,7 @@ impl History {
             .map(|_| Record {
                 key: key(self.rng.random_range(0..self.keys)),
                 value: self.rng.random(),
-                expires: self.watermark + self.rng.random_range(1..=self.lifetime),
+                expires: minute(self.watermark + self.rng.random_range(1..=self.lifetime)),
             })
             .collect();
         assert_eq!(self.index.insert(&records).unwrap(), self.model.insert(&records).unwrap(), "{context}");
@@ -89,8 +89,8 @@ impl History {
     fn forget(&mut self) {
         let step = self.rng.random_range(0..self.lifetime / 8);
         let watermark = (self.watermark + step).saturating_sub(self.lifetime / 40);
-        self.index.forget_through(watermark);
-        self.model.forget_through(watermark);
+        self.index.forget_through(minute(watermark));
+        self.model.forget_through(minute(watermark));
         self.watermark = self.watermark.max(watermark);
     }
 

@@ -7,11 +7,11 @@
 
 mod verdicts;
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, time::Duration};
 
 use bytes::Bytes;
 use dap::{Bucket, Reason, Time};
-use replay::{Record, Store};
+use replay::{Minute, Record, Store};
 use serde::{Deserialize, Serialize};
 use verify::Tally;
 
@@ -28,13 +28,13 @@ requests! {
     32: Query ReadDecided => Option<Decided>;
 }
 
-/// When a record may be forgotten, in minutes since the epoch.
+/// When a record may be forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Expiry(u32);
+pub struct Expiry(Minute);
 
 impl Expiry {
     pub fn at(time: Time) -> Self {
-        Self(time.0.div_ceil(60).try_into().unwrap_or(u32::MAX))
+        Self(Minute::ceil(Duration::from_secs(time.0)))
     }
 }
 
@@ -75,7 +75,7 @@ impl Claims {
             Record {
                 key: u128::from_le_bytes(bytes[..16].try_into().expect(expect)),
                 value: u64::from_le_bytes(bytes[16..24].try_into().expect(expect)),
-                expires: u32::from_le_bytes(bytes[24..].try_into().expect(expect)),
+                expires: Minute::from_le_bytes(bytes[24..].try_into().expect(expect)),
             }
         })
     }
@@ -165,8 +165,8 @@ impl<S: Store> Machine for Shard<S> {
 
 impl<S: Store> Shard<S> {
     /// The last expiry that has passed.
-    fn watermark(&self) -> u32 {
-        (self.accounts.0.watermark().unwrap_or_default().0 / 60).try_into().unwrap_or(u32::MAX)
+    fn watermark(&self) -> Minute {
+        Minute::floor(Duration::from_secs(self.accounts.0.watermark().unwrap_or_default().0))
     }
 
     fn claim(&mut self, claims: Claims) -> io::Result<Vec<Claimed>> {

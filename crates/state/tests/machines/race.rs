@@ -64,7 +64,7 @@ impl replay::Store for Ids {
     }
 
     /// Nothing expires in this model.
-    fn forget_through(&mut self, _: u32) {}
+    fn forget_through(&mut self, _: replay::Minute) {}
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
