@@ -5,7 +5,7 @@ use dap::Time;
 use serde::{Deserialize, Serialize};
 
 use super::{Declined, Founded, TokenHash};
-use crate::{TaskKey, message::requests};
+use crate::{Format, TaskKey, message::requests};
 
 const MAX_TOKENS: usize = 16;
 
@@ -62,6 +62,10 @@ impl Founded {
 
     /// The newest token never lapses. An admin token takes every invitation with it, since it may have made them.
     pub(super) fn lapse_tokens(&mut self, now: Time) {
+        if self.view.format >= Format::V2 {
+            // Otherwise invitations that nobody uses would pile up until the next join.
+            self.invitations.retain(|_, until| *until > now);
+        }
         let lapsed: Vec<_> = self.lapsing.extract_if(.., |_, until| *until <= now).collect();
         for ((bearer, old), _) in lapsed {
             self.tokens_of(bearer).into_iter().for_each(|tokens| tokens.retain(|token| *token != old));

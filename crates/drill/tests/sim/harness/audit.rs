@@ -62,11 +62,9 @@ impl Sim {
             let asked =
                 record.asked.iter().filter(|(key, _)| *key == task.key).map(|(_, interval)| *interval);
             let used = record.fates.keys().filter(|key| key.0 == task.key).map(|key| Interval::of(key.2));
-            let accepted =
-                |interval| record.fates_in(task.key, interval).filter(|fate| fate.is_accepted()).count();
             asked
                 .chain(used)
-                .filter(|&interval| accepted(interval) as u64 >= task.dap.min_batch_size)
+                .filter(|&interval| record.accepted_in(task.key, interval) >= task.dap.min_batch_size)
                 .collect()
         };
         join_all(intervals.into_iter().map(async |interval| {
@@ -123,7 +121,7 @@ impl Sim {
         total
     }
 
-    fn may_have_expired(&self, task: &TaskInfo, bucket: Bucket) -> bool {
+    pub(super) fn may_have_expired(&self, task: &TaskInfo, bucket: Bucket) -> bool {
         self.latest_time() >= task.settings.expires_at(bucket)
     }
 
@@ -131,12 +129,16 @@ impl Sim {
         self.latest_time() >= task.settings.remembers_until(bucket)
     }
 
-    /// A collection fails only if its interval overlaps another batch or has expired.
+    /// A collection fails only if its interval overlaps another batch, has expired, or is short for good.
     pub fn check_failure(&self, task: &TaskInfo, interval: Interval, problem: &Problem) {
         let record = self.history.record.lock();
         let overlaps =
             |&(key, other): &(_, Interval)| key == task.key && other != interval && other.overlaps(&interval);
-        if problem.is(ProblemType::BatchOverlap) && record.asked.iter().any(overlaps) {
+        let is_too_old = self.latest_time() >= task.settings.admits_until(Bucket(interval.end.0 - 1));
+        let is_short = record.accepted_in(task.key, interval) < task.dap.min_batch_size;
+        if problem.is(ProblemType::InvalidBatchSize) && is_too_old && is_short {
+            self.env.mark(Mark::BatchGivenUp);
+        } else if problem.is(ProblemType::BatchOverlap) && record.asked.iter().any(overlaps) {
             self.env.mark(Mark::BatchOverlapped);
         } else if problem.is(ProblemType::BatchInvalid) && self.may_have_expired(task, interval.start) {
             self.env.mark(Mark::BatchExpired);

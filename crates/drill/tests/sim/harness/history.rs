@@ -80,6 +80,11 @@ pub struct Record {
 }
 
 impl Record {
+    /// How many of an interval's reports the Helper has accepted.
+    pub fn accepted_in(&self, task: TaskKey, interval: Interval) -> u64 {
+        self.fates_in(task, interval).filter(|fate| fate.is_accepted()).count() as u64
+    }
+
     pub fn fate(&mut self, report: &Report) -> &mut Fate {
         self.fates.get_mut(&(report.task.key, report.id, report.bucket())).expect("the report was made here")
     }

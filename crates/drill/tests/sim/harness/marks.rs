@@ -31,6 +31,7 @@ marks! {
     JobRetried, JobSpannedBuckets, LateRunMoved, JobFixedAtFormat1,
     // Collection
     SealDeclined, ShareAskedTwice, SecondResultIgnored, BatchFailed, BatchOverlapped, BatchExpired,
+    BatchGivenUp,
 }
 
 /// A command and its reply, if the command is an `R`.

@@ -10,7 +10,10 @@ use std::{
 };
 
 use dap::Interval;
-use state::{GroupId, TaskKey, control::ReadAgenda};
+use state::{
+    Format, GroupId, TaskKey,
+    control::{GiveUp, ReadAgenda},
+};
 use tokio::{
     sync::{Semaphore, watch},
     time::{Instant, sleep, timeout},
@@ -18,7 +21,11 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Driver, Limits, wait_since};
-use crate::{Node, Trouble, failure_watch::FailureWatch, leader::collect::census};
+use crate::{
+    Node, Trouble,
+    failure_watch::FailureWatch,
+    leader::collect::census::{self, last_report_at},
+};
 
 /// How often a short agenda is read.
 const AGENDA_TICK: Duration = Duration::from_millis(100);
@@ -104,6 +111,8 @@ impl Watcher {
         // The time is read before the census, so that the census holds every report stored until then.
         let (_, now) = self.node.bearings()?;
         let has_ended = |interval| now >= task.settings.seals_at(interval);
+        let may_give_up = self.node.format() >= Format::V2;
+        let is_final = |interval| may_give_up && now >= last_report_at(&task, interval);
 
         let mut due = Vec::new();
         for &interval in asked {
@@ -111,7 +120,7 @@ impl Watcher {
                 continue;
             } else if !task.closed.is_open(interval.start) {
                 self.drive(interval, None);
-            } else if has_ended(interval) {
+            } else if has_ended(interval) || is_final(interval) {
                 due.push(interval);
             }
         }
@@ -123,12 +132,20 @@ impl Watcher {
             return Ok(());
         }
 
-        let census = census::take(&self.node, self.task).await?;
+        let (census, mut hopeless) = (census::take(&self.node, self.task).await?, Vec::new());
         for interval in due {
             let fill = census.fill(interval);
             if fill.aggregated >= task.dap().min_batch_size && has_ended(interval) {
                 self.drive(interval, Some(fill.aggregated));
+            } else if fill.is_short(&task) && is_final(interval) {
+                hopeless.push(interval);
             }
+        }
+        if !hopeless.is_empty() {
+            census.check_complete(&self.node).await?;
+            self.node.propose(GroupId::CONTROL, &GiveUp { task: self.task, intervals: hopeless }).await?;
+            // One of them may be asked for again before the agenda is next read, and is then as new.
+            self.since = Instant::now();
         }
         Ok(())
     }
