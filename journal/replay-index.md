@@ -68,8 +68,10 @@ at replays and restarts, and would be about 1,000 fewer lines to keep.
 - **glibc does not reuse one thread's freed memory for another.** Reopening all indexes inside the process took it from
   2.4 to 4.0 GB. The same should happen slowly after a restart, as filters that were loaded give way to merged ones. With
   `mimalloc`, at 200 million IDs, reopening did not raise the peak, but the process held about 120 MB more before it.
-- **Expired records linger** until their file has expired whole, or for a day after half of it has. At the benchmark's rate that
-  was a tenth more disk: 31.9 bytes for each live ID. Their filters stay in memory as long.
+- **Expired records linger** for up to 23 hours, and so do their filters. The first rule waited for a day after half of a file
+  had expired. It was given minutes and took them for seconds, so it waited sixty days, and the benchmark missed that by counting in
+  seconds too. It also kept a minority of expired records for as long as the rest lived. Now the first expiry decides. By
+  calculation, a file whose expiries span a week, as late reports make them, is then rewritten up to seven times.
 - **Merges do not hold inserts back.** If the disk cannot keep up, files pile up and probes with them. An index of
   about 180 million IDs makes a fourth, 5 GB merge that the others wait behind. One such merge
   [filled a disk](separate-machines.md#five-billion-ids), so a merge now waits while it would take half of the free space.
