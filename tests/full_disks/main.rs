@@ -213,7 +213,7 @@ impl Site {
         eventually("every replica has caught up", async || {
             let status = common::succeeds(&local.dir, "status --json --profile leader/admin.toml").await;
             let status: serde_json::Value = serde_json::from_str(&status).unwrap();
-            let replicas = |node: &serde_json::Value| node["health"]["replicas"].as_array().unwrap().clone();
+            let replicas = |node: &serde_json::Value| node["replicas"].as_array().unwrap().clone();
             let mut all = status["nodes"].as_array().unwrap().iter().flat_map(replicas);
             // A log that holds more than a segment or two has not been freed.
             all.all(|replica| replica["recovering"] == false && replica["log_bytes"].as_u64() < Some(32 * MB))

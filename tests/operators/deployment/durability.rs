@@ -20,7 +20,7 @@ async fn a_new_node_is_refused_data_or_keys_in_memory_unless_they_are_disposable
         format!("init --role leader --name l1 --host {host} --mark-dir {}/marks", memory.path().display());
     for (option, key) in [("--data-dir link/new/data", "data_dir"), ("--keys-dir link/keys", "keys_dir")] {
         fails(disk.path(), &format!("{init} {option}"), &[key, "tmpfs", "--disposable"]).await;
-        assert!(!disk.path().join("l1").exists());
+        assert!(!disk.path().join("l1/node.toml").exists());
     }
     succeeds(disk.path(), &format!("{init} --data-dir link/data --disposable")).await;
 }

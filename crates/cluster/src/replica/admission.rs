@@ -20,24 +20,25 @@ impl Replica {
         let raft = self.raft.get().filter(leads).ok_or_else(|| self.redirect())?;
         let (position, membership) = self.log.standing();
         let (own, followers) = (self.applier.setting.disk.room(), self.followers(raft));
-        let has_room = |follower: &Follower| match follower.room {
-            Some(room) => {
-                let stored = follower.matched.index().max(follower.applied).map_or(0, |index| index + 1);
-                room.meets(need, self.log.estimate_bytes(stored..position.last.next_index()))
-            }
-            // It has yet to answer a beat, or runs 0.1.0, which does not tell. It stores what this node does.
-            None => own.meets(need, 0),
+        // `None` for a follower that has yet to answer a beat of this leader.
+        let has_room = |follower: &Follower| {
+            let stored = follower.matched.index().max(Some(follower.applied?)).map_or(0, |index| index + 1);
+            let lacking_bytes = self.log.estimate_bytes(stored..position.last.next_index());
+            // 0.1.0 does not tell its room. It stores what this node does, so this node's is the best guess.
+            Some(follower.room.unwrap_or(own).meets(need, lacking_bytes))
         };
-        let follower = |id: &ReplicaId| followers.iter().find(|follower| follower.id == *id);
-        if !is_quorum(membership.membership(), |id| follower(id).is_none_or(|follower| follower.alive)) {
-            return Err(Refusal::NotLeader(None));
-        }
-        let counts = |id: &ReplicaId| match follower(id) {
-            Some(follower) => follower.alive && has_room(follower),
-            None => own.meets(need, 0),
+        let is_quorum_of = |own_counts: bool, counts: &dyn Fn(&Follower) -> bool| {
+            is_quorum(membership.membership(), |id: &ReplicaId| {
+                let follower = followers.iter().find(|follower| follower.id == *id);
+                follower.map_or(own_counts, |follower| follower.alive && counts(follower))
+            })
         };
-        if !is_quorum(membership.membership(), counts) {
-            return Err(Refusal::Failed(NO_ROOM.into()));
+        let own_has_room = own.meets(need, 0);
+        if !is_quorum_of(own_has_room, &|follower| has_room(follower) == Some(true)) {
+            let may_have_room = is_quorum_of(own_has_room, &|follower| has_room(follower) != Some(false));
+            // The caller tries again unless it is told that there is no room.
+            let is_certain = is_quorum_of(true, &|_| true) && !may_have_room;
+            return Err(if is_certain { Refusal::Failed(NO_ROOM.into()) } else { Refusal::NotLeader(None) });
         }
         // The others have room, and one of them is about to take over.
         if own.is_healthy { Ok(()) } else { Err(self.redirect()) }

@@ -220,9 +220,11 @@ async fn fault(sim: Arc<Sim>, cluster: Arc<Cluster>) {
             cluster.mend_links();
         }
         14 => {
-            cluster.host(id, |host| host.disk_is_full = true);
+            // One full disk stops no lane, and two of a triple stop all of its lanes.
+            let full = [id, cluster.any_id()];
+            full.iter().for_each(|&id| cluster.host(id, |host| host.disk_is_full = true));
             sleep(time).await;
-            cluster.host(id, |host| host.disk_is_full = false);
+            full.iter().for_each(|&id| cluster.host(id, |host| host.disk_is_full = false));
         }
         15 => {
             let replies_only = env.chance(0.5);

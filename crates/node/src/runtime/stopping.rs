@@ -39,7 +39,7 @@ impl StopSignals {
         let notice = async {
             let whole = Duration::from_secs(seconds.into());
             sleep(whole.saturating_sub(SHED_FOR)).await;
-            _ = servers;
+            servers.shed();
             sleep(whole.min(SHED_FOR)).await;
         };
         tokio::select! {
