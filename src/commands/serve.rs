@@ -4,7 +4,8 @@ use std::path::PathBuf;
 
 use node::config::Config;
 
-/// Run one node in the foreground. SIGTERM hands over its leaderships and drains.
+/// Run one node in the foreground. SIGTERM fails /readyz for 10 s, then drains and hands over its leaderships. SIGINT skips
+/// the wait.
 #[derive(clap::Args)]
 pub struct Args {
     /// The node.toml that `init` or `join` wrote
