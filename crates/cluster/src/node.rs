@@ -20,6 +20,8 @@ use crate::{Config, Directory, Entry, GroupId, KeyPin, Machines, Need, NodeId, R
 
 /// Long enough for replicas whose disks are full, which stand late, to hold two elections.
 const STEP_ASIDE_TICKS: u32 = 50;
+/// How long a replica that an error has stopped waits before it is opened again.
+const REOPEN_TICKS: u32 = 10;
 
 type Answerer = Box<dyn Fn(Bytes) -> Option<Bytes> + Send + Sync>;
 type NeedOf = Box<dyn Fn(GroupId, &Entry) -> Option<Need> + Send + Sync>;
@@ -67,7 +69,7 @@ enum State {
     Damaged,
     /// The same, but its files are whole: it is a sole voter without a mark.
     Stranded,
-    /// This build cannot go on with it, for the reason given. It must not be taken for empty.
+    /// This process cannot go on with it, for the reason given. It must not be taken for empty.
     Halted(String),
 }
 
@@ -233,11 +235,16 @@ impl Node {
                     () = self.wait_for_disk() => {}
                     () = self.wait_until_replaced(group) => return true,
                 },
+                Some(Exit::Fault(Fault::OutOfFiles)) => {
+                    let cause = "the process has run out of open files (raise ulimit -n); it keeps trying";
+                    self.set_state(group, State::Halted(cause.into()));
+                    stop.run_until_cancelled(tokio::time::sleep(REOPEN_TICKS * self.timing.tick)).await;
+                }
                 Some(Exit::Fault(fault)) => {
                     let state = match fault {
                         Fault::Halted(cause) => State::Halted(cause),
                         Fault::Stranded => State::Stranded,
-                        Fault::Damage | Fault::Failure => State::Damaged,
+                        Fault::Damage | Fault::Failure | Fault::OutOfFiles => State::Damaged,
                     };
                     self.set_state(group, state);
                     return stop.run_until_cancelled(self.wait_until_replaced(group)).await.is_some();
@@ -249,7 +256,7 @@ impl Node {
 
     async fn wait_for_disk(&self) {
         loop {
-            tokio::time::sleep(10 * self.timing.tick).await;
+            tokio::time::sleep(REOPEN_TICKS * self.timing.tick).await;
             if self.disk.works() {
                 return;
             }

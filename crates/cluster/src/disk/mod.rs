@@ -221,6 +221,8 @@ pub enum Fault {
     Damage,
     /// An operation failed. It is opened again once the disk works.
     Failure,
+    /// No more files could be opened. It is opened again shortly, and the disk is not to blame.
+    OutOfFiles,
     /// See [`Stranded`].
     Stranded,
     /// Its data is sound, but this build cannot go on from it. The disk is not to blame.
@@ -249,6 +251,7 @@ impl Alarm {
         let fault = match error.get_ref() {
             Some(cause) if cause.is::<Stranded>() => Fault::Stranded,
             _ if files::is_damage(error) => Fault::Damage,
+            _ if files::is_out_of_files(error) => Fault::OutOfFiles,
             _ if error.kind() == io::ErrorKind::Unsupported => Fault::Halted(error.to_string()),
             _ => Fault::Failure,
         };

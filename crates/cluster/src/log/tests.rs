@@ -341,3 +341,14 @@ async fn a_snapshot_past_the_end_replaces_a_membership_that_was_never_committed(
     log.skip_to(log_id(2, 9), committed.clone()).await.unwrap();
     assert_eq!(log.standing().1, committed);
 }
+
+#[test]
+fn running_out_of_files_is_not_blamed_on_the_disk() {
+    use rustix::io::Errno;
+    for (errno, disk_works) in [(Errno::MFILE, true), (Errno::NFILE, true), (Errno::IO, false)] {
+        let bench = Bench::new();
+        let error = crate::disk::files::at(&bench.newest_segment(), errno.into());
+        Alarm::new(GROUP, bench.disk.clone()).raise(&error);
+        assert_eq!(bench.disk.works(), disk_works, "{error}");
+    }
+}

@@ -22,7 +22,6 @@ use http::{
 use hyper::body::Body;
 use state::control::Key;
 
-pub use self::refused::turn_away;
 use self::{
     body::Sender,
     route::{Action, Resource, Route},

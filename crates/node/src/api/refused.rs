@@ -1,14 +1,14 @@
 //! Turns refusals into replies, and sees that none goes uncounted.
 
 use dap::{ProblemType, Reason, Role, TaskId};
-use http::{Method, Uri};
+use http::Method;
 use state::refusals::RefusalReason;
 
 use super::{
     Refusal, Reply,
     route::{Resource, Route},
 };
-use crate::{Node, Trouble};
+use crate::Node;
 
 /// The reply for a refusal. A 503 is noted for the metrics and its alarm.
 pub(crate) fn refuse(node: &Node, refusal: Refusal, task: Option<TaskId>) -> Reply {
@@ -16,15 +16,6 @@ pub(crate) fn refuse(node: &Node, refusal: Refusal, task: Option<TaskId>) -> Rep
         node.note_deferred(trouble);
     }
     refusal.into_reply(task)
-}
-
-/// Answers 503 to a request that the server has no room to pass to [`super::handle`], and counts it.
-pub fn turn_away(node: &Node, method: &Method, uri: &Uri, trouble: Trouble) -> Reply {
-    let refusal = Refusal::Later(trouble);
-    if let Ok(route) = Route::parse(uri.path(), None) {
-        count_unread(node, &route, method, &refusal);
-    }
-    refuse(node, refusal, None)
 }
 
 /// Counts a request that was refused before any report was read from it, if it was an upload to a known task.
