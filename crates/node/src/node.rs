@@ -22,6 +22,7 @@ use crate::{
     leader::{Addresses, Contacts, Intake, RefusalCounter, Throttle, collect::census::Censuses},
     losses::Losses,
     metrics::Metrics,
+    room::Probes,
     shifts::{Shift, Shifts},
     upkeep,
     world::{Entry, GroupError, World},
@@ -78,6 +79,9 @@ pub struct Node {
     pub(crate) losses: Losses,
     pub(crate) alarms: Alarms,
     pub(crate) metrics: Metrics,
+    pub(crate) probes: tokio::sync::Mutex<Probes>,
+    /// Cancelled once the node has told its load balancer that it is going.
+    pub(crate) leaving: CancellationToken,
     stopped: CancellationToken,
 }
 
@@ -104,6 +108,8 @@ impl Node {
             losses: Losses::default(),
             alarms: Alarms::default(),
             metrics: Metrics::default(),
+            probes: Default::default(),
+            leaving: CancellationToken::new(),
             stopped: CancellationToken::new(),
             settings,
             world,

@@ -65,7 +65,7 @@ impl Node {
     pub async fn can_take_work(&self) -> bool {
         let Some(catalog) = self.catalog().filter(|_| self.is_ready()) else { return false };
         let asked = Instant::now();
-        let mut probes = self.intake.probes.lock().await;
+        let mut probes = self.probes.lock().await;
         if let Some((verdict, _)) = probes.verdict.filter(|(_, reached)| asked < *reached + VERDICT_LASTS) {
             return verdict;
         }

@@ -5,7 +5,7 @@
 //! million. Runs that are merged were made at about the same time, so most files expire whole.
 //!
 //! A merge needs room for its output beside its inputs, which in the top tier is a whole index. It waits while it
-//! would take over half of the disk's free space, and meanwhile its tier costs more probes.
+//! would take over half of the disk's free space beyond [`KEPT_BYTES`], and meanwhile its tier costs more probes.
 
 use std::{
     collections::BTreeSet,
@@ -30,6 +30,8 @@ const SMALLEST_RECORDS: usize = 64;
 const LINGER: Duration = Duration::from_hours(23);
 /// Merges up to this size never wait for room, since small files would soon pile up.
 const SMALL_BYTES: u64 = 64 << 20;
+/// Larger merges leave this much free. On a nearly full disk, that space is needed to settle what has filled it.
+const KEPT_BYTES: u64 = 2 << 30;
 
 /// An index is in the queue at most once, which bounds it.
 static QUEUE: LazyLock<mpsc::Sender<Weak<Shared>>> = LazyLock::new(|| {
@@ -101,7 +103,7 @@ fn step(index: &Arc<Shared>) {
 /// The most bytes that a merge may write.
 fn room(index: &Shared) -> u64 {
     let disk = rustix::fs::statvfs(&index.folder.work_dir);
-    disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize / 2).max(SMALL_BYTES)
+    disk.map_or(0, |disk| (disk.f_bavail * disk.f_frsize).saturating_sub(KEPT_BYTES) / 2).max(SMALL_BYTES)
 }
 
 /// The runs to replace next: expired ones, else a full tier with all below it, else one with records that

@@ -57,8 +57,6 @@ pub(crate) struct Intake {
     gather: Gather<Uploads>,
     waiting: Budget,
     routing: Mutex<Routing>,
-    pub probes: tokio::sync::Mutex<crate::room::Probes>,
-    pub leaving: tokio_util::sync::CancellationToken,
 }
 
 struct Routing {
@@ -122,8 +120,6 @@ impl Intake {
     pub fn new(settings: &Settings) -> Self {
         Self {
             gather: Gather::default(),
-            probes: Default::default(),
-            leaving: Default::default(),
             waiting: Budget::megabytes(settings.requests_memory_mb),
             routing: Mutex::new(Routing {
                 detour: None,

@@ -35,7 +35,7 @@ impl StopSignals {
         }
         let seconds = node.settings.stop_notice_secs;
         tracing::info!(seconds, "telling the load balancer that this node is going");
-        node.intake.leaving.cancel();
+        node.leaving.cancel();
         let notice = async {
             let whole = Duration::from_secs(seconds.into());
             sleep(whole.saturating_sub(SHED_FOR)).await;
