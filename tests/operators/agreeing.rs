@@ -140,4 +140,6 @@ async fn the_helper_refuses_a_task_outside_its_policy_until_that_is_changed() {
     fails(dir, &format!("task accept b.offer.json --floor 10 {HELPER}"), &["below the floor of 1000"]).await;
     clusters.json(helper, "task policy --min-batch-size 10").await;
     clusters.json(helper, "task accept b.offer.json").await;
+    clusters.edit("b.offer.json", "longer.json", &[("/expire_after_secs", json!(u32::MAX))]);
+    fails(dir, &format!("task accept longer.json {HELPER}"), &["never change"]).await;
 }

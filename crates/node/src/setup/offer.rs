@@ -231,6 +231,15 @@ pub async fn accept(admin: &Admin, offer: &Offer, terms: Terms) -> Result<()> {
         .and_then(|()| terms.check(&cluster.policy, &settings, known))
         .with_context(|| format!("task {name:?}"))?;
     check_helper_url(&offer.task, &cluster.url)?;
+    // Control would take this for a repeat, and keep the earlier ages without a word.
+    let ages = [offer.max_report_age_secs, offer.expire_after_secs];
+    let differs = |info: &api::TaskInfo| {
+        info.task == offer.task && [info.max_report_age_secs, info.expire_after_secs] != ages
+    };
+    ensure!(
+        !cluster.tasks.iter().any(differs),
+        "the cluster has task {name:?} with another max_report_age or expire_after, and those never change"
+    );
     admin.call(&api::AddTask { settings, terms }).await
 }
 

@@ -30,7 +30,7 @@ impl Terms {
         known: impl IntoIterator<Item = &'a Task>,
     ) -> Result<()> {
         let task = &settings.task;
-        // Control takes a known task again only if nothing in it differs.
+        // Adding a known task again changes nothing.
         if self.waive_all || known.into_iter().any(|other| other == task) {
             return Ok(());
         }
