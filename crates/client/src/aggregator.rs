@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use dap::{Draft, HpkeConfig, Task};
-use http::{Request, Response, Uri, request, uri::PathAndQuery};
+use http::{HeaderMap, Request, Response, Uri, request, uri::PathAndQuery};
 use tokio::time::Instant;
 
 use crate::{
@@ -91,11 +91,23 @@ impl Aggregator {
         path: &str,
         body: Bytes,
     ) -> Result<Response<Bytes>, Error> {
+        self.send_inspecting(head, path, body, |_| {}).await
+    }
+
+    /// The same, but `inspect` sees the response's headers, whatever its status is.
+    pub(crate) async fn send_inspecting(
+        &self,
+        head: request::Builder,
+        path: &str,
+        body: Bytes,
+        inspect: impl FnOnce(&HeaderMap),
+    ) -> Result<Response<Bytes>, Error> {
         let current = self.current.load(Relaxed);
         let mut url = self.bases[current].clone().into_parts();
         url.path_and_query = Some(PathAndQuery::try_from(path).map_err(Error::input)?);
         let request = head.uri(url).body(body).map_err(Error::input)?;
         let result = self.http.send(request, REQUEST_TIMEOUT).await.map_err(Error::from);
+        let result = result.inspect(|response| inspect(response.headers()));
         let result = result.and_then(|response| check_status(&response).map(|()| response));
         if result.as_ref().is_err_and(Error::is_transient) {
             self.current.store((current + 1) % self.bases.len(), Relaxed);

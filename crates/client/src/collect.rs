@@ -46,7 +46,8 @@ impl CollectionJob {
         Self { query, id: JobId(rand::random()), path: None, is_gone: false, stage: None }
     }
 
-    /// What the job waits for, if the Leader said so in its reply to the last poll.
+    /// What the job waits for, if the Leader said so in its reply to the last poll. With `invalidBatchSize`,
+    /// [`Stage::Closed`] means that the Leader has enough reports, and it is the Helper that refuses the batch.
     pub fn stage(&self) -> Option<Stage> {
         self.stage
     }
@@ -136,17 +137,24 @@ impl Collector {
         let response = match (self.task.draft, job.path.clone()) {
             (Draft::V09, None) => {
                 let path = format!("{jobs}/{}", job.id);
-                self.create(Method::PUT, &path, job.query).await?;
-                self.fetch(Method::POST, job.path.insert(path)).await?
+                self.create(Method::PUT, &path, job).await?;
+                self.fetch(Method::POST, job.path.insert(path), &mut job.stage).await?
             }
             (Draft::V18, None) => {
-                let response = self.create(Method::POST, &jobs, job.query).await?;
+                let response = self.create(Method::POST, &jobs, job).await?;
                 job.path =
                     response.headers().get(LOCATION).map(|to| resolve_location(&jobs, to)).transpose()?;
                 response
             }
             (draft, Some(path)) => {
-                match self.fetch(if draft == Draft::V09 { Method::POST } else { Method::GET }, &path).await {
+                match self
+                    .fetch(
+                        if draft == Draft::V09 { Method::POST } else { Method::GET },
+                        &path,
+                        &mut job.stage,
+                    )
+                    .await
+                {
                     // It has been withdrawn: under DAP-18 perhaps by another collector of the interval.
                     Err(Error::Refused(problem)) if problem.status == 404 => {
                         return Ok(job.start_again(problem.to_string()));
@@ -165,7 +173,6 @@ impl Collector {
         if !is_waiting {
             return self.open(job.query, response.body()).map(Progress::Ready);
         }
-        job.stage = Stage::of(response.headers());
         let reason = response.headers().get(WAITING).and_then(|text| text.to_str().ok()).map(String::from);
         Ok(Progress::Waiting { reason, retry_after: retry_after(response.headers()) })
     }
@@ -188,7 +195,7 @@ impl Collector {
             },
         }
         let Some(path) = &job.path else { return Ok(()) };
-        match self.fetch(Method::DELETE, path).await {
+        match self.fetch(Method::DELETE, path, &mut job.stage).await {
             Err(Error::Refused(problem)) if problem.status == 404 => {}
             outcome => _ = outcome?,
         }
@@ -201,13 +208,26 @@ impl Collector {
         self.leader.path(&format!("tasks/{}/collection_jobs", self.task.id))
     }
 
-    async fn create(&self, method: Method, path: &str, query: Interval) -> Result<Response<Bytes>, Error> {
+    async fn create(
+        &self,
+        method: Method,
+        path: &str,
+        job: &mut CollectionJob,
+    ) -> Result<Response<Bytes>, Error> {
         let head = self.head(method).header(CONTENT_TYPE, Media::CollectionRequest.name(self.task.draft));
-        self.leader.send(head, path, dap::collect::encode_request(&self.task, query).into()).await
+        let body = dap::collect::encode_request(&self.task, job.query).into();
+        self.leader.send_inspecting(head, path, body, |headers| job.stage = Stage::of(headers)).await
     }
 
-    async fn fetch(&self, method: Method, path: &str) -> Result<Response<Bytes>, Error> {
-        self.leader.send(self.head(method), path, Bytes::new()).await
+    async fn fetch(
+        &self,
+        method: Method,
+        path: &str,
+        stage: &mut Option<Stage>,
+    ) -> Result<Response<Bytes>, Error> {
+        self.leader
+            .send_inspecting(self.head(method), path, Bytes::new(), |headers| *stage = Stage::of(headers))
+            .await
     }
 
     fn head(&self, method: Method) -> request::Builder {

@@ -159,8 +159,9 @@ impl Follower<'_> {
                     (error.to_string(), error.retry_after())
                 }
                 Err(error) => {
+                    let outcome = outcome_of(job, error);
                     *self.waiting = None;
-                    return outcome_of(query, error);
+                    return outcome;
                 }
             };
             narrator.say(&reason);
@@ -194,13 +195,14 @@ impl Follower<'_> {
 }
 
 /// The outcome that a refusal stands for, if the follower can go on from it.
-fn outcome_of(query: Interval, error: Error) -> Result<Outcome> {
+fn outcome_of(job: &CollectionJob, error: Error) -> Result<Outcome> {
     let is = |kind| matches!(&error, Error::Refused(problem) if problem.is(kind));
-    if is(ProblemType::InvalidBatchSize) {
+    // If the Helper refuses a batch that the Leader has closed, the operators must mend that.
+    if is(ProblemType::InvalidBatchSize) && job.stage() != Some(Stage::Closed) {
         Ok(Outcome::Stuck(BELOW_MINIMUM))
     } else if is(ProblemType::BatchOverlap) {
         Ok(Outcome::Overlaps)
-    } else if is(ProblemType::BatchInvalid) && query.end > query.start.next() {
+    } else if is(ProblemType::BatchInvalid) && job.query.end > job.query.start.next() {
         // A task has been quiet for so long that the oldest of the joined buckets has expired.
         Ok(Outcome::Expired)
     } else {

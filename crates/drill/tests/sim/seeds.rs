@@ -342,7 +342,9 @@ impl Traffic {
 
     async fn collect(self, task: Arc<TaskInfo>) {
         let (sim, env) = (&self.sim, &self.sim.env);
-        let last = task.dap.bucket_of(self.usual_time());
+        // Some ask for a bucket that is just growing too old to take reports.
+        let aging = sim.leader.time().minus(MAX_AGE_SECS + env.number(0..3 * task.dap.time_precision_secs));
+        let last = task.dap.bucket_of(if env.chance(0.15) { aging } else { self.usual_time() });
         let interval = Interval { start: Bucket(last.0 - env.one_of([0, 0, 0, 1, 3])), end: last.next() };
         let mut job = sim.collection(&task, interval);
         for _ in 0..env.number(1..8) {

@@ -9,7 +9,7 @@ use dap::{Draft, Interval, JobId, Media, Problem, Role};
 use http::{HeaderValue, StatusCode, header::RETRY_AFTER};
 use state::{
     Format, GroupId,
-    control::{Ask, Forget, IsJobAging, Progress, ReadProgress, RenewJob},
+    control::{Ask, BatchError, Forget, IsJobAging, Progress, ReadBatch, ReadProgress, RenewJob},
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -55,6 +55,9 @@ async fn look(node: &Node, task: &KnownTask, job: JobId) -> Result<Option<Reply>
     let (interval, stage) = loop {
         let progress = node.read(GroupId::CONTROL, &ReadProgress { task: task.key, job }).await?;
         let Some((interval, progress)) = progress else { return Ok(None) };
+        if progress == Err(BatchError::TooSmall) {
+            return Ok(Some(too_small(node, task, interval).await?));
+        }
         let stage = match (progress.map_err(|error| batch_problem(task, error))?, judged) {
             (Progress::Finished(body), _) => {
                 return Ok(Some(message(StatusCode::OK, task.dap().draft, Media::Collection, body)));
@@ -93,6 +96,23 @@ async fn judge(
     Ok(if timeout_at(deadline, is_short).await == Ok(Some(true)) { Stage::Short } else { Stage::Filling })
 }
 
+/// Either operator can call a batch too small. Only if the Leader did is it still open to a wider request.
+async fn too_small(node: &Node, task: &KnownTask, interval: Interval) -> Result<Reply, Trouble> {
+    let batch = node.read(GroupId::CONTROL, &ReadBatch { task: task.key, interval }).await?;
+    let (stage, detail) = match batch {
+        Ok(Some(_)) => (Stage::Closed, ", says the Helper, although the Leader counts enough"),
+        _ => (Stage::Short, ", and can take no more: ask for a wider interval"),
+    };
+    let mut problem = batch_problem(task, BatchError::TooSmall);
+    problem.detail += detail;
+    Ok(with_stage(Refusal::Problem(problem).into_reply(Some(task.dap().id)), stage))
+}
+
+fn with_stage(mut reply: Reply, stage: Stage) -> Reply {
+    reply.headers_mut().insert(Stage::HEADER, HeaderValue::from_static(stage.name()));
+    reply
+}
+
 /// Keeps a job that somebody still polls from being evicted by a flood of others.
 async fn keep_alive(node: &Node, task: &KnownTask, job: JobId) -> Result<(), Trouble> {
     if node.format() >= Format::V2 && node.read(GroupId::CONTROL, &IsJobAging { task: task.key, job }).await?
@@ -122,6 +142,5 @@ fn not_yet(node: &Node, task: &KnownTask, interval: Interval, stage: Stage) -> R
     let mut reply = empty(if task.dap().draft == Draft::V09 { StatusCode::ACCEPTED } else { StatusCode::OK });
     reply.headers_mut().insert(RETRY_AFTER, secs_to_end.clamp(1, 60).into());
     reply.headers_mut().insert("splitsum-waiting", HeaderValue::from_static(cause));
-    reply.headers_mut().insert(Stage::HEADER, HeaderValue::from_static(stage.name()));
-    reply
+    with_stage(reply, stage)
 }

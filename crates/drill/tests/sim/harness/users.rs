@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use client::Batch;
+use client::{Batch, Stage};
 use dap::{Draft, Interval, JobId, Problem, ProblemType, Reason, ReportId, Time};
 use futures::future::join_all;
 use http::{Method, Request, Response, StatusCode};
@@ -39,6 +39,8 @@ pub struct Collection {
     id: JobId,
     /// Below the task, once the Leader has made the job.
     resource: Option<String>,
+    /// What the last reply said that the job waits for.
+    pub stage: Option<Stage>,
 }
 
 fn leader_key_of(report: &Report) -> u8 {
@@ -163,7 +165,7 @@ impl Sim {
 
     /// Nothing is sent until it is polled.
     pub fn collection(&self, task: &Arc<TaskInfo>, interval: Interval) -> Collection {
-        Collection { task: task.clone(), interval, id: JobId(self.env.bytes()), resource: None }
+        Collection { task: task.clone(), interval, id: JobId(self.env.bytes()), resource: None, stage: None }
     }
 
     /// Takes one step at any node, and returns the outcome if there is one.
@@ -175,7 +177,14 @@ impl Sim {
             Some(resource) => task.request(method, resource, Some(COLLECTOR_TOKEN), None),
             None => task.collect_request(job.id, interval),
         };
+        let accepted = self.history.record.lock().accepted_in(task.key, interval);
         let reply = self.ask_leader(self.leader.any_id(), request).await?;
+        job.stage = Stage::of(reply.headers());
+        let is_full = accepted >= task.dap.min_batch_size && !self.may_have_expired(task, interval.start);
+        assert!(
+            !is_full || job.stage != Some(Stage::Short),
+            "{interval:?} has enough reports, and is called short"
+        );
         if reply.status() == StatusCode::NOT_FOUND {
             // Another collector of this interval has deleted the job, or it went with its buckets.
             job.resource = None;
