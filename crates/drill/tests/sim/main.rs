@@ -17,3 +17,4 @@ mod time;
 mod too_early;
 mod tree;
 mod uploads;
+mod waiting;

@@ -5,7 +5,7 @@
 
 mod agenda;
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dap::{
@@ -20,7 +20,7 @@ use state::{
 };
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 pub(crate) use self::agenda::drive_batches;
@@ -32,7 +32,9 @@ use crate::{AlarmKind, Node, Trouble, catalog::KnownTask, failure_watch::Failure
 
 /// How many of one task's batches may be on their way to the Helper's share at once.
 const BATCHES_AT_ONCE: usize = 32;
-/// How many more may be trying again after the Helper has failed them.
+/// A batch that has waited this long for the Helper makes way for the next, and counts as a retry from then on.
+const FIRST_TRY_PATIENCE: Duration = Duration::from_secs(2);
+/// How many more may be trying again after the Helper has failed them, or kept them waiting.
 const RETRIES_AT_ONCE: usize = 8;
 /// A retry that fails keeps its place for this long, which limits a task to 32 failed retries a second.
 const RETRY_SPACING: Duration = Duration::from_millis(250);
@@ -131,7 +133,7 @@ impl Driver {
             return Ok(Step::Draining);
         }
         let is_retry = matches!(last, Step::HelperFailed(_));
-        let _place = if is_retry { &limits.retries } else { &limits.batches }.acquire().await;
+        let place = if is_retry { &limits.retries } else { &limits.batches }.acquire().await;
         let lane_step = limits.lane_steps.acquire().await;
         if self.lanes.is_none() {
             self.lanes = self.seal().await?;
@@ -143,8 +145,21 @@ impl Driver {
         };
         drop(lane_step);
         let task = self.node.task(self.task).await?;
-        let step = self.finish(&task, sums).await?;
-        if is_retry && step != Step::Finished {
+        let mut finish = pin!(self.finish(&task, sums));
+        let _place = if is_retry {
+            place.ok()
+        } else if let Ok(step) = timeout(FIRST_TRY_PATIENCE, &mut finish).await {
+            return step;
+        } else {
+            drop(place);
+            // Asking for a share can be repeated, so a request that finds no place is dropped and queues for one.
+            let Ok(place) = limits.retries.try_acquire() else {
+                return Ok(Step::HelperFailed(Duration::ZERO));
+            };
+            Some(place)
+        };
+        let step = finish.await?;
+        if step != Step::Finished {
             sleep(RETRY_SPACING).await;
         }
         Ok(step)
