@@ -36,6 +36,8 @@ pub enum AlarmKind {
     LogIncomplete,
     /// A test has shown that the Helper holds the task with other parameters. Its reports wait.
     TaskPaused,
+    /// Clients spell an operator's URL otherwise than the task does. Their reports wait.
+    ReportsHeld,
     /// The Helper's time is over a minute from this cluster's.
     HelperClock,
     /// The wall clocks of this cluster's nodes disagree.
@@ -59,6 +61,7 @@ impl AlarmKind {
         Self::ReportsRetried,
         Self::LogIncomplete,
         Self::TaskPaused,
+        Self::ReportsHeld,
         Self::HelperClock,
         Self::ClocksDisagree,
     ];

@@ -1,5 +1,8 @@
 //! The Leader, facing a Helper that runs other software.
 
+mod body_limits;
+mod mismatch;
+
 use bytes::Bytes;
 use dap::{
     Draft, JobId, Problem, ProblemType, Reason,

@@ -1,5 +1,7 @@
 //! Wrong clocks, and what is forgotten as days pass.
 
+mod clock_faults;
+
 use std::time::Duration;
 
 use dap::{Draft, Interval, ProblemType, Reason, Time};

@@ -7,6 +7,8 @@ use bytes::Bytes;
 use dap::{JobId, ProblemType, Time};
 use futures::future::{join_all, join3};
 
+use state::TaskKey;
+
 use super::{Outcome, Session, api};
 use crate::{
     leader::{
@@ -24,6 +26,16 @@ impl Session<'_> {
         let task = self.node.task(key).await?;
         let prober = Prober { node: self.node, task: &task, now: self.now()?, timeout: TIMEOUT };
         Ok(join_all(addresses_of(&task).iter().map(|url| check_address(prober, url))).await.concat())
+    }
+
+    /// Whether anything answers at any of the addresses of the task's Helper.
+    pub(super) async fn reaches_helper(&self, task: TaskKey) -> Outcome<bool> {
+        let task = self.node.task(task).await?;
+        let prober = Prober { node: self.node, task: &task, now: self.now()?, timeout: TIMEOUT };
+        Ok(join_all(addresses_of(&task).iter().map(|url| prober.fetch_keys(url)))
+            .await
+            .iter()
+            .any(Result::is_ok))
     }
 }
 

@@ -37,8 +37,7 @@ impl Session<'_> {
 
     /// A repair changes the bytes of every open job. That is harmless only for one that the Helper has never taken.
     async fn require_no_job_in_doubt(&self, task: TaskKey) -> Outcome<()> {
-        let task = self.catalog.view.tasks[&task].settings.task.id.to_string();
-        let jobs = self.jobs(api::ListJobs { task }).await?;
+        let jobs = self.open_jobs(task, usize::MAX).await?;
         match jobs.iter().find(|job| job.in_doubt) {
             Some(job) => Err(Refusal(
                 StatusCode::CONFLICT,

@@ -16,6 +16,7 @@ use verify::Leading;
 
 pub(super) use super::deliver::Failure;
 use super::{
+    mistyped::urls_of_clients,
     reply::Verdicts,
     reports::{Reader, Reports},
     requests::Replica,
@@ -42,12 +43,16 @@ impl Attempt {
     /// Makes the job of `stretches` if they are given, and otherwise takes up the open job.
     pub async fn run(&self, stretches: Option<Vec<Stretch>>) -> Result<(), Failure> {
         let task = self.node.task(self.task).await?;
+        let clearance = self.clearance(&task).await?;
         let is_new = stretches.is_some();
         let fixed = match stretches {
             Some(stretches) => self.fix(&task, stretches).await?,
             None => self.recall(&task).await?,
         };
         let Some(fixed) = fixed else { return Ok(()) };
+        if !self.may_send(&task, &fixed.job, is_new, clearance).await? {
+            return Ok(());
+        }
         let (was_invalid, known, memory) =
             (fixed.job.was_called_invalid(), task.clone(), self.memory.clone());
         let (id, retries) = (self.id, RetryPolicy::new(&self.node, &fixed.catalog, &task, &fixed.job)?);
@@ -55,6 +60,9 @@ impl Attempt {
         let prepared =
             self.node.verify(shift, move || Prepared::new(&known, id, &fixed, retries, memory)).await;
         if prepared.sent.is_empty() {
+            if let Some(urls) = prepared.urls_of_clients.clone() {
+                self.hold_for_repair(&task, urls, is_new).await?;
+            }
             return self.settle(prepared.outcome(self.id, Verdicts::default(), false)).await;
         }
         if !is_new && !self.node.propose(self.lane, &Resend(self.id)).await? {
@@ -138,6 +146,8 @@ pub(super) struct Prepared {
     /// The ID of the [`Filler`] that ends the request, if one does.
     pub filler: Option<ReportId>,
     pub request: Bytes,
+    /// The [other URLs](super::mistyped) that the reports were made for, if that is why none is sent.
+    urls_of_clients: Option<String>,
     retries: RetryPolicy,
     _memory: Arc<Permit>,
 }
@@ -168,7 +178,8 @@ impl Prepared {
         inits.extend(filler.as_ref().zip(inits.first().copied()).map(|(filler, model)| filler.init(model)));
         let request = dap::job::encode_request(task.dap().draft, &inits).into();
         let filler = filler.map(|filler| filler.id);
-        Self { leading, members, sent, rejected, filler, request, retries, _memory }
+        let urls_of_clients = if sent.is_empty() { urls_of_clients(task, &catalog.keys, &all) } else { None };
+        Self { leading, members, sent, rejected, filler, request, urls_of_clients, retries, _memory }
     }
 
     /// The job's outcome, given a verdict on each report that was sent.

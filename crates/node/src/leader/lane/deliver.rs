@@ -10,7 +10,7 @@ use bytes::Bytes;
 use dap::{JobId, Reason};
 use futures::future::try_join_all;
 use http::Response;
-use state::lane::{Halve, NoteInvalid, NoteRefusal, ReadAccepted};
+use state::lane::{Halve, Job, NoteInvalid, NoteRefusal, ReadAccepted};
 use tokio::time::sleep;
 
 use super::{
@@ -46,6 +46,8 @@ pub(super) enum Failure {
     Peer(#[from] PeerError),
     #[error("the task is paused: {0}")]
     Paused(String),
+    #[error("its reports were made for {0}, and wait for `splitsum task repair` on both sides")]
+    Mistyped(String),
     #[error("{0} answers in the Helper's reply are missing, extra or impossible")]
     WrongReply(usize),
     #[error(
@@ -70,9 +72,18 @@ impl Failure {
 
     /// Whether the same is likely to happen to this job again, while others pass.
     pub fn is_refusal(&self) -> bool {
-        matches!(self, Self::Peer(PeerError::Refused(_)) | Self::WrongReply(_) | Self::TooLargeInDoubt(_))
+        matches!(
+            self,
+            Self::Peer(PeerError::Refused(_))
+                | Self::Mistyped(_)
+                | Self::WrongReply(_)
+                | Self::TooLargeInDoubt(_)
+        )
     }
 }
+
+/// The outcome of the Helper's last test, for a task that is not paused.
+pub(super) struct Clearance(Result<Finding, PeerError>);
 
 /// What to do with a job, given its size.
 enum Fit {
@@ -82,6 +93,56 @@ enum Fit {
 }
 
 impl Attempt {
+    /// Tests the Helper, unless an earlier test stands. It fails if the task is paused, so that no job is made.
+    pub(super) async fn clearance(&self, task: &Arc<KnownTask>) -> Result<Clearance, Failure> {
+        match self.node.contact(task).finding(&self.node, self.prober(task)?).await {
+            Ok(Finding { agreement: Agreement::Differs(what), .. }) => Err(Failure::Paused(what)),
+            outcome => Ok(Clearance(outcome)),
+        }
+    }
+
+    /// Whether to verify and send a job. One that is too large is halved here, before any work is spent on it.
+    ///
+    /// If the test failed, the job fails as it would have, but unsent. So an outage puts no further job in doubt.
+    pub(super) async fn may_send(
+        &self,
+        task: &Arc<KnownTask>,
+        job: &Job,
+        is_new: bool,
+        Clearance(tested): Clearance,
+    ) -> Result<bool, Failure> {
+        let fit = match tested {
+            Ok(finding) => {
+                self.fit(task, job.count(), job.count() as usize * finding.report_bytes, is_new).await
+            }
+            Err(error) => {
+                if is_new || matches!(error, PeerError::Refused(_)) && !job.is_refused {
+                    self.note_refusal(!is_new).await?;
+                }
+                Err(error.into())
+            }
+        };
+        fit.map(|fit| matches!(fit, Fit::Send)).inspect_err(|failure| self.raise_alarm(task, failure))
+    }
+
+    /// Fails, and so keeps a job that the Leader cannot decrypt, if the task can still be repaired to suit `urls`.
+    pub(super) async fn hold_for_repair(
+        &self,
+        task: &KnownTask,
+        urls: String,
+        is_new: bool,
+    ) -> Result<(), Failure> {
+        if self.jobs_answered().await? > 0 {
+            return Ok(());
+        }
+        if is_new {
+            self.note_refusal(false).await?;
+        }
+        let failure = Failure::Mistyped(urls);
+        self.raise_alarm(task, &failure);
+        Err(failure)
+    }
+
     /// Halves a job that is too large, unless it is in doubt: then it can only be sent as it is.
     /// `is_counted` says that the lane has counted a send that this attempt has not made yet.
     async fn fit(
@@ -119,15 +180,6 @@ impl Attempt {
         was_invalid: bool,
     ) -> Result<(), Failure> {
         let delivery = async {
-            let tested = self.node.contact(task).finding(&self.node, self.prober(task)?).await;
-            let obstacle = match tested {
-                Ok(Finding { agreement: Agreement::Differs(what), .. }) => Some(Failure::Paused(what)),
-                other => other.err().map(Failure::Peer),
-            };
-            if let Some(failure) = obstacle {
-                self.note_refusal(false).await?;
-                return Err(failure);
-            }
             // Reports can be longer than `may_send` took them to be.
             if let Fit::Closed =
                 self.fit(task, prepared.sent.len() as u64, prepared.request.len(), true).await?
@@ -153,6 +205,7 @@ impl Attempt {
                 (AlarmKind::HelperUnavailable, error.to_string())
             }
             Failure::Peer(error) => (AlarmKind::JobRefused, error.to_string()),
+            Failure::Mistyped(_) => (AlarmKind::ReportsHeld, failure.to_string()),
             other => (AlarmKind::JobRefused, other.to_string()),
         };
         self.node.alarms.raise(
@@ -189,10 +242,16 @@ impl Attempt {
 
     /// Returns whether the Helper has accepted a job of the task, in any lane, since this one's first refusal.
     async fn note_invalid(&self) -> Result<bool, Trouble> {
-        let (lanes, query) =
-            (Vec::from_iter(self.node.refresh().await?.view.placement.lanes()), ReadAccepted(self.task));
+        let accepted = self.jobs_answered().await?;
+        self.node.propose(self.lane, &NoteInvalid { id: self.id, accepted }).await
+    }
+
+    /// How many jobs of the task the Helper has answered, over all lanes.
+    async fn jobs_answered(&self) -> Result<u64, Trouble> {
+        let lanes = Vec::from_iter(self.node.refresh().await?.view.placement.lanes());
+        let query = ReadAccepted(self.task);
         let counts = try_join_all(lanes.into_iter().map(|lane| self.node.read(lane, &query))).await?;
-        self.node.propose(self.lane, &NoteInvalid { id: self.id, accepted: counts.into_iter().sum() }).await
+        Ok(counts.into_iter().sum())
     }
 }
 

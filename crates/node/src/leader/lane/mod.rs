@@ -8,6 +8,7 @@ mod alarms;
 mod asked;
 mod attempt;
 mod deliver;
+mod mistyped;
 mod pace;
 mod plan;
 mod reply;
@@ -171,7 +172,7 @@ impl Drop for Driver {
 fn clear_alarms(node: &Node, task: TaskKey) {
     let catalog = node.catalog();
     let record = catalog.as_ref().and_then(|catalog| catalog.view.tasks.get(&task));
-    for kind in [AlarmKind::JobRefused, AlarmKind::HelperUnavailable] {
+    for kind in [AlarmKind::JobRefused, AlarmKind::HelperUnavailable, AlarmKind::ReportsHeld] {
         node.alarms.clear(kind, record.map(|record| record.settings.task.name.as_str()));
     }
 }
