@@ -124,10 +124,13 @@ async fn no_upload_fails_behind_haproxy_while_each_node_is_restarted_in_turn() {
     };
 
     let mut fleets = Vec::new();
-    for (mode, rate) in [(Mode::NewConnection, 300.0), (Mode::Pooled, 2000.0), (Mode::Http2, 1000.0)] {
+    // A fleet that runs out of connections fails uploads by itself, so these have the usual number.
+    for (mode, rate, connections) in
+        [(Mode::NewConnection, 300.0, 2048), (Mode::Pooled, 2000.0, 2048), (Mode::Http2, 1000.0, 128)]
+    {
         let mut plan = local.plan(&["sums"]).unwrap();
         plan.leader.urls = vec![format!("https://{address}/")];
-        let plan = Plan { mode, rate, connections: 128, workers: 1, when: When::At(clusters.time), ..plan };
+        let plan = Plan { mode, rate, connections, workers: 1, when: When::At(clusters.time), ..plan };
         fleets.push((mode, Fleet::start(plan).await.unwrap()));
     }
     for node in &local.leader.nodes {
