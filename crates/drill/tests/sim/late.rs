@@ -61,6 +61,19 @@ fn a_backlog_with_late_reports_makes_full_jobs_and_reads_no_entry_more_than_twic
 }
 
 #[test]
+fn reports_from_all_over_the_near_future_make_about_one_job_a_minute() {
+    scenario(Setup::new([TaskSpec { precision_secs: 3600, ..TaskSpec::new(Draft::V09) }]), async |sim| {
+        let (task, now) = (sim.task(0), sim.leader.time());
+        let reports = (1..29).flat_map(|step| sim.reports(&task, now.plus(10 * step), 1));
+        upload_to_one_lane(sim, &Vec::from_iter(reports)).await;
+        sim.drain(&task).await;
+        assert_eq!(sim.counts(&sim.leader, &task).await.aggregated, 28);
+        let jobs = sim.helper.committed::<Commit>().len();
+        assert!(jobs <= 6, "28 reports made {jobs} jobs");
+    });
+}
+
+#[test]
 fn reports_that_have_waited_do_not_linger_again_when_they_are_first_listed() {
     // Format 1 has a run for each bucket, so the lane lists these a few hundred at a time.
     scenario(Setup { format: Format::V1, ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {

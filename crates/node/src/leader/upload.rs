@@ -21,8 +21,10 @@ const MAX_ENCAPSULATED_KEY_BYTES: usize = 1665;
 /// Room for extensions that only the Helper reads. It holds a token and a post-quantum signature, and still leaves a
 /// report of a few kilobytes short enough to be read without a charge to the memory for bodies.
 const HELPER_EXTENSIONS_BYTES: usize = 8 << 10;
-/// Reports from the near future fall due in steps of this, so that they share jobs.
-const DUE_STEP_SECS: u64 = 5;
+/// A report that is only a little ahead of cluster time falls due at a multiple of this, so that it shares a job.
+const NEAR_DUE_STEP_SECS: u64 = 5;
+/// One that is further ahead does so at a multiple of this. An entry is read once for each due time that it holds.
+const FAR_DUE_STEP_SECS: u64 = 60;
 
 pub(crate) fn max_body_bytes(task: &KnownTask) -> usize {
     match task.dap().draft {
@@ -138,9 +140,17 @@ pub(crate) fn admit(
         Err(Reason::ReportDropped)
     } else {
         check_open(task.closed.state(bucket))?;
-        let due = if time > now { Time(time.0.next_multiple_of(DUE_STEP_SECS)) } else { Time(0) };
-        Ok(QueueKey { task: task.key, bucket, due })
+        Ok(QueueKey { task: task.key, bucket, due: due(time, now, task.dap().start_of(bucket.next())) })
     }
+}
+
+/// Until when a report is held, or zero if it is not. That is never past its bucket's end, when a collector may want it.
+fn due(time: Time, now: Time, bucket_end: Time) -> Time {
+    if time <= now {
+        return Time(0);
+    }
+    let step = if time <= now.plus(NEAR_DUE_STEP_SECS) { NEAR_DUE_STEP_SECS } else { FAR_DUE_STEP_SECS };
+    Time(time.0.next_multiple_of(step)).min(bucket_end)
 }
 
 fn check_open(state: BucketState) -> Result<(), Reason> {
