@@ -1,16 +1,20 @@
 //! What an operator sees of lost reports, of a log that nobody reads, and of where the keys are.
 
-use std::{io::Write, process::Stdio};
+use std::{io::Write, os::unix::process::ExitStatusExt, process::Stdio};
 
 use client::Measurement;
 use dap::Interval;
 use drill::local::LocalNode;
-use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::{
+    fs::{OFlags, fcntl_setfl},
+    process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit},
+};
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
     Clusters, PATIENCE,
-    common::{command, http, serving},
+    common::{address_of, command, http, serving},
     eventually, fails, run, succeeds, sum_task,
 };
 
@@ -66,6 +70,58 @@ async fn refused_uploads_fail_the_status_check_and_are_in_the_ledger_after_a_sto
     assert!(succeeds(dir, "ledger sums --profile leader/admin.toml").await.contains("67 batch_collected"));
 }
 
+/// A lone report over HTTP/1.1 takes the fast path, which the simulator does not have.
+#[tokio::test]
+#[ignore = "waits out an upload's ten seconds"]
+async fn a_503_on_the_fast_path_reaches_the_ledger_once_the_lanes_are_back() {
+    let clusters = Clusters::up_with(serving(&sum_task("sums", 9))).await;
+    let (local, client) = (&clusters.local, clusters.local.client("sums").unwrap());
+    let report = client.seal(&[Measurement::Sum(1)], clusters.time).await.unwrap().remove(0).bytes;
+    let head = format!(
+        "PUT /v09/tasks/{}/reports HTTP/1.1\r\nhost: 127.0.0.1\r\ncontent-type: application/dap-report\r\n\
+         content-length: {}\r\n\r\n",
+        client.task().id,
+        report.len()
+    );
+    let socket = tokio::net::TcpStream::connect(address_of(&local.leader.nodes[0].url)).await.unwrap();
+    let mut stream = clusters.handshake(socket, "http/1.1").await.unwrap();
+    local.leader.nodes[1..].iter().for_each(|node| node.pause().unwrap());
+    stream.write_all(&[head.as_bytes(), &report].concat()).await.unwrap();
+    let mut status = [0; 12];
+    stream.read_exact(&mut status).await.unwrap();
+    assert_eq!(&status, b"HTTP/1.1 503");
+
+    local.leader.nodes[1..].iter().for_each(|node| node.resume().unwrap());
+    eventually("the ledger counts it", async || {
+        clusters.json(&local.leader, "ledger sums").await[0]["refused"] == json!({ "unavailable": 1 })
+    })
+    .await;
+}
+
+/// The test runs itself again as the process that panics.
+#[tokio::test]
+async fn a_panic_is_reported_and_ends_the_process_even_if_its_output_is_a_full_pipe() {
+    const IS_CHILD: &str = "SPLITSUM_TEST_PANICS";
+    if std::env::var_os(IS_CHILD).is_some() {
+        setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+        let mut log = node::runtime::log_output::start();
+        (0..1000).for_each(|_| log.write_all(b"a line\n").unwrap());
+        panic!("as planned");
+    }
+    let name = "seeing::a_panic_is_reported_and_ends_the_process_even_if_its_output_is_a_full_pipe";
+    let panic_into = async |stderr: Stdio| {
+        let mut child = tokio::process::Command::new(std::env::current_exe().unwrap());
+        child.args([name, "--exact", "--nocapture"]).env(IS_CHILD, "1").kill_on_drop(true);
+        let ended = child.stdout(Stdio::null()).stderr(stderr).spawn().unwrap().wait_with_output();
+        let output = tokio::time::timeout(PATIENCE, ended).await.expect("it ends").unwrap();
+        assert_eq!(output.status.signal(), Some(Signal::ABORT.as_raw()));
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(panic_into(Stdio::piped()).await.contains("as planned"));
+    let (_reader, pipe) = full_pipe();
+    panic_into(pipe.into()).await;
+}
+
 #[tokio::test]
 async fn a_node_whose_output_is_a_full_pipe_drops_lines_serves_and_stops() {
     let clusters = Clusters::up().await;
@@ -91,8 +147,8 @@ async fn a_node_whose_output_is_a_full_pipe_drops_lines_serves_and_stops() {
     let batch = collector.collect(Interval::of(collector.task().bucket_of(clusters.time)), PATIENCE).await;
     assert_eq!(batch.unwrap().count, 10);
 
-    let pid = rustix::process::Pid::from_raw(node.id().unwrap() as i32).unwrap();
-    rustix::process::kill_process(pid, rustix::process::Signal::TERM).unwrap();
+    let pid = Pid::from_raw(node.id().unwrap() as i32).unwrap();
+    kill_process(pid, Signal::TERM).unwrap();
     assert!(tokio::time::timeout(PATIENCE, node.wait()).await.expect("it stops").unwrap().success());
     let failed = tokio::time::timeout(PATIENCE, start("missing.toml").wait()).await;
     assert_eq!(failed.expect("it gives up").unwrap().code(), Some(1));
