@@ -11,6 +11,7 @@ mod helper;
 mod jobs;
 mod keys;
 mod late;
+mod losses;
 mod requests;
 mod seeds;
 mod time;

@@ -79,6 +79,7 @@ impl Sim {
             (before == self.ledger(&self.leader, task).await).then_some([before, helpers])
         });
         self.check_ledgers(task, ledgers.await);
+        self.check_refusals(task).await;
     }
 
     /// Waits until no report of the task is pending, and returns the Leader's ledger.

@@ -17,7 +17,7 @@ use http::{Request, Response};
 use parking_lot::Mutex;
 use state::{NodeId, TaskKey, control::TaskSettings};
 
-use super::{Env, Mark, Report, Sent, TaskInfo, wire::is_test};
+use super::{Env, Mark, Report, Sent, TaskInfo, refusals::HeardRefusal, wire::is_test};
 
 /// Cluster time is read within a second and counted in whole seconds, so it may trail by this.
 pub const CLOCK_SLACK_SECS: u64 = 4;
@@ -75,6 +75,8 @@ pub struct Record {
     /// Under DAP-09, the body that went to each job's path.
     bodies: BTreeMap<String, Bytes>,
     shares: BTreeMap<(TaskKey, Interval), Bytes>,
+    /// Each reply that turned uploads away.
+    pub refusals: Vec<HeardRefusal>,
     pub asked: BTreeSet<(TaskKey, Interval)>,
     pub results: BTreeMap<(TaskKey, Interval), Bytes>,
 }

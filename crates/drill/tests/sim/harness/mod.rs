@@ -11,6 +11,7 @@ mod foreign;
 mod group;
 mod history;
 mod marks;
+mod refusals;
 mod seams;
 mod task;
 mod users;

@@ -99,6 +99,7 @@ impl Sim {
         reports.iter().for_each(|report| self.history.record.lock().fate(report).open_uploads += 1);
         let Some(reply) = self.ask_leader(to, task.upload_request(reports)).await else {
             self.env.mark(Mark::UploadDeferred);
+            self.hear_refusal(task, to, reports.len(), false);
             return vec![Upload::Unknown; reports.len()];
         };
         let errors = match task.dap.draft {
@@ -116,6 +117,9 @@ impl Sim {
                 dap::upload::decode_errors(reply.body()).unwrap()
             }
         };
+        if !errors.is_empty() {
+            self.hear_refusal(task, to, errors.len(), true);
+        }
         let outcome = |report: &Arc<Report>| {
             let refusal = errors.iter().find(|(id, _)| *id == report.id);
             let refusal = refusal.map(|(_, reason)| self.check_refusal(report, *reason, sent_at));
