@@ -21,25 +21,26 @@ const LOCK_POLL: Duration = Duration::from_millis(20);
 /// command that is killed leaves none behind.
 pub struct LockedDir {
     path: PathBuf,
+    /// Dropped before the lock is.
+    _new: NewDirs,
     _lock: fs::File,
 }
 
 impl LockedDir {
     /// Makes the folder if it is missing, and waits for its lock.
     pub async fn new(path: &Path) -> Result<Self> {
-        let lock = fs::create_dir_all(path).and_then(|()| fs::File::open(path));
-        let lock = lock.with_context(|| format!("cannot open the folder {}", path.display()))?;
         let started = Instant::now();
         loop {
-            match lock.try_lock() {
-                Ok(()) => return Ok(Self { path: path.into(), _lock: lock }),
-                Err(fs::TryLockError::WouldBlock) => ensure!(
-                    started.elapsed() < LOCK_TIMEOUT,
-                    "another splitsum command has been at work in {} for {LOCK_TIMEOUT:?}",
-                    path.display()
-                ),
-                Err(error) => return Err(error).with_context(|| format!("cannot lock {}", path.display())),
+            let new = NewDirs::on_the_way_to(path);
+            if let Some(lock) = try_lock(path).with_context(|| format!("cannot lock {}", path.display()))? {
+                return Ok(Self { path: path.into(), _new: new, _lock: lock });
             }
+            new.keep();
+            ensure!(
+                started.elapsed() < LOCK_TIMEOUT,
+                "another splitsum command has been at work in {} for {LOCK_TIMEOUT:?}",
+                path.display()
+            );
             tokio::time::sleep(LOCK_POLL).await;
         }
     }
@@ -52,6 +53,42 @@ impl LockedDir {
     /// The folder, as it was given.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+}
+
+/// Returns nothing if another command has the lock, or has just removed the folder.
+fn try_lock(folder: &Path) -> std::io::Result<Option<fs::File>> {
+    fs::create_dir_all(folder)?;
+    let lock = match fs::File::open(folder) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
+        opened => opened?,
+    };
+    match lock.try_lock() {
+        Err(fs::TryLockError::WouldBlock) => return Ok(None),
+        locked => locked?,
+    }
+    let locked = lock.metadata()?.ino();
+    Ok(folder.metadata().is_ok_and(|current| current.ino() == locked).then_some(lock))
+}
+
+/// Folders that a command is about to make. Dropping this removes those that are still empty, so a command that is
+/// refused leaves nothing behind.
+pub(crate) struct NewDirs(Vec<PathBuf>);
+
+impl NewDirs {
+    /// `path` and its parents, as far as they are missing.
+    pub fn on_the_way_to(path: &Path) -> Self {
+        Self(path.ancestors().take_while(|folder| !folder.exists()).map(Into::into).collect())
+    }
+
+    fn keep(mut self) {
+        self.0.clear();
+    }
+}
+
+impl Drop for NewDirs {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|folder| _ = fs::remove_dir(folder));
     }
 }
 

@@ -167,6 +167,7 @@ impl<'a> Unsigned<'a> {
         self.config.id = id.0;
         let config = self.config.clone().placed_at(&self.path)?;
         files::create_private_dir(&config.keys_dir)?;
+        files::create_private_dir(&config.data_dir)?;
         let write =
             |file: KeyFile, text: &str, access| files::write(&file.within(&config.keys_dir), text, access);
         write(KeyFile::Authority, ca_pem, Access::Public)?;

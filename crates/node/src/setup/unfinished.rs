@@ -13,7 +13,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{config::KeyFile, files};
+use crate::{
+    config::KeyFile,
+    files::{self, NewDirs},
+};
 
 /// A place that a new node needs for itself.
 #[derive(Clone, Copy)]
@@ -67,6 +70,7 @@ pub(super) struct Unfinished {
     place: Place,
     folder: PathBuf,
     config: PathBuf,
+    _new: NewDirs,
 }
 
 impl Unfinished {
@@ -82,14 +86,15 @@ impl Unfinished {
                 owner.display(),
                 marker.display()
             );
-            drop(Self { place, folder: folder.into(), config: owner });
+            drop(Self { place, folder: folder.into(), config: owner, _new: NewDirs::on_the_way_to(folder) });
         }
         if let Some(found) = place.contents(folder).first() {
             anyhow::bail!(place.refusal(folder, found));
         }
+        let new = NewDirs::on_the_way_to(folder);
         files::create_private_dir(folder)?;
         symlink(config, &marker).with_context(|| format!("cannot create {}", marker.display()))?;
-        Ok(Self { place, folder: folder.into(), config: config.into() })
+        Ok(Self { place, folder: folder.into(), config: config.into(), _new: new })
     }
 }
 
