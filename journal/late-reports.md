@@ -27,7 +27,13 @@ has when it switches need no migration: their runs join mixed jobs like any othe
 **Measured.** 3 + 3 local nodes on a virtual Zen 5 that other builds kept overloaded, 5,000 punctual reports a second and 3,000
 spread over six days, with the Helper stopped for 45 s. The uploads went on. The new nodes were a test build, not a release build.
 
-@@TABLE@@
+| Nodes | Backlog | Until it was below 10,000 | Reports a job | Uploads accepted at the first try |
+|---|--:|--:|--:|--:|
+| 0.1.0 | 388,000 | over 69 s, and only once the uploads had stopped | 103 | 86% |
+| Now | 369,000 | 8 s | 1,408 | all |
+| 0.1.0's backlog and open jobs, drained by the new build after an upgrade | 385,000 | 10 s | 970 | not comparable: every node was killed |
+
+Each is one run, and every total was exact. The host's load was about twice as high in the run of 0.1.0.
 
 **A wrong guess.** A mixed job lives until its last bucket expires, which can be a week after its first. That looked like a reason to
 limit how far apart a job's reports may have arrived, so that no key is deleted under it. But a report joins a job only while its
