@@ -177,8 +177,20 @@ impl Endpoint {
         let request = head.body(Full::new(body)).expect("the parts were parsed before");
         let response = connection.exchange(request).await;
         trip.cross(1).await;
-        response.map_err(|error| Error::Broken(error.to_string()))
+        response.map_err(|error| match connection {
+            Connection::Two(_) if was_turned_away(error.as_ref()) => Error::Connect(error.to_string()),
+            _ => Error::Broken(error.to_string()),
+        })
     }
+}
+
+/// Whether a request met an HTTP/2 connection that was closing in good order, so that the node never took it.
+fn was_turned_away(error: &(dyn std::error::Error + 'static)) -> bool {
+    let is_orderly_go_away = |cause: &h2::Error| {
+        cause.is_go_away() && cause.is_remote() && cause.reason() == Some(h2::Reason::NO_ERROR)
+    };
+    error.downcast_ref().is_some_and(hyper::Error::is_canceled)
+        || error.source().and_then(|cause| cause.downcast_ref()).is_some_and(is_orderly_go_away)
 }
 
 impl Connection {

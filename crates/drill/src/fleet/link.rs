@@ -112,8 +112,13 @@ impl Link {
         let (kept, slot) = own.take().map(|Own(connection, slot)| (connection, slot)).unzip();
         let exchange = async |slot| {
             let mut connection = self.take(kept, trip).await?;
-            let response =
-                self.endpoint.upload(&mut connection, upload.task, upload.body.clone(), trip).await?;
+            let response = loop {
+                match self.endpoint.upload(&mut connection, upload.task, upload.body.clone(), trip).await {
+                    // As any HTTP/2 client does after GOAWAY (RFC 9113, section 8.7). It is still the first try.
+                    Err(Error::Connect(_)) => connection = self.take(None, trip).await?,
+                    outcome => break outcome?,
+                }
+            };
             match self.mode {
                 Mode::Pooled | Mode::Bulk => self.idle.borrow_mut().push_back(connection),
                 Mode::NewConnection => *own = Some(Own(connection, slot)),
