@@ -46,7 +46,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} has raised {{ $labels.kind }}"}
 
       - alert: SplitsumLosingReports
-        expr: splitsum_alarms{kind=~"requests_deferred|uploads_refused|reports_rejected"} > 0
+        expr: splitsum_alarms{kind=~"clients_turned_away|requests_deferred|uploads_refused|reports_rejected"} > 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has raised {{ $labels.kind }}, and `status` says why"}
