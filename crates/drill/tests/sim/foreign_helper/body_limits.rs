@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use dap::{Ciphertext, Draft, Problem, Reason, Vdaf};
 use node::AlarmKind;
-use state::{Format, NodeId, lane::Halve};
+use state::{
+    Format, NodeId,
+    lane::{Fix, Halve, v1},
+};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -48,6 +51,25 @@ fn a_backlog_drains_through_a_tiny_limit_before_the_format_is_raised_too() {
     for format in [Format::V1, Format::V2] {
         scenario(Setup { format, ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
             drains_by_itself(sim, &sim.task(0), || limit_bodies(sim, 4000, too_large)).await;
+        });
+    }
+}
+
+#[test]
+fn a_job_that_is_too_large_drains_although_its_driver_stopped_as_it_was_fixed() {
+    for format in [Format::V1, Format::V2] {
+        scenario(Setup { format, ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
+            let task = sim.task(0);
+            let (time, batch) = sim.past(&task);
+            limit_bodies(sim, 40_000, too_large);
+            let fix = match format {
+                Format::V1 => sim.leader.hold_next::<v1::Fix>(Leg::Reply),
+                Format::V2 => sim.leader.hold_next::<Fix>(Leg::Reply),
+            };
+            sim.upload(NodeId(1), &sim.reports(&task, time, BACKLOG)).await;
+            fix.caught().await;
+            sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
+            assert_eq!(sim.collect(&task, batch).await.unwrap().count, BACKLOG as u64);
         });
     }
 }

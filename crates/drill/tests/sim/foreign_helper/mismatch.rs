@@ -7,6 +7,7 @@ use node::AlarmKind;
 use state::{
     Format, NodeId, TaskKey,
     control::{AddTask, RepairTask, TaskSettings},
+    lane::{ReadAccepted, Settle},
 };
 use tokio::time::sleep;
 use verify::{Forgery, Measurement, Sharder};
@@ -166,6 +167,27 @@ fn reports_for_a_url_that_both_operators_mistyped_wait_for_both_repairs() {
         }
         assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
         until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::ReportsHeld)).await;
+    });
+}
+
+#[test]
+fn an_attempt_that_began_before_a_repair_rejects_nothing() {
+    scenario(Setup::new([]), async |sim| {
+        let task = add_task(sim, Draft::V18, &[Role::Leader, Role::Helper], SLASH).await;
+        let (time, batch) = sim.past(&task);
+        let reads = sim.leader.hold_from::<ReadAccepted>(Leg::Request, NodeId(1));
+        sim.upload(NodeId(1), &sim.reports(&task, time, 2)).await;
+        reads.caught().await;
+        for role in [Role::Helper, Role::Leader] {
+            repair(sim, &task, role).await;
+            for node in cluster(sim, role).nodes() {
+                node.refresh().await.unwrap();
+            }
+        }
+        sim.upload(NodeId(2), &sim.reports(&task, time, 2)).await;
+        until("another job is answered", async || !sim.leader.committed::<Settle>().is_empty()).await;
+        drop(reads);
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
     });
 }
 

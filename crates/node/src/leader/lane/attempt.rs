@@ -44,13 +44,16 @@ impl Attempt {
     pub async fn run(&self, stretches: Option<Vec<Stretch>>) -> Result<(), Failure> {
         let task = self.node.task(self.task).await?;
         let clearance = self.clearance(&task).await?;
-        let is_new = stretches.is_some();
-        let fixed = match stretches {
-            Some(stretches) => self.fix(&task, stretches).await?,
-            None => self.recall(&task).await?,
+        // Whether the lane has counted the send that this attempt may make.
+        let (fixed, is_counted) = match stretches {
+            Some(stretches) => {
+                let expects_send = self.expects_send(&task, &stretches, &clearance).await?;
+                (self.fix(&task, stretches, expects_send).await?, expects_send)
+            }
+            None => (self.recall(&task).await?, false),
         };
         let Some(fixed) = fixed else { return Ok(()) };
-        if !self.may_send(&task, &fixed.job, is_new, clearance).await? {
+        if !self.may_send(&task, &fixed.job, is_counted, clearance).await? {
             return Ok(());
         }
         let (was_invalid, known, memory) =
@@ -61,17 +64,22 @@ impl Attempt {
             self.node.verify(shift, move || Prepared::new(&known, id, &fixed, retries, memory)).await;
         if prepared.sent.is_empty() {
             if let Some(urls) = prepared.urls_of_clients.clone() {
-                self.hold_for_repair(&task, urls, is_new).await?;
+                self.hold_for_repair(&task, urls, is_counted).await?;
             }
             return self.settle(prepared.outcome(self.id, Verdicts::default(), false)).await;
         }
-        if !is_new && !self.node.propose(self.lane, &Resend(self.id)).await? {
+        if !is_counted && !self.node.propose(self.lane, &Resend(self.id)).await? {
             return Ok(());
         }
         self.deliver(&task, prepared, was_invalid).await
     }
 
-    async fn fix(&self, task: &KnownTask, stretches: Vec<Stretch>) -> Result<Option<Fixed>, Trouble> {
+    async fn fix(
+        &self,
+        task: &KnownTask,
+        stretches: Vec<Stretch>,
+        expects_send: bool,
+    ) -> Result<Option<Fixed>, Trouble> {
         let reports = self.reader.load(&self.node, task.key, &stretches).await?;
         let decoded = reports.decode(task.dap());
         let catalog = self.catalog_for(&decoded).await?;
@@ -87,7 +95,7 @@ impl Attempt {
         let lost = outcomes.filter(|(_, claimed)| *claimed != Claimed::Won);
         let lost = lost.map(|((position, bucket), claimed)| (position, bucket, claimed)).collect();
         let fix = Fix { id: self.id, task: task.key, stretches, lost, encoding: ENCODING };
-        let job = self.node.fix_job(self.lane, &fix).await?;
+        let job = self.node.fix_job(self.lane, &fix, expects_send).await?;
         Ok(job.map(|job| Fixed { job, reports, catalog }))
     }
 

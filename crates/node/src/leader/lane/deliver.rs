@@ -10,7 +10,7 @@ use bytes::Bytes;
 use dap::{JobId, Reason};
 use futures::future::try_join_all;
 use http::Response;
-use state::lane::{Halve, Job, NoteInvalid, NoteRefusal, ReadAccepted};
+use state::lane::{Halve, Job, NoteInvalid, NoteRefusal, ReadAccepted, Stretch};
 use tokio::time::sleep;
 
 use super::{
@@ -101,6 +101,20 @@ impl Attempt {
         }
     }
 
+    /// Whether a job of `stretches` could be sent as it is. If not, it is fixed with no send counted. Otherwise a
+    /// crash could leave it in doubt, too large to send and unsafe to halve.
+    pub(super) async fn expects_send(
+        &self,
+        task: &Arc<KnownTask>,
+        stretches: &[Stretch],
+        Clearance(tested): &Clearance,
+    ) -> Result<bool, Trouble> {
+        let Ok(finding) = tested else { return Ok(false) };
+        let count: usize = stretches.iter().map(|stretch| stretch.run.count as usize).sum();
+        let (contact, bytes) = (self.node.contact(task), count * finding.report_bytes);
+        Ok(count < 2 || matches!(contact.body_limit.admits(self.prober(task)?, bytes).await, Ok(true)))
+    }
+
     /// Whether to verify and send a job. One that is too large is halved here, before any work is spent on it.
     ///
     /// If the test failed, the job fails as it would have, but unsent. So an outage puts no further job in doubt.
@@ -108,16 +122,16 @@ impl Attempt {
         &self,
         task: &Arc<KnownTask>,
         job: &Job,
-        is_new: bool,
+        is_counted: bool,
         Clearance(tested): Clearance,
     ) -> Result<bool, Failure> {
         let fit = match tested {
             Ok(finding) => {
-                self.fit(task, job.count(), job.count() as usize * finding.report_bytes, is_new).await
+                self.fit(task, job.count(), job.count() as usize * finding.report_bytes, is_counted).await
             }
             Err(error) => {
-                if is_new || matches!(error, PeerError::Refused(_)) && !job.is_refused {
-                    self.note_refusal(!is_new).await?;
+                if matches!(error, PeerError::Refused(_)) && !job.is_refused {
+                    self.note_refusal(true).await?;
                 }
                 Err(error.into())
             }
@@ -130,13 +144,22 @@ impl Attempt {
         &self,
         task: &KnownTask,
         urls: String,
-        is_new: bool,
+        is_counted: bool,
     ) -> Result<(), Failure> {
-        if self.jobs_answered().await? > 0 {
+        let is_in_use = self.jobs_answered().await? > 0;
+        // The job that was answered may have followed a repair, which this attempt began too early to know of.
+        let is_repaired = is_in_use && {
+            let current = self.node.refresh().await?;
+            !current.task(&task.dap().id).is_some_and(|now| now.settings.has_same_parameters(&task.settings))
+        };
+        if is_in_use && !is_repaired {
             return Ok(());
         }
-        if is_new {
+        if is_counted {
             self.note_refusal(false).await?;
+        }
+        if is_repaired {
+            return Err(Trouble::Busy("the task has just been repaired").into());
         }
         let failure = Failure::Mistyped(urls);
         self.raise_alarm(task, &failure);

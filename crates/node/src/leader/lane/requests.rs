@@ -8,9 +8,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use dap::JobId;
 use state::{
-    Format, GroupId, TaskKey,
+    Command, Format, GroupId, Several, TaskKey,
     lane::{
-        Backlog, Fix, Job, Move, ReadJob, ReadOldest, ReadWork, Settle, Source, TaskWork,
+        Backlog, Fix, Job, Move, NoteRefusal, ReadJob, ReadOldest, ReadWork, Settle, Source, TaskWork,
         v1::{self, NeedsLaterFormat},
     },
 };
@@ -83,11 +83,31 @@ impl Node {
         Ok(backlog.oldest.map(Source::from))
     }
 
-    pub(super) async fn fix_job(self: &Arc<Self>, lane: GroupId, fix: &Fix) -> Result<Option<Job>, Trouble> {
+    /// Makes a job. The lane counts its first send only with `counts_send`.
+    pub(super) async fn fix_job(
+        self: &Arc<Self>,
+        lane: GroupId,
+        fix: &Fix,
+        counts_send: bool,
+    ) -> Result<Option<Job>, Trouble> {
+        let take_back = (!counts_send).then_some(NoteRefusal { id: fix.id, may_have_acted: false });
         if self.format() > Format::V1 {
-            return self.dispatch(lane, fix).await;
+            return self.dispatch_before(lane, fix, take_back).await;
         }
-        Ok(self.dispatch(lane, &v1::Fix::try_from(fix)?).await?.map(Job::from))
+        Ok(self.dispatch_before(lane, &v1::Fix::try_from(fix)?, take_back).await?.map(Job::from))
+    }
+
+    /// Puts `command` and any `refusal` in one entry, so that no crash can part them. A refusal is not safe to
+    /// repeat, so such an entry is proposed once.
+    async fn dispatch_before<C: Command>(
+        self: &Arc<Self>,
+        lane: GroupId,
+        command: &C,
+        refusal: Option<NoteRefusal>,
+    ) -> Result<C::Reply, Trouble> {
+        let Some(refusal) = refusal else { return self.dispatch(lane, command).await };
+        let both = Several(vec![self.encode(command)?.into(), self.encode(&refusal)?.into()]);
+        C::decode_reply(&self.propose(lane, &both).await?[0]).map_err(Trouble::local)
     }
 
     pub(super) async fn settle_job(
