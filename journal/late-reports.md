@@ -35,6 +35,10 @@ spread over six days, with the Helper stopped for 45 s. The uploads went on. The
 
 Each is one run, and every total was exact. The host's load was about twice as high in the run of 0.1.0.
 
+Punctual traffic costs what it did, as far as this host can show. Side by side at about 8,000 reports a second, release builds took
+135 µs a report before and 129 now, and the lane's own code was 0.3% of each profile. In turns at 30,000 offered, they took 96, 88
+and 88 µs before, and 97, 97 and 92 now. The new build had other changes too.
+
 **A wrong guess.** A mixed job lives until its last bucket expires, which can be a week after its first. That looked like a reason to
 limit how far apart a job's reports may have arrived, so that no key is deleted under it. But a report joins a job only while its
 claim can be won, so control can simply keep closed keys that much longer.
@@ -64,6 +68,9 @@ A DAP-18 job is named by its body, so a successor with the same reports would ge
 
 The filler's timestamp is the epoch. One from the far future would also stay out of the Helper's ledger, but the Helper keeps a
 job's verdicts until its latest bucket expires.
+
+**Measured.** A mock before a Helper of 0.1.0 called every report too early for 40 s, and kept its answer to each body. Of 180,000
+acknowledged reports, a Leader of 0.1.0 lost 122,399. The new one lost none, and the Helper took 143 jobs with a filler.
 
 **What it gives up.** If one job reaches two Helper nodes, one of them may find a report in time and claim its ID, while the other's
 "too early" is stored first. The successor is then told that the report is a replay. Both sides reject it, so totals still agree.
