@@ -53,10 +53,11 @@ impl Clusters {
         self.local.collector(name).unwrap().collect(Interval::of(self.task(name).1), PATIENCE).await.unwrap()
     }
 
-    /// The one row of a task's ledger.
+    /// The one row of a task's ledger that has stored reports. Uploads that were refused unread are in another.
     async fn ledger(&self, role: Role, name: &str) -> LedgerRow {
         let admin = self.local.operator(role).admin().unwrap();
-        let rows = admin.call(&Ledger { task: name.into() }).await.unwrap();
+        let mut rows = admin.call(&Ledger { task: name.into() }).await.unwrap();
+        rows.retain(|row| row.counts.stored > 0);
         let [row] = rows.try_into().unwrap();
         row
     }
