@@ -33,6 +33,10 @@ cores, which is what they use when idle.
 The price is that a ledger grows with a task's history, by a row for each bucket. The query should take a range once history
 moves to disk.
 
+A wrong guess: that separate limits for first tries and for retries would keep stuck batches out of the way. A first try at a
+Helper that hangs goes through every address, which took a minute in the simulator, and 64 such batches delayed a healthy one
+by 59 s. A first try now gives up its place after 2 s.
+
 ## Giving up
 DAP-18 lets a Leader give up on a short batch, with `invalidBatchSize`, and lets the collector ask again. DAP-09 only says
 that a Leader should wait. Giving up closes nothing, so being early loses no report. It would still be a wrong answer, so the

@@ -35,11 +35,6 @@ async fn reports_for_any_helpers_suite_are_accepted_and_reach_the_helper() {
             let outcomes = client.send(&make(shape, count).await).await;
             assert!(outcomes.iter().all(Result::is_ok), "{name}, {shape:?}: {outcomes:?}");
         }
-        match client.send(&make((1665, 9000), 1).await).await.remove(0) {
-            Err(Error::Rejected(Reason::InvalidMessage)) => {}
-            Err(Error::Refused(problem)) if problem.status == 413 => {}
-            other => panic!("{name}: a report past the limit gets {other:?}"),
-        }
 
         // This Helper has no such key, so its verdict shows that each report went to it in a job.
         eventually("all are settled", async || clusters.ledger(Role::Leader, name).await.counts.pending == 0)
@@ -49,5 +44,12 @@ async fn reports_for_any_helpers_suite_are_accepted_and_reach_the_helper() {
             rejected[&Reason::HpkeDecryptError] >= 20 * HELPER_SHARES.len() as u64,
             "{name}: {rejected:?}"
         );
+
+        // This comes last, since a 413 adds a row to the ledger for the hour in which it arrived.
+        match client.send(&make((1665, 9000), 1).await).await.remove(0) {
+            Err(Error::Rejected(Reason::InvalidMessage)) => {}
+            Err(Error::Refused(problem)) if problem.status == 413 => {}
+            other => panic!("{name}: a report past the limit gets {other:?}"),
+        }
     }
 }
