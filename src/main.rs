@@ -35,7 +35,7 @@ enum Command {
     Firefox(firefox::Args),
     Fleet(fleet::Args),
     /// A child process of a fleet of browsers.
-    #[command(name = ::drill::fleet::BROWSERS_COMMAND, hide = true)]
+    #[command(name = lab::fleet::BROWSERS_COMMAND, hide = true)]
     Browsers,
     Bench(bench::Args),
     Drill(commands::drill::Args),
@@ -63,7 +63,7 @@ impl Command {
             Self::Collect(args) => collect::run(args).await,
             Self::Firefox(args) => firefox::run(args).await,
             Self::Fleet(args) => fleet::run(args).await,
-            Self::Browsers => ::drill::fleet::serve_browsers().await,
+            Self::Browsers => lab::fleet::serve_browsers().await,
             Self::Bench(args) => bench::run(args).await,
             Self::Drill(args) => commands::drill::run(args).await,
             Self::Init(args) => init::run(args).await,

@@ -18,11 +18,11 @@ use std::{
 use anyhow::{Context, ensure};
 use client::{CollectionJob, Collector, Progress, http::Http};
 use dap::{Bucket, Interval, Task, Time};
-use drill::{
+use futures::{StreamExt, TryStreamExt, stream};
+use lab::{
     fleet::{BucketTruth, Fleet, Mode, Plan, Summary, When},
     local::{Local, Options},
 };
-use futures::{StreamExt, TryStreamExt, stream};
 use node::{
     admin::{
         Admin,

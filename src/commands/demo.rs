@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use client::Batch;
 use dap::Task;
-use drill::{
+use indicatif::HumanCount;
+use lab::{
     fleet::{BucketTruth, Fleet, Plan, Summary, When},
     local::{Local, Options},
 };
-use indicatif::HumanCount;
 
 use super::{collect::output::cells, scratch};
 

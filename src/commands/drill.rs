@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use drill::{
+use lab::{
     check::{self, Verdict},
     local::Local,
     run::{self, Drill},
@@ -67,7 +67,7 @@ enum Command {
 pub async fn run(args: Args) -> Result<()> {
     let (mut histories, settle, patience, fault) = match args.command {
         None => return drill(&args).await,
-        Some(Command::Relay) => return drill::faults::serve_relay().await,
+        Some(Command::Relay) => return lab::faults::serve_relay().await,
         Some(Command::Judge { histories, settle, patience, fault }) => (histories, settle, patience, fault),
     };
     if let Some(clusters) = settle {
@@ -93,7 +93,7 @@ async fn drill(args: &Args) -> Result<()> {
         std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         return drill_in(dir, &scenario, args).await;
     }
-    let scratch = tempfile::Builder::new().prefix("splitsum-drill-").tempdir()?;
+    let scratch = tempfile::Builder::new().prefix("splitsum-lab-").tempdir()?;
     let outcome = drill_in(scratch.path(), &scenario, args).await;
     if outcome.is_err() && scratch.path().read_dir()?.next().is_some() {
         eprintln!("The drill's files are in {}", scratch.keep().display());

@@ -62,7 +62,7 @@ fn define(task: &Task) -> Result<Value> {
         Vdaf::Count | Vdaf::Multihot { .. } => bail!("it has only the types sum, sumvec and histogram"),
     };
     if let Vdaf::SumVec { chunk_length, .. } | Vdaf::Histogram { chunk_length, .. } = task.vdaf {
-        let computed = verify::default_chunk_length(&task.vdaf);
+        let computed = crypto::default_chunk_length(&task.vdaf);
         ensure!(
             chunk_length == computed,
             "it would use a chunk_length of {computed}, and the task has {chunk_length}; \

@@ -3,11 +3,11 @@
 use std::{fmt::Write, path::PathBuf, time::Duration};
 
 use dap::Time;
-use drill::{
+use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use lab::{
     fleet::{BucketTruth, Fleet, Mode, Plan, RoundTrip, Summary, When},
     local::Local,
 };
-use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 
 use super::times;
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use drill::local::{Local, Options};
+use lab::local::{Local, Options};
 use node::setup::TaskSpec;
 
 use super::{new_node::SettingArgs, print, signals::interruptible};

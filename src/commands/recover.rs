@@ -48,7 +48,7 @@ pub fn run(args: Args) -> Result<()> {
         bail!("nothing was changed: add --accept-risk to go ahead");
     }
     for group in groups {
-        let forced = cluster::force_sole_voter(&config.cluster()?, cluster::GroupId(group.0));
+        let forced = multiraft::force_sole_voter(&config.cluster()?, multiraft::GroupId(group.0));
         let forced = forced.with_context(|| format!("cannot recover {group} on {}", config.name))?;
         print::text(format!(
             "{group} goes on from entry {} of term {}",
@@ -59,7 +59,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn stored_groups(config: &Config) -> Result<Vec<GroupId>> {
-    let stored = cluster::stored_groups(&config.cluster()?);
+    let stored = multiraft::stored_groups(&config.cluster()?);
     let stored = stored.with_context(|| format!("cannot list the groups on {}", config.name))?;
     ensure!(!stored.is_empty(), "{} has no replica in {}", config.name, config.data_dir.display());
     Ok(stored.into_iter().map(|group| GroupId(group.0)).collect())

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Context;
-use drill::local::{Guard, Local, Options};
+use lab::local::{Guard, Local, Options};
 
 use super::signals::interruptible;
 

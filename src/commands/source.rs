@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use client::{Aggregator, Client, Collector, http::Http};
 use dap::Task;
-use drill::local::Local;
+use lab::local::Local;
 use node::files::{read_json, read_text};
 
 #[derive(clap::Args)]

@@ -12,7 +12,7 @@ use std::{
 
 use client::http::{Http, tls_config};
 use dap::Time;
-use drill::local::{Guard, Local, Options};
+use lab::local::{Guard, Local, Options};
 use node::setup::TaskSpec;
 use tempfile::TempDir;
 use tokio::net::TcpStream;

@@ -14,7 +14,6 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use client::Measurement;
 use dap::{Draft, Role};
-use drill::local::LocalNode;
 use futures::{
     StreamExt,
     future::{join_all, try_join_all},
@@ -27,6 +26,7 @@ use hyper::{
     client::conn::{http1, http2},
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use lab::local::LocalNode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},

@@ -4,11 +4,11 @@ use std::{collections::BTreeSet, io::Write, time::Duration};
 
 use bytes::Bytes;
 use client::{Measurement, SealedReport};
+use crypto::Forgery;
 use dap::{Draft, Interval, JobId, Media, Report, ReportId, Role, Task, Time, job::Init};
-use drill::check::privacy::{Findings, Secrets, search_node};
 use http::Request;
+use lab::check::privacy::{Findings, Secrets, search_node};
 use node::admin::api;
-use verify::Forgery;
 
 use super::{CLIENT, Clusters, PATIENCE, command, dial, eventually, metric, metrics_page, output, task};
 
@@ -90,7 +90,7 @@ impl Probe {
         let local = self.clusters.local.clone();
         let collector = local.entry(&task.name).unwrap().credential().unwrap().token().clone();
         let peer =
-            self.secrets.view(Role::Leader).tasks.values().find(|record| record.settings.task == *task);
+            self.secrets.metadata(Role::Leader).tasks.values().find(|record| record.settings.task == *task);
         let peer = peer.unwrap().settings.helper.as_ref().unwrap().token.clone();
         let admin = local.leader.admin().unwrap().profile().token.clone();
         let report = Report::decode_all(task, &reports[2].bytes).unwrap().remove(0);

@@ -11,11 +11,11 @@ mod scenarios;
 use std::{net::Ipv4Addr, time::Duration};
 
 use bytes::Bytes;
-use drill::local::Local;
 use http::{Request, Response};
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use lab::local::Local;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::client::TlsStream;
 
@@ -80,7 +80,7 @@ async fn dial(url: &str) -> std::io::Result<TcpStream> {
     socket.connect(address_of(url)).await
 }
 
-async fn metrics_page(local: &Local, node: &drill::local::LocalNode) -> String {
+async fn metrics_page(local: &Local, node: &lab::local::LocalNode) -> String {
     let http = common::http(local);
     String::from_utf8(http.send(get(&node.metrics_url), PATIENCE).await.unwrap().into_body().into()).unwrap()
 }

@@ -6,13 +6,13 @@ use std::{
 };
 
 use dap::Role;
-use drill::{
+use futures::FutureExt;
+use lab::{
     fleet::{Fleet, Mode, Plan, When},
     local::Local,
     run::Drill,
     scenario::Scenario,
 };
-use futures::FutureExt;
 use rustix::{
     process::{Pid, Signal, kill_process},
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
@@ -53,7 +53,7 @@ async fn each_operator_sheds_three_times_its_capacity_and_stays_exact() {
                 () = keep_fetching_keys(&clusters, role) => {}
             }
             is_throttled.store(false, Relaxed);
-            (drill::check::judge(&[history], &[]).unwrap(), before)
+            (lab::check::judge(&[history], &[]).unwrap(), before)
         };
         let ((verdict, deferred_before), ()) = tokio::join!(overloading, throttle(&pids, &is_throttled));
 

@@ -3,7 +3,7 @@
 use std::{path::Path, time::Duration};
 
 use client::http::Http;
-use drill::{
+use lab::{
     faults::Rig,
     fleet::Mode,
     scenario::{Kind, Scenario},
@@ -27,12 +27,12 @@ fn the_shipped_scenarios_are_sound_and_a_seed_repeats_its_faults() {
         assert!(fleets.iter().any(|load| load.mode == Mode::Browser && load.late > 0.0), "{name}");
     }
     let mut scenario = read("ci").unwrap();
-    let faults = drill::faults::schedule(&scenario, false).unwrap();
-    assert_eq!(drill::faults::schedule(&scenario, false).unwrap(), faults);
+    let faults = lab::faults::schedule(&scenario, false).unwrap();
+    assert_eq!(lab::faults::schedule(&scenario, false).unwrap(), faults);
     let random = scenario.random.as_mut().unwrap();
     assert!(random.kinds.iter().all(|&kind| faults.iter().any(|fault| fault.kind == kind)));
     random.seed += 1;
-    assert_ne!(drill::faults::schedule(&scenario, false).unwrap(), faults);
+    assert_ne!(lab::faults::schedule(&scenario, false).unwrap(), faults);
 }
 
 #[test]
@@ -40,7 +40,7 @@ fn a_scenario_reads_as_it_was_typed() {
     let text =
         format!("{FLEET}\n\n[[faults]]\nat = \"1 MIN\"\nkind = \" Power_Cut\"\nnodes = [\"Helper \"]\n");
     let scenario = Scenario::parse(&text.replace('\n', "\r\n"), "typed").unwrap();
-    let fault = drill::faults::schedule(&scenario, false).unwrap().remove(0);
+    let fault = lab::faults::schedule(&scenario, false).unwrap().remove(0);
     assert_eq!((fault.kind, fault.at.as_secs(), fault.nodes.len()), (Kind::PowerCut, 60, 3));
 }
 
@@ -52,7 +52,7 @@ async fn a_partition_cuts_a_node_off_until_it_ends() {
     let rig = Rig::up(&scenario, &[], env!("CARGO_BIN_EXE_splitsum").as_ref(), dir.path()).await.unwrap();
     let (node, http) =
         (rig.local.node("leader-3").unwrap(), Http::new(Some(&rig.local.ca_pem().unwrap())).unwrap());
-    let fault = drill::faults::schedule(&scenario, false).unwrap().remove(0);
+    let fault = lab::faults::schedule(&scenario, false).unwrap().remove(0);
     let cut_off = async {
         while node.is_ready(&http).await {
             tokio::time::sleep(Duration::from_millis(50)).await;

@@ -15,7 +15,7 @@ use std::{
 
 use client::Measurement;
 use dap::{Interval, Role};
-use drill::{
+use lab::{
     fleet::{Fleet, Mode, Plan, When},
     local::{Local, LocalNode, Options},
 };
@@ -112,7 +112,7 @@ struct Site {
 impl Site {
     /// The first nodes of `role` get disks of `size_bytes`, each with its number of spare bytes.
     async fn start(role: Role, leaders: usize, size_bytes: u64, spare_bytes: [u64; 3]) -> Self {
-        let tasks = drill::local::DEFAULT_TASKS.replace("min_batch_size = 10000", "min_batch_size = 100");
+        let tasks = lab::local::DEFAULT_TASKS.replace("min_batch_size = 10000", "min_batch_size = 100");
         let clusters = Clusters::start(&Options { leaders: Some(leaders), ..common::serving(&tasks) }).await;
         let mut disks = Vec::new();
         for (node, spare_bytes) in clusters.local.operator(role).nodes.iter().zip(spare_bytes) {

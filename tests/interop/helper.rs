@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use client::http::Http;
+use crypto::{Measurement, Sharder, Verifier, hpke::PrivateKey};
 use dap::{
     Draft, Interval, JobId, Media, Problem, ProblemType, Reason, Report, ReportId, Role, Secret, Task,
     collect::ShareRequest,
     job::{Answer, Init},
 };
-use drill::local::Local;
 use http::{Method, Request, Response, header::LOCATION};
-use verify::{Measurement, Sharder, Verifier, hpke::PrivateKey};
+use lab::local::Local;
 
 use super::{Clusters, PATIENCE, common, serving};
 
@@ -112,7 +112,7 @@ impl Leader {
         }
     }
 
-    fn lead(&self, numbers: &[usize]) -> (Vec<Report<'_>>, verify::Leading) {
+    fn lead(&self, numbers: &[usize]) -> (Vec<Report<'_>>, crypto::Leading) {
         let decode = |&n: &usize| Report::decode_all(&self.task, &self.reports[n]).unwrap();
         let reports: Vec<_> = numbers.iter().flat_map(decode).collect();
         let shares: Vec<_> = reports.iter().map(|report| report.share(Role::Leader)).collect();
@@ -141,7 +141,7 @@ impl Leader {
     }
 
     async fn share(&self, batch: Interval, numbers: &[usize]) -> Response<Vec<u8>> {
-        let tally = self.lead(numbers).1.tally(&Vec::from_iter(0..numbers.len()));
+        let tally = self.lead(numbers).1.aggregation(&Vec::from_iter(0..numbers.len()));
         let request = ShareRequest { query: batch, batch, count: tally.count, checksum: tally.checksum };
         self.send(Method::POST, "aggregate_shares", Media::ShareRequest, request.encode(&self.task)).await
     }

@@ -2,9 +2,9 @@
 
 use std::fmt::Debug;
 
-use drill::local::Local;
 use janus_collector::{Collector, ExponentialBackoff, PrivateCollectorCredential};
 use janus_messages::{self as messages, Interval, Query, Time, problem_type::DapProblemType};
+use lab::local::Local;
 use prio16::vdaf::{self, prio3::Prio3};
 
 use super::{Clusters, PATIENCE, serving};
@@ -13,7 +13,7 @@ const INSTALLS: u128 = 40;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn janus_gets_exact_totals_of_every_type() {
-    let clusters = Clusters::start(&serving(include_str!("../../interop/tasks.toml"))).await;
+    let clusters = Clusters::start(&serving(include_str!("../../tools/interop/tasks.toml"))).await;
     let (local, installs) = (&clusters.local, || 0..INSTALLS);
     let counter = |install: u128, index: u128| (255 + install * index * 7) % 256;
     let bucket = |install: u128| ((install * install + 31) % 32) as usize;

@@ -1,11 +1,11 @@
 use client::{Aggregator, Client, CollectionJob, Error, Progress};
+use crypto::Measurement;
 use dap::{Interval, ProblemType, Reason, Role};
-use drill::{
+use lab::{
     fleet::Fleet,
     local::{Local, Options},
 };
 use state::BucketState;
-use verify::Measurement;
 
 use crate::{Clusters, SPLITSUM, common, eventually};
 

@@ -10,7 +10,6 @@ use std::{
 
 use bytes::Bytes;
 use dap::{Draft, HpkeConfig, Interval, Task, TaskId, Vdaf};
-use drill::fleet::{Fleet, Mode, Operator, Plan, RoundTrip, Summary};
 use http::{Request, Response, Version};
 use http_body_util::{BodyExt, Full};
 use hyper::{body::Incoming, service::service_fn};
@@ -18,6 +17,7 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     server::conn::auto,
 };
+use lab::fleet::{Fleet, Mode, Operator, Plan, RoundTrip, Summary};
 use rustls::{NamedGroup, ServerConfig, crypto::aws_lc_rs, pki_types::PrivatePkcs8KeyDer};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
@@ -105,7 +105,7 @@ async fn serve(tls: TlsAcceptor, tcp: TcpStream, uploads: Arc<Mutex<Vec<Seen>>>,
         let (uploads, connection) = (uploads.clone(), connection.clone());
         async move {
             if request.uri().path().ends_with("/hpke_config") {
-                let keys = HpkeConfig::encode_list(&[verify::hpke::PrivateKey::generate().config(1)]);
+                let keys = HpkeConfig::encode_list(&[crypto::hpke::PrivateKey::generate().config(1)]);
                 return Response::builder().body(Full::new(Bytes::from(keys)));
             }
             let (version, took) = (request.version(), accepted.elapsed());

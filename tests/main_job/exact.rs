@@ -1,5 +1,5 @@
 use dap::Reason;
-use drill::fleet::{Fleet, Plan};
+use lab::fleet::{Fleet, Plan};
 
 use crate::Clusters;
 

@@ -2,10 +2,10 @@
 
 use std::{fs, path::Path, process::Stdio, time::Duration};
 
+use crypto::Measurement;
 use dap::{Bucket, Interval, JobId, Role};
 use serde_json::{Value, json};
 use tokio::process::{Child, Command};
-use verify::Measurement;
 
 use crate::{
     Clusters, PATIENCE, SPLITSUM,

@@ -1,12 +1,12 @@
 //! An upload means the same however HTTP/1.1 frames it, on the node's direct path and off it.
 
+use crypto::Measurement;
 use dap::{Media, Role};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
 use tokio_rustls::client::TlsStream;
-use verify::Measurement;
 
 use crate::{Clusters, common::address_of, eventually};
 

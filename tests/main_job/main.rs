@@ -14,7 +14,7 @@ mod saved_keys;
 use std::time::Duration;
 
 use dap::{Bucket, Interval, Role, Task};
-use drill::{
+use lab::{
     fleet::{Plan, Summary, When},
     local::Options,
 };

@@ -1,5 +1,5 @@
 use dap::{Interval, Role};
-use drill::fleet::{Fleet, Plan};
+use lab::fleet::{Fleet, Plan};
 use node::admin::api::ReadBacklog;
 
 use crate::{Clusters, PATIENCE, SPLITSUM, eventually};

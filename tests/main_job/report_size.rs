@@ -1,8 +1,8 @@
 //! Reports for a Helper with another cipher suite, or with extensions of its own, are longer than the Leader's are.
 
 use client::{Error, SealedReport};
+use crypto::Measurement;
 use dap::{Ciphertext, Reason, Report, Role, Task};
-use verify::Measurement;
 
 use crate::{Clusters, eventually};
 

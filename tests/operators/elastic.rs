@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use dap::Interval;
-use drill::{
+use lab::{
     fleet::{Fleet, Plan, When},
     local::{Local, LocalNode, Operator, Options},
 };

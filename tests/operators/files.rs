@@ -65,7 +65,7 @@ async fn a_wrong_task_file_is_named_with_its_key_and_cause_before_anything_start
         (CLEAN, "", &["no [[task]]"]),
     ];
     let folder = tempfile::tempdir().unwrap();
-    let _kill = drill::local::Guard::new(&folder.path().join("d"));
+    let _kill = lab::local::Guard::new(&folder.path().join("d"));
     for (old, new, parts) in cases {
         fs::write(folder.path().join("tasks.toml"), CLEAN.replace(old, new)).unwrap();
         fails(folder.path(), "local up --dir d --tasks tasks.toml", &[&["tasks.toml"], parts].concat()).await;

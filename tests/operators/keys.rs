@@ -4,10 +4,10 @@ use std::fs;
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use client::{Error, Measurement, SealedReport};
+use crypto::{Sharder, hpke::PrivateKey};
 use dap::{HpkeConfig, ReportId};
 use node::setup::read_keys;
 use serde_json::{Value, json};
-use verify::{Sharder, hpke::PrivateKey};
 
 use crate::{Clusters, eventually, fails};
 

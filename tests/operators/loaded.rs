@@ -4,7 +4,7 @@ use std::{path::Path, time::Duration};
 
 use client::Measurement;
 use dap::{Interval, Time};
-use drill::{
+use lab::{
     faults::{self, Injector, Rig},
     fleet::{Fleet, Plan, When},
     history::Recorder,
@@ -25,7 +25,7 @@ const CUT_OFF: &str = "[[fleet]]\nrate = 1\n\
 async fn rotating_everything_while_nodes_are_cut_off_and_then_restarting_each_loses_no_report() {
     let rate = std::env::var("SPLITSUM_RATE").map_or(500.0, |rate| rate.parse().unwrap());
     let folder = tempfile::tempdir().unwrap();
-    let tasks = drill::local::DEFAULT_TASKS.replace("min_batch_size = 10000", "min_batch_size = 100");
+    let tasks = lab::local::DEFAULT_TASKS.replace("min_batch_size = 10000", "min_batch_size = 100");
     let scenario = Scenario::parse(&[CUT_OFF, &tasks].concat(), "the test").unwrap();
     let rig = Rig::up(&scenario, &[], SPLITSUM.as_ref(), folder.path()).await.unwrap();
     let local = &rig.local;
@@ -34,7 +34,7 @@ async fn rotating_everything_while_nodes_are_cut_off_and_then_restarting_each_lo
         when: When::At(time),
         invalid_share: 0.01,
         repeat_share: 0.01,
-        workers: drill::fleet::Mode::Pooled.default_workers(rate),
+        workers: lab::fleet::Mode::Pooled.default_workers(rate),
         ..local.plan(&TASKS).unwrap()
     };
     let hours = [2, 3].map(|hours| client::now().minus(hours * 3600));

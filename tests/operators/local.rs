@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use drill::local::{Local, Options};
+use lab::local::{Local, Options};
 use node::config::Config;
 
 use crate::{Clusters, eventually, fails, succeeds};

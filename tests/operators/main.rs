@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use client::{Client, Measurement};
 use dap::Interval;
-use drill::local::{Operator, Options};
+use lab::local::{Operator, Options};
 use serde_json::Value;
 
 use self::common::{Clusters, SPLITSUM, eventually, fails, run, serving, succeeds};

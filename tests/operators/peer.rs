@@ -5,7 +5,7 @@ use std::{fs, net::TcpListener, path::Path};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use client::{Client, Collector, CollectorCredential, Measurement};
 use dap::{HpkeConfig, Interval, Task, TaskId, Time};
-use drill::local::Operator;
+use lab::local::Operator;
 
 use crate::{Clusters, PATIENCE, SPLITSUM, common, eventually, fails, serving, sum_task};
 

@@ -2,8 +2,8 @@
 
 use std::{fs, path::Path, process::Stdio, time::Duration};
 
-use drill::local::{Guard, Local};
 use futures::future::join_all;
+use lab::local::{Guard, Local};
 use node::{
     admin::{Profile, api},
     config::{Config, KeyFile},

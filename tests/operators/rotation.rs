@@ -20,7 +20,7 @@ async fn rotating_every_key_and_token_loses_no_report() {
     for operator in [&local.leader, &local.helper] {
         assert_eq!(clusters.json(operator, "key rotate").await["keys"][1]["id"], 2);
     }
-    let advertised = async |node: &drill::local::LocalNode| {
+    let advertised = async |node: &lab::local::LocalNode| {
         let http = common::http(local);
         let aggregator = Aggregator::new(http, [format!("{}v18/", node.url)]).unwrap();
         aggregator.hpke_config(with_old_keys.task(), PATIENCE).await.unwrap().id

@@ -4,7 +4,7 @@ use std::{io::Write, os::unix::process::ExitStatusExt, process::Stdio};
 
 use client::Measurement;
 use dap::Interval;
-use drill::local::LocalNode;
+use lab::local::LocalNode;
 use rustix::{
     fs::{OFlags, fcntl_setfl},
     process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit},

@@ -68,7 +68,7 @@ impl Aggregator {
             }
         };
         let configs = HpkeConfig::decode_list(response.body()).map_err(Error::reply)?;
-        let usable = configs.into_iter().find(verify::hpke::supports);
+        let usable = configs.into_iter().find(crypto::hpke::supports);
         let config =
             usable.ok_or_else(|| Error::reply("no HPKE key is for X25519, HKDF-SHA256 and AES-128-GCM"))?;
         Ok(FetchedKey::new(config, response.headers(), asked_at))

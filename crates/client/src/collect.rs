@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use crypto::hpke;
 use dap::{Draft, Interval, JobId, Media, ProblemType, Role, Task, collect::Collection};
 use http::{
     HeaderValue, Method, Request, Response, StatusCode, Uri,
@@ -10,7 +11,6 @@ use http::{
     request,
 };
 use serde::{Deserialize, Serialize};
-use verify::hpke;
 
 use crate::{Aggregator, Backoff, CollectorCredential, Error, Stage, error::retry_after, http::Http};
 
@@ -251,7 +251,7 @@ impl Collector {
             })
         };
         let shares = [open(Role::Leader, &leader_share)?, open(Role::Helper, &helper_share)?];
-        let totals = verify::unshard(&self.task, [&shares[0], &shares[1]], count);
+        let totals = crypto::unshard(&self.task, [&shares[0], &shares[1]], count);
         Ok(Batch { count, span, totals: totals.map_err(Error::reply)? })
     }
 }

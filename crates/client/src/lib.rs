@@ -38,11 +38,11 @@ pub mod upload;
 pub use aggregator::{Aggregator, Backoff};
 pub use collect::{Batch, CollectionJob, Collector, Progress};
 pub use credential::CollectorCredential;
+pub use crypto::Measurement;
 pub use error::Error;
 pub use keys::SavedKeys;
 pub use stage::Stage;
 pub use upload::{Client, SealedReport};
-pub use verify::Measurement;
 
 /// This machine's wall clock.
 pub fn now() -> dap::Time {

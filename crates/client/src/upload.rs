@@ -3,10 +3,10 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use crypto::Sharder;
 use dap::{Draft, HpkeConfig, Media, Reason, ReportId, Task, Time};
 use http::{Method, Request, Response, header::CONTENT_TYPE, request};
 use tokio::sync::Mutex;
-use verify::Sharder;
 
 use crate::{
     Aggregator, Backoff, Error, Measurement, SavedKeys,

@@ -4,12 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::Trouble;
+use crate::TransientError;
 
 /// How long a request waits for memory before it is told to come back.
 pub(crate) const MAX_WAIT: Duration = Duration::from_secs(2);
 /// What a request is told when it has waited in vain.
-pub(crate) const BUSY: Trouble = Trouble::Busy("this node has more work than it can take");
+pub(crate) const BUSY: TransientError = TransientError::Busy("this node has more work than it can take");
 
 /// A number of bytes. Work that is larger than the whole budget runs alone.
 pub(crate) struct Budget {
@@ -55,7 +55,7 @@ impl Budget {
             .expect("the semaphore is never closed")
     }
 
-    pub async fn take(&self, bytes: u64) -> Result<Permit, Trouble> {
+    pub async fn take(&self, bytes: u64) -> Result<Permit, TransientError> {
         let permit = tokio::time::timeout(MAX_WAIT, self.wait_for(bytes)).await;
         permit.map_err(|_| BUSY)
     }

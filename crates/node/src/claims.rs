@@ -9,8 +9,8 @@ use state::{
 };
 
 use crate::{
-    Node, Trouble,
-    catalog::KnownTask,
+    Node, TransientError,
+    cache::KnownTask,
     errands::Errands,
     gather::{Batch, Gather},
     shifts::weight,
@@ -28,7 +28,7 @@ pub(crate) struct Pending {
 }
 
 impl Batch for Pending {
-    type Outcome = Result<Vec<Claimed>, Trouble>;
+    type Outcome = Result<Vec<Claimed>, TransientError>;
     // No client waits for a claim, and an entry costs as much as a thousand of them.
     const PERIOD: Duration = Duration::from_millis(250);
 
@@ -39,11 +39,11 @@ impl Batch for Pending {
     async fn send(self, node: &Arc<Node>) -> Self::Outcome {
         let Self { claims, riders: mut errands, .. } = self;
         let mut tickets = Vec::new();
-        let addressed = node.catalog_with(|catalog| catalog.is_ready).await.and_then(|catalog| {
-            let shards = catalog.shards()?;
+        let addressed = node.cache_with(|cache| cache.is_ready).await.and_then(|cache| {
+            let shards = cache.shards()?;
             let mut by_shard = vec![Vec::new(); shards.len()];
             for (at, claim) in claims.iter().enumerate() {
-                by_shard[catalog.shard_number(claim.key)].push(at);
+                by_shard[cache.shard_number(claim.key)].push(at);
             }
             for (&shard, places) in shards.iter().zip(by_shard).filter(|(_, places)| !places.is_empty()) {
                 let packed: Claims = places.iter().map(|&at| claims[at]).collect();
@@ -71,7 +71,7 @@ impl Node {
         self: &Arc<Self>,
         task: &KnownTask,
         claims: Vec<Claim>,
-    ) -> Result<Vec<Claimed>, Trouble> {
+    ) -> Result<Vec<Claimed>, TransientError> {
         if claims.is_empty() {
             return Ok(Vec::new());
         }
@@ -91,7 +91,7 @@ impl Node {
         self: &Arc<Self>,
         shard: GroupId,
         request: &R,
-    ) -> Result<R::Reply, Trouble> {
+    ) -> Result<R::Reply, TransientError> {
         let request = request.encode();
         self.claimer.add(self, |pending| pending.riders.add(shard, request)).0.reply::<R>().await
     }

@@ -18,7 +18,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::{AlarmKind, Node, Trouble};
+use crate::{AlarmKind, Node, TransientError};
 
 /// A later answer is too old to count as a reading.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -81,8 +81,8 @@ impl ClusterClock {
 impl Node {
     /// Sets cluster time afresh, and returns it if a majority answered.
     pub(crate) async fn read_clocks(&self) -> Option<Time> {
-        let catalog = self.catalog()?;
-        let voters = catalog.view.placement.nodes(GroupId::CONTROL);
+        let cache = self.cache()?;
+        let voters = cache.metadata.placement.nodes(GroupId::CONTROL);
         let readings = join_all(voters.iter().map(|&voter| self.wall_clock(voter)));
         let (asked, readings) = (Instant::now(), readings.await);
         // If this process was paused meanwhile, the readings are as old as the pause.
@@ -98,7 +98,7 @@ impl Node {
         match disagreement(&clocks) {
             Some((behind, ahead, gap)) => {
                 let name =
-                    |id| catalog.view.members.get(&id).map_or("a former member", |member| &member.name);
+                    |id| cache.metadata.members.get(&id).map_or("a former member", |member| &member.name);
                 let detail = format!(
                     "the clock of {} is {} s behind that of {}",
                     name(behind),
@@ -114,14 +114,17 @@ impl Node {
 
     /// A node's wall clock, as the time since the epoch.
     async fn wall_clock(&self, node: NodeId) -> Option<Duration> {
-        let time = self.world.groups.clock_of(node, ANSWER_WITHIN).await?;
+        let time = self.env.groups.clock_of(node, ANSWER_WITHIN).await?;
         Some(time.duration_since(UNIX_EPOCH).unwrap_or_default())
     }
 
     /// Reads the voters' clocks again if one of `timestamps` is too early by cluster time, but not by this node's
     /// wall clock. If they cannot be read, nobody knows whether it is too early, and that is the node's own trouble.
-    pub(crate) async fn catch_up_with(&self, timestamps: impl Iterator<Item = Time>) -> Result<(), Trouble> {
-        let latest_allowed = self.now().ok_or(Trouble::Starting)?.plus(TaskSettings::MAX_LEAD_SECS);
+    pub(crate) async fn catch_up_with(
+        &self,
+        timestamps: impl Iterator<Item = Time>,
+    ) -> Result<(), TransientError> {
+        let latest_allowed = self.now().ok_or(TransientError::Starting)?.plus(TaskSettings::MAX_LEAD_SECS);
         match timestamps.filter(|&time| time > latest_allowed).min() {
             // Boxed, because this is rare and every request's future would carry it.
             Some(early) => Box::pin(self.catch_up(early)).await,
@@ -129,7 +132,7 @@ impl Node {
         }
     }
 
-    async fn catch_up(&self, early: Time) -> Result<(), Trouble> {
+    async fn catch_up(&self, early: Time) -> Result<(), TransientError> {
         let own_time = self.wall_clock(self.id).await.map(|own| Time(own.as_secs()));
         if own_time.is_none_or(|own| early > own.plus(TaskSettings::MAX_LEAD_SECS)) {
             return Ok(());
@@ -146,7 +149,7 @@ impl Node {
                 last.insert((began, self.read_clocks().await.is_some())).1
             }
         };
-        is_read.then_some(()).ok_or(Trouble::Busy("the cluster's clocks cannot be read"))
+        is_read.then_some(()).ok_or(TransientError::Busy("the cluster's clocks cannot be read"))
     }
 }
 

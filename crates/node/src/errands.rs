@@ -8,12 +8,12 @@ use state::{Command, GroupId, Request, Several};
 use tokio::sync::SetOnce;
 
 use crate::{
-    Node, Trouble,
+    Node, TransientError,
     gather::{Batch, Gather},
 };
 
 pub(crate) type Courier = Gather<Errands>;
-type Replies = Arc<SetOnce<Result<Vec<Bytes>, Trouble>>>;
+type Replies = Arc<SetOnce<Result<Vec<Bytes>, TransientError>>>;
 
 /// Requests that are safe to repeat.
 #[derive(Default)]
@@ -29,9 +29,9 @@ pub(crate) struct Ticket {
 }
 
 impl Ticket {
-    pub async fn reply<R: Request>(self) -> Result<R::Reply, Trouble> {
+    pub async fn reply<R: Request>(self) -> Result<R::Reply, TransientError> {
         let replies = self.replies.wait().await.as_ref().map_err(Clone::clone)?;
-        R::decode_reply(&replies[self.place]).map_err(Trouble::local)
+        R::decode_reply(&replies[self.place]).map_err(TransientError::local)
     }
 }
 
@@ -54,19 +54,19 @@ impl Batch for Errands {
 
     async fn send(self, node: &Arc<Node>) {
         let send = async |(group, (requests, replies)): (_, (_, Replies))| {
-            _ = replies.set(node.insist(group, &Several(requests)).await);
+            _ = replies.set(node.propose_idempotent(group, &Several(requests)).await);
         };
         join_all(self.by_group.into_iter().map(send)).await;
     }
 }
 
 impl Node {
-    /// Like [`Self::insist`], in an entry with whatever else goes to `group` soon.
+    /// Like [`Self::propose_idempotent`], in an entry with whatever else goes to `group` soon.
     pub(crate) async fn dispatch<C: Command>(
         self: &Arc<Self>,
         group: GroupId,
         command: &C,
-    ) -> Result<C::Reply, Trouble> {
+    ) -> Result<C::Reply, TransientError> {
         let command = self.encode(command)?;
         self.courier.add(self, |errands| errands.add(group, command)).0.reply::<C>().await
     }

@@ -7,11 +7,11 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use state::{
     BucketState, GroupId, Request, TaskKey,
-    books::{Close, Counts, Gone, ReadLedger, ReadSums, Sums},
+    aggregates::{Close, Counts, Gone, ReadLedger, ReadSums, Sums},
     refusals::ReadRefusals,
 };
 
-use crate::{Node, Trouble};
+use crate::{Node, TransientError};
 
 /// What became of one bucket's reports.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,18 +26,18 @@ pub struct LedgerRow {
 }
 
 impl Node {
-    pub async fn ledger(&self, task: TaskKey) -> Result<Vec<LedgerRow>, Trouble> {
-        let catalog = self.refresh().await?;
-        let groups = match catalog.role() {
-            Role::Leader => catalog.view.placement.lanes().collect(),
-            Role::Helper => catalog.shards()?.to_vec(),
+    pub async fn ledger(&self, task: TaskKey) -> Result<Vec<LedgerRow>, TransientError> {
+        let cache = self.refresh().await?;
+        let groups = match cache.role() {
+            Role::Leader => cache.metadata.placement.lanes().collect(),
+            Role::Helper => cache.shards()?.to_vec(),
         };
         let (query, mut buckets) = (ReadLedger { task }, BTreeMap::<Bucket, Counts>::new());
         for part in try_join_all(groups.iter().map(|&group| self.read(group, &query))).await? {
             part.iter().for_each(|(bucket, counts)| buckets.entry(*bucket).or_default().add(counts));
         }
         let mut refused = BTreeMap::<Bucket, BTreeMap<String, u64>>::new();
-        if catalog.role() == Role::Leader && catalog.view.format >= ReadRefusals::FORMAT {
+        if cache.role() == Role::Leader && cache.metadata.format >= ReadRefusals::FORMAT {
             let query = ReadRefusals(task);
             let parts = try_join_all(groups.iter().map(|&lane| self.read(lane, &query))).await?;
             for (bucket, reason, count) in parts.into_iter().flatten() {
@@ -64,7 +64,7 @@ impl Node {
         groups: &[GroupId],
         task: TaskKey,
         interval: Interval,
-    ) -> Result<Result<Sums, Gone>, Trouble> {
+    ) -> Result<Result<Sums, Gone>, TransientError> {
         let (query, mut total) = (ReadSums { task, interval }, Sums::default());
         for part in try_join_all(groups.iter().map(|&group| self.read(group, &query))).await? {
             let Ok(part) = part else { return Ok(part) };
@@ -74,9 +74,9 @@ impl Node {
     }
 
     /// Returns once each of `groups` has closed every bucket of `task` that control had closed before the call.
-    pub(crate) async fn spread_seals(&self, groups: &[GroupId], task: TaskKey) -> Result<(), Trouble> {
+    pub(crate) async fn spread_seals(&self, groups: &[GroupId], task: TaskKey) -> Result<(), TransientError> {
         self.refresh().await?;
         let close = Close { tasks: vec![(task, self.task(task).await?.closed.clone())], watermark: None };
-        try_join_all(groups.iter().map(|&group| self.insist(group, &close))).await.map(drop)
+        try_join_all(groups.iter().map(|&group| self.propose_idempotent(group, &close))).await.map(drop)
     }
 }

@@ -1,16 +1,17 @@
 //! A splitsum node, Leader or Helper.
 //!
 //! [`api`] answers DAP requests and [`Node`] runs the drivers. Both reach the outside only through
-//! [`world`], which [`runtime`] fills with real groups, sockets and threads.
+//! [`env`], which [`runtime`] fills with real groups, sockets and threads.
 
 pub mod admin;
 mod alarms;
 pub mod api;
 mod budget;
-mod catalog;
+mod cache;
 mod claims;
 mod clock;
 pub mod config;
+pub mod env;
 mod errands;
 mod failure_watch;
 pub mod files;
@@ -30,14 +31,13 @@ mod share;
 mod shifts;
 mod test_job;
 mod upkeep;
-pub mod world;
 
 pub use self::{
     alarms::{Alarm, AlarmKind},
-    catalog::Catalog,
+    cache::MetadataCache,
     hash::{Hasher, token_hash},
     ledger::LedgerRow,
-    node::{Node, Trouble},
+    node::{Node, TransientError},
     runtime::run,
     settings::Settings,
 };

@@ -133,7 +133,7 @@ impl Series {
 
 impl Node {
     /// The metrics page, in Prometheus's text format.
-    pub(crate) async fn metrics_page(&self, host: &cluster::Host) -> String {
+    pub(crate) async fn metrics_page(&self, host: &multiraft::Host) -> String {
         let current = Series::new();
         for (name, help, value) in self.gauges(host).await {
             current.add(IntGauge::new(name, help)).set(value.try_into().unwrap_or(i64::MAX));
@@ -151,10 +151,10 @@ impl Node {
         TextEncoder::new().encode_to_string(&families).expect("gathering leaves out empty families")
     }
 
-    async fn gauges(&self, host: &cluster::Host) -> [(&'static str, &'static str, u64); 13] {
+    async fn gauges(&self, host: &multiraft::Host) -> [(&'static str, &'static str, u64); 13] {
         let (replicas, waiting) = (host.replicas(), self.own_backlog().await);
         let count =
-            |holds: fn(&&cluster::ReplicaStatus) -> bool| replicas.iter().filter(holds).count() as u64;
+            |holds: fn(&&multiraft::ReplicaStatus) -> bool| replicas.iter().filter(holds).count() as u64;
         let age = waiting.since.zip(self.now()).map_or(0, |(since, now)| now.minus(since.0).0);
         [
             (
@@ -185,11 +185,11 @@ impl Node {
                 "Replicas here that met a broken invariant or an unknown format",
                 count(|one| one.halted.is_some()),
             ),
-            ("groups_led", "Groups that this node leads", self.world.groups.leading().len() as u64),
+            ("groups_led", "Groups that this node leads", self.env.groups.leading().len() as u64),
             (
                 "members",
                 "The cluster's nodes",
-                self.catalog().map_or(0, |known| known.view.members.len() as u64),
+                self.cache().map_or(0, |known| known.metadata.members.len() as u64),
             ),
             ("pending_reports", "Unsettled reports in the lanes that this node leads", waiting.reports),
             ("pending_bytes", "The size of those reports", waiting.bytes),
@@ -200,8 +200,8 @@ impl Node {
     /// What waits in the lanes that this node leads.
     pub(crate) async fn own_backlog(&self) -> Waiting {
         let mut waiting = Waiting::default();
-        for lane in self.world.groups.leading().into_iter().filter(|group| group.kind() == GroupKind::Lane) {
-            let Ok(backlog) = self.peek(lane, &ReadBacklog).await else { continue };
+        for lane in self.env.groups.leading().into_iter().filter(|group| group.kind() == GroupKind::Lane) {
+            let Ok(backlog) = self.read_stale(lane, &ReadBacklog).await else { continue };
             waiting.reports += backlog.reports;
             waiting.bytes += backlog.bytes;
             waiting.since = waiting.since.into_iter().chain(backlog.waiting_since).min();

@@ -10,13 +10,14 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Alarm, Catalog, Settings,
+    Alarm, MetadataCache, Settings,
     alarms::Alarms,
     api::BodyBudget,
     budget::Budget,
-    catalog::Refresher,
+    cache::Refresher,
     claims::Claimer,
     clock::ClusterClock,
+    env::{Entry, Env, GroupError},
     errands::Courier,
     helper::job::Crowd,
     leader::{Addresses, Contacts, Intake, RefusalCounter, Throttle, collect::census::Censuses},
@@ -25,14 +26,13 @@ use crate::{
     room::Probes,
     shifts::{Shift, Shifts},
     upkeep,
-    world::{Entry, GroupError, World},
 };
 
 const GROUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A node's own trouble. It fails the attempt and never the report, so a client sees 503.
 #[derive(Clone, Debug, thiserror::Error)]
-pub enum Trouble {
+pub enum TransientError {
     #[error("this node has not yet reached its cluster")]
     Starting,
     #[error("{0}")]
@@ -45,7 +45,7 @@ pub enum Trouble {
     Local(String),
 }
 
-impl Trouble {
+impl TransientError {
     pub(crate) fn local(cause: impl ToString) -> Self {
         Self::Local(cause.to_string())
     }
@@ -60,8 +60,8 @@ impl Trouble {
 pub struct Node {
     pub id: NodeId,
     pub(crate) settings: Settings,
-    pub(crate) world: World,
-    pub(crate) catalog: ArcSwapOption<Catalog>,
+    pub(crate) env: Env,
+    pub(crate) cache: ArcSwapOption<MetadataCache>,
     pub(crate) refresher: Refresher,
     pub(crate) clock: ClusterClock,
     pub(crate) claimer: Claimer,
@@ -87,10 +87,10 @@ pub struct Node {
 
 impl Node {
     /// Starts the node's drivers. It serves requests through [`crate::api::handle`].
-    pub fn start(id: NodeId, settings: Settings, world: World) -> Arc<Self> {
+    pub fn start(id: NodeId, settings: Settings, env: Env) -> Arc<Self> {
         let node = Arc::new(Self {
             id,
-            catalog: ArcSwapOption::empty(),
+            cache: ArcSwapOption::empty(),
             refresher: Refresher::default(),
             clock: ClusterClock::default(),
             claimer: Claimer::default(),
@@ -112,7 +112,7 @@ impl Node {
             leaving: CancellationToken::new(),
             stopped: CancellationToken::new(),
             settings,
-            world,
+            env,
         });
         upkeep::start(&node);
         node
@@ -123,18 +123,18 @@ impl Node {
         self.stopped.cancel();
     }
 
-    pub fn catalog(&self) -> Option<Arc<Catalog>> {
-        self.catalog.load_full()
+    pub fn cache(&self) -> Option<Arc<MetadataCache>> {
+        self.cache.load_full()
     }
 
     /// The cluster's format version, as far as this node has heard.
     pub fn format(&self) -> Format {
-        self.catalog.load().as_ref().map_or(Format::V1, |catalog| catalog.view.format)
+        self.cache.load().as_ref().map_or(Format::V1, |cache| cache.metadata.format)
     }
 
     /// Encodes a request, unless some member may be unable to read it.
-    pub(crate) fn encode<R: Request>(&self, request: &R) -> Result<Vec<u8>, Trouble> {
-        (R::FORMAT <= self.format()).then(|| request.encode()).ok_or(Trouble::NotRaised(R::FORMAT))
+    pub(crate) fn encode<R: Request>(&self, request: &R) -> Result<Vec<u8>, TransientError> {
+        (R::FORMAT <= self.format()).then(|| request.encode()).ok_or(TransientError::NotRaised(R::FORMAT))
     }
 
     /// Cluster time. No node judges anything by its own wall clock.
@@ -144,8 +144,8 @@ impl Node {
 
     /// Whether the cluster is whole enough, and this node informed enough, to take reports.
     pub fn is_ready(&self) -> bool {
-        let serves = |catalog: Arc<Catalog>| catalog.is_ready && catalog.view.watermark.is_some();
-        self.now().is_some() && self.catalog().is_some_and(serves)
+        let serves = |cache: Arc<MetadataCache>| cache.is_ready && cache.metadata.watermark.is_some();
+        self.now().is_some() && self.cache().is_some_and(serves)
     }
 
     pub fn alarms(&self) -> Vec<Alarm> {
@@ -157,14 +157,14 @@ impl Node {
         self.metrics.reports_aggregated.get()
     }
 
-    pub async fn propose<C: Command>(&self, group: GroupId, command: &C) -> Result<C::Reply, Trouble> {
+    pub async fn propose<C: Command>(&self, group: GroupId, command: &C) -> Result<C::Reply, TransientError> {
         self.propose_with(group, command, Bytes::new()).await
     }
 
-    pub async fn read<Q: Query>(&self, group: GroupId, query: &Q) -> Result<Q::Reply, Trouble> {
+    pub async fn read<Q: Query>(&self, group: GroupId, query: &Q) -> Result<Q::Reply, TransientError> {
         decode::<Q>(
             group,
-            self.world.groups.read(group, self.encode(query)?.into(), self.group_timeout()).await,
+            self.env.groups.read(group, self.encode(query)?.into(), self.group_timeout()).await,
         )
     }
 
@@ -173,7 +173,7 @@ impl Node {
         group: GroupId,
         command: &C,
         body: Bytes,
-    ) -> Result<C::Reply, Trouble> {
+    ) -> Result<C::Reply, TransientError> {
         self.propose_entry::<C>(group, Entry { command: self.encode(command)?.into(), body }).await
     }
 
@@ -182,8 +182,8 @@ impl Node {
         &self,
         group: GroupId,
         entry: Entry,
-    ) -> Result<C::Reply, Trouble> {
-        decode::<C>(group, self.world.groups.propose(group, entry, self.group_timeout()).await)
+    ) -> Result<C::Reply, TransientError> {
+        decode::<C>(group, self.env.groups.propose(group, entry, self.group_timeout()).await)
     }
 
     /// Long enough for a group to elect a new leader, whatever the tick.
@@ -192,26 +192,34 @@ impl Node {
     }
 
     /// Proposes a command that is safe to repeat, once more if a change of leader swallowed it.
-    pub(crate) async fn insist<C: Command>(&self, group: GroupId, command: &C) -> Result<C::Reply, Trouble> {
+    pub(crate) async fn propose_idempotent<C: Command>(
+        &self,
+        group: GroupId,
+        command: &C,
+    ) -> Result<C::Reply, TransientError> {
         match self.propose(group, command).await {
-            Err(trouble) if trouble.is_unknown() => self.propose(group, command).await,
+            Err(transient) if transient.is_unknown() => self.propose(group, command).await,
             outcome => outcome,
         }
     }
 
     /// Asks the local replica. The answer may be stale, so it can suggest a step but decides nothing.
-    pub(crate) async fn peek<Q: Query>(&self, group: GroupId, query: &Q) -> Result<Q::Reply, Trouble> {
-        decode::<Q>(group, self.world.groups.peek(group, self.encode(query)?.into()).await)
+    pub(crate) async fn read_stale<Q: Query>(
+        &self,
+        group: GroupId,
+        query: &Q,
+    ) -> Result<Q::Reply, TransientError> {
+        decode::<Q>(group, self.env.groups.read_stale(group, self.encode(query)?.into()).await)
     }
 
     /// The catalog and cluster time, once the node has both.
-    pub(crate) fn bearings(&self) -> Result<(Arc<Catalog>, Time), Trouble> {
-        self.catalog().zip(self.now()).ok_or(Trouble::Starting)
+    pub(crate) fn metadata_and_time(&self) -> Result<(Arc<MetadataCache>, Time), TransientError> {
+        self.cache().zip(self.now()).ok_or(TransientError::Starting)
     }
 
     pub(crate) async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (sender, receiver) = oneshot::channel();
-        self.world.platform.compute(Box::new(move || drop(sender.send(work())))).await;
+        self.env.platform.compute(Box::new(move || drop(sender.send(work())))).await;
         receiver.await.expect("the platform runs the work before it returns")
     }
 
@@ -239,6 +247,7 @@ impl Node {
     }
 }
 
-fn decode<R: Request>(group: GroupId, reply: Result<Bytes, GroupError>) -> Result<R::Reply, Trouble> {
-    R::decode_reply(&reply.map_err(|error| Trouble::Group { group, error })?).map_err(Trouble::local)
+fn decode<R: Request>(group: GroupId, reply: Result<Bytes, GroupError>) -> Result<R::Reply, TransientError> {
+    R::decode_reply(&reply.map_err(|error| TransientError::Group { group, error })?)
+        .map_err(TransientError::local)
 }

@@ -2,20 +2,20 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cluster::{NO_ROOM, Need};
 use dap::Role;
 use futures::{StreamExt, stream::FuturesUnordered};
+use multiraft::{NO_ROOM, Need};
 use state::{
     GroupId, GroupKind, Request, Several,
-    books::ReadRevisions,
+    aggregates::ReadRevisions,
     lane::Store,
     shard::{Claims, Commit},
 };
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Catalog, Node, Trouble,
-    world::{Entry, GroupError},
+    MetadataCache, Node, TransientError,
+    env::{Entry, GroupError},
 };
 
 /// How long a group has to answer a probe. It outlasts an election, and is less than haproxy's usual 2 s.
@@ -42,7 +42,7 @@ pub fn need_of(role: Role, group: GroupId, entry: &Entry) -> Option<Need> {
     }
 }
 
-impl Trouble {
+impl TransientError {
     /// Whether a group refused an entry because its disks do not meet the entry's need.
     pub(crate) fn is_lack_of_room(&self) -> bool {
         matches!(self, Self::Group { error: GroupError::Refused(cause), .. } if cause == NO_ROOM)
@@ -63,30 +63,30 @@ impl Node {
     ///
     /// It asks the groups' leaders, and writes nothing. So the answer changes without any traffic.
     pub async fn can_take_work(&self) -> bool {
-        let Some(catalog) = self.catalog().filter(|_| self.is_ready()) else { return false };
+        let Some(cache) = self.cache().filter(|_| self.is_ready()) else { return false };
         let asked = Instant::now();
         let mut probes = self.probes.lock().await;
         if let Some((verdict, _)) = probes.verdict.filter(|(_, reached)| asked < *reached + VERDICT_LASTS) {
             return verdict;
         }
-        let verdict = match catalog.role() {
+        let verdict = match cache.role() {
             // Under overload a probe can be slow, though uploads still succeed.
             Role::Leader => {
-                self.intake.has_stored_within(VERDICT_LASTS) || self.any_lane_has_room(&catalog).await
+                self.intake.has_stored_within(VERDICT_LASTS) || self.any_lane_has_room(&cache).await
             }
-            Role::Helper => self.shards_have_room(&catalog, &mut probes).await,
+            Role::Helper => self.shards_have_room(&cache, &mut probes).await,
         };
         probes.verdict = Some((verdict, Instant::now()));
         verdict
     }
 
-    async fn any_lane_has_room(&self, catalog: &Catalog) -> bool {
+    async fn any_lane_has_room(&self, cache: &MetadataCache) -> bool {
         let ask = |(place, lane): (u32, GroupId)| async move {
             let delay = NEXT_LANE_AFTER * place;
             sleep(delay).await;
             self.probe(lane, Need::AboveReserve, delay).await.then_some(lane)
         };
-        let mut answers: FuturesUnordered<_> = (0..).zip(catalog.lanes.clone()).map(ask).collect();
+        let mut answers: FuturesUnordered<_> = (0..).zip(cache.lanes.clone()).map(ask).collect();
         while let Some(answer) = answers.next().await {
             if let Some(lane) = answer {
                 self.intake.note_room_in(lane);
@@ -97,8 +97,8 @@ impl Node {
     }
 
     /// A job needs every shard. A large cluster has too many to ask each time, so they take turns.
-    async fn shards_have_room(&self, catalog: &Catalog, probes: &mut Probes) -> bool {
-        let shards = &catalog.view.placement.shards;
+    async fn shards_have_room(&self, cache: &MetadataCache, probes: &mut Probes) -> bool {
+        let shards = &cache.metadata.placement.shards;
         let in_turn = shards.iter().cycle().skip(probes.next_shard).take(SHARDS_A_PROBE);
         let failed_before = probes.failed_shards.iter().filter(|shard| shards.contains(shard));
         let asked: BTreeSet<GroupId> = in_turn.chain(failed_before).copied().collect();
@@ -113,6 +113,6 @@ impl Node {
     /// `spent` is the part of the timeout that has already passed.
     async fn probe(&self, group: GroupId, need: Need, spent: Duration) -> bool {
         let timeout = PROBE_TIMEOUT.saturating_sub(spent);
-        self.world.groups.probe(group, need, ReadRevisions.encode().into(), timeout).await.is_ok()
+        self.env.groups.probe(group, need, ReadRevisions.encode().into(), timeout).await.is_ok()
     }
 }

@@ -1,21 +1,22 @@
 //! What both roles do with a batch's aggregate share.
 
+use crypto::BatchAggregation;
 use dap::{Interval, JobId, Problem, ProblemType, Role};
 use state::control::BatchError;
-use verify::Tally;
 
-use crate::{Trouble, catalog::KnownTask};
+use crate::{TransientError, cache::KnownTask};
 
 /// Encrypts a share to the collector. This is the only way that a sum leaves the cluster.
 pub(crate) fn seal_share(
     task: &KnownTask,
     role: Role,
     query: Interval,
-    tally: &Tally,
-) -> Result<Vec<u8>, Trouble> {
+    aggregation: &BatchAggregation,
+) -> Result<Vec<u8>, TransientError> {
     let (info, aad) =
         (task.dap().draft.aggregate_share_info(role), dap::collect::share_aad(task.dap(), query));
-    verify::hpke::seal(&task.settings.collector, &info, &aad, tally.expose_share()).map_err(Trouble::local)
+    crypto::hpke::seal(&task.settings.collector, &info, &aad, aggregation.expose_share())
+        .map_err(TransientError::local)
 }
 
 pub(crate) fn batch_problem(task: &KnownTask, error: BatchError) -> Problem {

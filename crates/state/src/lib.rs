@@ -3,7 +3,7 @@
 //! Each is pure. Commands go in, and state and replies come out; time and randomness arrive inside
 //! the commands. Nothing here knows how a command is replicated, or which draft a task speaks.
 
-pub mod books;
+pub mod aggregates;
 mod closed;
 pub mod control;
 pub mod format;

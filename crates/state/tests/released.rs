@@ -9,7 +9,7 @@ use bytes::Buf;
 use replay::Memory;
 use splitsum_state::{
     Format, GroupId, GroupKind, Machine, Request, Switch,
-    books::Close,
+    aggregates::Close,
     control::{Control, Raise},
     format::Checkpoint,
     lane::Lane,

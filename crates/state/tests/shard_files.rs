@@ -6,7 +6,7 @@ use dap::Time;
 use replay::Index;
 use splitsum_state::{
     Machine, Request,
-    books::Close,
+    aggregates::Close,
     shard::{Claim, Claims, Expiry, Shard},
 };
 

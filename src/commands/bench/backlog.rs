@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use anyhow::{Context, ensure};
 use client::http::Http;
-use drill::fleet::Progress;
+use lab::fleet::Progress;
 
 /// The queue that the throttle aims for, in seconds of work: enough that no node waits for work.
 const TARGET_QUEUE_SECS: f64 = 1.0;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use drill::fleet::{Latency, Mode};
+use lab::fleet::{Latency, Mode};
 use serde::Serialize;
 
 #[derive(Serialize)]

@@ -2,11 +2,11 @@
 
 use std::fmt::Write;
 
-use drill::{
+use indicatif::HumanCount;
+use lab::{
     check::{NodeService, Verdict},
     history::Promise,
 };
-use indicatif::HumanCount;
 
 use crate::commands::print;
 

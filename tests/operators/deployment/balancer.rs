@@ -7,7 +7,7 @@ use std::{
 
 use client::Measurement;
 use dap::Interval;
-use drill::{
+use lab::{
     fleet::{Fleet, Mode, Plan, When},
     local::{LocalNode, Options},
 };
@@ -143,7 +143,7 @@ async fn no_upload_fails_behind_haproxy_while_each_node_is_restarted_in_turn() {
 
     let collector = local.collector("sums").unwrap();
     let bucket = collector.task().bucket_of(clusters.time);
-    let mut truth = drill::fleet::BucketTruth::default();
+    let mut truth = lab::fleet::BucketTruth::default();
     for (mode, fleet) in fleets {
         fleet.stop();
         let summary = fleet.finish().await.unwrap();

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use drill::local::{Guard, Local, Options};
+use lab::local::{Guard, Local, Options};
 use tempfile::TempDir;
 
 use crate::{Clusters, SPLITSUM, fails, serving, succeeds, sum_task};

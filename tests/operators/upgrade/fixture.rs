@@ -4,8 +4,8 @@ use std::{fs, net::TcpListener, path::Path, process::Command};
 
 use client::{Client, Measurement, SealedReport, http::Http};
 use dap::{ReportId, Time};
-use drill::local::{Guard, LocalNode};
 use futures::future::try_join_all;
+use lab::local::{Guard, LocalNode};
 use node::files;
 use serde_json::Value;
 use state::Format;

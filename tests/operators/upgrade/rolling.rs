@@ -11,7 +11,7 @@ use std::{
 };
 
 use dap::{Interval, Time};
-use drill::{
+use lab::{
     fleet::{Fleet, Mode, Plan, Summary, When},
     local::{Local, LocalNode, Operator},
 };
@@ -96,7 +96,7 @@ impl Upgrade {
     async fn from_release() -> Self {
         let released = std::env::var_os("SPLITSUM_RELEASED").map_or_else(build_release, PathBuf::from);
         let folder = tempfile::tempdir().unwrap();
-        let tasks = drill::local::DEFAULT_TASKS.replace("min_batch_size = 10000", "min_batch_size = 1");
+        let tasks = lab::local::DEFAULT_TASKS.replace("min_batch_size = 10000", "min_batch_size = 1");
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, tasks).unwrap();
         let mut up = Command::new(&released);

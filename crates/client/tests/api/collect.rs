@@ -18,7 +18,7 @@ fn result(task: &Task, credential: &CollectorCredential, count: u64) -> Scripted
         .map(|(role, share)| {
             let (info, aad) = (task.draft.aggregate_share_info(role), dap::collect::share_aad(task, HOUR));
             let share = share.map(u128::to_le_bytes);
-            verify::hpke::seal(&credential.hpke_config(), &info, &aad, share.as_flattened()).unwrap()
+            crypto::hpke::seal(&credential.hpke_config(), &info, &aad, share.as_flattened()).unwrap()
         });
     let [leader_share, helper_share] = [&leader, &helper].map(|share| Ciphertext::decode(share).unwrap());
     reply(200, Collection { count, span: HOUR, leader_share, helper_share }.encode(task))
@@ -134,7 +134,7 @@ fn a_credential_survives_its_file_and_prints_no_secret() {
     let mut json = serde_json::to_value(&credential).unwrap();
     let read: CollectorCredential = serde_json::from_value(json.clone()).unwrap();
     assert_eq!(read.token().expose(), json["token"].as_str().unwrap().as_bytes());
-    let key = verify::hpke::PrivateKey::from_secret(read.private_key()).unwrap();
+    let key = crypto::hpke::PrivateKey::from_secret(read.private_key()).unwrap();
     assert_eq!(key.config(read.hpke_config().id), credential.hpke_config());
     assert!(!format!("{read:?}").contains(json["token"].as_str().unwrap()));
 

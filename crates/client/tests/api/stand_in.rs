@@ -87,7 +87,7 @@ impl Seen {
     ) -> Scripted {
         if request.uri().path().ends_with("/hpke_config") {
             self.key_fetches += 1;
-            let usable = verify::hpke::PrivateKey::generate().config(self.key_fetches);
+            let usable = crypto::hpke::PrivateKey::generate().config(self.key_fetches);
             let foreign = HpkeConfig { id: 0, kem_id: 0x10, ..usable.clone() };
             let mut response = Response::new(HpkeConfig::encode_list(&[foreign, usable]).into());
             *response.headers_mut() = self.key_headers.clone();

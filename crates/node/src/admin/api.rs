@@ -165,7 +165,7 @@ pub struct Health {
     pub disk_healthy: bool,
     /// How much more its disk takes before uploads are refused.
     pub room_bytes: Option<u64>,
-    pub replicas: Vec<cluster::ReplicaStatus>,
+    pub replicas: Vec<multiraft::ReplicaStatus>,
     pub alarms: Vec<crate::Alarm>,
     /// Whether one device holds both the data and the key that encrypts it.
     #[serde(default)]

@@ -13,10 +13,10 @@ const LANE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Session<'_> {
     pub(super) async fn describe(&self, _: api::Describe) -> Outcome<api::Cluster> {
-        let view = &self.catalog.view;
-        let is_steady = view.placement.is_steady();
-        let members = view.members.iter().map(|(&id, member)| {
-            let duty = match (view.placement.draining.contains(&id), view.placement.is_placed(id)) {
+        let metadata = &self.cache.metadata;
+        let is_steady = metadata.placement.is_steady();
+        let members = metadata.members.iter().map(|(&id, member)| {
+            let duty = match (metadata.placement.draining.contains(&id), metadata.placement.is_placed(id)) {
                 (false, true) => api::Duty::Placed,
                 (false, false) => api::Duty::Spare,
                 (true, false) if is_steady => api::Duty::Drained,
@@ -24,7 +24,7 @@ impl Session<'_> {
             };
             api::MemberInfo { id, member: member.clone(), duty }
         });
-        let groups = view.placement.groups.iter().map(|(&id, group)| {
+        let groups = metadata.placement.groups.iter().map(|(&id, group)| {
             let stage = match group.stage {
                 Stage::Ordered(_) | Stage::Founding(_) => "founding",
                 Stage::Settled => "settled",
@@ -34,11 +34,11 @@ impl Session<'_> {
                 id,
                 kind: id.kind(),
                 stage: stage.into(),
-                nodes: view.placement.nodes(id),
+                nodes: metadata.placement.nodes(id),
                 dormant: group.dormant,
             }
         });
-        let tasks = view.tasks.values().map(|record| api::TaskInfo {
+        let tasks = metadata.tasks.values().map(|record| api::TaskInfo {
             task: record.settings.task.clone(),
             fingerprint: fingerprint(&record.settings),
             collector: Some(record.settings.collector.clone()),
@@ -47,19 +47,19 @@ impl Session<'_> {
             ends_at: record.ends_at,
         });
         Ok(api::Cluster {
-            role: view.identity.role,
-            url: view.identity.url.clone(),
+            role: metadata.identity.role,
+            url: metadata.identity.url.clone(),
             fresh: self.fresh,
-            formed: view.placement.is_ready(view.identity.role),
-            format: view.format,
+            formed: metadata.placement.is_ready(metadata.identity.role),
+            format: metadata.format,
             time: self.node.now(),
             members: members.collect(),
             groups: groups.collect(),
             tasks: tasks.collect(),
-            keys: view.keys.iter().map(Into::into).collect(),
-            rotation_waits_for: super::keys::rotation_waits_for(view),
-            policy: view.policy,
-            rotate_keys_every_secs: view.rotate_keys_every_secs,
+            keys: metadata.keys.iter().map(Into::into).collect(),
+            rotation_waits_for: super::keys::rotation_waits_for(metadata),
+            policy: metadata.policy,
+            rotate_keys_every_secs: metadata.rotate_keys_every_secs,
         })
     }
 
@@ -87,7 +87,7 @@ impl Session<'_> {
             });
             api::LaneBacklog { lane, waiting }
         };
-        Ok(join_all(self.catalog.view.placement.lanes().map(read).collect::<Vec<_>>()).await)
+        Ok(join_all(self.cache.metadata.placement.lanes().map(read).collect::<Vec<_>>()).await)
     }
 
     pub(super) async fn ledger(&self, api::Ledger { task }: api::Ledger) -> Outcome<Vec<api::LedgerRow>> {

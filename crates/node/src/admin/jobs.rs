@@ -18,7 +18,7 @@ impl Session<'_> {
 
     /// Up to `limit` of the task's open jobs from each lane, oldest first.
     pub(super) async fn open_jobs(&self, task: TaskKey, limit: usize) -> Outcome<Vec<api::JobInfo>> {
-        let lanes: Vec<_> = self.catalog.view.placement.lanes().collect();
+        let lanes: Vec<_> = self.cache.metadata.placement.lanes().collect();
         let mut jobs: Vec<_> =
             try_join_all(lanes.into_iter().map(|lane| self.jobs_in(lane, task, limit))).await?.concat();
         jobs.sort_by_key(|job| job.since);
@@ -46,7 +46,7 @@ impl Session<'_> {
         api::HalveJob { task, job, accept_risk }: api::HalveJob,
     ) -> Outcome<bool> {
         let (task, _) = self.led_task(&task)?;
-        let lanes: Vec<_> = self.catalog.view.placement.lanes().collect();
+        let lanes: Vec<_> = self.cache.metadata.placement.lanes().collect();
         let found = try_join_all(lanes.into_iter().map(|lane| self.job(lane, job))).await?;
         let Some((_, info)) = found.into_iter().flatten().find(|(of, _)| *of == task) else {
             return Ok(false);
@@ -67,7 +67,7 @@ impl Session<'_> {
             return Err(Refusal(StatusCode::CONFLICT, format!("job {job} has only one report")));
         }
         let halves = [(); 2].map(|()| JobId(rand::random()));
-        let halve = lane::Halve { id: job, halves, even_in_doubt: accept_risk };
+        let halve = lane::SplitJob { id: job, halves, even_in_doubt: accept_risk };
         let is_halved = self.node.propose(info.lane, &halve).await?;
         if !is_halved && self.job(info.lane, job).await?.is_some() {
             let cause = format!(

@@ -25,7 +25,7 @@ impl Session<'_> {
         api::ImportKey { id, secret, replace }: api::ImportKey,
     ) -> Outcome<()> {
         // Nothing enters control that a node could not then use.
-        verify::hpke::PrivateKey::from_secret(&secret).map_err(Refusal::invalid)?;
+        crypto::hpke::PrivateKey::from_secret(&secret).map_err(Refusal::invalid)?;
         Ok(self.order(&control::ImportKey { id, secret, replace, now: self.now()? }).await??)
     }
 
@@ -60,7 +60,7 @@ impl Session<'_> {
 
 impl From<&control::Key> for api::KeyInfo {
     fn from(key: &control::Key) -> Self {
-        let private = verify::hpke::PrivateKey::from_secret(&key.secret).ok();
+        let private = crypto::hpke::PrivateKey::from_secret(&key.secret).ok();
         Self {
             id: key.id,
             state: key.state,
@@ -73,10 +73,10 @@ impl From<&control::Key> for api::KeyInfo {
 }
 
 /// What holds up the scheduled rotation of keys, in words that follow "waits for".
-pub(super) fn rotation_waits_for(view: &control::View) -> Option<String> {
-    let what = if view.format == Format::V1 {
+pub(super) fn rotation_waits_for(metadata: &control::ClusterMetadata) -> Option<String> {
+    let what = if metadata.format == Format::V1 {
         "every node to be upgraded: until then a key closes two days after it is retired, and its use is not recorded"
-    } else if !view.has_room_for_key() {
+    } else if !metadata.has_room_for_key() {
         "a closed key to be deleted: close those that are no longer used"
     } else {
         return None;

@@ -28,9 +28,9 @@ impl Session<'_> {
     pub(super) async fn remove(&self, api::RemoveMember { id }: api::RemoveMember) -> Outcome<()> {
         // A node that runs may still be one of control's voters, and the operator stops it next. One that is
         // only out of this node's reach may be a voter too, and a removed node is shut out for good.
-        let placement = &self.catalog.view.placement;
+        let placement = &self.cache.metadata.placement;
         let is_needed = async || {
-            let (control, node) = (cluster::GroupId(GroupId::CONTROL.0), cluster::NodeId(id.0));
+            let (control, node) = (multiraft::GroupId(GroupId::CONTROL.0), multiraft::NodeId(id.0));
             self.answers(id).await || !self.host.has_quorum_without(control, node, ANSWER_WITHIN / 2).await
         };
         if !placement.is_placed(id) && !placement.is_steady() && is_needed().await {
@@ -42,7 +42,7 @@ impl Session<'_> {
     /// A call to a node that was down fails at once, and only starts a dial. So it is asked for a while.
     async fn answers(&self, id: NodeId) -> bool {
         let ask = async {
-            while self.node.world.groups.clock_of(id, ANSWER_WITHIN).await.is_none() {
+            while self.node.env.groups.clock_of(id, ANSWER_WITHIN).await.is_none() {
                 tokio::time::sleep(ANSWER_WITHIN / 10).await;
             }
         };
@@ -56,14 +56,15 @@ impl Session<'_> {
     }
 
     pub(super) async fn join(&self, api::Join { member, keys }: api::Join) -> Outcome<api::Joined> {
-        let view = &self.catalog.view;
-        let application = Application::new(&member, &view.identity.url, &keys).map_err(Refusal::invalid)?;
-        let others = view.members.values().filter(|other| other.address != member.address);
+        let metadata = &self.cache.metadata;
+        let application =
+            Application::new(&member, &metadata.identity.url, &keys).map_err(Refusal::invalid)?;
+        let others = metadata.members.values().filter(|other| other.address != member.address);
         let seeds = others.take(SEEDS).map(|other| other.address.clone()).collect();
         let (name, key) = (member.name.clone(), application.pin());
         // A new key would shut out the machine that has the old one.
-        if let Some((&id, _)) = view.members.iter().find(|(_, other)| **other == member)
-            && view.pins.get(&id).is_some_and(|pinned| *pinned != key)
+        if let Some((&id, _)) = metadata.members.iter().find(|(_, other)| **other == member)
+            && metadata.pins.get(&id).is_some_and(|pinned| *pinned != key)
             && self.answers(id).await
         {
             return Err(
@@ -71,16 +72,16 @@ impl Session<'_> {
             );
         }
         let command = control::Join { token: self.token, now: self.now()?, member };
-        let id = match view.format {
+        let id = match metadata.format {
             Format::V1 => self.node.propose(GroupId::CONTROL, &command).await??,
             Format::V2 => self.node.propose(GroupId::CONTROL, &control::JoinWithKey(command, key)).await??,
         };
         tracing::info!(name, id = id.0, "a node joined");
-        let certificates = application.sign(&view.authority, id).map_err(Refusal::invalid)?;
+        let certificates = application.sign(&metadata.authority, id).map_err(Refusal::invalid)?;
         // The others learn the key from this node's directory, should control go down before they have read it.
         _ = self.node.refresh().await;
-        let mut pins = view.pins.clone();
-        pins.extend((view.format > Format::V1).then_some((id, key)));
+        let mut pins = metadata.pins.clone();
+        pins.extend((metadata.format > Format::V1).then_some((id, key)));
         Ok(api::Joined { id, certificates, seeds, pins })
     }
 }

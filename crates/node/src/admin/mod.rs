@@ -29,7 +29,7 @@ use tokio::time::timeout;
 
 use self::api::Call;
 pub use self::client::{Admin, Profile};
-use crate::{Catalog, Node, Trouble, api::bearer_token, config::Config, token_hash};
+use crate::{MetadataCache, Node, TransientError, api::bearer_token, config::Config, token_hash};
 
 const NOT_AN_ADMIN: &str = "the token is not one of this cluster's admin tokens";
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -56,9 +56,9 @@ impl NodeFacts {
 /// What a call is served with.
 struct Session<'a> {
     node: &'a Arc<Node>,
-    host: &'a cluster::Host,
-    catalog: Arc<Catalog>,
-    /// Whether `catalog` was read from control for this call.
+    host: &'a multiraft::Host,
+    cache: Arc<MetadataCache>,
+    /// Whether `cache` was read from control for this call.
     fresh: bool,
     token: TokenHash,
 }
@@ -70,7 +70,7 @@ type Outcome<T> = Result<T, Refusal>;
 /// Answers one request to the node's admin address.
 pub async fn handle(
     node: &Arc<Node>,
-    host: &cluster::Host,
+    host: &multiraft::Host,
     facts: NodeFacts,
     request: Request<Incoming>,
 ) -> Response<Bytes> {
@@ -98,7 +98,7 @@ pub async fn handle(
 
 async fn serve(
     node: &Arc<Node>,
-    host: &cluster::Host,
+    host: &multiraft::Host,
     facts: NodeFacts,
     request: Request<Incoming>,
 ) -> Outcome<Bytes> {
@@ -119,7 +119,7 @@ async fn serve(
         }
         return answer(body, |call| session.reset_admin(call)).await;
     }
-    if !session.catalog.view.admin_tokens.contains(&token) {
+    if !session.cache.metadata.admin_tokens.contains(&token) {
         session.require_fresh()?;
         return Err(Refusal::unauthorized(NOT_AN_ADMIN));
     }
@@ -137,12 +137,12 @@ async fn serve(
 }
 
 impl<'a> Session<'a> {
-    async fn open(node: &'a Arc<Node>, host: &'a cluster::Host, token: TokenHash) -> Outcome<Self> {
+    async fn open(node: &'a Arc<Node>, host: &'a multiraft::Host, token: TokenHash) -> Outcome<Self> {
         let fresh = timeout(REFRESH_TIMEOUT, node.refresh()).await.ok().and_then(Result::ok);
-        let catalog = fresh.clone().or_else(|| node.catalog());
-        let catalog = catalog
+        let cache = fresh.clone().or_else(|| node.cache());
+        let cache = cache
             .ok_or_else(|| Refusal::later("the node has not yet reached its cluster's control group"))?;
-        Ok(Self { node, host, catalog, fresh: fresh.is_some(), token })
+        Ok(Self { node, host, cache, fresh: fresh.is_some(), token })
     }
 
     async fn change(&self, name: &str, body: Incoming) -> Outcome<Bytes> {
@@ -221,12 +221,12 @@ impl Refusal {
     }
 }
 
-impl From<Trouble> for Refusal {
-    fn from(trouble: Trouble) -> Self {
-        match trouble {
+impl From<TransientError> for Refusal {
+    fn from(transient: TransientError) -> Self {
+        match transient {
             // Waiting does not help until an operator has upgraded the other nodes.
-            Trouble::NotRaised(_) => Self(StatusCode::CONFLICT, trouble.to_string()),
-            _ => Self::later(trouble),
+            TransientError::NotRaised(_) => Self(StatusCode::CONFLICT, transient.to_string()),
+            _ => Self::later(transient),
         }
     }
 }

@@ -42,7 +42,7 @@ impl Session<'_> {
         let mut cluster = self.describe(api::Describe {}).await?;
         let members = std::mem::take(&mut cluster.members);
         let urls: Vec<_> = members.iter().map(|info| info.member.admin_url.clone()).collect();
-        let ca = self.catalog.view.authority.cert_pem.clone();
+        let ca = self.cache.metadata.authority.cert_pem.clone();
         let admin = Admin::new(Profile { urls: urls.clone(), token: Secret::new(token), ca })
             .map_err(Refusal::later)?;
         let admin = &admin;

@@ -20,9 +20,9 @@ impl Session<'_> {
         if old.has_same_parameters(&settings) {
             return Ok(());
         }
-        let others = self.catalog.view.tasks.values().map(|record| &record.settings.task);
+        let others = self.cache.metadata.tasks.values().map(|record| &record.settings.task);
         self.check_task(&settings, terms, others.filter(|other| other.id != old.task.id))?;
-        if self.catalog.role() == Role::Leader {
+        if self.cache.role() == Role::Leader {
             self.require_no_job_in_doubt(key).await?;
             settings.helper = Some(link_after_repair(old, &settings).map_err(Refusal::invalid)?);
         }

@@ -14,7 +14,7 @@ use crate::setup::{Terms, base_url, helper_address, task_file::check_task, task_
 impl Session<'_> {
     /// Finds a task by its ID or, failing that, its name.
     pub(super) fn task(&self, word: &str) -> Outcome<(TaskKey, &TaskRecord)> {
-        let tasks = || self.catalog.view.tasks.iter().map(|(&key, record)| (key, record));
+        let tasks = || self.cache.metadata.tasks.iter().map(|(&key, record)| (key, record));
         let by_id = tasks().find(|(_, record)| word.parse() == Ok(record.settings.task.id));
         by_id
             .or_else(|| tasks().find(|(_, record)| task_name::is_same(&record.settings.task.name, word)))
@@ -40,7 +40,7 @@ impl Session<'_> {
 
     pub(super) async fn link_task(&self, call: api::LinkTask) -> Outcome<()> {
         let (task, old) = self.led_task(&call.task)?;
-        let helper_url = &self.catalog.view.tasks[&task].settings.task.helper_url;
+        let helper_url = &self.cache.metadata.tasks[&task].settings.task.helper_url;
         let urls = call.addresses.iter().map(|address| helper_address(address, helper_url));
         let urls = urls.collect::<Result<Vec<_>>>().map_err(Refusal::invalid)?;
         let link = HelperLink {
@@ -68,23 +68,23 @@ impl Session<'_> {
         terms: Terms,
         others: impl Iterator<Item = &'t Task> + Clone,
     ) -> Outcome<()> {
-        let view = &self.catalog.view;
+        let metadata = &self.cache.metadata;
         check(settings)
             .and_then(|()| task_name::check_distinct(&settings.task.name, others.clone()))
-            .and_then(|()| match view.identity.role {
+            .and_then(|()| match metadata.identity.role {
                 Role::Leader => Ok(()),
-                Role::Helper => terms.check(&view.policy, settings, others),
+                Role::Helper => terms.check(&metadata.policy, settings, others),
             })
             .with_context(|| format!("task {:?}", settings.task.name))
             .map_err(Refusal::invalid)
     }
 
     pub(super) async fn add_task(&self, api::AddTask { settings, terms }: api::AddTask) -> Outcome<()> {
-        let view = &self.catalog.view;
-        let others = view.tasks.values().map(|record| &record.settings.task);
+        let metadata = &self.cache.metadata;
+        let others = metadata.tasks.values().map(|record| &record.settings.task);
         self.check_task(&settings, terms, others)?;
-        if view.watermark.is_none() {
-            let joined = view.members.len();
+        if metadata.watermark.is_none() {
+            let joined = metadata.members.len();
             return Err(Refusal::later(format!(
                 "the cluster takes tasks once three nodes run, and {joined} have joined"
             )));
@@ -99,10 +99,10 @@ fn check(settings: &TaskSettings) -> Result<()> {
     check_task(&settings.task)?;
     settings.task.check_id().map_err(anyhow::Error::msg)?;
     let (draft, len) = (settings.task.draft, settings.verify_key.expose().len());
-    let wanted = verify::verify_key_len(draft);
+    let wanted = crypto::verify_key_len(draft);
     ensure!(len == wanted, "verify_key: it has {len} bytes, and DAP-{:02} needs {wanted}", u8::from(draft));
     ensure!(
-        verify::hpke::supports(&settings.collector),
+        crypto::hpke::supports(&settings.collector),
         "the collector's key must be for X25519, HKDF-SHA256 and AES-128-GCM"
     );
     ensure!(!settings.tokens.is_empty(), "it has no token");

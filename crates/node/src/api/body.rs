@@ -26,7 +26,7 @@ use super::{
     min_rate::{MAX_TIME, time_bought},
 };
 use crate::{
-    Trouble,
+    TransientError,
     budget::{BUSY, Budget, MAX_WAIT, Permit},
 };
 
@@ -42,7 +42,8 @@ const MIN_UPLOAD_LAG: Duration = Duration::from_millis(200);
 const MAX_UPLOAD_LAG: Duration = Duration::from_secs(1);
 /// The same for the peer and the collector, who stall only when their machine or link has failed.
 const AUTHORIZED_LAG: Duration = Duration::from_secs(5);
-const STALLED: Trouble = Trouble::Busy("the body arrives too slowly, and other requests need its memory");
+const STALLED: TransientError =
+    TransientError::Busy("the body arrives too slowly, and other requests need its memory");
 
 /// Who may have sent a body.
 #[derive(Clone, Copy)]

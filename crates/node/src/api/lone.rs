@@ -9,7 +9,7 @@ use super::{
     route::{Action, Route},
 };
 use crate::{
-    Catalog, Node, Trouble,
+    MetadataCache, Node, TransientError,
     leader::{Applied, upload},
 };
 
@@ -24,7 +24,7 @@ pub(crate) struct LoneReport {
 impl LoneReport {
     /// `None` for any other request. It refuses nothing, so the catalog may be stale: [`super::handle`] decides.
     pub fn admit(
-        catalog: &Catalog,
+        cache: &MetadataCache,
         now: Time,
         method: &Method,
         path: &str,
@@ -33,19 +33,19 @@ impl LoneReport {
         body: &[u8],
     ) -> Option<Self> {
         let route = Route::parse(path, None).ok()?;
-        let (draft, task) = (route.draft, find_task(catalog, route.draft, route.task?).ok()?);
+        let (draft, task) = (route.draft, find_task(cache, route.draft, route.task?).ok()?);
         let is_upload = route.action(method).ok()? == Action::Upload
-            && catalog.role() == Role::Leader
+            && cache.role() == Role::Leader
             && Media::Upload.matches(draft, content_type);
         let [report] = is_upload.then(|| dap::upload::decode_request(task.dap(), body))?.ok()?[..] else {
             return None;
         };
-        let queue = upload::admit(catalog, task, now, &report).ok()?;
+        let queue = upload::admit(cache, task, now, &report).ok()?;
         Some(Self { queue, id: report.metadata.id, task: task.dap().id, draft, has_origin })
     }
 
     /// The reply, given what became of the report's entry.
-    pub fn reply(self, node: &Node, applied: Result<&Applied, &Trouble>) -> Reply {
+    pub fn reply(self, node: &Node, applied: Result<&Applied, &TransientError>) -> Reply {
         let outcome = applied.map_err(Clone::clone).and_then(|applied| upload::fate(applied, self.queue));
         if let Some(reason) = refusal_reason(&outcome) {
             node.count_refusal_in(self.queue.task, self.queue.bucket, reason);
@@ -57,6 +57,6 @@ impl LoneReport {
 }
 
 /// Why a report with this fate was turned away, if it was.
-fn refusal_reason(fate: &Result<Result<(), Reason>, Trouble>) -> Option<RefusalReason> {
+fn refusal_reason(fate: &Result<Result<(), Reason>, TransientError>) -> Option<RefusalReason> {
     fate.as_ref().map_or(Some(RefusalReason::Unavailable), |fate| fate.err().map(RefusalReason::Report))
 }

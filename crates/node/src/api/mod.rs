@@ -32,7 +32,7 @@ pub(crate) use self::{
     refused::refuse,
     reply::{Refusal, Reply, empty, located, message},
 };
-use crate::{Catalog, Node, catalog::KnownTask, helper, leader, test_job::TEST_HEADER, token_hash};
+use crate::{MetadataCache, Node, cache::KnownTask, helper, leader, test_job::TEST_HEADER, token_hash};
 
 /// Requests about a batch are a few dozen bytes, and extensions could add this much.
 const SMALL_BODY_BYTES: usize = 128 << 10;
@@ -89,11 +89,11 @@ async fn serve_task<B: Body<Data = Bytes> + Unpin>(
 ) -> Result<Reply, Refusal> {
     let action = route.action(method)?;
     let is_allowed = |task: &KnownTask| action == Action::Upload || is_authorized(task, headers);
-    let catalog = node.catalog_with(|catalog| catalog.task(&id).is_some_and(|task| is_allowed(task))).await?;
-    let task = find_task(&catalog, route.draft, id)?;
-    if catalog.role() != action.role() {
+    let cache = node.cache_with(|cache| cache.task(&id).is_some_and(|task| is_allowed(task))).await?;
+    let task = find_task(&cache, route.draft, id)?;
+    if cache.role() != action.role() {
         return Err(
-            Problem::plain(404, format!("this is a {}, which has no such resource", catalog.role())).into()
+            Problem::plain(404, format!("this is a {}, which has no such resource", cache.role())).into()
         );
     }
     if !is_allowed(task) {
@@ -153,19 +153,18 @@ async fn serve_task<B: Body<Data = Bytes> + Unpin>(
 }
 
 async fn hpke_config(node: &Node, route: &Route) -> Result<Reply, Refusal> {
-    let catalog =
-        node.catalog_with(|catalog| route.task.is_none_or(|id| catalog.task(&id).is_some())).await?;
+    let cache = node.cache_with(|cache| route.task.is_none_or(|id| cache.task(&id).is_some())).await?;
     if let Some(id) = route.task {
-        find_task(&catalog, route.draft, id)?;
+        find_task(&cache, route.draft, id)?;
     }
-    let mut reply = message(StatusCode::OK, route.draft, Media::HpkeConfigList, catalog.configs.clone());
+    let mut reply = message(StatusCode::OK, route.draft, Media::HpkeConfigList, cache.configs.clone());
     const { assert!(Key::CACHE_SECS == 86_400) };
     reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("max-age=86400"));
     Ok(reply)
 }
 
-fn find_task(catalog: &Catalog, draft: Draft, id: TaskId) -> Result<&Arc<KnownTask>, Problem> {
-    let detail = match catalog.task(&id) {
+fn find_task(cache: &MetadataCache, draft: Draft, id: TaskId) -> Result<&Arc<KnownTask>, Problem> {
+    let detail = match cache.task(&id) {
         Some(task) if task.dap().draft == draft => return Ok(task),
         Some(task) => format!("this task is served under {}", task.dap().draft.path()),
         None => "there is no such task".into(),

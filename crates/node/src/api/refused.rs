@@ -12,8 +12,8 @@ use crate::Node;
 
 /// The reply for a refusal. A 503 is noted for the metrics and its alarm.
 pub(crate) fn refuse(node: &Node, refusal: Refusal, task: Option<TaskId>) -> Reply {
-    if let Refusal::Later(trouble) = &refusal {
-        node.note_deferred(trouble);
+    if let Refusal::Later(transient) = &refusal {
+        node.note_deferred(transient);
     }
     refusal.into_reply(task)
 }
@@ -22,8 +22,8 @@ pub(crate) fn refuse(node: &Node, refusal: Refusal, task: Option<TaskId>) -> Rep
 /// It counts as one, whatever it held.
 pub(super) fn count_unread(node: &Node, route: &Route, method: &Method, refusal: &Refusal) {
     let is_upload = route.resource == Resource::Reports && [Method::PUT, Method::POST].contains(method);
-    let catalog = node.catalog().filter(|catalog| is_upload && catalog.role() == Role::Leader);
-    let Some(task) = catalog.as_ref().and_then(|catalog| catalog.task(&route.task?)) else { return };
+    let cache = node.cache().filter(|cache| is_upload && cache.role() == Role::Leader);
+    let Some(task) = cache.as_ref().and_then(|cache| cache.task(&route.task?)) else { return };
     let reason = match refusal {
         Refusal::Later(_) => RefusalReason::Unavailable,
         Refusal::Method(_) => RefusalReason::WrongProtocol,

@@ -7,7 +7,7 @@ use http::{
     header::{ALLOW, CONTENT_TYPE, LOCATION, RETRY_AFTER, WWW_AUTHENTICATE},
 };
 
-use crate::Trouble;
+use crate::TransientError;
 
 pub(crate) type Reply = Response<Bytes>;
 
@@ -17,7 +17,7 @@ pub(crate) enum Refusal {
     /// The resource takes only these methods.
     Method(&'static str),
     /// The request may or may not have taken effect, and should be sent again.
-    Later(Trouble),
+    Later(TransientError),
 }
 
 impl From<Problem> for Refusal {
@@ -32,9 +32,9 @@ impl From<Malformed> for Refusal {
     }
 }
 
-impl From<Trouble> for Refusal {
-    fn from(trouble: Trouble) -> Self {
-        Self::Later(trouble)
+impl From<TransientError> for Refusal {
+    fn from(transient: TransientError) -> Self {
+        Self::Later(transient)
     }
 }
 
@@ -46,10 +46,13 @@ impl Refusal {
             Self::Method(allowed) => {
                 (Problem::plain(405, format!("this resource takes {allowed}")), Some((ALLOW, allowed)))
             }
-            Self::Later(trouble) => {
+            Self::Later(transient) => {
                 // The cluster's inner workings are for its log, not for strangers.
-                let detail =
-                    if let Trouble::Busy(cause) = trouble { cause } else { "the cluster cannot do this now" };
+                let detail = if let TransientError::Busy(cause) = transient {
+                    cause
+                } else {
+                    "the cluster cannot do this now"
+                };
                 (Problem::plain(503, detail), Some((RETRY_AFTER, "1")))
             }
         };

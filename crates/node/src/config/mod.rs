@@ -149,7 +149,7 @@ impl Config {
     }
 
     /// Reads the keys that replication needs.
-    pub fn cluster(&self) -> Result<cluster::Config> {
+    pub fn cluster(&self) -> Result<multiraft::Config> {
         let read = |file: KeyFile| files::read_text(&file.within(&self.keys_dir));
         self.check_durable()?;
         let storage_key = self.storage_key()?;
@@ -159,8 +159,8 @@ impl Config {
             // Any user can list /dev/shm, and make this name first after a reboot.
             files::check_private_dir(&mark_dir)?;
         }
-        Ok(cluster::Config {
-            node: cluster::NodeId(self.id),
+        Ok(multiraft::Config {
+            node: multiraft::NodeId(self.id),
             listen: self.listen.cluster,
             address: self.address.clone(),
             seeds: self.seeds.clone(),
@@ -171,7 +171,7 @@ impl Config {
             cert_pem: read(KeyFile::NodeCertificate)?,
             key_pem: read(KeyFile::NodeKey)?,
             pins: pins::for_replication(&pins::read(&self.keys_dir)?),
-            timing: cluster::Timing { tick: self.settings.tick(), ..Default::default() },
+            timing: multiraft::Timing { tick: self.settings.tick(), ..Default::default() },
         })
     }
 

@@ -40,6 +40,6 @@ pub(crate) fn write(keys_dir: &Path, pins: &Pins) -> Result<()> {
     files::write_json(&path(keys_dir), &texts, Access::Public)
 }
 
-pub(crate) fn for_replication(pins: &Pins) -> cluster::Pins {
-    pins.iter().map(|(node, key)| (cluster::NodeId(node.0), key.0)).collect()
+pub(crate) fn for_replication(pins: &Pins) -> multiraft::Pins {
+    pins.iter().map(|(node, key)| (multiraft::NodeId(node.0), key.0)).collect()
 }

@@ -9,6 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use crypto::Verified;
 use dap::{
     Bucket, JobId, Media, Problem, ProblemType, Reason, Role, Time,
     job::{Answer, Init},
@@ -19,13 +20,12 @@ use state::{
     control::TaskSettings,
     shard::{Claim, Claimed, Commit, Committed, Decided, Expiry, JobKey, Part, ReadDecided},
 };
-use verify::Verified;
 
 use crate::{
-    Catalog, Node, Trouble,
+    MetadataCache, Node, TransientError,
     api::{Refusal, Reply, located, message},
     budget::Permit,
-    catalog::KnownTask,
+    cache::KnownTask,
     test_job::TIME_HEADER,
 };
 
@@ -64,9 +64,9 @@ pub(crate) async fn run(
 ) -> Result<Reply, Refusal> {
     let inits = dap::job::decode_request(task.dap(), &body)?;
     check_size(task, &inits)?;
-    let catalog = node.catalog_with(|catalog| catalog.is_ready).await?;
-    let (name, key) = catalog.hasher.job(task.key, id, &body);
-    let home = home_of(&catalog, key)?;
+    let cache = node.cache_with(|cache| cache.is_ready).await?;
+    let (name, key) = cache.hasher.job(task.key, id, &body);
+    let home = home_of(&cache, key)?;
     // Asking first spares a repeated job its work, and keeps a reused job ID from claiming any report.
     let asks_first = id.is_some() || body.len() > WORTH_ASKING_BYTES;
     let _member = node.crowd.join();
@@ -83,10 +83,10 @@ pub(crate) async fn run(
             let committed = if rides() {
                 node.ride_with_claims(home, &commit).await
             } else {
-                node.insist(home, &commit).await
+                node.propose_idempotent(home, &commit).await
             };
             let Committed { decided, is_first } =
-                committed?.ok_or(Trouble::Busy("this node's time is far behind its cluster's"))?;
+                committed?.ok_or(TransientError::Busy("this node's time is far behind its cluster's"))?;
             if is_first && let Decided::Rejected(rejected) = &decided {
                 node.metrics.jobs_finished.inc();
                 let aggregated = (inits.len() - rejected.len()) as u64;
@@ -117,10 +117,14 @@ pub(super) fn stamped(mut reply: Reply, node: &Node) -> Reply {
 }
 
 /// Prio3 finishes in its first step, so a request to continue names no report that is waiting for one.
-pub(crate) async fn refuse_to_continue(node: &Node, task: &KnownTask, id: JobId) -> Result<Problem, Trouble> {
-    let catalog = node.catalog_with(|catalog| catalog.is_ready).await?;
-    let (_, key) = catalog.hasher.job(task.key, Some(id), &[]);
-    let home = home_of(&catalog, key)?;
+pub(crate) async fn refuse_to_continue(
+    node: &Node,
+    task: &KnownTask,
+    id: JobId,
+) -> Result<Problem, TransientError> {
+    let cache = node.cache_with(|cache| cache.is_ready).await?;
+    let (_, key) = cache.hasher.job(task.key, Some(id), &[]);
+    let home = home_of(&cache, key)?;
     let (kind, detail) = match node.read(home, &ReadDecided(key)).await? {
         Some(_) => (ProblemType::InvalidMessage, "every report of this job finished in its first step"),
         None => (ProblemType::UnrecognizedAggregationJob, "there is no such aggregation job"),
@@ -139,8 +143,8 @@ fn check_size(task: &KnownTask, inits: &[Init<'_>]) -> Result<(), Problem> {
 }
 
 /// The shard that holds a job's verdicts and sums.
-fn home_of(catalog: &Catalog, key: JobKey) -> Result<GroupId, Trouble> {
-    Ok(catalog.shards()?[catalog.shard_number(key.id)])
+fn home_of(cache: &MetadataCache, key: JobKey) -> Result<GroupId, TransientError> {
+    Ok(cache.shards()?[cache.shard_number(key.id)])
 }
 
 async fn examine(
@@ -149,23 +153,23 @@ async fn examine(
     key: JobKey,
     body: &Bytes,
     inits: &[Init<'_>],
-) -> Result<Commit, Trouble> {
-    let catalog = node.catalog_for_keys(inits.iter().map(|init| init.share.ciphertext.config_id)).await?;
+) -> Result<Commit, TransientError> {
+    let cache = node.cache_for_keys(inits.iter().map(|init| init.share.ciphertext.config_id)).await?;
     let work_bytes = inits.len() * task.verifier.work();
     node.catch_up_with(inits.iter().map(|init| init.share.metadata.time)).await?;
     // The shift comes first, so that one task cannot fill the queue for memory either.
     let shift = node.shifts.take(task.key).await;
     let memory = node.jobs.take(work_bytes as u64).await?;
-    let now = node.now().ok_or(Trouble::Starting)?;
+    let now = node.now().ok_or(TransientError::Starting)?;
     let (known, body) = (task.clone(), body.clone());
     let (mut findings, claims) =
-        node.verify(shift, move || Findings::new(&catalog, &known, key, now, &body, memory)).await;
+        node.verify(shift, move || Findings::new(&cache, &known, key, now, &body, memory)).await;
     let passed: Vec<_> = (0..inits.len() as u32).filter(|at| !findings.rejected.contains_key(at)).collect();
     // Other parameters fail every report, and the task may have been repaired since this node last read control.
     if passed.is_empty() {
         let current = node.refresh().await?;
         if !current.task(&task.dap().id).is_some_and(|now| now.settings.has_same_parameters(&task.settings)) {
-            return Err(Trouble::Busy("the task has just been repaired"));
+            return Err(TransientError::Busy("the task has just been repaired"));
         }
     }
     for (at, claimed) in passed.into_iter().zip(node.claim(task, claims).await?) {
@@ -193,7 +197,7 @@ struct Findings {
 impl Findings {
     /// Also returns a claim for each report that passed, in order.
     fn new(
-        catalog: &Catalog,
+        cache: &MetadataCache,
         task: &KnownTask,
         key: JobKey,
         now: Time,
@@ -201,7 +205,7 @@ impl Findings {
         _memory: Permit,
     ) -> (Self, Vec<Claim>) {
         let inits = dap::job::decode_request(task.dap(), body).expect("the handler has decoded this body");
-        let verified = task.verifier.help(&catalog.keys, &inits);
+        let verified = task.verifier.help(&cache.keys, &inits);
         let (mut rejected, mut buckets, mut claims) =
             (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for (at, init) in (0..).zip(&inits) {
@@ -223,7 +227,7 @@ impl Findings {
             match verdict {
                 Ok(()) => {
                     let expiry = Expiry::at(task.settings.remembers_until(bucket));
-                    claims.push(Claim { key: catalog.hasher.report(task.key, id), owner: key.body, expiry });
+                    claims.push(Claim { key: cache.hasher.report(task.key, id), owner: key.body, expiry });
                 }
                 Err(reason) => _ = rejected.insert(at, reason),
             }
@@ -234,8 +238,8 @@ impl Findings {
     fn into_commit(self, key: JobKey, task: TaskKey, expiry: Expiry) -> Commit {
         let part = |(&bucket, positions): (&Bucket, &Vec<u32>)| {
             let accepted = positions.iter().filter(|at| !self.rejected.contains_key(at));
-            let tally = self.verified.tally(&accepted.map(|&at| at as usize).collect::<Vec<_>>());
-            Part { bucket, positions: positions.clone(), tally }
+            let aggregation = self.verified.aggregation(&accepted.map(|&at| at as usize).collect::<Vec<_>>());
+            Part { bucket, positions: positions.clone(), aggregation }
         };
         Commit { key, task, expiry, parts: self.buckets.iter().map(part).collect(), rejected: self.rejected }
     }

@@ -8,16 +8,16 @@ use state::{
 };
 
 use crate::{
-    Node, Trouble,
+    Node, TransientError,
     api::{Refusal, Reply, located, message},
-    catalog::KnownTask,
+    cache::KnownTask,
     share::{batch_problem, interval_name, seal_share},
 };
 
 pub(crate) async fn release(node: &Node, task: &KnownTask, body: &[u8]) -> Result<Reply, Refusal> {
     let request = ShareRequest::decode(task.dap(), body)?;
-    let catalog = node.catalog_with(|catalog| catalog.is_ready).await?;
-    let shards = catalog.shards()?;
+    let cache = node.cache_with(|cache| cache.is_ready).await?;
+    let shards = cache.shards()?;
     let result = decide(node, task, shards, request).await?.and_then(|result| match result.request {
         first if first == request => Ok(result),
         // DAP-09 lets a batch be asked for again, and DAP-18 only with the very same bytes.
@@ -41,7 +41,7 @@ async fn decide(
     task: &KnownTask,
     shards: &[GroupId],
     request: ShareRequest,
-) -> Result<Result<Finished, BatchError>, Trouble> {
+) -> Result<Result<Finished, BatchError>, TransientError> {
     // Sums are dropped only after control has closed their batch, so reading them first leaves no gap.
     let sums = node.sums(shards, task.key, request.batch).await?;
     match node.read(GroupId::CONTROL, &ReadBatch { task: task.key, interval: request.batch }).await? {
@@ -49,15 +49,17 @@ async fn decide(
         Err(error) => return Ok(Err(error)),
         Ok(_) => {}
     }
-    let tally = sums.map_err(|_| Trouble::local("a shard has dropped the sums of an open batch"))?.tally;
-    if tally.count < task.dap().min_batch_size {
+    let aggregation =
+        sums.map_err(|_| TransientError::local("a shard has dropped the sums of an open batch"))?.aggregation;
+    if aggregation.count < task.dap().min_batch_size {
         return Ok(Err(BatchError::TooSmall));
     }
-    if (tally.count, tally.checksum) != (request.count, request.checksum) {
+    if (aggregation.count, aggregation.checksum) != (request.count, request.checksum) {
         return Ok(Err(BatchError::Mismatch));
     }
-    let result = Finished { request, body: seal_share(task, Role::Helper, request.query, &tally)?.into() };
-    let result = node.insist(GroupId::CONTROL, &Finish { task: task.key, result }).await?;
+    let result =
+        Finished { request, body: seal_share(task, Role::Helper, request.query, &aggregation)?.into() };
+    let result = node.propose_idempotent(GroupId::CONTROL, &Finish { task: task.key, result }).await?;
     node.metrics.batches_finished.inc_by(result.is_ok().into());
     Ok(result)
 }

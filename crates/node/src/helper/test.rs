@@ -7,7 +7,7 @@ use super::job::stamped;
 use crate::{
     Node,
     api::{Refusal, Reply, message},
-    catalog::KnownTask,
+    cache::KnownTask,
     test_job::{TEST_HEADER, describe},
 };
 

@@ -15,7 +15,7 @@ use dap::{
 use http::Method;
 use state::{
     GroupId, TaskKey,
-    books::Sums,
+    aggregates::Sums,
     control::{Batch, BatchError, Fail, Finish, Finished, ReadBatch, Seal},
 };
 use tokio::{
@@ -28,7 +28,9 @@ use super::{
     collect::census,
     peer::{Call, PeerError},
 };
-use crate::{AlarmKind, Node, Trouble, catalog::KnownTask, failure_watch::FailureWatch, share::seal_share};
+use crate::{
+    AlarmKind, Node, TransientError, cache::KnownTask, failure_watch::FailureWatch, share::seal_share,
+};
 
 /// How many of one task's batches may be on their way to the Helper's share at once.
 const BATCHES_AT_ONCE: usize = 32;
@@ -125,7 +127,7 @@ impl Driver {
     }
 
     /// Goes as far as it can.
-    async fn step(&mut self, last: Step, limits: &Limits) -> Result<Step, Trouble> {
+    async fn step(&mut self, last: Step, limits: &Limits) -> Result<Step, TransientError> {
         // All of a task's draining batches share one census, where each would read sums of its own.
         if last == Step::Draining
             && census::take(&self.node, self.task).await?.fill(self.interval).pending > 0
@@ -166,11 +168,11 @@ impl Driver {
     }
 
     /// Seals the batch in control and in its lanes.
-    async fn seal(&mut self) -> Result<Option<Vec<GroupId>>, Trouble> {
+    async fn seal(&mut self) -> Result<Option<Vec<GroupId>>, TransientError> {
         let (node, task, interval) = (&self.node, self.task, self.interval);
         let mut batch = node.read(GroupId::CONTROL, &ReadBatch { task, interval }).await?;
         if let (Ok(None), Some(aggregated)) = (&batch, self.aggregated) {
-            let (_, now) = node.bearings()?;
+            let (_, now) = node.metadata_and_time()?;
             node.propose(GroupId::CONTROL, &Seal { task, interval, aggregated, now }).await?;
             batch = node.read(GroupId::CONTROL, &ReadBatch { task, interval }).await?;
         }
@@ -180,13 +182,13 @@ impl Driver {
         Ok(Some(lanes))
     }
 
-    async fn finish(&mut self, task: &KnownTask, sums: Sums) -> Result<Step, Trouble> {
+    async fn finish(&mut self, task: &KnownTask, sums: Sums) -> Result<Step, TransientError> {
         let (node, interval, name) = (&self.node, self.interval, Some(task.dap().name.as_str()));
         let request = ShareRequest {
             query: interval,
             batch: interval,
-            count: sums.tally.count,
-            checksum: sums.tally.checksum,
+            count: sums.aggregation.count,
+            checksum: sums.aggregation.checksum,
         };
         let helper_share = match self.fetch_share(task, &request).await {
             Ok(share) => share,
@@ -207,12 +209,12 @@ impl Driver {
                 return Ok(Step::HelperFailed(ASK_REFUSED_AFTER));
             }
         };
-        let leader_share = seal_share(task, Role::Leader, interval, &sums.tally)?;
+        let leader_share = seal_share(task, Role::Leader, interval, &sums.aggregation)?;
         let collection = Collection {
             count: request.count,
             span: sums.span.unwrap_or(interval),
-            leader_share: Ciphertext::decode(&leader_share).map_err(Trouble::local)?,
-            helper_share: Ciphertext::decode(&helper_share).map_err(Trouble::local)?,
+            leader_share: Ciphertext::decode(&leader_share).map_err(TransientError::local)?,
+            helper_share: Ciphertext::decode(&helper_share).map_err(TransientError::local)?,
         };
         let result = Finished { request, body: collection.encode(task.dap()).into() };
         if node.propose(GroupId::CONTROL, &Finish { task: self.task, result }).await?.is_err() {

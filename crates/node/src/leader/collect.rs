@@ -9,15 +9,18 @@ use dap::{Draft, Interval, JobId, Media, Problem, Role};
 use http::{HeaderValue, StatusCode, header::RETRY_AFTER};
 use state::{
     Format, GroupId,
-    control::{Ask, BatchError, Forget, IsJobAging, Progress, ReadBatch, ReadProgress, RenewJob},
+    control::{
+        BatchError, CreateCollectionJob, DeleteCollectionJob, IsJobAging, Progress, ReadBatch, ReadProgress,
+        RenewJob,
+    },
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::census::last_report_at;
 use crate::{
-    Node, Trouble,
+    Node, TransientError,
     api::{Refusal, Reply, empty, located, message},
-    catalog::KnownTask,
+    cache::KnownTask,
     share::{batch_problem, interval_name},
 };
 
@@ -35,7 +38,9 @@ pub(crate) async fn create(
 ) -> Result<Reply, Refusal> {
     let interval = dap::collect::decode_request(task.dap(), body)?;
     let job = id.unwrap_or(interval_name(interval));
-    let asked = node.insist(GroupId::CONTROL, &Ask { task: task.key, job, interval }).await?;
+    let asked = node
+        .propose_idempotent(GroupId::CONTROL, &CreateCollectionJob { task: task.key, job, interval })
+        .await?;
     asked.map_err(|error| batch_problem(task, error))?;
     if id.is_some() {
         return Ok(empty(StatusCode::CREATED));
@@ -84,8 +89,8 @@ async fn judge(
     task: &KnownTask,
     interval: Interval,
     deadline: Instant,
-) -> Result<Stage, Trouble> {
-    let (_, now) = node.bearings()?;
+) -> Result<Stage, TransientError> {
+    let (_, now) = node.metadata_and_time()?;
     if now < task.settings.seals_at(interval).max(task.dap().start_of(interval.end)) {
         return Ok(Stage::Open);
     }
@@ -97,7 +102,7 @@ async fn judge(
 }
 
 /// Either operator can call a batch too small. Only if the Leader did is it still open to a wider request.
-async fn too_small(node: &Node, task: &KnownTask, interval: Interval) -> Result<Reply, Trouble> {
+async fn too_small(node: &Node, task: &KnownTask, interval: Interval) -> Result<Reply, TransientError> {
     let batch = node.read(GroupId::CONTROL, &ReadBatch { task: task.key, interval }).await?;
     let (stage, detail) = match batch {
         Ok(Some(_)) => (Stage::Closed, ", says the Helper, although the Leader counts enough"),
@@ -114,7 +119,7 @@ fn with_stage(mut reply: Reply, stage: Stage) -> Reply {
 }
 
 /// Keeps a job that somebody still polls from being evicted by a flood of others.
-async fn keep_alive(node: &Node, task: &KnownTask, job: JobId) -> Result<(), Trouble> {
+async fn keep_alive(node: &Node, task: &KnownTask, job: JobId) -> Result<(), TransientError> {
     if node.format() >= Format::V2 && node.read(GroupId::CONTROL, &IsJobAging { task: task.key, job }).await?
     {
         node.propose(GroupId::CONTROL, &RenewJob { task: task.key, job }).await?;
@@ -124,7 +129,7 @@ async fn keep_alive(node: &Node, task: &KnownTask, job: JobId) -> Result<(), Tro
 
 /// Forgets the job. A batch that it has sealed is still finished, and its result kept.
 pub(crate) async fn delete(node: &Node, task: &KnownTask, job: JobId) -> Result<Reply, Refusal> {
-    node.insist(GroupId::CONTROL, &Forget { task: task.key, job }).await?;
+    node.propose_idempotent(GroupId::CONTROL, &DeleteCollectionJob { task: task.key, job }).await?;
     Ok(empty(StatusCode::NO_CONTENT))
 }
 

@@ -16,7 +16,7 @@ use super::{
     peer::{PeerError, at_any_address, link_of},
     probe::{Agreement, Finding, Prober},
 };
-use crate::{AlarmKind, Node, catalog::KnownTask, test_job};
+use crate::{AlarmKind, Node, cache::KnownTask, test_job};
 
 /// The least time between two tests of a Helper that answers, and the time between tests while an alarm lasts.
 const RETEST_AFTER: Duration = Duration::from_secs(5);

@@ -22,7 +22,7 @@ use state::{
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    Catalog, Node, Settings, Trouble,
+    MetadataCache, Node, Settings, TransientError,
     budget::{Budget, Permit},
     gather::{Batch, Gather, Receipt},
 };
@@ -51,7 +51,7 @@ const LIGHT_BYTES: f64 = 256_000.0;
 const SHARED_LANE_SECS: u64 = 10;
 /// How long a lane that had no room is passed over, so that entries do not travel only to be refused.
 const FULL_LANE_SKIPPED_FOR: Duration = Duration::from_millis(250);
-const ALL_LANES_FULL: Trouble = Trouble::Busy("the backlog has filled the disks");
+const ALL_LANES_FULL: TransientError = TransientError::Busy("the backlog has filled the disks");
 
 pub(crate) struct Intake {
     gather: Gather<Uploads>,
@@ -108,10 +108,10 @@ pub(crate) struct Applied {
 
 impl Applied {
     /// The state in which a queue's reports found their bucket. If it was open, they are durable.
-    pub fn state(&self, queue: QueueKey) -> Result<BucketState, Trouble> {
+    pub fn state(&self, queue: QueueKey) -> Result<BucketState, TransientError> {
         match self.states[&queue] {
             state if state == BucketState::Open || self.is_only_attempt => Ok(state),
-            _ => Err(Trouble::Busy("the report's batch closed while it was being stored")),
+            _ => Err(TransientError::Busy("the report's batch closed while it was being stored")),
         }
     }
 }
@@ -138,13 +138,15 @@ impl Intake {
         node: &Arc<Node>,
         buffer: &Bytes,
         reports: impl Iterator<Item = (QueueKey, &'a [u8])> + Clone,
-    ) -> Result<Option<Receipt<Uploads>>, Trouble> {
+    ) -> Result<Option<Receipt<Uploads>>, TransientError> {
         let bytes: usize = reports.clone().map(|(_, report)| report.len()).sum();
         if bytes == 0 {
             return Ok(None);
         }
-        let memory =
-            self.waiting.try_take(bytes as u64).ok_or(Trouble::Busy("too many uploads are waiting"))?;
+        let memory = self
+            .waiting
+            .try_take(bytes as u64)
+            .ok_or(TransientError::Busy("too many uploads are waiting"))?;
         let ((), receipt) = self.gather.add(node, |uploads| {
             for (queue, report) in reports {
                 uploads.sections.entry(queue).or_default().push(buffer.slice_ref(report));
@@ -171,8 +173,8 @@ impl Intake {
     }
 
     /// Lanes that may have room, in the order to try them. A busy node's differ from its neighbours', so that detours spread.
-    fn lanes(&self, node: &Node, catalog: &Catalog, now: Time, bytes: usize) -> Vec<GroupId> {
-        let (mut lanes, leading) = (catalog.lanes.clone(), node.world.groups.leading());
+    fn lanes(&self, node: &Node, cache: &MetadataCache, now: Time, bytes: usize) -> Vec<GroupId> {
+        let (mut lanes, leading) = (cache.lanes.clone(), node.env.groups.leading());
         let mut routing = self.routing.lock();
         routing.full_lanes.retain(|_, refused| refused.elapsed() < FULL_LANE_SKIPPED_FOR);
         lanes.retain(|lane| !routing.full_lanes.contains_key(lane));
@@ -181,7 +183,7 @@ impl Intake {
             (now.0 / SHARED_LANE_SECS) as usize
         } else {
             // A lane that this node leads for another will be handed back, which stalls it for a moment.
-            let is_own = |lane| catalog.view.placement.nodes(lane).first() == Some(&node.id);
+            let is_own = |lane| cache.metadata.placement.nodes(lane).first() == Some(&node.id);
             let led = lanes.iter().enumerate().filter(|(_, lane)| leading.contains(lane));
             led.min_by_key(|&(_, &lane)| !is_own(lane)).map_or(node.id.0 as usize, |(at, _)| at)
         };
@@ -207,7 +209,7 @@ impl Intake {
         lanes: &[GroupId],
         command: &Store,
         body: Bytes,
-    ) -> Result<Applied, Trouble> {
+    ) -> Result<Applied, TransientError> {
         let usual = (USUAL_WAITS * self.routing.lock().usual_wait).min(MAX_PATIENCE);
         let (deadline, patience) = (Instant::now() + MAX_WAIT, node.settings.paced(PATIENCE).max(usual));
         let mut candidates = VecDeque::from_iter(lanes.iter().copied());
@@ -217,8 +219,8 @@ impl Intake {
         };
         let mut attempts: FuturesUnordered<_> =
             next_in_turn(&mut candidates).map(offer).into_iter().collect();
-        let (mut next_offer, mut any_unknown, mut trouble) =
-            (Instant::now() + patience, false, Trouble::Starting);
+        let (mut next_offer, mut any_unknown, mut transient) =
+            (Instant::now() + patience, false, TransientError::Starting);
         loop {
             if candidates.is_empty() && attempts.is_empty() {
                 return Err(ALL_LANES_FULL);
@@ -239,15 +241,15 @@ impl Intake {
                         Err(cause) if cause.is_lack_of_room() => {
                             self.routing.lock().full_lanes.insert(lane, Instant::now());
                             candidates.retain(|&candidate| candidate != lane);
-                            trouble = cause;
+                            transient = cause;
                         }
-                        Err(cause) => (any_unknown, trouble) = (any_unknown || cause.is_unknown(), cause),
+                        Err(cause) => (any_unknown, transient) = (any_unknown || cause.is_unknown(), cause),
                     }
                     next_offer = Instant::now() + RETRY_GAP;
                 }
                 () = sleep_until(next_offer) => {
                     if next_offer > deadline {
-                        return Err(trouble);
+                        return Err(transient);
                     }
                     let is_second = !attempts.is_empty();
                     if !is_second || (attempts.len() < candidates.len().min(3) && self.may_offer_again(body.len())) {
@@ -269,7 +271,7 @@ fn next_in_turn(lanes: &mut VecDeque<GroupId>) -> Option<GroupId> {
 }
 
 impl Batch for Uploads {
-    type Outcome = Result<Applied, Trouble>;
+    type Outcome = Result<Applied, TransientError>;
     const PERIOD: Duration = Duration::from_millis(4);
 
     /// An entry costs as much as thirty reports, so busy traffic trades a few milliseconds for fewer entries.
@@ -283,7 +285,7 @@ impl Batch for Uploads {
     }
 
     async fn send(self, node: &Arc<Node>) -> Self::Outcome {
-        let (catalog, now) = node.bearings()?;
+        let (cache, now) = node.metadata_and_time()?;
         let (mut sections, mut body) = (Vec::new(), Vec::with_capacity(self.bytes));
         for (queue, reports) in self.sections {
             let start = body.len();
@@ -291,10 +293,10 @@ impl Batch for Uploads {
             sections.push(Section { queue, count: reports.len() as u32, bytes: (body.len() - start) as u32 });
         }
         let command = Store { now, run_bytes: node.settings.job_bytes() / 2, sections };
-        if catalog.lanes.is_empty() {
-            return Err(Trouble::Starting);
+        if cache.lanes.is_empty() {
+            return Err(TransientError::Starting);
         }
-        let lanes = node.intake.lanes(node, &catalog, now, self.bytes);
+        let lanes = node.intake.lanes(node, &cache, now, self.bytes);
         let outcome = node.intake.store(node, &lanes, &command, body.into()).await;
         drop(self.memory);
         if outcome.is_ok() {

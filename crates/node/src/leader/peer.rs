@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use state::{NodeId, control::HelperLink};
 use tokio::time::{Instant, sleep};
 
-use crate::{Node, catalog::KnownTask, test_job::TEST_HEADER};
+use crate::{Node, cache::KnownTask, test_job::TEST_HEADER};
 
 /// An address that failed is used only as a last resort for this long.
 const SHUN: Duration = Duration::from_secs(5);
@@ -245,7 +245,7 @@ impl Dialogue<'_> {
         bearer.set_sensitive(true);
         let request = request.header(AUTHORIZATION, bearer).body(body).map_err(PeerError::unavailable)?;
         let timeout = self.deadline - Instant::now();
-        let response = self.node.world.peer.send(self.link.ca_pem.as_deref(), request, timeout).await;
+        let response = self.node.env.peer.send(self.link.ca_pem.as_deref(), request, timeout).await;
         let response = response.map_err(|error| {
             self.may_have_acted |= error.may_have_arrived();
             self.connection_failed = matches!(error, Error::Connect(_) | Error::Broken(_));

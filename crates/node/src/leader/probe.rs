@@ -6,18 +6,18 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use crypto::{
+    Forgery, Sharder,
+    hpke::{self, PrivateKey},
+};
 use dap::{
     Ciphertext, Draft, HpkeConfig, JobId, Reason, Report, ReportId, ReportShare, Role, Time,
     job::{Answer, Init},
 };
 use http::{Request, Response, header::CACHE_CONTROL};
-use verify::{
-    Forgery, Sharder,
-    hpke::{self, PrivateKey},
-};
 
 use super::peer::{Call, Called, PeerError, Purpose, link_of};
-use crate::{Node, catalog::KnownTask, test_job};
+use crate::{Node, cache::KnownTask, test_job};
 
 /// Whether the Helper holds the task as the Leader does.
 #[derive(Clone, Debug)]
@@ -133,7 +133,7 @@ impl Prober<'_> {
         };
         let url = format!("{}/hpke_config{query}", base.trim_end_matches('/'));
         let request = Request::get(url).header(CACHE_CONTROL, "no-cache").body(Bytes::new())?;
-        Ok(self.node.world.peer.send(link_of(self.task).ca_pem.as_deref(), request, self.timeout).await?)
+        Ok(self.node.env.peer.send(link_of(self.task).ca_pem.as_deref(), request, self.timeout).await?)
     }
 
     async fn send(self, base: &str, job: &TestJob) -> Called {
@@ -151,7 +151,7 @@ impl Prober<'_> {
     /// A job of one forged report, at least `bytes` long. Without `helper_key`, the Helper cannot decrypt it.
     async fn make(self, helper_key: Option<HpkeConfig>, bytes: usize) -> TestJob {
         let (task, verifier) = (self.task.dap().clone(), self.task.verifier.clone());
-        let (id, now) = (ReportId(self.node.world.platform.random()), self.now);
+        let (id, now) = (ReportId(self.node.env.platform.random()), self.now);
         let make = move || {
             let own_key = PrivateKey::generate();
             let helper_key = helper_key.unwrap_or_else(|| own_key.config(0));

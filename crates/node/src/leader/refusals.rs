@@ -14,7 +14,7 @@ use state::{
     refusals::{CountRefusals, RefusalCounts, RefusalReason},
 };
 
-use crate::{Node, Trouble, catalog::KnownTask, failure_watch::FailureWatch};
+use crate::{Node, TransientError, cache::KnownTask, failure_watch::FailureWatch};
 
 /// The pause between two writes. A node that refuses nothing writes nothing.
 const WRITE_EVERY: Duration = Duration::from_secs(1);
@@ -46,7 +46,7 @@ impl Node {
     /// Counts one refused upload. `time` is its report's timestamp, if the body was read that far.
     pub(crate) fn count_refusal(&self, task: &KnownTask, time: Option<Time>, reason: RefusalReason) {
         // A node that has just started may know its tasks before it knows the time.
-        let now = self.now().or_else(|| self.catalog()?.view.watermark).unwrap_or_default();
+        let now = self.now().or_else(|| self.cache()?.metadata.watermark).unwrap_or_default();
         self.count_refusal_in(task.key, ledger_bucket(&task.settings, time, now), reason);
     }
 
@@ -63,7 +63,7 @@ impl Node {
     }
 
     /// Writes every count so far to the ledger. Until the format version is raised, they stay in memory.
-    pub async fn write_refusals(&self) -> Result<(), Trouble> {
+    pub async fn write_refusals(&self) -> Result<(), TransientError> {
         let mut outbox = self.refusals.outbox.lock().await;
         self.make_batch(&mut outbox);
         let sends =
@@ -77,7 +77,7 @@ impl Node {
                     }
                     outbox.unanswered.remove(&lane);
                 }
-                Err(trouble) => outcome = Err(trouble),
+                Err(transient) => outcome = Err(transient),
             }
         }
         outcome
@@ -88,11 +88,11 @@ impl Node {
         if self.refusals.unwritten.lock().is_empty() || self.format() < CountRefusals::FORMAT {
             return;
         }
-        let (Some(catalog), leading) = (self.catalog(), self.world.groups.leading()) else { return };
-        let free = catalog.lanes.iter().filter(|lane| !outbox.unanswered.contains_key(lane));
+        let (Some(cache), leading) = (self.cache(), self.env.groups.leading()) else { return };
+        let free = cache.lanes.iter().filter(|lane| !outbox.unanswered.contains_key(lane));
         let lane = free.min_by_key(|lane| !leading.contains(lane));
-        let Some((&lane, made_at)) = lane.zip(catalog.view.watermark) else { return };
-        let sender = *outbox.sender.get_or_insert_with(|| self.world.platform.random());
+        let Some((&lane, made_at)) = lane.zip(cache.metadata.watermark) else { return };
+        let sender = *outbox.sender.get_or_insert_with(|| self.env.platform.random());
         let counts = std::mem::take(&mut *self.refusals.unwritten.lock());
         outbox
             .unanswered

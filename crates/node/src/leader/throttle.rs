@@ -12,7 +12,7 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{Trouble, budget::MAX_WAIT};
+use crate::{TransientError, budget::MAX_WAIT};
 
 /// A job whose reports have waited this long shows that its lane is behind.
 const BEHIND_SECS: u64 = 4;
@@ -68,12 +68,12 @@ impl Throttle {
     }
 
     /// Waits until a bulk upload of this size may be read.
-    pub async fn admit(&self, bytes: u32) -> Result<Turn<'_>, Trouble> {
+    pub async fn admit(&self, bytes: u32) -> Result<Turn<'_>, TransientError> {
         if self.is_behind() {
             match tokio::time::timeout(MAX_WAIT, self.credit.acquire_many(bytes)).await {
                 Ok(credit) => return Ok(Turn(Some(credit.expect("the semaphore is never closed")))),
                 Err(_) if self.is_behind() => {
-                    return Err(Trouble::Busy("reports arrive faster than they are verified"));
+                    return Err(TransientError::Busy("reports arrive faster than they are verified"));
                 }
                 Err(_) => {}
             }

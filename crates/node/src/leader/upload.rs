@@ -9,9 +9,9 @@ use state::{BucketState, control::TaskSettings, lane::QueueKey, refusals::Refusa
 
 use super::{Applied, throttle::Turn};
 use crate::{
-    Catalog, Node, Trouble,
+    MetadataCache, Node, TransientError,
     api::{Refusal, Reply, empty, message, refuse},
-    catalog::KnownTask,
+    cache::KnownTask,
 };
 
 /// The most that a DAP-18 upload may hold, unless one report of the task is larger.
@@ -38,7 +38,7 @@ pub(crate) async fn await_turn<'a>(
     node: &'a Node,
     task: &KnownTask,
     bytes: u64,
-) -> Result<Turn<'a>, Trouble> {
+) -> Result<Turn<'a>, TransientError> {
     let is_bulk = (max_report_bytes(task) as u64 + 1..=max_body_bytes(task) as u64).contains(&bytes);
     if is_bulk { Box::pin(node.throttle.admit(bytes as u32)).await } else { Ok(Turn::default()) }
 }
@@ -61,9 +61,9 @@ pub(crate) async fn upload(node: &Arc<Node>, task: &KnownTask, body: Bytes) -> R
             }
             answer(node, task.dap().draft, reports.iter().map(|report| report.metadata.id).zip(fates))
         }
-        Err(trouble) => {
+        Err(transient) => {
             reports.iter().for_each(|report| count(report, RefusalReason::Unavailable));
-            Err(trouble.into())
+            Err(transient.into())
         }
     };
     Ok(outcome.unwrap_or_else(|refusal| refuse(node, refusal, Some(task.dap().id))))
@@ -75,11 +75,11 @@ async fn store(
     task: &KnownTask,
     body: &Bytes,
     reports: &[Report<'_>],
-) -> Result<Vec<Result<(), Reason>>, Trouble> {
-    let catalog = node.catalog_for_keys(reports.iter().map(|report| report.leader_share.config_id)).await?;
+) -> Result<Vec<Result<(), Reason>>, TransientError> {
+    let cache = node.cache_for_keys(reports.iter().map(|report| report.leader_share.config_id)).await?;
     node.catch_up_with(reports.iter().map(|report| report.metadata.time)).await?;
-    let now = node.now().ok_or(Trouble::Starting)?;
-    let queues: Vec<_> = reports.iter().map(|report| admit(&catalog, task, now, report)).collect();
+    let now = node.now().ok_or(TransientError::Starting)?;
+    let queues: Vec<_> = reports.iter().map(|report| admit(&cache, task, now, report)).collect();
     let admitted = queues.iter().zip(reports).filter_map(|(queue, report)| Some((queue.ok()?, report.bytes)));
     let mut fates: Vec<_> = queues.iter().map(|queue| queue.map(drop)).collect();
     if let Some(receipt) = node.intake.submit(node, body, admitted)? {
@@ -92,7 +92,7 @@ async fn store(
 }
 
 /// Whether an admitted report is durable, or else why it was refused.
-pub(crate) fn fate(applied: &Applied, queue: QueueKey) -> Result<Result<(), Reason>, Trouble> {
+pub(crate) fn fate(applied: &Applied, queue: QueueKey) -> Result<Result<(), Reason>, TransientError> {
     applied.state(queue).map(check_open)
 }
 
@@ -118,7 +118,7 @@ pub(crate) fn answer(
 
 /// The queue that a report belongs in, or why it is refused.
 pub(crate) fn admit(
-    catalog: &Catalog,
+    cache: &MetadataCache,
     task: &KnownTask,
     now: Time,
     report: &Report<'_>,
@@ -132,7 +132,7 @@ pub(crate) fn admit(
         Err(Reason::InvalidMessage)
     } else if task.ends_at.is_some_and(|end| time.max(now) >= end) {
         Err(Reason::TaskExpired)
-    } else if !catalog.view.admits_key(report.leader_share.config_id) {
+    } else if !cache.metadata.admits_key(report.leader_share.config_id) {
         Err(Reason::OutdatedConfig)
     } else if time > now.plus(TaskSettings::MAX_LEAD_SECS) {
         Err(Reason::ReportTooEarly)

@@ -17,7 +17,7 @@ use self::{
     advice::advice,
     window::{Excess, Rule, Window},
 };
-use crate::{AlarmKind, Node, Trouble};
+use crate::{AlarmKind, Node, TransientError};
 
 const JUDGE_EVERY: Duration = Duration::from_secs(1);
 /// Many clients never retry, so even a small share of 503s is lost data. The alarm ends soon after they stop,
@@ -42,12 +42,12 @@ pub(crate) struct Losses {
 
 impl Node {
     /// Notes that a request is answered with 503.
-    pub(crate) fn note_deferred(&self, trouble: &Trouble) {
-        tracing::debug!(%trouble, "a request must be sent again");
-        let cause = match trouble {
-            Trouble::Busy(cause) => cause,
-            Trouble::Starting => "this node has not yet reached its cluster",
-            Trouble::Group { .. } => "a group does not answer",
+    pub(crate) fn note_deferred(&self, transient: &TransientError) {
+        tracing::debug!(%transient, "a request must be sent again");
+        let cause = match transient {
+            TransientError::Busy(cause) => cause,
+            TransientError::Starting => "this node has not yet reached its cluster",
+            TransientError::Group { .. } => "a group does not answer",
             _ => "this node has a fault of its own",
         };
         self.metrics.requests_deferred.inc();
@@ -108,9 +108,9 @@ impl Node {
 
     /// `raised` has the task's name for each alarm that is raised, so that it can be ended whatever becomes of the task.
     fn judge_tasks(&self, raised: &mut BTreeMap<(TaskKey, AlarmKind), String>) {
-        let Some(catalog) = self.catalog() else { return };
+        let Some(cache) = self.cache() else { return };
         self.losses.tasks.lock().retain(|&(task, kind), window| {
-            match window.judge(&TASK_RULE).zip(catalog.view.tasks.get(&task)) {
+            match window.judge(&TASK_RULE).zip(cache.metadata.tasks.get(&task)) {
                 Some((Excess { failed, total, reason }, record)) => {
                     let what = if kind == AlarmKind::UploadsRefused {
                         "uploads were refused"

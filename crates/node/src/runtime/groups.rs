@@ -8,18 +8,18 @@ use std::{
 };
 
 use bytes::Bytes;
-use cluster::{Directory, Host, Need};
 use dap::Role;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use multiraft::{Directory, Host, Need};
 use state::{
     Format, GroupId, NodeId,
-    control::{KeyPin, Stage, View},
+    control::{ClusterMetadata, KeyPin, Stage},
 };
 
 use crate::{
     Node,
     config::pins,
-    world::{Entry, GroupError, GroupReply, Groups, need_of},
+    env::{Entry, GroupError, GroupReply, Groups, need_of},
 };
 
 /// A group that has grown needs less than this to rebuild its founder's old copy.
@@ -28,23 +28,23 @@ const REBUILT_WITHIN: Duration = Duration::from_secs(5);
 pub(super) struct Replicated(pub Host);
 
 /// Where control wants each group, in replication's terms.
-pub fn directory(view: &View) -> Directory {
-    let placement = &view.placement;
-    let nodes_of = |group| placement.nodes(group).into_iter().map(|node| cluster::NodeId(node.0)).collect();
+pub fn directory(metadata: &ClusterMetadata) -> Directory {
+    let placement = &metadata.placement;
+    let nodes_of = |group| placement.nodes(group).into_iter().map(|node| multiraft::NodeId(node.0)).collect();
     let settled = placement.groups.iter().filter(|(_, group)| group.stage == Stage::Settled);
     Directory {
-        version: view.version,
-        nodes: view
+        version: metadata.version,
+        nodes: metadata
             .members
             .iter()
-            .map(|(id, member)| (cluster::NodeId(id.0), member.address.clone()))
+            .map(|(id, member)| (multiraft::NodeId(id.0), member.address.clone()))
             .collect(),
-        removed: view.removed().map(|id| cluster::NodeId(id.0)).collect(),
+        removed: metadata.removed().map(|id| multiraft::NodeId(id.0)).collect(),
         groups: placement.groups.keys().map(|&group| (raft(group), nodes_of(group))).collect(),
         retired: placement.scrapped.iter().copied().map(raft).collect(),
         settled: settled.map(|(&group, _)| raft(group)).collect(),
         source: Some(raft(GroupId::CONTROL)),
-        pins: pins::for_replication(&view.pins),
+        pins: pins::for_replication(&metadata.pins),
     }
 }
 
@@ -66,7 +66,7 @@ pub(super) async fn stranded_founder(host: &Host) -> anyhow::Error {
 
 /// Resolves once this node hears that it is no longer a member. It could only go on refusing uploads.
 pub(super) async fn removed(host: &Host, node: NodeId) -> anyhow::Error {
-    while !host.directory().removed.contains(&cluster::NodeId(node.0)) {
+    while !host.directory().removed.contains(&multiraft::NodeId(node.0)) {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     anyhow::anyhow!("this node was removed from its cluster: destroy its keys and its data")
@@ -77,20 +77,20 @@ pub(super) fn keep_reserve(host: &Host, node: &Arc<Node>) {
     let (reserve_bytes, node) = (u64::from(node.settings.disk_reserve_mb) << 20, Arc::downgrade(node));
     host.keep_reserve(reserve_bytes, move |group, entry| {
         // A node can lead before it has read control. Only a Leader has lanes, and its rule spares the shards.
-        let role = node.upgrade().and_then(|node| node.catalog()).map_or(Role::Leader, |known| known.role());
+        let role = node.upgrade().and_then(|node| node.cache()).map_or(Role::Leader, |known| known.role());
         need_of(role, GroupId(group.0), &Entry { command: entry.head.clone(), body: entry.body.clone() })
     });
 }
 
-fn raft(group: GroupId) -> cluster::GroupId {
-    cluster::GroupId(group.0)
+fn raft(group: GroupId) -> multiraft::GroupId {
+    multiraft::GroupId(group.0)
 }
 
-impl From<cluster::Error> for GroupError {
-    fn from(error: cluster::Error) -> Self {
+impl From<multiraft::Error> for GroupError {
+    fn from(error: multiraft::Error) -> Self {
         match error {
-            cluster::Error::Refused(cause) => Self::Refused(cause.to_string()),
-            cluster::Error::Unknown(cause) => Self::Unknown(cause.to_string()),
+            multiraft::Error::Refused(cause) => Self::Refused(cause.to_string()),
+            multiraft::Error::Unknown(cause) => Self::Unknown(cause.to_string()),
         }
     }
 }
@@ -99,7 +99,7 @@ impl Groups for Replicated {
     fn propose(&self, group: GroupId, entry: Entry, timeout: Duration) -> GroupReply<'_> {
         // Storage encrypts the head, and every key and sum is in a command.
         self.0
-            .propose(raft(group), cluster::Entry { head: entry.command, body: entry.body }, timeout)
+            .propose(raft(group), multiraft::Entry { head: entry.command, body: entry.body }, timeout)
             .err_into()
             .boxed()
     }
@@ -112,7 +112,7 @@ impl Groups for Replicated {
         self.0.probe(raft(group), need, query, timeout).err_into().boxed()
     }
 
-    fn peek(&self, group: GroupId, query: Bytes) -> GroupReply<'_> {
+    fn read_stale(&self, group: GroupId, query: Bytes) -> GroupReply<'_> {
         self.0.peek(raft(group), query).err_into().boxed()
     }
 
@@ -134,12 +134,12 @@ impl Groups for Replicated {
         self.0.found(raft(group)).boxed()
     }
 
-    fn place(&self, view: &View) {
-        self.0.set_directory(directory(view));
+    fn place(&self, metadata: &ClusterMetadata) {
+        self.0.set_directory(directory(metadata));
     }
 
     fn clock_of(&self, node: NodeId, timeout: Duration) -> BoxFuture<'_, Option<SystemTime>> {
-        self.0.clock_of(cluster::NodeId(node.0), timeout).map(Result::ok).boxed()
+        self.0.clock_of(multiraft::NodeId(node.0), timeout).map(Result::ok).boxed()
     }
 
     fn agrees_to(
@@ -149,11 +149,11 @@ impl Groups for Replicated {
         mark: bool,
         timeout: Duration,
     ) -> BoxFuture<'_, Option<KeyPin>> {
-        let answer = self.0.agrees_to(cluster::NodeId(node.0), format.into(), mark, timeout);
+        let answer = self.0.agrees_to(multiraft::NodeId(node.0), format.into(), mark, timeout);
         answer.map(|key| key.map(KeyPin)).boxed()
     }
 
     fn call(&self, node: NodeId, call: Bytes, timeout: Duration) -> BoxFuture<'_, Option<Bytes>> {
-        self.0.call(cluster::NodeId(node.0), call, timeout).boxed()
+        self.0.call(multiraft::NodeId(node.0), call, timeout).boxed()
     }
 }

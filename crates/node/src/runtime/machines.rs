@@ -3,7 +3,7 @@
 use std::{io, path::Path};
 
 use bytes::Bytes;
-use cluster::{Checkpointer, Entry};
+use multiraft::{Checkpointer, Entry};
 use replay::Index;
 use state::{
     GroupId, GroupKind, Machine,
@@ -16,13 +16,13 @@ pub struct Machines;
 
 type Checkpoint<'a> = Option<(&'a [u8], &'a Path)>;
 
-impl cluster::Machines for Machines {
+impl multiraft::Machines for Machines {
     fn open(
         &self,
-        group: cluster::GroupId,
+        group: multiraft::GroupId,
         work_dir: &Path,
         from: Checkpoint<'_>,
-    ) -> io::Result<Box<dyn cluster::Machine>> {
+    ) -> io::Result<Box<dyn multiraft::Machine>> {
         Ok(match GroupId(group.0).kind() {
             GroupKind::Control => Box::new(InMemory::<Control>::open(from, |_| None)?),
             GroupKind::Lane => Box::new(InMemory::open(from, Lane::oldest_needed)?),
@@ -43,7 +43,7 @@ impl<M: Default + state::format::Checkpoint> InMemory<M> {
     }
 }
 
-impl<M: Machine + Clone + state::format::Checkpoint + Send + 'static> cluster::Machine for InMemory<M> {
+impl<M: Machine + Clone + state::format::Checkpoint + Send + 'static> multiraft::Machine for InMemory<M> {
     fn apply(&mut self, index: u64, entry: &Entry) -> io::Result<Bytes> {
         self.machine.apply(index, &entry.head).map(Bytes::from)
     }
@@ -84,7 +84,7 @@ impl OnDisk {
     }
 }
 
-impl cluster::Machine for OnDisk {
+impl multiraft::Machine for OnDisk {
     fn apply(&mut self, index: u64, entry: &Entry) -> io::Result<Bytes> {
         self.0.apply(index, &entry.head).map(Bytes::from)
     }
@@ -117,14 +117,14 @@ impl cluster::Machine for OnDisk {
 
 #[cfg(test)]
 mod tests {
-    use cluster::Machines as _;
     use dap::{Bucket, JobId, Reason, Time};
+    use multiraft::Machines as _;
     use state::{
         Request, TaskKey,
-        books::Close,
+        aggregates::Close,
         lane::{
             QueueKey, Run, Section, Stamp, Store,
-            v1::{Fix, Settle},
+            v1::{CreateJob, FinishJob},
         },
     };
 
@@ -132,7 +132,7 @@ mod tests {
 
     #[test]
     fn a_lane_needs_a_report_until_it_settles_and_no_longer() {
-        let mut lane = Machines.open(cluster::GroupId(1), Path::new(""), None).unwrap();
+        let mut lane = Machines.open(multiraft::GroupId(1), Path::new(""), None).unwrap();
         let (id, queue) = (JobId([0; 16]), QueueKey { task: TaskKey(1), bucket: Bucket(1), due: Time(0) });
         let (since, until) = (Stamp::default(), Stamp::default());
         let runs = vec![Run { first: 2, last: 2, moved: false, count: 1, bytes: 1, since, until }];
@@ -141,8 +141,8 @@ mod tests {
             Close { tasks: Vec::new(), watermark: Some(Time(0)) }.encode(),
             Store { now: Time(0), run_bytes: 0, sections: vec![Section { queue, count: 1, bytes: 1 }] }
                 .encode(),
-            Fix { id, queue, runs, lost: Vec::new(), encoding: 1 }.encode(),
-            Settle { id, tally: Default::default(), rejected, answered: true }.encode(),
+            CreateJob { id, queue, runs, lost: Vec::new(), encoding: 1 }.encode(),
+            FinishJob { id, aggregation: Default::default(), rejected, answered: true }.encode(),
         ];
         let needed = (1..).zip(commands).map(|(index, command)| {
             lane.apply(index, &Entry { head: command.into(), body: Bytes::new() }).unwrap();

@@ -17,9 +17,9 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use cluster::Host;
 use http::{HeaderValue, Request, Response, StatusCode, header::CONTENT_TYPE};
 use hyper::body::Incoming;
+use multiraft::Host;
 use tokio::runtime::Builder;
 
 use self::{
@@ -30,7 +30,7 @@ use self::{
     stopping::StopSignals,
 };
 pub use self::{groups::directory, machines::Machines};
-use crate::{Node, api, config::Config, world::World};
+use crate::{Node, api, config::Config, env::Env};
 
 /// How long requests under way may take to finish when the node is told to stop.
 const DRAIN: Duration = Duration::from_secs(5);
@@ -55,18 +55,18 @@ pub async fn run(config: Config) -> Result<()> {
 async fn serve(config: Config) -> Result<()> {
     let mut signals = StopSignals::catch()?;
     let limits = Limits::of_this_process(&config.settings)?;
-    let kernels = verify::lanes::Backend::from_environment()?.kind().name();
+    let kernels = crypto::simd::Backend::from_environment()?.kind().name();
     let host =
         Host::start(config.cluster()?, Arc::new(Machines)).await.context("cannot open the data directory")?;
     if std::env::var_os(HOLD_FORMAT).is_none_or(|value| value.is_empty() || value == "0") {
         host.offer_format(state::Format::LATEST.into());
     }
-    let world = World {
+    let env = Env {
         groups: Arc::new(Replicated(host.clone())),
         peer: Arc::new(Internet::default()),
         platform: Arc::new(ThisMachine::new(host.clone(), &config.settings)?),
     };
-    let node = Node::start(state::NodeId(config.id), config.settings.clone(), world);
+    let node = Node::start(state::NodeId(config.id), config.settings.clone(), env);
     groups::keep_reserve(&host, &node);
     let answering = Arc::downgrade(&node);
     host.answer_calls(move |call| answering.upgrade()?.pass_on(&call));

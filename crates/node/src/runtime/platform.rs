@@ -4,15 +4,15 @@ use std::{collections::HashMap, io, mem::ManuallyDrop, time::Duration};
 
 use bytes::Bytes;
 use client::http::{Error, Http};
-use cluster::Host;
 use futures::{FutureExt, future::BoxFuture};
 use http::{Request, Response};
+use multiraft::Host;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{
     Settings,
-    world::{Peer, Platform},
+    env::{Peer, Platform},
 };
 
 const VERIFY_NICENESS: i32 = 3;

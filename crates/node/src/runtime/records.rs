@@ -3,10 +3,10 @@
 use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use cluster::Host;
+use multiraft::Host;
 use state::Format;
 
-use crate::{Catalog, Node, config::pins, failure_watch::FailureWatch};
+use crate::{MetadataCache, Node, config::pins, failure_watch::FailureWatch};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 
@@ -15,22 +15,23 @@ const CHECK_EVERY: Duration = Duration::from_millis(250);
 pub(super) async fn keep_records(node: Arc<Node>, host: Host, keys_dir: Arc<Path>) {
     let (mut watch, mut recorded) = (FailureWatch::new(&node, "record the members' keys"), pins::Pins::new());
     loop {
-        let is_news =
-            |catalog: &Arc<Catalog>| catalog.view.format > Format::V1 && catalog.view.pins != recorded;
-        if let Some(catalog) = node.catalog().filter(is_news)
-            && watch.note(record(&host, keys_dir.clone(), catalog.clone()).await).is_some()
+        let is_news = |cache: &Arc<MetadataCache>| {
+            cache.metadata.format > Format::V1 && cache.metadata.pins != recorded
+        };
+        if let Some(cache) = node.cache().filter(is_news)
+            && watch.note(record(&host, keys_dir.clone(), cache.clone()).await).is_some()
         {
-            recorded = catalog.view.pins.clone();
+            recorded = cache.metadata.pins.clone();
         }
         tokio::time::sleep(node.spaced(node.settings.paced(CHECK_EVERY), 48)).await;
     }
 }
 
-async fn record(host: &Host, keys_dir: Arc<Path>, catalog: Arc<Catalog>) -> Result<()> {
-    host.mark_format(catalog.view.format.into()).await?;
-    let save = move || match pins::read(&keys_dir)? == catalog.view.pins {
+async fn record(host: &Host, keys_dir: Arc<Path>, cache: Arc<MetadataCache>) -> Result<()> {
+    host.mark_format(cache.metadata.format.into()).await?;
+    let save = move || match pins::read(&keys_dir)? == cache.metadata.pins {
         true => Ok(()),
-        false => pins::write(&keys_dir, &catalog.view.pins),
+        false => pins::write(&keys_dir, &cache.metadata.pins),
     };
     tokio::task::spawn_blocking(save).await?
 }

@@ -112,7 +112,7 @@ impl Application {
         Ok(Certificates {
             node: sign(
                 &self.node_key,
-                vec![cluster::node_name(cluster::NodeId(id.0))],
+                vec![multiraft::node_name(multiraft::NodeId(id.0))],
                 &[ServerAuth, ClientAuth],
             )?,
             server: sign(&self.server_key, self.hosts.clone(), &[ServerAuth])?,
@@ -137,7 +137,7 @@ fn host_of(url: &str) -> Result<String> {
     ensure!(ServerName::try_from(host.as_str()).is_ok(), "{host:?} is neither a host name nor an IP address");
     let without_digits = |name: &str| name.replace(|c: char| c.is_ascii_digit(), "");
     ensure!(
-        without_digits(&host) != without_digits(&cluster::node_name(cluster::NodeId(0))),
+        without_digits(&host) != without_digits(&multiraft::node_name(multiraft::NodeId(0))),
         "{host:?} is a name that nodes use among themselves"
     );
     Ok(host)

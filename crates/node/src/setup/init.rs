@@ -12,7 +12,7 @@ use dap::{Role, Secret};
 use serde::Serialize;
 use state::{
     Format, GroupId, NodeId, Request,
-    control::{Found, Identity, KeyPin, Raise, ReadView},
+    control::{Found, Identity, KeyPin, Raise, ReadMetadata},
 };
 
 use super::{
@@ -75,7 +75,7 @@ pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<
         admin_token: token_hash(token.expose()),
         authority,
         member: plan.member.clone(),
-        hpke_key: verify::hpke::PrivateKey::generate().to_secret(),
+        hpke_key: crypto::hpke::PrivateKey::generate().to_secret(),
     };
     found_control(&config, &command).await.context("cannot found the cluster")?;
     files::write(&ca, &ca_pem, Access::Public)?;
@@ -84,18 +84,19 @@ pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<
 }
 
 async fn found_control(config: &Config, command: &Found) -> Result<()> {
-    let host = cluster::Host::start(config.cluster()?, Arc::new(runtime::Machines)).await?;
+    let host = multiraft::Host::start(config.cluster()?, Arc::new(runtime::Machines)).await?;
     let outcome = async {
-        let control = cluster::GroupId(GroupId::CONTROL.0);
+        let control = multiraft::GroupId(GroupId::CONTROL.0);
         host.found(control).await?;
         let key = KeyPin(host.mark_format(Format::LATEST.into()).await?);
         for command in [command.encode(), Raise { marked: [(NodeId(1), key)].into() }.encode()] {
-            let entry = cluster::Entry { head: command.into(), ..Default::default() };
+            let entry = multiraft::Entry { head: command.into(), ..Default::default() };
             host.propose(control, entry, FOUNDING_TIMEOUT).await?;
         }
-        let view = host.read(control, ReadView { known: 0 }.encode().into(), FOUNDING_TIMEOUT).await?;
+        let metadata =
+            host.read(control, ReadMetadata { known: 0 }.encode().into(), FOUNDING_TIMEOUT).await?;
         host.set_directory(runtime::directory(
-            &ReadView::decode_reply(&view)?.context("control is still empty")?,
+            &ReadMetadata::decode_reply(&metadata)?.context("control is still empty")?,
         ));
         Ok(())
     }

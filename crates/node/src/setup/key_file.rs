@@ -7,8 +7,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use crypto::hpke::PrivateKey;
 use dap::Secret;
-use verify::hpke::PrivateKey;
 use yaml_serde::Value;
 
 use crate::files;

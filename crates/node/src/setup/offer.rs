@@ -200,7 +200,7 @@ pub async fn propose(
         published.as_ref().map(|offer| offer.task.id).filter(|id| !id.is_bound()).unwrap_or(task.bound_id());
     let (verify_key, token) = match earlier.filter(|offer| offer.task.draft == spec.dap) {
         Some(offer) => (offer.verify_key.clone(), offer.aggregator_token.clone()),
-        None => (Secret::new(&rand::random::<[u8; 32]>()[..verify::verify_key_len(spec.dap)]), new_token()),
+        None => (Secret::new(&rand::random::<[u8; 32]>()[..crypto::verify_key_len(spec.dap)]), new_token()),
     };
     let offer = Offer::new(spec, task, verify_key, collector.hpke_config.clone(), token);
     let fingerprint = offer.fingerprint();

@@ -8,7 +8,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 use anyhow::{Context, Result, anyhow};
 use dap::Time;
 use rcgen::KeyPair;
-use state::{NodeId, control::View};
+use state::{NodeId, control::ClusterMetadata};
 
 use super::authority::{Application, CERTIFICATE_LIFE, PublicKeys};
 use crate::{
@@ -25,18 +25,18 @@ const RETRY_AFTER: Duration = Duration::from_secs(15);
 pub(crate) async fn keep_certificates_fresh(node: Arc<Node>, keys_dir: Arc<Path>) {
     let mut watch = FailureWatch::new(&node, "renew its certificates");
     loop {
-        let Ok((catalog, now)) = node.bearings() else {
+        let Ok((cache, now)) = node.metadata_and_time() else {
             tokio::time::sleep(Duration::from_secs(1)).await;
             continue;
         };
         let (id, keys_dir) = (node.id, keys_dir.clone());
-        let renewal = tokio::task::spawn_blocking(move || renew_if_due(&keys_dir, &catalog.view, id, now));
+        let renewal = tokio::task::spawn_blocking(move || renew_if_due(&keys_dir, &cache.metadata, id, now));
         let is_fresh = watch.note(renewal.await.unwrap_or_else(|error| Err(error.into()))).is_some();
         tokio::time::sleep(if is_fresh { CHECK_EVERY } else { RETRY_AFTER }).await;
     }
 }
 
-fn renew_if_due(keys_dir: &Path, view: &View, id: NodeId, now: Time) -> Result<()> {
+fn renew_if_due(keys_dir: &Path, metadata: &ClusterMetadata, id: NodeId, now: Time) -> Result<()> {
     let read = |file: KeyFile| files::read_text(&file.within(keys_dir));
     let end = end_of(&read(KeyFile::NodeCertificate)?)?.min(end_of(&read(KeyFile::ServerCertificate)?)?);
     if now.plus(CERTIFICATE_LIFE.unsigned_abs().as_secs() / 2) < end {
@@ -44,8 +44,9 @@ fn renew_if_due(keys_dir: &Path, view: &View, id: NodeId, now: Time) -> Result<(
     }
     let public = |file| anyhow::Ok(KeyPair::from_pem(&read(file)?)?.public_key_pem());
     let keys = PublicKeys { node: public(KeyFile::NodeKey)?, server: public(KeyFile::ServerKey)? };
-    let member = view.members.get(&id).context("it is no longer a member")?;
-    let certificates = Application::new(member, &view.identity.url, &keys)?.sign(&view.authority, id)?;
+    let member = metadata.members.get(&id).context("it is no longer a member")?;
+    let certificates =
+        Application::new(member, &metadata.identity.url, &keys)?.sign(&metadata.authority, id)?;
     files::write(&KeyFile::NodeCertificate.within(keys_dir), certificates.node, Access::Public)?;
     files::write(&KeyFile::ServerCertificate.within(keys_dir), certificates.server, Access::Public)?;
     tracing::info!("renewed this node's certificates");

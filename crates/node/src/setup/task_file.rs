@@ -131,7 +131,7 @@ pub(crate) fn check_task(task: &Task) -> Result<()> {
     task_name::check(&task.name)?;
     super::base_url(&task.leader_url).context("leader_url")?;
     super::base_url(&task.helper_url).context("helper_url")?;
-    Ok(verify::check(task.draft, &task.vdaf)?)
+    Ok(crypto::check(task.draft, &task.vdaf)?)
 }
 
 /// A [`Vdaf`] as task files write it: `{ type = "histogram", length = 32 }`.
@@ -183,7 +183,7 @@ impl TryFrom<VdafTable> for VdafSpec {
         | Vdaf::Histogram { chunk_length: slot, .. }
         | Vdaf::Multihot { chunk_length: slot, .. } = &mut vdaf
         {
-            *slot = chunk_length.take().unwrap_or_else(|| verify::default_chunk_length(&unchunked));
+            *slot = chunk_length.take().unwrap_or_else(|| crypto::default_chunk_length(&unchunked));
         }
         let unused = [
             length.map(|_| "length"),

@@ -9,12 +9,12 @@ use std::{
 use futures::future::join_all;
 use state::{
     GroupId, NodeId,
-    control::{Advance, Arrange, Placement, View},
+    control::{Advance, Arrange, ClusterMetadata, Placement},
 };
 use tokio::time::{Instant, sleep};
 
 use super::HURRIED;
-use crate::{Node, Trouble, failure_watch::FailureWatch};
+use crate::{Node, TransientError, failure_watch::FailureWatch};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// How many of the members that last answered are asked again in a round, in turn.
@@ -29,13 +29,13 @@ struct Roll {
 
 impl Roll {
     /// Asks every member that is new or silent, and those that answered longest ago.
-    async fn call(&mut self, node: &Node, view: &View) {
-        self.answered.retain(|id, _| view.members.contains_key(id));
-        self.silent_since.retain(|id, _| view.members.contains_key(id));
-        let mut due: Vec<_> = view.members.keys().copied().collect();
+    async fn call(&mut self, node: &Node, metadata: &ClusterMetadata) {
+        self.answered.retain(|id, _| metadata.members.contains_key(id));
+        self.silent_since.retain(|id, _| metadata.members.contains_key(id));
+        let mut due: Vec<_> = metadata.members.keys().copied().collect();
         due.sort_by_key(|id| self.answered.get(id));
         due.truncate(due.len() - self.answered.len() + ASKED_A_ROUND);
-        let answers = join_all(due.iter().map(|&id| node.world.groups.clock_of(id, ANSWER_WITHIN))).await;
+        let answers = join_all(due.iter().map(|&id| node.env.groups.clock_of(id, ANSWER_WITHIN))).await;
         for (id, answer) in due.into_iter().zip(answers) {
             if answer.is_some() {
                 self.silent_since.remove(&id);
@@ -63,14 +63,14 @@ pub(super) async fn arrange(node: Arc<Node>) {
 }
 
 /// Returns whether groups are being founded or moved.
-async fn arrange_once(node: &Node, roll: &mut Roll) -> Result<bool, Trouble> {
-    let catalog = node.refresh().await?;
-    let now = node.now().ok_or(Trouble::Starting)?;
-    roll.call(node, &catalog.view).await;
+async fn arrange_once(node: &Node, roll: &mut Roll) -> Result<bool, TransientError> {
+    let cache = node.refresh().await?;
+    let now = node.now().ok_or(TransientError::Starting)?;
+    roll.call(node, &cache.metadata).await;
     let patience = Duration::from_secs(node.settings.replace_after_secs.into());
     let command = Arrange { now, silent: roll.silent_for(Duration::ZERO), lost: roll.silent_for(patience) };
-    let next = Placement::arranged(&catalog.view, &command);
-    if next != catalog.view.placement {
+    let next = Placement::arranged(&cache.metadata, &command);
+    if next != cache.metadata.placement {
         node.propose(GroupId::CONTROL, &command).await?;
     }
     Ok(!next.is_steady())
@@ -80,10 +80,10 @@ async fn arrange_once(node: &Node, roll: &mut Roll) -> Result<bool, Trouble> {
 pub(super) async fn advance_watermark(node: Arc<Node>) {
     let mut watch = FailureWatch::new(&node, "move the watermark");
     loop {
-        let started = node.catalog().is_some_and(|catalog| catalog.view.watermark.is_some());
+        let started = node.cache().is_some_and(|cache| cache.metadata.watermark.is_some());
         sleep(if started { Duration::from_secs(Advance::EVERY_SECS) } else { HURRIED }).await;
         // Until control has three voters, cluster time is the founder's clock alone.
-        if !node.refresh().await.is_ok_and(|catalog| catalog.view.placement.serves(GroupId::CONTROL)) {
+        if !node.refresh().await.is_ok_and(|cache| cache.metadata.placement.serves(GroupId::CONTROL)) {
             continue;
         }
         if let Some(now) = node.read_clocks().await {

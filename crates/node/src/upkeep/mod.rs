@@ -38,7 +38,7 @@ impl Node {
     /// The wait between two rounds of work that every member brings to control, or control to every member.
     /// Past `members` it grows with the cluster, so that control's work does not.
     pub(crate) fn spaced(&self, usual: Duration, members: u32) -> Duration {
-        let size = self.catalog().map_or(0, |catalog| catalog.view.members.len() as u32);
+        let size = self.cache().map_or(0, |cache| cache.metadata.members.len() as u32);
         usual * size.max(members) / members
     }
 }
@@ -51,19 +51,19 @@ fn is_recent(node: &Node, age: Option<Duration>, usual: Duration, members: u32) 
 }
 
 async fn watch_control(node: Arc<Node>) {
-    let is_changing = || node.catalog().is_some_and(|catalog| catalog.view.placement.is_changing(node.id));
+    let is_changing = || node.cache().is_some_and(|cache| cache.metadata.placement.is_changing(node.id));
     let mut watch = FailureWatch::raising(AlarmKind::ControlUnreadable, &node, "read control");
     loop {
         let mut has_failed = false;
-        if is_changing() || !is_recent(&node, node.catalog_age(), READ_CONTROL_EVERY, 48) {
+        if is_changing() || !is_recent(&node, node.cache_age(), READ_CONTROL_EVERY, 48) {
             match watch.note(node.refresh().await) {
-                Some(catalog) => follow::found_ordered(&node, &catalog).await,
+                Some(cache) => follow::found_ordered(&node, &cache).await,
                 None => has_failed = true,
             }
         } else {
             watch.reset();
         }
-        if node.world.platform.has_room() {
+        if node.env.platform.has_room() {
             node.alarms.clear(AlarmKind::DiskLow, None);
         } else {
             node.alarms.raise(AlarmKind::DiskLow, None, "the disk is down to its reserve");
@@ -96,11 +96,11 @@ async fn watch_clocks(node: Arc<Node>) {
 async fn drive_led_groups(node: Arc<Node>) {
     let mut drivers = BTreeMap::<GroupId, JoinSet<()>>::new();
     loop {
-        let leading = node.world.groups.leading();
+        let leading = node.env.groups.leading();
         drivers.retain(|group, _| leading.contains(group));
-        if let Some(catalog) = node.catalog() {
+        if let Some(cache) = node.cache() {
             for group in leading {
-                drivers.entry(group).or_insert_with(|| drive(&node, catalog.role(), group));
+                drivers.entry(group).or_insert_with(|| drive(&node, cache.role(), group));
             }
         }
         sleep(node.settings.tick()).await;

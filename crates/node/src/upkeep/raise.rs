@@ -9,7 +9,7 @@ use state::{
 };
 use tokio::time::sleep;
 
-use crate::{Node, Trouble, world::Entry};
+use crate::{Node, TransientError, env::Entry};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// Long enough for a node to sync its mark.
@@ -23,15 +23,16 @@ pub(super) async fn raise_format(node: Arc<Node>) {
         match try_to_raise(&node).await {
             Ok(true) => tracing::info!(format = %Format::LATEST, "raised the cluster's format version"),
             Ok(false) => {}
-            Err(trouble) => tracing::warn!(%trouble, "cannot raise the cluster's format version yet"),
+            Err(transient) => tracing::warn!(%transient, "cannot raise the cluster's format version yet"),
         }
         sleep(node.settings.paced(ASK_EVERY)).await;
     }
 }
 
 /// A node that has marked its data directory cannot go back, so none does until all have agreed.
-async fn try_to_raise(node: &Node) -> Result<bool, Trouble> {
-    let members = Vec::from_iter(node.catalog().ok_or(Trouble::Starting)?.view.members.keys().copied());
+async fn try_to_raise(node: &Node) -> Result<bool, TransientError> {
+    let members =
+        Vec::from_iter(node.cache().ok_or(TransientError::Starting)?.metadata.members.keys().copied());
     if ask_all(node, &members, false).await.is_none() {
         return Ok(false);
     }
@@ -45,7 +46,7 @@ async fn try_to_raise(node: &Node) -> Result<bool, Trouble> {
 /// Every member's key, if all of them agree.
 async fn ask_all(node: &Node, members: &[NodeId], mark: bool) -> Option<BTreeMap<NodeId, KeyPin>> {
     let ask = |member| async move {
-        let key = node.world.groups.agrees_to(member, Format::LATEST, mark, ANSWER_WITHIN).await;
+        let key = node.env.groups.agrees_to(member, Format::LATEST, mark, ANSWER_WITHIN).await;
         key.map(|key| (member, key)).ok_or(())
     };
     stream::iter(members.to_vec()).map(ask).buffered(ASKED_AT_ONCE).try_collect().await.ok()

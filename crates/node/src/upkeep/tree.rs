@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use state::{Format, NodeId, control::View, format};
+use state::{Format, NodeId, control::ClusterMetadata, format};
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
@@ -24,8 +24,8 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 struct News<V> {
     version: u64,
     /// If it is newer than the caller's.
-    view: Option<V>,
-    view_age: Duration,
+    metadata: Option<V>,
+    metadata_age: Duration,
     reading: Duration,
     reading_age: Duration,
 }
@@ -49,15 +49,15 @@ impl Node {
     pub fn pass_on(&self, call: &[u8]) -> Option<Bytes> {
         let known: u64 = decode(call)?;
         // The age is taken first, so the view is at least that recent.
-        let (view_age, catalog) = (self.catalog_age()?, self.catalog()?);
-        let ((reading, reading_age), version) = (self.clock.reading()?, catalog.view.version);
-        let view = (version > known).then_some(&catalog.view);
-        Some(encode(&News { version, view, view_age, reading, reading_age }))
+        let (metadata_age, cache) = (self.cache_age()?, self.cache()?);
+        let ((reading, reading_age), version) = (self.clock.reading()?, cache.metadata.version);
+        let metadata = (version > known).then_some(&cache.metadata);
+        Some(encode(&News { version, metadata, metadata_age, reading, reading_age }))
     }
 
     fn parent(&self, misses: usize) -> Option<NodeId> {
-        let catalog = self.catalog()?;
-        let members = &catalog.view.members;
+        let cache = self.cache()?;
+        let members = &cache.metadata.members;
         members.keys().nth(parent_place(members.keys().position(|&id| id == self.id)?, misses)?).copied()
     }
 
@@ -72,15 +72,15 @@ impl Node {
     }
 
     async fn ask_for_news(&self, parent: NodeId) -> Option<()> {
-        let (call, asked) = (encode(&self.catalog()?.view.version), Instant::now());
+        let (call, asked) = (encode(&self.cache()?.metadata.version), Instant::now());
         let patience = ANSWER_WITHIN.max(self.news_gap());
-        let news: News<View> = decode(&self.world.groups.call(parent, call, patience).await?)?;
+        let news: News<ClusterMetadata> = decode(&self.env.groups.call(parent, call, patience).await?)?;
         // The reading is dated from the answer and the view from the call, so neither is overstated.
         if asked.elapsed() < ANSWER_WITHIN {
             self.clock.hear(news.reading, Instant::now().checked_sub(news.reading_age)?);
         }
-        self.hear_of_view(news.version, news.view, asked.checked_sub(news.view_age)?).await;
-        (news.view_age < 3 * self.news_gap()).then_some(())
+        self.hear_of_metadata(news.version, news.metadata, asked.checked_sub(news.metadata_age)?).await;
+        (news.metadata_age < 3 * self.news_gap()).then_some(())
     }
 }
 

@@ -19,14 +19,14 @@ use super::{
 use crate::{Closed, Format, GroupId, TaskKey, message::requests};
 
 requests! {
-    80: Command Ask => Result<(), BatchError>;
-    81: Command Forget => ();
+    80: Command CreateCollectionJob => Result<(), BatchError>;
+    81: Command DeleteCollectionJob => ();
     82: Command Seal => bool;
     83: Command Fail => ();
     84: Command Finish => Result<Finished, BatchError>;
     85: Query ReadProgress => Option<(Interval, Result<Progress, BatchError>)>;
     86: Query ReadBatch => Result<Option<Batch>, BatchError>;
-    87: Query ReadAgenda => Agenda;
+    87: Query ReadPendingCollections => PendingCollections;
 }
 
 requests! {
@@ -60,7 +60,7 @@ pub struct IsJobAging {
 
 /// A collector's request.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Ask {
+pub struct CreateCollectionJob {
     pub task: TaskKey,
     pub job: JobId,
     pub interval: Interval,
@@ -68,7 +68,7 @@ pub struct Ask {
 
 /// Deletes a collector's request, and nothing else.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Forget {
+pub struct DeleteCollectionJob {
     pub task: TaskKey,
     pub job: JobId,
 }
@@ -112,10 +112,10 @@ pub struct ReadBatch {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ReadAgenda;
+pub struct ReadPendingCollections;
 
 /// The intervals that need the Leader's collection driver: asked for, or sealed without a result.
-pub type Agenda = BTreeSet<(TaskKey, Interval)>;
+pub type PendingCollections = BTreeSet<(TaskKey, Interval)>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Finished {
@@ -161,7 +161,7 @@ pub enum BatchError {
 pub(crate) struct Batches {
     pub batches: BTreeMap<(TaskKey, Interval), Batch>,
     pub jobs: BTreeMap<TaskKey, CollectionJobs>,
-    pub agenda: Agenda,
+    pub agenda: PendingCollections,
 }
 
 impl Batches {
@@ -220,7 +220,7 @@ impl Batches {
 impl Founded {
     fn closed(&mut self, task: TaskKey) -> &mut Closed {
         &mut self
-            .change_view()
+            .change_metadata()
             .tasks
             .get_mut(&task)
             .expect("the batch was looked up, so its task exists")
@@ -228,7 +228,7 @@ impl Founded {
     }
 
     pub(super) fn batch(&self, ReadBatch { task, interval }: ReadBatch) -> Result<Option<Batch>, BatchError> {
-        let closed = &self.view.tasks.get(&task).ok_or(BatchError::Expired)?.closed;
+        let closed = &self.metadata.tasks.get(&task).ok_or(BatchError::Expired)?.closed;
         match self.batches.batches.get(&(task, interval)) {
             Some(batch @ Batch::Finished(_)) => Ok(Some(batch.clone())),
             None if closed.any_sealed(interval) => Err(BatchError::Overlap),
@@ -237,7 +237,7 @@ impl Founded {
         }
     }
 
-    pub(super) fn agenda(&self) -> Agenda {
+    pub(super) fn agenda(&self) -> PendingCollections {
         self.batches.agenda.clone()
     }
 
@@ -257,12 +257,15 @@ impl Founded {
         Some((interval, progress))
     }
 
-    pub(super) fn ask(&mut self, Ask { task, job, interval }: Ask) -> Result<(), BatchError> {
+    pub(super) fn ask(
+        &mut self,
+        CreateCollectionJob { task, job, interval }: CreateCollectionJob,
+    ) -> Result<(), BatchError> {
         let batch = self.batch(ReadBatch { task, interval });
         let jobs = self.batches.jobs.entry(task).or_default();
         match jobs.get(job) {
             Some(first) if first.interval != interval => return Err(BatchError::OtherInterval),
-            None if self.view.format == Format::V1 && jobs.len() >= MAX_JOBS => {
+            None if self.metadata.format == Format::V1 && jobs.len() >= MAX_JOBS => {
                 return Err(BatchError::TooManyRequests);
             }
             _ => {}
@@ -279,7 +282,7 @@ impl Founded {
         Ok(())
     }
 
-    pub(super) fn forget(&mut self, Forget { task, job }: Forget) {
+    pub(super) fn forget(&mut self, DeleteCollectionJob { task, job }: DeleteCollectionJob) {
         let deleted = self.batches.jobs.get_mut(&task).and_then(|jobs| jobs.remove(job));
         self.batches.note_removed(task, deleted);
     }
@@ -310,11 +313,11 @@ impl Founded {
         {
             return false;
         }
-        let settings = &self.view.tasks[&task].settings;
+        let settings = &self.metadata.tasks[&task].settings;
         if aggregated < settings.task.min_batch_size || now < settings.seals_at(interval) {
             return false;
         }
-        let lanes = self.view.placement.lanes().collect();
+        let lanes = self.metadata.placement.lanes().collect();
         self.batches.batches.insert((task, interval), Batch::Sealed { lanes, failure: None });
         self.batches.dismiss_where(task, |other| other != interval && other.overlaps(&interval));
         self.closed(task).seal(interval);
@@ -332,7 +335,7 @@ impl Founded {
         if let Some(Batch::Finished(first)) = self.batch(ReadBatch { task, interval })? {
             return Ok(first);
         }
-        if result.request.count < self.view.tasks[&task].settings.task.min_batch_size {
+        if result.request.count < self.metadata.tasks[&task].settings.task.min_batch_size {
             return Err(BatchError::TooSmall);
         }
         self.batches.batches.insert((task, interval), Batch::Finished(result.clone()));

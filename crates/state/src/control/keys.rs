@@ -15,7 +15,7 @@
 use dap::{Secret, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Declined, Founded, TaskSettings, View};
+use super::{ClusterMetadata, Declined, Founded, TaskSettings};
 use crate::{Format, NodeId, message::requests};
 
 const DAY_SECS: u64 = 86_400;
@@ -158,7 +158,7 @@ impl Key {
     }
 }
 
-impl View {
+impl ClusterMetadata {
     pub fn newest_key(&self) -> &Key {
         self.keys.last().expect("the advertised key is never deleted")
     }
@@ -192,7 +192,7 @@ impl View {
 
 impl Founded {
     pub(super) fn rotate_key(&mut self, RotateKey { after, secret, now }: RotateKey) -> Result<(), Declined> {
-        let (keys, newest) = (&self.view.keys, self.view.newest_key());
+        let (keys, newest) = (&self.metadata.keys, self.metadata.newest_key());
         if newest.id != after || newest.state == KeyState::Pending {
             return Ok(());
         }
@@ -201,26 +201,32 @@ impl Founded {
         let id = ids.find(|&id| keys.iter().all(|key| key.id != id)).expect("some IDs are always unused");
         self.key_holders.clear();
         let usage = KeyUsage::default();
-        self.change_view().keys.push(Key { id, secret, state: KeyState::Pending, since: Some(now), usage });
+        self.change_metadata().keys.push(Key {
+            id,
+            secret,
+            state: KeyState::Pending,
+            since: Some(now),
+            usage,
+        });
         Ok(())
     }
 
     fn check_room_for_key(&self) -> Result<(), Declined> {
         let is_full =
             || Declined(format!("the cluster holds {MAX_KEYS} keys, and reports may still need each"));
-        self.view.has_room_for_key().then_some(()).ok_or_else(is_full)
+        self.metadata.has_room_for_key().then_some(()).ok_or_else(is_full)
     }
 
     /// The key with this ID, for a change that nodes must hear of.
     fn change_key(&mut self, id: u8) -> Result<&mut Key, Declined> {
-        let key = self.change_view().keys.iter_mut().find(|key| key.id == id);
+        let key = self.change_metadata().keys.iter_mut().find(|key| key.id == id);
         key.ok_or_else(|| Declined(format!("no key has the ID {id}")))
     }
 
     pub(super) fn note_key_use(&mut self, NoteKeyUse { ids }: NoteKeyUse) {
-        let watermark = self.view.watermark;
+        let watermark = self.metadata.watermark;
         for id in ids {
-            if self.view.wants_use_noted(id)
+            if self.metadata.wants_use_noted(id)
                 && let Ok(key) = self.change_key(id)
             {
                 key.usage.last_used = watermark;
@@ -229,7 +235,7 @@ impl Founded {
     }
 
     pub(super) fn close_key(&mut self, CloseKey { id, force, now }: CloseKey) -> Result<(), Declined> {
-        let watermark = self.view.watermark.unwrap_or(now);
+        let watermark = self.metadata.watermark.unwrap_or(now);
         let key = self.change_key(id)?;
         match key.state {
             KeyState::Pending | KeyState::Advertised => {
@@ -257,8 +263,8 @@ impl Founded {
 
     /// Undoes the closings of format version 1, which did not ask whether a key was in use.
     pub(super) fn reopen_all_keys(&mut self) {
-        if let Some(watermark) = self.view.watermark {
-            self.change_view().keys.iter_mut().for_each(|key| key.reopen(watermark));
+        if let Some(watermark) = self.metadata.watermark {
+            self.change_metadata().keys.iter_mut().for_each(|key| key.reopen(watermark));
         }
     }
 
@@ -267,11 +273,11 @@ impl Founded {
         ImportKey { id, secret, replace, now }: ImportKey,
     ) -> Result<(), Declined> {
         let usage = KeyUsage { is_imported: true, ..KeyUsage::default() };
-        let has_tasks = !self.view.tasks.is_empty();
+        let has_tasks = !self.metadata.tasks.is_empty();
         let Ok(key) = self.change_key(id) else {
             self.check_room_for_key()?;
             let key = Key { id, secret, state: KeyState::Retired, since: Some(now), usage };
-            self.change_view().keys.insert(0, key);
+            self.change_metadata().keys.insert(0, key);
             return Ok(());
         };
         // Under another key a stored report would decrypt differently, and its job would not be resent as it was.
@@ -292,10 +298,10 @@ impl Founded {
     }
 
     pub(super) fn hold_key(&mut self, HoldKey { node, id, now }: HoldKey) {
-        let newest = self.view.newest_key();
+        let newest = self.metadata.newest_key();
         if newest.id == id && newest.state == KeyState::Pending {
             self.key_holders.insert(node);
-            if self.view.members.keys().all(|member| self.key_holders.contains(member)) {
+            if self.metadata.members.keys().all(|member| self.key_holders.contains(member)) {
                 self.advertise_newest_key(now);
             }
         }
@@ -308,19 +314,19 @@ impl Founded {
         if every_secs.is_some_and(|secs| secs < Key::CACHE_SECS) {
             return Err(Declined("clients cache a key for a day, so a schedule cannot be shorter".into()));
         }
-        self.change_view().rotate_keys_every_secs = every_secs;
+        self.change_metadata().rotate_keys_every_secs = every_secs;
         Ok(())
     }
 
     /// Moves keys on. Ages are judged by the watermark, so a clock that leaps ahead deletes nothing.
     pub(super) fn age_keys(&mut self, watermark: Time, now: Time) {
         let now = now.max(watermark);
-        let newest = self.view.newest_key();
+        let newest = self.metadata.newest_key();
         if newest.state == KeyState::Pending && newest.has_lasted(WAIT_FOR_SILENT_SECS, now) {
             self.advertise_newest_key(now);
         }
-        let (format, needed_secs) = (self.view.format, self.closed_key_life_secs());
-        let keys = &mut self.change_view().keys;
+        let (format, needed_secs) = (self.metadata.format, self.closed_key_life_secs());
+        let keys = &mut self.change_metadata().keys;
         // Reports that reach the Helper under a closed key show that the Leader still takes such reports.
         let is_spent = |key: &Key| match key.usage.is_forced_shut {
             true => key.has_lasted(needed_secs, watermark),
@@ -347,11 +353,11 @@ impl Founded {
 
     /// How long after a key's last upload some job or bucket may still need it.
     fn closed_key_life_secs(&self) -> u64 {
-        let lives = self.view.tasks.values().map(|record| {
+        let lives = self.metadata.tasks.values().map(|record| {
             let TaskSettings { task, max_report_age_secs, expire_after_secs, .. } = &record.settings;
             // A job can span buckets. The report may join one for as long as its ID is remembered, and that job lasts
             // until its newest bucket expires.
-            let until_in_job = match self.view.format {
+            let until_in_job = match self.metadata.format {
                 Format::V1 => 0,
                 Format::V2 => {
                     max_report_age_secs.saturating_add(task.time_precision_secs + TaskSettings::ID_GRACE_SECS)
@@ -364,7 +370,7 @@ impl Founded {
     }
 
     fn advertise_newest_key(&mut self, now: Time) {
-        for key in &mut self.change_view().keys {
+        for key in &mut self.change_metadata().keys {
             match key.state {
                 KeyState::Pending => key.enter(KeyState::Advertised, now),
                 KeyState::Advertised => key.enter(KeyState::Retired, now),

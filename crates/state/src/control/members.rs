@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use dap::{Secret, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Declined, Founded, Group, Stage, TokenHash, View};
+use super::{ClusterMetadata, Declined, Founded, Group, Stage, TokenHash};
 use crate::{Format, GroupId, NodeId, message::requests};
 
 pub const STILL_MOVING: &str = "some groups are still moving, and may need it";
@@ -85,7 +85,7 @@ pub struct Drain {
     pub undo: bool,
 }
 
-impl View {
+impl ClusterMetadata {
     /// The nodes that were members once, and whose certificates are therefore refused.
     pub fn removed(&self) -> impl Iterator<Item = NodeId> {
         (1..=self.last_node.0).map(NodeId).filter(|node| !self.members.contains_key(node))
@@ -94,7 +94,7 @@ impl View {
 
 impl Founded {
     pub(super) fn drain(&mut self, Drain { nodes, undo }: Drain) -> Result<(), Declined> {
-        let (members, before) = (&self.view.members, &self.view.placement.draining);
+        let (members, before) = (&self.metadata.members, &self.metadata.placement.draining);
         if let Some(stranger) = nodes.iter().find(|node| !members.contains_key(node)) {
             return Err(Declined(format!("node {} is not a member", stranger.0)));
         }
@@ -102,12 +102,12 @@ impl Founded {
         if !undo && members.len() - draining.len() < 3 {
             return Err(Declined(TOO_FEW.into()));
         }
-        self.change_view().placement.draining = draining;
+        self.change_metadata().placement.draining = draining;
         Ok(())
     }
 
     pub(super) fn remove(&mut self, Remove(node): Remove) -> Result<(), Declined> {
-        let (members, placement) = (&self.view.members, &self.view.placement);
+        let (members, placement) = (&self.metadata.members, &self.metadata.placement);
         let stays = |other: &&NodeId| **other != node && !placement.draining.contains(other);
         // Control may be waiting for this very removal before it moves on.
         let is_done =
@@ -119,10 +119,10 @@ impl Founded {
         } else if members.keys().filter(stays).count() < 3 {
             Err(Declined(TOO_FEW.into()))
         } else {
-            let view = self.change_view();
-            view.members.remove(&node);
-            view.pins.remove(&node);
-            view.placement.draining.remove(&node);
+            let metadata = self.change_metadata();
+            metadata.members.remove(&node);
+            metadata.pins.remove(&node);
+            metadata.placement.draining.remove(&node);
             Ok(())
         }
     }
@@ -136,7 +136,7 @@ impl Founded {
     }
 
     pub(super) fn join(&mut self, command: Join) -> Result<NodeId, Declined> {
-        if self.view.format > Format::V1 {
+        if self.metadata.format > Format::V1 {
             return Err(Declined("the cluster's format version has just been raised: try again".into()));
         }
         self.admit(command)
@@ -147,7 +147,7 @@ impl Founded {
         JoinWithKey(command, key): JoinWithKey,
     ) -> Result<NodeId, Declined> {
         let id = self.admit(command)?;
-        self.change_view().pins.insert(id, key);
+        self.change_metadata().pins.insert(id, key);
         Ok(id)
     }
 
@@ -157,13 +157,13 @@ impl Founded {
             return Err(Declined("the invitation is unknown or has run out".into()));
         }
         let clashes = |other: &Member| other.name == member.name || other.address == member.address;
-        match self.view.members.iter().find(|(_, other)| clashes(other)) {
+        match self.metadata.members.iter().find(|(_, other)| clashes(other)) {
             Some((&id, other)) if *other == member => Ok(id),
             Some((_, other)) => Err(Declined(format!("{:?} already has that name or address", other.name))),
             None => {
-                let id = NodeId(self.view.last_node.0 + 1);
-                self.view.last_node = id;
-                self.change_view().members.insert(id, member);
+                let id = NodeId(self.metadata.last_node.0 + 1);
+                self.metadata.last_node = id;
+                self.change_metadata().members.insert(id, member);
                 Ok(id)
             }
         }

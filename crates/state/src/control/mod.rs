@@ -1,6 +1,6 @@
 //! Control: the one group that knows the cluster's members, placement, tasks, keys and batches.
 //!
-//! It is never on the path of a report. Nodes cache its [`View`], and ask it directly only about
+//! It is never on the path of a report. Nodes cache its [`ClusterMetadata`], and ask it directly only about
 //! batches and when the cache cannot explain a request.
 
 mod batches;
@@ -27,8 +27,9 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::batches::Batches;
 pub use self::{
     batches::{
-        Agenda, Ask, Batch, BatchError, Fail, Finish, Finished, Forget, GiveUp, IsJobAging, Progress,
-        ReadAgenda, ReadBatch, ReadProgress, RenewJob, Seal,
+        Batch, BatchError, CreateCollectionJob, DeleteCollectionJob, Fail, Finish, Finished, GiveUp,
+        IsJobAging, PendingCollections, Progress, ReadBatch, ReadPendingCollections, ReadProgress, RenewJob,
+        Seal,
     },
     keys::{
         CloseKey, HoldKey, ImportKey, Key, KeyState, KeyUsage, NoteKeyUse, ReopenKey, RotateKey, ScheduleKeys,
@@ -52,7 +53,7 @@ use crate::{
 
 requests! {
     50: Command Found => bool;
-    51: Query ReadView => Option<View>;
+    51: Query ReadMetadata => Option<ClusterMetadata>;
 }
 
 /// The SHA-256 hash of a bearer token. Only the party that presents a token holds the token itself.
@@ -95,15 +96,15 @@ impl Identity {
 
 /// Asks for the view, unless its version is this one.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ReadView {
+pub struct ReadMetadata {
     pub known: u64,
 }
 
 /// The part of control that every node caches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-// `format::view` chooses between this layout and the released one.
+// `format::metadata` chooses between this layout and the released one.
 #[serde(remote = "Self")]
-pub struct View {
+pub struct ClusterMetadata {
     /// The index of the last entry that changed the view.
     pub version: u64,
     /// The cluster's format version. No node sends a request of a later one.
@@ -132,7 +133,7 @@ pub struct Control(pub(crate) Option<Founded>);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Founded {
-    pub view: View,
+    pub metadata: ClusterMetadata,
     pub batches: Batches,
     pub invitations: BTreeMap<TokenHash, Time>,
     /// When each replaced token stops working.
@@ -150,14 +151,14 @@ impl Machine for Control {
             return message.answer(|command| self.found(index, command));
         }
         let state = self.0.as_mut().ok_or_else(|| damaged("control has not been founded"))?;
-        if message.format > state.view.format && message.tag != Raise::TAG {
+        if message.format > state.metadata.format && message.tag != Raise::TAG {
             return Err(unsupported(format!("request {} came before its format was raised", message.tag)));
         }
         state.index = index;
         match message.tag {
             Raise::TAG => message.answer(|command| state.raise(command)),
             AsAdmin::TAG => {
-                let is_admin = state.view.admin_tokens.contains(&message.decode::<AsAdmin>()?.token);
+                let is_admin = state.metadata.admin_tokens.contains(&message.decode::<AsAdmin>()?.token);
                 message.try_answer(|AsAdmin { command, .. }| {
                     is_admin.then(|| self.apply(index, &command).map(Into::into)).transpose()
                 })
@@ -184,8 +185,8 @@ impl Machine for Control {
             ScheduleKeys::TAG => message.answer(|command| state.schedule_keys(command)),
             RotateToken::TAG => message.answer(|command| state.rotate_token(command)),
             Advance::TAG => message.answer(|command| state.advance(command)),
-            Ask::TAG => message.answer(|command| state.ask(command)),
-            Forget::TAG => message.answer(|command| state.forget(command)),
+            CreateCollectionJob::TAG => message.answer(|command| state.ask(command)),
+            DeleteCollectionJob::TAG => message.answer(|command| state.forget(command)),
             RenewJob::TAG => message.answer(|command| state.renew_job(command)),
             GiveUp::TAG => message.answer(|command| state.give_up(command)),
             Seal::TAG => message.answer(|command| state.seal(command)),
@@ -199,14 +200,16 @@ impl Machine for Control {
         let message = Message::parse(query)?;
         let state = self.0.as_ref();
         match message.tag {
-            ReadView::TAG => message.answer(|ReadView { known }| {
-                state.map(|state| &state.view).filter(|view| view.version != known).cloned()
+            ReadMetadata::TAG => message.answer(|ReadMetadata { known }| {
+                state.map(|state| &state.metadata).filter(|metadata| metadata.version != known).cloned()
             }),
             IsInvited::TAG => message.answer(|query| state.is_some_and(|state| state.is_invited(query))),
             ReadProgress::TAG => message.answer(|query| state.and_then(|state| state.progress(query))),
             IsJobAging::TAG => message.answer(|query| state.is_some_and(|state| state.is_job_aging(query))),
             ReadBatch::TAG => message.answer(|query| state.map_or(Ok(None), |state| state.batch(query))),
-            ReadAgenda::TAG => message.answer(|ReadAgenda| state.map(Founded::agenda).unwrap_or_default()),
+            ReadPendingCollections::TAG => {
+                message.answer(|ReadPendingCollections| state.map(Founded::agenda).unwrap_or_default())
+            }
             _ => message.unknown(),
         }
     }
@@ -222,7 +225,7 @@ impl Control {
             return false;
         }
         let first = NodeId(1);
-        let view = View {
+        let metadata = ClusterMetadata {
             version: index.max(1),
             format: Format::V1,
             identity,
@@ -245,7 +248,7 @@ impl Control {
             watermark: None,
         };
         self.0 = Some(Founded {
-            view,
+            metadata,
             batches: Default::default(),
             invitations: BTreeMap::new(),
             lapsing: BTreeMap::new(),
@@ -258,8 +261,8 @@ impl Control {
 
 impl Founded {
     /// The view, for a change that nodes must hear of.
-    fn change_view(&mut self) -> &mut View {
-        self.view.version = self.index;
-        &mut self.view
+    fn change_metadata(&mut self) -> &mut ClusterMetadata {
+        self.metadata.version = self.index;
+        &mut self.metadata
     }
 }

@@ -169,14 +169,14 @@ impl Placement {
 
 impl Founded {
     pub(super) fn arrange(&mut self, command: Arrange) {
-        let next = Placement::arranged(&self.view, &command);
-        if next != self.view.placement {
-            self.change_view().placement = next;
+        let next = Placement::arranged(&self.metadata, &command);
+        if next != self.metadata.placement {
+            self.change_metadata().placement = next;
         }
     }
 
     pub(super) fn take_order(&mut self, TakeOrder { group, node }: TakeOrder) -> bool {
-        let placement = &self.view.placement;
+        let placement = &self.metadata.placement;
         match placement.groups.get(&group).map(|group| group.stage) {
             Some(Stage::Ordered(since)) if placement.nodes(group)[0] == node => {
                 self.set_stage(group, Stage::Founding(since));
@@ -187,7 +187,7 @@ impl Founded {
     }
 
     pub(super) fn settled(&mut self, Settled { group, voters }: Settled) {
-        let placement = &self.view.placement;
+        let placement = &self.metadata.placement;
         let changing = placement.groups.get(&group).is_some_and(|group| group.stage != Stage::Settled);
         if changing && voters.len() == 3 && voters == placement.nodes(group).into_iter().collect() {
             self.set_stage(group, Stage::Settled);
@@ -195,6 +195,6 @@ impl Founded {
     }
 
     fn set_stage(&mut self, group: GroupId, stage: Stage) {
-        self.change_view().placement.groups.entry(group).and_modify(|group| group.stage = stage);
+        self.change_metadata().placement.groups.entry(group).and_modify(|group| group.stage = stage);
     }
 }

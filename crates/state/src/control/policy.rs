@@ -59,7 +59,7 @@ pub struct ChangePolicy {
 
 impl Founded {
     pub(super) fn change_policy(&mut self, change: ChangePolicy) -> Result<(), Declined> {
-        let old = self.view.policy;
+        let old = self.metadata.policy;
         let new = Policy {
             min_batch_size: change.min_batch_size.or(old.min_batch_size),
             max_report_age_secs: change.max_report_age_secs.unwrap_or(old.max_report_age_secs),
@@ -70,7 +70,7 @@ impl Founded {
         if new.min_time_precision_secs > new.max_time_precision_secs {
             return Err(Declined("the shortest time precision would be above the longest".into()));
         }
-        self.change_view().policy = new;
+        self.change_metadata().policy = new;
         Ok(())
     }
 }

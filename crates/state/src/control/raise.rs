@@ -24,16 +24,16 @@ pub struct Raise {
 
 impl Founded {
     pub(super) fn raise(&mut self, Raise { marked }: Raise) -> bool {
-        if self.view.format == Format::V1 && marked.keys().eq(self.view.members.keys()) {
-            self.change_view().pins = marked;
+        if self.metadata.format == Format::V1 && marked.keys().eq(self.metadata.members.keys()) {
+            self.change_metadata().pins = marked;
             self.enter_v2();
         }
-        self.view.format >= Format::V2
+        self.metadata.format >= Format::V2
     }
 
     /// Makes the one-time changes that version 2 brings.
     fn enter_v2(&mut self) {
-        self.change_view().format = Format::V2;
+        self.change_metadata().format = Format::V2;
         self.batches.enter_v2();
         self.reopen_all_keys();
     }

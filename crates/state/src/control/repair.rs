@@ -26,7 +26,7 @@ impl TaskSettings {
     }
 
     /// Whether buckets and sums that were made under one can be used under the other.
-    fn has_same_books(&self, other: &Self) -> bool {
+    fn has_same_aggregates(&self, other: &Self) -> bool {
         let is_same_sum = match (self.task.vdaf, other.task.vdaf) {
             (Vdaf::Count, Vdaf::Count) | (Vdaf::Sum { .. }, Vdaf::Sum { .. }) => true,
             (Vdaf::SumVec { length, .. }, Vdaf::SumVec { length: other, .. })
@@ -46,7 +46,7 @@ impl TaskSettings {
         } else if role == Role::Helper && new.verify_key.expose() != self.verify_key.expose() {
             // Prio3 is private only if the key was fixed before its chooser saw the reports.
             Err("a Helper's verify_key never changes, since the Leader has seen reports: repair the Leader's")
-        } else if role == Role::Leader && !self.has_same_books(new) {
+        } else if role == Role::Leader && !self.has_same_aggregates(new) {
             Err(
                 "the Leader has filed its reports by time_precision and by the vdaf's type and length, so those \
                  cannot be repaired here: repair the Helper's, or add a new task",
@@ -59,18 +59,20 @@ impl TaskSettings {
 
 impl Founded {
     pub(super) fn repair_task(&mut self, RepairTask(new): RepairTask) -> Result<(), Declined> {
-        let tasks = &self.view.tasks;
+        let tasks = &self.metadata.tasks;
         let found = tasks.iter().find(|(_, record)| record.settings.task.id == new.task.id);
         let (&key, old) = found.ok_or_else(|| Declined("no task has that ID".into()))?;
-        old.settings.check_repair(&new, self.view.identity.role).map_err(|cause| Declined(cause.into()))?;
+        old.settings
+            .check_repair(&new, self.metadata.identity.role)
+            .map_err(|cause| Declined(cause.into()))?;
         if tasks.iter().any(|(&other, record)| other != key && record.settings.task.name == new.task.name) {
             return Err(Declined("another task has that name".into()));
         }
         let settings = TaskSettings { tokens: old.settings.tokens.clone(), ..new };
-        let keeps_books = old.settings.has_same_books(&settings);
+        let keeps_aggregates = old.settings.has_same_aggregates(&settings);
         let record = TaskRecord { settings, ..old.clone() };
-        if keeps_books {
-            self.change_view().tasks.insert(key, record);
+        if keeps_aggregates {
+            self.change_metadata().tasks.insert(key, record);
         } else {
             self.start_afresh(key, record);
         }
@@ -81,8 +83,8 @@ impl Founded {
     fn start_afresh(&mut self, old_key: TaskKey, record: TaskRecord) {
         let key = self.next_task_key();
         let mut closed = Closed::default();
-        closed.expire_before(record.settings.expired_before(self.view.watermark.unwrap_or_default()));
-        let tasks = &mut self.change_view().tasks;
+        closed.expire_before(record.settings.expired_before(self.metadata.watermark.unwrap_or_default()));
+        let tasks = &mut self.change_metadata().tasks;
         tasks.remove(&old_key);
         tasks.insert(key, TaskRecord { closed, ..record });
         let lapsing =

@@ -18,7 +18,9 @@ fn cluster() -> Founded {
 
 fn raise(state: &mut Founded) {
     assert!(
-        state.raise(Raise { marked: state.view.members.keys().map(|&id| (id, KeyPin([0; 32]))).collect() })
+        state.raise(Raise {
+            marked: state.metadata.members.keys().map(|&id| (id, KeyPin([0; 32]))).collect()
+        })
     );
 }
 
@@ -37,7 +39,7 @@ fn released_cluster() -> Founded {
     };
     control.found(1, command);
     let mut state = control.0.unwrap();
-    state.view.members.insert(NodeId(2), member);
+    state.metadata.members.insert(NodeId(2), member);
     state.advance(Advance { now: START });
     let settings = TaskSettings {
         task: Task {
@@ -63,7 +65,7 @@ fn released_cluster() -> Founded {
 }
 
 fn now(state: &Founded) -> Time {
-    state.view.watermark.unwrap()
+    state.metadata.watermark.unwrap()
 }
 
 fn pass(state: &mut Founded, secs: u64) {
@@ -88,7 +90,7 @@ fn close(state: &mut Founded, id: u8, force: bool) -> Result<(), Declined> {
 }
 
 fn keys(state: &Founded) -> Vec<(u8, KeyState)> {
-    state.view.keys.iter().map(|key| (key.id, key.state)).collect()
+    state.metadata.keys.iter().map(|key| (key.id, key.state)).collect()
 }
 
 #[test]
@@ -112,13 +114,13 @@ fn before_the_raise_a_key_outlives_caches_and_every_bucket_that_can_hold_its_rep
     rotate(&mut state, 1).unwrap();
     pass(&mut state, 60 + Key::CACHE_SECS);
     assert_eq!(keys(&state), [(1, Retired), (2, Advertised)]);
-    assert!(state.view.admits_key(1));
+    assert!(state.metadata.admits_key(1));
     pass(&mut state, Key::CACHE_SECS);
-    assert!(!state.view.admits_key(1));
+    assert!(!state.metadata.admits_key(1));
 
     let (task, latest) = (TaskKey(1), now(&state).plus(TaskSettings::MAX_LEAD_SECS));
-    let last_bucket = state.view.tasks[&task].settings.task.bucket_of(latest);
-    while state.view.tasks[&task].closed.expired_before() <= last_bucket {
+    let last_bucket = state.metadata.tasks[&task].settings.task.bucket_of(latest);
+    while state.metadata.tasks[&task].closed.expired_before() <= last_bucket {
         assert_eq!(keys(&state)[0], (1, Closed));
         pass(&mut state, 60);
     }
@@ -140,10 +142,10 @@ fn the_schedule_waits_for_the_raise_which_reopens_closed_keys() {
     rotate(&mut state, 1).unwrap();
     pass_days(&mut state, 3);
     assert_eq!(keys(&state), [(1, Closed), (2, Advertised)]);
-    assert!(!state.view.is_rotation_due(START.plus(40 * DAY)));
+    assert!(!state.metadata.is_rotation_due(START.plus(40 * DAY)));
     raise(&mut state);
     pass_days(&mut state, 40);
-    assert!(state.view.admits_key(1) && state.view.is_rotation_due(now(&state)));
+    assert!(state.metadata.admits_key(1) && state.metadata.is_rotation_due(now(&state)));
 }
 
 #[test]
@@ -157,9 +159,9 @@ fn a_key_that_may_be_in_use_is_closed_only_by_force() {
         state.note_key_use(NoteKeyUse { ids: vec![1] });
     }
     close(&mut state, 1, true).unwrap();
-    assert!(!state.view.admits_key(1));
+    assert!(!state.metadata.admits_key(1));
     state.reopen_key(ReopenKey { id: 1, now: now(&state) }).unwrap();
-    assert!(state.view.admits_key(1));
+    assert!(state.metadata.admits_key(1));
     pass_days(&mut state, 30);
     close(&mut state, 1, false).unwrap();
 }
@@ -170,7 +172,7 @@ fn a_closed_key_outlives_every_bucket_of_a_job_that_can_hold_its_reports() {
     rotate(&mut state, 1).unwrap();
     pass(&mut state, 60);
     close(&mut state, 1, true).unwrap();
-    let settings = state.view.tasks[&TaskKey(1)].settings.clone();
+    let settings = state.metadata.tasks[&TaskKey(1)].settings.clone();
     let last_upload = settings.task.bucket_of(now(&state).plus(TaskSettings::MAX_LEAD_SECS));
     let newest_in_its_job = settings.task.bucket_of(settings.remembers_until(last_upload));
     while now(&state) <= settings.expires_at(newest_in_its_job) {
@@ -210,14 +212,14 @@ fn daily_rotation_goes_on_past_the_limit_and_spares_a_key_that_is_used_once_a_ye
         if day % 365 == 200 {
             state.note_key_use(NoteKeyUse { ids: vec![1] });
         }
-        if state.view.is_rotation_due(now(&state).plus(3600)) {
-            let newest = state.view.newest_key().id;
+        if state.metadata.is_rotation_due(now(&state).plus(3600)) {
+            let newest = state.metadata.newest_key().id;
             rotate(&mut state, newest).unwrap();
             rotations += 1;
         }
     }
     assert!(rotations > 350, "{rotations}");
-    let first_two = state.view.keys.iter().take(2).map(|key| (key.id, key.secret.expose()[0], key.state));
+    let first_two = state.metadata.keys.iter().take(2).map(|key| (key.id, key.secret.expose()[0], key.state));
     assert_eq!(Vec::from_iter(first_two), [(77, 7, Retired), (1, 1, Retired)]);
 }
 
@@ -230,9 +232,9 @@ fn an_imported_key_takes_the_id_of_another_only_on_request_and_before_any_task()
     assert!(import(&mut state, 2, false) && import(&mut state, 2, false) && !import(&mut state, 1, true));
     rotate(&mut state, 1).unwrap();
     assert_eq!(keys(&state), [(2, Retired), (1, Advertised), (3, Pending)]);
-    state.view.tasks.clear();
+    state.metadata.tasks.clear();
     assert!(!import(&mut state, 1, false) && import(&mut state, 1, true));
-    assert_eq!(state.view.keys[1].secret.expose(), [7; 32]);
+    assert_eq!(state.metadata.keys[1].secret.expose(), [7; 32]);
 }
 
 #[test]
@@ -250,20 +252,21 @@ fn a_time_that_leaps_ahead_neither_closes_nor_deletes_a_key() {
 fn the_schedule_falls_due_and_key_ids_wrap_without_a_clash() {
     let mut state = cluster();
     assert!(
-        !state.view.is_rotation_due(START.plus(29 * DAY)) && state.view.is_rotation_due(START.plus(30 * DAY))
+        !state.metadata.is_rotation_due(START.plus(29 * DAY))
+            && state.metadata.is_rotation_due(START.plus(30 * DAY))
     );
     assert!(state.schedule_keys(ScheduleKeys { every_secs: Some(3600) }).is_err());
     state.schedule_keys(ScheduleKeys { every_secs: None }).unwrap();
-    assert!(!state.view.is_rotation_due(START.plus(900 * DAY)));
+    assert!(!state.metadata.is_rotation_due(START.plus(900 * DAY)));
 
-    state.view.keys[0].id = 250;
+    state.metadata.keys[0].id = 250;
     let refused = (0..256).any(|_| {
         pass(&mut state, 60);
-        let newest = state.view.newest_key().id;
+        let newest = state.metadata.newest_key().id;
         rotate(&mut state, newest).is_err()
     });
-    let ids: BTreeSet<_> = state.view.keys.iter().map(|key| key.id).collect();
-    assert!(refused && ids.len() == state.view.keys.len() && ids.contains(&0));
+    let ids: BTreeSet<_> = state.metadata.keys.iter().map(|key| key.id).collect();
+    assert!(refused && ids.len() == state.metadata.keys.len() && ids.contains(&0));
 }
 
 #[test]
@@ -279,7 +282,7 @@ fn an_old_token_lapses_at_the_end_of_its_overlap_and_the_newest_never() {
     rotate(2, 0);
     let mut tokens_after = |secs| {
         pass(&mut state, secs);
-        state.view.admin_tokens.iter().map(|token| token.0[0]).collect::<Vec<_>>()
+        state.metadata.admin_tokens.iter().map(|token| token.0[0]).collect::<Vec<_>>()
     };
     assert_eq!([tokens_after(60), tokens_after(60), tokens_after(DAY)], [&[0, 1, 2][..], &[1, 2], &[2]]);
 }
@@ -294,5 +297,5 @@ fn a_call_that_was_under_way_cannot_undo_a_reset() {
         AsAdmin::decode_reply(&control.apply(9, &order.encode()).unwrap()).unwrap().is_some()
     };
     assert_eq!([rotate(0, 1), rotate(0, 2)], [true, false]);
-    assert_eq!(control.0.unwrap().view.admin_tokens, [TokenHash([1; 32])]);
+    assert_eq!(control.0.unwrap().metadata.admin_tokens, [TokenHash([1; 32])]);
 }

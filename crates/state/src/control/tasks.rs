@@ -130,14 +130,16 @@ pub struct TaskRecord {
 
 impl Founded {
     pub(super) fn add_task(&mut self, AddTask(settings): AddTask) -> Result<TaskKey, Declined> {
-        settings.check(self.view.identity.role).map_err(|cause| Declined(cause.into()))?;
-        let Some(watermark) = self.view.watermark else {
+        settings.check(self.metadata.identity.role).map_err(|cause| Declined(cause.into()))?;
+        let Some(watermark) = self.metadata.watermark else {
             return Err(Declined(
                 "the cluster takes tasks once three nodes have joined and caught up".into(),
             ));
         };
         let clashes = |other: &Task| other.id == settings.task.id || other.name == settings.task.name;
-        if let Some((&key, other)) = self.view.tasks.iter().find(|(_, other)| clashes(&other.settings.task)) {
+        if let Some((&key, other)) =
+            self.metadata.tasks.iter().find(|(_, other)| clashes(&other.settings.task))
+        {
             let other = &other.settings;
             let taken = || {
                 Declined(format!("task {:?} has that name or ID, and a task never changes", other.task.name))
@@ -147,12 +149,12 @@ impl Founded {
         let key = self.next_task_key();
         let mut closed = Closed::default();
         closed.expire_before(settings.expired_before(watermark));
-        self.change_view().tasks.insert(key, TaskRecord { settings, closed, ends_at: None });
+        self.change_metadata().tasks.insert(key, TaskRecord { settings, closed, ends_at: None });
         Ok(key)
     }
 
     pub(super) fn next_task_key(&self) -> TaskKey {
-        TaskKey(self.view.tasks.last_key_value().map_or(1, |(key, _)| key.0 + 1))
+        TaskKey(self.metadata.tasks.last_key_value().map_or(1, |(key, _)| key.0 + 1))
     }
 
     pub(super) fn set_helper_link(
@@ -160,26 +162,27 @@ impl Founded {
         SetHelperLink { task, link }: SetHelperLink,
     ) -> Result<(), Declined> {
         let current =
-            self.change_view().tasks.get_mut(&task).and_then(|record| record.settings.helper.as_mut());
+            self.change_metadata().tasks.get_mut(&task).and_then(|record| record.settings.helper.as_mut());
         *current.ok_or_else(|| Declined("this cluster does not lead that task".into()))? = link;
         Ok(())
     }
 
     pub(super) fn end_task(&mut self, EndTask { task, at }: EndTask) -> Result<(), Declined> {
-        let record = self.change_view().tasks.get_mut(&task);
+        let record = self.change_metadata().tasks.get_mut(&task);
         let ends_at = &mut record.ok_or_else(|| Declined("there is no such task".into()))?.ends_at;
         *ends_at = Some(ends_at.map_or(at, |earlier| earlier.min(at)));
         Ok(())
     }
 
     pub(super) fn advance(&mut self, Advance { now }: Advance) {
-        let view = self.change_view();
+        let metadata = self.change_metadata();
         // The first step is free: no task exists before it, so nothing can expire.
-        let watermark = view.watermark.map_or(now, |last| now.clamp(last, last.plus(Advance::MAX_STEP_SECS)));
-        view.watermark = Some(watermark);
+        let watermark =
+            metadata.watermark.map_or(now, |last| now.clamp(last, last.plus(Advance::MAX_STEP_SECS)));
+        metadata.watermark = Some(watermark);
         self.age_keys(watermark, now);
         self.lapse_tokens(now);
-        for (&key, record) in &mut self.view.tasks {
+        for (&key, record) in &mut self.metadata.tasks {
             let before = record.settings.expired_before(watermark);
             if before > record.closed.expired_before() {
                 record.closed.expire_before(before);

@@ -62,7 +62,7 @@ impl Founded {
 
     /// The newest token never lapses. An admin token takes every invitation with it, since it may have made them.
     pub(super) fn lapse_tokens(&mut self, now: Time) {
-        if self.view.format >= Format::V2 {
+        if self.metadata.format >= Format::V2 {
             // Otherwise invitations that nobody uses would pile up until the next join.
             self.invitations.retain(|_, until| *until > now);
         }
@@ -76,10 +76,10 @@ impl Founded {
     }
 
     fn tokens_of(&mut self, bearer: Bearer) -> Option<&mut Vec<TokenHash>> {
-        let view = self.change_view();
+        let metadata = self.change_metadata();
         match bearer {
-            Bearer::Admin => Some(&mut view.admin_tokens),
-            Bearer::Task(key) => Some(&mut view.tasks.get_mut(&key)?.settings.tokens),
+            Bearer::Admin => Some(&mut metadata.admin_tokens),
+            Bearer::Task(key) => Some(&mut metadata.tasks.get_mut(&key)?.settings.tokens),
         }
     }
 }

@@ -8,13 +8,13 @@ use serde::{Deserialize, Serialize};
 use super::{Checkpoint, Format};
 use crate::{
     NodeId, TaskKey,
-    control::{Agenda, Batch, Batches, Bearer, Control, Founded, TokenHash, View},
+    control::{Batch, Batches, Bearer, ClusterMetadata, Control, Founded, PendingCollections, TokenHash},
 };
 
 #[derive(Serialize, Deserialize)]
 pub struct ControlV1 {
     /// It has the layout of its own version.
-    view: View,
+    metadata: ClusterMetadata,
     batches: BatchesV1,
     invitations: BTreeMap<TokenHash, Time>,
     lapsing: BTreeMap<(Bearer, TokenHash), Time>,
@@ -26,20 +26,20 @@ pub struct ControlV1 {
 struct BatchesV1 {
     batches: BTreeMap<(TaskKey, Interval), Batch>,
     requests: BTreeMap<TaskKey, BTreeMap<JobId, Interval>>,
-    agenda: Agenda,
+    agenda: PendingCollections,
 }
 
 impl Checkpoint for Control {
     type V1 = Option<ControlV1>;
 
     fn format(&self) -> Format {
-        self.0.as_ref().map_or(Format::V1, |state| state.view.format)
+        self.0.as_ref().map_or(Format::V1, |state| state.metadata.format)
     }
 
     fn to_v1(&self) -> Self::V1 {
         let state = self.0.clone()?;
         Some(ControlV1 {
-            view: state.view,
+            metadata: state.metadata,
             batches: state.batches.into(),
             invitations: state.invitations,
             lapsing: state.lapsing,
@@ -49,13 +49,8 @@ impl Checkpoint for Control {
     }
 
     fn from_v1(stored: Self::V1) -> Self {
-        Self(stored.map(|ControlV1 { view, batches, invitations, lapsing, key_holders, index }| Founded {
-            view,
-            batches: batches.into(),
-            invitations,
-            lapsing,
-            key_holders,
-            index,
+        Self(stored.map(|ControlV1 { metadata, batches, invitations, lapsing, key_holders, index }| {
+            Founded { metadata, batches: batches.into(), invitations, lapsing, key_holders, index }
         }))
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use dap::JobId;
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, Format, books_v1::BooksV1};
+use super::{Checkpoint, Format, aggregates_v1::AggregatesV1};
 use crate::{
     TaskKey,
     lane::{Lane, QueueKey, QueueName, Run, Stretch, Unsettled, v1},
@@ -13,7 +13,7 @@ use crate::{
 
 #[derive(Serialize, Deserialize)]
 pub struct LaneV1 {
-    books: BooksV1,
+    aggregates: AggregatesV1,
     queues: BTreeMap<QueueKey, QueueV1>,
     jobs: BTreeMap<JobId, v1::Job>,
     accepted: BTreeMap<TaskKey, u64>,
@@ -30,7 +30,7 @@ impl Checkpoint for Lane {
     type V1 = LaneV1;
 
     fn format(&self) -> Format {
-        self.books.format
+        self.aggregates.format
     }
 
     fn to_v1(&self) -> LaneV1 {
@@ -46,7 +46,7 @@ impl Checkpoint for Lane {
         }
         let released = |job| v1::Job::try_from(job).expect("only a command of version 2 makes any other job");
         LaneV1 {
-            books: (&self.books).into(),
+            aggregates: (&self.aggregates).into(),
             queues,
             jobs: self.unsettled.jobs().iter().map(|(&id, job)| (id, released(job))).collect(),
             accepted: self.accepted.clone(),
@@ -54,7 +54,7 @@ impl Checkpoint for Lane {
         }
     }
 
-    fn from_v1(LaneV1 { books, queues, jobs, accepted, written }: LaneV1) -> Self {
+    fn from_v1(LaneV1 { aggregates, queues, jobs, accepted, written }: LaneV1) -> Self {
         let mut unsettled = Unsettled::default();
         for (key @ QueueKey { task, bucket, due }, QueueV1 { runs, tail }) in queues {
             unsettled.change_queue(task, QueueName::Bucket { bucket, due }, |queue| {
@@ -63,6 +63,6 @@ impl Checkpoint for Lane {
             });
         }
         jobs.into_iter().for_each(|(id, job)| unsettled.insert_job(id, job.into()));
-        Self { books: books.into(), unsettled, accepted, written, ..Self::default() }
+        Self { aggregates: aggregates.into(), unsettled, accepted, written, ..Self::default() }
     }
 }

@@ -7,10 +7,10 @@
 //! The requests of a released version never change, nor do the types inside them. The machines' own types do,
 //! so the modules below keep a frozen copy of each released layout, with conversions both ways.
 
-mod books_v1;
+mod aggregates_v1;
 mod control_v1;
 mod lane_v1;
-mod view;
+mod metadata;
 
 use std::{fmt, io};
 

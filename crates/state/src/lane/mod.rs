@@ -18,9 +18,9 @@ mod work;
 
 use std::{collections::BTreeMap, io};
 
+use crypto::BatchAggregation;
 use dap::{Bucket, JobId, Reason, Time};
 use serde::{Deserialize, Serialize};
-use verify::Tally;
 
 pub(crate) use self::unsettled::Unsettled;
 pub use self::{
@@ -32,7 +32,7 @@ pub use self::{
 };
 use crate::{
     BucketState, Format, Machine, Request, Several, Switch, TaskKey,
-    books::{Account, Books, Close, ReadFormat, ReadLedger, ReadRevisions, ReadSums},
+    aggregates::{Account, Aggregates, Close, ReadFormat, ReadLedger, ReadRevisions, ReadSums},
     format::broken_invariant,
     message::{Message, requests},
     refusals::{CountRefusals, ReadRefusals},
@@ -45,7 +45,7 @@ pub const MAX_MIXED_JOB_BYTES: u64 = 16 << 20;
 
 requests! {
     10: Command Store => Result<Vec<BucketState>, NotStarted>;
-    13: Command Halve => bool;
+    13: Command SplitJob => bool;
     14: Command NoteInvalid => bool;
     20: Command NoteRefusal => ();
     21: Command Resend => bool;
@@ -55,8 +55,8 @@ requests! {
 
 requests! {
     since V2;
-    100: Command Fix => Option<Job>;
-    101: Command Settle => bool;
+    100: Command CreateJob => Option<Job>;
+    101: Command FinishJob => bool;
     102: Command Move => bool;
     103: Query ReadWork => BTreeMap<TaskKey, TaskWork>;
     104: Query ReadJob => Option<Job>;
@@ -66,7 +66,7 @@ requests! {
 /// Makes a job of runs whose IDs have been claimed. The reply is the job, or `None` if some of the
 /// reports were already taken or none won its claim.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Fix {
+pub struct CreateJob {
     pub id: JobId,
     pub task: TaskKey,
     /// From any of the task's queues.
@@ -78,7 +78,7 @@ pub struct Fix {
 
 /// A job's outcome. The reply says whether the job was still open.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Settle {
+pub struct FinishJob {
     pub id: JobId,
     /// With `retry`, this accounts for each of the job's reports.
     pub buckets: BTreeMap<Bucket, BucketOutcome>,
@@ -87,10 +87,10 @@ pub struct Settle {
     pub answered: bool,
 }
 
-impl Settle {
+impl FinishJob {
     /// How many reports it adds to the sums.
     pub fn aggregated(&self) -> u64 {
-        self.buckets.values().map(|outcome| outcome.tally.count).sum()
+        self.buckets.values().map(|outcome| outcome.aggregation.count).sum()
     }
 
     /// The reason for each report that it rejects.
@@ -102,7 +102,7 @@ impl Settle {
 /// What became of a job's reports in one bucket.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct BucketOutcome {
-    pub tally: Tally,
+    pub aggregation: BatchAggregation,
     /// One for each report that is rejected for good.
     pub rejected: Vec<Reason>,
 }
@@ -120,7 +120,7 @@ pub struct Retry {
 
 /// Closes a job and opens its two halves. The reply says whether that happened.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Halve {
+pub struct SplitJob {
     pub id: JobId,
     pub halves: [JobId; 2],
     /// Do so even if a send is in doubt. If the Helper counted the job, its batch is then withheld.
@@ -148,7 +148,7 @@ pub struct NoteRefusal {
     pub may_have_acted: bool,
 }
 
-/// Comes before every send but the one that follows [`Fix`]. The reply says whether the job is still open.
+/// Comes before every send but the one that follows [`CreateJob`]. The reply says whether the job is still open.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Resend(pub JobId);
 
@@ -169,7 +169,7 @@ pub enum Source {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Lane {
-    pub(crate) books: Books,
+    pub(crate) aggregates: Aggregates,
     pub(crate) unsettled: Unsettled,
     /// How many jobs the Helper has answered, by task.
     pub(crate) accepted: BTreeMap<TaskKey, u64>,
@@ -184,23 +184,23 @@ pub struct Lane {
 impl Machine for Lane {
     fn apply(&mut self, index: u64, command: &[u8]) -> io::Result<Vec<u8>> {
         let message = Message::parse(command)?;
-        self.books.meet(message.format);
+        self.aggregates.meet(message.format);
         match message.tag {
             Switch::TAG => message.answer(|Switch| ()),
             Store::TAG => message.answer(|command| self.store(index, command)),
-            Fix::TAG => message.try_answer(|command| self.fix(command)),
-            Settle::TAG => message.try_answer(|command| self.settle(command)),
-            Halve::TAG => message.answer(|command| self.halve(command)),
+            CreateJob::TAG => message.try_answer(|command| self.fix(command)),
+            FinishJob::TAG => message.try_answer(|command| self.settle(command)),
+            SplitJob::TAG => message.answer(|command| self.halve(command)),
             NoteInvalid::TAG => message.answer(|command| self.note_invalid(command)),
             NoteRefusal::TAG => message.answer(|command| self.note_refusal(command)),
             Resend::TAG => message
                 .answer(|Resend(id)| self.unsettled.job_mut(id).map(|job| job.sends_in_doubt += 1).is_some()),
             Move::TAG => message.try_answer(|command| self.move_forward(index, command)),
             Several::TAG => message.try_answer(|several: Several| several.each(|one| self.apply(index, one))),
-            CountRefusals::TAG => message.answer(|command| self.books.count_refusals(command)),
+            CountRefusals::TAG => message.answer(|command| self.aggregates.count_refusals(command)),
             Close::TAG => message.try_answer(|command| self.close(command)),
-            v1::Fix::TAG => message.try_answer(|command| self.fix_v1(command)),
-            v1::Settle::TAG => message.try_answer(|command| self.settle_v1(command)),
+            v1::CreateJob::TAG => message.try_answer(|command| self.fix_v1(command)),
+            v1::FinishJob::TAG => message.try_answer(|command| self.settle_v1(command)),
             v1::Move::TAG => message.try_answer(|command: v1::Move| self.move_forward(index, command.into())),
             _ => message.unknown(),
         }
@@ -216,11 +216,11 @@ impl Machine for Lane {
                 message.answer(|ReadAccepted(task)| self.accepted.get(&task).map_or(0, |&n| n))
             }
             ReadBacklog::TAG => message.answer(|query| self.backlog(query)),
-            ReadFormat::TAG => message.answer(|ReadFormat| self.books.format),
-            ReadRevisions::TAG => message.answer(|query| self.books.revisions(query)),
-            ReadSums::TAG => message.answer(|query| self.books.sums(query)),
-            ReadRefusals::TAG => message.answer(|query| self.books.refusals.read(query)),
-            ReadLedger::TAG => message.answer(|query| self.books.ledger(query)),
+            ReadFormat::TAG => message.answer(|ReadFormat| self.aggregates.format),
+            ReadRevisions::TAG => message.answer(|query| self.aggregates.revisions(query)),
+            ReadSums::TAG => message.answer(|query| self.aggregates.sums(query)),
+            ReadRefusals::TAG => message.answer(|query| self.aggregates.refusals.read(query)),
+            ReadLedger::TAG => message.answer(|query| self.aggregates.ledger(query)),
             v1::ReadWork::TAG => message.answer(|query| self.work_v1(query)),
             v1::ReadJob::TAG => message.answer(|v1::ReadJob(id)| self.job_v1(id)),
             _ => message.unknown(),
@@ -236,10 +236,14 @@ fn require(holds: bool, otherwise: &str) -> io::Result<()> {
 impl Lane {
     /// A bucket's account, unless it has expired. Its pending reports were counted as expired then.
     fn live_account(&mut self, task: TaskKey, bucket: Bucket) -> Option<&mut Account> {
-        (self.books.state(task, bucket) != BucketState::Expired).then(|| self.books.account(task, bucket))
+        (self.aggregates.state(task, bucket) != BucketState::Expired)
+            .then(|| self.aggregates.account(task, bucket))
     }
 
-    fn fix(&mut self, Fix { id, task, stretches, lost, encoding }: Fix) -> io::Result<Option<Job>> {
+    fn fix(
+        &mut self,
+        CreateJob { id, task, stretches, lost, encoding }: CreateJob,
+    ) -> io::Result<Option<Job>> {
         if self.unsettled.jobs().contains_key(&id) || !self.unsettled.take(task, &stretches)? {
             return Ok(None);
         }
@@ -274,7 +278,7 @@ impl Lane {
 
     /// Whether the job is open, and `outcome` accounts for each of its reports. Any other outcome would unbalance the
     /// ledger for good.
-    fn is_settled_by(&self, outcome: &Settle) -> bool {
+    fn is_settled_by(&self, outcome: &FinishJob) -> bool {
         let jobs = self.unsettled.jobs();
         let Some(job) = jobs.get(&outcome.id) else { return false };
         let is_sound = |Retry { id, positions, .. }: &Retry| {
@@ -289,12 +293,12 @@ impl Lane {
             && outcome.retry.as_ref().is_none_or(is_sound)
     }
 
-    fn settle(&mut self, outcome: Settle) -> io::Result<bool> {
+    fn settle(&mut self, outcome: FinishJob) -> io::Result<bool> {
         let job = self.is_settled_by(&outcome).then(|| self.unsettled.remove_job(outcome.id));
         let Some(job) = job.flatten() else { return Ok(false) };
-        for (bucket, BucketOutcome { tally, rejected }) in outcome.buckets {
+        for (bucket, BucketOutcome { aggregation, rejected }) in outcome.buckets {
             if let Some(account) = self.live_account(job.task, bucket) {
-                account.aggregate(&tally)?;
+                account.aggregate(&aggregation)?;
                 rejected.into_iter().try_for_each(|reason| account.reject(reason))?;
             }
         }
@@ -307,7 +311,7 @@ impl Lane {
         Ok(true)
     }
 
-    fn halve(&mut self, Halve { id, halves: ids, even_in_doubt }: Halve) -> bool {
+    fn halve(&mut self, SplitJob { id, halves: ids, even_in_doubt }: SplitJob) -> bool {
         let job = self.unsettled.jobs().get(&id).filter(|job| even_in_doubt || job.sends_in_doubt == 0);
         let Some(halves) = job.and_then(Job::halves) else { return false };
         self.unsettled.remove_job(id);
@@ -372,17 +376,17 @@ impl Lane {
     /// Only the tasks that `command` names can have changed, so no other's queues are visited.
     fn close(&mut self, command: Close) -> io::Result<()> {
         let tasks = Vec::from_iter(command.tasks.iter().map(|&(task, _)| task));
-        self.books.close(command);
-        let books = &self.books;
+        self.aggregates.close(command);
+        let aggregates = &self.aggregates;
         for (task, listed) in
-            self.unsettled.drop_expired(&tasks, |task, buckets| books.has_expired(task, buckets))
+            self.unsettled.drop_expired(&tasks, |task, buckets| aggregates.has_expired(task, buckets))
         {
-            let pending: u64 = books.pending_by_bucket(task).map(|(_, count)| count).sum();
+            let pending: u64 = aggregates.pending_by_bucket(task).map(|(_, count)| count).sum();
             require(pending <= listed, "reports are pending that are in no queue and no job")?;
             // Format 1 has no late queue, which alone needs this.
-            if books.format >= Format::V2 {
-                let buckets = books.pending_by_bucket(task).map(|(bucket, _)| bucket);
-                let sealed = buckets.filter(|&bucket| books.state(task, bucket) == BucketState::Sealed);
+            if aggregates.format >= Format::V2 {
+                let buckets = aggregates.pending_by_bucket(task).map(|(bucket, _)| bucket);
+                let sealed = buckets.filter(|&bucket| aggregates.state(task, bucket) == BucketState::Sealed);
                 self.sealed.insert(task, sealed.collect());
             }
         }

@@ -45,19 +45,19 @@ impl LateSections {
 
 impl Lane {
     pub(super) fn store(&mut self, index: u64, command: Store) -> Result<Vec<BucketState>, NotStarted> {
-        self.books.watermark().ok_or(NotStarted)?;
+        self.aggregates.watermark().ok_or(NotStarted)?;
         // Format 1 has no late queue. While no bucket is the newest, none is late.
-        if self.books.format >= Format::V2 {
+        if self.aggregates.format >= Format::V2 {
             command.sections.iter().for_each(|section| self.note_newest(section.queue));
         }
         let mut states = Vec::with_capacity(command.sections.len());
         let mut late = BTreeMap::<TaskKey, LateSections>::new();
         for Section { queue: key, count, bytes } in command.sections {
             let run = self.append(index, command.now, count, bytes.into());
-            let state = self.books.state(key.task, key.bucket);
+            let state = self.aggregates.state(key.task, key.bucket);
             let is_open = state == BucketState::Open;
             if is_open {
-                self.books.account(key.task, key.bucket).store(count.into());
+                self.aggregates.account(key.task, key.bucket).store(count.into());
             }
             match (self.is_late(key), is_open) {
                 (true, true) => late.entry(key.task).or_default().take(run, key.bucket),

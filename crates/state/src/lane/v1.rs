@@ -6,22 +6,22 @@
 
 use std::{collections::BTreeMap, io, ops::Range};
 
+use crypto::BatchAggregation;
 use dap::{JobId, Reason, Time};
 use serde::{Deserialize, Serialize};
-use verify::Tally;
 
 use super::{
     self as current, BucketOutcome, Lane, Origin, QueueKey, QueueName, Ready, Run, Section, Stretch, Urgency,
     work::Batches,
 };
-use crate::{TaskKey, control::Agenda, message::requests, shard::Claimed};
+use crate::{TaskKey, control::PendingCollections, message::requests, shard::Claimed};
 
 /// How many queues are listed for their place in the log alone. They share a second `runs_per_task`.
 const OLDEST_QUEUES: usize = 4;
 
 requests! {
-    11: Command Fix => Option<Job>;
-    12: Command Settle => bool;
+    11: Command CreateJob => Option<Job>;
+    12: Command FinishJob => bool;
     15: Command Move => bool;
     16: Query ReadWork => BTreeMap<TaskKey, TaskWork>;
     17: Query ReadJob => Option<Job>;
@@ -94,9 +94,9 @@ impl TryFrom<&current::Job> for Job {
     }
 }
 
-/// A [`current::Fix`] of one queue's runs.
+/// A [`current::CreateJob`] of one queue's runs.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Fix {
+pub struct CreateJob {
     pub id: JobId,
     pub queue: QueueKey,
     pub runs: Vec<Run>,
@@ -104,43 +104,43 @@ pub struct Fix {
     pub encoding: u8,
 }
 
-impl From<Fix> for current::Fix {
-    fn from(Fix { id, queue, runs, lost, encoding }: Fix) -> Self {
+impl From<CreateJob> for current::CreateJob {
+    fn from(CreateJob { id, queue, runs, lost, encoding }: CreateJob) -> Self {
         let lost = lost.into_iter().map(|(position, claimed)| (position, queue.bucket, claimed)).collect();
         Self { id, task: queue.task, stretches: stretches(queue, runs), lost, encoding }
     }
 }
 
-impl TryFrom<&current::Fix> for Fix {
+impl TryFrom<&current::CreateJob> for CreateJob {
     type Error = NeedsLaterFormat;
 
-    fn try_from(fix: &current::Fix) -> Result<Self, Self::Error> {
+    fn try_from(fix: &current::CreateJob) -> Result<Self, Self::Error> {
         let (queue, runs) = of_one_key(fix.task, &fix.stretches)?;
         let lost = fix.lost.iter().map(|&(position, _, claimed)| (position, claimed)).collect();
         Ok(Self { id: fix.id, queue, runs, lost, encoding: fix.encoding })
     }
 }
 
-/// A [`current::Settle`] of one bucket, with no successor.
+/// A [`current::FinishJob`] of one bucket, with no successor.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Settle {
+pub struct FinishJob {
     pub id: JobId,
-    pub tally: Tally,
+    pub aggregation: BatchAggregation,
     pub rejected: Vec<Reason>,
     pub answered: bool,
 }
 
-impl TryFrom<&current::Settle> for Settle {
+impl TryFrom<&current::FinishJob> for FinishJob {
     type Error = NeedsLaterFormat;
 
-    fn try_from(settle: &current::Settle) -> Result<Self, Self::Error> {
+    fn try_from(settle: &current::FinishJob) -> Result<Self, Self::Error> {
         let (Some((_, outcome)), 1, None) =
             (settle.buckets.first_key_value(), settle.buckets.len(), &settle.retry)
         else {
             return Err(NeedsLaterFormat);
         };
-        let BucketOutcome { tally, rejected } = outcome.clone();
-        Ok(Self { id: settle.id, tally, rejected, answered: settle.answered })
+        let BucketOutcome { aggregation, rejected } = outcome.clone();
+        Ok(Self { id: settle.id, aggregation, rejected, answered: settle.answered })
     }
 }
 
@@ -196,7 +196,7 @@ pub struct ReadWork {
     pub now: Time,
     /// The most runs to list for each task, in order of urgency.
     pub runs_per_task: usize,
-    pub asked: Agenda,
+    pub asked: PendingCollections,
 }
 
 /// What there is to do for one task.
@@ -249,14 +249,17 @@ impl Lane {
         self.unsettled.jobs().get(&id)?.try_into().ok()
     }
 
-    pub(super) fn fix_v1(&mut self, command: Fix) -> io::Result<Option<Job>> {
+    pub(super) fn fix_v1(&mut self, command: CreateJob) -> io::Result<Option<Job>> {
         Ok(self.fix(command.into())?.and_then(|job| Job::try_from(&job).ok()))
     }
 
-    pub(super) fn settle_v1(&mut self, Settle { id, tally, rejected, answered }: Settle) -> io::Result<bool> {
+    pub(super) fn settle_v1(
+        &mut self,
+        FinishJob { id, aggregation, rejected, answered }: FinishJob,
+    ) -> io::Result<bool> {
         let Some(job) = self.job_v1(id) else { return Ok(false) };
-        let buckets = [(job.queue.bucket, BucketOutcome { tally, rejected })].into();
-        self.settle(current::Settle { id, buckets, retry: None, answered })
+        let buckets = [(job.queue.bucket, BucketOutcome { aggregation, rejected })].into();
+        self.settle(current::FinishJob { id, buckets, retry: None, answered })
     }
 
     pub(super) fn work_v1(

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{Job, Lane, QueueName, Source, Stretch, queue::Queue, unsettled::TaskQueues, v1};
-use crate::{BucketState, TaskKey, control::Agenda};
+use crate::{BucketState, TaskKey, control::PendingCollections};
 
 /// Asks for each task's open jobs, and for the runs that could make new ones.
 #[derive(Debug, Serialize, Deserialize)]
@@ -17,7 +17,7 @@ pub struct ReadWork {
     /// The most runs to list for each task and [`Urgency`].
     pub runs_per_task: usize,
     /// What collectors wait for.
-    pub asked: Agenda,
+    pub asked: PendingCollections,
 }
 
 /// What there is to do for one task.
@@ -88,7 +88,7 @@ pub struct Backlog {
 }
 
 /// Joins each task's intervals that touch, so that a month of batches costs the lane no more than one.
-pub fn merged(agenda: Agenda) -> Agenda {
+pub fn merged(agenda: PendingCollections) -> PendingCollections {
     let joined = agenda.into_iter().coalesce(|(task, before), (next_task, next)| {
         let touches = task == next_task && next.start <= before.end;
         if touches { Ok((task, before.spanning(next))) } else { Err(((task, before), (next_task, next))) }
@@ -100,7 +100,7 @@ pub fn merged(agenda: Agenda) -> Agenda {
 pub(super) struct Batches(Vec<Interval>);
 
 impl Batches {
-    pub(super) fn asked(task: TaskKey, agenda: &Agenda) -> Self {
+    pub(super) fn asked(task: TaskKey, agenda: &PendingCollections) -> Self {
         let from_start = agenda.range((task, Interval { start: Bucket(0), end: Bucket(0) })..);
         let of_task = from_start.take_while(|(of, _)| *of == task).copied().collect();
         Self(merged(of_task).into_iter().map(|(_, interval)| interval).collect())
@@ -138,7 +138,7 @@ impl Lane {
                 by_urgency.entry(self.urgency(task, bucket, &asked)).or_default().push(queue);
             }
         }
-        let is_draining = |bucket: &&Bucket| self.books.pending(task, **bucket) > 0;
+        let is_draining = |bucket: &&Bucket| self.aggregates.pending(task, **bucket) > 0;
         let sealed = self.sealed.get(&task).into_iter().flatten().filter(is_draining);
         let sealed = Batches(sealed.map(|&bucket| Interval::of(bucket)).collect());
         let late_urgency = |stretch: &Stretch| match stretch.buckets {
@@ -168,7 +168,7 @@ impl Lane {
     }
 
     pub(super) fn urgency(&self, task: TaskKey, bucket: Bucket, asked: &Batches) -> Urgency {
-        if self.books.state(task, bucket) == BucketState::Sealed {
+        if self.aggregates.state(task, bucket) == BucketState::Sealed {
             Urgency::Sealed
         } else if asked.overlaps(Interval::of(bucket)) {
             Urgency::Asked
@@ -225,7 +225,7 @@ mod tests {
         let agenda = |rows: &[(u32, u64, u64)]| {
             let row =
                 |&(task, start, end)| (TaskKey(task), Interval { start: Bucket(start), end: Bucket(end) });
-            rows.iter().map(row).collect::<Agenda>()
+            rows.iter().map(row).collect::<PendingCollections>()
         };
         let asked = agenda(&[(1, 1, 2), (1, 2, 6), (1, 3, 4), (1, 7, 8), (2, 8, 9)]);
         assert_eq!(merged(asked), agenda(&[(1, 1, 6), (1, 7, 8), (2, 8, 9)]));

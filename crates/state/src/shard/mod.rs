@@ -10,15 +10,15 @@ mod verdicts;
 use std::{collections::BTreeMap, io, time::Duration};
 
 use bytes::Bytes;
+use crypto::BatchAggregation;
 use dap::{Bucket, Reason, Time};
 use replay::{Minute, Record, Store};
 use serde::{Deserialize, Serialize};
-use verify::Tally;
 
 pub use self::verdicts::{Decided, JobKey};
 use crate::{
     BucketState, Machine, Request, Several, Switch, TaskKey,
-    books::{Books, Close, ReadFormat, ReadLedger, ReadRevisions, ReadSums},
+    aggregates::{Aggregates, Close, ReadFormat, ReadLedger, ReadRevisions, ReadSums},
     message::{Message, requests},
 };
 
@@ -116,7 +116,7 @@ pub struct Part {
     pub bucket: Bucket,
     pub positions: Vec<u32>,
     /// Of those that are not rejected.
-    pub tally: Tally,
+    pub aggregation: BatchAggregation,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -124,7 +124,7 @@ pub struct ReadDecided(pub JobKey);
 
 /// The part of a shard's state that is not in its indexes.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Accounts(pub(crate) Books);
+pub struct Accounts(pub(crate) Aggregates);
 
 #[derive(Clone)]
 pub struct Shard<S> {
@@ -151,13 +151,13 @@ impl<S: Store> Machine for Shard<S> {
     }
 
     fn query(&self, query: &[u8]) -> io::Result<Vec<u8>> {
-        let (message, books) = (Message::parse(query)?, &self.accounts.0);
+        let (message, aggregates) = (Message::parse(query)?, &self.accounts.0);
         match message.tag {
             ReadDecided::TAG => message.try_answer(|ReadDecided(key)| key.read(&self.jobs)),
-            ReadFormat::TAG => message.answer(|ReadFormat| books.format),
-            ReadRevisions::TAG => message.answer(|query| books.revisions(query)),
-            ReadSums::TAG => message.answer(|query| books.sums(query)),
-            ReadLedger::TAG => message.answer(|query| books.ledger(query)),
+            ReadFormat::TAG => message.answer(|ReadFormat| aggregates.format),
+            ReadRevisions::TAG => message.answer(|query| aggregates.revisions(query)),
+            ReadSums::TAG => message.answer(|query| aggregates.sums(query)),
+            ReadLedger::TAG => message.answer(|query| aggregates.ledger(query)),
             _ => message.unknown(),
         }
     }
@@ -189,7 +189,7 @@ impl<S: Store> Shard<S> {
         if first.is_some() || expiry.0 <= self.watermark() {
             return Ok(first.map(|decided| Committed { decided, is_first: false }));
         }
-        for Part { bucket, positions, tally } in parts {
+        for Part { bucket, positions, aggregation } in parts {
             let closed = match self.accounts.0.state(task, bucket) {
                 BucketState::Open => None,
                 BucketState::Sealed | BucketState::Collected => Some(Reason::BatchCollected),
@@ -204,7 +204,7 @@ impl<S: Store> Shard<S> {
                 }
             }
             if closed.is_none() {
-                account.aggregate(&tally)?;
+                account.aggregate(&aggregation)?;
             }
         }
         let rejected: Vec<_> = rejected.into_iter().collect();

@@ -17,7 +17,9 @@ fn id(number: u128) -> JobId {
 }
 
 fn ask(control: &mut Control, numbers: Range<u128>, interval: Interval) -> Result<(), BatchError> {
-    numbers.into_iter().try_for_each(|number| control.run(&Ask { task: TASK, job: id(number), interval }))
+    numbers
+        .into_iter()
+        .try_for_each(|number| control.run(&CreateCollectionJob { task: TASK, job: id(number), interval }))
 }
 
 fn progress(control: &Control, number: u128) -> Option<Result<Progress, BatchError>> {
@@ -25,14 +27,14 @@ fn progress(control: &Control, number: u128) -> Option<Result<Progress, BatchErr
 }
 
 fn raise(control: &mut Control) {
-    let marked = view(control).members.into_keys().map(|node| (node, KeyPin([0; 32]))).collect();
+    let marked = metadata(control).members.into_keys().map(|node| (node, KeyPin([0; 32]))).collect();
     assert!(control.run(&Raise { marked }));
 }
 
 /// A Leader of version 1, on which [`BATCH`] has a result.
 fn collected() -> Control {
     let mut control = control(Role::Leader, 1);
-    control.run(&finish(&tally(1), RESULT)).unwrap();
+    control.run(&finish(&aggregation(1), RESULT)).unwrap();
     control
 }
 
@@ -95,7 +97,7 @@ fn a_waiting_job_that_is_polled_outlives_any_flood_and_an_evicted_one_leaves_the
     for number in 0..LIMIT + 10 {
         ask(&mut control, number..number + 1, Interval::of(Bucket(LATER.start.0 + number as u64))).unwrap();
     }
-    let agenda = control.ask(&ReadAgenda);
+    let agenda = control.ask(&ReadPendingCollections);
     assert!(agenda.len() == LIMIT as usize && !agenda.contains(&(TASK, LATER)));
 }
 
@@ -106,7 +108,10 @@ fn giving_up_leaves_a_sealed_batch_alone() {
     ask(&mut control, 0..1, BATCH).unwrap();
     assert!(control.run(&Seal { task: TASK, interval: BATCH, aggregated: 1, now: NOW }));
     control.run(&GiveUp { task: TASK, intervals: vec![BATCH] });
-    assert_eq!((progress(&control, 0), control.ask(&ReadAgenda).len()), (Some(Ok(Progress::Sealed)), 1));
+    assert_eq!(
+        (progress(&control, 0), control.ask(&ReadPendingCollections).len()),
+        (Some(Ok(Progress::Sealed)), 1)
+    );
 }
 
 #[test]

@@ -2,16 +2,16 @@
 
 use std::collections::BTreeSet;
 
+use crypto::BatchAggregation;
 use dap::{
     Bucket, Draft, HpkeConfig, Interval, Role, Secret, Task, TaskId, Time, Vdaf, collect::ShareRequest,
 };
 use splitsum_state::{
     Command, GroupId, GroupKind, Machine, NodeId, Query, TaskKey,
-    books::Close,
+    aggregates::Close,
     control::*,
     lane::{QueueKey, Section, Store},
 };
-use verify::Tally;
 
 pub const TASK: TaskKey = TaskKey(1);
 pub const BUCKET: Bucket = Bucket(500_000);
@@ -87,12 +87,18 @@ pub fn control(role: Role, min_batch_size: u64) -> Control {
     control
 }
 
-pub fn view(control: &Control) -> View {
-    control.ask(&ReadView { known: 0 }).unwrap()
+pub fn metadata(control: &Control) -> ClusterMetadata {
+    control.ask(&ReadMetadata { known: 0 }).unwrap()
 }
 
 pub fn lane_id(control: &Control, number: usize) -> GroupId {
-    view(control).placement.groups.into_keys().filter(|id| id.kind() == GroupKind::Lane).nth(number).unwrap()
+    metadata(control)
+        .placement
+        .groups
+        .into_keys()
+        .filter(|id| id.kind() == GroupKind::Lane)
+        .nth(number)
+        .unwrap()
 }
 
 pub fn let_lane_serve(control: &mut Control, number: usize) {
@@ -101,8 +107,8 @@ pub fn let_lane_serve(control: &mut Control, number: usize) {
 
 /// A whole copy of control's decisions, for a lane or a shard.
 pub fn decisions(control: &Control) -> Close {
-    let view = view(control);
-    Close { tasks: vec![(TASK, view.tasks[&TASK].closed.clone())], watermark: view.watermark }
+    let metadata = metadata(control);
+    Close { tasks: vec![(TASK, metadata.tasks[&TASK].closed.clone())], watermark: metadata.watermark }
 }
 
 pub fn one_report() -> Store {
@@ -110,13 +116,14 @@ pub fn one_report() -> Store {
 }
 
 /// The tally of one report. Reports are single bits, so a checksum lists them.
-pub fn tally(report: u8) -> Tally {
-    let mut tally = Tally::default();
-    (tally.count, tally.checksum[0]) = (1, report);
-    tally
+pub fn aggregation(report: u8) -> BatchAggregation {
+    let mut aggregation = BatchAggregation::default();
+    (aggregation.count, aggregation.checksum[0]) = (1, report);
+    aggregation
 }
 
-pub fn finish(tally: &Tally, body: &'static [u8]) -> Finish {
-    let request = ShareRequest { query: BATCH, batch: BATCH, count: tally.count, checksum: tally.checksum };
+pub fn finish(aggregation: &BatchAggregation, body: &'static [u8]) -> Finish {
+    let request =
+        ShareRequest { query: BATCH, batch: BATCH, count: aggregation.count, checksum: aggregation.checksum };
     Finish { task: TASK, result: Finished { request, body: body.into() } }
 }

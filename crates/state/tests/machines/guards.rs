@@ -1,19 +1,19 @@
 //! Checks that a machine makes again although a sound driver has made them, since a driver may be stale.
 
 use bytes::Bytes;
+use crypto::BatchAggregation;
 use dap::{JobId, Reason, Role, Secret, Time};
 use replay::Memory;
 use splitsum_state::{
     Request,
-    books::{Gone, ReadLedger, ReadSums},
+    aggregates::{Gone, ReadLedger, ReadSums},
     control::*,
     lane::{
         Contents, Lane, QueueKey, Run, Section, Stamp, Stretch,
-        v1::{Fix, ReadWork, Settle},
+        v1::{CreateJob, FinishJob, ReadWork},
     },
     shard::{Accounts, Commit, Decided, Expiry, JobKey, Part, Shard},
 };
-use verify::Tally;
 
 use crate::fixture::*;
 
@@ -22,7 +22,7 @@ const SUMS: ReadSums = ReadSums { task: TASK, interval: BATCH };
 
 fn asked(min_batch_size: u64) -> Control {
     let mut control = control(Role::Leader, min_batch_size);
-    control.run(&Ask { task: TASK, job: JOB, interval: BATCH }).unwrap();
+    control.run(&CreateCollectionJob { task: TASK, job: JOB, interval: BATCH }).unwrap();
     control
 }
 
@@ -31,7 +31,7 @@ fn seal(aggregated: u64, now: Time) -> Seal {
 }
 
 fn let_batch_expire(control: &mut Control) {
-    while view(control).watermark < Some(NOW.plus(EXPIRE_AFTER_SECS)) {
+    while metadata(control).watermark < Some(NOW.plus(EXPIRE_AFTER_SECS)) {
         control.run(&Advance { now: Time(u64::MAX) });
     }
 }
@@ -44,26 +44,26 @@ fn lane_with_job(control: &Control) -> Lane {
     let runs = lane.ask(&ReadWork { now: NOW, runs_per_task: 1, asked: Default::default() })[&TASK].queues[0]
         .runs
         .clone();
-    lane.run(&Fix { id: JOB, queue: QUEUE, runs, lost: Vec::new(), encoding: 1 }).unwrap();
+    lane.run(&CreateJob { id: JOB, queue: QUEUE, runs, lost: Vec::new(), encoding: 1 }).unwrap();
     lane
 }
 
-fn settle(tally: Tally) -> Settle {
-    Settle { id: JOB, tally, rejected: Vec::new(), answered: true }
+fn settle(aggregation: BatchAggregation) -> FinishJob {
+    FinishJob { id: JOB, aggregation, rejected: Vec::new(), answered: true }
 }
 
 #[test]
 fn a_seal_needs_the_minimum_and_the_end_of_the_grace_period() {
     let mut control = asked(5);
     assert!(!control.run(&seal(4, NOW)) && !control.run(&seal(5, NOW.minus(1))));
-    assert!(view(&control).tasks[&TASK].closed.is_open(BUCKET));
+    assert!(metadata(&control).tasks[&TASK].closed.is_open(BUCKET));
     assert!(control.run(&seal(5, NOW)));
 }
 
 #[test]
 fn a_seal_needs_a_request_and_is_made_once() {
     let mut control = asked(1);
-    control.run(&Forget { task: TASK, job: JOB });
+    control.run(&DeleteCollectionJob { task: TASK, job: JOB });
     assert!(!control.run(&seal(1, NOW)));
     let mut control = asked(1);
     assert!(control.run(&seal(1, NOW)));
@@ -75,11 +75,11 @@ fn a_seal_needs_a_request_and_is_made_once() {
 
 #[test]
 fn no_result_is_stored_below_the_minimum_or_for_an_expired_batch() {
-    assert_eq!(control(Role::Helper, 2).run(&finish(&tally(1), b"")), Err(BatchError::TooSmall));
+    assert_eq!(control(Role::Helper, 2).run(&finish(&aggregation(1), b"")), Err(BatchError::TooSmall));
     let mut control = asked(1);
     control.run(&seal(1, NOW));
     let_batch_expire(&mut control);
-    assert_eq!(control.run(&finish(&tally(1), b"")), Err(BatchError::Expired));
+    assert_eq!(control.run(&finish(&aggregation(1), b"")), Err(BatchError::Expired));
 }
 
 #[test]
@@ -87,25 +87,25 @@ fn the_watermark_never_moves_back_in_control_or_in_a_copy() {
     let mut control = asked(1);
     let (old, mut lane) = (decisions(&control), lane_with_job(&control));
     control.run(&Advance { now: Time(0) });
-    assert_eq!(view(&control).watermark, Some(NOW));
+    assert_eq!(metadata(&control).watermark, Some(NOW));
     let_batch_expire(&mut control);
     lane.run(&decisions(&control));
     lane.run(&old);
-    assert_eq!(lane.ask(&splitsum_state::books::ReadRevisions).watermark, view(&control).watermark);
+    assert_eq!(lane.ask(&splitsum_state::aggregates::ReadRevisions).watermark, metadata(&control).watermark);
     assert_eq!(lane.run(&one_report()), Ok(vec![splitsum_state::BucketState::Expired]));
 }
 
 #[test]
 fn sums_that_are_gone_are_an_error_and_never_zero() {
     let ends: [fn(&mut Control); 2] =
-        [let_batch_expire, |control| drop(control.run(&finish(&tally(1), b"")))];
+        [let_batch_expire, |control| drop(control.run(&finish(&aggregation(1), b"")))];
     for end in ends {
         let mut control = asked(1);
         let mut lane = lane_with_job(&control);
-        lane.run(&settle(tally(1)));
+        lane.run(&settle(aggregation(1)));
         control.run(&seal(1, NOW));
         lane.run(&decisions(&control));
-        assert_eq!(lane.ask(&SUMS).unwrap().tally, tally(1));
+        assert_eq!(lane.ask(&SUMS).unwrap().aggregation, aggregation(1));
         end(&mut control);
         lane.run(&decisions(&control));
         assert_eq!(lane.ask(&SUMS).err(), Some(Gone));
@@ -128,10 +128,10 @@ fn sums_are_unsettled_until_the_lane_has_applied_the_seal() {
 fn an_outcome_applies_only_if_it_accounts_for_each_report_of_a_live_job() {
     let mut control = asked(1);
     let mut lane = lane_with_job(&control);
-    assert!(!lane.run(&settle(Tally::default())));
+    assert!(!lane.run(&settle(BatchAggregation::default())));
     let_batch_expire(&mut control);
     lane.run(&decisions(&control));
-    assert!(!lane.run(&settle(tally(1))));
+    assert!(!lane.run(&settle(aggregation(1))));
     let (_, counts) = &lane.ask(&ReadLedger { task: TASK })[0];
     assert_eq!((counts.stored, counts.expired, lane.oldest_needed()), (1, 1, None));
 }
@@ -140,7 +140,7 @@ fn commit_one_report(control: &Control, kept_until: Time) -> (Shard<Memory>, Opt
     let mut shard = Shard { accounts: Accounts::default(), ids: Memory::default(), jobs: Memory::default() };
     shard.run(&decisions(control));
     let (key, expiry) = (JobKey { id: 1, body: 1 }, Expiry::at(kept_until));
-    let parts = vec![Part { bucket: BUCKET, positions: vec![0], tally: tally(1) }];
+    let parts = vec![Part { bucket: BUCKET, positions: vec![0], aggregation: aggregation(1) }];
     let decided = shard.run(&Commit { key, task: TASK, expiry, rejected: [].into(), parts });
     (shard, decided.map(|committed| committed.decided))
 }
@@ -148,7 +148,7 @@ fn commit_one_report(control: &Control, kept_until: Time) -> (Shard<Memory>, Opt
 #[test]
 fn a_job_whose_record_would_be_forgotten_at_once_is_not_committed() {
     let (shard, decided) = commit_one_report(&control(Role::Helper, 1), NOW);
-    assert_eq!((decided, shard.ask(&SUMS).unwrap().tally.count), (None, 0));
+    assert_eq!((decided, shard.ask(&SUMS).unwrap().aggregation.count), (None, 0));
 }
 
 #[test]
@@ -169,17 +169,17 @@ fn a_bucket_that_is_asked_for_drains_before_an_older_one() {
     store.sections[0].queue.bucket = later;
     lane.run_at(3, &store).unwrap();
     let first = |asked| lane.ask(&ReadWork { now: NOW, runs_per_task: 1, asked })[&TASK].queues[0].key.bucket;
-    assert_eq!(first(Agenda::new()), BUCKET);
+    assert_eq!(first(PendingCollections::new()), BUCKET);
     assert_eq!(first([(TASK, dap::Interval::of(later))].into()), later);
 }
 
 #[test]
 fn a_task_that_is_added_again_keeps_its_verify_key() {
     let mut control = control(Role::Leader, 1);
-    let first = view(&control).tasks[&TASK].settings.clone();
+    let first = metadata(&control).tasks[&TASK].settings.clone();
     assert_eq!(control.run(&AddTask(first.clone())), Ok(TASK));
     assert!(control.run(&AddTask(TaskSettings { verify_key: Secret::new([2; 32]), ..first })).is_err());
-    assert_eq!(view(&control).tasks[&TASK].settings.verify_key.expose(), [1; 32]);
+    assert_eq!(metadata(&control).tasks[&TASK].settings.verify_key.expose(), [1; 32]);
 }
 
 #[test]

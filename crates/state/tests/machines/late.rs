@@ -6,8 +6,8 @@ use bytes::Bytes;
 use dap::{Bucket, Interval, JobId, Reason, Role, Time};
 use splitsum_state::{
     BucketState, Machine, Request, Switch,
-    books::{Counts, ReadLedger, ReadSums},
-    control::{Advance, Agenda, Ask, Control, Seal},
+    aggregates::{Counts, ReadLedger, ReadSums},
+    control::{Advance, Control, CreateCollectionJob, PendingCollections, Seal},
     lane::*,
     load, save,
     shard::Claimed,
@@ -68,19 +68,19 @@ impl Logged {
 
     /// Seals the bucket of one hour ago.
     fn seal(&mut self) {
-        self.control.run(&Ask { task: TASK, job: JOB, interval: BATCH }).unwrap();
+        self.control.run(&CreateCollectionJob { task: TASK, job: JOB, interval: BATCH }).unwrap();
         assert!(self.control.run(&Seal { task: TASK, interval: BATCH, aggregated: 1, now: NOW }));
         self.follow_control();
     }
 
     fn expire(&mut self, hours: u64) {
-        while view(&self.control).tasks[&TASK].closed.is_open(ago(hours)) {
+        while metadata(&self.control).tasks[&TASK].closed.is_open(ago(hours)) {
             self.control.run(&Advance { now: Time(u64::MAX) });
         }
         self.follow_control();
     }
 
-    fn ready(&self, asked: Agenda) -> Vec<Ready> {
+    fn ready(&self, asked: PendingCollections) -> Vec<Ready> {
         self.lane
             .ask(&ReadWork { now: NOW, runs_per_task: 100, asked })
             .remove(&TASK)
@@ -89,7 +89,7 @@ impl Logged {
     }
 
     fn stretches(&self) -> Vec<Stretch> {
-        self.ready(Agenda::new()).into_iter().flat_map(|ready| ready.stretches).collect()
+        self.ready(PendingCollections::new()).into_iter().flat_map(|ready| ready.stretches).collect()
     }
 
     fn sections(&self, stretches: &[Stretch]) -> Vec<Stored> {
@@ -109,7 +109,9 @@ impl Logged {
     }
 
     fn fix_all(&mut self, lost: Vec<(u32, Bucket, Claimed)>) -> Job {
-        self.lane.run(&Fix { id: JOB, task: TASK, stretches: self.stretches(), lost, encoding: 1 }).unwrap()
+        self.lane
+            .run(&CreateJob { id: JOB, task: TASK, stretches: self.stretches(), lost, encoding: 1 })
+            .unwrap()
     }
 
     fn counts(&self, hours: u64) -> Counts {
@@ -118,10 +120,11 @@ impl Logged {
 }
 
 /// An outcome that accepts one report in each of these buckets. The report's bit in the checksum is its age.
-fn accepting(id: JobId, hours: &[u64]) -> Settle {
-    let outcome =
-        |&hours: &u64| (ago(hours), BucketOutcome { tally: tally(hours as u8), rejected: Vec::new() });
-    Settle { id, buckets: hours.iter().map(outcome).collect(), retry: None, answered: true }
+fn accepting(id: JobId, hours: &[u64]) -> FinishJob {
+    let outcome = |&hours: &u64| {
+        (ago(hours), BucketOutcome { aggregation: aggregation(hours as u8), rejected: Vec::new() })
+    };
+    FinishJob { id, buckets: hours.iter().map(outcome).collect(), retry: None, answered: true }
 }
 
 #[test]
@@ -140,7 +143,7 @@ fn a_lane_that_has_not_switched_keeps_a_queue_for_each_bucket_and_then_drains_th
     let mut logged = Logged::released();
     logged.store(&[2, 1, 0]);
     logged.lane = load(&save(&logged.lane)).unwrap();
-    let released = v1::ReadWork { now: NOW, runs_per_task: 9, asked: Agenda::new() };
+    let released = v1::ReadWork { now: NOW, runs_per_task: 9, asked: PendingCollections::new() };
     assert_eq!(logged.lane.ask(&released)[&TASK].queues.len(), 3);
     logged.lane.run(&Switch);
     logged.store(&[2, 1, 0]);
@@ -203,7 +206,7 @@ fn each_bucket_of_a_job_gets_its_own_sum_and_counts() {
     assert!(logged.lane.run(&accepting(JOB, &[0, 1, 2])));
     for hours in 0..3 {
         let sums = logged.lane.ask(&ReadSums { task: TASK, interval: Interval::of(ago(hours)) }).unwrap();
-        assert_eq!(sums.tally, tally(hours as u8));
+        assert_eq!(sums.aggregation, aggregation(hours as u8));
     }
     assert_eq!((logged.counts(3).duplicate, logged.lane.oldest_needed()), (1, None));
 }
@@ -217,7 +220,10 @@ fn a_bucket_that_expires_inside_a_job_changes_neither_the_job_nor_the_other_sums
     assert_eq!(logged.lane.ask(&ReadJob(JOB)), Some(job));
     assert!(logged.lane.run(&accepting(JOB, &[0, 1, 9])));
     assert_eq!(logged.counts(9), Counts { stored: 1, expired: 1, ..Counts::default() });
-    assert_eq!(logged.lane.ask(&ReadSums { task: TASK, interval: BATCH }).unwrap().tally, tally(1));
+    assert_eq!(
+        logged.lane.ask(&ReadSums { task: TASK, interval: BATCH }).unwrap().aggregation,
+        aggregation(1)
+    );
 }
 
 #[test]
@@ -254,7 +260,7 @@ fn reports_that_were_too_early_stay_pending_in_a_successor_job() {
     logged.store(&[3, 2, 1, 0]);
     let job = logged.fix_all(Vec::new());
     assert_eq!(logged.reports(&job.stretches), [0, 3, 2, 1]);
-    let settle = |positions| Settle {
+    let settle = |positions| FinishJob {
         retry: Some(Retry { id: SUCCESSOR, positions, at: NOW }),
         ..accepting(JOB, &[3, 2])
     };
@@ -271,7 +277,7 @@ fn reports_that_were_too_early_stay_pending_in_a_successor_job() {
 fn a_command_that_contradicts_the_lane_stops_the_replica() {
     let mut logged = Logged::switched();
     logged.store(&[1, 0]);
-    let fix = |stretches, lost| Fix { id: JOB, task: TASK, stretches, lost, encoding: 1 }.encode();
+    let fix = |stretches, lost| CreateJob { id: JOB, task: TASK, stretches, lost, encoding: 1 }.encode();
     let (all, mut miscounted) = (logged.stretches(), logged.stretches());
     miscounted[0].run.count += 1;
     let commands = [

@@ -11,18 +11,18 @@ use std::{
     io,
 };
 
+use crypto::BatchAggregation;
 use dap::{JobId, Reason, Role, Time};
 use replay::Record;
 use serde::Serialize;
 use splitsum_state::{
     BucketState,
-    books::{ReadSums, Sums},
-    control::{Ask, Batch, Control, ReadBatch, Seal},
-    lane::{BucketOutcome, Fix, Lane, ReadWork, Settle},
+    aggregates::{ReadSums, Sums},
+    control::{Batch, Control, CreateCollectionJob, ReadBatch, Seal},
+    lane::{BucketOutcome, CreateJob, FinishJob, Lane, ReadWork},
     shard::{Accounts, Claim, Claimed, Claims, Commit, Decided, Expiry, JobKey, Part, Shard},
 };
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use verify::Tally;
 
 use crate::fixture::*;
 
@@ -82,11 +82,11 @@ enum Copy {
 enum Collection {
     Waiting,
     /// The lanes that have yet to be read, and the sum of the others.
-    Reading(Vec<usize>, Tally),
+    Reading(Vec<usize>, BatchAggregation),
     /// The Helper has checked the Leader's count and checksum.
-    Checked(Tally),
+    Checked(BatchAggregation),
     Mismatch,
-    Released(Tally),
+    Released(BatchAggregation),
 }
 
 #[derive(Clone)]
@@ -135,7 +135,7 @@ enum Step {
 
 struct Race {
     flaw: Option<Flaw>,
-    first_view: Control,
+    first_metadata: Control,
 }
 
 impl Race {
@@ -169,18 +169,18 @@ impl Race {
                 let stretches = listed.filter(|stretch| stretch.run.first == index).collect();
                 let claimed = self.claim(&mut world.shards[0], report, copy as u64);
                 let lost = Vec::from_iter((claimed != Claimed::Won).then_some((0, BUCKET, claimed)));
-                let job = world.lanes[lane].run(&Fix { id, task: TASK, stretches, lost, encoding: 1 });
+                let job = world.lanes[lane].run(&CreateJob { id, task: TASK, stretches, lost, encoding: 1 });
                 job.map_or(Copy::Done, |_| Copy::Fixed)
             }
             Copy::Fixed => Copy::Answered(self.help(world, copy, false), false),
             answered @ Copy::Answered(accepted, _) => {
-                let (tally, rejected) = if accepted {
-                    (tally(report), vec![])
+                let (aggregation, rejected) = if accepted {
+                    (aggregation(report), vec![])
                 } else {
-                    (Tally::default(), vec![Reason::ReportReplayed])
+                    (BatchAggregation::default(), vec![Reason::ReportReplayed])
                 };
-                let buckets = [(BUCKET, BucketOutcome { tally, rejected })].into();
-                world.lanes[lane].run(&Settle { id, buckets, retry: None, answered: true });
+                let buckets = [(BUCKET, BucketOutcome { aggregation, rejected })].into();
+                world.lanes[lane].run(&FinishJob { id, buckets, retry: None, answered: true });
                 answered
             }
             Copy::Done => return None,
@@ -191,12 +191,12 @@ impl Race {
     fn help(&self, world: &mut World, copy: usize, is_resend: bool) -> bool {
         let name = 2 * copy as u64 + u64::from(is_resend && self.has(Flaw::ResendDiffers));
         let (report, key) = (COPIES[copy].0, JobKey { id: name.into(), body: name });
-        let (tally, rejected) = match self.claim(&mut world.shards[1], report, key.body) {
-            Claimed::Won => (tally(report), [].into()),
-            _ => (Tally::default(), [(0, Reason::ReportReplayed)].into()),
+        let (aggregation, rejected) = match self.claim(&mut world.shards[1], report, key.body) {
+            Claimed::Won => (aggregation(report), [].into()),
+            _ => (BatchAggregation::default(), [(0, Reason::ReportReplayed)].into()),
         };
         let (parts, expiry) =
-            (vec![Part { bucket: BUCKET, positions: vec![0], tally }], Expiry::at(Time(u64::MAX)));
+            (vec![Part { bucket: BUCKET, positions: vec![0], aggregation }], Expiry::at(Time(u64::MAX)));
         world.shards[1]
             .run(&Commit { key, task: TASK, expiry, rejected, parts })
             .map(|committed| committed.decided)
@@ -208,27 +208,27 @@ impl Race {
         Some(match world.collection.clone() {
             Collection::Waiting => {
                 let aggregated =
-                    world.lanes.iter().flat_map(|lane| lane.ask(&SUMS)).map(|it| it.tally.count).sum();
+                    world.lanes.iter().flat_map(|lane| lane.ask(&SUMS)).map(|it| it.aggregation.count).sum();
                 leader.run(&Seal { task: TASK, interval: BATCH, aggregated, now: NOW });
                 let Ok(Some(Batch::Sealed { lanes, .. })) =
                     leader.ask(&ReadBatch { task: TASK, interval: BATCH })
                 else {
                     return None;
                 };
-                Collection::Reading((0..lanes.len()).collect(), Tally::default())
+                Collection::Reading((0..lanes.len()).collect(), BatchAggregation::default())
             }
             Collection::Reading(mut lanes, mut total) => match lanes.pop() {
                 Some(lane) => {
-                    let Sums { tally, unsettled, .. } = world.lanes[lane].ask(&SUMS).ok()?;
-                    let is_empty = world.lanes[lane].oldest_needed().is_none() && tally.count == 0;
+                    let Sums { aggregation, unsettled, .. } = world.lanes[lane].ask(&SUMS).ok()?;
+                    let is_empty = world.lanes[lane].oldest_needed().is_none() && aggregation.count == 0;
                     if !(is_empty && self.has(Flaw::EmptyLaneSkipped)) {
                         let is_sealed = self.is_sealed(&world.lanes[lane]);
                         (!unsettled || (is_sealed && self.has(Flaw::NoDrain))).then_some(())?;
                     }
-                    total.add(&tally);
+                    total.add(&aggregation);
                     Collection::Reading(lanes, total)
                 }
-                None if world.shards[1].ask(&SUMS).ok()?.tally == total => Collection::Checked(total),
+                None if world.shards[1].ask(&SUMS).ok()?.aggregation == total => Collection::Checked(total),
                 None => Collection::Mismatch,
             },
             Collection::Checked(total) => {
@@ -253,7 +253,7 @@ impl Model for Race {
     fn init_states(&self) -> Vec<World> {
         let shard = || Shard { accounts: Accounts::default(), ids: Ids::default(), jobs: Ids::default() };
         vec![World {
-            controls: [self.first_view.clone(), control(Role::Helper, 1)],
+            controls: [self.first_metadata.clone(), control(Role::Helper, 1)],
             shards: [shard(), shard()],
             lanes: Default::default(),
             copies: [Copy::Unsent; 3],
@@ -278,10 +278,10 @@ impl Model for Race {
             Step::SecondLaneServes => let_lane_serve(&mut world.controls[0], 1),
             Step::LaneFollows(lane) => {
                 let control = &world.controls[0];
-                view(control).placement.serves(lane_id(control, lane)).then_some(())?;
+                metadata(control).placement.serves(lane_id(control, lane)).then_some(())?;
                 let is_first = world.lanes[lane].clone().run_at(9, &one_report()).is_err();
                 let is_old = is_first && self.has(Flaw::LaneStartsFromOldView);
-                world.lanes[lane].run(&decisions(if is_old { &self.first_view } else { control }));
+                world.lanes[lane].run(&decisions(if is_old { &self.first_metadata } else { control }));
             }
             Step::Collect => world.collection = self.collect(&mut world)?,
         }
@@ -291,8 +291,8 @@ impl Model for Race {
 
     fn properties(&self) -> Vec<Property<Self>> {
         fn result(world: &World) -> Option<(u64, u8)> {
-            let Collection::Released(tally) = &world.collection else { return None };
-            Some((tally.count, tally.checksum[0]))
+            let Collection::Released(aggregation) = &world.collection else { return None };
+            Some((aggregation.count, aggregation.checksum[0]))
         }
         vec![
             Property::always("the result holds each acknowledged report once", |_, world: &World| {
@@ -312,10 +312,10 @@ impl Model for Race {
 }
 
 fn race(flaw: Option<Flaw>) -> Race {
-    let mut first_view = control(Role::Leader, 1);
-    let_lane_serve(&mut first_view, 0);
-    first_view.run(&Ask { task: TASK, job: JobId([0; 16]), interval: BATCH }).unwrap();
-    Race { flaw, first_view }
+    let mut first_metadata = control(Role::Leader, 1);
+    let_lane_serve(&mut first_metadata, 0);
+    first_metadata.run(&CreateCollectionJob { task: TASK, job: JobId([0; 16]), interval: BATCH }).unwrap();
+    Race { flaw, first_metadata }
 }
 
 #[test]

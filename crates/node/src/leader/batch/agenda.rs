@@ -12,7 +12,7 @@ use std::{
 use dap::Interval;
 use state::{
     Format, GroupId, TaskKey,
-    control::{GiveUp, ReadAgenda},
+    control::{GiveUp, ReadPendingCollections},
 };
 use tokio::{
     sync::{Semaphore, watch},
@@ -22,7 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Driver, Limits, wait_since};
 use crate::{
-    Node, Trouble,
+    Node, TransientError,
     failure_watch::FailureWatch,
     leader::collect::census::{self, last_report_at},
 };
@@ -40,7 +40,7 @@ pub(crate) async fn drive_batches(node: Arc<Node>) {
     let (mut watchers, lane_steps) = (BTreeMap::new(), Arc::new(Semaphore::new(LANE_STEPS_AT_ONCE)));
     let mut failures = FailureWatch::new(&node, "read what collectors wait for");
     loop {
-        let agenda = failures.note(node.peek(GroupId::CONTROL, &ReadAgenda).await);
+        let agenda = failures.note(node.read_stale(GroupId::CONTROL, &ReadPendingCollections).await);
         let tick = AGENDA_TICK + TICK_PER_INTERVAL * agenda.as_ref().map_or(0, |agenda| agenda.len() as u32);
         if let Some(agenda) = agenda {
             let mut by_task = BTreeMap::<TaskKey, Vec<Interval>>::new();
@@ -106,10 +106,10 @@ impl Watcher {
     }
 
     /// Starts a driver for each interval that is ready for one, and gives up those that never will be.
-    async fn judge(&mut self, asked: &[Interval]) -> Result<(), Trouble> {
+    async fn judge(&mut self, asked: &[Interval]) -> Result<(), TransientError> {
         let task = self.node.task(self.task).await?;
         // The time is read before the census, so that the census holds every report stored until then.
-        let (_, now) = self.node.bearings()?;
+        let (_, now) = self.node.metadata_and_time()?;
         let has_ended = |interval| now >= task.settings.seals_at(interval);
         let may_give_up = self.node.format() >= Format::V2;
         let is_final = |interval| may_give_up && now >= last_report_at(&task, interval);

@@ -10,10 +10,10 @@ use std::{
 
 use dap::{Bucket, Interval, Time};
 use futures::future::join_all;
-use state::{GroupId, TaskKey, books::ReadLedger};
+use state::{GroupId, TaskKey, aggregates::ReadLedger};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Node, Trouble, catalog::KnownTask};
+use crate::{Node, TransientError, cache::KnownTask};
 
 /// While callers keep coming, a node counts one task no more often than this.
 const CENSUS_GAP: Duration = Duration::from_millis(200);
@@ -58,9 +58,9 @@ impl Census {
 
     /// Checks that no lane is missing, not even one that this node had not heard of. Only then can it show that an
     /// interval is short.
-    pub async fn check_complete(&self, node: &Node) -> Result<(), Trouble> {
-        match node.refresh().await?.view.placement.lanes().find(|lane| !self.lanes.contains(lane)) {
-            Some(lane) => Err(Trouble::local(format!("{lane} has not given its counts"))),
+    pub async fn check_complete(&self, node: &Node) -> Result<(), TransientError> {
+        match node.refresh().await?.metadata.placement.lanes().find(|lane| !self.lanes.contains(lane)) {
+            Some(lane) => Err(TransientError::local(format!("{lane} has not given its counts"))),
             None => Ok(()),
         }
     }
@@ -85,7 +85,7 @@ impl Censuses {
 }
 
 /// A census that began after this call did, so each lane in it has counted every report acknowledged before.
-pub(crate) async fn take(node: &Node, task: TaskKey) -> Result<Arc<Census>, Trouble> {
+pub(crate) async fn take(node: &Node, task: TaskKey) -> Result<Arc<Census>, TransientError> {
     let (called_at, slot) = (Instant::now(), node.censuses.slot(task));
     let mut latest = slot.lock().await;
     match &*latest {
@@ -99,8 +99,9 @@ pub(crate) async fn take(node: &Node, task: TaskKey) -> Result<Arc<Census>, Trou
     Ok(census)
 }
 
-async fn count(node: &Node, task: TaskKey) -> Result<Census, Trouble> {
-    let (asked, query) = (Vec::from_iter(node.bearings()?.0.view.placement.lanes()), ReadLedger { task });
+async fn count(node: &Node, task: TaskKey) -> Result<Census, TransientError> {
+    let (asked, query) =
+        (Vec::from_iter(node.metadata_and_time()?.0.metadata.placement.lanes()), ReadLedger { task });
     let ledgers = join_all(asked.iter().map(|&lane| node.read(lane, &query))).await;
     let (mut lanes, mut fills) = (Vec::new(), BTreeMap::<Bucket, Fill>::new());
     for (lane, ledger) in asked.into_iter().zip(ledgers) {

@@ -51,7 +51,7 @@ impl WorkAlarms {
     }
 
     fn name_of(&self, task: TaskKey) -> Option<String> {
-        Some(self.node.catalog()?.view.tasks.get(&task)?.settings.task.name.clone())
+        Some(self.node.cache()?.metadata.tasks.get(&task)?.settings.task.name.clone())
     }
 
     fn keep_only(&mut self, raised: BTreeSet<(AlarmKind, String)>) {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use state::{
     GroupId,
-    control::{Agenda, ReadAgenda},
+    control::{PendingCollections, ReadPendingCollections},
     lane::merged,
 };
 use tokio::{task::JoinSet, time::Instant};
@@ -18,13 +18,13 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Asked {
-    agenda: Agenda,
-    reads: JoinSet<Option<Agenda>>,
+    agenda: PendingCollections,
+    reads: JoinSet<Option<PendingCollections>>,
     next_read: Option<Instant>,
 }
 
 impl Asked {
-    pub fn current(&mut self) -> Agenda {
+    pub fn current(&mut self) -> PendingCollections {
         if let Some(Ok(Some(agenda))) = self.reads.try_join_next() {
             self.agenda = agenda;
         }
@@ -39,7 +39,9 @@ impl Asked {
         if self.reads.is_empty() && self.next_read.is_none_or(|due| due <= Instant::now()) {
             self.next_read = Some(Instant::now() + node.spaced(READ_EVERY, 48));
             let node = node.clone();
-            self.reads.spawn(async move { node.read(GroupId::CONTROL, &ReadAgenda).await.ok().map(merged) });
+            self.reads.spawn(async move {
+                node.read(GroupId::CONTROL, &ReadPendingCollections).await.ok().map(merged)
+            });
         }
     }
 }

@@ -6,13 +6,13 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
+use crypto::Leading;
 use dap::{Bucket, JobId, Reason, Report, ReportId, Role, Time, job::Init};
 use state::{
     GroupId, TaskKey,
-    lane::{BucketOutcome, Fix, Job, Resend, Retry, Settle, Stretch},
+    lane::{BucketOutcome, CreateJob, FinishJob, Job, Resend, Retry, Stretch},
     shard::{Claim, Claimed, Expiry},
 };
-use verify::Leading;
 
 pub(super) use super::deliver::Failure;
 use super::{
@@ -22,7 +22,7 @@ use super::{
     requests::Replica,
     retry::{Filler, RetryPolicy},
 };
-use crate::{Catalog, Node, Trouble, budget::Permit, catalog::KnownTask};
+use crate::{MetadataCache, Node, TransientError, budget::Permit, cache::KnownTask};
 
 /// The version of [`Prepared::new`]. A job must be resent by the version that it was fixed for.
 const ENCODING: u8 = 1;
@@ -58,7 +58,7 @@ impl Attempt {
         }
         let (was_invalid, known, memory) =
             (fixed.job.was_called_invalid(), task.clone(), self.memory.clone());
-        let (id, retries) = (self.id, RetryPolicy::new(&self.node, &fixed.catalog, &task, &fixed.job)?);
+        let (id, retries) = (self.id, RetryPolicy::new(&self.node, &fixed.cache, &task, &fixed.job)?);
         let shift = self.node.shifts.take(self.task).await;
         let prepared =
             self.node.verify(shift, move || Prepared::new(&known, id, &fixed, retries, memory)).await;
@@ -79,47 +79,47 @@ impl Attempt {
         task: &KnownTask,
         stretches: Vec<Stretch>,
         expects_send: bool,
-    ) -> Result<Option<Fixed>, Trouble> {
+    ) -> Result<Option<Fixed>, TransientError> {
         let reports = self.reader.load(&self.node, task.key, &stretches).await?;
         let decoded = reports.decode(task.dap());
-        let catalog = self.catalog_for(&decoded).await?;
+        let cache = self.cache_for(&decoded).await?;
         let copies = reports.0.iter().flat_map(|section| {
-            let first = catalog.hasher.copy(self.lane, section.origin);
+            let first = cache.hasher.copy(self.lane, section.origin);
             let expiry = Expiry::at(task.settings.remembers_until(section.key.bucket));
             (0..section.count).map(move |position| (first.wrapping_add(position.into()), expiry))
         });
-        let keys = decoded.iter().map(|report| catalog.hasher.report(task.key, report.metadata.id));
+        let keys = decoded.iter().map(|report| cache.hasher.report(task.key, report.metadata.id));
         let claims = keys.zip(copies).map(|(key, (owner, expiry))| Claim { key, owner, expiry }).collect();
         drop(decoded);
         let outcomes = (0..).zip(reports.buckets()).zip(self.node.claim(task, claims).await?);
         let lost = outcomes.filter(|(_, claimed)| *claimed != Claimed::Won);
         let lost = lost.map(|((position, bucket), claimed)| (position, bucket, claimed)).collect();
-        let fix = Fix { id: self.id, task: task.key, stretches, lost, encoding: ENCODING };
+        let fix = CreateJob { id: self.id, task: task.key, stretches, lost, encoding: ENCODING };
         let job = self.node.fix_job(self.lane, &fix, expects_send).await?;
-        Ok(job.map(|job| Fixed { job, reports, catalog }))
+        Ok(job.map(|job| Fixed { job, reports, cache }))
     }
 
-    async fn recall(&self, task: &KnownTask) -> Result<Option<Fixed>, Trouble> {
+    async fn recall(&self, task: &KnownTask) -> Result<Option<Fixed>, TransientError> {
         // A job that was halved or settled elsewhere must not be sent from a replica that is behind.
         let Some(job) = self.open_job().await? else { return Ok(None) };
         if job.encoding != ENCODING {
-            return Err(Trouble::local("a newer version of splitsum fixed this job"));
+            return Err(TransientError::local("a newer version of splitsum fixed this job"));
         }
         let reports = self.reader.load(&self.node, job.task, &job.stretches).await?;
-        let catalog = self.catalog_for(&reports.decode(task.dap())).await?;
-        Ok(Some(Fixed { job, reports, catalog }))
+        let cache = self.cache_for(&reports.decode(task.dap())).await?;
+        Ok(Some(Fixed { job, reports, cache }))
     }
 
     /// The job as the lane has it now, unless it is no longer open.
-    pub(super) async fn open_job(&self) -> Result<Option<Job>, Trouble> {
+    pub(super) async fn open_job(&self) -> Result<Option<Job>, TransientError> {
         self.node.open_job(Replica::Current, self.lane, self.id).await
     }
 
-    async fn catalog_for(&self, reports: &[Report<'_>]) -> Result<Arc<Catalog>, Trouble> {
-        self.node.catalog_for_keys(reports.iter().map(|report| report.leader_share.config_id)).await
+    async fn cache_for(&self, reports: &[Report<'_>]) -> Result<Arc<MetadataCache>, TransientError> {
+        self.node.cache_for_keys(reports.iter().map(|report| report.leader_share.config_id)).await
     }
 
-    pub(super) async fn settle(&self, outcome: Settle) -> Result<(), Failure> {
+    pub(super) async fn settle(&self, outcome: FinishJob) -> Result<(), Failure> {
         if self.node.settle_job(self.lane, &outcome).await? {
             self.node.metrics.jobs_finished.inc();
             self.node.note_verdicts(self.task, outcome.aggregated(), outcome.rejected());
@@ -132,7 +132,7 @@ impl Attempt {
 struct Fixed {
     job: Job,
     reports: Reports,
-    catalog: Arc<Catalog>,
+    cache: Arc<MetadataCache>,
 }
 
 /// One report of a job.
@@ -162,7 +162,7 @@ pub(super) struct Prepared {
 
 impl Prepared {
     fn new(task: &KnownTask, id: JobId, fixed: &Fixed, retries: RetryPolicy, _memory: Arc<Permit>) -> Self {
-        let Fixed { job, reports, catalog } = fixed;
+        let Fixed { job, reports, cache } = fixed;
         let (all, buckets) = (reports.decode(task.dap()), Vec::from_iter(reports.buckets()));
         let member = |position| {
             let (bucket, time) = (buckets[position as usize], all[position as usize].metadata.time);
@@ -171,7 +171,7 @@ impl Prepared {
         let members: Vec<_> = job.members().map(member).collect();
         let reports = members.iter().map(|member| &all[member.position as usize]);
         let shares: Vec<_> = reports.clone().map(|report| report.share(Role::Leader)).collect();
-        let leading = task.verifier.lead(&catalog.keys, &shares);
+        let leading = task.verifier.lead(&cache.keys, &shares);
         let filler = Filler::of(task.dap(), id, job);
         let (mut sent, mut inits, mut rejected) = (Vec::new(), Vec::new(), Vec::new());
         for (at, report) in reports.enumerate() {
@@ -186,17 +186,20 @@ impl Prepared {
         inits.extend(filler.as_ref().zip(inits.first().copied()).map(|(filler, model)| filler.init(model)));
         let request = dap::job::encode_request(task.dap().draft, &inits).into();
         let filler = filler.map(|filler| filler.id);
-        let urls_of_clients = if sent.is_empty() { urls_of_clients(task, &catalog.keys, &all) } else { None };
+        let urls_of_clients = if sent.is_empty() { urls_of_clients(task, &cache.keys, &all) } else { None };
         Self { leading, members, sent, rejected, filler, request, urls_of_clients, retries, _memory }
     }
 
     /// The job's outcome, given a verdict on each report that was sent.
-    pub fn outcome(self, id: JobId, verdicts: Verdicts, answered: bool) -> Settle {
+    pub fn outcome(self, id: JobId, verdicts: Verdicts, answered: bool) -> FinishJob {
         let mut accepted = BTreeMap::<Bucket, Vec<usize>>::new();
         for at in verdicts.accepted {
             accepted.entry(self.members[at].bucket).or_default().push(at);
         }
-        let sum = |places: Vec<_>| BucketOutcome { tally: self.leading.tally(&places), rejected: Vec::new() };
+        let sum = |places: Vec<_>| BucketOutcome {
+            aggregation: self.leading.aggregation(&places),
+            rejected: Vec::new(),
+        };
         let mut buckets =
             BTreeMap::from_iter(accepted.into_iter().map(|(bucket, places)| (bucket, sum(places))));
         let (mut positions, mut latest) = (Vec::new(), Time(0));
@@ -211,6 +214,6 @@ impl Prepared {
         }
         positions.sort_unstable();
         let retry = Retry { id: self.retries.successor, positions, at: self.retries.send_at(latest) };
-        Settle { id, buckets, retry: Some(retry).filter(|retry| !retry.positions.is_empty()), answered }
+        FinishJob { id, buckets, retry: Some(retry).filter(|retry| !retry.positions.is_empty()), answered }
     }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use dap::{JobId, Reason};
 use futures::future::try_join_all;
 use http::Response;
-use state::lane::{Halve, Job, NoteInvalid, NoteRefusal, ReadAccepted, Stretch};
+use state::lane::{Job, NoteInvalid, NoteRefusal, ReadAccepted, SplitJob, Stretch};
 use tokio::time::sleep;
 
 use super::{
@@ -18,8 +18,8 @@ use super::{
     reply::{self, Verdicts},
 };
 use crate::{
-    AlarmKind, Trouble,
-    catalog::KnownTask,
+    AlarmKind, TransientError,
+    cache::KnownTask,
     leader::{
         contact::Contact,
         peer::{Call, Called, PeerError, Purpose, addresses_of, at_any_address},
@@ -41,7 +41,7 @@ const FAILURES_BEFORE_BELIEF: u32 = 18;
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Failure {
     #[error(transparent)]
-    Own(#[from] Trouble),
+    Own(#[from] TransientError),
     #[error("the Helper: {0}")]
     Peer(#[from] PeerError),
     #[error("the task is paused: {0}")]
@@ -108,7 +108,7 @@ impl Attempt {
         task: &Arc<KnownTask>,
         stretches: &[Stretch],
         Clearance(tested): &Clearance,
-    ) -> Result<bool, Trouble> {
+    ) -> Result<bool, TransientError> {
         let Ok(finding) = tested else { return Ok(false) };
         let count: usize = stretches.iter().map(|stretch| stretch.run.count as usize).sum();
         let (contact, bytes) = (self.node.contact(task), count * finding.report_bytes);
@@ -159,7 +159,7 @@ impl Attempt {
             self.note_refusal(false).await?;
         }
         if is_repaired {
-            return Err(Trouble::Busy("the task has just been repaired").into());
+            return Err(TransientError::Busy("the task has just been repaired").into());
         }
         let failure = Failure::Mistyped(urls);
         self.raise_alarm(task, &failure);
@@ -242,36 +242,36 @@ impl Attempt {
         FIRST_TIMEOUT * (1 << self.failures.min(4))
     }
 
-    fn prober<'a>(&'a self, task: &'a KnownTask) -> Result<Prober<'a>, Trouble> {
-        let now = self.node.now().ok_or(Trouble::Starting)?;
+    fn prober<'a>(&'a self, task: &'a KnownTask) -> Result<Prober<'a>, TransientError> {
+        let now = self.node.now().ok_or(TransientError::Starting)?;
         Ok(Prober { node: &self.node, task, now, timeout: self.timeout() })
     }
 
     /// Marks the job as refused and, unless the Helper `may_have_acted`, takes this attempt's send out of its count.
     /// Applied twice it would take another's, so it is proposed once, and never after an unknown outcome.
-    async fn note_refusal(&self, may_have_acted: bool) -> Result<(), Trouble> {
+    async fn note_refusal(&self, may_have_acted: bool) -> Result<(), TransientError> {
         self.node.propose(self.lane, &NoteRefusal { id: self.id, may_have_acted }).await
     }
 
     /// Whether the job is open, and the Helper cannot have counted it.
-    async fn is_surely_uncounted(&self) -> Result<bool, Trouble> {
+    async fn is_surely_uncounted(&self) -> Result<bool, TransientError> {
         Ok(self.open_job().await?.is_some_and(|job| job.sends_in_doubt == 0))
     }
 
-    async fn halve(&self, even_in_doubt: bool) -> Result<bool, Trouble> {
-        let halves = [(); 2].map(|()| JobId(self.node.world.platform.random()));
-        self.node.propose(self.lane, &Halve { id: self.id, halves, even_in_doubt }).await
+    async fn halve(&self, even_in_doubt: bool) -> Result<bool, TransientError> {
+        let halves = [(); 2].map(|()| JobId(self.node.env.platform.random()));
+        self.node.propose(self.lane, &SplitJob { id: self.id, halves, even_in_doubt }).await
     }
 
     /// Returns whether the Helper has accepted a job of the task, in any lane, since this one's first refusal.
-    async fn note_invalid(&self) -> Result<bool, Trouble> {
+    async fn note_invalid(&self) -> Result<bool, TransientError> {
         let accepted = self.jobs_answered().await?;
         self.node.propose(self.lane, &NoteInvalid { id: self.id, accepted }).await
     }
 
     /// How many jobs of the task the Helper has answered, over all lanes.
-    async fn jobs_answered(&self) -> Result<u64, Trouble> {
-        let lanes = Vec::from_iter(self.node.refresh().await?.view.placement.lanes());
+    async fn jobs_answered(&self) -> Result<u64, TransientError> {
+        let lanes = Vec::from_iter(self.node.refresh().await?.metadata.placement.lanes());
         let query = ReadAccepted(self.task);
         let counts = try_join_all(lanes.into_iter().map(|lane| self.node.read(lane, &query))).await?;
         Ok(counts.into_iter().sum())
@@ -427,7 +427,7 @@ impl Delivery<'_> {
     }
 
     /// Whether a test job of this one's size gets a 413 too, at every address.
-    async fn test_is_too_large(&self) -> Result<bool, Trouble> {
+    async fn test_is_too_large(&self) -> Result<bool, TransientError> {
         let prober = self.attempt.prober(self.task)?;
         for base in addresses_of(self.task) {
             if !prober
@@ -443,7 +443,7 @@ impl Delivery<'_> {
     }
 
     /// Whether a test job of at least `bytes` is answered at the address that refused this job.
-    async fn test_passes(&self, bytes: usize) -> Result<bool, Trouble> {
+    async fn test_passes(&self, bytes: usize) -> Result<bool, TransientError> {
         Ok(self.attempt.prober(self.task)?.send_padded(self.address, bytes).await.outcome.is_ok())
     }
 

@@ -5,10 +5,10 @@
 //! same, so a job is held only if one of its reports does decrypt with the other spelling. Anybody can make such a
 //! report. So only its own job waits, never the task, and only until the Helper has answered any job of the task.
 
+use crypto::{Verifier, hpke::Keyring};
 use dap::{Draft, Report, Role, Task};
-use verify::{Verifier, hpke::Keyring};
 
-use crate::catalog::KnownTask;
+use crate::cache::KnownTask;
 
 /// How many of a job's reports are tried. It bounds what junk can cost.
 const TRIED_REPORTS: usize = 8;

@@ -39,7 +39,7 @@ use self::{
     turns::{Full, Turns},
 };
 pub(crate) use self::{requests::Replica, tidy::tidy_lane};
-use crate::{AlarmKind, Node, Trouble, failure_watch::FailureWatch};
+use crate::{AlarmKind, Node, TransientError, failure_watch::FailureWatch};
 
 const BUSY_TICK: Duration = Duration::from_millis(25);
 const IDLE_TICK: Duration = Duration::from_millis(200);
@@ -87,8 +87,8 @@ pub(crate) async fn drive_lane(node: Arc<Node>, lane: GroupId) {
 }
 
 impl Driver {
-    async fn schedule(&mut self, turns: &mut Turns) -> Result<(), Trouble> {
-        let (_, now) = self.node.bearings()?;
+    async fn schedule(&mut self, turns: &mut Turns) -> Result<(), TransientError> {
+        let (_, now) = self.node.metadata_and_time()?;
         let query = ReadWork { now, runs_per_task: 512, asked: self.asked.current() };
         let failed_reads = self.reader.failures();
         let work = self.node.lane_work(Replica::Local, self.lane, query).await?;
@@ -143,7 +143,11 @@ impl Driver {
 
     fn note(&mut self, plan: Plan, outcome: Result<(), Failure>) {
         self.planner.end(&plan, outcome.as_ref().err());
-        self.own_failures.note(if let Err(Failure::Own(trouble)) = &outcome { Err(trouble) } else { Ok(()) });
+        self.own_failures.note(if let Err(Failure::Own(transient)) = &outcome {
+            Err(transient)
+        } else {
+            Ok(())
+        });
         let pace = self.paces.get_mut(&plan.task).expect("the attempt began at this pace");
         match outcome {
             Ok(()) => {
@@ -170,8 +174,8 @@ impl Drop for Driver {
 }
 
 fn clear_alarms(node: &Node, task: TaskKey) {
-    let catalog = node.catalog();
-    let record = catalog.as_ref().and_then(|catalog| catalog.view.tasks.get(&task));
+    let cache = node.cache();
+    let record = cache.as_ref().and_then(|cache| cache.metadata.tasks.get(&task));
     for kind in [AlarmKind::JobRefused, AlarmKind::HelperUnavailable, AlarmKind::ReportsHeld] {
         node.alarms.clear(kind, record.map(|record| record.settings.task.name.as_str()));
     }

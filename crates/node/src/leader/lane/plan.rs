@@ -192,7 +192,7 @@ impl Planner {
             let surely_waited = Duration::from_secs(now.minus(first.waiting_since().0).minus(1).0);
             let has_lingered = listed.elapsed().max(surely_waited) >= linger;
             if *urgency == Urgency::Sealed || size.is_enough() || free.peek().is_some() || has_lingered {
-                let (id, Size { count, bytes, .. }) = (JobId(node.world.platform.random()), size);
+                let (id, Size { count, bytes, .. }) = (JobId(node.env.platform.random()), size);
                 plans.push(Plan { task, id, stretches: Some(taken), count, bytes, first: first.run.first });
             }
         }

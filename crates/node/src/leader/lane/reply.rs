@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 
+use crypto::Leading;
 use dap::{Draft, Reason, ReportId, job::Answer};
-use verify::Leading;
 
 use crate::leader::peer::PeerError;
 

@@ -10,7 +10,7 @@ use state::{
     lane::{Contents, Stored, Stretch, TaskWork},
 };
 
-use crate::{Node, Trouble};
+use crate::{Node, TransientError};
 
 /// About 4 MB of them. That covers the entries which a lane has taken while its smallest jobs linger.
 const KNOWN_SECTIONS: usize = 64_000;
@@ -52,14 +52,19 @@ impl Reader {
     }
 
     /// The reports of `stretches`. A failure is remembered until they have been read, or are no longer needed.
-    pub async fn load(&self, node: &Node, task: TaskKey, stretches: &[Stretch]) -> Result<Reports, Trouble> {
+    pub async fn load(
+        &self,
+        node: &Node,
+        task: TaskKey,
+        stretches: &[Stretch],
+    ) -> Result<Reports, TransientError> {
         let outcome = self.read(node, task, stretches).await;
         let key = (task, stretches.iter().map(|stretch| stretch.run.first).min().unwrap_or_default());
         match &outcome {
             Ok(_) => self.unreadable.lock().remove(&key),
             Err(error) => self.unreadable.lock().insert(key, error.to_string()),
         };
-        outcome.map_err(Trouble::local)
+        outcome.map_err(TransientError::local)
     }
 
     /// The failures so far.
@@ -119,7 +124,7 @@ impl Reader {
         if known.as_ref().is_some_and(|contents| !is_wanted(contents)) {
             return Ok(None);
         }
-        let Some(entry) = node.world.groups.entry(self.lane, index).await? else { return Ok(None) };
+        let Some(entry) = node.env.groups.entry(self.lane, index).await? else { return Ok(None) };
         let contents = match known {
             Some(contents) => contents,
             None => {

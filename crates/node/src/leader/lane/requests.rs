@@ -10,14 +10,15 @@ use dap::JobId;
 use state::{
     Command, Format, GroupId, Several, TaskKey,
     lane::{
-        Backlog, Fix, Job, Move, NoteRefusal, ReadJob, ReadOldest, ReadWork, Settle, Source, TaskWork,
+        Backlog, CreateJob, FinishJob, Job, Move, NoteRefusal, ReadJob, ReadOldest, ReadWork, Source,
+        TaskWork,
         v1::{self, NeedsLaterFormat},
     },
 };
 
-use crate::{Node, Trouble};
+use crate::{Node, TransientError};
 
-impl From<NeedsLaterFormat> for Trouble {
+impl From<NeedsLaterFormat> for TransientError {
     fn from(_: NeedsLaterFormat) -> Self {
         Self::NotRaised(Format::V2)
     }
@@ -38,9 +39,9 @@ impl Node {
         replica: Replica,
         lane: GroupId,
         query: &Q,
-    ) -> Result<Q::Reply, Trouble> {
+    ) -> Result<Q::Reply, TransientError> {
         match replica {
-            Replica::Local => self.peek(lane, query).await,
+            Replica::Local => self.read_stale(lane, query).await,
             Replica::Current => self.read(lane, query).await,
         }
     }
@@ -50,7 +51,7 @@ impl Node {
         replica: Replica,
         lane: GroupId,
         query: ReadWork,
-    ) -> Result<BTreeMap<TaskKey, TaskWork>, Trouble> {
+    ) -> Result<BTreeMap<TaskKey, TaskWork>, TransientError> {
         if self.format() > Format::V1 {
             return self.ask_replica(replica, lane, &query).await;
         }
@@ -64,7 +65,7 @@ impl Node {
         replica: Replica,
         lane: GroupId,
         id: JobId,
-    ) -> Result<Option<Job>, Trouble> {
+    ) -> Result<Option<Job>, TransientError> {
         if self.format() > Format::V1 {
             return self.ask_replica(replica, lane, &ReadJob(id)).await;
         }
@@ -76,9 +77,9 @@ impl Node {
         &self,
         lane: GroupId,
         backlog: &Backlog,
-    ) -> Result<Option<Source>, Trouble> {
+    ) -> Result<Option<Source>, TransientError> {
         if self.format() > Format::V1 {
-            return self.peek(lane, &ReadOldest).await;
+            return self.read_stale(lane, &ReadOldest).await;
         }
         Ok(backlog.oldest.map(Source::from))
     }
@@ -87,14 +88,14 @@ impl Node {
     pub(super) async fn fix_job(
         self: &Arc<Self>,
         lane: GroupId,
-        fix: &Fix,
+        fix: &CreateJob,
         counts_send: bool,
-    ) -> Result<Option<Job>, Trouble> {
+    ) -> Result<Option<Job>, TransientError> {
         let take_back = (!counts_send).then_some(NoteRefusal { id: fix.id, may_have_acted: false });
         if self.format() > Format::V1 {
             return self.dispatch_before(lane, fix, take_back).await;
         }
-        Ok(self.dispatch_before(lane, &v1::Fix::try_from(fix)?, take_back).await?.map(Job::from))
+        Ok(self.dispatch_before(lane, &v1::CreateJob::try_from(fix)?, take_back).await?.map(Job::from))
     }
 
     /// Puts `command` and any `refusal` in one entry, so that no crash can part them. A refusal is not safe to
@@ -104,21 +105,21 @@ impl Node {
         lane: GroupId,
         command: &C,
         refusal: Option<NoteRefusal>,
-    ) -> Result<C::Reply, Trouble> {
+    ) -> Result<C::Reply, TransientError> {
         let Some(refusal) = refusal else { return self.dispatch(lane, command).await };
         let both = Several(vec![self.encode(command)?.into(), self.encode(&refusal)?.into()]);
-        C::decode_reply(&self.propose(lane, &both).await?[0]).map_err(Trouble::local)
+        C::decode_reply(&self.propose(lane, &both).await?[0]).map_err(TransientError::local)
     }
 
     pub(super) async fn settle_job(
         self: &Arc<Self>,
         lane: GroupId,
-        outcome: &Settle,
-    ) -> Result<bool, Trouble> {
+        outcome: &FinishJob,
+    ) -> Result<bool, TransientError> {
         if self.format() > Format::V1 {
             return self.dispatch(lane, outcome).await;
         }
-        self.dispatch(lane, &v1::Settle::try_from(outcome)?).await
+        self.dispatch(lane, &v1::FinishJob::try_from(outcome)?).await
     }
 
     pub(super) async fn move_reports(
@@ -126,7 +127,7 @@ impl Node {
         lane: GroupId,
         command: Move,
         body: Bytes,
-    ) -> Result<bool, Trouble> {
+    ) -> Result<bool, TransientError> {
         if self.format() > Format::V1 {
             return self.propose_with(lane, &command, body).await;
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use dap::{Bucket, Ciphertext, Draft, JobId, Metadata, Reason, ReportId, ReportShare, Task, Time, job::Init};
 use state::{Format, lane::Job};
 
-use crate::{Catalog, Node, Trouble, catalog::KnownTask};
+use crate::{MetadataCache, Node, TransientError, cache::KnownTask};
 
 /// The shortest wait before a successor job is sent.
 const MIN_WAIT_SECS: u64 = 2;
@@ -28,13 +28,18 @@ pub(super) struct RetryPolicy {
 }
 
 impl RetryPolicy {
-    pub fn new(node: &Node, catalog: &Catalog, task: &Arc<KnownTask>, job: &Job) -> Result<Self, Trouble> {
-        let now = node.now().ok_or(Trouble::Starting)?;
+    pub fn new(
+        node: &Node,
+        cache: &MetadataCache,
+        task: &Arc<KnownTask>,
+        job: &Job,
+    ) -> Result<Self, TransientError> {
+        let now = node.now().ok_or(TransientError::Starting)?;
         let waited = now.minus(job.waiting_since().0).0;
         Ok(Self {
-            successor: JobId(node.world.platform.random()),
+            successor: JobId(node.env.platform.random()),
             task: task.clone(),
-            watermark: catalog.view.watermark.filter(|_| node.format() > Format::V1),
+            watermark: cache.metadata.watermark.filter(|_| node.format() > Format::V1),
             not_before: now.plus((waited / WAITED_PER_WAIT).clamp(MIN_WAIT_SECS, MAX_WAIT_SECS)),
         })
     }

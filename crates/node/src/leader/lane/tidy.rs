@@ -8,7 +8,7 @@ use state::{
 };
 
 use super::{reports::Reader, requests::Replica};
-use crate::{Node, Trouble, failure_watch::FailureWatch};
+use crate::{Node, TransientError, failure_watch::FailureWatch};
 
 /// A move is worth it once the log holds this many times its unsettled reports, and this many jobs'
 /// worth besides. So moving adds at most a fraction to the writes, and a plain backlog never moves.
@@ -25,8 +25,8 @@ pub(crate) async fn tidy_lane(node: Arc<Node>, lane: GroupId) {
     }
 }
 
-async fn move_oldest(node: &Node, lane: GroupId) -> Result<bool, Trouble> {
-    let backlog = node.peek(lane, &ReadBacklog).await?;
+async fn move_oldest(node: &Node, lane: GroupId) -> Result<bool, TransientError> {
+    let backlog = node.read_stale(lane, &ReadBacklog).await?;
     let allowed = PINNED_RATIO * backlog.bytes + PINNED_JOBS * node.settings.job_bytes();
     if backlog.pinned_bytes <= allowed {
         return Ok(false);

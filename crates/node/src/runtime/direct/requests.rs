@@ -12,7 +12,7 @@ use http_body_util::Full;
 
 use super::{Inbox, Message, head::Head};
 use crate::{
-    Catalog, Node,
+    MetadataCache, Node,
     api::{self, LoneReport, Reply},
 };
 
@@ -23,25 +23,25 @@ pub(super) struct Requests {
     node: Arc<Node>,
     inbox: Arc<Inbox>,
     /// As of the start of the turn.
-    bearings: Option<(Arc<Catalog>, Time)>,
+    metadata_and_time: Option<(Arc<MetadataCache>, Time)>,
     /// Each report that the turn has admitted, with its connection and its place in the turn's buffer.
     admitted: Vec<(usize, LoneReport, Range<usize>)>,
 }
 
 impl Requests {
     pub fn new(node: Arc<Node>, inbox: Arc<Inbox>) -> Self {
-        Self { node, inbox, bearings: None, admitted: Vec::new() }
+        Self { node, inbox, metadata_and_time: None, admitted: Vec::new() }
     }
 
     pub fn begin_turn(&mut self) {
-        self.bearings = self.node.bearings().ok();
+        self.metadata_and_time = self.node.metadata_and_time().ok();
     }
 
     /// Promises connection `key` a reply, unless it returns false. The request starts at `start` in the buffer.
     pub fn take(&mut self, key: usize, start: usize, head: &Head<'_>, body: &[u8]) -> bool {
         let Head { method, target, content_type, has_origin, len, .. } = head;
-        if let Some(((catalog, now), media)) = self.bearings.as_ref().zip(*content_type)
-            && let Some(report) = LoneReport::admit(catalog, *now, method, target, media, *has_origin, body)
+        if let Some(((cache, now), media)) = self.metadata_and_time.as_ref().zip(*content_type)
+            && let Some(report) = LoneReport::admit(cache, *now, method, target, media, *has_origin, body)
         {
             self.admitted.push((key, report, start + len..start + len + body.len()));
             return true;
@@ -75,7 +75,7 @@ impl Requests {
         tokio::spawn(async move {
             let applied = match &receipt {
                 Ok(receipt) => receipt.as_ref().expect("there are reports").wait().await.as_ref(),
-                Err(trouble) => Err(trouble),
+                Err(transient) => Err(transient),
             };
             let answers = admitted.into_iter().map(|(key, report, _)| (key, report.reply(&node, applied)));
             inbox.send(Message::Answered(answers.collect()));

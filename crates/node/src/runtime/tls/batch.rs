@@ -2,7 +2,7 @@
 //!
 //! Every agreement has a private key of its own, which is wiped before the agreement is handed out.
 
-use verify::{hpke::x25519, lanes::Backend};
+use crypto::{hpke::x25519, simd::Backend};
 use zeroize::Zeroizing;
 
 pub struct Agreement {

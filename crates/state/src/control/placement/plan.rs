@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use dap::Role;
 
 use super::{Arrange, Group, Placement, Stage};
-use crate::{Format, GroupId, GroupKind, NodeId, control::View};
+use crate::{Format, GroupId, GroupKind, NodeId, control::ClusterMetadata};
 
 /// A group that does not have three voters by then is scrapped.
 const FOUNDING_SECS: u64 = 120;
@@ -19,7 +19,7 @@ const TRIPLES_A_MOVE: usize = 16;
 
 struct Round<'a> {
     next: Placement,
-    view: &'a View,
+    metadata: &'a ClusterMetadata,
     command: &'a Arrange,
     /// The members that answer and are not draining, with how many triples each is in.
     usable: BTreeMap<NodeId, usize>,
@@ -29,13 +29,18 @@ struct Round<'a> {
 
 impl Placement {
     /// The placement that `command` leads to. A driver proposes it only if this differs.
-    pub fn arranged(view: &View, command: &Arrange) -> Self {
-        let staying = view.members.iter().filter(|(id, _)| !view.placement.draining.contains(id));
+    pub fn arranged(metadata: &ClusterMetadata, command: &Arrange) -> Self {
+        let staying = metadata.members.iter().filter(|(id, _)| !metadata.placement.draining.contains(id));
         let zones: BTreeSet<_> = staying.clone().map(|(_, member)| &member.zone).collect();
         let usable = staying.filter(|(id, _)| !command.silent.contains(id)).map(|(&id, _)| (id, 0)).collect();
-        let mut round =
-            Round { next: view.placement.clone(), view, command, usable, spans_zones: zones.len() >= 3 };
-        view.placement.triples.iter().flatten().for_each(|&node| round.count(node, 1));
+        let mut round = Round {
+            next: metadata.placement.clone(),
+            metadata,
+            command,
+            usable,
+            spans_zones: zones.len() >= 3,
+        };
+        metadata.placement.triples.iter().flatten().for_each(|&node| round.count(node, 1));
         round.replace_lost();
         if round.is_founded() {
             round.mend_triples();
@@ -82,7 +87,7 @@ impl Round<'_> {
     }
 
     fn shares_zone(&self, node: NodeId, others: impl IntoIterator<Item = NodeId>) -> bool {
-        let zone = |node| &self.view.members[&node].zone;
+        let zone = |node| &self.metadata.members[&node].zone;
         others.into_iter().any(|other| zone(other) == zone(node))
     }
 
@@ -184,7 +189,7 @@ impl Round<'_> {
     /// Gives each node of each triple a lane to lead. Dormant lanes go first, so there are never more lanes than
     /// the cluster needed at its largest.
     fn open_lanes(&mut self) {
-        if self.view.identity.role != Role::Leader {
+        if self.metadata.identity.role != Role::Leader {
             return;
         }
         let (mut dormant, open): (Vec<_>, Vec<_>) =
@@ -218,7 +223,7 @@ impl Round<'_> {
     }
 
     fn order_shards(&mut self) {
-        while self.next.shards.len() < usize::from(self.view.identity.shards)
+        while self.next.shards.len() < usize::from(self.metadata.identity.shards)
             && let Some(place) = self.place_for(GroupKind::Shard)
         {
             let shard = self.order(GroupKind::Shard, place);
@@ -231,7 +236,7 @@ impl Round<'_> {
             let (Stage::Ordered(since) | Stage::Founding(since)) = group.stage else { continue };
             let now = self.command.now;
             // The first groups are ordered by the founder's clock alone, which may have been far ahead.
-            let is_misdated = self.view.format > Format::V1 && since > now.plus(FOUNDING_SECS);
+            let is_misdated = self.metadata.format > Format::V1 && since > now.plus(FOUNDING_SECS);
             let has_stalled = now > since.plus(FOUNDING_SECS) || is_misdated;
             // A new ID helps only once the whole triple is there to take it.
             if id != GroupId::CONTROL && self.is_whole(group.triple) && has_stalled {

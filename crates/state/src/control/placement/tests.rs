@@ -38,11 +38,14 @@ impl Cluster {
     }
 
     fn placement(&self) -> &Placement {
-        &self.state.view.placement
+        &self.state.metadata.placement
     }
 
     fn join(&mut self, numbers: impl IntoIterator<Item = u32>) {
-        self.state.view.members.extend(numbers.into_iter().map(|number| (NodeId(number), member(number))));
+        self.state
+            .metadata
+            .members
+            .extend(numbers.into_iter().map(|number| (NodeId(number), member(number))));
         self.settle();
     }
 
@@ -174,9 +177,10 @@ fn a_node_offers_uploads_to_few_lanes_among_which_is_its_own() {
 #[test]
 fn an_order_that_a_wrong_clock_dated_in_the_future_does_not_wait_for_that_time() {
     let mut cluster = Cluster::of(3);
-    cluster.state.view.format = crate::Format::V2;
+    cluster.state.metadata.format = crate::Format::V2;
     let shard = cluster.placement().shards[0];
-    cluster.state.view.placement.groups.get_mut(&shard).unwrap().stage = Stage::Founding(Time(900_000_000));
+    cluster.state.metadata.placement.groups.get_mut(&shard).unwrap().stage =
+        Stage::Founding(Time(900_000_000));
     cluster.arrange();
     assert!(cluster.placement().scrapped.contains(&shard));
 }

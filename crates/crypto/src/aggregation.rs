@@ -1,0 +1,96 @@
+//! One aggregator's sums, and the result that two of them give.
+
+use std::fmt;
+
+use dap::{Task, Vdaf};
+use serde::{Deserialize, Serialize};
+
+use crate::{ConfigError, field::Field, shape::Shape};
+
+/// What one aggregator holds of a set of reports. The default is the empty set, of any task.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchAggregation {
+    pub count: u64,
+    /// The XOR of the SHA-256 hashes of the report IDs.
+    pub checksum: [u8; 32],
+    field: Field,
+    #[serde(with = "serde_bytes")]
+    share: Vec<u8>,
+}
+
+impl BatchAggregation {
+    pub(crate) fn zero(shape: &Shape) -> Self {
+        Self { field: shape.field, share: vec![0; shape.output_bytes()], ..Self::default() }
+    }
+
+    /// Adds a tally of the same task.
+    pub fn add(&mut self, other: &Self) {
+        if self.share.is_empty() {
+            self.field = other.field;
+            self.share = vec![0; other.share.len()];
+        }
+        self.count += other.count;
+        self.add_checksum(&other.checksum);
+        if !other.share.is_empty() {
+            self.add_share(&other.share);
+        }
+    }
+
+    /// The VDAF's encoded aggregate share. The default tally's is empty.
+    pub fn expose_share(&self) -> &[u8] {
+        &self.share
+    }
+
+    pub(crate) fn add_share(&mut self, share: &[u8]) {
+        self.field.add_encoded(&mut self.share, share);
+    }
+
+    pub(crate) fn add_checksum(&mut self, checksum: &[u8]) {
+        self.checksum.iter_mut().zip(checksum).for_each(|(sum, byte)| *sum ^= byte);
+    }
+}
+
+impl fmt::Debug for BatchAggregation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Tally").field("count", &self.count).finish_non_exhaustive()
+    }
+}
+
+/// Why two aggregate shares give no result.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ShareError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error("an aggregate share is not a vector of the task's type")]
+    Malformed,
+    #[error("the aggregate shares add up to a total that {0} valid reports cannot have")]
+    Impossible(u64),
+    #[error("the sum of {0} reports may have passed the field's modulus; the task's max is too large")]
+    Wrapped(u64),
+}
+
+/// Adds the Leader's and the Helper's aggregate shares of `count` reports. Count and Sum give one element.
+pub fn unshard(task: &Task, shares: [&[u8]; 2], count: u64) -> Result<Vec<u128>, ShareError> {
+    let shape = Shape::new(task.draft, &task.vdaf)?;
+    let field = shape.field;
+    let well_formed = |share: &&[u8]| {
+        share.len() == shape.output_bytes() && field.decode(share).all(|element| element < field.modulus())
+    };
+    if !shares.iter().all(well_formed) {
+        return Err(ShareError::Malformed);
+    }
+    let totals: Vec<_> =
+        field.decode(shares[0]).zip(field.decode(shares[1])).map(|(a, b)| field.add(a, b)).collect();
+    let ceiling = match task.vdaf {
+        Vdaf::Sum { max } | Vdaf::SumVec { max, .. } => u128::from(count) * u128::from(max),
+        _ => count.into(),
+    };
+    let histogram = matches!(task.vdaf, Vdaf::Histogram { .. });
+    if totals.iter().any(|&total| total > ceiling) || (histogram && totals.iter().sum::<u128>() != ceiling) {
+        Err(ShareError::Impossible(count))
+    } else if totals.iter().any(|total| ceiling - total >= field.modulus()) {
+        Err(ShareError::Wrapped(count))
+    } else {
+        Ok(totals)
+    }
+}

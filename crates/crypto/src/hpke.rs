@@ -1,0 +1,178 @@
+//! HPKE (RFC 9180) in base mode, for the suite that DAP requires: X25519, HKDF-SHA256 and AES-128-GCM.
+//!
+//! Work is done in batches. An item that fails does so alone, and leaves no plaintext behind.
+
+mod keys;
+mod schedule;
+mod sha256;
+#[cfg(test)]
+mod tests;
+pub mod x25519;
+
+use std::fmt;
+use std::ops::Range;
+
+use dap::{Ciphertext, HpkeConfig};
+
+pub use self::keys::{Keyring, PrivateKey, Recipient, supports};
+use self::schedule::{Cipher, Exchange};
+pub use self::sha256::sha256_batch;
+use self::x25519::KeyPair;
+use crate::simd::Backend;
+
+const TAG_BYTES: usize = 16;
+
+/// What an encoded ciphertext holds before its payload: an ID, a length, a public key and a length.
+const HEADER_BYTES: usize = 1 + 2 + 32 + 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("an HPKE private key has 32 bytes")]
+    BadPrivateKey,
+    #[error("the HPKE configuration is not a usable key for X25519, HKDF-SHA256 and AES-128-GCM")]
+    UnsupportedConfig,
+    #[error("no HPKE key has the ciphertext's configuration ID")]
+    UnknownKey,
+    #[error("the ciphertext is damaged, or was made for another key or context")]
+    BadCiphertext,
+}
+
+/// One item for [`open_batch`].
+#[derive(Clone, Copy)]
+pub struct Sealed<'a> {
+    pub aad: &'a [u8],
+    pub ciphertext: Ciphertext<'a>,
+}
+
+/// One item for [`seal_batch`].
+#[derive(Clone, Copy)]
+pub struct Message<'a> {
+    pub aad: &'a [u8],
+    pub plaintext: &'a [u8],
+}
+
+/// Encrypts one message, and returns an encoded `HpkeCiphertext`.
+pub fn seal(config: &HpkeConfig, info: &[u8], aad: &[u8], plaintext: &[u8]) -> Result<Vec<u8>, Error> {
+    Ok(seal_batch(&Recipient::new(config)?, info, &[Message { aad, plaintext }]).remove(0))
+}
+
+/// Decrypts one message, whatever configuration ID it names.
+pub fn open(
+    key: &PrivateKey,
+    info: &[u8],
+    aad: &[u8],
+    ciphertext: &Ciphertext<'_>,
+) -> Result<Vec<u8>, Error> {
+    let keys = Keyring::from_iter([(ciphertext.config_id, key.clone())]);
+    open_batch(&keys, info, &[Sealed { aad, ciphertext: *ciphertext }]).get(0).map(Vec::from)
+}
+
+/// Encrypts each message under a fresh ephemeral key, and returns the encoded `HpkeCiphertext`s.
+pub fn seal_batch(recipient: &Recipient, info: &[u8], messages: &[Message<'_>]) -> Vec<Vec<u8>> {
+    seal_batch_on(Backend::best(), recipient, info, messages)
+}
+
+/// Decrypts each item with the key that its configuration ID names.
+pub fn open_batch(keys: &Keyring, info: &[u8], items: &[Sealed<'_>]) -> Plaintexts {
+    open_batch_on(Backend::best(), keys, info, items)
+}
+
+/// [`seal_batch`] on a chosen back end.
+pub fn seal_batch_on(
+    backend: Backend,
+    recipient: &Recipient,
+    info: &[u8],
+    messages: &[Message<'_>],
+) -> Vec<Vec<u8>> {
+    let ephemerals = x25519::generate(backend, messages.len());
+    let shared = recipient.peer.agree(backend, &ephemerals);
+    let exchanges = ephemerals.iter().zip(shared.all());
+    let exchanges =
+        exchanges.map(|(key, dh)| Exchange { dh, enc: key.public(), recipient: &recipient.peer.public });
+    let ciphers = schedule::derive(backend, info, &Vec::from_iter(exchanges));
+
+    let mut payload = Vec::new();
+    let seal = |((message, ephemeral), cipher): ((&Message<'_>, &KeyPair), &Cipher)| {
+        payload.clear();
+        payload.extend(message.plaintext);
+        cipher.seal(message.aad, &mut payload);
+        let mut out = Vec::with_capacity(HEADER_BYTES + payload.len());
+        Ciphertext { config_id: recipient.id, enc: ephemeral.public(), payload: &payload }.encode(&mut out);
+        out
+    };
+    messages.iter().zip(&ephemerals).zip(&ciphers).map(seal).collect()
+}
+
+/// [`open_batch`] on a chosen back end.
+pub fn open_batch_on(backend: Backend, keys: &Keyring, info: &[u8], items: &[Sealed<'_>]) -> Plaintexts {
+    let parsed = Vec::from_iter(items.iter().map(|item| Parsed::new(keys, item)));
+    let pairs = Vec::from_iter(parsed.iter().flatten().map(|item| (item.key, item.enc)));
+    let shared = x25519::agree(backend, &pairs);
+    let exchanges = pairs.iter().zip(shared.all());
+    let exchanges = exchanges.map(|((key, enc), dh)| Exchange { dh, enc, recipient: key.public() });
+    let ciphers = schedule::derive(backend, info, &Vec::from_iter(exchanges));
+
+    let mut bytes = vec![0; parsed.iter().flatten().map(|item| item.body.len()).sum()];
+    let (mut ciphers, mut end) = (ciphers.iter().enumerate(), 0);
+    let open = |item: Result<Parsed<'_>, Error>| {
+        let item = item?;
+        let (index, cipher) = ciphers.next().expect("each parsed item has a cipher");
+        shared.get(index).ok_or(Error::BadCiphertext)?;
+        let range = end..end + item.body.len();
+        cipher.open(item.aad, item.body, item.tag, &mut bytes[range.clone()])?;
+        keys.note_use(item.key_id);
+        end = range.end;
+        Ok(range)
+    };
+    let items = parsed.into_iter().map(open).collect();
+    Plaintexts { bytes, items }
+}
+
+/// An item that is worth the public-key work.
+struct Parsed<'a> {
+    key_id: u8,
+    key: &'a KeyPair,
+    enc: &'a [u8; 32],
+    aad: &'a [u8],
+    body: &'a [u8],
+    tag: &'a [u8; TAG_BYTES],
+}
+
+impl<'a> Parsed<'a> {
+    fn new(keys: &'a Keyring, &Sealed { aad, ciphertext }: &Sealed<'a>) -> Result<Self, Error> {
+        let key = keys.get(ciphertext.config_id).ok_or(Error::UnknownKey)?;
+        let enc = ciphertext.enc.try_into().map_err(|_| Error::BadCiphertext)?;
+        let (body, tag) = ciphertext.payload.split_last_chunk().ok_or(Error::BadCiphertext)?;
+        Ok(Self { key_id: ciphertext.config_id, key, enc, aad, body, tag })
+    }
+}
+
+/// The outcome of each item of a batch, in order. The plaintexts share a buffer that is wiped on drop.
+pub struct Plaintexts {
+    bytes: Vec<u8>,
+    items: Vec<Result<Range<usize>, Error>>,
+}
+
+impl Plaintexts {
+    pub fn get(&self, index: usize) -> Result<&[u8], Error> {
+        self.items[index].clone().map(|range| &self.bytes[range])
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Result<&[u8], Error>> {
+        (0..self.items.len()).map(|index| self.get(index))
+    }
+}
+
+impl Drop for Plaintexts {
+    /// `Zeroize` writes a byte at a time, which would cost more than decrypting.
+    fn drop(&mut self) {
+        self.bytes.fill(0);
+        zeroize::optimization_barrier(self.bytes.as_slice());
+    }
+}
+
+impl fmt::Debug for Plaintexts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Plaintexts(..)")
+    }
+}

@@ -1,0 +1,123 @@
+//! Private keys, and the public keys that messages are sealed to.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use dap::{HpkeConfig, Secret};
+
+use super::Error;
+use super::x25519::{self, KeyPair, Peer};
+use crate::simd::Backend;
+
+/// An X25519 private key. Clones share one copy, which is wiped with the last of them.
+#[derive(Clone)]
+pub struct PrivateKey(Arc<KeyPair>);
+
+impl PrivateKey {
+    pub fn generate() -> Self {
+        Self(Arc::new(KeyPair::generate()))
+    }
+
+    pub fn from_secret(secret: &Secret) -> Result<Self, Error> {
+        let secret = secret.expose().try_into().map_err(|_| Error::BadPrivateKey)?;
+        Ok(Self(Arc::new(KeyPair::from_secret(secret))))
+    }
+
+    pub fn to_secret(&self) -> Secret {
+        Secret::new(self.0.secret())
+    }
+
+    /// The public half, as it is advertised under `id`.
+    pub fn config(&self, id: u8) -> HpkeConfig {
+        HpkeConfig::x25519(id, *self.0.public())
+    }
+}
+
+impl fmt::Debug for PrivateKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("PrivateKey(..)")
+    }
+}
+
+/// Private keys by configuration ID. It notes which of them have decrypted something.
+#[derive(Clone, Debug)]
+pub struct Keyring {
+    keys: BTreeMap<u8, PrivateKey>,
+    used: Arc<[AtomicBool; 256]>,
+}
+
+impl Default for Keyring {
+    fn default() -> Self {
+        Self::from_iter([])
+    }
+}
+
+impl Keyring {
+    pub fn contains(&self, id: u8) -> bool {
+        self.keys.contains_key(&id)
+    }
+
+    /// Shares the notes of the keyring that this one replaces, which may still be at work.
+    pub fn succeeding(self, earlier: Option<&Self>) -> Self {
+        Self { used: earlier.map_or(self.used, |earlier| earlier.used.clone()), keys: self.keys }
+    }
+
+    /// The IDs of the keys that have decrypted something since the last call.
+    pub fn take_used(&self) -> impl Iterator<Item = u8> {
+        self.keys.keys().copied().filter(|&id| self.used[usize::from(id)].swap(false, Relaxed))
+    }
+
+    /// It writes only when the note is new, so that threads do not fight over the cache line.
+    pub(super) fn note_use(&self, id: u8) {
+        let used = &self.used[usize::from(id)];
+        if !used.load(Relaxed) {
+            used.store(true, Relaxed);
+        }
+    }
+
+    pub(super) fn get(&self, id: u8) -> Option<&KeyPair> {
+        self.keys.get(&id).map(|key| &*key.0)
+    }
+}
+
+impl FromIterator<(u8, PrivateKey)> for Keyring {
+    fn from_iter<I: IntoIterator<Item = (u8, PrivateKey)>>(keys: I) -> Self {
+        Self { keys: keys.into_iter().collect(), used: Arc::new([const { AtomicBool::new(false) }; 256]) }
+    }
+}
+
+/// A checked public key. Keep it between batches: it holds a table that makes them fast, shared by its clones.
+#[derive(Clone)]
+pub struct Recipient {
+    pub(super) id: u8,
+    pub(super) peer: Arc<Peer>,
+}
+
+impl Recipient {
+    /// Refuses other cipher suites, and keys of low order.
+    pub fn new(config: &HpkeConfig) -> Result<Self, Error> {
+        let public = x25519_key(config).ok_or(Error::UnsupportedConfig)?;
+        x25519::agree(Backend::PORTABLE, &[(&KeyPair::generate(), &public)])
+            .get(0)
+            .ok_or(Error::UnsupportedConfig)?;
+        Ok(Self { id: config.id, peer: Arc::new(Peer::new(public)) })
+    }
+}
+
+impl fmt::Debug for Recipient {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Recipient").field("id", &self.id).finish_non_exhaustive()
+    }
+}
+
+/// Whether messages can be sealed to `config`.
+pub fn supports(config: &HpkeConfig) -> bool {
+    Recipient::new(config).is_ok()
+}
+
+fn x25519_key(config: &HpkeConfig) -> Option<[u8; 32]> {
+    let public = config.public_key.as_slice().try_into().ok()?;
+    (*config == HpkeConfig::x25519(config.id, public)).then_some(public)
+}

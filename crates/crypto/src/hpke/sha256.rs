@@ -1,0 +1,186 @@
+//! SHA-256 and HMAC (FIPS 180-4, RFC 2104) on short messages of one shape, one in each 32-bit half of a lane.
+
+use aws_lc_rs::digest::{SHA256, digest};
+
+use crate::simd::{Backend, Kernel, Kind, Lanes, outline};
+
+/// The first 32 fractional bits of the square roots of the first primes.
+const INITIAL: [u32; 8] =
+    [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
+
+/// The same for cube roots.
+const ROUNDS: [u32; 64] = [
+    0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
+    0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
+    0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
+    0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967,
+    0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85,
+    0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070,
+    0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
+    0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
+];
+
+/// The SHA-256 digest of each report ID.
+pub fn sha256_batch(backend: Backend, ids: &[[u8; 16]]) -> Vec<[u8; 32]> {
+    if backend.kind() == Kind::Ifma && ids.len() >= 8 {
+        return backend.run(HashIds(ids));
+    }
+    ids.iter().map(|id| digest(&SHA256, id).as_ref().try_into().expect("a digest has 32 bytes")).collect()
+}
+
+struct HashIds<'a>(&'a [[u8; 16]]);
+
+impl Kernel for HashIds<'_> {
+    type Output = Vec<[u8; 32]>;
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) -> Self::Output {
+        let mut digests = vec![[0; 32]; self.0.len()];
+        for (ids, digests) in self.0.chunks(2 * L::N).zip(digests.chunks_mut(2 * L::N)) {
+            let (mut state, mut block) = (Digests(initial::<L>()), [L::zero(); 16]);
+            block[..8].copy_from_slice(&Digests::load(|index| &ids[index.min(ids.len() - 1)]).0);
+            (block[4], block[15]) = (both(1 << 31), both(8 * 16));
+            compress(&mut state.0, &block);
+            for (index, digest) in digests.iter_mut().enumerate() {
+                state.store(index, digest);
+            }
+        }
+        digests
+    }
+}
+
+/// 32 bytes for each of `2 * L::N` messages, as big-endian words.
+#[derive(Clone, Copy)]
+pub struct Digests<L>([L; 8]);
+
+impl<L: Lanes> Digests<L> {
+    /// A shorter value is followed by zeros.
+    #[inline(always)]
+    pub fn load<'a, const BYTES: usize>(value: impl Fn(usize) -> &'a [u8; BYTES]) -> Self {
+        let mut words = [L::zero(); 8];
+        for (index, word) in words[..BYTES / 4].iter_mut().enumerate() {
+            let half = |message| u64::from(u32::from_be_bytes(value(message).as_chunks().0[index]));
+            *word = L::from_fn(|lane| half(2 * lane) | half(2 * lane + 1) << 32);
+        }
+        Self(words)
+    }
+
+    /// Fills `out`, a whole number of words, with the start of one message's digest.
+    #[inline(always)]
+    pub fn store(&self, message: usize, out: &mut [u8]) {
+        for (bytes, word) in out.as_chunks_mut().0.iter_mut().zip(&self.0) {
+            *bytes = ((word.to_array()[message / 2] >> (message % 2 * 32)) as u32).to_be_bytes();
+        }
+    }
+}
+
+/// The hash's states after the key's inner and outer blocks.
+pub struct Keys<L> {
+    inner: [L; 8],
+    outer: [L; 8],
+}
+
+impl<L: Lanes> Keys<L> {
+    pub fn new(key: &Digests<L>) -> Self {
+        outline!(L, Self { inner: absorb_key(key, 0x3636_3636), outer: absorb_key(key, 0x5c5c_5c5c) })
+    }
+
+    /// Authenticates `prefix`, `values` and `suffix`, which together are under 120 bytes.
+    pub fn sign(&self, prefix: &[u8], values: &[&Digests<L>], suffix: &[u8]) -> Digests<L> {
+        finish(&self.outer, &[], &[&finish(&self.inner, prefix, values, suffix)], &[])
+    }
+}
+
+#[inline(always)]
+fn absorb_key<L: Lanes>(key: &Digests<L>, pad: u32) -> [L; 8] {
+    let (mut state, mut block) = (initial(), [both::<L>(pad); 16]);
+    for (word, key) in block.iter_mut().zip(key.0) {
+        *word = *word ^ key;
+    }
+    compress(&mut state, &block);
+    state
+}
+
+/// Hashes the rest of a message whose first block has led to `state`.
+fn finish<L: Lanes>(state: &[L; 8], prefix: &[u8], values: &[&Digests<L>], suffix: &[u8]) -> Digests<L> {
+    let length = prefix.len() + 32 * values.len() + suffix.len();
+    let padded = (length + 9).next_multiple_of(64);
+    let mut common = [0; 128];
+    common[..prefix.len()].copy_from_slice(prefix);
+    common[length - suffix.len()..length].copy_from_slice(suffix);
+    common[length] = 0x80;
+    common[padded - 8..padded].copy_from_slice(&(8 * (64 + length as u64)).to_be_bytes());
+    outline!(L, {
+        let mut words = [L::zero(); 32];
+        for (word, bytes) in words.iter_mut().zip(common.as_chunks().0) {
+            *word = both(u32::from_be_bytes(*bytes));
+        }
+        let (mut at, shift) = (prefix.len() / 4, prefix.len() as u32 % 4 * 8);
+        for value in values {
+            for word in value.0 {
+                let head = word.shr_halves(shift);
+                words[at] = words[at] | head;
+                at += 1;
+                if shift != 0 {
+                    words[at] = words[at] | (word.rotate_right_halves(shift) ^ head);
+                }
+            }
+        }
+        let mut state = *state;
+        for block in &words.as_chunks().0[..padded / 64] {
+            compress(&mut state, block);
+        }
+        Digests(state)
+    })
+}
+
+fn compress<L: Lanes>(state: &mut [L; 8], block: &[L; 16]) {
+    macro_rules! sixteen {
+        ($index:ident => $body:expr) => { sixteen!($index, $body, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15) };
+        ($index:ident, $body:expr, $($value:literal)*) => { $({ let $index = $value; $body; })* };
+    }
+    outline!(L, {
+        let (mut working, mut words) = (*state, *block);
+        for (pass, constants) in ROUNDS.as_chunks::<16>().0.iter().enumerate() {
+            if pass > 0 {
+                sixteen!(index => extend(&mut words, index));
+            }
+            sixteen!(index => working = round(working, words[index].add_halves(both(constants[index]))));
+        }
+        for index in 0..8 {
+            state[index] = state[index].add_halves(working[index]);
+        }
+    });
+}
+
+/// Replaces a word of the message schedule with the one sixteen later.
+#[inline(always)]
+fn extend<L: Lanes>(words: &mut [L; 16], index: usize) {
+    let (early, late) = (words[(index + 1) % 16], words[(index + 14) % 16]);
+    let early = early.rotate_right_halves(7).xor3(early.rotate_right_halves(18), early.shr_halves(3));
+    let late = late.rotate_right_halves(17).xor3(late.rotate_right_halves(19), late.shr_halves(10));
+    words[index] = words[index].add_halves(early).add_halves(words[(index + 9) % 16]).add_halves(late);
+}
+
+#[inline(always)]
+fn round<L: Lanes>([a, b, c, d, e, f, g, h]: [L; 8], input: L) -> [L; 8] {
+    let sigma_e = e.rotate_right_halves(6).xor3(e.rotate_right_halves(11), e.rotate_right_halves(25));
+    let sigma_a = a.rotate_right_halves(2).xor3(a.rotate_right_halves(13), a.rotate_right_halves(22));
+    let first = h.add_halves(input).add_halves(e.select(f, g)).add_halves(sigma_e);
+    let majority = (a ^ b).select(c, b);
+    [first.add_halves(sigma_a.add_halves(majority)), a, b, c, d.add_halves(first), e, f, g]
+}
+
+#[inline(always)]
+fn initial<L: Lanes>() -> [L; 8] {
+    let mut state = [L::zero(); 8];
+    for (word, value) in state.iter_mut().zip(INITIAL) {
+        *word = both(value);
+    }
+    state
+}
+
+#[inline(always)]
+fn both<L: Lanes>(word: u32) -> L {
+    L::splat(u64::from(word) << 32 | u64::from(word))
+}

@@ -1,0 +1,119 @@
+//! Scalar multiplication for a batch: one scalar in each lane, and one inversion for many vectors.
+
+use super::field::{Factor, Product, Words, invert_all};
+use super::table::Table;
+use crate::simd::{Kernel, Kind, Lanes, outline};
+
+/// Vectors that share an inversion, which then costs about 1% of their ladders.
+const GROUP: usize = 16;
+
+/// (486662 - 2) / 4, from the curve's equation.
+const A24: u64 = 121_665;
+
+/// The X25519 function of RFC 7748, for each scalar. A point of low order gives zero.
+pub struct Multiply<'a> {
+    pub scalars: &'a [&'a [u8; 32]],
+    pub points: Points<'a>,
+    pub results: &'a mut [[u8; 32]],
+}
+
+#[derive(Clone, Copy)]
+pub enum Points<'a> {
+    Each(&'a [&'a [u8; 32]]),
+    Fixed(&'a Table),
+}
+
+impl Kernel for Multiply<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<L: Lanes>(mut self) {
+        for first in (0..self.results.len()).step_by(GROUP * L::N) {
+            if const { matches!(L::KIND, Kind::Avx2) } {
+                self.group::<L, 10>(first);
+            } else {
+                self.group::<L, 5>(first);
+            }
+        }
+    }
+}
+
+impl Multiply<'_> {
+    #[inline(always)]
+    fn group<L: Lanes, const K: usize>(&mut self, first: usize) {
+        let (zero, one) = (Factor::<L, K>::constant([0; 4]), Factor::constant([1, 0, 0, 0]));
+        let (mut numerators, mut denominators) = ([zero; GROUP], [zero; GROUP]);
+        let vectors = (self.results.len() - first).div_ceil(L::N).min(GROUP);
+        for vector in 0..vectors {
+            let at = first + vector * L::N;
+            let scalar = clamp(load(&self.scalars[at..]));
+            let (numerator, denominator) = match self.points {
+                Points::Each(points) => ladder(&scalar, &load(&points[at..])),
+                Points::Fixed(table) => table.multiply(&scalar),
+            };
+            // One zero would wipe out every inverse in its lane, so the point at infinity becomes 0 / 1.
+            let infinite = denominator.is_zero();
+            numerators[vector] = Factor::select(infinite, zero, numerator);
+            denominators[vector] = Factor::select(infinite, one, denominator);
+        }
+        invert_all(&mut denominators[..vectors], &mut [zero; GROUP]);
+        for vector in 0..vectors {
+            let words = numerators[vector].times(&denominators[vector]).to_words();
+            store(words, &mut self.results[first + vector * L::N..]);
+        }
+    }
+}
+
+/// Montgomery's ladder (RFC 7748, section 5). Returns u as a fraction.
+///
+/// The sum of the two points is the same in either order, so only the point to double is chosen by the
+/// scalar's bit. A clamped scalar ends in a zero bit, so the last point doubled is the result.
+fn ladder<L: Lanes, const K: usize>(scalar: &Words<L>, u: &Words<L>) -> (Factor<L, K>, Factor<L, K>) {
+    outline!(L, {
+        let (zero, one) = (Product::<L, K>::constant([0; 4]), Product::constant([1, 0, 0, 0]));
+        let x1 = Factor::from_words(*u);
+        let (mut x2, mut z2, mut x3, mut z3) = (one, zero, Product::from_words(*u), one);
+        let mut previous = L::zero();
+        for position in (0..255).rev() {
+            let bit = L::zero() - ((scalar[position / 64] >> (position % 64) as u32) & L::splat(1));
+            let swap = bit ^ previous;
+            previous = bit;
+            let (a, b, c, d) = (x2 + z2, x2 - z2, x3 + z3, x3 - z3);
+            let (da, cb) = (d * a, c * b);
+            let (aa, bb) = (Factor::select(swap, c, a).square(), Factor::select(swap, d, b).square());
+            let e = aa - bb;
+            let difference = (da - cb).square();
+            x3 = (da + cb).square();
+            x2 = aa.factor() * bb.factor();
+            z2 = e * e.mul_small_add(A24, aa);
+            z3 = x1 * difference.factor();
+        }
+        (x2.factor(), z2.factor())
+    })
+}
+
+#[inline(always)]
+fn clamp<L: Lanes>([a, b, c, d]: Words<L>) -> Words<L> {
+    [a & L::splat(!7), b, c, (d & L::splat(u64::MAX >> 1)) | L::splat(1 << 62)]
+}
+
+/// The first values, one in each lane. Spare lanes hold zero.
+#[inline(always)]
+pub fn load<L: Lanes>(values: &[&[u8; 32]]) -> Words<L> {
+    let mut words = [L::zero(); 4];
+    for (index, word) in words.iter_mut().enumerate() {
+        *word = L::from_fn(|lane| {
+            values.get(lane).map_or(0, |value| u64::from_le_bytes(value.as_chunks().0[index]))
+        });
+    }
+    words
+}
+
+#[inline(always)]
+fn store<L: Lanes>(words: Words<L>, values: &mut [[u8; 32]]) {
+    for (index, word) in words.into_iter().enumerate() {
+        for (value, lane) in values.iter_mut().zip(word.to_array()).take(L::N) {
+            value.as_chunks_mut().0[index] = lane.to_le_bytes();
+        }
+    }
+}

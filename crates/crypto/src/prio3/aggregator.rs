@@ -1,0 +1,231 @@
+//! An aggregator's steps, for as many reports at a time as there are lanes.
+//!
+//! Lanes never mix, and a lane that holds nonsense computes on like the others. Its verdict is read
+//! from masks at the end, so one report cannot affect another.
+
+use dap::{Reason, Role};
+
+use super::{
+    Batch, Input, Messages, Work,
+    batch::{INITIALIZE, unframe},
+    circuit,
+    element::Element,
+    plan::Plan,
+    query::{self, Queried, Query},
+    rows::{self, Rows},
+    xof,
+};
+use crate::simd::{Lanes, MAX_LANES};
+
+/// Verifies reports, and appends the results to `out`.
+pub(super) struct Verify<'a> {
+    pub key: &'a [u8],
+    pub role: Role,
+    pub inputs: &'a [Result<Input<'a>, Reason>],
+    pub out: &'a mut Batch,
+}
+
+/// A report whose parts have the right sizes.
+struct Admitted<'a> {
+    /// Its place in the batch.
+    index: usize,
+    input: Input<'a>,
+    /// The Leader's verifier share, at the Helper.
+    leaders: &'a [u8],
+}
+
+impl Work for Verify<'_> {
+    #[inline(always)]
+    fn run<L: Lanes, const K: usize>(mut self, plan: &Plan) {
+        let admitted = self.admit(plan);
+        let mut group = Group::<L, K>::new(plan, self.role);
+        rows::load([self.key; MAX_LANES], &mut group.key);
+        for reports in admitted.chunks(L::N) {
+            group.verify(reports, self.out);
+        }
+    }
+}
+
+impl<'a> Verify<'a> {
+    /// Gives every report a first verdict, and returns those that get a lane.
+    fn admit(&mut self, plan: &Plan) -> Vec<Admitted<'a>> {
+        let shape = &plan.shape;
+        let sizes = (shape.public_share_bytes(), shape.input_share_bytes(self.role));
+        let mut admitted = Vec::with_capacity(self.inputs.len());
+        for input in self.inputs {
+            let verdict = input.and_then(|input| {
+                if (input.public_share.len(), input.input_share.len()) != sizes {
+                    return Err(Reason::InvalidMessage);
+                }
+                let leaders = match self.role {
+                    Role::Leader => &[],
+                    Role::Helper => unframe(input.message, INITIALIZE, shape.verifier_share_bytes())
+                        .ok_or(Reason::VdafVerifyError)?,
+                };
+                admitted.push(Admitted { index: self.out.verdicts.len(), input, leaders });
+                Ok(())
+            });
+            self.out.verdicts.push(verdict);
+        }
+        admitted
+    }
+}
+
+/// The words of one group of reports. The buffers serve each group in turn.
+struct Group<'a, L, const K: usize> {
+    plan: &'a Plan,
+    role: Role,
+    query: Query<'a, L, K>,
+    rows: Rows,
+    key: Vec<L>,
+    nonce: Vec<L>,
+    /// The shares of the measurement and the proof, then the blind.
+    share: Vec<L>,
+    /// Both joint randomness parts, as the client states them.
+    stated: Vec<L>,
+    /// The same, with this aggregator's own part computed.
+    parts: Vec<L>,
+    joint_seed: Vec<L>,
+    joint_rand: Vec<L>,
+    /// The verifier share, which ends in this aggregator's part.
+    verifier: Vec<L>,
+    scratch: Vec<L>,
+}
+
+impl<'a, L: Lanes, const K: usize> Group<'a, L, K> {
+    fn new(plan: &'a Plan, role: Role) -> Self {
+        let [key, nonce, stated, parts, joint_seed, joint_rand, verifier, scratch] = Default::default();
+        let share = Vec::with_capacity(plan.shape.input_share_bytes(Role::Leader) / 8);
+        let (query, rows) = (Query::new(plan), Rows::default());
+        Self {
+            plan,
+            role,
+            query,
+            rows,
+            key,
+            nonce,
+            share,
+            stated,
+            parts,
+            joint_seed,
+            joint_rand,
+            verifier,
+            scratch,
+        }
+    }
+
+    #[inline(always)]
+    fn verify(&mut self, reports: &[Admitted<'_>], out: &mut Batch) {
+        let shape = &self.plan.shape;
+        let measurement_words = shape.measurement_len * Element::<L, K>::WORDS;
+        rows::load(rows::of(reports, |report| report.input.nonce), &mut self.nonce);
+        rows::load(rows::of(reports, |report| report.input.public_share), &mut self.stated);
+        let undecodable = self.read_share(reports);
+        if shape.joint_rand_len > 0 {
+            self.derive_joint_rand(measurement_words);
+        }
+        self.scratch.clear();
+        xof::query_rand::<L, K>(self.plan, &self.key, &self.nonce, &mut self.scratch);
+        let (measurement, proof) = self.share.split_at(measurement_words);
+        let queried = Queried { measurement, proof, joint_rand: &self.joint_rand, query_rand: &self.scratch };
+        self.verifier.clear();
+        let mut failed = self.query.run(queried, &mut self.verifier).top_bits();
+        self.verifier.extend_from_slice(&self.parts[self.own_part()]);
+        if self.role == Role::Helper {
+            failed |= !self.decide(reports).top_bits();
+        }
+
+        for (lane, report) in reports.iter().enumerate() {
+            if undecodable >> lane & 1 == 1 {
+                out.verdicts[report.index] = Err(Reason::InvalidMessage);
+            } else if failed >> lane & 1 == 1 {
+                out.verdicts[report.index] = Err(Reason::VdafVerifyError);
+            }
+        }
+        for (words, messages) in
+            [(&self.verifier, &mut out.verifier_shares), (&self.joint_seed, &mut out.confirmations)]
+        {
+            self.rows.store(words);
+            for (lane, report) in reports.iter().enumerate() {
+                messages.body_mut(report.index).copy_from_slice(self.rows.get(lane));
+            }
+        }
+        self.rows.store(circuit::output_share::<L, K>(self.plan, &self.share, &mut self.scratch));
+        for (lane, report) in reports.iter().enumerate() {
+            out.output_mut(report.index).copy_from_slice(self.rows.get(lane));
+        }
+    }
+
+    /// Fills `share`, and returns a bit for each lane whose input share holds a number outside the field.
+    #[inline(always)]
+    fn read_share(&mut self, reports: &[Admitted<'_>]) -> u32 {
+        let blind_words = self.plan.shape.part_bytes() / 8;
+        let input_shares = rows::of(reports, |report| report.input.input_share);
+        if self.role == Role::Leader {
+            rows::load(input_shares, &mut self.share);
+            return Element::<L, K>::out_of_range(&self.share[..self.share.len() - blind_words]).top_bits();
+        }
+        rows::load(input_shares, &mut self.scratch);
+        self.share.clear();
+        xof::helper_share::<L, K>(self.plan, &self.scratch, &mut self.share);
+        self.share.extend_from_slice(&self.scratch[self.scratch.len() - blind_words..]);
+        0
+    }
+
+    #[inline(always)]
+    fn derive_joint_rand(&mut self, measurement_words: usize) {
+        let own = self.own_part();
+        let (measurement, blind) =
+            (&self.share[..measurement_words], &self.share[self.share.len() - own.len()..]);
+        self.parts.clear();
+        self.parts.extend_from_slice(&self.stated[..own.start]);
+        xof::joint_part(self.plan, self.role, blind, &self.nonce, measurement, &mut self.parts);
+        self.parts.extend_from_slice(&self.stated[own.end..]);
+        self.joint_seed.clear();
+        xof::joint_seed(self.plan, &self.parts, &mut self.joint_seed);
+        self.joint_rand.clear();
+        xof::joint_rand::<L, K>(self.plan, &self.joint_seed, &mut self.joint_rand);
+    }
+
+    /// The mask of the lanes that the Helper accepts.
+    #[inline(always)]
+    fn decide(&mut self, reports: &[Admitted<'_>]) -> L {
+        rows::load(rows::of(reports, |report| report.leaders), &mut self.scratch);
+        let (leaders, leaders_part) = self.scratch.split_at(self.scratch.len() - self.stated.len() / 2);
+        let proved = query::decide::<L, K>(self.plan, [leaders, &self.verifier]);
+        // The specification has the Helper check the Leader's part. The Helper also checks its own (R9):
+        // if that is misstated, only the Leader would find out, after the Helper had counted the report.
+        let stated_truly = rows::equal(leaders_part, &self.stated) & rows::equal(&self.parts, &self.stated);
+        (proved & stated_truly).and_not(Element::<L, K>::out_of_range(leaders))
+    }
+
+    /// Where this aggregator's part lies in a public share.
+    fn own_part(&self) -> std::ops::Range<usize> {
+        let words = self.plan.shape.part_bytes() / 8;
+        if self.role == Role::Leader { 0..words } else { words..2 * words }
+    }
+}
+
+/// Derives each public share's joint seed.
+pub(super) struct Confirm<'a> {
+    pub public_shares: &'a [&'a [u8]],
+    pub out: &'a mut Messages,
+}
+
+impl Work for Confirm<'_> {
+    #[inline(always)]
+    fn run<L: Lanes, const K: usize>(self, plan: &Plan) {
+        let mut shares: Vec<_> = self.public_shares.iter().enumerate().collect();
+        shares.retain(|(_, share)| share.len() == plan.shape.public_share_bytes());
+        let (mut parts, mut seed, mut seeds) = (Vec::<L>::new(), Vec::new(), Rows::default());
+        for group in shares.chunks(L::N) {
+            rows::load(rows::of(group, |(_, share)| share), &mut parts);
+            seed.clear();
+            xof::joint_seed(plan, &parts, &mut seed);
+            seeds.store(&seed);
+            for (lane, &(index, _)) in group.iter().enumerate() {
+                self.out.body_mut(index).copy_from_slice(seeds.get(lane));
+            }
+        }
+    }
+}

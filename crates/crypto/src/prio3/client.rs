@@ -1,0 +1,126 @@
+//! A client's steps, for as many measurements at a time as there are lanes.
+
+use dap::Role;
+
+use super::{
+    Claim, Shares, Work,
+    element::Element,
+    plan::Plan,
+    prove::{Prover, Term},
+    rows::{self, Rows},
+    xof,
+};
+use crate::simd::Lanes;
+
+/// Splits and proves measurements, and appends their shares to `out`.
+pub(super) struct Shard<'a> {
+    pub claims: &'a [Claim<'a>],
+    pub false_part: bool,
+    pub out: &'a mut Vec<Shares>,
+}
+
+impl Work for Shard<'_> {
+    #[inline(always)]
+    fn run<L: Lanes, const K: usize>(self, plan: &Plan) {
+        let helper_bytes = plan.shape.input_share_bytes(Role::Helper);
+        let mut group = Group::<L, K>::new(plan);
+        let (mut public, mut leader) = (Rows::default(), Rows::default());
+        for claims in self.claims.chunks(L::N) {
+            group.shard(claims, self.false_part);
+            public.store(&group.parts);
+            leader.store(&group.leader);
+            for (lane, claim) in claims.iter().enumerate() {
+                let inputs = [leader.get(lane).into(), claim.random[..helper_bytes].into()];
+                self.out.push(Shares { public: public.get(lane).into(), inputs });
+            }
+        }
+    }
+}
+
+/// The words of one group of measurements. The buffers serve each group in turn.
+struct Group<'a, L, const K: usize> {
+    plan: &'a Plan,
+    prover: Prover<'a, L, K>,
+    nonce: Vec<L>,
+    random: Vec<L>,
+    measurement: Vec<L>,
+    proof: Vec<L>,
+    /// The Leader's input share.
+    leader: Vec<L>,
+    /// The Helper's shares of the measurement and the proof.
+    helper: Vec<L>,
+    /// The public share.
+    parts: Vec<L>,
+    /// From the true parts, and from the stated ones if they differ.
+    joint_rands: [Vec<L>; 2],
+}
+
+impl<'a, L: Lanes, const K: usize> Group<'a, L, K> {
+    #[inline(always)]
+    fn new(plan: &'a Plan) -> Self {
+        let [nonce, random, measurement, proof, leader, helper, parts] = Default::default();
+        let (prover, joint_rands) = (Prover::new(plan), Default::default());
+        Self { plan, prover, nonce, random, measurement, proof, leader, helper, parts, joint_rands }
+    }
+
+    #[inline(always)]
+    fn shard(&mut self, claims: &[Claim<'_>], false_part: bool) {
+        let (plan, shape) = (self.plan, &self.plan.shape);
+        rows::load(rows::of(claims, |claim| claim.nonce), &mut self.nonce);
+        rows::load(rows::of(claims, |claim| claim.random), &mut self.random);
+        let (helper_input, rest) = self.random.split_at(shape.input_share_bytes(Role::Helper) / 8);
+        let (leader_blind, prove_seed) = rest.split_at(shape.part_bytes() / 8);
+        for words in
+            [&mut self.measurement, &mut self.proof, &mut self.leader, &mut self.helper, &mut self.parts]
+        {
+            words.clear();
+        }
+
+        let digits = rows::of(claims, |claim| claim.digits);
+        for (i, _) in digits[0].iter().enumerate() {
+            self.measurement.push(L::from_fn(|lane| digits[lane][i].into()));
+            self.measurement.resize((i + 1) * Element::<L, K>::WORDS, L::zero());
+        }
+        xof::helper_share::<L, K>(plan, helper_input, &mut self.helper);
+        let (helpers, helpers_proof) = self.helper.split_at(self.measurement.len());
+        subtract::<L, K>(&self.measurement, helpers, &mut self.leader);
+
+        if shape.joint_rand_len > 0 {
+            let helper_blind = &helper_input[helper_input.len() - leader_blind.len()..];
+            xof::joint_part(plan, Role::Leader, leader_blind, &self.nonce, &self.leader, &mut self.parts);
+            xof::joint_part(plan, Role::Helper, helper_blind, &self.nonce, helpers, &mut self.parts);
+            joint_rand::<L, K>(plan, &self.parts, &mut self.joint_rands[0]);
+            if false_part {
+                self.parts[leader_blind.len()] = self.parts[leader_blind.len()] ^ L::splat(1);
+                joint_rand::<L, K>(plan, &self.parts, &mut self.joint_rands[1]);
+            }
+        }
+
+        let [true_rand, stated_rand] = &self.joint_rands;
+        let honest = [Term { elements: &self.measurement, joint_rand: true_rand }];
+        let split = [
+            Term { elements: helpers, joint_rand: true_rand },
+            Term { elements: &self.leader, joint_rand: stated_rand },
+        ];
+        xof::wire_seeds::<L, K>(plan, prove_seed, &mut self.proof);
+        self.prover.prove(if false_part { &split } else { &honest }, &mut self.proof);
+        subtract::<L, K>(&self.proof, helpers_proof, &mut self.leader);
+        self.leader.extend_from_slice(leader_blind);
+    }
+}
+
+#[inline(always)]
+fn joint_rand<L: Lanes, const K: usize>(plan: &Plan, parts: &[L], out: &mut Vec<L>) {
+    let mut seed = Vec::new();
+    xof::joint_seed(plan, parts, &mut seed);
+    out.clear();
+    xof::joint_rand::<L, K>(plan, &seed, out);
+}
+
+/// Appends the difference of two encoded vectors.
+#[inline(always)]
+fn subtract<L: Lanes, const K: usize>(a: &[L], b: &[L], out: &mut Vec<L>) {
+    for i in 0..a.len() / Element::<L, K>::WORDS {
+        Element::<L, K>::read(a, i).minus_canonical(Element::read(b, i)).write(out);
+    }
+}

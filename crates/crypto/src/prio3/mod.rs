@@ -1,0 +1,158 @@
+//! Prio3 for two aggregators, from bytes to bytes, with one report in each vector lane.
+//!
+//! `aggregator` and `client` hold the protocol's steps. They rest on `query` and `prove`, the two sides of
+//! the proof, and on `xof`. Below those are the field (`element`) and TurboSHAKE (`sponge`).
+//!
+//! No branch or address depends on a share, a seed or the verify key, except where the specification
+//! skips a random draw that is outside the field, and where a verdict is recorded.
+
+mod aggregator;
+mod batch;
+mod circuit;
+mod client;
+mod element;
+mod plan;
+mod polynomial;
+mod prove;
+mod query;
+mod rows;
+mod sponge;
+#[cfg(test)]
+mod tests;
+mod xof;
+
+pub use batch::{Batch, Claim, Input, Messages, Shares};
+use dap::{Draft, Reason, Role, Task, Vdaf};
+
+use self::plan::Plan;
+use crate::{
+    ConfigError,
+    field::Field,
+    shape::Shape,
+    simd::{Backend, Kernel, Lanes, MAX_LANES},
+};
+
+/// One Prio3 type under one draft and application context.
+pub struct Prio3 {
+    plan: Plan,
+    backend: Backend,
+}
+
+impl Prio3 {
+    pub fn new(draft: Draft, vdaf: &Vdaf, context: &[u8], backend: Backend) -> Result<Self, ConfigError> {
+        Ok(Self { plan: Plan::new(Shape::new(draft, vdaf)?, context), backend })
+    }
+
+    pub(crate) fn for_task(task: &Task) -> Result<Self, ConfigError> {
+        task.check().map_err(|cause| ConfigError { key: "task", cause: cause.into() })?;
+        Self::new(task.draft, &task.vdaf, &task.vdaf_context(), Backend::best())
+    }
+
+    pub(crate) fn shape(&self) -> &Shape {
+        &self.plan.shape
+    }
+
+    /// Verifies each report as far as `role` can: the Leader starts, and the Helper decides.
+    /// A report that has already failed keeps its reason.
+    pub fn verify(&self, key: &[u8], role: Role, inputs: &[Result<Input<'_>, Reason>]) -> Batch {
+        let mut batch = Batch::with_capacity(self.shape(), inputs.len());
+        self.verify_into(key, role, inputs, &mut batch);
+        batch
+    }
+
+    /// Appends to `out`, which has room.
+    pub(crate) fn verify_into(
+        &self,
+        key: &[u8],
+        role: Role,
+        inputs: &[Result<Input<'_>, Reason>],
+        out: &mut Batch,
+    ) {
+        assert_eq!(key.len(), self.shape().seed_bytes, "the verify key's length was checked");
+        self.run(aggregator::Verify { key, role, inputs, out });
+    }
+
+    /// The Helper's replies for reports that it accepted. It accepts a report only if the public share
+    /// states both joint randomness parts truly (R9), so the reply follows from the public share alone.
+    pub fn confirmations(&self, public_shares: &[&[u8]]) -> Messages {
+        let mut out = Messages::confirmations(self.shape(), public_shares.len());
+        if self.shape().joint_rand_len > 0 {
+            self.run(aggregator::Confirm { public_shares, out: &mut out });
+        }
+        out
+    }
+
+    /// Splits and proves each claim, valid or not.
+    ///
+    /// With `false_part`, the public share misstates the Helper's joint randomness part. The aggregators
+    /// then use different joint randomness, and the proof is built on the wires that they will really see.
+    pub fn shard(&self, claims: &[Claim<'_>], false_part: bool) -> Vec<Shares> {
+        let sizes = (self.shape().measurement_len, self.random_len());
+        assert!(claims.iter().all(|claim| (claim.digits.len(), claim.random.len()) == sizes));
+        let mut out = Vec::with_capacity(claims.len());
+        self.run(client::Shard { claims, false_part, out: &mut out });
+        out
+    }
+
+    /// The length of a [`Claim`]'s randomness.
+    pub fn random_len(&self) -> usize {
+        self.shape().random_bytes()
+    }
+
+    /// The draft's XOF on its own: expands a seed into `len` encoded elements of this type's field.
+    pub fn expand(&self, seed: &[u8], tag: &[u8], binder: &[u8], len: usize) -> Vec<u8> {
+        assert_eq!(seed.len(), self.shape().seed_bytes, "a seed has the draft's length");
+        let mut out = Vec::new();
+        self.run(Expand { seed, tag, binder, len, out: &mut out });
+        out
+    }
+
+    fn run(&self, work: impl Work) {
+        match self.shape().field {
+            Field::F64 => self.backend.run(InField::<_, 2>(&self.plan, work)),
+            Field::F128 => self.backend.run(InField::<_, 3>(&self.plan, work)),
+        }
+    }
+}
+
+/// Work that is written once for every back end and for both fields, whose elements have `K` limbs.
+trait Work {
+    fn run<L: Lanes, const K: usize>(self, plan: &Plan);
+}
+
+struct InField<'a, W, const K: usize>(&'a Plan, W);
+
+impl<W: Work, const K: usize> Kernel for InField<'_, W, K> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<L: Lanes>(self) {
+        self.1.run::<L, K>(self.0);
+    }
+}
+
+struct Expand<'a> {
+    seed: &'a [u8],
+    tag: &'a [u8],
+    binder: &'a [u8],
+    len: usize,
+    out: &'a mut Vec<u8>,
+}
+
+impl Work for Expand<'_> {
+    #[inline(always)]
+    fn run<L: Lanes, const K: usize>(self, plan: &Plan) {
+        let (mut seed, mut words, mut rows) = (Vec::new(), Vec::new(), rows::Rows::default());
+        rows::load([self.seed; MAX_LANES], &mut seed);
+        xof::expand::<L, K>(
+            &plan::prefix(plan.shape.draft, self.tag),
+            &seed,
+            self.binder,
+            &[],
+            self.len,
+            &mut words,
+        );
+        rows.store(&words);
+        self.out.extend_from_slice(rows.get(L::N - 1));
+    }
+}

@@ -1,0 +1,162 @@
+//! An aggregator's side of a task: from encrypted report shares to verdicts and sums.
+//!
+//! Everything here is a pure function of the task, the keys and the reports' bytes.
+
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use dap::{Draft, Reason, Report, ReportId, ReportShare, Role, Secret, Task, job::Init};
+
+use crate::{
+    BatchAggregation, ConfigError, Messages,
+    hpke::{self, Keyring, Sealed},
+    prio3::{Batch, Input, Prio3},
+    shape::Shape,
+    simd::Backend,
+};
+
+/// Reports are decrypted in runs of about this many bytes, which bounds the plaintext held at once.
+const RUN_BYTES: usize = 256 * 1024;
+/// A shorter run would leave the vector lanes part empty.
+const MIN_RUN: usize = 8;
+
+/// Verifies one task's reports, in either role.
+pub struct Verifier {
+    prio3: Prio3,
+    verify_key: Secret,
+    aad_prefix: Vec<u8>,
+}
+
+impl Verifier {
+    pub fn new(task: &Task, verify_key: &Secret) -> Result<Self, ConfigError> {
+        let prio3 = Prio3::for_task(task)?;
+        let (found, expected) = (verify_key.expose().len(), prio3.shape().seed_bytes);
+        let cause = format!("this draft needs {expected} bytes, not {found}");
+        ConfigError::unless(found == expected, "verify_key", cause)?;
+        Ok(Self { prio3, verify_key: verify_key.clone(), aad_prefix: task.aad_prefix() })
+    }
+
+    /// The size of a well-formed upload of one report.
+    pub fn report_len(&self) -> usize {
+        self.prio3.shape().report_bytes()
+    }
+
+    /// Whether the parts of a report that the Leader reads have the lengths that the task's parameters give them.
+    /// If not, the Leader is certain to reject it. The Helper's share may be for any cipher suite, so it says nothing.
+    pub fn has_right_lengths(&self, report: &Report<'_>) -> bool {
+        let shape = self.prio3.shape();
+        report.public_share.len() == shape.public_share_bytes()
+            && report.leader_share.payload.len() == shape.payload_bytes(Role::Leader)
+    }
+
+    /// About how many bytes one report takes in a [`Leading`] or a [`Verified`].
+    pub fn work(&self) -> usize {
+        let shape = self.prio3.shape();
+        shape.output_bytes() + shape.verifier_share_bytes() + shape.part_bytes() + 32
+    }
+
+    /// Decrypts the Leader's shares and starts verifying them. The same input always gives the same bytes.
+    pub fn lead(&self, keys: &Keyring, reports: &[ReportShare<'_>]) -> Leading {
+        let inits: Vec<_> = reports.iter().map(|&share| Init { share, message: &[] }).collect();
+        Leading(self.verify(keys, Role::Leader, &inits))
+    }
+
+    /// Decrypts the Helper's shares and decides. The Leader's last check passes for every accepted report.
+    pub fn help(&self, keys: &Keyring, inits: &[Init<'_>]) -> Verified {
+        self.verify(keys, Role::Helper, inits)
+    }
+
+    /// The Helper's ping-pong replies for accepted reports.
+    pub fn confirmations(&self, public_shares: &[&[u8]]) -> Messages {
+        self.prio3.confirmations(public_shares)
+    }
+
+    fn verify(&self, keys: &Keyring, role: Role, inits: &[Init<'_>]) -> Verified {
+        let shape = *self.prio3.shape();
+        let info = shape.draft.input_share_info(role);
+        let mut batch = Batch::with_capacity(&shape, inits.len());
+        let run_len = (RUN_BYTES / shape.input_share_bytes(role)).max(1).next_multiple_of(MIN_RUN);
+        for run in inits.chunks(run_len) {
+            let plaintexts = self.decrypt(keys, &info, run);
+            let inputs: Vec<_> =
+                run.iter().zip(plaintexts.iter()).map(|(init, opened)| self.input(init, opened)).collect();
+            self.prio3.verify_into(self.verify_key.expose(), role, &inputs, &mut batch);
+        }
+        Verified { shape, batch, ids: inits.iter().map(|init| init.share.metadata.id).collect() }
+    }
+
+    fn decrypt(&self, keys: &Keyring, info: &[u8], inits: &[Init<'_>]) -> hpke::Plaintexts {
+        let mut aads = Vec::with_capacity(inits.len() * (self.aad_prefix.len() + 96));
+        let mut encode_aad = |Init { share, .. }: &Init<'_>| {
+            let start = aads.len();
+            aads.extend_from_slice(&self.aad_prefix);
+            ReportShare::encode_aad_suffix(share.metadata.bytes, share.public_share, &mut aads);
+            start..aads.len()
+        };
+        let ranges: Vec<_> = inits.iter().map(&mut encode_aad).collect();
+        let sealed = |(init, range): (_, std::ops::Range<usize>)| {
+            let Init { share, .. } = init;
+            Sealed { aad: &aads[range], ciphertext: share.ciphertext }
+        };
+        hpke::open_batch(keys, info, &Vec::from_iter(inits.iter().copied().zip(ranges).map(sealed)))
+    }
+
+    fn input<'a>(
+        &self,
+        init: &'a Init<'_>,
+        opened: Result<&'a [u8], hpke::Error>,
+    ) -> Result<Input<'a>, Reason> {
+        let plaintext = opened.map_err(|error| match (error, self.prio3.shape().draft) {
+            (hpke::Error::UnknownKey, Draft::V09) => Reason::HpkeUnknownConfigId,
+            _ => Reason::HpkeDecryptError,
+        })?;
+        let ReportShare { metadata, public_share, .. } = &init.share;
+        let input_share = dap::decode_input_share(plaintext).ok().filter(|_| !metadata.has_extensions);
+        let input_share = input_share.ok_or(Reason::InvalidMessage)?;
+        Ok(Input { nonce: &metadata.id.0, public_share, input_share, message: init.message })
+    }
+}
+
+/// A job's reports at the Leader, waiting for the Helper's answers.
+pub struct Leading(Verified);
+
+impl Leading {
+    /// The ping-pong message for report `i`, or why the Leader rejects it.
+    pub fn message(&self, i: usize) -> Result<&[u8], Reason> {
+        self.0.verdict(i).map(|()| self.0.batch.verifier_shares.get(i))
+    }
+
+    /// The Leader's last check: both aggregators used the same joint randomness for report `i`.
+    pub fn confirms(&self, i: usize, reply: &[u8]) -> bool {
+        self.0.verdict(i).is_ok() && verify_slices_are_equal(self.0.batch.confirmations.get(i), reply).is_ok()
+    }
+
+    /// Adds up these reports, each of which must have a message.
+    pub fn aggregation(&self, which: &[usize]) -> BatchAggregation {
+        self.0.aggregation(which)
+    }
+}
+
+/// A job's reports at the Helper, decided.
+pub struct Verified {
+    shape: Shape,
+    batch: Batch,
+    ids: Vec<ReportId>,
+}
+
+impl Verified {
+    pub fn verdict(&self, i: usize) -> Result<(), Reason> {
+        self.batch.verdicts[i]
+    }
+
+    /// Adds up these reports, each of which must have been accepted.
+    pub fn aggregation(&self, which: &[usize]) -> BatchAggregation {
+        let mut aggregation = BatchAggregation::zero(&self.shape);
+        for &i in which {
+            assert!(self.verdict(i).is_ok(), "a rejected report is never tallied");
+            aggregation.count += 1;
+            aggregation.add_share(self.batch.expose_output(i));
+        }
+        let ids: Vec<_> = which.iter().map(|&i| self.ids[i].0).collect();
+        hpke::sha256_batch(Backend::best(), &ids).iter().for_each(|hash| aggregation.add_checksum(hash));
+        aggregation
+    }
+}

@@ -1,0 +1,104 @@
+//! Steps through both aggregators' work under two sets of secrets, and compares the instructions that ran.
+//!
+//! The compiler may turn any selection into a branch, so reading the source does not show this.
+#![cfg(all(target_os = "linux", target_arch = "x86_64"))]
+
+use std::{
+    env, fs,
+    hint::black_box,
+    process::{Command, Stdio},
+    thread,
+};
+
+use dap::{Draft, Report, ReportId, Role, Secret, Task, TaskId, Time, Vdaf, job::Init};
+use nix::sys::{
+    ptrace,
+    signal::{Signal::SIGSTOP, raise},
+    wait::{WaitPidFlag, WaitStatus, waitpid},
+};
+use splitsum_crypto::{
+    Measurement, Sharder, Verifier,
+    hpke::{Keyring, PrivateKey},
+};
+
+const NAME: &str = "no_branch_depends_on_a_key_or_a_share";
+/// Tells a copy of this test which of the runs to make. Each has a process of its own, so that the heaps match.
+const RUN: &str = "SPLITSUM_TRACED_RUN";
+const HISTOGRAM: Vdaf = Vdaf::Histogram { length: 4, chunk_length: 2 };
+/// Two for each field.
+const RUNS: [(Vdaf, Measurement); 4] = [
+    (Vdaf::Count, Measurement::Count(false)),
+    (Vdaf::Count, Measurement::Count(true)),
+    (HISTOGRAM, Measurement::Histogram(0)),
+    (HISTOGRAM, Measurement::Histogram(3)),
+];
+
+#[test]
+#[ignore = "needs ptrace, and two minutes of CPU"]
+fn no_branch_depends_on_a_key_or_a_share() {
+    if let Ok(run) = env::var(RUN) {
+        let (vdaf, measurement) = RUNS[run.parse::<usize>().unwrap()].clone();
+        return aggregate(vdaf, measurement);
+    }
+    let traces = [0, 1, 2, 3].map(|run| thread::spawn(move || trace(run))).map(|it| it.join().unwrap());
+    for [first, second] in traces.as_chunks().0 {
+        assert!(first.len() > 100_000, "only {} instructions ran", first.len());
+        let parting = first.iter().zip(second).position(|(a, b)| a != b).map(|at| first[at - 1]);
+        assert!(parting.is_none(), "the runs part at {parting:#x?} in {:?}", env::current_exe());
+    }
+}
+
+/// Decrypts, verifies and adds eight reports under fresh keys, between two stops.
+fn aggregate(vdaf: Vdaf, measurement: Measurement) {
+    let task = Task {
+        id: TaskId([1; 32]),
+        name: "traced".into(),
+        draft: Draft::V18,
+        vdaf,
+        leader_url: "https://leader/".into(),
+        helper_url: "https://helper/".into(),
+        time_precision_secs: 3600,
+        min_batch_size: 1,
+    };
+    let keys = [(); 2].map(|()| PrivateKey::generate());
+    let sharder = Sharder::new(&task, keys[0].config(1), keys[1].config(1)).unwrap();
+    let [leader, helper] = keys.map(|key| Keyring::from_iter([(1, key)]));
+    let verifier = Verifier::new(&task, &Secret::new(rand::random::<[u8; 32]>())).unwrap();
+    let items = Vec::from_iter((0..8).map(|at| (ReportId([at; 16]), Time(0), measurement.clone())));
+    let bytes = sharder.reports(&items).unwrap().concat();
+    let (reports, all) = (Report::decode_all(&task, &bytes).unwrap(), Vec::from_iter(0..items.len()));
+
+    ptrace::traceme().unwrap();
+    raise(SIGSTOP).unwrap();
+    let leading = verifier.lead(&leader, &Vec::from_iter(reports.iter().map(|it| it.share(Role::Leader))));
+    let init =
+        |at: usize| Init { share: reports[at].share(Role::Helper), message: leading.message(at).unwrap() };
+    let verified = verifier.help(&helper, &Vec::from_iter(all.iter().copied().map(init)));
+    black_box([leading.aggregation(&all), verified.aggregation(&all)]);
+    raise(SIGSTOP).unwrap();
+}
+
+/// The offsets of the instructions between a run's two stops. The C library's are left out.
+fn trace(run: usize) -> Vec<u64> {
+    let program = env::current_exe().unwrap();
+    let mut command = Command::new(&program);
+    command.args([NAME, "--ignored"]).env(RUN, run.to_string()).stdout(Stdio::null());
+    let mut child = command.spawn().unwrap();
+    let wait = || match waitpid(None, Some(WaitPidFlag::__WALL | WaitPidFlag::__WNOTHREAD)).unwrap() {
+        WaitStatus::Stopped(thread, signal) => (thread, signal),
+        other => panic!("the traced process ended: {other:?}"),
+    };
+    let (thread, _) = wait();
+    let maps = fs::read_to_string(format!("/proc/{thread}/maps")).unwrap();
+    let own = maps.lines().filter(|line| line.ends_with(program.to_str().unwrap()));
+    let edges = own.flat_map(|line| line.split([' ', '-']).take(2));
+    let edges = Vec::from_iter(edges.map(|edge| u64::from_str_radix(edge, 16).unwrap()));
+    let (own, mut offsets) = (edges[0]..edges[edges.len() - 1], Vec::new());
+    while ptrace::step(thread, None).map(|()| wait().1).unwrap() != SIGSTOP {
+        let address = ptrace::getregs(thread).unwrap().rip;
+        offsets.extend(own.contains(&address).then(|| address - own.start));
+    }
+    ptrace::detach(thread, None).unwrap();
+    assert!(child.wait().unwrap().success());
+    offsets
+}

@@ -1,0 +1,216 @@
+//! Whole reports, from the client to the result.
+
+use aws_lc_rs::digest;
+use dap::{Draft, Reason, ReportId, ReportShare, Role, Vdaf, job::Init};
+use rand::{SeedableRng, rngs::StdRng};
+use splitsum_crypto::{BatchAggregation, Forgery, Measurement, hpke};
+
+use crate::pair::{Pair, TIME, types};
+
+const HISTOGRAM: Vdaf = Vdaf::Histogram { length: 32, chunk_length: 6 };
+
+fn rng() -> StdRng {
+    StdRng::seed_from_u64(1)
+}
+
+#[test]
+fn valid_reports_give_exact_totals() {
+    for (draft, vdaf) in types() {
+        let pair = Pair::new(draft, vdaf);
+        for count in [1, 19] {
+            let (reports, totals) = pair.reports(count, &mut rng());
+            assert!(reports.iter().all(|report| report.len() == pair.verifier.report_len()));
+            let (verdicts, aggregations) = pair.run(&reports);
+            assert_eq!(verdicts, vec![Ok(()); count], "{draft:?} {vdaf:?}");
+            assert_eq!(pair.totals(&aggregations), totals, "{draft:?} {vdaf:?}");
+        }
+    }
+}
+
+#[test]
+fn a_job_of_long_vectors_gives_exact_totals() {
+    for draft in Draft::ALL {
+        let pair = Pair::new(draft, Vdaf::Histogram { length: 10_000, chunk_length: 80 });
+        let (reports, totals) = pair.reports(10, &mut rng());
+        assert_eq!(pair.totals(&pair.run(&reports).1), totals);
+    }
+}
+
+#[test]
+fn every_forgery_is_rejected_alone() {
+    for (draft, vdaf) in types() {
+        let pair = Pair::new(draft, vdaf);
+        let (valid, totals) = pair.reports(9, &mut rng());
+        for (position, forgery) in Forgery::ALL.into_iter().enumerate() {
+            let Some(forged) = pair.sharder.forge(ReportId([0; 16]), TIME, forgery) else {
+                assert!(forgery == Forgery::FalseJointRandomness && !matches!(vdaf, Vdaf::SumVec { .. }));
+                continue;
+            };
+            let (mut reports, mut expected) = (valid.clone(), vec![Ok(()); valid.len()]);
+            reports.insert(position, forged);
+            expected.insert(position, Err(forgery.reason()));
+            let (verdicts, aggregations) = pair.run(&reports);
+            assert_eq!(verdicts, expected, "{draft:?} {vdaf:?} {forgery:?}");
+            assert_eq!(pair.totals(&aggregations), totals);
+        }
+    }
+}
+
+/// The input share that `role` decrypts.
+fn input_share(pair: &Pair, report: &[u8], role: Role) -> Vec<u8> {
+    let share = pair.decode(report).share(role);
+    let mut aad = pair.task.aad_prefix();
+    ReportShare::encode_aad_suffix(share.metadata.bytes, share.public_share, &mut aad);
+    let sealed = hpke::Sealed { aad: &aad, ciphertext: share.ciphertext };
+    let keys = &pair.keys[usize::from(role == Role::Helper)];
+    let opened = hpke::open_batch(keys, &pair.task.draft.input_share_info(role), &[sealed]);
+    dap::decode_input_share(opened.get(0).unwrap()).unwrap().into()
+}
+
+/// Whether plain `prio` accepts the report as the Leader and as the Helper.
+macro_rules! plain_prio_accepts {
+    ($prio:ident, $vdaf:expr, $pair:expr, $report:expr, $init:ident, $combine:ident, $next:ident $(, $context:expr)?) => {{
+        use $prio::{codec::ParameterizedDecode, vdaf::Aggregator};
+        let (vdaf, report) = ($vdaf.unwrap(), $pair.decode($report));
+        let key = $pair.verify_key[..].try_into().unwrap();
+        let public = ParameterizedDecode::get_decoded_with_param(&vdaf, report.public_share).unwrap();
+        let [leader, helper] = [(0, Role::Leader), (1, Role::Helper)].map(|(id, role)| {
+            let share = input_share($pair, $report, role);
+            let share = ParameterizedDecode::get_decoded_with_param(&(&vdaf, id), &share).unwrap();
+            vdaf.$init(key, $($context,)? id, &(), &report.metadata.id.0, &public, &share).unwrap()
+        });
+        let message = vdaf.$combine($($context,)? &(), [leader.1, helper.1]).expect("the proof check passes");
+        [leader.0, helper.0].map(|state| vdaf.$next($($context,)? state, message.clone()).is_ok())
+    }};
+}
+
+#[test]
+fn the_helper_rejects_false_joint_randomness_that_splits_plain_prio() {
+    for draft in Draft::ALL {
+        let pair = &Pair::new(draft, Vdaf::SumVec { length: 8, max: 255, chunk_length: 10 });
+        let report = pair.sharder.forge(ReportId([3; 16]), TIME, Forgery::FalseJointRandomness).unwrap();
+        let context = pair.task.vdaf_context();
+        let [as_leader, as_helper] = match draft {
+            Draft::V09 => plain_prio_accepts!(
+                prio16,
+                prio16::vdaf::prio3::Prio3::new_sum_vec(2, 8, 8, 10),
+                pair,
+                &report,
+                prepare_init,
+                prepare_shares_to_prepare_message,
+                prepare_next
+            ),
+            Draft::V18 => plain_prio_accepts!(
+                prio,
+                prio::vdaf::prio3::Prio3::new_sum_vec(2, 255, 8, 10),
+                pair,
+                &report,
+                verify_init,
+                verifier_shares_to_message,
+                verify_next,
+                &context
+            ),
+        };
+        assert!(as_helper && !as_leader);
+        assert_eq!(pair.run(&[report]).0, [Err(Reason::VdafVerifyError)]);
+    }
+}
+
+#[test]
+fn the_leaders_messages_do_not_depend_on_the_batch() {
+    for (draft, vdaf) in types() {
+        let pair = Pair::new(draft, vdaf);
+        let (reports, _) = pair.reports(11, &mut rng());
+        let shares: Vec<_> = reports.iter().map(|report| pair.decode(report).share(Role::Leader)).collect();
+        let together = pair.verifier.lead(&pair.keys[0], &shares);
+        for (i, share) in shares.into_iter().enumerate() {
+            assert_eq!(pair.verifier.lead(&pair.keys[0], &[share]).message(0), together.message(i));
+        }
+    }
+}
+
+#[test]
+fn any_change_to_a_ping_pong_message_is_rejected() {
+    for (draft, vdaf) in types().filter(|(_, vdaf)| [Vdaf::Count, HISTOGRAM].contains(vdaf)) {
+        let pair = Pair::new(draft, vdaf);
+        let (reports, _) = pair.reports(1, &mut rng());
+        let report = pair.decode(&reports[0]);
+        let leading = pair.verifier.lead(&pair.keys[0], &[report.share(Role::Leader)]);
+        let messages = damaged(leading.message(0).unwrap());
+        let init = |message| Init { share: report.share(Role::Helper), message };
+        let inits: Vec<_> = messages.iter().map(|message| init(message)).collect();
+        let verified = pair.verifier.help(&pair.keys[1], &inits);
+        assert!((0..inits.len()).all(|i| verified.verdict(i) == Err(Reason::VdafVerifyError)));
+
+        let reply = pair.verifier.confirmations(&[report.public_share]);
+        assert!(leading.confirms(0, reply.get(0)));
+        assert!(!damaged(reply.get(0)).iter().any(|reply| leading.confirms(0, reply)));
+    }
+}
+
+/// Every change of one byte's low bit, and three changes of length.
+fn damaged(bytes: &[u8]) -> Vec<Vec<u8>> {
+    let flipped = (0..bytes.len()).map(|i| [&bytes[..i], &[bytes[i] ^ 1], &bytes[i + 1..]].concat());
+    flipped.chain([vec![], bytes[..bytes.len() - 1].into(), [bytes, &[0]].concat()]).collect()
+}
+
+#[test]
+fn an_unknown_key_has_each_drafts_reason() {
+    for (draft, reason) in [(Draft::V09, Reason::HpkeUnknownConfigId), (Draft::V18, Reason::HpkeDecryptError)]
+    {
+        let pair = Pair::new(draft, Vdaf::Count);
+        let (reports, _) = pair.reports(1, &mut rng());
+        let mut share = pair.decode(&reports[0]).share(Role::Leader);
+        share.ciphertext.config_id = 2;
+        assert_eq!(pair.verifier.lead(&pair.keys[0], &[share]).message(0), Err(reason));
+    }
+}
+
+#[test]
+fn extensions_make_a_report_invalid() {
+    let pair = Pair::new(Draft::V18, Vdaf::Count);
+    let (reports, _) = pair.reports(1, &mut rng());
+    let payload = input_share(&pair, &reports[0], Role::Leader);
+    let (none, one): (&[u8], &[u8]) = (&[0, 0], &[0, 4, 0xff, 0, 0, 0]);
+    for (public, private, expected) in [
+        (none, none, Ok(())),
+        (one, none, Err(Reason::InvalidMessage)),
+        (none, one, Err(Reason::InvalidMessage)),
+    ] {
+        let metadata = [&reports[0][..24], public].concat();
+        let mut aad = pair.task.aad_prefix();
+        ReportShare::encode_aad_suffix(&metadata, &[], &mut aad);
+        let plaintext = [private, &(payload.len() as u32).to_be_bytes(), &payload].concat();
+        let info = Draft::V18.input_share_info(Role::Leader);
+        let sealed = hpke::seal(&pair.configs[0], &info, &aad, &plaintext).unwrap();
+        let share = ReportShare {
+            metadata: dap::Metadata::decode(&pair.task, &metadata).unwrap(),
+            public_share: &[],
+            ciphertext: dap::Ciphertext::decode(&sealed).unwrap(),
+        };
+        assert_eq!(pair.verifier.lead(&pair.keys[0], &[share]).message(0).map(drop), expected);
+    }
+}
+
+#[test]
+fn aggregations_add_up_across_jobs_and_storage() {
+    for vdaf in [Vdaf::Count, HISTOGRAM] {
+        let pair = Pair::new(Draft::V18, vdaf);
+        let (reports, _) = pair.reports(21, &mut rng());
+        let mut sum = BatchAggregation::default();
+        for job in reports.chunks(9) {
+            let stored = postcard::to_stdvec(&pair.run(job).1[0]).unwrap();
+            sum.add(&postcard::from_bytes(&stored).unwrap());
+            sum.add(&BatchAggregation::default());
+        }
+        assert_eq!(sum, pair.run(&reports).1[0]);
+
+        let mut checksum = [0; 32];
+        for report in &reports {
+            let hash = digest::digest(&digest::SHA256, &report[..16]);
+            checksum.iter_mut().zip(hash.as_ref()).for_each(|(sum, byte)| *sum ^= byte);
+        }
+        assert_eq!((sum.count, sum.checksum), (21, checksum));
+        assert_eq!(format!("{sum:?} {:?}", Measurement::Sum(5)), "Tally { count: 21, .. } Measurement(..)");
+    }
+}

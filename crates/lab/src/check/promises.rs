@@ -1,0 +1,210 @@
+//! Compares one task's results and ledgers with what its clients know.
+
+use std::{collections::BTreeSet, ops::RangeInclusive};
+
+use anyhow::{Context, Result};
+use dap::{Bucket, Interval, Reason, Role};
+use state::{BucketState, aggregates::Counts};
+
+use super::{
+    Verdict,
+    truth::{Expected, TaskTruth},
+};
+use crate::history::{Promise, Promise::*, Released, Reply, Value};
+
+type Row = (BucketState, Counts);
+
+pub(super) fn check(truth: &TaskTruth, verdict: &mut Verdict) -> Result<()> {
+    let Some((&first, &last)) = truth.buckets.keys().next().zip(truth.buckets.keys().next_back()) else {
+        return Ok(());
+    };
+    let [leader, helper] = [Role::Leader, Role::Helper].map(|role| truth.ledgers.get(&role));
+    let leader = leader.with_context(|| format!("no history holds the ledger of {}", truth.task.name))?;
+    let released: Vec<_> = truth.replies.keys().filter_map(|&at| Some((at, truth.result(at)?))).collect();
+    let mut judge = Judge { truth, released: &released, verdict };
+    for (&interval, replies) in &truth.replies {
+        judge.replies(interval, replies);
+    }
+    for &(interval, result) in &released {
+        judge.result(interval, result);
+        let aggregated: u64 = leader.rows.range(interval.range()).map(|(_, row)| row.1.aggregated).sum();
+        judge.require(aggregated == result.count, P1, interval.start, || {
+            format!("the result counts {} reports, and the ledger {aggregated}", result.count)
+        });
+    }
+    // The clusters may have had other traffic before and after the drill.
+    let in_ledger = leader.rows.range(first..=last).map(|(bucket, _)| bucket);
+    let (nothing, blank) = (Expected::default(), (BucketState::Open, Counts::default()));
+    for &bucket in truth.buckets.keys().chain(in_ledger).collect::<BTreeSet<_>>() {
+        let expected = truth.buckets.get(&bucket).unwrap_or(&nothing);
+        let row = leader.rows.get(&bucket).unwrap_or(&blank);
+        judge.counts(bucket, expected, &row.1);
+        judge.state(bucket, expected, row);
+        if let Some(helper) = helper.filter(|_| row.1.pending == 0) {
+            let (ours, theirs) = (row.1.aggregated, helper.rows.get(&bucket).unwrap_or(&blank).1.aggregated);
+            judge.require(ours == theirs, P2, bucket, || {
+                format!("the Leader has added {ours} reports, and the Helper {theirs}")
+            });
+        }
+    }
+    Ok(())
+}
+
+struct Judge<'a> {
+    truth: &'a TaskTruth,
+    released: &'a [(Interval, &'a Released)],
+    verdict: &'a mut Verdict,
+}
+
+impl Judge<'_> {
+    /// Every request for one interval has the same result, and is refused only for overlapping another.
+    fn replies(&mut self, interval: Interval, replies: &[Reply]) {
+        let overlaps = self.released.iter().any(|(other, _)| *other != interval && other.overlaps(&interval));
+        let (first, at) = (self.truth.result(interval), interval.start);
+        for reply in replies {
+            match reply {
+                Reply::Released(result) => {
+                    self.verdict.count("results received", 1);
+                    self.require(Some(result) == first, P3, at, || {
+                        format!("collecting again gave {result:?} after {first:?}")
+                    });
+                    self.require(!overlaps, P3, at, || "it was released, and overlaps another batch".into());
+                }
+                Reply::Refused(_) if overlaps && first.is_none() => {
+                    self.verdict.count("overlapping requests refused", 1);
+                }
+                Reply::Refused(cause) => self.breach(P5, at, format!("a collection was refused: {cause}")),
+                Reply::Unusable(cause) => self.breach(P2, at, format!("a result is unusable: {cause}")),
+                Reply::Waiting => {}
+            }
+        }
+    }
+
+    fn result(&mut self, interval: Interval, result: &Released) {
+        let (mut expected, at) = (Expected::default(), interval.start);
+        self.truth.buckets.range(interval.range()).for_each(|(_, bucket)| expected.add(bucket));
+        let (count, minimum) = (result.count, self.truth.task.min_batch_size);
+        self.require(count >= minimum, P3, at, || format!("{count} reports were released, of {minimum}"));
+        let allowed = expected.valid_range();
+        if !allowed.contains(&count) {
+            let what = format!("the result counts {count} reports, and clients sent {}", show(&allowed));
+            return self.breach(P1, at, what);
+        }
+        // The count says how many of the doubtful reports are in, though not which.
+        let extra = (count - expected.valid) as usize;
+        let positions = (0..result.totals.len() as u32).chain(expected.totals.keys().copied());
+        let mut is_exact = true;
+        for position in positions.collect::<BTreeSet<_>>() {
+            let allowed = expected.total_range(position, extra);
+            let total = result.totals.get(position as usize).copied().unwrap_or(0);
+            is_exact &= allowed.start() == allowed.end();
+            self.require(allowed.contains(&total), P2, at, || {
+                format!("total {position} is {total}, and clients sent {}", show(&allowed))
+            });
+        }
+        self.verdict.count(if is_exact { "batches held to equality" } else { "batches held to bounds" }, 1);
+    }
+
+    /// The ledger balances, and accounts for every accepted report under its right heading.
+    fn counts(&mut self, at: Bucket, expected: &Expected, counts: &Counts) {
+        let Counts { stored, aggregated, duplicate, expired, pending, .. } = *counts;
+        let rejected: u64 = counts.rejected.values().sum();
+        self.require(stored == aggregated + rejected + duplicate + expired + pending, P1, at, || {
+            format!("the ledger does not balance: {counts:?}")
+        });
+        if pending > 0 {
+            return self.breach(P5, at, format!("{pending} reports are still pending"));
+        }
+        let mut within = |heading: &str, found: u64, allowed: RangeInclusive<u64>| {
+            self.require(allowed.contains(&found), P1, at, || {
+                format!("the ledger has {found} {heading}, and clients sent {}", show(&allowed))
+            });
+        };
+        within("aggregated", aggregated, expected.valid_range());
+        within("expired", expired, 0..=0);
+        for reason in Reason::ALL {
+            let sure = expected.invalid.get(&reason).copied().unwrap_or(0);
+            let doubtful = expected.doubtful.iter().filter(|&value| *value == Value::Invalid(reason)).count();
+            let found = counts.rejected.get(&reason).copied().unwrap_or(0);
+            within(reason.name(), found, sure..=sure + doubtful as u64);
+        }
+        // A slow lane makes copies that no client sees, so there is no upper bound.
+        self.require(duplicate >= expected.repeats, P1, at, || {
+            format!("the ledger has {duplicate} duplicates, and {} repeats were accepted", expected.repeats)
+        });
+        self.verdict.count("invalid reports rejected", rejected);
+    }
+
+    /// A bucket closes only on request and at its minimum, and one that can be released is.
+    fn state(&mut self, at: Bucket, expected: &Expected, (state, counts): &Row) {
+        let was_asked = self.truth.replies.keys().any(|interval| interval.contains(at));
+        let is_released = self.released.iter().any(|(interval, _)| interval.contains(at));
+        let is_enough = counts.aggregated >= self.truth.task.min_batch_size;
+        let was_closed = expected.closed > 0 || *state != BucketState::Open;
+        if is_released {
+            self.require(*state == BucketState::Collected, P3, at, || {
+                format!("it has a result, and the ledger calls it {state:?}")
+            });
+        } else if was_closed && !(was_asked && is_enough) {
+            let what =
+                format!("it was closed unasked or below its minimum, at {} reports", counts.aggregated);
+            self.breach(P3, at, what);
+        } else if is_enough {
+            self.breach(P5, at, format!("it has {} reports and no result: {state:?}", counts.aggregated));
+        } else if was_asked {
+            self.verdict.count("short batches withheld", 1);
+        }
+    }
+
+    fn require(&mut self, holds: bool, promise: Promise, at: Bucket, what: impl FnOnce() -> String) {
+        if !holds {
+            self.breach(promise, at, what());
+        }
+    }
+
+    fn breach(&mut self, promise: Promise, at: Bucket, what: String) {
+        let task = &self.truth.task;
+        self.verdict.breach(promise, format!("{} {}: {what}", task.name, task.start_of(at).0));
+    }
+}
+
+impl TaskTruth {
+    fn result(&self, interval: Interval) -> Option<&Released> {
+        self.replies[&interval].iter().find_map(|reply| match reply {
+            Reply::Released(result) if interval.start < interval.end => Some(result),
+            _ => None,
+        })
+    }
+}
+
+impl Expected {
+    fn doubtful_addends(&self) -> impl Iterator<Item = &Vec<(u32, u64)>> {
+        self.doubtful.iter().filter_map(|value| match value {
+            Value::Valid(addends) => Some(addends),
+            Value::Invalid(_) => None,
+        })
+    }
+
+    fn valid_range(&self) -> RangeInclusive<u64> {
+        self.valid..=self.valid + self.doubtful_addends().count() as u64
+    }
+
+    /// What a total can be with exactly `extra` of the doubtful reports.
+    fn total_range(&self, position: u32, extra: usize) -> RangeInclusive<u128> {
+        let addend = |addends: &Vec<(u32, u64)>| {
+            addends.iter().find(|(at, _)| *at == position).map_or(0, |&(_, value)| u128::from(value))
+        };
+        let mut values: Vec<_> = self.doubtful_addends().map(addend).collect();
+        values.sort_unstable();
+        let sure = self.totals.get(&position).copied().unwrap_or(0);
+        sure + values[..extra].iter().sum::<u128>()
+            ..=sure + values[values.len() - extra..].iter().sum::<u128>()
+    }
+}
+
+fn show<T: std::fmt::Display + PartialEq>(range: &RangeInclusive<T>) -> String {
+    match (range.start(), range.end()) {
+        (low, high) if low == high => low.to_string(),
+        (low, high) => format!("{low} to {high}"),
+    }
+}

@@ -1,0 +1,195 @@
+//! Simulated installs: a load generator that knows the true totals.
+//!
+//! The load is open-loop. Each upload has a scheduled time that does not depend on earlier replies, and
+//! its latency counts from that time, so a slow server cannot hide a stall by slowing the fleet. Every
+//! report is fresh. An upload without an outcome is sent again, byte for byte, until it has one,
+//! except by a browser, which tries once.
+//!
+//! The work is split between workers that share nothing on the per-report path. Each has some threads
+//! that make reports ahead of their time (`make`), and one that sends them (`send`) over its own
+//! connections (`link`), or through child processes (`browsers`), and keeps its own counts (`tally`).
+
+mod browsers;
+mod endpoint;
+mod link;
+mod local;
+mod make;
+mod network;
+mod observe;
+mod plan;
+mod send;
+mod tally;
+#[cfg(test)]
+mod tests;
+mod tls;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use arc_swap::ArcSwap;
+use client::Client;
+use crypto::Sharder;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+use self::tally::Tally;
+pub use self::{
+    browsers::{COMMAND as BROWSERS_COMMAND, serve as serve_browsers},
+    network::{Delays, RoundTrip},
+    observe::{Attempt, Content, Observer, Report},
+    plan::{LATE_SPAN, Mode, Operator, Plan, Target, When},
+    tally::{BucketTruth, Latency, NodeSummary, Progress, Summary, TaskTruth},
+};
+
+/// How often the operators' keys are fetched again, so that a run follows a rotation.
+const KEY_REFRESH: Duration = Duration::from_secs(30);
+
+/// A running fleet. Dropping it ends the run without waiting for outcomes.
+pub struct Fleet {
+    shared: Arc<Shared>,
+    began: Instant,
+    /// Each thread holds a sender until it ends, and sends only if it fails.
+    failures: tokio::sync::Mutex<mpsc::Receiver<anyhow::Error>>,
+    _key_refresh: AbortOnDropHandle<()>,
+}
+
+struct Shared {
+    plan: Plan,
+    /// One for each task.
+    sharders: Vec<ArcSwap<Sharder>>,
+    /// The bits of an `f64`.
+    rate: AtomicU64,
+    /// One for each worker, here and below.
+    installs_left: Vec<AtomicU64>,
+    tallies: Vec<Mutex<Tally>>,
+    /// Ends the schedule.
+    stop: CancellationToken,
+    /// Ends the resending too.
+    abandon: CancellationToken,
+}
+
+impl Fleet {
+    /// Runs a plan to its end.
+    pub async fn run(plan: Plan) -> anyhow::Result<Summary> {
+        Self::start(plan).await?.finish().await
+    }
+
+    /// Fetches keys and opens the connections, then starts the schedule and returns.
+    pub async fn start(plan: Plan) -> anyhow::Result<Self> {
+        plan.check()?;
+        raise_file_limit()?;
+        let clients = plan.clients()?;
+        let mut sharders = Vec::new();
+        for client in &clients {
+            sharders.push(ArcSwap::new(client.sharder().await.context("cannot get the operators' keys")?));
+        }
+        let (installs, workers) = (plan.installs.unwrap_or(u64::MAX), plan.workers as u64);
+        let abandon = CancellationToken::new();
+        let shared = Arc::new(Shared {
+            sharders,
+            rate: plan.rate.to_bits().into(),
+            installs_left: (0..workers)
+                .map(|i| (installs / workers + u64::from(i < installs % workers)).into())
+                .collect(),
+            tallies: (0..plan.workers).map(|_| Mutex::new(Tally::new(&plan))).collect(),
+            stop: abandon.child_token(),
+            abandon,
+            plan,
+        });
+
+        let (fail, failures) = mpsc::channel(1);
+        let (connecting, mut connected) = mpsc::channel(1);
+        let (begin, began) = watch::channel(None);
+        for worker in 0..shared.plan.workers {
+            let (made, batches) = mpsc::channel(shared.plan.batches_ahead);
+            let start = send::Start { connecting: connecting.clone(), began: began.clone() };
+            for made in std::iter::repeat_n(made, plan::cores().div_ceil(shared.plan.workers)) {
+                spawn("fleet-make", &shared, &fail, move |shared| make::run(&shared, worker, &made))?;
+            }
+            spawn("fleet-send", &shared, &fail, move |shared| send::run(shared, worker, start, batches))?;
+        }
+        drop(connecting);
+        connected.recv().await;
+        let began = Instant::now();
+        begin.send_replace(Some(began));
+        let key_refresh = AbortOnDropHandle::new(tokio::spawn(refresh_keys(shared.clone(), clients)));
+        Ok(Self { shared, began, failures: failures.into(), _key_refresh: key_refresh })
+    }
+
+    pub fn progress(&self) -> Progress {
+        Progress::of(&self.shared.tallies, self.began)
+    }
+
+    /// Changes the rate from the next upload on. It is kept at one report a second or more.
+    pub fn set_rate(&self, reports_per_sec: f64) {
+        self.shared.rate.store(reports_per_sec.max(1.0).to_bits(), Relaxed);
+    }
+
+    /// Schedules no more uploads. Those under way still get their outcomes.
+    pub fn stop(&self) {
+        self.shared.stop.cancel();
+    }
+
+    /// Stops, and gives up each upload after its current try.
+    pub fn abandon(&self) {
+        self.shared.abandon.cancel();
+    }
+
+    /// Waits until the schedule has ended and every upload has an outcome or was given up.
+    /// It can be cancelled and called again, as in a `select!`.
+    pub async fn finish(&self) -> anyhow::Result<Summary> {
+        match self.failures.lock().await.recv().await {
+            Some(error) => Err(error),
+            None => Ok(Summary::of(&self.shared.plan, &self.shared.tallies, self.began)),
+        }
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        self.abandon();
+    }
+}
+
+fn spawn(
+    name: &'static str,
+    shared: &Arc<Shared>,
+    fail: &mpsc::Sender<anyhow::Error>,
+    work: impl FnOnce(Arc<Shared>) -> anyhow::Result<()> + Send + 'static,
+) -> std::io::Result<()> {
+    let (shared, fail) = (shared.clone(), fail.clone());
+    let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| work(shared)));
+        if let Err(error) = result.unwrap_or_else(|_| Err(anyhow::anyhow!("the {name} thread panicked"))) {
+            _ = fail.try_send(error);
+        }
+    });
+    thread.map(drop)
+}
+
+/// An operator that does not answer leaves its last keys in use, as a real install's cache would.
+async fn refresh_keys(shared: Arc<Shared>, clients: Vec<Client>) {
+    loop {
+        tokio::time::sleep(KEY_REFRESH).await;
+        for (client, sharder) in clients.iter().zip(&shared.sharders) {
+            client.forget_keys().await;
+            if let Ok(fresh) = client.sharder().await {
+                sharder.store(fresh);
+            }
+        }
+    }
+}
+
+/// The usual soft limit of 1,024 files is fewer than a fleet's connections.
+pub(crate) fn raise_file_limit() -> std::io::Result<()> {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}

@@ -1,0 +1,168 @@
+//! Making reports ahead of their time, in batches.
+
+use std::{ops::RangeInclusive, sync::atomic::Ordering::Relaxed, time::Duration};
+
+use bytes::Bytes;
+use client::SealedReport;
+use crypto::{Forgery, Measurement};
+use dap::{Bucket, ReportId, Task, Time, Vdaf};
+use rand::Rng;
+use tokio::sync::mpsc;
+
+use super::{Content, Mode, Report, Shared, When};
+
+const MAX_BATCH_INSTALLS: usize = 128;
+
+/// One request.
+pub(super) struct Upload {
+    pub task: usize,
+    pub reports: Vec<Report>,
+    pub body: Bytes,
+}
+
+impl Upload {
+    pub fn new(task: usize, reports: Vec<Report>) -> Self {
+        let body = match &reports[..] {
+            [only] => only.sealed.bytes.clone(),
+            many => client::upload::join(many.iter().map(|report| &report.sealed)),
+        };
+        Self { task, reports, body }
+    }
+}
+
+/// Requests with one scheduled time. Only an install on a new connection has more than one.
+pub(super) type Visit = Vec<Upload>;
+
+/// Makes batches until the installs run out or the sender goes away.
+pub(super) fn run(shared: &Shared, worker: usize, made: &mpsc::Sender<Vec<Visit>>) -> anyhow::Result<()> {
+    let plan = &shared.plan;
+    // A batch has its place before it is stamped, so a waiting thread holds no ageing reports.
+    while let Ok(place) = futures::executor::block_on(made.reserve()) {
+        let installs = take_installs(shared, worker);
+        if installs == 0 {
+            break;
+        }
+        let mut uploads = Vec::new();
+        for (task, target) in plan.targets.iter().enumerate() {
+            let takes_part = |_: &usize| rand::random_bool(target.share);
+            let senders: Vec<_> = (0..installs).filter(takes_part).collect();
+            let reports = make_reports(shared, task, senders.len())?;
+            if plan.mode != Mode::Bulk {
+                uploads.extend(
+                    senders.into_iter().zip(reports.into_iter().map(|one| Upload::new(task, vec![one]))),
+                );
+            } else if !reports.is_empty() {
+                uploads.push((0, Upload::new(task, reports)));
+            }
+        }
+        place.send(into_visits(plan.mode, uploads));
+    }
+    Ok(())
+}
+
+/// A slow fleet takes small batches, so that reports stamped "now" are not made long before they are sent.
+fn take_installs(shared: &Shared, worker: usize) -> usize {
+    let plan = &shared.plan;
+    let per_worker_sec = f64::from_bits(shared.rate.load(Relaxed)) / plan.workers as f64;
+    let wanted = match plan.mode {
+        Mode::Bulk => plan.bulk_size,
+        _ => ((per_worker_sec / 20.0) as usize).clamp(1, MAX_BATCH_INSTALLS),
+    } as u64;
+    let before = shared.installs_left[worker].update(Relaxed, Relaxed, |left| left.saturating_sub(wanted));
+    before.min(wanted) as usize
+}
+
+/// Orders uploads by the install that sends them.
+fn into_visits(mode: Mode, mut uploads: Vec<(usize, Upload)>) -> Vec<Visit> {
+    uploads.sort_by_key(|(install, _)| *install);
+    let (mut visits, mut previous) = (Vec::<Visit>::with_capacity(uploads.len()), None);
+    for (install, upload) in uploads {
+        match visits.last_mut() {
+            Some(visit) if mode == Mode::NewConnection && previous == Some(install) => visit.push(upload),
+            _ => visits.push(vec![upload]),
+        }
+        previous = Some(install);
+    }
+    visits
+}
+
+fn make_reports(shared: &Shared, task: usize, count: usize) -> anyhow::Result<Vec<Report>> {
+    let (plan, mut rng) = (&shared.plan, rand::rng());
+    let (config, sharder) = (&plan.targets[task].task, shared.sharders[task].load_full());
+    let now = client::now();
+    let punctual = config.bucket_of(match plan.when {
+        When::Now => now,
+        When::At(time) => time,
+    });
+    let late = late_buckets(config, now, plan.late_span);
+    let draw_time = || {
+        let is_late = rand::random_bool(plan.late_share);
+        config.start_of(if is_late { Bucket(rand::random_range(late.clone())) } else { punctual })
+    };
+    let report = |id, time, bytes: Vec<u8>, content| Report {
+        sealed: SealedReport { id, bytes: bytes.into() },
+        bucket: config.bucket_of(time),
+        content,
+        will_repeat: rand::random_bool(plan.repeat_share),
+    };
+
+    let invalid = (0..count).filter(|_| rng.random_bool(plan.invalid_share)).count();
+    let draw = |_| (ReportId(rng.random()), draw_time(), measure(config.vdaf, &mut rng));
+    let valid: Vec<_> = (invalid..count).map(draw).collect();
+    let mut reports = Vec::with_capacity(count);
+    for (bytes, (id, time, measurement)) in sharder.reports(&valid)?.into_iter().zip(valid) {
+        reports.push(report(id, time, bytes, Content::Valid(measurement)));
+    }
+    // Not every type has every forgery, so a draw can come to nothing.
+    while reports.len() < count {
+        let (id, forgery) = (ReportId(rng.random()), Forgery::ALL[rng.random_range(..Forgery::ALL.len())]);
+        if plan.foreign_helper && forgery == Forgery::FalseJointRandomness {
+            continue;
+        }
+        let time = draw_time();
+        if let Some(bytes) = sharder.forge(id, time, forgery) {
+            reports.push(report(id, time, bytes, Content::Forged(forgery)));
+            let last = reports.len() - 1;
+            reports.swap(last, rng.random_range(..=last));
+        }
+    }
+    Ok(reports)
+}
+
+/// The numbers of the buckets that late reports go to: those of the last `span` that can be collected already.
+/// If a bucket is so long that none can, it is the one in which `span` begins.
+fn late_buckets(task: &Task, now: Time, span: Duration) -> RangeInclusive<u64> {
+    // The Leader seals a bucket no sooner than a sixtieth of its length after its end.
+    let newest = task.bucket_of(now.minus(task.time_precision_secs + task.time_precision_secs / 60));
+    let oldest = task.bucket_of(now.minus(span.as_secs()));
+    oldest.0..=newest.max(oldest).0
+}
+
+/// Draws a skewed measurement: load times peak early with a long tail, and each kind of error is rarer
+/// than the one before it.
+fn measure(vdaf: Vdaf, rng: &mut impl Rng) -> Measurement {
+    match vdaf {
+        Vdaf::Count => Measurement::Count(rng.random_bool(0.3)),
+        Vdaf::Sum { max } => Measurement::Sum(long_tailed(max, rng)),
+        Vdaf::Histogram { length, .. } => {
+            Measurement::Histogram(long_tailed(u64::from(length) - 1, rng) as usize)
+        }
+        Vdaf::SumVec { length, max, .. } => {
+            let counter = |i: u32| if rng.random_ratio(1, i + 2) { long_tailed(max, rng) } else { 0 };
+            Measurement::SumVec((0..length).map(counter).collect())
+        }
+        Vdaf::Multihot { length, max_weight, .. } => {
+            let mut flags = vec![false; length as usize];
+            for _ in 0..rng.random_range(0..=max_weight.min(length.into())) {
+                flags[long_tailed(u64::from(length) - 1, rng) as usize] = true;
+            }
+            Measurement::Multihot(flags)
+        }
+    }
+}
+
+/// A gamma distribution of shape 3 that peaks at a fifth of `max`, with the rest of its tail on `max`.
+fn long_tailed(max: u64, rng: &mut impl Rng) -> u64 {
+    let product: f64 = rng.random::<[f64; 3]>().iter().product();
+    ((-product.ln() / 10.0 * (max as f64 + 1.0)) as u64).min(max)
+}

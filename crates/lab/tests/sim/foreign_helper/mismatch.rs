@@ -1,0 +1,271 @@
+//! Operators, or clients, that hold a task with different parameters.
+
+use std::sync::{Arc, atomic::Ordering};
+
+use crypto::{Forgery, Measurement, Sharder};
+use dap::{Draft, Reason, ReportId, Role, Secret, Task, Time, Vdaf};
+use node::AlarmKind;
+use state::{
+    Format, NodeId, TaskKey,
+    control::{AddTask, RepairTask, TaskSettings},
+    lane::{FinishJob, ReadAccepted},
+};
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+type Mistake = fn(&mut TaskSettings);
+
+const SLASH: Mistake = |settings| _ = settings.task.helper_url.pop();
+const CHUNK_LENGTH: Mistake = |settings| settings.task.vdaf = Vdaf::Histogram { length: 48, chunk_length: 6 };
+const LENGTH: Mistake = |settings| settings.task.vdaf = Vdaf::Histogram { length: 49, chunk_length: 7 };
+const PRECISION: Mistake = |settings| settings.task.time_precision_secs = 3600;
+const VERIFY_KEY: Mistake =
+    |settings| settings.verify_key = Secret::new(vec![7; settings.verify_key.expose().len()]);
+
+fn right_settings(sim: &Sim, task: &TaskInfo, role: Role) -> TaskSettings {
+    match role {
+        Role::Leader => task.leader_settings(&sim.helper),
+        Role::Helper => task.settings.clone(),
+    }
+}
+
+fn cluster(sim: &Sim, role: Role) -> &Cluster {
+    match role {
+        Role::Leader => &sim.leader,
+        Role::Helper => &sim.helper,
+    }
+}
+
+/// Adds a task that its clients have right, and the operators in `mistaken` wrong.
+async fn add_task(sim: &Sim, draft: Draft, mistaken: &[Role], mistake: Mistake) -> Arc<TaskInfo> {
+    let task = Arc::new(TaskInfo::new(&sim.env, TaskKey(1), &TaskSpec::new(draft), &sim.leader, &sim.helper));
+    for role in [Role::Helper, Role::Leader] {
+        let mut settings = right_settings(sim, &task, role);
+        if mistaken.contains(&role) {
+            mistake(&mut settings);
+        }
+        cluster(sim, role).order(&AddTask(settings)).await.unwrap();
+    }
+    sim.history.record.lock().tasks.push(task.clone());
+    sleep(secs(3)).await;
+    task
+}
+
+async fn repair(sim: &Sim, task: &TaskInfo, role: Role) {
+    cluster(sim, role).order(&RepairTask(right_settings(sim, task, role))).await.unwrap();
+}
+
+/// A report from a client that holds the task as `believed`.
+fn stray_report(sim: &Sim, task: &Arc<TaskInfo>, believed: &Task, time: Time) -> Arc<Report> {
+    let sharder = Sharder::new(believed, sim.leader.key.config(1), sim.helper.key.config(1)).unwrap();
+    let id = ReportId(sim.env.bytes());
+    let bytes = sharder.reports(&[(id, time, Measurement::Histogram(0))]).unwrap().remove(0).into();
+    Arc::new(Report { task: task.clone(), id, time, counter: 0, forgery: None, bytes })
+}
+
+fn details(sim: &Sim, kind: AlarmKind) -> String {
+    let alarms = sim.leader.nodes().into_iter().flat_map(|node| node.alarms());
+    alarms.filter(|alarm| alarm.kind == kind).map(|alarm| alarm.detail).collect()
+}
+
+#[test]
+fn a_mismatch_pauses_the_task_and_it_resumes_once_repaired() {
+    let cases = [
+        (Draft::V18, Role::Helper, SLASH, "helper_url"),
+        (Draft::V18, Role::Leader, SLASH, "helper_url"),
+        (Draft::V18, Role::Helper, PRECISION, "time_precision"),
+        (Draft::V18, Role::Leader, VERIFY_KEY, "verify_key"),
+        (Draft::V09, Role::Helper, CHUNK_LENGTH, "vdaf"),
+        (Draft::V09, Role::Helper, LENGTH, "vdaf"),
+        (Draft::V09, Role::Leader, VERIFY_KEY, "verify_key"),
+    ];
+    for (draft, role, mistake, parameter) in cases {
+        scenario(Setup::new([]), async |sim| {
+            let task = add_task(sim, draft, &[role], mistake).await;
+            let (time, batch) = sim.past(&task);
+            for id in sim.leader.ids() {
+                sim.upload(id, &sim.reports(&task, time, 2)).await;
+            }
+            sleep(secs(120)).await;
+            assert_eq!(sim.counts(&sim.leader, &task).await.pending, 6);
+            assert!(details(sim, AlarmKind::TaskPaused).contains(parameter));
+            repair(sim, &task, role).await;
+            assert_eq!(sim.collect(&task, batch).await.unwrap().count, 6);
+            until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::TaskPaused)).await;
+        });
+    }
+}
+
+#[test]
+fn a_foreign_helper_that_cannot_decrypt_the_test_report_pauses_the_task() {
+    scenario(Setup::new([]), async |sim| {
+        sim.wire.is_foreign.store(true, Ordering::Relaxed);
+        let task = add_task(sim, Draft::V18, &[Role::Helper], SLASH).await;
+        let (time, batch) = sim.past(&task);
+        sim.store(&task, time, 4).await;
+        sleep(secs(60)).await;
+        assert!(details(sim, AlarmKind::TaskPaused).contains("cannot decrypt"));
+        repair(sim, &task, Role::Helper).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+        let counts = sim.counts(&sim.leader, &task).await;
+        assert_eq!((counts.stored, counts.aggregated), (4, 4), "no test report is in the Leader's ledger");
+    });
+}
+
+#[test]
+fn a_task_pauses_before_the_format_is_raised_too() {
+    scenario(Setup { format: Format::V1, ..Setup::new([]) }, async |sim| {
+        let task = add_task(sim, Draft::V18, &[Role::Helper], SLASH).await;
+        sim.store(&task, sim.past(&task).0, 4).await;
+        sleep(secs(60)).await;
+        assert_eq!(sim.counts(&sim.leader, &task).await.pending, 4);
+        assert!(sim.leader.has_alarm(AlarmKind::TaskPaused));
+    });
+}
+
+#[test]
+fn jobs_that_were_made_while_the_helper_was_away_wait_for_the_test_too() {
+    for role in [Role::Helper, Role::Leader] {
+        scenario(Setup::new([]), async |sim| {
+            sim.wire.proxy(|_| Act::Unreachable);
+            let task = add_task(sim, Draft::V18, &[role], SLASH).await;
+            let (time, batch) = sim.past(&task);
+            sim.store(&task, time, 4).await;
+            sleep(secs(30)).await;
+            sim.heal();
+            until("the task is paused", async || sim.leader.has_alarm(AlarmKind::TaskPaused)).await;
+            repair(sim, &task, role).await;
+            assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+        });
+    }
+}
+
+#[test]
+fn a_helper_node_that_has_not_heard_of_a_repair_rejects_nothing() {
+    scenario(Setup::new([]), async |sim| {
+        let task = add_task(sim, Draft::V18, &[Role::Helper], SLASH).await;
+        let leader = ForeignLeader::new(sim, &task);
+        let job = leader.job(&sim.reports(&task, sim.past(&task).0, 2));
+        repair(sim, &task, Role::Helper).await;
+        assert_eq!(leader.verdicts(&job).await, [Ok(()); 2]);
+    });
+}
+
+#[test]
+fn reports_for_a_url_that_both_operators_mistyped_wait_for_both_repairs() {
+    scenario(Setup::new([]), async |sim| {
+        let task = add_task(sim, Draft::V18, &[Role::Leader, Role::Helper], SLASH).await;
+        let (time, batch) = sim.past(&task);
+        sim.store(&task, time, 4).await;
+        sleep(secs(60)).await;
+        assert!(details(sim, AlarmKind::ReportsHeld).contains(&format!("{:?}", task.dap.helper_url)));
+        for role in [Role::Leader, Role::Helper] {
+            assert_eq!(sim.counts(&sim.leader, &task).await.pending, 4);
+            repair(sim, &task, role).await;
+            sleep(secs(30)).await;
+        }
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+        until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::ReportsHeld)).await;
+    });
+}
+
+#[test]
+fn an_attempt_that_began_before_a_repair_rejects_nothing() {
+    scenario(Setup::new([]), async |sim| {
+        let task = add_task(sim, Draft::V18, &[Role::Leader, Role::Helper], SLASH).await;
+        let (time, batch) = sim.past(&task);
+        let reads = sim.leader.hold_from::<ReadAccepted>(Leg::Request, NodeId(1));
+        sim.upload(NodeId(1), &sim.reports(&task, time, 2)).await;
+        reads.caught().await;
+        for role in [Role::Helper, Role::Leader] {
+            repair(sim, &task, role).await;
+            for node in cluster(sim, role).nodes() {
+                node.refresh().await.unwrap();
+            }
+        }
+        sim.upload(NodeId(2), &sim.reports(&task, time, 2)).await;
+        until("another job is answered", async || !sim.leader.committed::<FinishJob>().is_empty()).await;
+        drop(reads);
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+    });
+}
+
+#[test]
+fn reports_for_a_mistyped_url_hold_up_no_other_and_are_rejected_once_one_passes() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let task = sim.task(0);
+        let (time, batch) = sim.past(&task);
+        let mut mistyped = task.dap.clone();
+        mistyped.helper_url.pop();
+        let stray = stray_report(sim, &task, &mistyped, time);
+        sim.leader.serve(NodeId(1), task.upload_request(&[stray])).await.unwrap();
+        until("the report is held", async || sim.leader.has_alarm(AlarmKind::ReportsHeld)).await;
+        sim.store(&task, time, 2).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 2);
+        assert_eq!(sim.counts(&sim.leader, &task).await.rejected, [(Reason::HpkeDecryptError, 1)].into());
+    });
+}
+
+#[test]
+fn junk_uploads_never_pause_a_task_and_tests_leave_no_trace() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        for forgery in [Forgery::HelperUndecryptable, Forgery::LeaderUndecryptable].repeat(5) {
+            sim.deliver(&[sim.forged(task, time, forgery)]).await;
+            sleep(secs(6)).await;
+            assert!(!sim.leader.has_alarm(AlarmKind::TaskPaused));
+        }
+        sim.store(task, time, 2).await;
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 2);
+        let [leader, helper] = [sim.counts(&sim.leader, task).await, sim.counts(&sim.helper, task).await];
+        assert_eq!([leader.stored, helper.stored], [12, 7]);
+    });
+}
+
+#[test]
+fn a_helper_that_changes_later_costs_only_the_jobs_that_show_it() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let task = sim.task(0);
+        let (time, _) = sim.past(&task);
+        let junk = || [sim.forged(&task, time, Forgery::HelperUndecryptable)];
+        sim.upload(NodeId(1), &junk()).await;
+        sim.drain(&task).await;
+        let mut settings = task.settings.clone();
+        SLASH(&mut settings);
+        sim.helper.order(&RepairTask(settings)).await.unwrap();
+        sleep(secs(6)).await;
+        sim.upload(NodeId(1), &sim.reports(&task, time, 2)).await;
+        until("the task is paused", async || sim.leader.has_alarm(AlarmKind::TaskPaused)).await;
+        assert_eq!(sim.counts(&sim.leader, &task).await.pending, 2);
+    });
+}
+
+#[test]
+fn a_report_whose_length_shows_other_parameters_is_refused_at_upload() {
+    each_draft(async |sim, task| {
+        for vdaf in [5, 6, 9].map(|chunk_length| Vdaf::Histogram { length: 48, chunk_length }) {
+            let stray = stray_report(sim, task, &Task { vdaf, ..task.dap.clone() }, sim.leader.time());
+            let reply = sim.leader.serve(NodeId(1), task.upload_request(&[stray])).await.unwrap();
+            match task.dap.draft {
+                Draft::V09 => assert!(problem(&reply).detail.contains("chunk_length")),
+                Draft::V18 => assert!(!reply.body().is_empty()),
+            }
+        }
+        assert_eq!(sim.counts(&sim.leader, task).await.stored, 0);
+    });
+}
+
+#[test]
+fn a_repair_changes_nothing_that_stored_reports_or_privacy_rest_on() {
+    let age: Mistake = |settings| settings.max_report_age_secs -= 1;
+    let cases =
+        [(Role::Helper, VERIFY_KEY), (Role::Leader, PRECISION), (Role::Leader, LENGTH), (Role::Leader, age)];
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        for (role, change) in cases {
+            let mut settings = right_settings(sim, &sim.task(0), role);
+            change(&mut settings);
+            assert!(cluster(sim, role).order(&RepairTask(settings)).await.is_err());
+        }
+    });
+}

@@ -1,0 +1,62 @@
+//! Raising the cluster's format version.
+
+use dap::Draft;
+use state::{Format, GroupId, aggregates::ReadFormat};
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+fn before_the_raise(story: impl AsyncFn(&Sim)) {
+    for draft in Draft::ALL {
+        let setup = Setup { format: Format::V1, ..Setup::new([TaskSpec::new(draft)]) };
+        scenario(setup, async |sim| story(sim).await);
+    }
+}
+
+/// The version that each lane and shard has switched to.
+fn formats(cluster: &Cluster) -> Vec<Format> {
+    let groups = cluster.group_ids().into_iter().filter(|&group| group != GroupId::CONTROL);
+    groups.map(|group| cluster.group(group, |group| group.ask(&ReadFormat))).collect()
+}
+
+fn marks(cluster: &Cluster) -> Vec<Format> {
+    cluster.ids().into_iter().map(|id| cluster.host(id, |host| host.marked_format)).collect()
+}
+
+#[test]
+fn one_node_holds_the_version_back_and_nothing_is_marked_or_switched_meanwhile() {
+    before_the_raise(async |sim| {
+        let (task, leader) = (sim.task(0), &sim.leader);
+        let (time, batch) = sim.past(&task);
+        sim.store(&task, time, 10).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 10);
+        sleep(secs(120)).await;
+        assert_eq!(leader.metadata().format, Format::V1);
+        assert!([formats(leader), marks(leader)].concat().iter().all(|&format| format == Format::V1));
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn the_raise_waits_for_a_node_that_is_down_and_then_every_group_switches() {
+    before_the_raise(async |sim| {
+        let (task, leader) = (sim.task(0), &sim.leader);
+        let (time, batch) = sim.past(&task);
+        sim.store(&task, time, 10).await;
+        let holder = leader.ids()[0];
+        leader.crash(holder);
+        leader.host(holder, |host| host.holds_format = false);
+        sleep(secs(60)).await;
+        assert_eq!((leader.metadata().format, marks(leader)), (Format::V1, vec![Format::V1; 3]));
+
+        leader.start(holder);
+        for cluster in [leader, &sim.helper] {
+            cluster.raise_format().await;
+            assert_eq!(marks(cluster), [Format::V2; 3]);
+            until("every group has switched", async || !formats(cluster).contains(&Format::V1)).await;
+        }
+        sim.store(&task, time, 5).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 15);
+        sim.finish().await;
+    });
+}

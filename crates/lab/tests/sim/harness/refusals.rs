@@ -1,0 +1,62 @@
+//! Checks the ledger's counts of refused uploads against the refusals that clients heard.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+
+use node::Node;
+use state::{Format, NodeId, TaskKey};
+use tokio::time::sleep;
+
+use super::{Sim, TaskInfo, secs};
+
+/// One reply that turned reports away.
+pub struct HeardRefusal {
+    task: TaskKey,
+    /// The process that sent it. If that has crashed since, it may have taken the count with it.
+    node: Weak<Node>,
+    reports: u64,
+    is_final: bool,
+}
+
+impl Sim {
+    /// Notes that node `from` has just refused `reports` for good, or else answered them with 503 or not at all.
+    pub(super) fn hear_refusal(&self, task: &TaskInfo, from: NodeId, reports: usize, is_final: bool) {
+        let node =
+            self.leader.nodes().iter().find(|node| node.id == from).map_or(Weak::new(), Arc::downgrade);
+        let heard = HeardRefusal { task: task.key, node, reports: reports as u64, is_final };
+        self.history.record.lock().refusals.push(heard);
+    }
+
+    /// The Leader's refusals of a task by their reason, over all buckets.
+    pub async fn refused(&self, task: &TaskInfo) -> BTreeMap<String, u64> {
+        let mut totals = BTreeMap::new();
+        for (reason, count) in self.ledger(&self.leader, task).await.into_iter().flat_map(|row| row.refused) {
+            *totals.entry(reason).or_default() += count;
+        }
+        totals
+    }
+
+    /// No refusal is counted twice, and within ten seconds each is counted whose node has not crashed.
+    pub(super) async fn check_refusals(&self, task: &TaskInfo) {
+        let heard = |which: &dyn Fn(&HeardRefusal) -> bool| -> u64 {
+            let record = self.history.record.lock();
+            record.refusals.iter().filter(|it| it.task == task.key && which(it)).map(|it| it.reports).sum()
+        };
+        let running = Vec::from_iter(self.leader.nodes().iter().map(Arc::downgrade));
+        let survives = |it: &HeardRefusal| it.is_final && running.iter().any(|node| node.ptr_eq(&it.node));
+        let least = if self.leader.metadata().format == Format::V1 { 0 } else { heard(&survives) };
+        if least > 0 {
+            sleep(secs(10)).await;
+        }
+        let mut refused = self.refused(task).await;
+        let (deferred, most) = (refused.remove("unavailable").unwrap_or(0), heard(&|it| !it.is_final));
+        assert!(deferred <= most, "the ledger has {deferred} uploads with 503, and clients heard {most}");
+        let (counted, most) = (refused.values().sum(), heard(&|it| it.is_final));
+        assert!(
+            (least..=most).contains(&counted),
+            "clients heard {least} to {most} refusals, not {refused:?}"
+        );
+    }
+}

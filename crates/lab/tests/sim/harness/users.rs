@@ -1,0 +1,226 @@
+//! Clients and collectors. Each answer that they get must have a cause in the history.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use client::{Batch, Stage};
+use crypto::Forgery;
+use dap::{Draft, Interval, JobId, Problem, ProblemType, Reason, ReportId, Time};
+use futures::future::join_all;
+use http::{Method, Request, Response, StatusCode};
+use state::{
+    NodeId,
+    control::{CloseKey, TaskSettings},
+};
+
+use super::{
+    COLLECTOR_TOKEN, DAY_SECS, Mark, Report, Sim, TaskInfo, env::EPOCH_SECS, history::CLOCK_SLACK_SECS, until,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Upload {
+    Stored,
+    Refused(Refusal),
+    /// A 503, or no answer.
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    TooEarly,
+    /// The report is too old, or its batch or its key is closed.
+    TooLate,
+}
+
+/// A collector's request.
+pub struct Collection {
+    pub task: Arc<TaskInfo>,
+    pub interval: Interval,
+    id: JobId,
+    /// Below the task, once the Leader has made the job.
+    resource: Option<String>,
+    /// What the last reply said that the job waits for.
+    pub stage: Option<Stage>,
+}
+
+fn leader_key_of(report: &Report) -> u8 {
+    dap::Report::decode_all(&report.task.dap, &report.bytes).unwrap()[0].leader_share.config_id
+}
+
+pub fn problem(reply: &Response<Bytes>) -> Problem {
+    assert_eq!(reply.headers()["content-type"], "application/problem+json", "{reply:?}");
+    serde_json::from_slice(reply.body()).unwrap()
+}
+
+impl Sim {
+    pub fn make(
+        &self,
+        task: &Arc<TaskInfo>,
+        id: ReportId,
+        time: Time,
+        forgery: Option<Forgery>,
+    ) -> Arc<Report> {
+        let report = Arc::new(task.report(id, time, forgery));
+        self.history.report_made(&report);
+        report
+    }
+
+    pub fn reports(&self, task: &Arc<TaskInfo>, time: Time, count: usize) -> Vec<Arc<Report>> {
+        (0..count).map(|_| self.make(task, ReportId(self.env.bytes()), time, None)).collect()
+    }
+
+    pub fn forged(&self, task: &Arc<TaskInfo>, time: Time, forgery: Forgery) -> Arc<Report> {
+        self.make(task, ReportId(self.env.bytes()), time, Some(forgery))
+    }
+
+    /// Uploads reports of one task to a node, once, in as few requests as the draft allows.
+    pub async fn upload(&self, to: NodeId, reports: &[Arc<Report>]) -> Vec<Upload> {
+        let each = if reports[0].task.dap.draft == Draft::V09 { 1 } else { 500 };
+        join_all(reports.chunks(each).map(|reports| self.upload_together(to, reports))).await.concat()
+    }
+
+    /// Uploads until each report has a definite answer.
+    pub async fn deliver(&self, reports: &[Arc<Report>]) -> Vec<Upload> {
+        until("an upload gets a definite answer", async || {
+            Some(self.upload(self.leader.any_id(), reports).await).filter(|it| !it.contains(&Upload::Unknown))
+        })
+        .await
+    }
+
+    /// Makes and stores valid reports.
+    pub async fn store(&self, task: &Arc<TaskInfo>, time: Time, count: usize) -> Vec<Arc<Report>> {
+        let reports = self.reports(task, time, count);
+        assert_eq!(self.deliver(&reports).await, vec![Upload::Stored; count]);
+        reports
+    }
+
+    async fn upload_together(&self, to: NodeId, reports: &[Arc<Report>]) -> Vec<Upload> {
+        let (task, sent_at) = (&reports[0].task, self.leader.time());
+        reports.iter().for_each(|report| self.history.record.lock().fate(report).open_uploads += 1);
+        let Some(reply) = self.ask_leader(to, task.upload_request(reports)).await else {
+            self.env.mark(Mark::UploadDeferred);
+            self.hear_refusal(task, to, reports.len(), false);
+            return vec![Upload::Unknown; reports.len()];
+        };
+        let errors = match task.dap.draft {
+            Draft::V09 if reply.status() == StatusCode::OK => Vec::new(),
+            Draft::V09 => match problem(&reply) {
+                early if early.is(ProblemType::ReportTooEarly) => {
+                    vec![(reports[0].id, Reason::ReportTooEarly)]
+                }
+                late if late.is(ProblemType::ReportRejected) => vec![(reports[0].id, Reason::ReportDropped)],
+                old if old.is(ProblemType::OutdatedConfig) => vec![(reports[0].id, Reason::OutdatedConfig)],
+                other => panic!("R8: a sound upload gets {other}"),
+            },
+            Draft::V18 => {
+                assert_eq!(reply.status(), StatusCode::OK, "R8: a sound upload gets {reply:?}");
+                dap::upload::decode_errors(reply.body()).unwrap()
+            }
+        };
+        if !errors.is_empty() {
+            self.hear_refusal(task, to, errors.len(), true);
+        }
+        let outcome = |report: &Arc<Report>| {
+            let refusal = errors.iter().find(|(id, _)| *id == report.id);
+            let refusal = refusal.map(|(_, reason)| self.check_refusal(report, *reason, sent_at));
+            let mut record = self.history.record.lock();
+            record.fate(report).open_uploads -= 1;
+            record.fate(report).acknowledged |= refusal.is_none();
+            refusal.map_or(Upload::Stored, Upload::Refused)
+        };
+        reports.iter().map(outcome).collect()
+    }
+
+    fn check_refusal(&self, report: &Report, reason: Reason, sent_at: Time) -> Refusal {
+        let (task, bucket) = (&report.task, report.bucket());
+        let is_early = report.time.plus(CLOCK_SLACK_SECS) > sent_at.plus(TaskSettings::MAX_LEAD_SECS);
+        let is_old = self.latest_time() >= task.settings.admits_until(bucket);
+        let is_asked =
+            self.history.record.lock().asked.iter().any(|it| it.0 == task.key && it.1.contains(bucket));
+        match reason {
+            Reason::ReportTooEarly if is_early => Refusal::TooEarly,
+            Reason::ReportDropped | Reason::BatchCollected if is_old || is_asked => {
+                self.env.mark(Mark::UploadRefusedAsLate);
+                Refusal::TooLate
+            }
+            Reason::OutdatedConfig if self.was_key_closed_by_command(report) => Refusal::TooLate,
+            // The key's state is the Leader's own word, so it excuses no report whose time is sound.
+            Reason::OutdatedConfig if (is_old || is_early) && self.has_closed_key(report) => Refusal::TooLate,
+            _ => panic!("R8: at {sent_at:?} a report from {:?} is refused as {reason}", report.time),
+        }
+    }
+
+    fn was_key_closed_by_command(&self, report: &Report) -> bool {
+        let closings = self.leader.committed::<CloseKey>();
+        closings.iter().any(|(close, reply)| close.id == leader_key_of(report) && reply.is_ok())
+    }
+
+    /// In format version 1 a key is closed two days after it is retired, so never in a run's first two days.
+    fn has_closed_key(&self, report: &Report) -> bool {
+        let id = leader_key_of(report);
+        !self.leader.metadata().admits_key(id) && self.leader.time() >= Time(EPOCH_SECS + 2 * DAY_SECS)
+    }
+
+    /// The node's reply, unless it is down or asks for the request to be sent again.
+    async fn ask_leader(&self, to: NodeId, request: Request<Bytes>) -> Option<Response<Bytes>> {
+        super::env::pass(self.env.delay()).await;
+        self.leader.serve(to, request).await.filter(|reply| !reply.status().is_server_error())
+    }
+
+    /// Nothing is sent until it is polled.
+    pub fn collection(&self, task: &Arc<TaskInfo>, interval: Interval) -> Collection {
+        Collection { task: task.clone(), interval, id: JobId(self.env.bytes()), resource: None, stage: None }
+    }
+
+    /// Takes one step at any node, and returns the outcome if there is one.
+    pub async fn poll(&self, job: &mut Collection) -> Option<Result<Batch, Problem>> {
+        let (task, interval) = (&job.task, job.interval);
+        self.history.record.lock().asked.insert((task.key, interval));
+        let method = if task.dap.draft == Draft::V09 { Method::POST } else { Method::GET };
+        let request = match &job.resource {
+            Some(resource) => task.request(method, resource, Some(COLLECTOR_TOKEN), None),
+            None => task.collect_request(job.id, interval),
+        };
+        let accepted = self.history.record.lock().accepted_in(task.key, interval);
+        let reply = self.ask_leader(self.leader.any_id(), request).await?;
+        job.stage = Stage::of(reply.headers());
+        let is_full = accepted >= task.dap.min_batch_size && !self.may_have_expired(task, interval.start);
+        assert!(
+            !is_full || job.stage != Some(Stage::Short),
+            "{interval:?} has enough reports, and is called short"
+        );
+        if reply.status() == StatusCode::NOT_FOUND {
+            // Another collector of this interval has deleted the job, or it went with its buckets.
+            job.resource = None;
+            return None;
+        }
+        if !reply.status().is_success() {
+            return Some(Err(problem(&reply)));
+        }
+        let named = reply.headers().get("location").and_then(|path| path.to_str().ok()?.rsplit('/').next());
+        job.resource.get_or_insert(format!("collection_jobs/{}", named.unwrap_or(&job.id.to_string())));
+        (!reply.body().is_empty()).then(|| Ok(self.check_result(task, interval, reply.body())))
+    }
+
+    pub async fn wait(&self, job: &mut Collection) -> Result<Batch, Problem> {
+        until("a collection ends", async || self.poll(job).await).await
+    }
+
+    pub async fn collect(&self, task: &Arc<TaskInfo>, interval: Interval) -> Result<Batch, Problem> {
+        self.wait(&mut self.collection(task, interval)).await
+    }
+
+    /// Polls for a while, and fails if the collection ends.
+    pub async fn keeps_waiting(&self, job: &mut Collection, time: Duration) {
+        let outcome = tokio::time::timeout(time, self.wait(job)).await;
+        assert!(outcome.is_err(), "the collection should still be waiting: {outcome:?}");
+    }
+
+    pub async fn delete(&self, job: &mut Collection) {
+        if let Some(resource) = job.resource.take() {
+            let request = job.task.request(Method::DELETE, &resource, Some(COLLECTOR_TOKEN), None);
+            let reply = self.ask_leader(self.leader.any_id(), request).await;
+            assert!(reply.is_none_or(|reply| reply.status() == StatusCode::NO_CONTENT));
+        }
+    }
+}

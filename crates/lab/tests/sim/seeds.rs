@@ -1,0 +1,432 @@
+//! Random runs. A seed draws the clusters, the tasks, the traffic and the faults.
+//!
+//! `SPLITSUM_SEEDS=0..10000 cargo test -p splitsum-lab --test sim -- --ignored` runs a range, and
+//! `SPLITSUM_SEEDS=17..18 RUST_LOG=sim=trace,splitsum=debug` shows one seed's every step.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Arc, atomic::AtomicU64, atomic::Ordering},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use crypto::Forgery;
+use dap::{Bucket, Draft, Interval, Problem, ProblemType, ReportId, Time};
+use node::Settings;
+use parking_lot::Mutex;
+use state::{
+    Format, GroupId,
+    control::{CloseKey, ReopenKey},
+    shard::Claims,
+};
+use tokio::{
+    task::{JoinSet, spawn_local},
+    time::{Instant, sleep},
+};
+
+use crate::harness::*;
+
+const MAX_THREADS: usize = 8;
+/// One seed in this many is run twice, to show that it replays.
+const REPLAY_EVERY: u64 = 20;
+const MAX_AGE_SECS: u64 = 3600;
+
+fn draw_setup(env: &Env) -> Setup {
+    let drafts = env.one_of([&[Draft::V09][..], &Draft::ALL]);
+    let task = |_| TaskSpec {
+        draft: *env.pick(drafts).unwrap(),
+        vdaf: env.one_of([TaskSpec::HISTOGRAM, TaskSpec::SUM_VEC]),
+        precision_secs: env.one_of([2, 5, 15]),
+        min_batch_size: env.one_of([1, 2, 5]),
+        max_age_secs: MAX_AGE_SECS,
+        expire_after_secs: MAX_AGE_SECS + DAY_SECS + env.one_of([0, 3000, DAY_SECS]),
+        collect_early: env.chance(0.3),
+    };
+    Setup {
+        nodes: [(); 2].map(|()| env.one_of([3, 3, 3, 4, 6])),
+        clock_error_secs: env.one_of([[0, 0], [0, 0], [0, 0], [0, 0], [0, 600], [600, 0]]),
+        founder_error_secs: [(); 2].map(|()| if env.chance(0.15) { clock_error(env) } else { 0 }),
+        format: env.one_of([Format::V1, Format::LATEST, Format::LATEST, Format::LATEST]),
+        settings: Settings {
+            cores: 2,
+            job_kb: env.one_of([0, 0, 6, 2048]),
+            jobs_memory_mb: env.one_of([1, 96]),
+            replace_after_secs: env.one_of([4, 600]),
+            ..Settings::default()
+        },
+        ..Setup::new(Vec::from_iter((0..env.number(1..3)).map(task)))
+    }
+}
+
+fn clock_error(env: &Env) -> i64 {
+    env.one_of([-1, 1]) * env.one_of([400, 100_000, 900_000_000])
+}
+
+async fn story(env: Arc<Env>) {
+    tell(env, false).await;
+}
+
+/// A stormy run always ages, and its nodes fail meanwhile.
+async fn tell(env: Arc<Env>, is_stormy: bool) {
+    let setup = draw_setup(&env);
+    tracing::info!("{setup:?}");
+    let sim = Sim::found(&env, &setup).await;
+    // Mostly the groups get time to form. Otherwise faults and uploads meet them half made.
+    if env.chance(0.9) {
+        until("every node is ready", async || sim.leader.is_ready() && sim.helper.is_ready()).await;
+    }
+    for spec in &setup.tasks {
+        sim.add_task(spec).await;
+    }
+    for (cluster, founders) in [&sim.leader, &sim.helper].into_iter().zip(setup.founder_error_secs) {
+        if founders == 0 && env.chance(0.3) {
+            cluster.host(cluster.any_id(), |host| host.clock_error_secs = clock_error(&env));
+        }
+    }
+    let traffic = Traffic { sim: sim.clone(), start: sim.leader.time(), has_poison: env.chance(0.15) };
+    let mut users = JoinSet::new();
+    for cluster in [&sim.leader, &sim.helper].into_iter().filter(|_| env.chance(0.9)) {
+        let (cluster, wait) = (cluster.clone(), env.millis(0..25_000));
+        users.spawn_local(async move {
+            sleep(wait).await;
+            cluster.raise_format().await;
+        });
+    }
+    with_faults(&sim, traffic.run(&mut users, env.millis(5000..25_000))).await;
+    if is_stormy || env.chance(if setup.clock_error_secs[1] > 0 { 0.3 } else { 0.05 }) {
+        let storm = is_stormy.then(|| spawn_local(storm(sim.clone())));
+        age(&traffic, &mut users).await;
+        storm.inspect(|storm| storm.abort());
+        // Clients may hold on to their keys, except in format version 1, which has closed them by now.
+        if setup.format == Format::V1 || env.chance(0.5) {
+            use_newest_keys(&sim);
+        }
+        with_faults(&sim, traffic.run(&mut users, secs(5))).await;
+    }
+    until("every user has an answer", async || {
+        while users.try_join_next().is_some() {}
+        users.is_empty()
+    })
+    .await;
+    sim.finish().await;
+}
+
+async fn with_faults(sim: &Arc<Sim>, work: impl Future<Output = ()>) {
+    let env = &sim.env;
+    *env.weather.lock() =
+        Weather { loss: env.one_of([0.0, 0.0, 0.005, 0.03]), lateness: env.one_of([0.0, 0.01, 0.05, 0.15]) };
+    misbehave(sim);
+    let faults = spawn_local(break_things(sim.clone()));
+    work.await;
+    faults.abort();
+    sim.heal();
+}
+
+/// Lets IDs be forgotten and buckets expire, with work outstanding.
+async fn age(traffic: &Traffic, users: &mut JoinSet<()>) {
+    let (sim, env) = (&traffic.sim, &traffic.sim.env);
+    let replies_only = env.chance(0.5);
+    sim.wire.script(move |_| if replies_only { Act::LoseReply } else { Act::Lose });
+    let _claims = env.chance(0.3).then(|| sim.leader.hold::<Claims>(Leg::Request, None));
+    traffic.run(users, secs(4)).await;
+    // The first lands between the two operators' expiries, if their clocks differ.
+    let expiry = sim.task(0).settings.expire_after_secs;
+    sim.skip(secs(env.one_of([expiry - 1000, MAX_AGE_SECS + DAY_SECS + env.number(0..6000)]))).await;
+}
+
+/// The usual faults, which hold the watermark back, or restarts that leave it time to move.
+async fn storm(sim: Arc<Sim>) {
+    if sim.env.chance(0.25) {
+        return break_things(sim).await;
+    }
+    loop {
+        sleep(secs(sim.env.number(600..7200))).await;
+        let cluster = sim.env.one_of([&sim.leader, &sim.helper]);
+        cluster.restart(cluster.any_id());
+    }
+}
+
+/// Makes the Helper a foreign one, behind a bad network.
+fn misbehave(sim: &Sim) {
+    let (env, odds) = (sim.env.clone(), sim.env.one_of([0.0, 0.1, 0.4]));
+    let body_limit = env.one_of([usize::MAX, usize::MAX, 1000]);
+    sim.wire.proxy(move |sent| match env.chance(odds).then(|| env.number(0..13)) {
+        _ if sent.request.body().len() > body_limit => Act::Refuse(Problem::plain(413, "too large")),
+        Some(9) => Act::Unreachable,
+        Some(10) => Act::Close,
+        Some(11) => Act::Refuse(invalid_message().with_status(415)),
+        Some(0) => Act::Lose,
+        Some(1) => Act::LoseReply,
+        Some(2 | 3) => Act::Repeat,
+        Some(4) => Act::Defer,
+        Some(5) => Act::Refuse(Problem::plain(env.one_of([400, 403, 413, 429, 500, 503]), "no")),
+        Some(6) => Act::Rewrite(Box::new(|body| body.slice(..body.len() - 1))),
+        Some(7) => Act::Rewrite(Box::new(|_| Bytes::from_static(b"<html>This proxy needs a login</html>"))),
+        _ => Act::Pass,
+    });
+}
+
+fn invalid_message() -> Problem {
+    Problem::new(Draft::V09, ProblemType::InvalidMessage, "no")
+}
+
+async fn break_things(sim: Arc<Sim>) {
+    let (env, mut faults) = (&sim.env, JoinSet::new());
+    let (gap_ms, mut may_grow) = (env.one_of([1500, 4000, 12_000]), env.chance(0.2));
+    loop {
+        sleep(env.millis(0..gap_ms)).await;
+        let cluster = env.one_of([&sim.leader, &sim.leader, &sim.helper]).clone();
+        if may_grow && env.chance(0.3) {
+            may_grow = false;
+            // A join that has begun is seen through, so that every machine is a member.
+            spawn_local(async move {
+                for _ in 0..3 {
+                    cluster.add_node().await;
+                }
+            });
+        } else {
+            faults.spawn_local(fault(sim.clone(), cluster));
+        }
+    }
+}
+
+async fn fault(sim: Arc<Sim>, cluster: Arc<Cluster>) {
+    let (env, id) = (&sim.env, cluster.any_id());
+    let time = env.millis(0..env.one_of([200, 3000, 15_000]));
+    match env.number(0..21) {
+        0..6 => {
+            if env.chance(0.2) {
+                cluster.wipe(id)
+            } else {
+                cluster.crash(id)
+            }
+            sleep(time).await;
+            cluster.start(id);
+        }
+        6 => {
+            cluster.ids().into_iter().for_each(|id| cluster.crash(id));
+            sleep(time).await;
+            cluster.heal();
+        }
+        7..10 => cluster.pause(id, time),
+        10..14 => {
+            if env.chance(0.7) {
+                cluster.partition(&[id, env.one_of([id, cluster.any_id()])].into());
+            } else {
+                cluster.cut(id, cluster.any_id());
+            }
+            sleep(time).await;
+            cluster.mend_links();
+        }
+        14 => {
+            // One full disk stops no lane, and two of a triple stop all of its lanes.
+            let full = [id, cluster.any_id()];
+            full.iter().for_each(|&id| cluster.host(id, |host| host.disk_is_full = true));
+            sleep(time).await;
+            full.iter().for_each(|&id| cluster.host(id, |host| host.disk_is_full = false));
+        }
+        15 => {
+            let replies_only = env.chance(0.5);
+            sim.wire.script(move |_| if replies_only { Act::LoseReply } else { Act::Lose });
+            sleep(time).await;
+            misbehave(&sim);
+        }
+        17 => {
+            // A proxy damages every body, so the Helper calls invalid even the jobs that it has counted.
+            sim.wire.proxy(|_| Act::Refuse(invalid_message()));
+            sleep(time).await;
+            misbehave(&sim);
+        }
+        16 => {
+            if let Some(node) = cluster.any_node() {
+                let id = cluster.metadata().newest_key().id;
+                _ = node.rotate_key(id).await;
+                if env.chance(0.6) {
+                    use_newest_keys(&sim);
+                }
+                // An operator closes the old key while reports under it are stored and arriving, and may think again.
+                if env.chance(0.3) {
+                    sleep(time).await;
+                    _ = node
+                        .propose(GroupId::CONTROL, &CloseKey { id, force: true, now: cluster.time() })
+                        .await;
+                    sleep(time).await;
+                    if env.chance(0.5) {
+                        _ = node.propose(GroupId::CONTROL, &ReopenKey { id, now: cluster.time() }).await;
+                    }
+                    use_newest_keys(&sim);
+                }
+            }
+        }
+        _ => {
+            for group in cluster.group_ids().into_iter().filter(|_| env.chance(0.5)) {
+                cluster.group(group, |group| group.depose(env));
+            }
+        }
+    }
+}
+
+fn use_newest_keys(sim: &Sim) {
+    sim.tasks().iter().for_each(|task| task.use_newest_keys(&sim.leader, &sim.helper));
+}
+
+#[derive(Clone)]
+struct Traffic {
+    sim: Arc<Sim>,
+    start: Time,
+    has_poison: bool,
+}
+
+impl Traffic {
+    /// Users come in bursts, a task's collectors racing its clients.
+    async fn run(&self, users: &mut JoinSet<()>, time: Duration) {
+        let (env, end) = (&self.sim.env, Instant::now() + time);
+        while Instant::now() < end {
+            let task = env.pick(self.sim.tasks()).unwrap();
+            if env.chance(0.2) {
+                users.spawn_local(self.clone().collect(task));
+            } else {
+                let count = env.one_of([1, 1, 2, 4]);
+                let reports =
+                    BTreeMap::from_iter((0..count).map(|_| self.report(&task)).map(|it| (it.id, it)));
+                users.spawn_local(self.clone().upload(reports.into_values().collect()));
+            }
+            sleep(env.millis(0..env.one_of([4, 200, 2000]))).await;
+        }
+    }
+
+    /// Mostly the present, or a time that both operators' clocks have passed.
+    fn usual_time(&self) -> Time {
+        let (env, now) = (&self.sim.env, self.sim.leader.time());
+        env.one_of([now, now.minus(env.number(0..8)), self.start.minus(700)])
+    }
+
+    fn report(&self, task: &Arc<TaskInfo>) -> Arc<Report> {
+        let (sim, env, now) = (&self.sim, &self.sim.env, self.sim.leader.time());
+        let time = match env.number(0..40) {
+            0..3 => now.plus(env.number(1..20)),
+            3 => now.plus(env.one_of([330, 1 << 40])),
+            4 => now.minus(MAX_AGE_SECS - 20 + env.number(0..40)),
+            5 => Time(0),
+            6..14 => now.minus(env.number(0..env.one_of([60, MAX_AGE_SECS]))),
+            _ => self.usual_time(),
+        };
+        let earlier = {
+            let record = sim.history.record.lock();
+            let of_task = record.fates.values().filter(|fate| fate.report.task.key == task.key);
+            let earlier = env.pick(of_task.map(|fate| fate.report.clone())).filter(|_| env.chance(0.2));
+            earlier.map(|it| (record.fates.contains_key(&(task.key, it.id, task.dap.bucket_of(time))), it))
+        };
+        let id = match earlier {
+            // The same ID in another bucket, or the same report again.
+            Some((false, earlier)) if env.chance(0.3) => earlier.id,
+            Some((_, earlier)) => return earlier,
+            None => {
+                let id = ReportId(env.bytes());
+                sim.wire.poison.lock().extend((self.has_poison && env.chance(0.05)).then_some(id));
+                id
+            }
+        };
+        sim.make(task, id, time, env.chance(0.15).then(|| env.one_of(Forgery::ALL)))
+    }
+
+    async fn upload(self, reports: Vec<Arc<Report>>) {
+        let sim = &self.sim;
+        while sim.upload(sim.leader.any_id(), &reports).await.contains(&Upload::Unknown)
+            && sim.env.chance(0.6)
+        {
+            sleep(secs(1)).await;
+        }
+    }
+
+    async fn collect(self, task: Arc<TaskInfo>) {
+        let (sim, env) = (&self.sim, &self.sim.env);
+        // Some ask for a bucket that is just growing too old to take reports.
+        let aging = sim.leader.time().minus(MAX_AGE_SECS + env.number(0..3 * task.dap.time_precision_secs));
+        let last = task.dap.bucket_of(if env.chance(0.15) { aging } else { self.usual_time() });
+        let interval = Interval { start: Bucket(last.0 - env.one_of([0, 0, 0, 1, 3])), end: last.next() };
+        let mut job = sim.collection(&task, interval);
+        for _ in 0..env.number(1..8) {
+            match sim.poll(&mut job).await {
+                Some(Ok(_)) => break,
+                Some(Err(problem)) => return sim.check_failure(&task, interval, &problem),
+                None => sleep(env.millis(0..500)).await,
+            }
+        }
+        if env.chance(0.3) {
+            sim.delete(&mut job).await;
+        }
+    }
+}
+
+/// Runs the seeds, and returns how many reached each mark.
+fn run_all(seeds: Range<u64>) -> BTreeMap<Mark, u64> {
+    let (next, failures) = (AtomicU64::new(seeds.start), Mutex::new(BTreeMap::new()));
+    let reached = Mutex::new(BTreeMap::from_iter(Mark::ALL.iter().map(|&mark| (mark, 0))));
+    let work = || {
+        while let seed = next.fetch_add(1, Ordering::Relaxed)
+            && seed < seeds.end
+        {
+            match run(seed, story) {
+                Ok(trace)
+                    if seed % REPLAY_EVERY == 0
+                        && run(seed, story).map(|it| it.digest) != Ok(trace.digest) =>
+                {
+                    failures.lock().insert(seed, "a second run differs from the first".into());
+                }
+                Ok(trace) => {
+                    trace.marks.iter().for_each(|mark| *reached.lock().entry(*mark).or_default() += 1)
+                }
+                Err(failure) => drop(failures.lock().insert(seed, failure)),
+            }
+        }
+    };
+    let threads = std::thread::available_parallelism().unwrap().get().min(MAX_THREADS);
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    let list = Vec::from_iter(
+        failures.lock().iter().map(|(seed, why)| format!("seed {seed}: {}", why.replace('\n', " "))),
+    );
+    assert!(list.is_empty(), "{} of seeds {seeds:?} fail:\n{}", list.len(), list.join("\n"));
+    reached.into_inner()
+}
+
+#[test]
+fn random_faults_break_no_promise() {
+    run_all(0..200);
+}
+
+#[test]
+fn faults_while_ids_and_buckets_expire_break_no_promise() {
+    let marks = |seed| run(seed, async |env| tell(env, true).await).unwrap().marks;
+    let reached = Vec::from_iter((0..20).flat_map(marks));
+    assert!(reached.contains(&Mark::ClaimTooOld) && reached.contains(&Mark::BatchExpired), "{reached:?}");
+}
+
+/// In the second, the Leader's clock is ahead, and a job that was too early is resent just before its bucket expires.
+#[test]
+fn seeds_that_once_failed_break_no_promise() {
+    for seed in [12177, 12181] {
+        run(seed, story).unwrap();
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let digests = |seeds: Range<u64>| Vec::from_iter(seeds.map(|seed| run(seed, story).unwrap().digest));
+    let first = digests(0..4);
+    assert_eq!(first, digests(0..4));
+    assert_ne!(first[0], first[1]);
+}
+
+#[test]
+#[ignore = "takes minutes; SPLITSUM_SEEDS=FROM..TO chooses the seeds"]
+fn many_seeds_break_no_promise_and_reach_every_mark() {
+    let range = std::env::var("SPLITSUM_SEEDS").unwrap_or("0..500".into());
+    let seeds = range.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
+    let seeds: Range<u64> = seeds.expect("SPLITSUM_SEEDS is a range such as 0..10000");
+    let reached = run_all(seeds.clone());
+    println!("seeds that reached each mark, of {seeds:?}: {reached:#?}");
+    // A short range is for replaying a failure.
+    assert!(seeds.count() < 500 || !reached.values().any(|&count| count == 0), "a mark was never reached");
+}

@@ -1,0 +1,44 @@
+//! How control's view reaches the members of a large cluster.
+
+use dap::Draft;
+use state::{GroupId, NodeId};
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+/// Its parents are nodes 3 to 5.
+const LAST: NodeId = NodeId(54);
+
+fn large() -> Setup {
+    Setup { nodes: [LAST.0, 3], ..Setup::new([TaskSpec::new(Draft::V09)]) }
+}
+
+/// Whether the last node, unprompted, learns of a new task within 10 seconds.
+async fn last_node_hears(sim: &Sim) -> bool {
+    let task = sim.add_task(&TaskSpec::new(Draft::V09)).await;
+    sleep(secs(10)).await;
+    sim.leader.nodes().pop().unwrap().cache().unwrap().metadata.tasks.contains_key(&task.key)
+}
+
+#[test]
+fn a_member_below_the_top_follows_control_without_reaching_it() {
+    scenario(large(), async |sim| {
+        for voter in sim.leader.metadata().placement.nodes(GroupId::CONTROL) {
+            sim.leader.cut(voter, LAST);
+        }
+        assert!(last_node_hears(sim).await);
+    });
+}
+
+#[test]
+fn a_member_whose_parents_have_only_old_news_asks_control() {
+    scenario(large(), async |sim| {
+        let voters = sim.leader.metadata().placement.nodes(GroupId::CONTROL);
+        let leader = sim.leader.leader_of(GroupId::CONTROL);
+        for parent in (3..=5).map(NodeId).filter(|&parent| parent != leader) {
+            voters.iter().for_each(|&voter| sim.leader.cut(voter, parent));
+        }
+        assert!(!(3..=5).contains(&leader.0));
+        assert!(last_node_hears(sim).await);
+    });
+}

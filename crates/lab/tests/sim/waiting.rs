@@ -1,0 +1,199 @@
+//! Collection jobs that wait: when they are given up, what they are told, and what they cost.
+
+use client::Stage;
+use dap::{Bucket, Draft, Interval, JobId, ProblemType, Time};
+use futures::future::join_all;
+use state::{
+    BucketState, Format, GroupId,
+    aggregates::{ReadLedger, ReadSums},
+    control::{CreateCollectionJob, EndTask, PendingCollections, ReadBatch, ReadPendingCollections},
+    lane::Store,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::harness::*;
+
+/// A bucket from [`Sim::past`] takes reports for about another minute or two.
+fn soon_too_old(task: &mut TaskSpec) {
+    task.max_age_secs = 6 * task.precision_secs;
+}
+
+async fn sleep_until(sim: &Sim, time: Time) {
+    sleep(secs(time.minus(sim.leader.time().0).0)).await;
+}
+
+fn agenda(sim: &Sim) -> PendingCollections {
+    sim.leader.group(GroupId::CONTROL, |group| group.ask(&ReadPendingCollections))
+}
+
+async fn ask(sim: &Sim, task: &TaskInfo, interval: Interval) {
+    sim.history.record.lock().asked.insert((task.key, interval));
+    sim.leader
+        .order(&CreateCollectionJob { task: task.key, job: JobId(sim.env.bytes()), interval })
+        .await
+        .unwrap();
+}
+
+#[test]
+fn a_short_batch_fails_once_it_is_too_old_and_can_be_part_of_a_wider_one() {
+    each_draft_with(soon_too_old, async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 1).await;
+        let mut job = sim.collection(task, batch);
+        assert!(sim.wait(&mut job).await.unwrap_err().is(ProblemType::InvalidBatchSize));
+        assert!(sim.leader.time() >= task.settings.admits_until(batch.start));
+        assert!(agenda(sim).is_empty());
+        assert_eq!(sim.ledger(&sim.leader, task).await[0].state, BucketState::Open);
+        assert!(sim.collect(task, batch).await.unwrap_err().is(ProblemType::InvalidBatchSize));
+
+        let (time, later) = sim.past(task);
+        sim.store(task, time, 1).await;
+        assert_eq!(sim.collect(task, batch.spanning(later)).await.unwrap().count, 2);
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn a_short_batch_of_a_task_that_has_ended_fails_even_if_its_interval_has_not() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 1).await;
+        sim.leader.order(&EndTask { task: task.key, at: sim.leader.time() }).await.unwrap();
+        for interval in [batch, Interval { end: Bucket(batch.end.0 + 1_000_000), ..batch }] {
+            assert!(sim.collect(task, interval).await.unwrap_err().is(ProblemType::InvalidBatchSize));
+        }
+    });
+}
+
+#[test]
+fn an_old_batch_waits_for_pending_reports_that_could_fill_it_and_for_no_others() {
+    each_draft_with(soon_too_old, async |sim, task| {
+        let (time, full) = sim.past(task);
+        let short = Interval::of(full.end);
+        sim.wire.script(|_| Act::Lose);
+        sim.store(task, time, 2).await;
+        sim.store(task, task.dap.start_of(short.start), 1).await;
+        let mut job = sim.collection(task, full);
+        sim.keeps_waiting(&mut job, secs(3)).await;
+        assert!(sim.collect(task, short).await.unwrap_err().is(ProblemType::InvalidBatchSize));
+        sim.keeps_waiting(&mut job, secs(30)).await;
+        assert_eq!(job.stage, Some(Stage::Filling));
+        sim.heal();
+        assert_eq!(sim.wait(&mut job).await.unwrap().count, 2);
+    });
+}
+
+#[test]
+fn a_report_that_is_in_flight_when_its_bucket_grows_too_old_still_fills_the_batch() {
+    each_draft_with(soon_too_old, async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 1).await;
+        let mut job = sim.collection(task, batch);
+        sim.keeps_waiting(&mut job, secs(3)).await;
+        assert_eq!(job.stage, Some(Stage::Short));
+        sleep_until(sim, task.settings.admits_until(batch.start).minus(3)).await;
+        let (stores, last) = (sim.leader.hold::<Store>(Leg::Request, None), sim.reports(task, time, 1));
+        let (uploads, ()) = tokio::join!(sim.upload(sim.leader.any_id(), &last), async {
+            sim.keeps_waiting(&mut job, secs(8)).await;
+            drop(stores);
+        });
+        assert_eq!(uploads, [Upload::Stored]);
+        assert_eq!(sim.wait(&mut job).await.unwrap().count, 2);
+    });
+}
+
+#[test]
+fn no_batch_is_called_short_while_a_lane_does_not_answer() {
+    each_draft_with(soon_too_old, async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 2).await;
+        sleep_until(sim, task.settings.admits_until(batch.start).plus(60)).await;
+        let has_reports = |&lane: &GroupId| {
+            sim.leader
+                .group(lane, |group| group.ask(&ReadSums { task: task.key, interval: batch }))
+                .unwrap()
+                .aggregation
+                .count
+                > 0
+        };
+        let lane = sim.leader.lanes().into_iter().find(has_reports).unwrap();
+        let (silent, mut job) =
+            (sim.leader.hold::<ReadLedger>(Leg::Request, Some(lane)), sim.collection(task, batch));
+        sim.keeps_waiting(&mut job, secs(30)).await;
+        assert_eq!(job.stage, Some(Stage::Filling));
+        drop(silent);
+        assert_eq!(sim.wait(&mut job).await.unwrap().count, 2);
+    });
+}
+
+#[test]
+fn a_short_batch_of_version_1_waits_until_the_raise() {
+    let mut spec = TaskSpec::new(Draft::V09);
+    soon_too_old(&mut spec);
+    scenario(Setup { format: Format::V1, ..Setup::new([spec]) }, async |sim| {
+        let task = sim.task(0);
+        let mut job = sim.collection(&task, sim.past(&task).1);
+        sim.keeps_waiting(&mut job, secs(240)).await;
+        sim.leader.raise_format().await;
+        assert!(sim.wait(&mut job).await.unwrap_err().is(ProblemType::InvalidBatchSize));
+    });
+}
+
+#[test]
+fn three_hundred_waiting_jobs_cost_no_more_reads_than_one() {
+    scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
+        let (task, leader) = (sim.task(0), &sim.leader);
+        let first = sim.past(&task).1.start.0;
+        let reads = || leader.sent::<ReadLedger>() + leader.sent::<ReadSums>() + leader.sent::<ReadBatch>();
+        let mut costs = Vec::new();
+        for jobs in [0..1, 1..300] {
+            join_all(jobs.map(|back| ask(sim, &task, Interval::of(Bucket(first - back))))).await;
+            sleep(secs(30)).await;
+            let before = reads();
+            sleep(secs(60)).await;
+            costs.push(reads() - before);
+        }
+        assert!(agenda(sim).len() == 300 && costs[0] > 0 && costs[1] <= costs[0] * 11 / 10, "{costs:?}");
+    });
+}
+
+#[test]
+fn batches_that_the_helper_never_answers_hold_up_no_others() {
+    scenario(Setup::new([TaskSpec::new(Draft::V09); 2]), async |sim| {
+        let (stuck, other) = (sim.task(0), sim.task(1));
+        let (time, last) = sim.past(&stuck);
+        let intervals = Vec::from_iter((1..=64).map(|back| Interval::of(Bucket(last.start.0 - back))));
+        join_all(intervals.iter().map(|it| sim.store(&stuck, stuck.dap.start_of(it.start), 2))).await;
+        sim.drain(&stuck).await;
+        let (key, healthy) = (stuck.key, last);
+        sim.wire.script(move |sent| {
+            let share = dap::collect::ShareRequest::decode(&sent.task.dap, sent.request.body());
+            let hangs = sent.task.key == key && sent.reports.is_empty() && share.unwrap().batch != healthy;
+            if hangs { Act::Lose } else { Act::Pass }
+        });
+        join_all(intervals.iter().map(|&interval| ask(sim, &stuck, interval))).await;
+
+        // Another task never waits for them. Their own task does not once each has had its first try.
+        for (task, after_secs) in [(&other, 1), (&stuck, 60)] {
+            sim.store(task, time, 2).await;
+            sleep(secs(after_secs)).await;
+            let began = Instant::now();
+            assert_eq!(sim.collect(task, last).await.unwrap().count, 2);
+            assert!(began.elapsed() < secs(5), "{:?}", began.elapsed());
+        }
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn a_closed_batch_that_the_helper_calls_too_small_is_not_called_short() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 2).await;
+        sim.drain(task).await;
+        sim.wire.script(|_| Act::Refuse(dap::Problem::new(Draft::V09, ProblemType::InvalidBatchSize, "no")));
+        let mut job = sim.collection(task, batch);
+        assert!(sim.wait(&mut job).await.unwrap_err().is(ProblemType::InvalidBatchSize));
+        assert_eq!(job.stage, Some(Stage::Closed));
+    });
+}

@@ -1,0 +1,85 @@
+//! A machine that remembers the head of every entry.
+
+use std::path::Path;
+use std::{fs, io};
+
+use bytes::Bytes;
+use multiraft::{Checkpointer, Entry, GroupId, Machine, Machines};
+use serde::{Deserialize, Serialize};
+use splitsum_multiraft as multiraft;
+
+/// Larger than two chunks of a snapshot.
+const FILE_BYTES: usize = (2 << 20) + 17;
+
+pub struct Diaries;
+
+/// `hold` makes it need the log from that entry on, `release` ends that, and `attach` gives its checkpoints a file.
+#[derive(Default, Serialize, Deserialize)]
+struct Diary {
+    heads: Vec<String>,
+    held: Option<u64>,
+    attached: bool,
+}
+
+fn attachment() -> Vec<u8> {
+    (0..FILE_BYTES).map(|at| (at % 251) as u8).collect()
+}
+
+impl Machines for Diaries {
+    fn open(
+        &self,
+        _: GroupId,
+        work_dir: &Path,
+        from: Option<(&[u8], &Path)>,
+    ) -> io::Result<Box<dyn Machine>> {
+        assert_eq!(fs::read_dir(work_dir)?.count(), 0);
+        fs::write(work_dir.join("litter"), "")?;
+        let Some((state, files)) = from else { return Ok(Box::new(Diary::default())) };
+        let diary: Diary = postcard::from_bytes(state).unwrap();
+        if diary.attached && fs::read(files.join("attachment"))? != attachment() {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        Ok(Box::new(diary))
+    }
+}
+
+impl Machine for Diary {
+    fn apply(&mut self, index: u64, entry: &Entry) -> io::Result<Bytes> {
+        let head = String::from_utf8(entry.head.to_vec()).unwrap();
+        match head.as_str() {
+            "hold" => self.held = Some(index),
+            "release" => self.held = None,
+            "unknown" => return Err(io::Error::new(io::ErrorKind::Unsupported, "a newer format")),
+            "attach" => self.attached = true,
+            _ => {}
+        }
+        self.heads.push(head);
+        Ok(index.to_string().into())
+    }
+
+    fn query(&self, _: &[u8]) -> io::Result<Bytes> {
+        Ok(self.heads.join(" ").into())
+    }
+
+    fn checkpoint(&mut self) -> Checkpointer {
+        let (state, attached) = (postcard::to_stdvec(self).unwrap(), self.attached);
+        Box::new(move |dir| {
+            if attached {
+                fs::write(dir.join("attachment"), attachment())?;
+            }
+            Ok(state)
+        })
+    }
+
+    fn wants_checkpoint(&self) -> bool {
+        self.heads.last().is_some_and(|head| head == "checkpoint")
+    }
+
+    fn oldest_needed(&self) -> Option<u64> {
+        self.held
+    }
+
+    fn blocks(&self) -> bool {
+        self.attached
+    }
+}

@@ -1,0 +1,284 @@
+//! Sums and counts by task and bucket, as the Leader's lanes and the Helper's shards keep them.
+//!
+//! For every account, `stored = aggregated + rejected + duplicate + expired + pending`. A sum is
+//! kept until its bucket is collected or expires, and asking for it after that is an error.
+
+use std::{collections::BTreeMap, io};
+
+use crypto::BatchAggregation;
+use dap::{Bucket, Interval, Reason, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BucketState, Closed, Format, TaskKey,
+    format::broken_invariant,
+    message::requests,
+    refusals::{CountRefusals, Refusals},
+};
+
+requests! {
+    1: Command Close => ();
+    2: Query ReadRevisions => Revisions;
+    3: Query ReadSums => Result<Sums, Gone>;
+    4: Query ReadLedger => Vec<(Bucket, Counts)>;
+}
+
+requests! {
+    since V2;
+    182: Query ReadFormat => Format;
+}
+
+/// Asks which format version a lane or a shard has switched to.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadFormat;
+
+/// Brings a group's copy of control's decisions forward.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Close {
+    pub tasks: Vec<(TaskKey, Closed)>,
+    /// Control's watermark. It is given only when `tasks` leaves nothing out that is new to the group.
+    pub watermark: Option<Time>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadRevisions;
+
+/// How far a group has followed control.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Revisions {
+    pub tasks: BTreeMap<TaskKey, u64>,
+    pub watermark: Option<Time>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadSums {
+    pub task: TaskKey,
+    pub interval: Interval,
+}
+
+/// One group's part of a batch, or several parts added up.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Sums {
+    pub aggregation: BatchAggregation,
+    /// The smallest interval that holds every aggregated report.
+    pub span: Option<Interval>,
+    /// The tally can still change: a bucket is open, or has unsettled reports.
+    pub unsettled: bool,
+}
+
+impl Sums {
+    pub fn add(&mut self, other: &Self) {
+        self.include(&other.aggregation, other.span);
+        self.unsettled |= other.unsettled;
+    }
+
+    fn include(&mut self, aggregation: &BatchAggregation, span: Option<Interval>) {
+        self.aggregation.add(aggregation);
+        self.span = self.span.into_iter().chain(span).reduce(Interval::spanning);
+    }
+}
+
+/// Part of the interval is collected or expired, so its sums no longer exist.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gone;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadLedger {
+    pub task: TaskKey,
+}
+
+/// What became of one bucket's reports.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    pub stored: u64,
+    pub aggregated: u64,
+    pub rejected: BTreeMap<Reason, u64>,
+    pub duplicate: u64,
+    pub expired: u64,
+    pub pending: u64,
+}
+
+impl Counts {
+    pub fn add(&mut self, other: &Self) {
+        self.stored += other.stored;
+        self.aggregated += other.aggregated;
+        self.duplicate += other.duplicate;
+        self.expired += other.expired;
+        self.pending += other.pending;
+        for (&reason, &count) in &other.rejected {
+            *self.rejected.entry(reason).or_default() += count;
+        }
+    }
+
+    /// Aggregated and pending reports become expired.
+    pub fn expire(&mut self) {
+        self.expired += std::mem::take(&mut self.aggregated) + std::mem::take(&mut self.pending);
+    }
+}
+
+/// One bucket's counts. Every report enters as pending, and leaves that state once.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Account {
+    pub counts: Counts,
+    pub aggregation: BatchAggregation,
+}
+
+impl Account {
+    pub fn store(&mut self, count: u64) {
+        self.counts.stored += count;
+        self.counts.pending += count;
+    }
+
+    pub fn aggregate(&mut self, aggregation: &BatchAggregation) -> io::Result<()> {
+        self.take_pending(aggregation.count)?;
+        self.counts.aggregated += aggregation.count;
+        self.aggregation.add(aggregation);
+        Ok(())
+    }
+
+    pub fn reject(&mut self, reason: Reason) -> io::Result<()> {
+        self.take_pending(1)?;
+        *self.counts.rejected.entry(reason).or_default() += 1;
+        Ok(())
+    }
+
+    pub fn drop_duplicate(&mut self) -> io::Result<()> {
+        self.take_pending(1)?;
+        self.counts.duplicate += 1;
+        Ok(())
+    }
+
+    /// To settle more reports than are pending would count one twice, so the replica stops instead.
+    fn take_pending(&mut self, count: u64) -> io::Result<()> {
+        let pending = self.counts.pending;
+        self.counts.pending = pending.checked_sub(count).ok_or_else(|| {
+            broken_invariant(format_args!("{count} reports settle in a bucket that has {pending} pending"))
+        })?;
+        Ok(())
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct TaskAggregates {
+    pub closed: Closed,
+    pub accounts: BTreeMap<Bucket, Account>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Aggregates {
+    /// The version that the group has switched to.
+    pub format: Format,
+    pub tasks: BTreeMap<TaskKey, TaskAggregates>,
+    pub watermark: Option<Time>,
+    /// Only lanes have any, and only once they have switched to version 2.
+    pub refusals: Refusals,
+}
+
+impl Aggregates {
+    /// Notes the version of a command that is about to be applied. The first of a new version switches the group.
+    pub fn meet(&mut self, format: Format) {
+        self.format = self.format.max(format);
+    }
+
+    /// `None` until the group has had a whole copy of control's decisions.
+    pub fn watermark(&self) -> Option<Time> {
+        self.watermark
+    }
+
+    pub fn state(&self, task: TaskKey, bucket: Bucket) -> BucketState {
+        self.tasks.get(&task).map_or(BucketState::Open, |book| book.closed.state(bucket))
+    }
+
+    /// Whether nothing in `buckets` can count any more. Of several, some may have been collected before they expired.
+    pub fn has_expired(&self, task: TaskKey, buckets: Interval) -> bool {
+        if buckets == Interval::of(buckets.start) {
+            return self.state(task, buckets.start) == BucketState::Expired;
+        }
+        self.tasks.get(&task).is_some_and(|book| buckets.end <= book.closed.expired_before())
+    }
+
+    /// How many reports of a bucket are pending.
+    pub fn pending(&self, task: TaskKey, bucket: Bucket) -> u64 {
+        let account = self.tasks.get(&task).and_then(|book| book.accounts.get(&bucket));
+        account.map_or(0, |account| account.counts.pending)
+    }
+
+    /// Each bucket that has pending reports, with their number, in order.
+    pub fn pending_by_bucket(&self, task: TaskKey) -> impl Iterator<Item = (Bucket, u64)> {
+        let live = self.tasks.get(&task).map(|book| book.accounts.range(book.closed.expired_before()..));
+        let counts = live.into_iter().flatten().map(|(&bucket, account)| (bucket, account.counts.pending));
+        counts.filter(|&(_, pending)| pending > 0)
+    }
+
+    pub fn account(&mut self, task: TaskKey, bucket: Bucket) -> &mut Account {
+        self.tasks.entry(task).or_default().accounts.entry(bucket).or_default()
+    }
+
+    pub fn close(&mut self, command: Close) {
+        self.watermark = self.watermark.max(command.watermark);
+        for (task, closed) in command.tasks {
+            let book = self.tasks.entry(task).or_default();
+            if closed.revision() <= book.closed.revision() {
+                continue;
+            }
+            for (&bucket, account) in book.accounts.range_mut(book.closed.expired_before()..) {
+                match closed.state(bucket) {
+                    BucketState::Open | BucketState::Sealed => continue,
+                    BucketState::Collected => {}
+                    BucketState::Expired => account.counts.expire(),
+                }
+                account.aggregation = BatchAggregation::default();
+            }
+            book.closed = closed;
+        }
+    }
+
+    /// Adds a node's counts of refused uploads, unless they have been added before.
+    pub fn count_refusals(&mut self, batch: CountRefusals) -> bool {
+        self.refusals.count(batch, self.watermark.unwrap_or_default())
+    }
+
+    pub fn revisions(&self, _: ReadRevisions) -> Revisions {
+        let tasks = self.tasks.iter().map(|(&task, book)| (task, book.closed.revision())).collect();
+        Revisions { tasks, watermark: self.watermark }
+    }
+
+    pub fn sums(&self, ReadSums { task, interval }: ReadSums) -> Result<Sums, Gone> {
+        let Some(book) = self.tasks.get(&task) else {
+            return Ok(Sums { unsettled: true, ..Sums::default() });
+        };
+        if book.closed.any_final(interval) {
+            return Err(Gone);
+        }
+        let mut sums = Sums { unsettled: !book.closed.all_sealed(interval), ..Sums::default() };
+        for (&bucket, account) in book.accounts.range(interval.range()) {
+            sums.include(&account.aggregation, (account.aggregation.count > 0).then(|| Interval::of(bucket)));
+            sums.unsettled |= account.counts.pending > 0;
+        }
+        Ok(sums)
+    }
+
+    pub fn ledger(&self, ReadLedger { task }: ReadLedger) -> Vec<(Bucket, Counts)> {
+        let accounts = self.tasks.get(&task).into_iter().flat_map(|book| &book.accounts);
+        accounts.map(|(&bucket, account)| (bucket, account.counts.clone())).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn settling_a_report_that_is_not_pending_is_a_broken_invariant_and_changes_no_count() {
+        let mut account = Account::default();
+        account.store(1);
+        let mut two = BatchAggregation::default();
+        two.count = 2;
+        let too_many = account.aggregate(&two);
+        account.drop_duplicate().unwrap();
+        for outcome in [too_many, account.drop_duplicate(), account.reject(Reason::InvalidMessage)] {
+            assert!(outcome.unwrap_err().to_string().contains("an invariant is broken"));
+        }
+        assert_eq!(account.counts, Counts { stored: 1, duplicate: 1, ..Counts::default() });
+    }
+}

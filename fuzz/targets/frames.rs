@@ -1,7 +1,0 @@
-//! What one node reads from another: frames, and the requests and replies in them.
-#![no_main]
-
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    cluster::fuzzing::frames(bytes);
-    cluster::fuzzing::message(bytes);
-});

@@ -1,0 +1,16 @@
+//! Task and scenario files give a value or a message that names the file, whatever people type.
+#![no_main]
+
+use lab::scenario::Scenario;
+use node::setup::TaskSpec;
+
+const ORIGIN: &str = "typed.toml";
+
+libfuzzer_sys::fuzz_target!(|text: &str| {
+    drop(node::files::duration::parse(text));
+    for error in
+        [TaskSpec::parse(text, ORIGIN).err(), Scenario::parse(text, ORIGIN).err()].into_iter().flatten()
+    {
+        assert!(format!("{error:#}").contains(ORIGIN), "{error:#}");
+    }
+});
