@@ -8,9 +8,11 @@ use std::{collections::BTreeMap, io};
 use crypto::BatchAggregation;
 use dap::{Bucket, Interval, Reason, Time};
 use serde::{Deserialize, Serialize};
+use serde_with::{As, Same};
 
 use crate::{
     BucketState, Closed, Format, TaskKey,
+    format::StoredLayout,
     format::broken_invariant,
     message::requests,
     refusals::{CountRefusals, Refusals},
@@ -92,6 +94,7 @@ pub struct ReadLedger {
 pub struct Counts {
     pub stored: u64,
     pub aggregated: u64,
+    #[serde(with = "As::<BTreeMap<StoredLayout, Same>>")]
     pub rejected: BTreeMap<Reason, u64>,
     pub duplicate: u64,
     pub expired: u64,

@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 
 use dap::{Bucket, Reason, Time};
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 
-use crate::{TaskKey, message::requests};
+use crate::{TaskKey, format::StoredLayout, message::requests};
 
 requests! {
     since V2;
@@ -25,7 +26,7 @@ const BATCH_LIFETIME_SECS: u64 = 7 * 86_400;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum RefusalReason {
     /// The report failed a check, or the body could not be decoded.
-    Report(Reason),
+    Report(#[serde(with = "As::<StoredLayout>")] Reason),
     /// The answer was 503. The client may have sent the report again, and this very upload may have been stored.
     Unavailable,
     /// The body was larger than the task allows.

@@ -11,12 +11,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use dap::{Bucket, Interval, JobId, Time, collect::ShareRequest};
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 
 use super::{
     Founded,
     collection_jobs::{CollectionJobs, Job, JobState, MAX_JOBS},
 };
-use crate::{Closed, Format, GroupId, TaskKey, message::requests};
+use crate::{Closed, Format, GroupId, TaskKey, format::StoredLayout, message::requests};
 
 requests! {
     80: Command CreateCollectionJob => Result<(), BatchError>;
@@ -119,6 +120,7 @@ pub type PendingCollections = BTreeSet<(TaskKey, Interval)>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Finished {
+    #[serde(with = "As::<StoredLayout>")]
     pub request: ShareRequest,
     /// The body of every reply. Its shares are encrypted to the collector.
     pub body: Bytes,

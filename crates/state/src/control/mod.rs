@@ -23,6 +23,7 @@ use std::{
 
 use dap::{Role, Secret, Time};
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 
 pub(crate) use self::batches::Batches;
 pub use self::{
@@ -47,6 +48,7 @@ pub use self::{
 };
 use crate::{
     Format, Machine, NodeId, Request, TaskKey,
+    format::StoredLayout,
     format::{damaged, unsupported},
     message::{Message, requests},
 };
@@ -79,6 +81,7 @@ pub struct Found {
 /// What never changes about a cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Identity {
+    #[serde(with = "As::<StoredLayout>")]
     pub role: Role,
     /// The URL that tasks name, ending in a slash and without a draft's path.
     pub url: String,

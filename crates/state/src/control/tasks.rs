@@ -2,9 +2,10 @@
 
 use dap::{Bucket, HpkeConfig, Interval, Role, Secret, Task, Time};
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 
 use super::{Declined, Founded, TokenHash};
-use crate::{Closed, TaskKey, message::requests};
+use crate::{Closed, TaskKey, format::StoredLayout, message::requests};
 
 requests! {
     70: Command AddTask => Result<TaskKey, Declined>;
@@ -46,8 +47,10 @@ impl Advance {
 /// A task as one operator holds it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TaskSettings {
+    #[serde(with = "As::<StoredLayout>")]
     pub task: Task,
     pub verify_key: Secret,
+    #[serde(with = "As::<StoredLayout>")]
     pub collector: HpkeConfig,
     pub max_report_age_secs: u64,
     /// How long after its end a bucket with no result expires.

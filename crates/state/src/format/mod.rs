@@ -11,10 +11,13 @@ mod aggregates_v1;
 mod control_v1;
 mod lane_v1;
 mod metadata;
+mod stored;
 
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+pub(crate) use self::stored::StoredLayout;
 
 /// A format version. It is the first byte of every request and checkpoint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -21,6 +21,7 @@ use std::{collections::BTreeMap, io};
 use crypto::BatchAggregation;
 use dap::{Bucket, JobId, Reason, Time};
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 
 pub(crate) use self::unsettled::Unsettled;
 pub use self::{
@@ -33,6 +34,7 @@ pub use self::{
 use crate::{
     BucketState, Format, Machine, Request, Several, Switch, TaskKey,
     aggregates::{Account, Aggregates, Close, ReadFormat, ReadLedger, ReadRevisions, ReadSums},
+    format::StoredLayout,
     format::broken_invariant,
     message::{Message, requests},
     refusals::{CountRefusals, ReadRefusals},
@@ -104,6 +106,7 @@ impl FinishJob {
 pub struct BucketOutcome {
     pub aggregation: BatchAggregation,
     /// One for each report that is rejected for good.
+    #[serde(with = "As::<Vec<StoredLayout>>")]
     pub rejected: Vec<Reason>,
 }
 

@@ -9,12 +9,13 @@ use std::{collections::BTreeMap, io, ops::Range};
 use crypto::BatchAggregation;
 use dap::{JobId, Reason, Time};
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 
 use super::{
     self as current, BucketOutcome, Lane, Origin, QueueKey, QueueName, Ready, Run, Section, Stretch, Urgency,
     work::Batches,
 };
-use crate::{TaskKey, control::PendingCollections, message::requests, shard::Claimed};
+use crate::{TaskKey, control::PendingCollections, format::StoredLayout, message::requests, shard::Claimed};
 
 /// How many queues are listed for their place in the log alone. They share a second `runs_per_task`.
 const OLDEST_QUEUES: usize = 4;
@@ -126,6 +127,7 @@ impl TryFrom<&current::CreateJob> for CreateJob {
 pub struct FinishJob {
     pub id: JobId,
     pub aggregation: BatchAggregation,
+    #[serde(with = "As::<Vec<StoredLayout>>")]
     pub rejected: Vec<Reason>,
     pub answered: bool,
 }

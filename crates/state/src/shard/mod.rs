@@ -14,11 +14,13 @@ use crypto::BatchAggregation;
 use dap::{Bucket, Reason, Time};
 use replay::{Minute, Record, Store};
 use serde::{Deserialize, Serialize};
+use serde_with::{As, Same};
 
 pub use self::verdicts::{Decided, JobKey};
 use crate::{
     BucketState, Machine, Request, Several, Switch, TaskKey,
     aggregates::{Aggregates, Close, ReadFormat, ReadLedger, ReadRevisions, ReadSums},
+    format::StoredLayout,
     message::{Message, requests},
 };
 
@@ -98,6 +100,7 @@ pub struct Commit {
     pub task: TaskKey,
     /// Not before every bucket in `parts` has expired.
     pub expiry: Expiry,
+    #[serde(with = "As::<BTreeMap<Same, StoredLayout>>")]
     pub rejected: BTreeMap<u32, Reason>,
     /// Every accepted report is in one part. A rejected one is in none if its timestamp is wild.
     pub parts: Vec<Part>,

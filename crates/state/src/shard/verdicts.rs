@@ -8,9 +8,10 @@ use std::io;
 use dap::Reason;
 use replay::{Record, Store};
 use serde::{Deserialize, Serialize};
+use serde_with::{As, Same};
 
 use super::Expiry;
-use crate::format::{append, damaged, decode};
+use crate::format::{StoredLayout, append, damaged, decode};
 
 /// Secret-keyed hashes of one request to the Helper.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -25,10 +26,14 @@ pub struct JobKey {
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decided {
     /// The rejected reports by position, in order. All others were accepted.
-    Rejected(Vec<(u32, Reason)>),
+    Rejected(#[serde(with = "As::<Vec<(Same, StoredLayout)>>")] Vec<(u32, Reason)>),
     /// The ID belongs to a job with another body.
     OtherBody,
 }
+
+/// A job's rejected reports by position, as its record holds them.
+#[derive(Serialize, Deserialize)]
+struct Rejections(#[serde(with = "As::<Vec<(Same, StoredLayout)>>")] Vec<(u32, Reason)>);
 
 impl JobKey {
     /// The index wants uniform keys, and an odd multiplier spreads the words over all bits.
@@ -42,7 +47,8 @@ impl JobKey {
         rejected: &[(u32, Reason)],
         expiry: Expiry,
     ) -> io::Result<()> {
-        let bytes = if rejected.is_empty() { Vec::new() } else { append(&rejected, Vec::new()) };
+        let bytes =
+            if rejected.is_empty() { Vec::new() } else { append(&Rejections(rejected.to_vec()), Vec::new()) };
         let packed = bytes
             .chunks(8)
             .map(|chunk| chunk.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)));
@@ -67,6 +73,10 @@ impl JobKey {
             bytes.extend(word(2 + number)?.to_le_bytes());
         }
         bytes.truncate(length as usize);
-        Ok(Some(Decided::Rejected(if bytes.is_empty() { Vec::new() } else { decode(&bytes)? })))
+        Ok(Some(Decided::Rejected(if bytes.is_empty() {
+            Vec::new()
+        } else {
+            decode::<Rejections>(&bytes)?.0
+        })))
     }
 }

@@ -1,0 +1,108 @@
+//! The stored layouts of the `dap` crate's types.
+//!
+//! `postcard` writes fields in the order in which they are declared, and numbers variants by position. So these
+//! copies fix the layouts on disk, apart from the types that go on the wire. Reordering a DAP message then changes
+//! nothing here, and adding to one is a compile error until its stored form has been decided.
+//!
+//! Times, buckets, IDs and drafts need no copy, since each is stored as its plain number or bytes.
+
+use dap::{Draft, HpkeConfig, Interval, Reason, Role, Task, TaskId, Vdaf, collect::ShareRequest};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_with::{DeserializeAs, SerializeAs};
+
+/// Marks a field as having the layout that is declared here: `#[serde(with = "As::<StoredLayout>")]`.
+pub(crate) struct StoredLayout;
+
+/// Some stored types are also shown as JSON, and there the `dap` crate's own names apply.
+macro_rules! store_as {
+    ($($wire:ty => $stored:ty,)*) => {$(
+        impl SerializeAs<$wire> for StoredLayout {
+            fn serialize_as<S: Serializer>(value: &$wire, to: S) -> Result<S::Ok, S::Error> {
+                if to.is_human_readable() { value.serialize(to) } else { <$stored>::serialize(value, to) }
+            }
+        }
+
+        impl<'de> DeserializeAs<'de, $wire> for StoredLayout {
+            fn deserialize_as<D: Deserializer<'de>>(from: D) -> Result<$wire, D::Error> {
+                if from.is_human_readable() { <$wire>::deserialize(from) } else { <$stored>::deserialize(from) }
+            }
+        }
+    )*};
+}
+
+store_as! {
+    Task => StoredTask,
+    Role => StoredRole,
+    HpkeConfig => StoredHpkeConfig,
+    ShareRequest => StoredShareRequest,
+    Reason => StoredReason,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Task")]
+struct StoredTask {
+    id: TaskId,
+    name: String,
+    draft: Draft,
+    #[serde(with = "StoredVdaf")]
+    vdaf: Vdaf,
+    leader_url: String,
+    helper_url: String,
+    time_precision_secs: u64,
+    min_batch_size: u64,
+}
+
+/// New types go last.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Vdaf")]
+enum StoredVdaf {
+    Count,
+    Sum { max: u64 },
+    SumVec { length: u32, max: u64, chunk_length: u32 },
+    Histogram { length: u32, chunk_length: u32 },
+    Multihot { length: u32, max_weight: u64, chunk_length: u32 },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Role")]
+enum StoredRole {
+    Leader,
+    Helper,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "HpkeConfig")]
+struct StoredHpkeConfig {
+    id: u8,
+    kem_id: u16,
+    kdf_id: u16,
+    aead_id: u16,
+    public_key: Vec<u8>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ShareRequest")]
+struct StoredShareRequest {
+    query: Interval,
+    batch: Interval,
+    count: u64,
+    checksum: [u8; 32],
+}
+
+/// New reasons go last.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Reason")]
+enum StoredReason {
+    BatchCollected,
+    ReportReplayed,
+    ReportDropped,
+    HpkeUnknownConfigId,
+    HpkeDecryptError,
+    VdafVerifyError,
+    BatchSaturated,
+    TaskExpired,
+    InvalidMessage,
+    ReportTooEarly,
+    TaskNotStarted,
+    OutdatedConfig,
+}
