@@ -6,8 +6,8 @@ use std::{io::IsTerminal, process::ExitCode};
 
 use clap::{CommandFactory, Parser};
 use commands::*;
-use node::runtime::log_output;
 use rustix::process::{Resource, Rlimit, setrlimit, umask};
+use server::runtime::log_output;
 use tokio::runtime::Builder;
 use tracing_subscriber::{EnvFilter, fmt::writer::BoxMakeWriter};
 

@@ -15,6 +15,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use admin::{
+    Admin,
+    api::{Ledger, LedgerRow},
+    setup::TaskSpec,
+};
 use anyhow::{Context, ensure};
 use client::{CollectionJob, Collector, Progress, http::Http};
 use dap::{Bucket, Interval, Task, Time};
@@ -22,13 +27,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lab::{
     fleet::{BucketTruth, Fleet, Mode, Plan, Summary, When},
     local::{Local, Options},
-};
-use node::{
-    admin::{
-        Admin,
-        api::{Ledger, LedgerRow},
-    },
-    setup::TaskSpec,
 };
 use tokio::time::sleep;
 

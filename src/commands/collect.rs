@@ -11,10 +11,10 @@ use std::{
     time::Duration,
 };
 
+use admin::files;
 use anyhow::{Context, ensure};
 use client::{CollectionJob, Collector};
 use dap::{Bucket, Interval, ProblemType, Task, Time};
-use node::files::{self};
 
 use self::{follow::Follower, output::Format, position::PositionFile};
 use super::{print, signals::interruptible, source::Source, times};

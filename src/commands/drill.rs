@@ -53,7 +53,7 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         settle: Option<PathBuf>,
         /// How long the clusters get to catch up
-        #[arg(long, default_value = "3m", value_parser = node::files::duration::parse)]
+        #[arg(long, default_value = "3m", value_parser = admin::files::duration::parse)]
         patience: Duration,
         /// A fault that came from elsewhere, to report the service after it
         #[arg(long, value_name = "UNIX_SECS=WHAT", value_parser = parse_mark)]

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use dap::Role;
-use node::setup::{self, ClusterPlan};
+use server::setup::ClusterPlan;
 
 use super::{new_node::NodeArgs, print, serve};
 
@@ -29,7 +29,7 @@ fn role(word: String) -> Role {
 
 pub async fn run(args: Args) -> Result<()> {
     let cluster = ClusterPlan { role: args.role, url: args.url, shards: args.shards };
-    let founded = setup::init(&args.node.dir, &cluster, &args.node.plan()?).await?;
+    let founded = server::setup::init(&args.node.dir, &cluster, &args.node.plan()?).await?;
     print::report(args.node.json, &founded, |founded| {
         let [ca, profile, config] =
             [&founded.ca, &founded.profile, &founded.config].map(|path| path.display());

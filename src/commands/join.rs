@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
+use admin::setup::Invitation;
 use anyhow::Result;
-use node::setup::{self, Invitation};
 
 use super::{new_node::NodeArgs, print, serve};
 
@@ -18,7 +18,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let config =
-        setup::join(&args.node.dir, &Invitation::read(&args.invitation)?, &args.node.plan()?).await?;
+        server::setup::join(&args.node.dir, &Invitation::read(&args.invitation)?, &args.node.plan()?).await?;
     print::report(args.node.json, &serde_json::json!({ "config": config }), |_| {
         format!(
             "{} has joined. It starts with:\n  splitsum node --config {}",

@@ -4,8 +4,8 @@ mod tokens;
 
 use std::path::PathBuf;
 
+use admin::{api, files::duration, setup};
 use anyhow::{Context, Result};
-use node::{admin::api, files::duration, setup};
 use serde_json::json;
 
 use super::{Operator, operator::Family, print};

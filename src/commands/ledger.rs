@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, fmt::Display};
 
+use admin::api::{Ledger, LedgerRow};
 use anyhow::Result;
-use node::admin::api::{Ledger, LedgerRow};
 
 use super::{Operator, print};
 

@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
+use admin::setup::TaskSpec;
 use anyhow::Result;
 use lab::local::{Local, Options};
-use node::setup::TaskSpec;
 
 use super::{new_node::SettingArgs, print, signals::interruptible};
 

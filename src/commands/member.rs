@@ -2,12 +2,9 @@
 
 use std::time::Duration;
 
+use admin::{Admin, api, files, setup};
 use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressFinish};
-use node::{
-    admin::{Admin, api},
-    files, setup,
-};
 use state::control::{Member, STILL_MOVING, STILL_PLACED};
 use tokio::time::sleep;
 

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::{Context, Result};
-use node::{config::CertificateFiles, setup::NodePlan};
+use server::{config::CertificateFiles, setup::NodePlan};
 
 #[derive(clap::Args)]
 pub struct NodeArgs {
@@ -65,7 +65,7 @@ pub struct SettingArgs {
 
 impl SettingArgs {
     pub fn table(&self) -> Result<toml::Table> {
-        node::files::parse_toml(&self.lines.join("\n"), "--set")
+        admin::files::parse_toml(&self.lines.join("\n"), "--set")
     }
 }
 

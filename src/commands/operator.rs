@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
+use admin::{Admin, Profile, api};
 use anyhow::{Context, Result};
-use node::admin::{Admin, Profile, api};
 
 use super::print;
 

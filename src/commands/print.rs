@@ -7,9 +7,9 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use admin::files::Access;
 use anyhow::Result;
 use dap::Time;
-use node::files::Access;
 
 /// Writes to standard output. A reader that has seen enough, such as `head`, is no error.
 pub fn text(text: String) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use node::config::Config;
+use server::config::Config;
 use state::{GroupId, GroupKind};
 
 use super::print;

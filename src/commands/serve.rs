@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use node::config::Config;
+use server::config::Config;
 
 /// Run one node in the foreground. SIGTERM fails /readyz for 10 s, then drains and hands over its leaderships. SIGINT skips
 /// the wait.
@@ -14,5 +14,5 @@ pub struct Args {
 }
 
 pub async fn run(Args { config }: Args) -> anyhow::Result<()> {
-    node::run(Config::load(&config)?).await
+    server::run(Config::load(&config)?).await
 }

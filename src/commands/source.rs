@@ -2,11 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
+use admin::files::{read_json, read_text};
 use anyhow::Context;
 use client::{Aggregator, Client, Collector, http::Http};
 use dap::Task;
 use lab::local::Local;
-use node::files::{read_json, read_text};
 
 #[derive(clap::Args)]
 pub struct Source {

@@ -2,11 +2,11 @@
 
 mod outlook;
 
-use anyhow::{Result, ensure};
-use node::admin::{
+use admin::{
     api::{self, Health},
     status::{GroupStatus, NodeStatus, Status},
 };
+use anyhow::{Result, ensure};
 use serde::Serialize;
 use state::GroupKind;
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use admin::files::duration;
 use anyhow::{Context, bail, ensure};
 use dap::{Bucket, Interval, Task, Time};
 use jiff::{Timestamp, civil, tz::Offset};
-use node::files::duration;
 
 use super::print;
 

@@ -31,7 +31,7 @@ pub struct Args {
     #[arg(long, value_name = "TIME", value_parser = times::parse, default_value = "now")]
     at: Time,
     /// How long a request is sent again while it has no outcome
-    #[arg(long, value_name = "SPAN", value_parser = node::files::duration::parse, default_value = "30s")]
+    #[arg(long, value_name = "SPAN", value_parser = admin::files::duration::parse, default_value = "30s")]
     timeout: Duration,
     /// Where the operators' keys are saved between runs [default: D/client-keys with --dir, or ~/.cache/splitsum]
     #[arg(long, value_name = "FOLDER")]

@@ -10,10 +10,10 @@ use std::{
     time::Duration,
 };
 
+use admin::setup::TaskSpec;
 use client::http::{Http, tls_config};
 use dap::Time;
 use lab::local::{Guard, Local, Options};
-use node::setup::TaskSpec;
 use tempfile::TempDir;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsConnector, client::TlsStream};

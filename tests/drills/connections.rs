@@ -171,7 +171,7 @@ async fn browsers_that_leave_their_connections_open_are_all_served_on_every_port
     let clusters = clusters().await;
     let (leader, helper) = (&clusters.local.leader.nodes[0], &clusters.local.helper.nodes[0]);
     let (upload, keys) = (clusters.upload(1).await, get(&format!("{}v18/hpke_config", helper.url)));
-    let config = node::config::Config::load(&leader.config).unwrap();
+    let config = server::config::Config::load(&leader.config).unwrap();
     let page = get(&format!("https://{}/", config.listen.admin));
     let mut open = Vec::new();
     for protocol in PROTOCOLS {

@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeSet, io::Write, time::Duration};
 
+use admin::api;
 use bytes::Bytes;
 use client::{Measurement, SealedReport};
 use crypto::Forgery;
 use dap::{Draft, Interval, JobId, Media, Report, ReportId, Role, Task, Time, job::Init};
 use http::Request;
 use lab::check::privacy::{Findings, Secrets, search_node};
-use node::admin::api;
 
 use super::{CLIENT, Clusters, PATIENCE, command, dial, eventually, metric, metrics_page, output, task};
 
@@ -144,7 +144,7 @@ impl Probe {
             .await;
         }
         // A client that forgets TLS, at each port.
-        let config = node::config::Config::load(&local.leader.nodes[0].config).unwrap().listen;
+        let config = server::config::Config::load(&local.leader.nodes[0].config).unwrap().listen;
         for address in [config.dap, config.admin, config.cluster, config.metrics] {
             let request =
                 format!("GET / HTTP/1.1\r\nconnection: close\r\nauthorization: Bearer {own}\r\n\r\n");

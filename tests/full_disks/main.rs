@@ -13,13 +13,13 @@ use std::{
     time::{Duration, Instant},
 };
 
+use admin::api::ReadBacklog;
 use client::Measurement;
 use dap::{Interval, Role};
 use lab::{
     fleet::{Fleet, Mode, Plan, When},
     local::{Local, LocalNode, Options},
 };
-use node::admin::api::ReadBacklog;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
 use self::common::{Clusters, SPLITSUM, eventually};

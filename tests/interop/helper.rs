@@ -95,7 +95,7 @@ impl Leader {
         let (task, entry, key) =
             (local.task(name).unwrap(), local.entry(name).unwrap(), PrivateKey::generate());
         let offer = entry.task_file.with_file_name(format!("{name}.offer.json"));
-        let offer: serde_json::Value = node::files::read_json(&offer).unwrap();
+        let offer: serde_json::Value = admin::files::read_json(&offer).unwrap();
         let verify_key: Secret = serde_json::from_value(offer["verify_key"].clone()).unwrap();
         let helper =
             local.helper.aggregator(&entry.path).unwrap().hpke_config(&task, PATIENCE).await.unwrap();

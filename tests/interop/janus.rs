@@ -65,7 +65,7 @@ async fn check<V>(
     }
 
     let credential = &local.entry(name).unwrap().collector_credential;
-    let credential: PrivateCollectorCredential = node::files::read_json(credential).unwrap();
+    let credential: PrivateCollectorCredential = admin::files::read_json(credential).unwrap();
     let polling = ExponentialBackoff { max_elapsed_time: Some(PATIENCE), ..Default::default() };
     let collector =
         Collector::builder(id, leader, credential.authentication_token(), credential.hpke_keypair(), vdaf);

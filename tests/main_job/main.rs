@@ -13,12 +13,13 @@ mod saved_keys;
 
 use std::time::Duration;
 
+use admin::api::Ledger;
+use aggregator::LedgerRow;
 use dap::{Bucket, Interval, Role, Task};
 use lab::{
     fleet::{Plan, Summary, When},
     local::Options,
 };
-use node::{LedgerRow, admin::api::Ledger};
 use state::BucketState;
 
 use self::common::{Clusters, SPLITSUM, eventually};

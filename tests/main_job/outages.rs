@@ -1,6 +1,6 @@
+use admin::api::ReadBacklog;
 use dap::{Interval, Role};
 use lab::fleet::{Fleet, Plan};
-use node::admin::api::ReadBacklog;
 
 use crate::{Clusters, PATIENCE, SPLITSUM, eventually};
 

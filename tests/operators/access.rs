@@ -2,17 +2,17 @@
 
 use std::{fs, sync::Arc, time::Duration};
 
+use admin::{Admin, Profile, api, setup};
+use aggregator::token_hash;
 use client::http::Http;
-use node::{
-    admin::{Admin, Profile, api},
-    config::{Config, KeyFile},
-    setup::{self, NodePlan},
-    token_hash,
-};
 use rustls::{
     RootCertStore,
     pki_types::{CertificateDer, UnixTime, pem::PemObject},
     server::WebPkiClientVerifier,
+};
+use server::{
+    config::{Config, KeyFile},
+    setup::NodePlan,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -40,8 +40,7 @@ async fn a_nodes_keys_reset_the_admin_token_and_end_its_invitations() {
 
     // A node's token is good for this one call, and at that node alone. The admin token is not good for it.
     let call = api::ResetAdmin { token: token_hash(b"never in force") };
-    let own =
-        Admin::new(Profile::for_reset(&Config::load(&leader.nodes[0].config).unwrap()).unwrap()).unwrap();
+    let own = Admin::new(Config::load(&leader.nodes[0].config).unwrap().reset_profile().unwrap()).unwrap();
     assert!(refusal(own.call(&api::Describe {}).await.map(drop)).contains("admin token"));
     assert!(refusal(own.call_node(&old.profile().urls[1], &call).await).contains("this node's keys"));
     assert!(refusal(old.call(&call).await).contains("this node's keys"));
@@ -54,8 +53,12 @@ async fn a_nodes_keys_reset_the_admin_token_and_end_its_invitations() {
     assert_eq!(new.profile().urls.len(), 3);
     new.call(&api::ScheduleKeys { every_secs: None }).await.unwrap();
     assert!(refusal(old.call(&api::Describe {}).await.map(drop)).contains("admin token"));
-    let joined =
-        setup::join(&dir.join("late"), &invitation, &NodePlan::new("late", "127.0.0.1", 9000).unwrap()).await;
+    let joined = server::setup::join(
+        &dir.join("late"),
+        &invitation,
+        &NodePlan::new("late", "127.0.0.1", 9000).unwrap(),
+    )
+    .await;
     assert!(format!("{:#}", joined.unwrap_err()).contains("run out"));
 }
 
@@ -120,7 +123,7 @@ async fn an_invitation_is_good_for_joining_only_and_runs_out(clusters: &Clusters
     let (dir, mut plan) =
         (clusters.dir().join("joining"), NodePlan::new("leader-2", "127.0.0.1", 9000).unwrap());
     let refusal = async |invitation, plan: &NodePlan| {
-        format!("{:#}", setup::join(&dir, invitation, plan).await.unwrap_err())
+        format!("{:#}", server::setup::join(&dir, invitation, plan).await.unwrap_err())
     };
     let brief = setup::invite(&admin, Duration::from_secs(1)).await.unwrap();
     let lasting = setup::invite(&admin, Duration::from_secs(600)).await.unwrap();

@@ -2,11 +2,11 @@
 
 use std::fs;
 
-use dap::TaskId;
-use node::{
-    admin::api,
+use admin::{
+    api,
     files::{Access, read_json, write_json},
 };
+use dap::TaskId;
 use serde_json::{Value, json};
 
 use crate::{Clusters, fails, succeeds, sum_task};

@@ -12,7 +12,8 @@ use std::{
     process::{Child, Command},
 };
 
-use node::{config::Config, files::read_json};
+use admin::files::read_json;
+use server::config::Config;
 
 use crate::SPLITSUM;
 

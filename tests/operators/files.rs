@@ -2,10 +2,8 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Stdio};
 
-use node::{
-    config::Config,
-    setup::{NodePlan, TaskSpec},
-};
+use admin::setup::TaskSpec;
+use server::{config::Config, setup::NodePlan};
 use tokio::process::Command;
 
 use crate::{SPLITSUM, fails, succeeds};
@@ -177,9 +175,9 @@ fn the_manual_has_working_examples_and_every_setting_with_its_default() {
         3
     );
     let page = include_str!("../../docs/configuration.md");
-    node::files::parse_toml::<node::config::Config>(examples(page).next().unwrap(), "configuration.md")
+    admin::files::parse_toml::<server::config::Config>(examples(page).next().unwrap(), "configuration.md")
         .unwrap();
-    for (key, default) in toml::Table::try_from(node::Settings::default()).unwrap() {
+    for (key, default) in toml::Table::try_from(aggregator::Settings::default()).unwrap() {
         assert!(
             page.contains(&format!("| `{key}` | {default} |")),
             "docs/configuration.md lacks {key} = {default}"
@@ -197,7 +195,7 @@ fn the_image_is_built_from_everything_but_history_and_build_output() {
 
 #[test]
 fn every_alarm_has_a_runbook_entry() {
-    for kind in node::AlarmKind::ALL {
+    for kind in aggregator::AlarmKind::ALL {
         let row = format!("| `{}` |", serde_json::json!(kind).as_str().unwrap());
         assert!(include_str!("../../docs/operation.md").contains(&row), "docs/operation.md lacks {row}");
     }

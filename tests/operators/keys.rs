@@ -2,11 +2,11 @@
 
 use std::fs;
 
+use admin::setup::read_keys;
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use client::{Error, Measurement, SealedReport};
 use crypto::{Sharder, hpke::PrivateKey};
 use dap::{HpkeConfig, ReportId};
-use node::setup::read_keys;
 use serde_json::{Value, json};
 
 use crate::{Clusters, eventually, fails};

@@ -126,7 +126,7 @@ async fn key_ids(local: &Local, at: usize) -> [u8; 2] {
 
 async fn aggregated(local: &Local, time: Time) -> u64 {
     let task = local.task(TASKS[0]).unwrap();
-    let call = node::admin::api::Ledger { task: task.name.clone() };
+    let call = admin::api::Ledger { task: task.name.clone() };
     let rows = local.leader.admin().unwrap().call(&call).await.unwrap();
     rows.iter()
         .filter(|row| task.bucket_of(row.start) == task.bucket_of(time))

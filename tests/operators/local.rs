@@ -3,7 +3,7 @@
 use std::fs;
 
 use lab::local::{Local, Options};
-use node::config::Config;
+use server::config::Config;
 
 use crate::{Clusters, eventually, fails, succeeds};
 

@@ -2,16 +2,16 @@
 
 use std::{fs, path::Path, process::Stdio, time::Duration};
 
-use futures::future::join_all;
-use lab::local::{Guard, Local};
-use node::{
-    admin::{Profile, api},
-    config::{Config, KeyFile},
+use admin::{
+    Profile, api,
     files::{read_json, read_toml},
     setup::{Offer, new_token},
-    token_hash,
 };
+use aggregator::token_hash;
+use futures::future::join_all;
+use lab::local::{Guard, Local};
 use serde_json::Value;
+use server::config::{Config, KeyFile};
 
 use crate::{Clusters, PATIENCE, common, fails, run, succeeds, sum_task};
 

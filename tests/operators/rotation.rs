@@ -3,8 +3,8 @@
 use std::fs;
 
 use client::Aggregator;
-use node::config::{Config, KeyFile};
 use rcgen::{CertificateParams, KeyPair};
+use server::config::{Config, KeyFile};
 
 use crate::{Clusters, PATIENCE, SPLITSUM, common, eventually, fails, succeeds};
 

@@ -2,10 +2,10 @@
 
 use std::fs;
 
+use admin::files::read_json;
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use client::{Client, Collector, CollectorCredential, Measurement};
 use dap::{HpkeConfig, Interval, Task, TaskId};
-use node::files::read_json;
 
 use crate::{Clusters, PATIENCE, common, eventually, fails, succeeds, sum_task};
 

@@ -5,12 +5,12 @@ mod rolling;
 
 use std::{fs, sync::Arc};
 
-use node::config::{Config, KeyFile};
 use rustls::{
     ClientConfig, RootCertStore,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
 use serde_json::json;
+use server::config::{Config, KeyFile};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},

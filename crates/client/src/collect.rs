@@ -6,13 +6,13 @@ use bytes::Bytes;
 use crypto::hpke;
 use dap::{Draft, Interval, JobId, Media, ProblemType, Role, Task, collect::Collection};
 use http::{
-    HeaderValue, Method, Request, Response, StatusCode, Uri,
+    HeaderValue, Method, Request, Response, StatusCode,
     header::{AUTHORIZATION, CONTENT_TYPE, LOCATION},
     request,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregator, Backoff, CollectorCredential, Error, Stage, error::retry_after, http::Http};
+use crate::{Aggregator, Backoff, CollectorCredential, Error, Stage, http::Http, retry_after};
 
 /// The header in which a splitsum Leader says why it withholds a result.
 const WAITING: &str = "splitsum-waiting";
@@ -258,10 +258,5 @@ impl Collector {
 
 /// The path that a `Location` names. Its host is left out, so that the token goes only to the server that was asked.
 pub fn resolve_location(request_path: &str, location: &HeaderValue) -> Result<String, Error> {
-    let text = location.to_str().map_err(Error::reply)?;
-    let (folder, _) = request_path.rsplit_once('/').expect("paths are absolute");
-    let is_relative = !text.starts_with('/') && !text.contains("://");
-    let url = if is_relative { format!("{folder}/{text}") } else { text.into() };
-    let url: Uri = url.parse().map_err(|_| Error::reply("the job's location is not a URL"))?;
-    Ok(url.path_and_query().map_or("/", |path| path.as_str()).into())
+    transport::resolve_location(request_path, location).map_err(Error::reply)
 }

@@ -1,13 +1,11 @@
 //! What went wrong, sorted by what the caller should do next.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use dap::{Problem, ProblemType, Reason};
-use http::{HeaderMap, Response, StatusCode, header::RETRY_AFTER};
-
-/// The longest wait that a server can ask for.
-const MAX_RETRY_AFTER: Duration = Duration::from_secs(3600);
+use http::{Response, StatusCode};
+use transport::retry_after;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -105,14 +103,4 @@ pub(crate) fn check_status(response: &Response<Bytes>) -> Result<(), Error> {
         _ if status.is_server_error() => Error::Unknown { cause: problem.to_string(), after },
         _ => Error::Refused(Box::new(problem)),
     })
-}
-
-/// Reads `Retry-After`, which holds seconds or a date.
-pub fn retry_after(headers: &HeaderMap) -> Option<Duration> {
-    let text = headers.get(RETRY_AFTER)?.to_str().ok()?;
-    let wait = match text.parse() {
-        Ok(secs) => Duration::from_secs(secs),
-        Err(_) => httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).unwrap_or_default(),
-    };
-    Some(wait.min(MAX_RETRY_AFTER))
 }

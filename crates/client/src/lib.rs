@@ -28,24 +28,19 @@
 
 mod aggregator;
 mod collect;
-mod credential;
 mod error;
-pub mod http;
 mod keys;
-mod stage;
 pub mod upload;
 
 pub use aggregator::{Aggregator, Backoff};
-pub use collect::{Batch, CollectionJob, Collector, Progress};
-pub use credential::CollectorCredential;
+pub use collect::{Batch, CollectionJob, Collector, Progress, resolve_location};
 pub use crypto::Measurement;
 pub use error::Error;
 pub use keys::SavedKeys;
-pub use stage::Stage;
+pub use transport::{CollectorCredential, Stage, http, retry_after};
 pub use upload::{Client, SealedReport};
 
 /// This machine's wall clock.
 pub fn now() -> dap::Time {
     dap::Time(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs())
 }
-pub use self::{collect::resolve_location, error::retry_after};

@@ -10,13 +10,14 @@ use std::{
     time::{Duration, Instant},
 };
 
+use aggregator::Hasher;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use client::{Measurement, SealedReport};
 use dap::{ReportId, Role, Time};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use multiraft::Host;
-use node::{Hasher, config::Config, runtime};
+use server::{config::Config, runtime};
 use splitsum_lab::local::Local;
 use state::{
     GroupId, Request, TaskKey,

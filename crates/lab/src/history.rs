@@ -12,9 +12,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use aggregator::LedgerRow;
 use anyhow::{Context, Result, bail, ensure};
 use dap::{Bucket, Interval, Reason, Role, Task};
-use node::LedgerRow;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{BucketState, aggregates::Counts};
 

@@ -6,9 +6,9 @@ use std::{
     time::Duration,
 };
 
+use admin::{files, setup::TaskSpec};
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
-use node::{files, setup::TaskSpec};
 use serde::{Deserialize, Deserializer, de::Error};
 
 use crate::fleet::{LATE_SPAN, Mode, RoundTrip};

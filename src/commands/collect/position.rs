@@ -5,10 +5,10 @@
 
 use std::{fs, path::Path};
 
+use admin::files::{self, Access};
 use anyhow::{Context, Result, ensure};
 use client::CollectionJob;
 use dap::TaskId;
-use node::files::{self, Access};
 use serde::{Deserialize, Serialize};
 
 use super::resumable;

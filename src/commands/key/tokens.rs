@@ -8,17 +8,17 @@ use std::{
     time::Duration,
 };
 
+use admin::{
+    Admin, Profile, api,
+    files::{self, Access, LockedDir, duration},
+    setup::{CollectorKey, credential_with_token, new_token, task_name},
+};
+use aggregator::token_hash;
 use anyhow::{Context, Result, ensure};
 use client::CollectorCredential;
 use dap::{Role, Secret, Task, TaskId};
-use node::{
-    admin::{Admin, Profile, api},
-    config::Config,
-    files::{self, Access, LockedDir, duration},
-    setup::{CollectorKey, credential_with_token, new_token, task_name},
-    token_hash,
-};
 use serde_json::json;
+use server::config::Config;
 use state::control::TokenHash;
 
 use super::{Operator, print};
@@ -139,7 +139,7 @@ async fn rotate_admin(path: &Path, overlap: Duration) -> Result<()> {
 }
 
 async fn reset_admin(path: &Path, config: &Config) -> Result<()> {
-    let node = Admin::new(Profile::for_reset(config)?)?;
+    let node = Admin::new(config.reset_profile()?)?;
     let contents = |token: &Secret| {
         let is_ours = |old: Profile| old.ca.trim() == node.profile().ca.trim();
         ensure!(

@@ -6,9 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use admin::{Admin, api};
 use anyhow::Result;
 use indicatif::HumanDuration;
-use node::admin::{Admin, api};
 use serde::Serialize;
 use state::GroupId;
 

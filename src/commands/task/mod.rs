@@ -5,13 +5,13 @@ mod tend;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use dap::Task;
-use node::{
-    admin::api,
+use admin::{
+    api,
     files::{self, LockedDir},
     setup::{self, CollectorKey, CollectorPlan, HelperPlan, Offer, TaskSpec, Terms, VdafSpec},
 };
+use anyhow::{Context, Result, ensure};
+use dap::Task;
 use serde_json::json;
 
 use super::{Operator, operator::Family, print};

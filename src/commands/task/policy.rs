@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use admin::{api, files::duration};
 use anyhow::{Result, ensure};
 use dap::Role;
-use node::{admin::api, files::duration};
 use state::control::{ChangePolicy, Policy};
 
 use super::{Operator, print};

@@ -2,9 +2,9 @@
 
 use std::{path::PathBuf, time::Duration};
 
+use admin::{api, files};
 use anyhow::{Result, bail, ensure};
 use dap::{JobId, Secret};
-use node::{admin::api, files};
 
 use super::{Operator, list, print, read_authority};
 

@@ -4,10 +4,10 @@
 
 use std::path::PathBuf;
 
+use admin::files::{self, Access};
 use anyhow::{Context, Result};
 use client::{Client, SavedKeys};
 use dap::Task;
-use node::files::{self, Access};
 
 use super::Args;
 
@@ -29,7 +29,7 @@ impl KeyCache {
         };
         let [leader_ca, helper_ca] =
             [args.source.ca(), args.helper_ca.as_deref()].map(|ca| ca.map(files::read_text).transpose());
-        let hash = node::token_hash(&serde_json::to_vec(&(task, leader_ca?, helper_ca?))?).0;
+        let hash = aggregator::token_hash(&serde_json::to_vec(&(task, leader_ca?, helper_ca?))?).0;
         let name: String = hash[..16].iter().map(|byte| format!("{byte:02x}")).collect();
         let path = folder.map(|folder| folder.join(format!("keys-{name}.json")));
         Ok(Self { found: path.as_deref().and_then(|path| files::read_json(path).ok()), path })

@@ -2,11 +2,11 @@
 
 use std::{fs, net::TcpListener, path::Path, process::Command};
 
+use admin::files;
 use client::{Client, Measurement, SealedReport, http::Http};
 use dap::{ReportId, Time};
 use futures::future::try_join_all;
 use lab::local::{Guard, LocalNode};
-use node::files;
 use serde_json::Value;
 use state::Format;
 

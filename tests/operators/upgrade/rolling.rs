@@ -10,12 +10,12 @@ use std::{
     time::Duration,
 };
 
+use admin::{api, status::Status};
 use dap::{Interval, Time};
 use lab::{
     fleet::{Fleet, Mode, Plan, Summary, When},
     local::{Local, LocalNode, Operator},
 };
-use node::admin::{api, status::Status};
 use state::{Format, GroupKind};
 
 use crate::{Clusters, PATIENCE, SPLITSUM, common, eventually};

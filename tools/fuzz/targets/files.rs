@@ -1,13 +1,13 @@
 //! Task and scenario files give a value or a message that names the file, whatever people type.
 #![no_main]
 
+use admin::setup::TaskSpec;
 use lab::scenario::Scenario;
-use node::setup::TaskSpec;
 
 const ORIGIN: &str = "typed.toml";
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
-    drop(node::files::duration::parse(text));
+    drop(admin::files::duration::parse(text));
     for error in
         [TaskSpec::parse(text, ORIGIN).err(), Scenario::parse(text, ORIGIN).err()].into_iter().flatten()
     {

@@ -18,7 +18,7 @@ use crypto::{
     hpke::{self, Keyring, PrivateKey},
 };
 use dap::{Report, Role, Task, job::Init};
-use node::config::{Config, KeyFile};
+use server::config::{Config, KeyFile};
 use state::{
     GroupId, Machine, Request,
     control::{ClusterMetadata, Control, ReadMetadata},

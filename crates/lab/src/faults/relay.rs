@@ -64,7 +64,7 @@ struct Relay {
 
 impl Relays {
     pub fn new(binary: &Path, nodes: usize) -> Self {
-        let threads_each = node::Settings::default().cores().div_ceil(nodes.div_ceil(PROXIES_A_RELAY));
+        let threads_each = aggregator::Settings::default().cores().div_ceil(nodes.div_ceil(PROXIES_A_RELAY));
         Self { binary: binary.into(), threads_each, running: Mutex::default() }
     }
 

@@ -6,11 +6,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use admin::{api, setup::TaskSpec};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use dap::Role;
 use futures::{StreamExt, TryStreamExt};
-use node::{admin::api, config::Config, setup::TaskSpec};
+use server::config::Config;
 use tokio_util::sync::DropGuard;
 
 use super::{

@@ -15,8 +15,8 @@ use http::{Request, Response, header::HOST};
 use http_body_util::{BodyExt, Full};
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
-use node::config::{Config, KeyFile};
 use parking_lot::Mutex;
+use server::config::{Config, KeyFile};
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 
@@ -59,7 +59,7 @@ pub(super) fn open(network: &Network, traffic: Arc<Traffic>, helper: &Config) ->
     let provider = rustls::crypto::aws_lc_rs::default_provider().into();
     let tls = rustls::ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
     let tls = TlsAcceptor::from(Arc::new(tls.with_no_client_auth().with_cert_resolver(helper.dap_tls()?)));
-    let http = Http::new(Some(&node::files::read_text(&KeyFile::Authority.within(&helper.keys_dir))?))?;
+    let http = Http::new(Some(&admin::files::read_text(&KeyFile::Authority.within(&helper.keys_dir))?))?;
     // Faults between the clusters take in all of the Leader's nodes, so any one can stand for the caller.
     let route = network.route(Caller::Named("leader-1".into()), &helper.name);
     let tap = Arc::new(Tap { route, target: helper.listen.dap, http, traffic });

@@ -40,7 +40,7 @@ impl FromStr for RoundTrip {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let (shortest, longest) = text.split_once("..").unwrap_or((text, text));
-        let [shortest, longest] = [shortest, longest].map(node::files::duration::parse);
+        let [shortest, longest] = [shortest, longest].map(admin::files::duration::parse);
         let (shortest, longest) = (shortest?, longest?);
         if shortest > longest {
             return Err(format!("{text:?} must begin with the shorter time, as in \"30ms..300ms\""));

@@ -9,10 +9,10 @@ mod up;
 
 use std::path::{Path, PathBuf};
 
+use admin::{Admin, files, setup::VdafSpec};
 use anyhow::{Context, Result};
 use client::CollectorCredential;
 use dap::{Draft, Role, Task, TaskId};
-use node::{admin::Admin, files, setup::VdafSpec};
 use serde::{Deserialize, Serialize};
 
 pub use self::up::{Advertise, DEFAULT_TASKS, Door, MAX_NODES, Options};
@@ -105,7 +105,7 @@ impl Local {
     pub fn entry(&self, word: &str) -> Result<&LocalTask> {
         self.tasks
             .iter()
-            .find(|task| node::setup::task_name::is_same(&task.name, word) || word.parse() == Ok(task.id))
+            .find(|task| admin::setup::task_name::is_same(&task.name, word) || word.parse() == Ok(task.id))
             .with_context(|| {
                 let names: Vec<_> = self.tasks.iter().map(|task| &task.name).collect();
                 format!("no task has the name or ID {word:?}; the tasks are {names:?}")

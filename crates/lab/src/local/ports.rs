@@ -12,9 +12,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use admin::files;
 use anyhow::{Context, Result, ensure};
-use node::{config::Config, files};
 use rand::seq::SliceRandom;
+use server::config::Config;
 
 const FIRST: u16 = 10_001;
 const END: u16 = 32_768;

@@ -56,7 +56,7 @@ impl LocalNode {
     /// Starts a node that is known not to run.
     pub(super) async fn spawn(&self, binary: &Path, environment: &[(&str, String)]) -> Result<u32> {
         // A folder that 0.1.0 set up does not say so yet.
-        node::config::declare_disposable(&self.config)?;
+        server::config::declare_disposable(&self.config)?;
         let log = fs::File::options().create(true).append(true).open(&self.log);
         let log = log.with_context(|| format!("cannot open {}", self.log.display()))?;
         let mut child = Command::new(binary)

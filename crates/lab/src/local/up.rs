@@ -10,6 +10,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use admin::{
+    Profile,
+    api::{Describe, LinkTask},
+    files::{self, LockedDir},
+    setup::{self, CollectorPlan, HelperPlan, Offer, TaskSpec, Terms, VdafSpec},
+};
 use anyhow::{Context, Result, ensure};
 use client::http::Http;
 use dap::Role;
@@ -18,14 +24,9 @@ use futures::{
     future::{try_join, try_join_all},
     stream,
 };
-use node::{
-    admin::{
-        Profile,
-        api::{Describe, LinkTask},
-    },
+use server::{
     config::Config,
-    files::{self, LockedDir},
-    setup::{self, ClusterPlan, CollectorPlan, HelperPlan, NodePlan, Offer, TaskSpec, Terms, VdafSpec},
+    setup::{ClusterPlan, NodePlan},
 };
 use state::GroupKind;
 use tokio_util::task::AbortOnDropHandle;
@@ -179,7 +180,7 @@ impl Builder<'_> {
             );
         }
         let defaults = TaskSpec::parse(DEFAULT_TASKS, "the default tasks")?;
-        files::parse_toml::<node::Settings>(&self.options.settings.to_string(), "[settings]")?;
+        files::parse_toml::<aggregator::Settings>(&self.options.settings.to_string(), "[settings]")?;
         // Without a `local.json`, nothing else could stop the nodes of a set-up that failed or was dropped.
         let guard = Guard::new(self.dir);
         files::write(&self.dir.join(UNFINISHED), "", files::Access::Public)?;
@@ -224,7 +225,7 @@ impl Builder<'_> {
             url: None,
             shards: self.options.shards.unwrap_or(ClusterPlan::DEFAULT_SHARDS),
         };
-        let founded = setup::init(&self.folder(role), &cluster, &plan).await?;
+        let founded = server::setup::init(&self.folder(role), &cluster, &plan).await?;
         Ok(Operator { url: founded.url, ca: founded.ca, profile: founded.profile, nodes: vec![node] })
     }
 
@@ -256,7 +257,11 @@ impl Builder<'_> {
                 AbortOnDropHandle::new(tokio::spawn(async move {
                     // A run that was killed may have joined it, without adding it to `local.json`.
                     let has_joined = plan.config_path(&folder).exists();
-                    if has_joined { Ok(()) } else { setup::join(&folder, &invitation, &plan).await.map(drop) }
+                    if has_joined {
+                        Ok(())
+                    } else {
+                        server::setup::join(&folder, &invitation, &plan).await.map(drop)
+                    }
                 }))
             };
             let joins: Vec<_> = plans.iter().map(|(plan, _)| plan.clone()).collect();
@@ -286,7 +291,7 @@ impl Builder<'_> {
         first: Option<&Config>,
     ) -> Result<Vec<(NodePlan, LocalNode)>> {
         let nodes = self.options.leaders.unwrap_or(3) + self.options.helpers.unwrap_or(3);
-        let cores = node::Settings::default().cores();
+        let cores = aggregator::Settings::default().cores();
         let crowding = (nodes / NODES_A_CORE / cores).clamp(1, 10);
         let tick_ms = match first {
             Some(first) => toml::Value::try_from(first.settings.tick_ms)?,

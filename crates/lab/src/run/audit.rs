@@ -2,12 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
+use admin::setup::TaskSpec;
 use anyhow::{Result, ensure};
 use client::{Measurement, SealedReport, http::Http};
 use crypto::Forgery;
 use dap::{ReportId, Role, Task};
 use futures::future::try_join_all;
-use node::setup::TaskSpec;
 use parking_lot::Mutex;
 use tokio::{task::spawn_blocking, time::sleep};
 use tokio_util::sync::CancellationToken;

@@ -5,11 +5,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use admin::api;
 use anyhow::Result;
 use client::{Aggregator, Client, Collector, Error, Measurement, SealedReport, http::Http};
 use dap::{Bucket, Interval, Role, Task, Vdaf};
 use futures::{StreamExt, stream};
-use node::admin::api;
 use rand::seq::IndexedRandom;
 use state::BucketState;
 use tokio::{task::JoinSet, time::sleep};

@@ -3,13 +3,13 @@
 mod body_limits;
 mod mismatch;
 
+use aggregator::AlarmKind;
 use bytes::Bytes;
 use crypto::Forgery;
 use dap::{
     Draft, JobId, Problem, ProblemType, Reason,
     job::{Answer, decode_response, encode_response},
 };
-use node::AlarmKind;
 use state::{
     NodeId,
     lane::{CreateJob, NoteRefusal, SplitJob},

@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use aggregator::AlarmKind;
 use crypto::Forgery;
 use dap::{Draft, JobId, Reason};
-use node::AlarmKind;
 use state::{
     NodeId,
     lane::{CreateJob, FinishJob, ReadWork},

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use aggregator::AlarmKind;
 use dap::{Draft, Interval, Reason, Time, Vdaf};
-use node::AlarmKind;
 use state::{
     BucketState, Format, Request,
     lane::{CreateJob, FinishJob, v1},

@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use aggregator::AlarmKind;
 use bytes::Bytes;
 use crypto::Forgery;
 use dap::{Draft, Time};
-use node::AlarmKind;
 use state::{
     NodeId,
     control::{ReadMetadata, TaskSettings},

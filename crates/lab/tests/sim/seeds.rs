@@ -10,10 +10,10 @@ use std::{
     time::Duration,
 };
 
+use aggregator::Settings;
 use bytes::Bytes;
 use crypto::Forgery;
 use dap::{Bucket, Draft, Interval, Problem, ProblemType, ReportId, Time};
-use node::Settings;
 use parking_lot::Mutex;
 use state::{
     Format, GroupId,

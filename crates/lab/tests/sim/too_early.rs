@@ -1,7 +1,7 @@
 //! Reports that the Helper calls too early. The history checks that no other verdict puts a report in a second job.
 
+use aggregator::AlarmKind;
 use dap::{Draft, Reason};
-use node::AlarmKind;
 use state::{Format, lane::FinishJob};
 use tokio::time::sleep;
 
@@ -10,7 +10,7 @@ use crate::harness::*;
 /// Sets the Helper's clocks, and waits until its nodes have read them.
 async fn set_helpers_clocks(sim: &Sim, error_secs: i64) {
     sim.set_clocks(&sim.helper, error_secs);
-    let has_read = |node: &std::sync::Arc<node::Node>| {
+    let has_read = |node: &std::sync::Arc<aggregator::Node>| {
         node.now().is_some_and(|now| now.0.abs_diff(sim.helper.time().0) <= 2)
     };
     until("the Helper's time follows its clocks", async || sim.helper.nodes().iter().all(has_read)).await;

@@ -4,9 +4,9 @@ mod disks;
 
 use std::{slice, time::Duration};
 
+use aggregator::AlarmKind;
 use dap::{Draft, TaskId};
 use futures::future::join_all;
-use node::AlarmKind;
 use state::{NodeId, aggregates::Close, control::ReadMetadata, lane::Store};
 use tokio::time::{Instant, sleep};
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use aggregator::AlarmKind;
 use dap::{Ciphertext, Draft, Problem, Reason, Vdaf};
-use node::AlarmKind;
 use state::{
     Format, NodeId,
     lane::{CreateJob, SplitJob, v1},

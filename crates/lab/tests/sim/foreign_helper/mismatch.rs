@@ -2,9 +2,9 @@
 
 use std::sync::{Arc, atomic::Ordering};
 
+use aggregator::AlarmKind;
 use crypto::{Forgery, Measurement, Sharder};
 use dap::{Draft, Reason, ReportId, Role, Secret, Task, Time, Vdaf};
-use node::AlarmKind;
 use state::{
     Format, NodeId, TaskKey,
     control::{AddTask, RepairTask, TaskSettings},

@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use aggregator::{AlarmKind, LedgerRow};
 use bytes::Bytes;
 use client::Batch;
 use crypto::Forgery;
 use dap::{Bucket, Interval, Problem, ProblemType, Reason};
 use futures::future::join_all;
-use node::{AlarmKind, LedgerRow};
 use state::{BucketState, aggregates::Counts, control::TaskSettings, lane::v1};
 use tokio::time::{Instant, sleep};
 

@@ -6,12 +6,12 @@ use std::{
     time::Duration,
 };
 
+use aggregator::{AlarmKind, Node, Settings, env::Env as NodeEnv, token_hash};
 use bytes::Bytes;
 use crypto::hpke::PrivateKey;
 use dap::{Role, Secret, Time};
 use http::{Request, Response};
 use http_body_util::Full;
-use node::{AlarmKind, Node, Settings, env::Env as NodeEnv, token_hash};
 use parking_lot::Mutex;
 use state::{
     Command, Format, GroupId, NodeId,
@@ -256,7 +256,7 @@ impl Cluster {
         let (node, ended) =
             self.host(id, |host| host.life.as_ref().map(|it| (it.node.clone(), it.ended.clone())))?;
         let (method, path) = (request.method().clone(), request.uri().path().to_owned());
-        let reply = ended.run_until_cancelled(node::api::handle(&node, request.map(Full::new))).await?;
+        let reply = ended.run_until_cancelled(aggregator::api::handle(&node, request.map(Full::new))).await?;
         self.env.note(("answer", self.role, id, method, path, reply.status(), reply.body().len()));
         if reply.status().is_server_error() {
             assert_eq!(reply.status(), 503, "a node's own trouble is a 503");

@@ -6,8 +6,8 @@ use std::{
     time::Duration,
 };
 
+use aggregator::env::Entry;
 use bytes::Bytes;
-use node::env::Entry;
 use replay::Memory;
 use state::{
     GroupId, GroupKind, Machine, NodeId, Query, Request,

@@ -25,8 +25,8 @@ use std::{
     time::Duration,
 };
 
+use aggregator::Settings;
 use dap::{Draft, Interval, Role, Time};
-use node::Settings;
 use parking_lot::Mutex;
 use state::{
     Format, TaskKey,

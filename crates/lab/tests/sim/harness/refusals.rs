@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use node::Node;
+use aggregator::Node;
 use state::{Format, NodeId, TaskKey};
 use tokio::time::sleep;
 

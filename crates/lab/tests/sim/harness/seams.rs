@@ -7,13 +7,13 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use aggregator::env::{Entry, GroupError, GroupReply, Groups, NO_ROOM, Need, Peer, Platform, need_of};
 use bytes::Bytes;
 use futures::{
     FutureExt,
     future::{BoxFuture, OptionFuture},
 };
 use http::{Request, Response};
-use node::env::{Entry, GroupError, GroupReply, Groups, NO_ROOM, Need, Peer, Platform, need_of};
 use state::{GroupId, NodeId, control::ClusterMetadata};
 use tokio::{
     sync::oneshot,

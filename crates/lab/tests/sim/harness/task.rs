@@ -5,6 +5,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
+use aggregator::token_hash;
 use bytes::Bytes;
 use crypto::{Forgery, Measurement, Sharder, hpke};
 use dap::{
@@ -12,7 +13,6 @@ use dap::{
     collect::Collection,
 };
 use http::{Method, Request};
-use node::token_hash;
 use parking_lot::Mutex;
 use state::{
     TaskKey,

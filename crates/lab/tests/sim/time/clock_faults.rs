@@ -1,6 +1,6 @@
 //! Clocks that are wrong or are stepped: what the operators are told, and that cluster time keeps up.
 
-use node::AlarmKind;
+use aggregator::AlarmKind;
 use state::NodeId;
 use tokio::time::sleep;
 

@@ -67,7 +67,8 @@ fn uploads_to_a_full_triple_go_to_the_lanes_of_another() {
     scenario(with_leaders(6), async |sim| {
         let task = sim.add_task(&TaskSpec::new(Draft::V18)).await;
         let (time, batch) = sim.past(&task);
-        let has_six_lanes = |node: &node::Node| node.cache().unwrap().metadata.placement.lanes().count() == 6;
+        let has_six_lanes =
+            |node: &aggregator::Node| node.cache().unwrap().metadata.placement.lanes().count() == 6;
         until("both triples serve", async || sim.leader.nodes().iter().all(|node| has_six_lanes(node))).await;
         set_full(sim, 1..=3, true);
         // The lane that light traffic shares changes every ten seconds.

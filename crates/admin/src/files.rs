@@ -1,0 +1,249 @@
+//! The files that people write and exchange. Every error names the file and, where there is one, the key.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Serialize, de::DeserializeOwned};
+
+const MAX_BYTES: u64 = 4 << 20;
+/// How long a command waits for another that is at work in the same folder. It outlasts a few admin calls that time out.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(120);
+/// How often a waiting command tries the lock.
+const LOCK_POLL: Duration = Duration::from_millis(20);
+
+/// A folder in which no other splitsum command writes until this is dropped. The lock ends with its process, so a
+/// command that is killed leaves none behind.
+pub struct LockedDir {
+    path: PathBuf,
+    /// Dropped before the lock is.
+    _new: NewDirs,
+    _lock: fs::File,
+}
+
+impl LockedDir {
+    /// Makes the folder if it is missing, and waits for its lock.
+    pub async fn new(path: &Path) -> Result<Self> {
+        let started = Instant::now();
+        loop {
+            let new = NewDirs::on_the_way_to(path);
+            if let Some(lock) = try_lock(path).with_context(|| format!("cannot lock {}", path.display()))? {
+                return Ok(Self { path: path.into(), _new: new, _lock: lock });
+            }
+            new.keep();
+            ensure!(
+                started.elapsed() < LOCK_TIMEOUT,
+                "another splitsum command has been at work in {} for {LOCK_TIMEOUT:?}",
+                path.display()
+            );
+            tokio::time::sleep(LOCK_POLL).await;
+        }
+    }
+
+    /// Locks the folder that holds `file`.
+    pub async fn around(file: &Path) -> Result<Self> {
+        Self::new(&folder_of(file)?).await
+    }
+
+    /// The folder, as it was given.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+/// Returns nothing if another command has the lock, or has just removed the folder.
+fn try_lock(folder: &Path) -> std::io::Result<Option<fs::File>> {
+    fs::create_dir_all(folder)?;
+    let lock = match fs::File::open(folder) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
+        opened => opened?,
+    };
+    match lock.try_lock() {
+        Err(fs::TryLockError::WouldBlock) => return Ok(None),
+        locked => locked?,
+    }
+    let locked = lock.metadata()?.ino();
+    Ok(folder.metadata().is_ok_and(|current| current.ino() == locked).then_some(lock))
+}
+
+/// Folders that a command is about to make. Dropping this removes those that are still empty, so a command that is
+/// refused leaves nothing behind.
+pub struct NewDirs(Vec<PathBuf>);
+
+impl NewDirs {
+    /// `path` and its parents, as far as they are missing.
+    pub fn on_the_way_to(path: &Path) -> Self {
+        Self(path.ancestors().take_while(|folder| !folder.exists()).map(Into::into).collect())
+    }
+
+    fn keep(mut self) {
+        self.0.clear();
+    }
+}
+
+impl Drop for NewDirs {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|folder| _ = fs::remove_dir(folder));
+    }
+}
+
+fn folder_of(file: &Path) -> std::io::Result<PathBuf> {
+    let file = std::path::absolute(file)?;
+    Ok(file.parent().unwrap_or(&file).into())
+}
+
+/// Who may read a file.
+#[derive(Clone, Copy)]
+pub enum Access {
+    Public = 0o644,
+    Private = 0o600,
+}
+
+/// Reads UTF-8 text, or UTF-16 that starts with a byte-order mark.
+pub fn read_text(path: &Path) -> Result<String> {
+    let mut bytes = Vec::new();
+    fs::File::open(path)
+        .and_then(|file| file.take(MAX_BYTES + 1).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(bytes.len() as u64 <= MAX_BYTES, "{}: the file is larger than 4 MB", path.display());
+    let (text, _, damaged) = encoding_rs::UTF_8.decode(&bytes);
+    ensure!(!damaged, "{}: the file is not UTF-8 text", path.display());
+    Ok(text.into_owned())
+}
+
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    parse_toml(&read_text(path)?, &path.display().to_string())
+}
+
+/// Parses TOML that came from `origin`. Errors do not quote the line, which may hold a secret.
+pub fn parse_toml<T: DeserializeOwned>(text: &str, origin: &str) -> Result<T> {
+    let explain = |error: &toml::de::Error, key: Option<String>| {
+        let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or("");
+        let line = before.matches('\n').count() + 1;
+        let written_key = || Some(before.rsplit('\n').next()?.split_once('=')?.0.trim().to_owned());
+        let key = key.or_else(written_key).map_or(String::new(), |key| format!("{key}: "));
+        anyhow!("{origin}:{line}: {key}{}", error.message())
+    };
+    let document = toml::Deserializer::parse(text).map_err(|error| explain(&error, None))?;
+    serde_path_to_error::deserialize(document).map_err(|error| explain(error.inner(), key_of(error.path())))
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = read_text(path)?;
+    serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_str(&text)).map_err(|error| {
+        let key = key_of(error.path()).map_or(String::new(), |key| format!("{key}: "));
+        anyhow!("{}: {key}{}", path.display(), error.inner())
+    })
+}
+
+fn key_of(path: &serde_path_to_error::Path) -> Option<String> {
+    path.iter().next().map(|_| path.to_string()).filter(|key| key != "?")
+}
+
+/// Replaces a file atomically and durably.
+pub fn write(path: &Path, contents: impl AsRef<[u8]>, access: Access) -> Result<()> {
+    let attempt = || -> std::io::Result<()> {
+        let folder = &folder_of(path)?;
+        fs::create_dir_all(folder)?;
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.as_file().set_permissions(fs::Permissions::from_mode(access as u32))?;
+        file.write_all(contents.as_ref())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        fs::File::open(folder)?.sync_all()
+    };
+    attempt().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Gives a file another name in its folder, atomically and durably.
+pub fn rename(from: &Path, to: &Path) -> Result<()> {
+    let renamed = fs::rename(from, to).and_then(|()| fs::File::open(folder_of(to)?)?.sync_all());
+    renamed.with_context(|| format!("cannot rename {} to {}", from.display(), to.display()))
+}
+
+pub fn write_json(path: &Path, value: &impl Serialize, access: Access) -> Result<()> {
+    write(path, serde_json::to_string_pretty(value)? + "\n", access)
+}
+
+pub fn write_toml(path: &Path, value: &impl Serialize, access: Access) -> Result<()> {
+    write(path, toml::to_string(value)?, access)
+}
+
+/// Makes a folder that only its owner can enter.
+pub fn create_private_dir(path: &Path) -> Result<()> {
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
+    made.with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Checks that a folder is this user's alone, and no link.
+pub fn check_private_dir(path: &Path) -> Result<()> {
+    let found = path.symlink_metadata().with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(
+        found.is_dir() && found.uid() == rustix::process::geteuid().as_raw() && found.mode() & 0o077 == 0,
+        "{} is not this user's private folder: run as the node's user, or delete it if another made it",
+        path.display()
+    );
+    Ok(())
+}
+
+/// Serde for a `Duration` as people write it: `90s`, `60m`, `1h 30m`, `7 days`.
+pub mod duration {
+    use std::time::Duration;
+
+    use serde::{Deserializer, Serializer, de};
+
+    pub fn serialize<S: Serializer>(duration: &Duration, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(&humantime::format_duration(*duration))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
+        from.deserialize_str(Text)
+    }
+
+    pub fn parse(text: &str) -> Result<Duration, String> {
+        // To `humantime` a capital M is a month, and to most people who type `60M` it is a minute.
+        if text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "M") {
+            return Err(format!("{text:?} is ambiguous: write `m` for minutes or `months`"));
+        }
+        humantime::parse_duration(text.trim().to_lowercase().as_str())
+            .map_err(|error| format!("{text:?} is not a duration such as \"90s\", \"1h\" or \"7d\": {error}"))
+    }
+
+    struct Text;
+
+    impl de::Visitor<'_> for Text {
+        type Value = Duration;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            f.write_str("a duration with its unit, such as \"90s\", \"1h\" or \"7d\"")
+        }
+
+        fn visit_str<E: de::Error>(self, text: &str) -> Result<Duration, E> {
+            parse(text).map_err(E::custom)
+        }
+    }
+}
+
+/// Serde for a bearer token as its own text.
+pub mod token {
+    use dap::Secret;
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(token: &Secret, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&String::from_utf8_lossy(token.expose()))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Secret, D::Error> {
+        let token = Secret::new(String::deserialize(from)?.trim());
+        let usable =
+            (16..=1024).contains(&token.expose().len()) && token.expose().iter().all(u8::is_ascii_graphic);
+        usable
+            .then_some(token)
+            .ok_or_else(|| D::Error::custom("a token is 16 to 1,024 ASCII characters, with no spaces"))
+    }
+}

@@ -1,0 +1,84 @@
+//! Tasks whose other operator runs another implementation, and whose parameters were agreed by hand.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use dap::{HpkeConfig, Role, Secret, Task, TaskId};
+use serde::Deserialize;
+
+use super::{Offer, TaskSpec, Terms, accept, base_url, offer::check_helper_url};
+use crate::{Admin, api, files};
+use aggregator::token_hash;
+
+/// The `[task.agreed]` table. Byte strings are in unpadded base64url.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Agreed {
+    id: TaskId,
+    leader_url: String,
+    helper_url: String,
+    verify_key: Secret,
+    /// An encoded `HpkeConfig`.
+    collector_hpke_config: Secret,
+    aggregator_token: Token,
+    collector_token: Option<Token>,
+    helper_ca: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(transparent)]
+struct Token(#[serde(with = "files::token")] Secret);
+
+/// Adds a task in this cluster's role. A relative `helper_ca` starts at `folder`, and `floor` binds a Helper.
+pub async fn import(admin: &Admin, spec: &TaskSpec, folder: &Path, floor: Option<u64>) -> Result<Task> {
+    let (offer, call) = prepare(admin, spec, folder, floor).await?;
+    match call.settings.helper {
+        Some(_) => admin.call(&call).await?,
+        None => accept(admin, &offer, call.terms).await?,
+    }
+    Ok(offer.task)
+}
+
+impl TaskSpec {
+    /// Gives this task's parameters to the cluster's task with the same ID. The arguments are those of [`import`].
+    pub async fn repair(&self, admin: &Admin, folder: &Path, floor: Option<u64>) -> Result<()> {
+        let (_, call) = prepare(admin, self, folder, floor).await?;
+        admin.call(&api::RepairTask(call)).await
+    }
+}
+
+/// The task as both operators share it, and as this cluster would hold it.
+async fn prepare(
+    admin: &Admin,
+    spec: &TaskSpec,
+    folder: &Path,
+    floor: Option<u64>,
+) -> Result<(Offer, api::AddTask)> {
+    let agreed = spec
+        .agreed
+        .clone()
+        .context("it has no [task.agreed]: for a new task, use `splitsum task propose`")?;
+    let encoded = agreed.collector_hpke_config.expose();
+    let list = [&(encoded.len() as u16).to_be_bytes(), encoded].concat();
+    let collector = HpkeConfig::decode_list(&list).ok().and_then(|configs| <[_; 1]>::try_from(configs).ok());
+    let [collector] = collector.context("agreed.collector_hpke_config: it is not one encoded HpkeConfig")?;
+    let task = spec.task(agreed.id, agreed.leader_url, agreed.helper_url);
+    let offer = Offer::new(spec, task, agreed.verify_key, collector, agreed.aggregator_token.0);
+
+    let cluster = admin.call(&api::Describe {}).await?;
+    let call = if cluster.role == Role::Helper {
+        check_helper_url(&offer.task, &cluster.url)?;
+        // Other servers draw their IDs at random, and the operator has written these parameters by hand.
+        let terms = Terms { floor, allow_unbound: true, waive_all: false };
+        api::AddTask { settings: offer.for_helper(), terms }
+    } else {
+        let own_url = cluster.url + spec.dap.path();
+        ensure!(base_url(&offer.task.leader_url)? == own_url, "agreed.leader_url: this cluster is {own_url}");
+        let Token(token) = agreed.collector_token.context("agreed.collector_token: the Leader needs it")?;
+        let ca_pem = agreed.helper_ca.map(|path| files::read_text(&folder.join(path))).transpose()?;
+        let urls = vec![base_url(&offer.task.helper_url).context("agreed.helper_url")?];
+        let settings = offer.for_leader(spec, token_hash(token.expose()), urls, ca_pem);
+        api::AddTask { settings, terms: Terms::default() }
+    };
+    Ok((offer, call))
+}

@@ -1,0 +1,254 @@
+//! Agreeing on a task: the Leader proposes it, and hands the Helper an offer to review and accept.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use aws_lc_rs::digest::{Digest, SHA256, digest};
+use dap::{HpkeConfig, Role, Secret, Task, TaskId};
+use serde::{Deserialize, Serialize};
+use state::control::{HelperLink, TaskSettings, TokenHash};
+
+use super::{
+    CollectorKey, CollectorPlan, TaskSpec, Terms, base_url, collector, helper_address, new_token,
+    task_file::check_task, task_name,
+};
+use crate::{
+    Admin, api,
+    files::{self, Access, LockedDir},
+};
+use aggregator::token_hash;
+
+const FORMAT: u32 = 1;
+
+/// Everything that the two operators share about a task. It holds the verify key, so it is a secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Offer {
+    format: u32,
+    pub task: Task,
+    verify_key: Secret,
+    pub collector: HpkeConfig,
+    pub max_report_age_secs: u64,
+    pub expire_after_secs: u64,
+    /// What the Leader presents to the Helper.
+    #[serde(with = "files::token")]
+    aggregator_token: Secret,
+}
+
+/// The other operator, as the Leader knows it.
+#[derive(Clone, Debug)]
+pub struct HelperPlan {
+    /// The URL that the Helper's cluster was founded with.
+    pub url: String,
+    /// Base URLs to send jobs to in its place.
+    pub addresses: Vec<String>,
+    pub ca_pem: Option<String>,
+}
+
+/// A proposed task, and the files that were written for it.
+#[derive(Debug, Serialize)]
+pub struct Proposal {
+    pub task: Task,
+    pub fingerprint: String,
+    /// For clients and the collector: the task's public parameters.
+    pub task_file: PathBuf,
+    /// For the Helper alone.
+    pub offer_file: PathBuf,
+    /// For the collector alone. It is absent if the collector made its own.
+    pub collector_credential: Option<PathBuf>,
+}
+
+/// What two operators compare to know that they hold the same task, its verify key included.
+pub fn fingerprint(settings: &TaskSettings) -> String {
+    let TaskSettings { task, verify_key, collector, max_report_age_secs, expire_after_secs, .. } = settings;
+    let shared = ("splitsum task 1", task, verify_key, collector, max_report_age_secs, expire_after_secs);
+    short_hash(digest(&SHA256, &postcard::to_stdvec(&shared).expect("a task is plain data")))
+}
+
+/// The start of a hash, in groups that can be read out.
+pub(super) fn short_hash(hash: Digest) -> String {
+    hash.as_ref()[..16].chunks(4).map(hex::encode).collect::<Vec<_>>().join("-")
+}
+
+impl Offer {
+    pub(super) fn new(
+        spec: &TaskSpec,
+        task: Task,
+        verify_key: Secret,
+        collector: HpkeConfig,
+        aggregator_token: Secret,
+    ) -> Self {
+        let (max_report_age_secs, expire_after_secs) =
+            (spec.max_report_age.as_secs(), spec.expire_after.as_secs());
+        Self {
+            format: FORMAT,
+            task,
+            verify_key,
+            collector,
+            max_report_age_secs,
+            expire_after_secs,
+            aggregator_token,
+        }
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            format: Option<u32>,
+        }
+        let file = path.display();
+        let format = files::read_json::<Versioned>(path)?.format;
+        let format = format.with_context(|| {
+            format!("{file} is not an offer: ask the Leader for the file named *.offer.json")
+        })?;
+        ensure!(
+            format == FORMAT,
+            "{file} has offer format {format}, and this splitsum reads format {FORMAT}"
+        );
+        let offer: Self = files::read_json(path)?;
+        check_task(&offer.task).with_context(|| file.to_string())?;
+        Ok(offer)
+    }
+
+    pub fn fingerprint(&self) -> String {
+        fingerprint(&self.for_helper())
+    }
+
+    pub(super) fn for_helper(&self) -> TaskSettings {
+        TaskSettings {
+            task: self.task.clone(),
+            verify_key: self.verify_key.clone(),
+            collector: self.collector.clone(),
+            max_report_age_secs: self.max_report_age_secs,
+            expire_after_secs: self.expire_after_secs,
+            collect_early: false,
+            tokens: vec![token_hash(self.aggregator_token.expose())],
+            helper: None,
+        }
+    }
+
+    pub(super) fn for_leader(
+        &self,
+        spec: &TaskSpec,
+        collector_token: TokenHash,
+        urls: Vec<String>,
+        ca_pem: Option<String>,
+    ) -> TaskSettings {
+        TaskSettings {
+            collect_early: spec.collect_early,
+            tokens: vec![collector_token],
+            helper: Some(HelperLink { token: self.aggregator_token.clone(), urls, ca_pem }),
+            ..self.for_helper()
+        }
+    }
+}
+
+/// Adds a task to the Leader, and writes its public file and its offer in `out`.
+///
+/// The offer's secrets are on disk before the cluster hears of them, and a second run takes them up again. So a run
+/// that was cut short can be repeated. The offer gets its proper name only once the cluster has taken the task, so an
+/// offer that lost a race is never sent to the Helper.
+pub async fn propose(
+    admin: &Admin,
+    spec: &TaskSpec,
+    helper: &HelperPlan,
+    out: &LockedDir,
+    collector: &CollectorPlan,
+) -> Result<Proposal> {
+    ensure!(
+        spec.agreed.is_none(),
+        "task {:?} has [task.agreed], so add it with `splitsum task import`",
+        spec.name
+    );
+    let cluster = admin.call(&api::Describe {}).await?;
+    ensure!(cluster.role == Role::Leader, "this profile is a Helper's, and only the Leader proposes a task");
+    let with_path = |url: &String| anyhow::Ok(base_url(url)? + spec.dap.path());
+    let (leader_url, helper_url) = (with_path(&cluster.url)?, with_path(&helper.url)?);
+    let addresses =
+        helper.addresses.iter().map(|address| helper_address(address, &helper_url)).collect::<Result<_>>()?;
+    ensure!(
+        leader_url != helper_url,
+        "{} is this cluster's own URL, and the Helper must be another",
+        helper.url
+    );
+
+    task_name::check_distinct(&spec.name, cluster.tasks.iter().map(|info| &info.task))
+        .with_context(|| format!("task {:?}", spec.name))?;
+
+    let [task_file, offer_file] =
+        ["task", "offer"].map(|kind| out.path().join(format!("{}.{kind}.json", spec.file_stem())));
+    let staged_file = offer_file.with_added_extension("new");
+    let read = |path: &Path| path.exists().then(|| Offer::read(path)).transpose();
+    let (published, staged) = (read(&offer_file)?, read(&staged_file)?);
+    let earlier = published.as_ref().or(staged.as_ref());
+    let existing = cluster.tasks.iter().find(|other| other.task.name == spec.name);
+    let taken = || format!("the cluster already has a task named {:?}, and a task never changes", spec.name);
+    ensure!(earlier.is_some() || existing.is_none(), taken());
+
+    let (collector, collector_credential) = match collector {
+        CollectorPlan::Public(key) => (key.clone(), None),
+        CollectorPlan::Credential(path) => {
+            let is_agreed = published.is_some() || existing.is_some();
+            let credential = if is_agreed { files::read_json(path)? } else { collector::read_or_make(path)? };
+            (CollectorKey::of(&credential), Some(path.clone()))
+        }
+    };
+    let mut task = spec.task(TaskId([0; 32]), leader_url, helper_url);
+    check_task(&task)?;
+    // An offer that 0.1.0 wrote has a random ID.
+    task.id =
+        published.as_ref().map(|offer| offer.task.id).filter(|id| !id.is_bound()).unwrap_or(task.bound_id());
+    let (verify_key, token) = match earlier.filter(|offer| offer.task.draft == spec.dap) {
+        Some(offer) => (offer.verify_key.clone(), offer.aggregator_token.clone()),
+        None => (Secret::new(&rand::random::<[u8; 32]>()[..crypto::verify_key_len(spec.dap)]), new_token()),
+    };
+    let offer = Offer::new(spec, task, verify_key, collector.hpke_config.clone(), token);
+    let fingerprint = offer.fingerprint();
+    ensure!(
+        published.is_none_or(|published| published.fingerprint() == fingerprint),
+        "{} offers {:?} with other parameters, and a task never changes: choose a new name",
+        offer_file.display(),
+        spec.name
+    );
+    ensure!(existing.is_none_or(|existing| existing.fingerprint == fingerprint), taken());
+
+    files::write_json(&staged_file, &offer, Access::Private)?;
+    let settings = offer.for_leader(spec, collector.token_sha256, addresses, helper.ca_pem.clone());
+    admin.call(&api::AddTask { settings, terms: Terms::default() }).await?;
+    files::write_json(&task_file, &offer.task, Access::Public)?;
+    files::rename(&staged_file, &offer_file)?;
+    Ok(Proposal { fingerprint, task: offer.task, task_file, offer_file, collector_credential })
+}
+
+/// Adds an offered task to the Helper, if it meets the `terms` and the Helper's policy.
+pub async fn accept(admin: &Admin, offer: &Offer, terms: Terms) -> Result<()> {
+    let name = &offer.task.name;
+    let cluster = admin.call(&api::Describe {}).await?;
+    ensure!(cluster.role == Role::Helper, "this profile is a Leader's, and only the Helper accepts a task");
+    let (settings, known) = (offer.for_helper(), cluster.tasks.iter().map(|info| &info.task));
+    task_name::check_distinct(name, known.clone())
+        .and_then(|()| offer.task.check_id().map_err(anyhow::Error::msg))
+        .and_then(|()| terms.check(&cluster.policy, &settings, known))
+        .with_context(|| format!("task {name:?}"))?;
+    check_helper_url(&offer.task, &cluster.url)?;
+    // Control would take this for a repeat, and keep the earlier ages without a word.
+    let ages = [offer.max_report_age_secs, offer.expire_after_secs];
+    let differs = |info: &api::TaskInfo| {
+        info.task == offer.task && [info.max_report_age_secs, info.expire_after_secs] != ages
+    };
+    ensure!(
+        !cluster.tasks.iter().any(differs),
+        "the cluster has task {name:?} with another max_report_age or expire_after, and those never change"
+    );
+    admin.call(&api::AddTask { settings, terms }).await
+}
+
+/// Refuses a task that names another Helper than the cluster at `cluster_url`.
+pub(super) fn check_helper_url(Task { name, helper_url, draft, .. }: &Task, cluster_url: &str) -> Result<()> {
+    let own_url = format!("{cluster_url}{}", draft.path());
+    ensure!(
+        base_url(helper_url)? == own_url,
+        "task {name:?} names the Helper {helper_url}, but this cluster is {own_url}"
+    );
+    Ok(())
+}

@@ -1,0 +1,230 @@
+//! The file in which a person describes tasks.
+
+use std::{path::Path, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use dap::{Draft, Task, TaskId, Vdaf};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
+use state::control::TaskSettings;
+
+use super::{import::Agreed, task_name};
+use crate::files;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TaskFile {
+    #[serde(default, alias = "tasks")]
+    task: Vec<TaskSpec>,
+}
+
+/// One `[[task]]` of a task file.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [[task]] table")]
+pub struct TaskSpec {
+    pub name: String,
+    #[serde(deserialize_with = "read_draft")]
+    pub dap: Draft,
+    pub vdaf: VdafSpec,
+    #[serde(with = "files::duration")]
+    pub time_precision: Duration,
+    pub min_batch_size: u64,
+    #[serde(with = "files::duration", default = "secs::<{ TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS }>")]
+    pub max_report_age: Duration,
+    #[serde(with = "files::duration", default = "secs::<{ TaskSettings::DEFAULT_EXPIRE_AFTER_SECS }>")]
+    pub expire_after: Duration,
+    #[serde(default)]
+    pub collect_early: bool,
+    /// Only for a task that was agreed with another implementation.
+    pub(super) agreed: Option<Agreed>,
+}
+
+fn secs<const SECS: u64>() -> Duration {
+    Duration::from_secs(SECS)
+}
+
+/// Takes `18`, `"09"` and `"DAP-18"` alike.
+fn read_draft<'de, D: Deserializer<'de>>(from: D) -> Result<Draft, D::Error> {
+    let number = match toml::Value::deserialize(from)? {
+        toml::Value::Integer(number) => u8::try_from(number).ok(),
+        toml::Value::String(text) => text.trim().to_lowercase().trim_start_matches("dap-").parse().ok(),
+        _ => None,
+    };
+    Draft::try_from(number.unwrap_or(0)).map_err(D::Error::custom)
+}
+
+impl TaskSpec {
+    pub fn read(path: &Path) -> Result<Vec<Self>> {
+        Self::parse(&files::read_text(path)?, &path.display().to_string())
+    }
+
+    /// Reads and checks the text of a task file. Messages name `origin`.
+    pub fn parse(text: &str, origin: &str) -> Result<Vec<Self>> {
+        let TaskFile { task: mut specs } = files::parse_toml(text, origin)?;
+        ensure!(!specs.is_empty(), "{origin}: the file has no [[task]]");
+        for spec in &mut specs {
+            // DAP-18 binds a name's very bytes, so one that was agreed elsewhere keeps them.
+            let name = spec.name.trim();
+            spec.name = if spec.agreed.is_some() { name.into() } else { task_name::composed(name) };
+        }
+        for (at, spec) in specs.iter().enumerate() {
+            spec.check(&specs[..at]).with_context(|| format!("{origin}: task {:?}", spec.name))?;
+        }
+        Ok(specs)
+    }
+
+    fn check(&self, earlier: &[Self]) -> Result<()> {
+        if let Some(other) =
+            earlier.iter().find(|other| other.file_stem().eq_ignore_ascii_case(&self.file_stem()))
+        {
+            bail!("name: it is too like that of the earlier task {:?}", other.name);
+        }
+        let durations = [
+            ("time_precision", self.time_precision),
+            ("max_report_age", self.max_report_age),
+            ("expire_after", self.expire_after),
+        ];
+        for (key, duration) in durations {
+            ensure!(
+                duration.subsec_nanos() == 0 && !duration.is_zero(),
+                "{key}: it must be one or more whole seconds"
+            );
+        }
+        ensure!(
+            self.expire_after.as_secs()
+                >= self.max_report_age.as_secs().saturating_add(TaskSettings::ID_GRACE_SECS),
+            "expire_after: it is {} days, and must be at least a day longer than max_report_age",
+            self.expire_after.as_secs() / 86_400
+        );
+        // The batch is closed before anybody can tell that its total has passed the field's modulus.
+        let is_narrow = self.dap == Draft::V18 && self.agreed.is_none();
+        ensure!(
+            !(is_narrow && matches!(self.vdaf.0, Vdaf::Sum { max } if max > 1 << 32)),
+            "vdaf.max: above 4294967296, a DAP-18 sum can overflow its 64 bits and lose its batch; \
+             use type \"sumvec\" with length = 1, which cannot"
+        );
+        check_task(&self.task(TaskId([0; 32]), "https://leader/".into(), "https://helper/".into()))
+    }
+
+    pub(super) fn task(&self, id: TaskId, leader_url: String, helper_url: String) -> Task {
+        Task {
+            id,
+            name: self.name.clone(),
+            draft: self.dap,
+            vdaf: self.vdaf.0,
+            leader_url,
+            helper_url,
+            time_precision_secs: self.time_precision.as_secs(),
+            min_batch_size: self.min_batch_size,
+        }
+    }
+
+    /// The task's name, made safe as the start of a file's name.
+    pub fn file_stem(&self) -> String {
+        let safe = |c: char| if c.is_alphanumeric() || c == '-' { c } else { '_' };
+        self.name.chars().take(50).map(safe).collect()
+    }
+}
+
+/// Checks that this version can run `task`.
+pub fn check_task(task: &Task) -> Result<()> {
+    task.check().map_err(anyhow::Error::msg)?;
+    task_name::check(&task.name)?;
+    super::base_url(&task.leader_url).context("leader_url")?;
+    super::base_url(&task.helper_url).context("helper_url")?;
+    Ok(crypto::check(task.draft, &task.vdaf)?)
+}
+
+/// A [`Vdaf`] as task files write it: `{ type = "histogram", length = 32 }`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "VdafTable", into = "VdafTable")]
+pub struct VdafSpec(pub Vdaf);
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a table such as {{ type = \"count\" }}")]
+struct VdafTable {
+    r#type: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    length: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max_weight: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    chunk_length: Option<u32>,
+}
+
+impl TryFrom<VdafTable> for VdafSpec {
+    type Error = String;
+
+    fn try_from(table: VdafTable) -> Result<Self, String> {
+        let VdafTable { r#type: kind, mut length, mut max, mut max_weight, mut chunk_length } = table;
+        fn take<T>(value: &mut Option<T>, kind: &str, key: &str) -> Result<T, String> {
+            value.take().ok_or_else(|| format!("type {kind:?} needs `{key}`"))
+        }
+        let plain = kind.to_lowercase().replace(['-', '_', ' '], "");
+        let mut vdaf = match plain.trim_start_matches("prio3") {
+            "count" => Vdaf::Count,
+            "sum" => Vdaf::Sum { max: take(&mut max, &kind, "max")? },
+            "sumvec" => Vdaf::SumVec {
+                length: take(&mut length, &kind, "length")?,
+                max: take(&mut max, &kind, "max")?,
+                chunk_length: 0,
+            },
+            "histogram" => Vdaf::Histogram { length: take(&mut length, &kind, "length")?, chunk_length: 0 },
+            "multihot" | "multihotcountvec" => Vdaf::Multihot {
+                length: take(&mut length, &kind, "length")?,
+                max_weight: take(&mut max_weight, &kind, "max_weight")?,
+                chunk_length: 0,
+            },
+            _ => return Err(format!("type {kind:?} is none of count, sum, sumvec, histogram and multihot")),
+        };
+        let unchunked = vdaf;
+        if let Vdaf::SumVec { chunk_length: slot, .. }
+        | Vdaf::Histogram { chunk_length: slot, .. }
+        | Vdaf::Multihot { chunk_length: slot, .. } = &mut vdaf
+        {
+            *slot = chunk_length.take().unwrap_or_else(|| crypto::default_chunk_length(&unchunked));
+        }
+        let unused = [
+            length.map(|_| "length"),
+            max.map(|_| "max"),
+            max_weight.map(|_| "max_weight"),
+            chunk_length.map(|_| "chunk_length"),
+        ];
+        match unused.into_iter().flatten().next() {
+            Some(key) => Err(format!("type {kind:?} has no `{key}`")),
+            None => Ok(Self(vdaf)),
+        }
+    }
+}
+
+impl From<VdafSpec> for VdafTable {
+    fn from(VdafSpec(vdaf): VdafSpec) -> Self {
+        let of = |kind: &str| Self { r#type: kind.into(), ..Self::default() };
+        let vector =
+            |kind, length, chunk| Self { length: Some(length), chunk_length: Some(chunk), ..of(kind) };
+        match vdaf {
+            Vdaf::Count => of("count"),
+            Vdaf::Sum { max } => Self { max: Some(max), ..of("sum") },
+            Vdaf::SumVec { length, max, chunk_length } => {
+                Self { max: Some(max), ..vector("sumvec", length, chunk_length) }
+            }
+            Vdaf::Histogram { length, chunk_length } => vector("histogram", length, chunk_length),
+            Vdaf::Multihot { length, max_weight, chunk_length } => {
+                Self { max_weight: Some(max_weight), ..vector("multihot", length, chunk_length) }
+            }
+        }
+    }
+}
+
+impl std::fmt::Display for VdafSpec {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.0 {
+            Vdaf::Count => write!(f, "count"),
+            Vdaf::Sum { max } => write!(f, "sum of 0..={max}"),
+            Vdaf::SumVec { length, max, .. } => write!(f, "{length} sums of 0..={max}"),
+            Vdaf::Histogram { length, .. } => write!(f, "histogram of {length}"),
+            Vdaf::Multihot { length, max_weight, .. } => write!(f, "up to {max_weight} of {length} flags"),
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Puts every node's answer together into the cluster's status, for the command and for the page.
+
+use anyhow::Result;
+use futures::{StreamExt, future::join, stream};
+use serde::{Deserialize, Serialize};
+use state::{Format, NodeId};
+
+use super::{
+    Admin,
+    api::{self, Health, MemberInfo},
+};
+
+/// Each node that is asked reads control.
+pub const NODES_AT_ONCE: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+pub struct Status {
+    pub role: dap::Role,
+    pub url: String,
+    pub time: Option<dap::Time>,
+    /// The cluster's format version.
+    #[serde(default)]
+    pub format: Format,
+    pub healthy: bool,
+    /// Everything that is wrong, alarms included.
+    pub problems: Vec<String>,
+    /// What an operator should know, though it leaves the cluster healthy.
+    #[serde(default)]
+    pub notes: Vec<String>,
+    pub nodes: Vec<NodeStatus>,
+    pub groups: Vec<GroupStatus>,
+    pub backlog: Vec<api::LaneBacklog>,
+    pub tasks: Vec<api::TaskInfo>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct NodeStatus {
+    #[serde(flatten)]
+    pub info: MemberInfo,
+    #[serde(flatten)]
+    pub health: Option<Health>,
+    /// Why it gave no answer.
+    pub error: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub name: String,
+    #[serde(flatten)]
+    pub info: api::GroupInfo,
+    pub leader: Option<NodeId>,
+    /// The nodes that answered, and whose replicas are full members that hear from the leader, if any.
+    pub in_service: Vec<NodeId>,
+}
+
+impl Status {
+    pub async fn gather(admin: &Admin) -> Result<Self> {
+        let mut cluster = admin.call(&api::Describe {}).await?;
+        let members = std::mem::take(&mut cluster.members);
+        let (nodes, backlog) =
+            join(NodeStatus::ask_all(admin, members), admin.call(&api::ReadBacklog {})).await;
+        Ok(Self::new(cluster, nodes, backlog?))
+    }
+
+    pub fn new(cluster: api::Cluster, nodes: Vec<NodeStatus>, backlog: Vec<api::LaneBacklog>) -> Self {
+        let groups: Vec<_> = cluster.groups.into_iter().map(|info| GroupStatus::new(info, &nodes)).collect();
+
+        let mut problems = Vec::new();
+        if !cluster.fresh {
+            problems.push("the node that answered cannot reach a majority of control: what is shown comes from its cache".into());
+        }
+        if !cluster.formed {
+            problems.push(format!(
+                "the cluster is still forming: it needs three running nodes, and {} have joined",
+                nodes.len()
+            ));
+        }
+        problems.extend(nodes.iter().flat_map(NodeStatus::problems));
+        let replicas =
+            nodes.iter().filter_map(|node| node.health.as_ref()).flat_map(|health| &health.replicas);
+        let awaited: Vec<_> = replicas.flat_map(|replica| &replica.awaited).map(|id| NodeId(id.0)).collect();
+        for node in nodes.iter().filter(|node| {
+            node.health.as_ref().is_none_or(|health| !health.disk_healthy) && awaited.contains(&node.info.id)
+        }) {
+            let name = &node.info.member.name;
+            problems.push(format!(
+                "control replaces no other voter until {name} is back: if it is gone for good, destroy its data, \
+                 then run `splitsum member remove {name}`"
+            ));
+        }
+        let names = |is_listed: fn(&GroupStatus) -> bool| {
+            groups
+                .iter()
+                .filter(|group| is_listed(group))
+                .map(|group| &*group.name)
+                .collect::<Vec<_>>()
+                .join(" ")
+        };
+        for (names, problem) in [
+            (names(|group| group.leader.is_none()), "no leader is known"),
+            (
+                names(|group| group.leader.is_some() && group.in_service.len() < 3),
+                "fewer than three replicas are in service",
+            ),
+        ] {
+            problems.extend((cluster.formed && !names.is_empty()).then(|| format!("{problem}: {names}")));
+        }
+        let (role, url, time, tasks) = (cluster.role, cluster.url, cluster.time, cluster.tasks);
+        let notes = note_on_keys(&nodes).into_iter().chain(note_on_format(cluster.format, &nodes)).collect();
+        Self {
+            role,
+            url,
+            time,
+            format: cluster.format,
+            healthy: problems.is_empty(),
+            problems,
+            notes,
+            nodes,
+            groups,
+            backlog,
+            tasks,
+        }
+    }
+}
+
+/// Names the nodes that keep their keys on the same device as their data.
+fn note_on_keys(nodes: &[NodeStatus]) -> Option<String> {
+    let exposed =
+        nodes.iter().filter(|node| node.health.as_ref().is_some_and(|health| health.keys_share_data_device));
+    let names: Vec<_> = exposed.map(|node| &*node.info.member.name).collect();
+    (!names.is_empty()).then(|| {
+        format!(
+            "keys and data share a device on {}, so a copy of that disk can be decrypted: move keys_dir to another",
+            names.join(", ")
+        )
+    })
+}
+
+/// Names the nodes that a rise of the format version waits for.
+fn note_on_format(format: Format, nodes: &[NodeStatus]) -> Option<String> {
+    let agrees =
+        |node: &&NodeStatus| node.health.as_ref().is_some_and(|health| health.offers_format > format);
+    let names: Vec<_> =
+        nodes.iter().filter(|node| !agrees(node)).map(|node| &*node.info.member.name).collect();
+    (format < Format::LATEST && !names.is_empty()).then(|| {
+        format!(
+            "the format version stays at {format} while these nodes are silent, not upgraded, or run with \
+             SPLITSUM_HOLD_FORMAT: {}",
+            names.join(", ")
+        )
+    })
+}
+
+impl NodeStatus {
+    pub async fn ask_all(admin: &Admin, members: Vec<MemberInfo>) -> Vec<Self> {
+        let ask = |info: MemberInfo| async move {
+            let health =
+                admin.call_node(&info.member.admin_url, &api::ReadHealth {}).await.and_then(|health| {
+                    anyhow::ensure!(health.node == info.id, "its admin address is not reachable from here");
+                    Ok(health)
+                });
+            NodeStatus { info, error: health.as_ref().err().map(ToString::to_string), health: health.ok() }
+        };
+        stream::iter(members).map(ask).buffered(NODES_AT_ONCE).collect().await
+    }
+
+    fn problems(&self) -> Vec<String> {
+        let name = &self.info.member.name;
+        let mut problems: Vec<_> = self.error.iter().map(|error| format!("{name}: {error}")).collect();
+        if let Some(health) = &self.health {
+            problems
+                .extend((!health.disk_healthy).then(|| format!("{name}: its disk is full, failing or hung")));
+            problems.extend((!health.ready).then(|| format!("{name}: it is not ready")));
+            problems.extend(health.replicas.iter().filter_map(|replica| {
+                let group = state::GroupId(replica.group.0);
+                Some(format!("{name}: its replica of {group} has halted: {}", replica.halted.as_ref()?))
+            }));
+            problems.extend(health.alarms.iter().map(|alarm| {
+                let task = alarm.task.as_ref().map_or(String::new(), |task| format!(" for {task}"));
+                // The other operator wrote part of the detail.
+                let detail = alarm.detail.replace(char::is_control, " ");
+                format!("{name}: alarm {}{task}: {detail}", alarm.kind.name())
+            }));
+        }
+        problems
+    }
+}
+
+impl GroupStatus {
+    fn new(info: api::GroupInfo, nodes: &[NodeStatus]) -> Self {
+        let replicas = nodes.iter().filter_map(|node| {
+            let replica =
+                node.health.as_ref()?.replicas.iter().find(|replica| replica.group.0 == info.id.0)?;
+            Some((node.info.id, replica))
+        });
+        let newest = replicas.clone().filter_map(|(_, replica)| Some((replica.term, replica.leader?))).max();
+        // A node that is cut off from its peers may still answer here.
+        let in_service = replicas
+            .filter(|(_, replica)| !replica.recovering && replica.leader.is_some() == newest.is_some())
+            .map(|(node, _)| node)
+            .collect();
+        Self { name: info.id.to_string(), leader: newest.map(|(_, node)| NodeId(node.0)), in_service, info }
+    }
+}

@@ -1,0 +1,117 @@
+//! Conditions that need an operator. Each is logged when it begins and ends, and listed while it lasts.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AlarmKind {
+    /// The Helper does not answer, or says that it is unavailable.
+    HelperUnavailable,
+    /// The Helper refuses a job. The job is kept, and resent slowly.
+    JobRefused,
+    /// The Helper accepted a report that the Leader cannot, or answered for other reports. Lasts until a restart.
+    HelperDisagrees,
+    /// The Helper refuses to release a sealed batch.
+    BatchRefused,
+    /// Uploads are refused, because the disk is down to its reserve.
+    DiskLow,
+    /// A port has no place or memory for new clients, or had none in the last half minute.
+    ClientsTurnedAway,
+    /// This node has not been able to read control for some time, so it works from its cache.
+    ControlUnreadable,
+    /// Some background work keeps failing. The detail says which, and why.
+    WorkStalled,
+    /// This node answers a noticeable share of its requests with 503.
+    RequestsDeferred,
+    /// This node refuses most uploads of a task for good.
+    UploadsRefused,
+    /// Most of a task's reports are rejected when they are verified.
+    ReportsRejected,
+    /// The Helper called reports too early, so the operators' clocks disagree. They are kept, and sent again.
+    ReportsRetried,
+    /// This node's log of a lane lacks reports that the lane's state lists.
+    LogIncomplete,
+    /// A test has shown that the Helper holds the task with other parameters. Its reports wait.
+    TaskPaused,
+    /// Clients spell an operator's URL otherwise than the task does. Their reports wait.
+    ReportsHeld,
+    /// The Helper's time is over a minute from this cluster's.
+    HelperClock,
+    /// The wall clocks of this cluster's nodes disagree.
+    ClocksDisagree,
+}
+
+impl AlarmKind {
+    /// Every kind. Each has a series in the metrics, and a row in the manual's table of alarms.
+    pub const ALL: &[Self] = &[
+        Self::HelperUnavailable,
+        Self::JobRefused,
+        Self::HelperDisagrees,
+        Self::BatchRefused,
+        Self::DiskLow,
+        Self::ClientsTurnedAway,
+        Self::ControlUnreadable,
+        Self::WorkStalled,
+        Self::RequestsDeferred,
+        Self::UploadsRefused,
+        Self::ReportsRejected,
+        Self::ReportsRetried,
+        Self::LogIncomplete,
+        Self::TaskPaused,
+        Self::ReportsHeld,
+        Self::HelperClock,
+        Self::ClocksDisagree,
+    ];
+
+    pub fn name(self) -> String {
+        serde_json::json!(self).as_str().expect("a kind is written as its name").into()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alarm {
+    pub kind: AlarmKind,
+    /// The name of the task that it concerns, if any.
+    pub task: Option<String>,
+    pub detail: String,
+}
+
+/// An alarm's kind, its task, and the source that tells it from others of that kind and task.
+type Key = (AlarmKind, Option<String>, String);
+
+#[derive(Default)]
+pub struct Alarms(Mutex<BTreeMap<Key, String>>);
+
+impl Alarms {
+    pub fn raise(&self, kind: AlarmKind, task: Option<&str>, detail: impl ToString) {
+        self.raise_for(kind, task, "", detail);
+    }
+
+    /// Raises an alarm that only [`Self::clear_for`] with the same `source` ends.
+    pub fn raise_for(&self, kind: AlarmKind, task: Option<&str>, source: &str, detail: impl ToString) {
+        // A peer wrote part of the detail, and may have written a great deal.
+        let detail: String = detail.to_string().chars().take(400).collect();
+        if self.0.lock().insert((kind, task.map(Into::into), source.into()), detail.clone()).is_none() {
+            tracing::warn!(?kind, task, detail, "alarm");
+        }
+    }
+
+    pub fn clear(&self, kind: AlarmKind, task: Option<&str>) {
+        self.clear_for(kind, task, "");
+    }
+
+    /// Ends the alarm that `source` raised.
+    pub fn clear_for(&self, kind: AlarmKind, task: Option<&str>, source: &str) {
+        if self.0.lock().remove(&(kind, task.map(Into::into), source.into())).is_some() {
+            tracing::info!(?kind, task, "alarm over");
+        }
+    }
+
+    pub fn list(&self) -> Vec<Alarm> {
+        let alarms = self.0.lock().clone();
+        alarms.into_iter().map(|((kind, task, _), detail)| Alarm { kind, task, detail }).collect()
+    }
+}

@@ -1,0 +1,115 @@
+//! The seams through which a node reaches everything outside itself.
+//!
+//! The drivers use nothing else but Tokio's timers, so a simulator can run them under virtual time.
+
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use http::{Request, Response};
+use state::{
+    Format, GroupId, NodeId,
+    control::{ClusterMetadata, KeyPin},
+};
+
+pub use crate::room::need_of;
+
+#[derive(Clone)]
+pub struct Env {
+    pub groups: Arc<dyn Groups>,
+    pub peer: Arc<dyn Peer>,
+    pub platform: Arc<dyn Platform>,
+}
+
+/// A log entry: a command, and the reports that it describes.
+#[derive(Clone, Default)]
+pub struct Entry {
+    pub command: Bytes,
+    pub body: Bytes,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum GroupError {
+    /// The entry is not in the log, and never will be.
+    #[error("{0}")]
+    Refused(String),
+    /// The entry may have been applied, or may yet be.
+    #[error("outcome unknown: {0}")]
+    Unknown(String),
+}
+
+/// The cause in the [`GroupError::Refused`] of an entry whose [`Need`] is not met.
+pub const NO_ROOM: &str = "too few of its disks have room";
+
+/// What an entry demands of a quorum of its group's disks before the leader appends it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// For an entry that takes space, but may be needed while the disk is down to its reserve.
+    NotFull,
+    /// For an entry that adds to a backlog.
+    AboveReserve,
+}
+
+pub type GroupReply<'a> = BoxFuture<'a, Result<Bytes, GroupError>>;
+
+/// The cluster's replicated groups, as one node sees them.
+pub trait Groups: Send + Sync {
+    /// Appends an entry. The reply is the state machine's, once a majority has synced the entry.
+    ///
+    /// It is refused with [`NO_ROOM`] unless a majority of the group's disks meets what [`need_of`] says of it.
+    fn propose(&self, group: GroupId, entry: Entry, timeout: Duration) -> GroupReply<'_>;
+    /// Asks a state that holds every entry committed before the call.
+    fn read(&self, group: GroupId, query: Bytes, timeout: Duration) -> GroupReply<'_>;
+    /// As [`Self::read`], but the group answers only if it would take an entry that has this need.
+    fn probe(&self, group: GroupId, need: Need, query: Bytes, timeout: Duration) -> GroupReply<'_>;
+    /// Asks this node's replica, which may be behind.
+    fn read_stale(&self, group: GroupId, query: Bytes) -> GroupReply<'_>;
+    /// An applied entry of this node's replica, or `None` if it holds no command.
+    fn entry(&self, group: GroupId, index: u64) -> BoxFuture<'_, io::Result<Option<Entry>>>;
+    /// The groups that this node believes it leads.
+    fn leading(&self) -> BTreeSet<GroupId>;
+    /// The committed voters of a group that this node leads.
+    fn voters(&self, group: GroupId) -> BTreeSet<NodeId>;
+    /// Starts a group with this node as its sole voter.
+    fn found(&self, group: GroupId) -> BoxFuture<'_, io::Result<()>>;
+    /// Tells replication where control wants each group.
+    fn place(&self, metadata: &ClusterMetadata);
+    /// A node's wall clock, if it answers in time.
+    fn clock_of(&self, node: NodeId, timeout: Duration) -> BoxFuture<'_, Option<SystemTime>>;
+    /// Asks a node whether it will use `format`. With `mark`, one that will first marks its data directory, so that
+    /// no older build starts on it. The answer is the node's key, if it agrees in time.
+    fn agrees_to(
+        &self,
+        node: NodeId,
+        format: Format,
+        mark: bool,
+        timeout: Duration,
+    ) -> BoxFuture<'_, Option<KeyPin>>;
+    /// What another node's [`crate::Node::pass_on`] returns for `call`, if it answers in time.
+    fn call(&self, node: NodeId, call: Bytes, timeout: Duration) -> BoxFuture<'_, Option<Bytes>>;
+}
+
+/// The other operator.
+pub trait Peer: Send + Sync {
+    /// Sends a request once, trusting the authority in `ca_pem` or else the system's.
+    fn send<'a>(
+        &'a self,
+        ca_pem: Option<&'a str>,
+        request: Request<Bytes>,
+        timeout: Duration,
+    ) -> BoxFuture<'a, Result<Response<Bytes>, transport::http::Error>>;
+}
+
+/// The machine that the node runs on.
+pub trait Platform: Send + Sync {
+    /// Runs work that would hold up an async thread.
+    fn compute(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()>;
+    fn random(&self) -> [u8; 16];
+    /// Whether this node's own disk is above its reserve.
+    fn has_room(&self) -> bool;
+}

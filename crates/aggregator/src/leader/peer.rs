@@ -1,0 +1,274 @@
+//! Requests to the Helper: which address to use, how to poll, and what an answer means.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use dap::{Draft, JobId, Media, Problem, ProblemType};
+use http::{
+    HeaderValue, Method, Request, Response, StatusCode, Uri,
+    header::{AUTHORIZATION, CONTENT_TYPE, LOCATION},
+};
+use parking_lot::Mutex;
+use state::{NodeId, control::HelperLink};
+use tokio::time::{Instant, sleep};
+use transport::http::Error;
+
+use crate::{Node, cache::KnownTask, test_job::TEST_HEADER};
+
+/// An address that failed is used only as a last resort for this long.
+const SHUN: Duration = Duration::from_secs(5);
+/// A node keeps to this many of the Helper's addresses while they work, so its connections are few.
+const NEAR_ADDRESSES: usize = 4;
+const POLL_GAP: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum PeerError {
+    /// Nothing is known to be wrong with the request.
+    #[error("{cause}")]
+    Unavailable { cause: String, retry_after: Option<Duration> },
+    #[error("{0}")]
+    Refused(Problem),
+}
+
+impl PeerError {
+    pub fn unavailable(cause: impl ToString) -> Self {
+        Self::Unavailable { cause: cause.to_string(), retry_after: None }
+    }
+
+    /// Whether the Helper says that the body is malformed. Other statuses carry `invalidMessage` too, such as the
+    /// 415 for a wrong media type, and they say nothing about the body.
+    pub fn is_invalid_body(&self) -> bool {
+        matches!(self, Self::Refused(problem) if problem.status == 400 && problem.is(ProblemType::InvalidMessage))
+    }
+
+    /// Whether the Helper, or a proxy before it, says that the body is too large.
+    pub fn is_too_large(&self) -> bool {
+        matches!(self, Self::Refused(problem) if problem.status == 413)
+    }
+}
+
+/// How each of the Helper's addresses has been doing.
+#[derive(Default)]
+pub struct Addresses(Mutex<BTreeMap<String, Address>>);
+
+#[derive(Clone, Copy, Default)]
+struct Address {
+    in_flight: usize,
+    last_used: Option<Instant>,
+    shunned_until: Option<Instant>,
+}
+
+struct InUse<'a> {
+    addresses: &'a Addresses,
+    url: &'a str,
+}
+
+impl Addresses {
+    /// The least busy of the addresses near `node`, so one that hangs soon gets no more requests.
+    fn pick<'a>(&'a self, node: NodeId, urls: &'a [String]) -> InUse<'a> {
+        let (mut known, now) = (self.0.lock(), Instant::now());
+        let load = |&(place, url): &(usize, &String)| {
+            let at = known.get(url).copied().unwrap_or_default();
+            // A far address is worth a connection once each near one has two requests.
+            let in_flight = at.in_flight + if place < NEAR_ADDRESSES { 0 } else { 2 };
+            (at.shunned_until > Some(now), in_flight, place / NEAR_ADDRESSES, at.last_used)
+        };
+        let start = if urls.len() > NEAR_ADDRESSES { node.0 as usize % urls.len() } else { 0 };
+        let in_order = urls[start..].iter().chain(&urls[..start]).enumerate();
+        let (_, url) = in_order.min_by_key(load).expect("a task has a Helper URL");
+        let address = known.entry(url.clone()).or_default();
+        (address.in_flight, address.last_used) = (address.in_flight + 1, Some(now));
+        InUse { addresses: self, url }
+    }
+}
+
+impl InUse<'_> {
+    fn change(&self, change: impl FnOnce(&mut Address)) {
+        self.addresses.0.lock().get_mut(self.url).map(change);
+    }
+}
+
+impl Drop for InUse<'_> {
+    fn drop(&mut self) {
+        self.change(|address| address.in_flight -= 1);
+    }
+}
+
+/// A request that is safe to repeat.
+pub struct Call<'a> {
+    pub task: &'a KnownTask,
+    pub method: Method,
+    /// Below `tasks/{task-id}/`.
+    pub resource: String,
+    pub media: Media,
+    pub body: Bytes,
+    /// For each address.
+    pub timeout: Duration,
+}
+
+/// What came of a call.
+pub struct Called<T = Response<Bytes>> {
+    pub outcome: Result<T, PeerError>,
+    /// False only if each of the call's requests was refused, or found no connection.
+    pub may_have_acted: bool,
+    /// The last request found no connection, or lost it.
+    pub connection_failed: bool,
+}
+
+/// Whether a request is a real one, or is marked as a [test job](crate::test_job).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Real,
+    Test,
+}
+
+/// How the Leader reaches the task's Helper.
+pub fn link_of(task: &KnownTask) -> &HelperLink {
+    task.settings.helper.as_ref().expect("control gives each of a Leader's tasks a link")
+}
+
+/// The base URLs of the task's Helper.
+pub fn addresses_of(task: &KnownTask) -> &[String] {
+    let urls = &link_of(task).urls;
+    if urls.is_empty() { std::slice::from_ref(&task.dap().helper_url) } else { urls }
+}
+
+/// Runs `call` at up to three of the Helper's addresses, until one is available. Also returns the last of them.
+pub async fn at_any_address<'a, T, F: Future<Output = Called<T>>>(
+    node: &'a Node,
+    task: &'a KnownTask,
+    call: impl Fn(&'a str) -> F,
+) -> (Called<T>, &'a str) {
+    let urls = addresses_of(task);
+    let (mut tries_left, mut may_have_acted) = (urls.len().min(3), false);
+    loop {
+        let address = node.addresses.pick(node.id, urls);
+        let called = call(address.url).await;
+        tries_left -= 1;
+        may_have_acted |= called.may_have_acted;
+        let is_unavailable = matches!(called.outcome, Err(PeerError::Unavailable { .. }));
+        if is_unavailable {
+            address.change(|address| address.shunned_until = Some(Instant::now() + SHUN));
+        }
+        if !is_unavailable || tries_left == 0 {
+            return (Called { may_have_acted, ..called }, address.url);
+        }
+    }
+}
+
+impl<'a> Call<'a> {
+    /// The request that makes an aggregation job. Under DAP-18 the body names the job, and `id` is not sent.
+    pub fn job(task: &'a KnownTask, id: JobId, body: Bytes, timeout: Duration) -> Self {
+        let (method, resource) = match task.dap().draft {
+            Draft::V09 => (Method::PUT, format!("aggregation_jobs/{id}")),
+            Draft::V18 => (Method::POST, "aggregation_jobs".into()),
+        };
+        Self { task, method, resource, media: Media::JobRequest, body, timeout }
+    }
+
+    /// The body of the Helper's answer, from any of its addresses.
+    pub async fn send(&self, node: &Node) -> Result<Bytes, PeerError> {
+        let (called, _) =
+            at_any_address(node, self.task, |base| self.send_to(node, base, Purpose::Real)).await;
+        called.outcome.map(Response::into_body)
+    }
+
+    /// Makes the call at one of the Helper's addresses.
+    pub async fn send_to(&self, node: &Node, base: &str, purpose: Purpose) -> Called {
+        let deadline = Instant::now() + self.timeout;
+        let link = link_of(self.task);
+        let mut dialogue = Dialogue { node, link, deadline, may_have_acted: false, connection_failed: false };
+        let outcome = self.converse(&mut dialogue, base, purpose).await;
+        Called {
+            outcome,
+            may_have_acted: dialogue.may_have_acted,
+            connection_failed: dialogue.connection_failed,
+        }
+    }
+
+    async fn converse(
+        &self,
+        dialogue: &mut Dialogue<'_>,
+        base: &str,
+        purpose: Purpose,
+    ) -> Result<Response<Bytes>, PeerError> {
+        let task = self.task.dap();
+        let url = format!("{}/tasks/{}/{}", base.trim_end_matches('/'), task.id, self.resource);
+        let mut url: Uri = url.parse().map_err(PeerError::unavailable)?;
+        let mut request =
+            Request::builder().method(&self.method).header(CONTENT_TYPE, self.media.name(task.draft));
+        if purpose == Purpose::Test {
+            request = request.header(TEST_HEADER, "1");
+        }
+        let mut response = dialogue.exchange(request.uri(&url), self.body.clone()).await?;
+        // A DAP-18 Helper may answer later, at a location of its choice.
+        while task.draft == Draft::V18 && response.body().is_empty() {
+            if let Some(location) = response.headers().get(LOCATION) {
+                let path = transport::resolve_location(url.path(), location)
+                    .map_err(|error| PeerError::unavailable(format!("bad reply: {error}")))?;
+                url = http::uri::Builder::from(url)
+                    .path_and_query(path)
+                    .build()
+                    .map_err(PeerError::unavailable)?;
+            }
+            let wait = transport::retry_after(response.headers()).unwrap_or_default().max(POLL_GAP);
+            if Instant::now() + wait >= dialogue.deadline {
+                return Err(PeerError::Unavailable {
+                    cause: "the answer is not ready".into(),
+                    retry_after: Some(wait),
+                });
+            }
+            sleep(wait).await;
+            response = dialogue.exchange(Request::get(&url), Bytes::new()).await?;
+        }
+        Ok(response)
+    }
+}
+
+/// The requests of one call to one address: the first, and any polls that follow it.
+struct Dialogue<'a> {
+    node: &'a Node,
+    link: &'a HelperLink,
+    deadline: Instant,
+    may_have_acted: bool,
+    connection_failed: bool,
+}
+
+impl Dialogue<'_> {
+    async fn exchange(
+        &mut self,
+        request: http::request::Builder,
+        body: Bytes,
+    ) -> Result<Response<Bytes>, PeerError> {
+        let bearer = HeaderValue::from_bytes(&[b"Bearer ", self.link.token.expose()].concat());
+        let mut bearer =
+            bearer.map_err(|_| PeerError::unavailable("the Helper's token cannot go in a header"))?;
+        bearer.set_sensitive(true);
+        let request = request.header(AUTHORIZATION, bearer).body(body).map_err(PeerError::unavailable)?;
+        let timeout = self.deadline - Instant::now();
+        let response = self.node.env.peer.send(self.link.ca_pem.as_deref(), request, timeout).await;
+        let response = response.map_err(|error| {
+            self.may_have_acted |= error.may_have_arrived();
+            self.connection_failed = matches!(error, Error::Connect(_) | Error::Broken(_));
+            PeerError::unavailable(error)
+        })?;
+        let status = response.status();
+        let is_refusal = status.is_client_error()
+            && ![StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&status);
+        self.may_have_acted |= !is_refusal;
+        if status.is_success() {
+            return Ok(response);
+        }
+        let problem = serde_json::from_slice(response.body());
+        let problem =
+            problem.unwrap_or_else(|_| Problem::plain(0, "no problem document")).with_status(status.as_u16());
+        if is_refusal {
+            Err(PeerError::Refused(problem))
+        } else {
+            Err(PeerError::Unavailable {
+                cause: problem.to_string(),
+                retry_after: transport::retry_after(response.headers()),
+            })
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! Makes and sends [test jobs](crate::test_job), which find out what the Helper would do with real ones.
+//!
+//! The test report's proof is broken, so it counts nowhere. It is never stored, so no ledger of the Leader's has it.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use crypto::{
+    Forgery, Sharder,
+    hpke::{self, PrivateKey},
+};
+use dap::{
+    Ciphertext, Draft, HpkeConfig, JobId, Reason, Report, ReportId, ReportShare, Role, Time,
+    job::{Answer, Init},
+};
+use http::{Request, Response, header::CACHE_CONTROL};
+
+use super::peer::{Call, Called, PeerError, Purpose, link_of};
+use crate::{Node, cache::KnownTask, test_job};
+
+/// Whether the Helper holds the task as the Leader does.
+#[derive(Clone, Debug)]
+pub enum Agreement {
+    /// It has described the task, and nothing differs.
+    Confirmed,
+    /// It has decrypted the report, which under DAP-18 vouches for all but the verify key and the collector's key.
+    Decrypted,
+    /// Its answer shows nothing either way, for this reason.
+    Unknown(&'static str),
+    /// Every report would be rejected, or no result could be read. This says what differs.
+    Differs(String),
+}
+
+/// What a test job has shown.
+#[derive(Clone, Debug)]
+pub struct Finding {
+    pub agreement: Agreement,
+    pub helper_time: Option<Time>,
+    /// What each well-formed report adds to a job's request.
+    pub report_bytes: usize,
+}
+
+/// Sends test jobs of one task.
+#[derive(Clone, Copy)]
+pub struct Prober<'a> {
+    pub node: &'a Node,
+    pub task: &'a KnownTask,
+    /// The test report's timestamp.
+    pub now: Time,
+    /// For each request.
+    pub timeout: Duration,
+}
+
+struct TestJob {
+    report: ReportId,
+    request: Bytes,
+}
+
+impl Prober<'_> {
+    /// Tests the task's parameters at one of the Helper's addresses, under a key that is fetched for the purpose.
+    pub async fn examine(self, base: &str) -> Called<Finding> {
+        let outcome = match self.examine_once(base).await {
+            // The Helper may have come up between the request for its key and the test.
+            Ok(Finding { agreement: Agreement::Unknown(NO_KEY), .. }) => self.examine_once(base).await,
+            outcome => outcome,
+        };
+        Called { outcome, may_have_acted: false, connection_failed: false }
+    }
+
+    async fn examine_once(self, base: &str) -> Result<Finding, PeerError> {
+        let keys = self.fetch_keys(base).await.map_err(PeerError::unavailable)?;
+        let key = usable_key(&keys).ok();
+        let has_key = key.is_some();
+        let job = self.make(key, 0).await;
+        let report_bytes = job.request.len() - dap::job::encode_request(self.task.dap().draft, &[]).len();
+        let reply = match self.send(base, &job).await.outcome {
+            Ok(reply) => reply,
+            // Real jobs that are called invalid are kept, so they may go ahead.
+            Err(error) if error.is_invalid_body() => {
+                let agreement = Agreement::Unknown("it calls the test job invalid");
+                return Ok(Finding { agreement, helper_time: None, report_bytes });
+            }
+            Err(error) => return Err(error),
+        };
+        let agreement = self.interpret(&job, has_key, &reply)?;
+        Ok(Finding { agreement, helper_time: test_job::helper_time(reply.headers()), report_bytes })
+    }
+
+    fn interpret(
+        self,
+        job: &TestJob,
+        has_key: bool,
+        reply: &Response<Bytes>,
+    ) -> Result<Agreement, PeerError> {
+        let answer = self.answer(job, reply)?;
+        if let Some(names) = test_job::differences(&self.task.settings, reply.headers()) {
+            return Ok(if names.is_empty() {
+                Agreement::Confirmed
+            } else {
+                Agreement::Differs(format!("the Helper's {} differs from ours", names.join(" and ")))
+            });
+        }
+        Ok(match (self.task.dap().draft, answer) {
+            (_, Answer::Continue(_) | Answer::Finish) => {
+                Agreement::Unknown("it has accepted a report whose proof is broken")
+            }
+            (Draft::V09, _) => Agreement::Unknown("DAP-09 binds no parameter to a report"),
+            _ if !has_key => Agreement::Unknown(NO_KEY),
+            (Draft::V18, Answer::Reject(Reason::HpkeDecryptError)) => Agreement::Differs(
+                "the Helper cannot decrypt a test report, so its name, leader_url, helper_url, time_precision, \
+                 min_batch_size or vdaf differs from ours, if only by a trailing slash"
+                    .into(),
+            ),
+            (Draft::V18, Answer::Reject(Reason::VdafVerifyError)) => Agreement::Decrypted,
+            (Draft::V18, _) => Agreement::Unknown("it rejects the test report for another reason than its proof"),
+        })
+    }
+
+    /// Sends a test job that is padded to `bytes`, and succeeds if the Helper answers it.
+    pub async fn send_padded(self, base: &str, bytes: usize) -> Called<()> {
+        let job = self.make(None, bytes).await;
+        let Called { outcome, may_have_acted, connection_failed } = self.send(base, &job).await;
+        let outcome = outcome.and_then(|reply| self.answer(&job, &reply).map(drop));
+        Called { outcome, may_have_acted, connection_failed }
+    }
+
+    /// The reply from the Helper's `hpke_config`, whatever its status.
+    pub async fn fetch_keys(self, base: &str) -> anyhow::Result<Response<Bytes>> {
+        let query = match self.task.dap().draft {
+            Draft::V09 => format!("?task_id={}", self.task.dap().id),
+            Draft::V18 => String::new(),
+        };
+        let url = format!("{}/hpke_config{query}", base.trim_end_matches('/'));
+        let request = Request::get(url).header(CACHE_CONTROL, "no-cache").body(Bytes::new())?;
+        Ok(self.node.env.peer.send(link_of(self.task).ca_pem.as_deref(), request, self.timeout).await?)
+    }
+
+    async fn send(self, base: &str, job: &TestJob) -> Called {
+        let call = Call::job(self.task, JobId(job.report.0), job.request.clone(), self.timeout);
+        call.send_to(self.node, base, Purpose::Test).await
+    }
+
+    fn answer<'r>(self, job: &TestJob, reply: &'r Response<Bytes>) -> Result<Answer<'r>, PeerError> {
+        match dap::job::decode_response(self.task.dap().draft, reply.body()).as_deref() {
+            Ok(&[(id, answer)]) if id == job.report => Ok(answer),
+            _ => Err(PeerError::unavailable("its reply does not answer the test job")),
+        }
+    }
+
+    /// A job of one forged report, at least `bytes` long. Without `helper_key`, the Helper cannot decrypt it.
+    async fn make(self, helper_key: Option<HpkeConfig>, bytes: usize) -> TestJob {
+        let (task, verifier) = (self.task.dap().clone(), self.task.verifier.clone());
+        let (id, now) = (ReportId(self.node.env.platform.random()), self.now);
+        let make = move || {
+            let own_key = PrivateKey::generate();
+            let helper_key = helper_key.unwrap_or_else(|| own_key.config(0));
+            let sharder = Sharder::new(&task, own_key.config(0), helper_key).expect("both keys are usable");
+            let forged = sharder.forge(id, now, Forgery::BrokenProof).expect("every type has a proof");
+            let report = Report::decode_all(&task, &forged).expect("a forged report is well formed")[0];
+            let leading = verifier.lead(&[(0, own_key)].into_iter().collect(), &[report.share(Role::Leader)]);
+            let message = leading.message(0).expect("a broken proof shows only when both shares meet");
+            let encode = |payload: &[u8]| {
+                let ciphertext = Ciphertext { payload, ..report.helper_share };
+                let share = ReportShare { ciphertext, ..report.share(Role::Helper) };
+                dap::job::encode_request(task.draft, &[Init { share, message }])
+            };
+            let mut payload = report.helper_share.payload.to_vec();
+            payload.resize(payload.len() + bytes.saturating_sub(encode(&payload).len()), 0);
+            encode(&payload)
+        };
+        TestJob { report: id, request: self.node.add_up(self.task.verifier.report_len(), make).await.into() }
+    }
+}
+
+const NO_KEY: &str = "it offers no key that a test report can be encrypted to";
+
+/// The first key in a reply from `hpke_config` that this build can encrypt to.
+pub fn usable_key(reply: &Response<Bytes>) -> anyhow::Result<HpkeConfig> {
+    ensure!(reply.status().is_success(), "hpke_config answers {}", reply.status());
+    let configs = HpkeConfig::decode_list(reply.body()).context("hpke_config")?;
+    let usable = configs.into_iter().find(|config| hpke::Recipient::new(config).is_ok());
+    usable.context("none of its keys has the cipher suite that DAP requires")
+}

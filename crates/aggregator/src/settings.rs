@@ -1,0 +1,86 @@
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// A node's local tuning. No value here affects a result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// How many threads serve requests, and how many verify. Zero means one for each core.
+    pub cores: u16,
+    /// The reports in one aggregation job, in kilobytes as uploaded.
+    pub job_kb: u32,
+    /// The reports in all jobs under way, in megabytes.
+    pub jobs_memory_mb: u32,
+    /// Request bodies being read, and again uploads waiting for a lane, in megabytes.
+    pub requests_memory_mb: u32,
+    /// The megabytes that uploads leave free for draining a backlog, above the level at which the disk is full.
+    pub disk_reserve_mb: u32,
+    /// The most DAP connections at once. Zero means as many as the process's open files and memory allow.
+    pub max_connections: u32,
+    /// The buffers of all DAP connections, in megabytes. It is raised to suit `max_connections`, and held to a
+    /// quarter of the process's memory.
+    pub connections_memory_mb: u32,
+    /// A member that is silent for this long is replaced, if another can take its place.
+    pub replace_after_secs: u32,
+    /// After SIGTERM, the node says for this long that it is not ready, and serves on, before it closes its port.
+    pub stop_notice_secs: u32,
+    /// How often nodes exchange beats, in milliseconds. Failover, idle work and the wait for a fuller job all
+    /// scale with it. Every node of a cluster needs the same value.
+    pub tick_ms: Tick,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            cores: 0,
+            job_kb: 2048,
+            jobs_memory_mb: 96,
+            requests_memory_mb: 64,
+            disk_reserve_mb: 1024,
+            max_connections: 0,
+            connections_memory_mb: 320,
+            replace_after_secs: 600,
+            stop_notice_secs: 10,
+            tick_ms: Tick::USUAL,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u32")]
+pub struct Tick(u32);
+
+impl Tick {
+    const USUAL: Self = Self(100);
+}
+
+impl TryFrom<u32> for Tick {
+    type Error = &'static str;
+
+    fn try_from(ms: u32) -> Result<Self, Self::Error> {
+        (50..=1000).contains(&ms).then_some(Self(ms)).ok_or("tick_ms must be from 50 to 1000")
+    }
+}
+
+impl Settings {
+    pub fn tick(&self) -> Duration {
+        Duration::from_millis(self.tick_ms.0.into())
+    }
+
+    /// A wait that was chosen for the usual tick, at this node's.
+    pub fn paced(&self, usual: Duration) -> Duration {
+        usual * self.tick_ms.0 / Tick::USUAL.0
+    }
+
+    pub fn cores(&self) -> usize {
+        match self.cores {
+            0 => std::thread::available_parallelism().map_or(1, usize::from),
+            cores => cores.into(),
+        }
+    }
+
+    pub(crate) fn job_bytes(&self) -> u64 {
+        u64::from(self.job_kb) << 10
+    }
+}

@@ -1,0 +1,107 @@
+//! Tests a task's Helper from a Leader node, with requests that count no report.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use dap::{JobId, ProblemType, Time};
+use futures::future::{join_all, join3};
+
+use state::TaskKey;
+
+use super::{Outcome, Session};
+use admin::api;
+use aggregator::{
+    leader::{
+        peer::{Call, PeerError, Purpose, addresses_of},
+        probe::{Agreement, Prober, usable_key},
+    },
+    test_job,
+};
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Session<'_> {
+    pub(super) async fn check(&self, api::CheckTask { task }: api::CheckTask) -> Outcome<Vec<api::Finding>> {
+        let (key, _) = self.led_task(&task)?;
+        let task = self.node.task(key).await?;
+        let prober = Prober { node: self.node, task: &task, now: self.now()?, timeout: TIMEOUT };
+        Ok(join_all(addresses_of(&task).iter().map(|url| check_address(prober, url))).await.concat())
+    }
+
+    /// Whether anything answers at any of the addresses of the task's Helper.
+    pub(super) async fn reaches_helper(&self, task: TaskKey) -> Outcome<bool> {
+        let task = self.node.task(task).await?;
+        let prober = Prober { node: self.node, task: &task, now: self.now()?, timeout: TIMEOUT };
+        Ok(join_all(addresses_of(&task).iter().map(|url| prober.fetch_keys(url)))
+            .await
+            .iter()
+            .any(Result::is_ok))
+    }
+}
+
+async fn check_address(prober: Prober<'_>, url: &str) -> Vec<api::Finding> {
+    let finding = |subject: &str, outcome: Result<String>| api::Finding {
+        address: url.into(),
+        subject: subject.into(),
+        ok: outcome.is_ok(),
+        detail: outcome.unwrap_or_else(|error| format!("{error:#}")).chars().take(400).collect(),
+    };
+    // The test takes several requests, and the admin call must end before they could all time out.
+    let test = tokio::time::timeout(TIMEOUT, prober.examine(url));
+    let (keys, job, tested) = join3(prober.fetch_keys(url), send_empty_job(prober, url), test).await;
+    let keys = match keys {
+        Ok(keys) => keys,
+        Err(error) => return vec![finding("address", Err(error))],
+    };
+    let tested = tested.map_err(PeerError::unavailable).and_then(|called| called.outcome);
+    let stated_time = tested.as_ref().ok().and_then(|finding| finding.helper_time);
+    let helper_time = stated_time.or_else(|| test_job::helper_time(keys.headers()));
+    let is_known = job.is_ok();
+    let mut findings = vec![
+        finding("address", Ok("it answers".into())),
+        finding("keys", usable_key(&keys).map(|key| format!("it advertises key {}", key.id))),
+        finding("clock", check_clock(helper_time, prober.now)),
+        finding("task", job),
+    ];
+    if is_known {
+        let agreement = tested.map_err(Into::into).and_then(|finding| check_parameters(finding.agreement));
+        findings.push(finding("parameters", agreement));
+    }
+    findings
+}
+
+/// A Helper calls an empty body invalid only after it has found the task and accepted the token.
+async fn send_empty_job(Prober { node, task, .. }: Prober<'_>, url: &str) -> Result<String> {
+    let call = Call::job(task, JobId(rand::random()), Bytes::new(), TIMEOUT);
+    match call.send_to(node, url, Purpose::Real).await.outcome {
+        Err(error) if error.is_invalid_body() => Ok("it knows the task and takes our token".into()),
+        Err(PeerError::Refused(problem)) if problem.is(ProblemType::UnrecognizedTask) => {
+            bail!("it does not know the task: has it accepted the offer?")
+        }
+        Err(PeerError::Refused(problem))
+            if problem.is(ProblemType::UnauthorizedRequest) || matches!(problem.status, 401 | 403) =>
+        {
+            bail!("it refuses our token")
+        }
+        Err(error) => Err(error.into()),
+        Ok(_) => bail!("it accepted an empty job, which no DAP Helper should"),
+    }
+}
+
+fn check_parameters(agreement: Agreement) -> Result<String> {
+    match agreement {
+        Agreement::Confirmed => Ok("it holds the task as we do".into()),
+        Agreement::Decrypted => Ok("it decrypts a test report; the verify keys cannot be compared".into()),
+        Agreement::Unknown(why) => Ok(format!("not compared: {why}")),
+        Agreement::Differs(what) => bail!("{what}"),
+    }
+}
+
+fn check_clock(helper_time: Option<Time>, now: Time) -> Result<String> {
+    let Some(helper_time) = helper_time else { return Ok("not compared: it sends no Date".into()) };
+    match test_job::skew(helper_time, now) {
+        Some(skew) => bail!("it is {skew}"),
+        None => Ok("it is within a minute of ours".into()),
+    }
+}

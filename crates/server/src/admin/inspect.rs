@@ -1,0 +1,97 @@
+//! The calls that change nothing.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use state::{control::Stage, lane};
+use tokio::time::timeout;
+
+use super::{NodeFacts, Outcome, Session};
+use admin::api;
+use admin::setup::fingerprint;
+
+const LANE_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Session<'_> {
+    pub(super) async fn describe(&self, _: api::Describe) -> Outcome<api::Cluster> {
+        let metadata = &self.cache.metadata;
+        let is_steady = metadata.placement.is_steady();
+        let members = metadata.members.iter().map(|(&id, member)| {
+            let duty = match (metadata.placement.draining.contains(&id), metadata.placement.is_placed(id)) {
+                (false, true) => api::Duty::Placed,
+                (false, false) => api::Duty::Spare,
+                (true, false) if is_steady => api::Duty::Drained,
+                (true, _) => api::Duty::Draining,
+            };
+            api::MemberInfo { id, member: member.clone(), duty }
+        });
+        let groups = metadata.placement.groups.iter().map(|(&id, group)| {
+            let stage = match group.stage {
+                Stage::Ordered(_) | Stage::Founding(_) => "founding",
+                Stage::Settled => "settled",
+                Stage::Moving => "moving",
+            };
+            api::GroupInfo {
+                id,
+                kind: id.kind(),
+                stage: stage.into(),
+                nodes: metadata.placement.nodes(id),
+                dormant: group.dormant,
+            }
+        });
+        let tasks = metadata.tasks.values().map(|record| api::TaskInfo {
+            task: record.settings.task.clone(),
+            fingerprint: fingerprint(&record.settings),
+            collector: Some(record.settings.collector.clone()),
+            max_report_age_secs: record.settings.max_report_age_secs,
+            expire_after_secs: record.settings.expire_after_secs,
+            ends_at: record.ends_at,
+        });
+        Ok(api::Cluster {
+            role: metadata.identity.role,
+            url: metadata.identity.url.clone(),
+            fresh: self.fresh,
+            formed: metadata.placement.is_ready(metadata.identity.role),
+            format: metadata.format,
+            time: self.node.now(),
+            members: members.collect(),
+            groups: groups.collect(),
+            tasks: tasks.collect(),
+            keys: metadata.keys.iter().map(Into::into).collect(),
+            rotation_waits_for: super::keys::rotation_waits_for(metadata),
+            policy: metadata.policy,
+            rotate_keys_every_secs: metadata.rotate_keys_every_secs,
+        })
+    }
+
+    pub(super) async fn health(&self, _: api::ReadHealth, facts: NodeFacts) -> Outcome<api::Health> {
+        Ok(api::Health {
+            node: self.node.id,
+            version: env!("CARGO_PKG_VERSION").into(),
+            ready: crate::runtime::can_serve(self.node, self.host).await,
+            disk_healthy: self.host.healthy(),
+            room_bytes: Some(self.host.room_bytes()),
+            replicas: self.host.replicas(),
+            alarms: self.node.alarms(),
+            keys_share_data_device: facts.keys_share_data_device,
+            offers_format: self.host.offered_format().try_into().map_err(super::Refusal::later)?,
+        })
+    }
+
+    pub(super) async fn backlog(&self, _: api::ReadBacklog) -> Outcome<Vec<api::LaneBacklog>> {
+        let read = |lane| async move {
+            let backlog = timeout(LANE_TIMEOUT, self.node.read(lane, &lane::ReadBacklog)).await;
+            let waiting = backlog.ok().and_then(Result::ok).map(|backlog| api::Waiting {
+                reports: backlog.reports,
+                bytes: backlog.bytes,
+                since: backlog.waiting_since,
+            });
+            api::LaneBacklog { lane, waiting }
+        };
+        Ok(join_all(self.cache.metadata.placement.lanes().map(read).collect::<Vec<_>>()).await)
+    }
+
+    pub(super) async fn ledger(&self, api::Ledger { task }: api::Ledger) -> Outcome<Vec<api::LedgerRow>> {
+        Ok(self.node.ledger(self.task(&task)?.0).await?)
+    }
+}

@@ -1,0 +1,83 @@
+//! The calls that list a task's open jobs, and halve one.
+
+use dap::JobId;
+use futures::future::try_join_all;
+use http::StatusCode;
+use state::{GroupId, TaskKey, lane};
+
+use super::{Outcome, Refusal, Session};
+use admin::api;
+use aggregator::leader::Replica;
+
+const LISTED_A_LANE: usize = 100;
+
+impl Session<'_> {
+    pub(super) async fn jobs(&self, api::ListJobs { task }: api::ListJobs) -> Outcome<Vec<api::JobInfo>> {
+        let (task, _) = self.led_task(&task)?;
+        self.open_jobs(task, LISTED_A_LANE).await
+    }
+
+    /// Up to `limit` of the task's open jobs from each lane, oldest first.
+    pub(super) async fn open_jobs(&self, task: TaskKey, limit: usize) -> Outcome<Vec<api::JobInfo>> {
+        let lanes: Vec<_> = self.cache.metadata.placement.lanes().collect();
+        let mut jobs: Vec<_> =
+            try_join_all(lanes.into_iter().map(|lane| self.jobs_in(lane, task, limit))).await?.concat();
+        jobs.sort_by_key(|job| job.since);
+        Ok(jobs)
+    }
+
+    async fn jobs_in(&self, lane: GroupId, task: TaskKey, limit: usize) -> Outcome<Vec<api::JobInfo>> {
+        let query = lane::ReadWork { now: self.now()?, runs_per_task: 0, asked: Default::default() };
+        let mut work = self.node.lane_work(Replica::Current, lane, query).await?;
+        let jobs = work.remove(&task).unwrap_or_default().jobs;
+        let jobs = try_join_all(jobs.into_iter().take(limit).map(|job| self.job(lane, job.id))).await?;
+        Ok(jobs.into_iter().flatten().map(|(_, info)| info).collect())
+    }
+
+    async fn job(&self, lane: GroupId, id: JobId) -> Outcome<Option<(TaskKey, api::JobInfo)>> {
+        Ok(self.node.open_job(Replica::Current, lane, id).await?.map(|job| {
+            let since = job.waiting_since();
+            let (refused, in_doubt) = (job.is_refused, job.sends_in_doubt > 0);
+            (job.task, api::JobInfo { id, lane, reports: job.count(), since, refused, in_doubt })
+        }))
+    }
+
+    pub(super) async fn halve(
+        &self,
+        api::HalveJob { task, job, accept_risk }: api::HalveJob,
+    ) -> Outcome<bool> {
+        let (task, _) = self.led_task(&task)?;
+        let lanes: Vec<_> = self.cache.metadata.placement.lanes().collect();
+        let found = try_join_all(lanes.into_iter().map(|lane| self.job(lane, job))).await?;
+        let Some((_, info)) = found.into_iter().flatten().find(|(of, _)| *of == task) else {
+            return Ok(false);
+        };
+        if !info.refused {
+            let cause = format!(
+                "the Helper has not refused job {job}, so it may have counted it: splitting could lose the batch"
+            );
+            return Err(Refusal(StatusCode::CONFLICT, cause));
+        }
+        // The lane marks a job as refused also when it found no connection, and halves would find none either.
+        if !self.reaches_helper(task).await? {
+            let cause =
+                format!("the Helper has not refused job {job}: it cannot be reached (see `task check`)");
+            return Err(Refusal(StatusCode::CONFLICT, cause));
+        }
+        if info.reports < 2 {
+            return Err(Refusal(StatusCode::CONFLICT, format!("job {job} has only one report")));
+        }
+        let halves = [(); 2].map(|()| JobId(rand::random()));
+        let halve = lane::SplitJob { id: job, halves, even_in_doubt: accept_risk };
+        let is_halved = self.node.propose(info.lane, &halve).await?;
+        if !is_halved && self.job(info.lane, job).await?.is_some() {
+            let cause = format!(
+                "a send of job {job} is under way or got no answer, so the Helper may have counted it: splitting \
+                 could lose the batch. Try again. If this stays, ask the Helper's operator, and pass --accept-risk \
+                 only if the Helper cannot have taken the job"
+            );
+            return Err(Refusal(StatusCode::CONFLICT, cause));
+        }
+        Ok(is_halved)
+    }
+}

@@ -1,0 +1,72 @@
+//! The calls that change keys and tokens.
+
+use state::{
+    Format, GroupId,
+    control::{self, Bearer},
+};
+
+use super::{Outcome, Refusal, Session};
+use admin::api;
+
+impl Session<'_> {
+    pub(super) async fn rotate_key(&self, api::RotateKey { after }: api::RotateKey) -> Outcome<()> {
+        Ok(self.node.rotate_key(after).await??)
+    }
+
+    pub(super) async fn close_key(&self, api::CloseKey { id, force }: api::CloseKey) -> Outcome<()> {
+        Ok(self.order(&control::CloseKey { id, force, now: self.now()? }).await??)
+    }
+
+    pub(super) async fn reopen_key(&self, api::ReopenKey { id }: api::ReopenKey) -> Outcome<()> {
+        Ok(self.order(&control::ReopenKey { id, now: self.now()? }).await??)
+    }
+
+    pub(super) async fn import_key(
+        &self,
+        api::ImportKey { id, secret, replace }: api::ImportKey,
+    ) -> Outcome<()> {
+        // Nothing enters control that a node could not then use.
+        crypto::hpke::PrivateKey::from_secret(&secret).map_err(Refusal::invalid)?;
+        Ok(self.order(&control::ImportKey { id, secret, replace, now: self.now()? }).await??)
+    }
+
+    pub(super) async fn schedule_keys(
+        &self,
+        api::ScheduleKeys { every_secs }: api::ScheduleKeys,
+    ) -> Outcome<()> {
+        Ok(self.order(&control::ScheduleKeys { every_secs }).await??)
+    }
+
+    pub(super) async fn reset_admin(&self, api::ResetAdmin { token }: api::ResetAdmin) -> Outcome<()> {
+        tracing::warn!("resetting the admin token with this node's keys");
+        let command =
+            control::RotateToken { bearer: Bearer::Admin, token, now: self.now()?, overlap_secs: 0 };
+        Ok(self.node.propose(GroupId::CONTROL, &command).await??)
+    }
+
+    pub(super) async fn rotate_token(&self, call: api::RotateToken) -> Outcome<()> {
+        let bearer = match &call.task {
+            Some(task) => Bearer::Task(self.task(task)?.0),
+            None => Bearer::Admin,
+        };
+        let command = control::RotateToken {
+            bearer,
+            token: call.token,
+            now: self.now()?,
+            overlap_secs: call.overlap_secs,
+        };
+        Ok(self.order(&command).await??)
+    }
+}
+
+/// What holds up the scheduled rotation of keys, in words that follow "waits for".
+pub(super) fn rotation_waits_for(metadata: &control::ClusterMetadata) -> Option<String> {
+    let what = if metadata.format == Format::V1 {
+        "every node to be upgraded: until then a key closes two days after it is retired, and its use is not recorded"
+    } else if !metadata.has_room_for_key() {
+        "a closed key to be deleted: close those that are no longer used"
+    } else {
+        return None;
+    };
+    Some(what.into())
+}

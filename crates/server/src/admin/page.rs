@@ -1,0 +1,72 @@
+//! The status page. Its files hold nothing about the cluster: its script asks for that with the admin token.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use dap::Secret;
+use futures::{StreamExt, future::join3, stream};
+use http::{Response, header};
+
+use super::{Outcome, Refusal, Session};
+use admin::{
+    Admin, Profile, api,
+    status::{NODES_AT_ONCE, NodeStatus, Status},
+};
+
+/// Trusted types with no policy make the browser refuse any string that a script would parse as markup.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
+    img-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    require-trusted-types-for 'script'; trusted-types 'none'";
+
+pub(super) fn file(path: &str) -> Option<Response<Bytes>> {
+    let (media, text) = match path {
+        "/" => ("text/html", include_str!("page/index.html")),
+        "/icon.svg" => ("image/svg+xml", include_str!("page/icon.svg")),
+        "/page.css" => ("text/css", include_str!("page/page.css")),
+        "/page.js" => ("text/javascript", include_str!("page/page.js")),
+        "/chart.js" => ("text/javascript", include_str!("page/chart.js")),
+        "/dom.js" => ("text/javascript", include_str!("page/dom.js")),
+        _ => return None,
+    };
+    let response = Response::builder()
+        .header(header::CONTENT_TYPE, format!("{media}; charset=utf-8"))
+        .header(header::CONTENT_SECURITY_POLICY, POLICY)
+        .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff")
+        .header(header::CACHE_CONTROL, "no-cache");
+    Some(response.body(text.into()).expect("the headers are constants"))
+}
+
+impl Session<'_> {
+    /// A browser reaches only the node that served the page, so that node asks the others with the caller's
+    /// token. It is sent only to members' addresses, under the cluster's own authority.
+    pub(super) async fn overview(&self, _: api::ReadOverview, token: &[u8]) -> Outcome<api::Overview> {
+        let mut cluster = self.describe(api::Describe {}).await?;
+        let members = std::mem::take(&mut cluster.members);
+        let urls: Vec<_> = members.iter().map(|info| info.member.admin_url.clone()).collect();
+        let ca = self.cache.metadata.authority.cert_pem.clone();
+        let admin = Admin::new(Profile { urls: urls.clone(), token: Secret::new(token), ca })
+            .map_err(Refusal::later)?;
+        let admin = &admin;
+        let ask = |url: String| async move { admin.call_node(&url, &api::ReadRecent {}).await };
+        let (nodes, recent, backlog) = join3(
+            NodeStatus::ask_all(admin, members),
+            stream::iter(urls).map(ask).buffered(NODES_AT_ONCE).collect::<Vec<_>>(),
+            self.backlog(api::ReadBacklog {}),
+        )
+        .await;
+        let mut sums = BTreeMap::new();
+        // An address at which another node answered would count that node twice.
+        let answers = nodes.iter().zip(recent).filter(|(node, _)| node.health.is_some());
+        for sample in answers.filter_map(|(_, samples)| samples.ok()).flatten() {
+            sums.entry(sample.time).and_modify(|sum: &mut api::Sample| sum.add(&sample)).or_insert(sample);
+        }
+        // Some nodes may not have taken the newest sample yet.
+        let now = cluster.time.unwrap_or_default();
+        let recent = sums.into_values().filter(|sample| sample.time.plus(2) <= now).collect();
+        Ok(api::Overview { status: Status::new(cluster, nodes, backlog?), recent })
+    }
+
+    pub(super) async fn recent(&self, _: api::ReadRecent) -> Outcome<Vec<api::Sample>> {
+        Ok(self.node.metrics.recent.lock().iter().copied().collect())
+    }
+}

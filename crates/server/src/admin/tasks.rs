@@ -1,0 +1,123 @@
+//! The calls that add and change tasks.
+
+use anyhow::{Context, Result, ensure};
+use dap::{Role, Task};
+use http::StatusCode;
+use state::{
+    TaskKey,
+    control::{self, HelperLink, TaskRecord, TaskSettings},
+};
+
+use super::{Outcome, Refusal, Session};
+use admin::api;
+use admin::setup::{Terms, base_url, helper_address, task_file::check_task, task_name};
+
+impl Session<'_> {
+    /// Finds a task by its ID or, failing that, its name.
+    pub(super) fn task(&self, word: &str) -> Outcome<(TaskKey, &TaskRecord)> {
+        let tasks = || self.cache.metadata.tasks.iter().map(|(&key, record)| (key, record));
+        let by_id = tasks().find(|(_, record)| word.parse() == Ok(record.settings.task.id));
+        by_id
+            .or_else(|| tasks().find(|(_, record)| task_name::is_same(&record.settings.task.name, word)))
+            .ok_or_else(|| {
+                let names: Vec<_> = tasks().map(|(_, record)| &record.settings.task.name).take(20).collect();
+                let unknown = Refusal(
+                    StatusCode::NOT_FOUND,
+                    format!("no task has the name or ID {word:?}; the tasks are {names:?}"),
+                );
+                self.require_fresh().err().unwrap_or(unknown)
+            })
+    }
+
+    /// Finds a task for a call that only a Leader serves.
+    pub(super) fn led_task(&self, word: &str) -> Outcome<(TaskKey, &HelperLink)> {
+        let (key, record) = self.task(word)?;
+        let link = record.settings.helper.as_ref();
+        Ok((
+            key,
+            link.ok_or_else(|| Refusal::invalid("this cluster is a Helper, and only the Leader sends jobs"))?,
+        ))
+    }
+
+    pub(super) async fn link_task(&self, call: api::LinkTask) -> Outcome<()> {
+        let (task, old) = self.led_task(&call.task)?;
+        let helper_url = &self.cache.metadata.tasks[&task].settings.task.helper_url;
+        let urls = call.addresses.iter().map(|address| helper_address(address, helper_url));
+        let urls = urls.collect::<Result<Vec<_>>>().map_err(Refusal::invalid)?;
+        let link = HelperLink {
+            token: call.token.unwrap_or_else(|| old.token.clone()),
+            urls: if urls.is_empty() { old.urls.clone() } else { urls },
+            ca_pem: call.ca_pem.or_else(|| old.ca_pem.clone()).filter(|_| !call.system_ca),
+        };
+        check_link(&link).map_err(Refusal::invalid)?;
+        Ok(self.order(&control::SetHelperLink { task, link }).await??)
+    }
+
+    pub(super) async fn end_task(&self, api::EndTask { task, after_secs }: api::EndTask) -> Outcome<()> {
+        let command = control::EndTask { task: self.task(&task)?.0, at: self.now()?.plus(after_secs) };
+        Ok(self.order(&command).await??)
+    }
+
+    pub(super) async fn change_policy(&self, change: control::ChangePolicy) -> Outcome<()> {
+        Ok(self.order(&change).await??)
+    }
+
+    /// Refuses a task that is unusable, looks like one of the `others`, or is one that this Helper does not take.
+    pub(super) fn check_task<'t>(
+        &self,
+        settings: &TaskSettings,
+        terms: Terms,
+        others: impl Iterator<Item = &'t Task> + Clone,
+    ) -> Outcome<()> {
+        let metadata = &self.cache.metadata;
+        check(settings)
+            .and_then(|()| task_name::check_distinct(&settings.task.name, others.clone()))
+            .and_then(|()| match metadata.identity.role {
+                Role::Leader => Ok(()),
+                Role::Helper => terms.check(&metadata.policy, settings, others),
+            })
+            .with_context(|| format!("task {:?}", settings.task.name))
+            .map_err(Refusal::invalid)
+    }
+
+    pub(super) async fn add_task(&self, api::AddTask { settings, terms }: api::AddTask) -> Outcome<()> {
+        let metadata = &self.cache.metadata;
+        let others = metadata.tasks.values().map(|record| &record.settings.task);
+        self.check_task(&settings, terms, others)?;
+        if metadata.watermark.is_none() {
+            let joined = metadata.members.len();
+            return Err(Refusal::later(format!(
+                "the cluster takes tasks once three nodes run, and {joined} have joined"
+            )));
+        }
+        self.order(&control::AddTask(settings)).await??;
+        Ok(())
+    }
+}
+
+/// Nothing enters control that a node could not then use.
+fn check(settings: &TaskSettings) -> Result<()> {
+    check_task(&settings.task)?;
+    settings.task.check_id().map_err(anyhow::Error::msg)?;
+    let (draft, len) = (settings.task.draft, settings.verify_key.expose().len());
+    let wanted = crypto::verify_key_len(draft);
+    ensure!(len == wanted, "verify_key: it has {len} bytes, and DAP-{:02} needs {wanted}", u8::from(draft));
+    ensure!(
+        crypto::hpke::supports(&settings.collector),
+        "the collector's key must be for X25519, HKDF-SHA256 and AES-128-GCM"
+    );
+    ensure!(!settings.tokens.is_empty(), "it has no token");
+    settings.helper.as_ref().map_or(Ok(()), check_link)
+}
+
+fn check_link(HelperLink { token, urls, ca_pem }: &HelperLink) -> Result<()> {
+    let is_token = !token.expose().is_empty() && token.expose().iter().all(u8::is_ascii_graphic);
+    ensure!(is_token, "the Helper's token must be ASCII without spaces");
+    for url in urls {
+        ensure!(base_url(url)? == *url, "the Helper's address {url:?} must end with a slash");
+    }
+    if let Some(pem) = ca_pem {
+        transport::http::tls_config(Some(pem)).context("the Helper's CA")?;
+    }
+    Ok(())
+}

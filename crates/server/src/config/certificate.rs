@@ -1,0 +1,78 @@
+//! A server certificate that follows its files, so that renewing it needs no restart.
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use arc_swap::ArcSwap;
+use rustls::{
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    server::{ClientHello, ResolvesServerCert},
+    sign::CertifiedKey,
+};
+use serde::{Deserialize, Serialize};
+
+use admin::files;
+
+const CHECK_EVERY: Duration = Duration::from_secs(5);
+
+/// A certificate chain and its key, in PEM.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertificateFiles {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Debug)]
+struct Current(ArcSwap<CertifiedKey>);
+
+impl ResolvesServerCert for Current {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.load_full())
+    }
+}
+
+impl CertificateFiles {
+    pub(super) fn watch(self) -> Result<Arc<dyn ResolvesServerCert>> {
+        let current = Arc::new(Current(ArcSwap::from_pointee(self.read()?)));
+        let weak = Arc::downgrade(&current);
+        // A thread of its own, so that a slow disk never delays a handshake.
+        std::thread::Builder::new().name("certificate".into()).spawn(move || self.follow(&weak))?;
+        Ok(current)
+    }
+
+    fn follow(&self, current: &Weak<Current>) {
+        let mut failing = false;
+        loop {
+            std::thread::sleep(CHECK_EVERY);
+            let Some(current) = current.upgrade() else { return };
+            let outcome = self.read();
+            let was_failing = std::mem::replace(&mut failing, outcome.is_err());
+            match outcome {
+                Ok(new) if new.cert != current.0.load().cert => {
+                    tracing::info!(file = %self.certificate.display(), "loaded a new certificate");
+                    current.0.store(Arc::new(new));
+                }
+                Err(error) if !was_failing => tracing::warn!("keeping the last good certificate: {error:#}"),
+                _ => {}
+            }
+        }
+    }
+
+    pub(crate) fn read(&self) -> Result<CertifiedKey> {
+        let (certificate, key) = (self.certificate.display(), self.key.display());
+        let chain: Vec<_> = CertificateDer::pem_slice_iter(files::read_text(&self.certificate)?.as_bytes())
+            .collect::<Result<_, _>>()
+            .with_context(|| format!("{certificate} is not PEM"))?;
+        ensure!(!chain.is_empty(), "{certificate} holds no PEM certificate");
+        let private = PrivateKeyDer::from_pem_slice(files::read_text(&self.key)?.as_bytes())
+            .ok()
+            .with_context(|| format!("{key} holds no PEM private key"))?;
+        CertifiedKey::from_der(chain, private, &rustls::crypto::aws_lc_rs::default_provider())
+            .with_context(|| format!("{key} is not a usable key for {certificate}"))
+    }
+}

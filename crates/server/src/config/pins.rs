@@ -1,0 +1,45 @@
+//! The copy of the members' pinned keys that a node keeps beside its own keys.
+//!
+//! The data directory has them too. This copy is for when that is empty: the node would otherwise take the word of
+//! anyone with the authority's key, a removed node included, on who the members are.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use state::{NodeId, control::KeyPin};
+
+use admin::files::{self, Access};
+
+/// Each member's pinned key.
+pub type Pins = BTreeMap<NodeId, KeyPin>;
+
+fn path(keys_dir: &Path) -> PathBuf {
+    keys_dir.join("members.json")
+}
+
+/// There are none before the cluster's format version is 2.
+pub(crate) fn read(keys_dir: &Path) -> Result<Pins> {
+    let path = path(keys_dir);
+    if !path.exists() {
+        return Ok(Pins::new());
+    }
+    let parse = |(node, text): (NodeId, String)| anyhow::Ok((node, KeyPin(hex::FromHex::from_hex(text)?)));
+    let texts: BTreeMap<_, _> = files::read_json(&path)?;
+    texts.into_iter().map(parse).collect::<Result<_>>().with_context(|| path.display().to_string())
+}
+
+/// A founder that is still alone writes nothing, or a backup of its keys would trust no other node.
+pub(crate) fn write(keys_dir: &Path, pins: &Pins) -> Result<()> {
+    if pins.len() < 2 {
+        return Ok(());
+    }
+    let texts: BTreeMap<_, _> = pins.iter().map(|(node, key)| (node, hex::encode(key.0))).collect();
+    files::write_json(&path(keys_dir), &texts, Access::Public)
+}
+
+pub(crate) fn for_replication(pins: &Pins) -> multiraft::Pins {
+    pins.iter().map(|(node, key)| (multiraft::NodeId(node.0), key.0)).collect()
+}

@@ -1,0 +1,206 @@
+//! Follows a connection that `hyper` serves, to tell its [`ConnectionPermit`] what it holds and who waits for whom.
+//!
+//! `hyper` shows neither, so they are inferred at its edges: the socket, each request's body, and each reply's.
+
+mod exchange;
+mod socket;
+
+use std::{
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    task::{Context, Poll, Wake, Waker},
+    time::{Duration, Instant},
+};
+
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+pub(super) use self::{
+    exchange::{Exchange, RequestBody},
+    socket::WatchedSocket,
+};
+use super::admission::{ConnectionPermit, Usage, Wait};
+use aggregator::api::min_rate::time_bought;
+
+/// What may pile up behind a socket that takes no more: TLS records, `hyper`'s buffer, and the heads of replies.
+const BLOCKED_BYTES: usize = 256 << 10;
+/// A connection whose requests hold less than this is read for as long as its port has any memory. It is enough
+/// for a proxy with fifty uploads under way.
+const FEW_REQUESTS_BYTES: usize = 256 << 10;
+/// A new HTTP/2 connection is charged in advance for that much and the two windows that it may overshoot by, for
+/// this long. Otherwise a burst of them would all be let in before the first had shown its size.
+pub(super) const ADVANCE_BYTES: usize = FEW_REQUESTS_BYTES + (128 << 10);
+const ADVANCE_FOR: Duration = Duration::from_millis(50);
+/// How often a connection is checked for having timed out.
+const TIMEOUT_CHECK_GAP: Duration = Duration::from_secs(5);
+/// How long a connection that was told to go away may keep the node waiting. A request that crossed the notice
+/// arrives within one round trip.
+const LINGER: Duration = Duration::from_secs(1);
+/// The same while the port is short of memory, and how often a lingering connection is checked.
+const SHORT_LINGER: Duration = Duration::from_millis(100);
+
+/// One connection's state, shared by its socket and its requests.
+pub(super) struct Activity {
+    permit: ConnectionPermit,
+    /// The memory of the connection's own buffers.
+    buffer_bytes: usize,
+    /// HTTP/2's flow-control window, which a client can fill before its bodies are read. `None` for HTTP/1.1.
+    window_bytes: Option<usize>,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// Requests whose bodies have not ended.
+    receiving: usize,
+    /// Requests that have arrived whole, and have no reply yet.
+    working: usize,
+    /// Replies that have not been sent whole.
+    replying: usize,
+    /// Part of an HTTP/1.1 head has arrived.
+    has_partial_head: bool,
+    /// The socket takes no more, because the client does not read.
+    is_blocked: bool,
+    /// The memory of its requests and their replies.
+    bytes: usize,
+    /// What is charged for them in any case.
+    advance_bytes: usize,
+    /// The time up to which the client has kept to the minimum rate, or at which it became idle.
+    paid_until: Instant,
+    usage: Usage,
+}
+
+impl State {
+    fn awaits_client(&self) -> bool {
+        self.receiving > 0 || self.replying > 0 || self.has_partial_head || self.is_blocked
+    }
+
+    fn credit(&mut self, bytes: usize, now: Instant) {
+        self.paid_until = now.min(self.paid_until + time_bought(bytes, self.bytes));
+    }
+}
+
+impl Activity {
+    /// Follows a connection whose own buffers take `buffer_bytes`.
+    pub fn new(permit: ConnectionPermit, buffer_bytes: usize, window_bytes: Option<usize>) -> Arc<Self> {
+        let state = State {
+            receiving: 0,
+            working: 0,
+            replying: 0,
+            has_partial_head: false,
+            is_blocked: false,
+            bytes: 0,
+            advance_bytes: if window_bytes.is_some() { ADVANCE_BYTES } else { 0 },
+            paid_until: Instant::now(),
+            usage: Usage::NEW,
+        };
+        let activity = Self { permit, buffer_bytes, window_bytes, state: Mutex::new(state) };
+        activity.update(|_, _| {});
+        Arc::new(activity)
+    }
+
+    /// Changes the state, and tells the permit. The clock does not start again while the client is awaited, so
+    /// it cannot cover for stalled requests by making others.
+    fn update(&self, change: impl FnOnce(&mut State, Instant)) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let (awaited_client, was_working) = (state.awaits_client(), state.working > 0);
+        change(&mut state, now);
+        if awaited_client != state.awaits_client() || (was_working && !awaited_client) {
+            state.paid_until = now;
+        }
+        let wait = match state.awaits_client() {
+            _ if state.working > 0 => None,
+            true => Some(Wait::busy(state.paid_until, state.usage)),
+            false => Some(Wait::idle(state.paid_until, state.usage)),
+        };
+        let window_bytes = self.window_bytes.filter(|_| state.receiving > 0).unwrap_or(0);
+        let blocked_bytes = if state.is_blocked { BLOCKED_BYTES } else { 0 };
+        let bytes = (state.bytes + window_bytes + blocked_bytes).max(state.advance_bytes);
+        self.permit.update(wait, self.buffer_bytes + bytes, now);
+    }
+
+    /// Whether the connection must not be read until evictions have made room.
+    fn lacks_memory(&self) -> bool {
+        let table = self.permit.table();
+        table.is_short_of_memory()
+            && (table.is_out_of_memory() || self.state.lock().bytes > FEW_REQUESTS_BYTES)
+    }
+
+    /// Returns when the connection should close, and whether to tell its client first. A stalled client is simply
+    /// dropped, unless it may be a proxy with other clients' requests on their way.
+    pub fn closing(&self, draining: &CancellationToken) -> impl Future<Output = bool> {
+        let timed_out = async {
+            sleep(ADVANCE_FOR).await;
+            self.update(|state, _| state.advance_bytes = 0);
+            while !self.permit.wait().is_some_and(|wait| wait.has_timed_out(Instant::now())) {
+                sleep(TIMEOUT_CHECK_GAP).await;
+            }
+        };
+        OwnWaker::new(async move {
+            tokio::select! {
+                () = draining.cancelled() => return true,
+                () = self.permit.evicted() => {}
+                () = timed_out => {}
+            }
+            let may_be_proxy = self.window_bytes.is_some() && self.state.lock().usage.served > 0;
+            may_be_proxy || self.permit.wait().is_none_or(|wait| wait.is_idle)
+        })
+    }
+
+    /// Returns when a connection that was told to go away has kept the node waiting for too long since.
+    pub async fn lingered(&self) {
+        let told = Instant::now();
+        loop {
+            sleep(SHORT_LINGER).await;
+            let linger = if self.permit.table().is_short_of_memory() { SHORT_LINGER } else { LINGER };
+            let now = Instant::now();
+            if self.permit.wait().is_some_and(|wait| wait.length(now).min(now - told) >= linger) {
+                return;
+            }
+        }
+    }
+}
+
+/// Polls a future only when that future was woken, and not whenever its task was.
+struct OwnWaker<F> {
+    future: Pin<Box<F>>,
+    signal: Arc<Signal>,
+}
+
+struct Signal {
+    woken: AtomicBool,
+    task: AtomicWaker,
+}
+
+impl Wake for Signal {
+    fn wake(self: Arc<Self>) {
+        self.woken.store(true, SeqCst);
+        self.task.wake();
+    }
+}
+
+impl<F> OwnWaker<F> {
+    fn new(future: F) -> Self {
+        Self {
+            future: Box::pin(future),
+            signal: Arc::new(Signal { woken: true.into(), task: AtomicWaker::new() }),
+        }
+    }
+}
+
+impl<F: Future> Future for OwnWaker<F> {
+    type Output = F::Output;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<F::Output> {
+        self.signal.task.register(context.waker());
+        if !self.signal.woken.swap(false, SeqCst) {
+            return Poll::Pending;
+        }
+        let waker = Waker::from(self.signal.clone());
+        self.future.as_mut().poll(&mut Context::from_waker(&waker))
+    }
+}

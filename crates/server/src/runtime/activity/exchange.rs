@@ -1,0 +1,156 @@
+//! Follows one request and its reply, and charges their memory to their connection.
+
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+use bytes::Bytes;
+use http::{Request, Response};
+use hyper::body::{Body, Frame, Incoming, SizeHint};
+use parking_lot::Mutex;
+
+use super::{Activity, State};
+use aggregator::api::SMALL_BYTES;
+
+/// The memory of a request apart from its head and body: its task, and its stream's state.
+const REQUEST_BYTES: usize = 4 << 10;
+/// The memory of a header apart from its text.
+const HEADER_BYTES: usize = 128;
+
+/// One request on a connection, from its head until its reply has been sent.
+pub(in crate::runtime) struct Exchange {
+    activity: Arc<Activity>,
+    /// Its phase, and the bytes that are charged for it.
+    state: Mutex<(Phase, usize)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    Receiving,
+    Working,
+    Replying,
+}
+
+impl State {
+    fn count(&mut self, phase: Phase) -> &mut usize {
+        match phase {
+            Phase::Receiving => &mut self.receiving,
+            Phase::Working => &mut self.working,
+            Phase::Replying => &mut self.replying,
+        }
+    }
+}
+
+impl Exchange {
+    /// Begins to follow `request`.
+    pub fn begin(activity: &Arc<Activity>, request: Request<Incoming>) -> (Arc<Self>, Request<RequestBody>) {
+        let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+        let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+        let bytes = REQUEST_BYTES + target + headers.map(|text| HEADER_BYTES + text).sum::<usize>();
+        let phase = if request.body().is_end_stream() { Phase::Working } else { Phase::Receiving };
+        activity.update(|state, _| {
+            state.has_partial_head = false;
+            state.bytes += bytes;
+            *state.count(phase) += 1;
+        });
+        let exchange = Arc::new(Self { activity: activity.clone(), state: Mutex::new((phase, bytes)) });
+        let guard = ReceivingGuard(exchange.clone());
+        (exchange, request.map(|body| RequestBody { body, guard, received: 0 }))
+    }
+
+    /// Counts `reply`. The exchange ends when `hyper` drops its body, which a client can put off by not reading.
+    pub fn reply(self: Arc<Self>, reply: Response<Bytes>) -> Response<Bytes> {
+        self.advance(Phase::Replying, reply.body().len(), |state, _| {
+            state.usage.note_reply(reply.status());
+            state.advance_bytes = 0;
+        });
+        reply.map(|bytes| match bytes.is_empty() {
+            true => bytes,
+            false => Bytes::from_owner(ReplyBody { bytes, _exchange: self }),
+        })
+    }
+
+    /// Moves on to `phase`, unless it is past it, and charges `more` bytes.
+    fn advance(&self, phase: Phase, more: usize, change: impl FnOnce(&mut State, std::time::Instant)) {
+        let (current, bytes) = &mut *self.state.lock();
+        self.activity.update(|state, now| {
+            *state.count(*current) -= 1;
+            (*current, *bytes) = (phase.max(*current), *bytes + more);
+            *state.count(*current) += 1;
+            state.bytes += more;
+            change(state, now);
+        });
+    }
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        let (phase, bytes) = *self.state.get_mut();
+        self.activity.update(|state, _| {
+            *state.count(phase) -= 1;
+            state.bytes -= bytes;
+        });
+    }
+}
+
+/// A request's body, which reports its progress. Once it is dropped, the node is no longer waiting for it.
+pub(in crate::runtime) struct RequestBody {
+    body: Incoming,
+    guard: ReceivingGuard,
+    received: usize,
+}
+
+struct ReceivingGuard(Arc<Exchange>);
+
+impl Drop for ReceivingGuard {
+    fn drop(&mut self) {
+        self.0.advance(Phase::Working, 0, |_, _| {});
+    }
+}
+
+impl RequestBody {
+    /// The bare body, for a handler that reads it only from a client that it trusts, and within a time limit.
+    pub fn into_trusted(self) -> Incoming {
+        self.body
+    }
+}
+
+impl Body for RequestBody {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        if let Some(data) = frame.as_ref().and_then(|frame| frame.as_ref().ok()?.data_ref()) {
+            // Past this size, the budget for bodies is charged instead.
+            let more = data.len().min(SMALL_BYTES.saturating_sub(self.received));
+            self.received += data.len();
+            self.guard.0.advance(Phase::Receiving, more, |state, now| state.credit(data.len(), now));
+        }
+        Poll::Ready(frame)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+struct ReplyBody {
+    bytes: Bytes,
+    _exchange: Arc<Exchange>,
+}
+
+impl AsRef<[u8]> for ReplyBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}

@@ -1,0 +1,45 @@
+//! Writes a reply as HTTP/1.1.
+
+use std::{
+    io::Write,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use http::StatusCode;
+
+use aggregator::api::Reply;
+
+#[derive(Default)]
+pub(super) struct Encoder {
+    date: String,
+    out: Vec<u8>,
+}
+
+impl Encoder {
+    pub fn set_date(&mut self, now: SystemTime) {
+        self.date = httpdate::fmt_http_date(now.max(UNIX_EPOCH));
+    }
+
+    pub fn encode(&mut self, reply: &Reply, is_last: bool) -> &[u8] {
+        let (out, status) = (&mut self.out, reply.status());
+        out.clear();
+        let reason = status.canonical_reason().unwrap_or_default();
+        for part in ["HTTP/1.1 ", status.as_str(), " ", reason, "\r\ndate: ", &self.date, "\r\n"] {
+            out.extend_from_slice(part.as_bytes());
+        }
+        for (name, value) in reply.headers() {
+            for part in [name.as_str().as_bytes(), b": ", value.as_bytes(), b"\r\n"] {
+                out.extend_from_slice(part);
+            }
+        }
+        if is_last {
+            out.extend_from_slice(b"connection: close\r\n");
+        }
+        if status != StatusCode::NO_CONTENT {
+            write!(out, "content-length: {}\r\n", reply.body().len()).expect("memory takes any write");
+        }
+        out.extend_from_slice(b"\r\n");
+        out.extend_from_slice(reply.body());
+        out
+    }
+}

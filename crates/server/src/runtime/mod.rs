@@ -1,0 +1,144 @@
+//! Runs a node as a process: real groups, sockets, disks and threads.
+
+mod activity;
+mod admission;
+mod direct;
+mod groups;
+pub mod log_output;
+mod machines;
+mod meters;
+mod metrics_page;
+mod platform;
+mod records;
+mod server;
+mod stopping;
+mod tls;
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use http::{HeaderValue, Request, Response, StatusCode, header::CONTENT_TYPE};
+use hyper::body::Incoming;
+use multiraft::Host;
+use tokio::runtime::Builder;
+
+use self::{
+    admission::{ConnectionTable, Limits},
+    groups::Replicated,
+    platform::{Internet, ThisMachine},
+    server::Servers,
+    stopping::StopSignals,
+};
+pub use self::{groups::directory, machines::Machines};
+use crate::config::Config;
+use aggregator::{Node, api, env::Env};
+
+/// How long requests under way may take to finish when the node is told to stop.
+const DRAIN: Duration = Duration::from_secs(5);
+/// How long it then tries to write its counts of refused uploads.
+const LAST_WRITE: Duration = Duration::from_secs(2);
+/// While any member runs with this variable set, the cluster's format version is not raised. It is no key of the
+/// configuration file, because the release to go back to would refuse an unknown key.
+const HOLD_FORMAT: &str = "SPLITSUM_HOLD_FORMAT";
+
+/// Runs the node, on threads of its own, until SIGINT, or until it has given the notice that SIGTERM asks for.
+/// Then it finishes its requests and hands over its groups.
+pub async fn run(config: Config) -> Result<()> {
+    // Browsers' requests and verification have threads of their own, and each idle one here costs wake-ups.
+    let workers = config.settings.cores().div_ceil(2);
+    let threads = Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
+    let outcome = threads.spawn(serve(config)).await;
+    // A thread that waits for a hung disk must not keep the process alive.
+    threads.shutdown_background();
+    outcome?
+}
+
+async fn serve(config: Config) -> Result<()> {
+    let mut signals = StopSignals::catch()?;
+    let limits = Limits::of_this_process(&config.settings)?;
+    let kernels = crypto::simd::Backend::from_environment()?.kind().name();
+    let host =
+        Host::start(config.cluster()?, Arc::new(Machines)).await.context("cannot open the data directory")?;
+    if std::env::var_os(HOLD_FORMAT).is_none_or(|value| value.is_empty() || value == "0") {
+        host.offer_format(state::Format::LATEST.into());
+    }
+    let env = Env {
+        groups: Arc::new(Replicated(host.clone())),
+        peer: Arc::new(Internet::default()),
+        platform: Arc::new(ThisMachine::new(host.clone(), &config.settings)?),
+    };
+    let node = Node::start(state::NodeId(config.id), config.settings.clone(), env);
+    groups::keep_reserve(&host, &node);
+    let answering = Arc::downgrade(&node);
+    host.answer_calls(move |call| answering.upgrade()?.pass_on(&call));
+    node.spawn(crate::setup::keep_certificates_fresh(node.clone(), config.keys_dir.clone().into()));
+    node.spawn(records::keep_records(node.clone(), host.clone(), config.keys_dir.clone().into()));
+    let servers = Servers::default();
+    let table = |port, limits| ConnectionTable::start(port, limits, &node);
+    let cannot_listen = |address: SocketAddr| move || format!("cannot listen on {address}");
+
+    let (listen, shared) = (&config.listen, node.clone());
+    let dap = move |request| {
+        let node = shared.clone();
+        async move { api::handle(&node, request).await }
+    };
+    servers
+        .listen_for_dap(listen.dap, config.dap_tls()?, table("dap", &limits.dap), node.clone(), dap)
+        .with_context(cannot_listen(listen.dap))?;
+
+    let (shared, facts) = ((node.clone(), host.clone()), crate::admin::NodeFacts::read(&config)?);
+    let admin = move |request| {
+        let (node, host) = shared.clone();
+        async move { crate::admin::handle(&node, &host, facts, request).await }
+    };
+    servers
+        .listen(listen.admin, Some(config.admin_tls()?), table("admin", &limits.private), admin)
+        .with_context(cannot_listen(listen.admin))?;
+
+    meters::start(&node, &config)?;
+    let shared = (node.clone(), host.clone());
+    let probes = move |request| probe(shared.0.clone(), shared.1.clone(), request);
+    servers
+        .listen(listen.metrics, None, table("metrics", &limits.private), probes)
+        .with_context(cannot_listen(listen.metrics))?;
+
+    tracing::info!(name = config.name, dap = %listen.dap, kernels, "serving");
+    let outcome = tokio::select! {
+        () = signals.wait(&node, &servers) => Ok(()),
+        error = groups::stranded_founder(&host) => Err(error),
+        error = groups::removed(&host, node.id) => Err(error),
+    };
+    tracing::info!("stopping");
+    if tokio::time::timeout(DRAIN, servers.drain()).await.is_err() {
+        tracing::warn!("some requests did not finish in time");
+    }
+    if !matches!(tokio::time::timeout(LAST_WRITE, node.write_refusals()).await, Ok(Ok(()))) {
+        tracing::warn!("the last refused uploads may be missing from the ledger");
+    }
+    node.stop();
+    host.shutdown().await;
+    outcome
+}
+
+/// What the load balancer is told. Many clients never retry, so it must step around a node that cannot
+/// store an upload, or is about to close its port.
+pub(crate) async fn can_serve(node: &Node, host: &Host) -> bool {
+    !node.leaving.is_cancelled() && host.healthy() && !host.is_cut_off() && node.can_take_work().await
+}
+
+async fn probe(node: Arc<Node>, host: Host, request: Request<Incoming>) -> Response<Bytes> {
+    let verdict =
+        |is_good| api::empty(if is_good { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE });
+    match request.uri().path() {
+        "/healthz" => verdict(host.healthy()),
+        "/readyz" => verdict(can_serve(&node, &host).await),
+        "/metrics" => {
+            let mut reply = Response::new(metrics_page::render(&node, &host).await.into());
+            let format = HeaderValue::from_static(prometheus::TEXT_FORMAT);
+            reply.headers_mut().insert(CONTENT_TYPE, format);
+            reply
+        }
+        _ => api::empty(StatusCode::NOT_FOUND),
+    }
+}

@@ -1,0 +1,107 @@
+//! Founding a cluster. This is the only place where a control group is founded: no node's configuration
+//! can do it, so a node that comes back with an empty disk never starts a second cluster.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use dap::{Role, Secret};
+use serde::Serialize;
+use state::{
+    Format, GroupId, NodeId, Request,
+    control::{Found, Identity, KeyPin, Raise, ReadMetadata},
+};
+
+use super::{
+    NodePlan,
+    folder::Unsigned,
+    unfinished::{Place, Unfinished},
+};
+use crate::{config::Config, runtime};
+use admin::setup::{
+    authority::{self, Application},
+    base_url, new_token,
+};
+use admin::{
+    Profile,
+    files::{self, Access, LockedDir},
+};
+use aggregator::token_hash;
+
+const FOUNDING_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What never changes about a cluster.
+#[derive(Clone, Debug)]
+pub struct ClusterPlan {
+    pub role: Role,
+    /// What tasks name. By default it is the first node's own URL.
+    pub url: Option<String>,
+    pub shards: u16,
+}
+
+impl ClusterPlan {
+    pub const DEFAULT_SHARDS: u16 = 16;
+}
+
+#[derive(Debug, Serialize)]
+pub struct Founded {
+    pub url: String,
+    pub ca: PathBuf,
+    pub profile: PathBuf,
+    /// The first node's configuration.
+    pub config: PathBuf,
+}
+
+/// Makes an operator's authority, admin profile and first node in `dir`. A run that was cut short can be repeated.
+pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<Founded> {
+    let dir = std::path::absolute(dir)?;
+    let (ca, profile) = (dir.join("ca.pem"), dir.join("admin.toml"));
+    let _lock = LockedDir::new(&dir).await?;
+    let _profile = Unfinished::begin(Place::Profile, &dir, &plan.config_path(&dir))?;
+    ensure!((1..=4096).contains(&cluster.shards), "a cluster has from 1 to 4,096 shards");
+    let url = base_url(cluster.url.as_ref().unwrap_or(&plan.member.url))?;
+
+    let mut node = Unsigned::new(&dir, plan).await?;
+    let authority = authority::generate(cluster.role)?;
+    let certificates =
+        Application::new(&plan.member, &url, &node.public_keys())?.sign(&authority, NodeId(1))?;
+    let (ca_pem, token) = (authority.cert_pem.clone(), new_token());
+    let config = node.write_keys(NodeId(1), &ca_pem, &certificates)?;
+    let secret = Secret::new(rand::random::<[u8; 32]>());
+    let command = Found {
+        identity: Identity { role: cluster.role, url: url.clone(), secret, shards: cluster.shards },
+        admin_token: token_hash(token.expose()),
+        authority,
+        member: plan.member.clone(),
+        hpke_key: crypto::hpke::PrivateKey::generate().to_secret(),
+    };
+    found_control(&config, &command).await.context("cannot found the cluster")?;
+    files::write(&ca, &ca_pem, Access::Public)?;
+    Profile { urls: vec![plan.member.admin_url.clone()], token, ca: ca_pem }.write(&profile)?;
+    Ok(Founded { url, ca, profile, config: node.write_config()? })
+}
+
+async fn found_control(config: &Config, command: &Found) -> Result<()> {
+    let host = multiraft::Host::start(config.cluster()?, Arc::new(runtime::Machines)).await?;
+    let outcome = async {
+        let control = multiraft::GroupId(GroupId::CONTROL.0);
+        host.found(control).await?;
+        let key = KeyPin(host.mark_format(Format::LATEST.into()).await?);
+        for command in [command.encode(), Raise { marked: [(NodeId(1), key)].into() }.encode()] {
+            let entry = multiraft::Entry { head: command.into(), ..Default::default() };
+            host.propose(control, entry, FOUNDING_TIMEOUT).await?;
+        }
+        let metadata =
+            host.read(control, ReadMetadata { known: 0 }.encode().into(), FOUNDING_TIMEOUT).await?;
+        host.set_directory(runtime::directory(
+            &ReadMetadata::decode_reply(&metadata)?.context("control is still empty")?,
+        ));
+        Ok(())
+    }
+    .await;
+    host.shutdown().await;
+    outcome
+}

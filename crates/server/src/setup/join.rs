@@ -1,0 +1,21 @@
+//! Joining a cluster: a new node trades an invitation for a number and certificates.
+
+use std::path::{Path, PathBuf};
+
+use admin::{Admin, api, setup::Invitation};
+use anyhow::{Context, Result};
+
+use super::{NodePlan, folder::Unsigned};
+
+/// Joins a node to the cluster, makes its folder in `dir`, and returns the path of its configuration.
+pub async fn join(dir: &Path, Invitation(profile): &Invitation, plan: &NodePlan) -> Result<PathBuf> {
+    let mut node = Unsigned::new(dir, plan).await?;
+    // A join writes no data, so a repeat of it must never delete any.
+    drop(node.data.take());
+    let call = api::Join { member: plan.member.clone(), keys: node.public_keys() };
+    let joined = Admin::new(profile.clone())?.call(&call).await.context("cannot join")?;
+    node.config.seeds = joined.seeds;
+    let config = node.write_keys(joined.id, &profile.ca, &joined.certificates)?;
+    crate::config::pins::write(&config.keys_dir, &joined.pins)?;
+    node.write_config()
+}

@@ -1,0 +1,33 @@
+//! The response headers that tell a DAP client when and where to ask again.
+
+use std::time::{Duration, SystemTime};
+
+use http::{HeaderMap, HeaderValue, Uri, header::RETRY_AFTER};
+
+/// The longest wait that a server can ask for.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(3600);
+
+/// A `Location` header that names no URL.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct BadLocation(String);
+
+/// Reads `Retry-After`, which holds seconds or a date.
+pub fn retry_after(headers: &HeaderMap) -> Option<Duration> {
+    let text = headers.get(RETRY_AFTER)?.to_str().ok()?;
+    let wait = match text.parse() {
+        Ok(secs) => Duration::from_secs(secs),
+        Err(_) => httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).unwrap_or_default(),
+    };
+    Some(wait.min(MAX_RETRY_AFTER))
+}
+
+/// The path that a `Location` names. Its host is left out, so that the token goes only to the server that was asked.
+pub fn resolve_location(request_path: &str, location: &HeaderValue) -> Result<String, BadLocation> {
+    let text = location.to_str().map_err(|error| BadLocation(error.to_string()))?;
+    let (folder, _) = request_path.rsplit_once('/').expect("paths are absolute");
+    let is_relative = !text.starts_with('/') && !text.contains("://");
+    let url = if is_relative { format!("{folder}/{text}") } else { text.into() };
+    let url: Uri = url.parse().map_err(|_| BadLocation("the job's location is not a URL".into()))?;
+    Ok(url.path_and_query().map_or("/", |path| path.as_str()).into())
+}
