@@ -7,12 +7,12 @@
 mod bound_id;
 mod codec;
 pub mod collect;
+mod error_codes;
 mod hpke;
 mod id;
 pub mod job;
 mod media;
 mod problem;
-mod reason;
 mod report;
 mod secret;
 mod task;
@@ -20,11 +20,11 @@ mod time;
 pub mod upload;
 
 pub use codec::Malformed;
+pub use error_codes::Reason;
 pub use hpke::{Ciphertext, HpkeConfig};
 pub use id::{InvalidId, JobId, ReportId, TaskId};
 pub use media::Media;
 pub use problem::{Problem, ProblemType};
-pub use reason::Reason;
 pub use report::{Metadata, Report, ReportShare, decode_input_share, encode_input_share, input_share_len};
 pub use secret::Secret;
 pub use task::{Draft, Role, Task, Vdaf};
