@@ -47,9 +47,6 @@ impl Task {
 
     /// Whether a report decrypts only at an aggregator that holds the same parameters as its client.
     pub fn binds_parameters(&self) -> bool {
-        match self.draft {
-            crate::Draft::V09 => self.id.is_bound(),
-            crate::Draft::V18 => true,
-        }
+        self.draft.rules().binds_configuration || self.id.is_bound()
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bucket, Ciphertext, Draft, Interval, Malformed, Problem, ProblemType, Task,
+    Bucket, Ciphertext, Interval, Malformed, Problem, ProblemType, Task,
     codec::{Reader, Writer},
     job::{read_aggregation_parameter, read_batch_mode, read_extensions},
     task::TIME_INTERVAL,
@@ -14,7 +14,7 @@ pub fn encode_request(task: &Task, query: Interval) -> Vec<u8> {
     let mut out = Vec::new();
     write_selector(task, query, &mut out);
     out.put_opaque32(&[]);
-    if task.draft == Draft::V18 {
+    if task.draft.rules().has_job_extensions {
         out.put_opaque16(&[]);
     }
     out
@@ -28,12 +28,11 @@ pub fn decode_request(task: &Task, body: &[u8]) -> Result<Interval, Problem> {
 /// The HPKE associated data of both aggregate shares for `query`.
 pub fn share_aad(task: &Task, query: Interval) -> Vec<u8> {
     let mut out = task.aad_prefix();
-    match task.draft {
-        Draft::V09 => {
-            out.put_opaque32(&[]);
-            write_selector(task, query, &mut out);
-        }
-        Draft::V18 => out.extend(encode_request(task, query)),
+    if task.draft.rules().shares_bind_request {
+        out.extend(encode_request(task, query));
+    } else {
+        out.put_opaque32(&[]);
+        write_selector(task, query, &mut out);
     }
     out
 }
@@ -51,7 +50,7 @@ pub struct Collection<'a> {
 impl<'a> Collection<'a> {
     pub fn encode(&self, task: &Task) -> Vec<u8> {
         let mut out = Vec::new();
-        if task.draft == Draft::V09 {
+        if task.draft.rules().has_partial_batch_selector {
             out.push(TIME_INTERVAL);
         }
         out.put_u64(self.count);
@@ -63,7 +62,7 @@ impl<'a> Collection<'a> {
 
     pub fn decode(task: &Task, body: &'a [u8]) -> Result<Self, Problem> {
         Reader::whole(body, |reader| {
-            if task.draft == Draft::V09 {
+            if task.draft.rules().has_partial_batch_selector {
                 read_batch_mode(reader)?;
             }
             Ok(Self {
@@ -89,7 +88,7 @@ pub struct ShareRequest {
 impl ShareRequest {
     pub fn encode(&self, task: &Task) -> Vec<u8> {
         let mut out = encode_request(task, self.query);
-        if task.draft == Draft::V18 {
+        if task.draft.rules().shares_bind_request {
             write_selector(task, self.batch, &mut out);
         }
         out.put_u64(self.count);
@@ -101,7 +100,8 @@ impl ShareRequest {
         Reader::whole(body, |reader| {
             // DAP-09's selector and parameter have the layout of its collection request.
             let query = read_request(task, reader)?;
-            let batch = if task.draft == Draft::V18 { read_selector(task, reader)? } else { query };
+            let batch =
+                if task.draft.rules().shares_bind_request { read_selector(task, reader)? } else { query };
             if query.spanning(batch) != query {
                 return Err(Problem::new(
                     task.draft,
@@ -117,8 +117,8 @@ impl ShareRequest {
 fn read_request(task: &Task, reader: &mut Reader<'_>) -> Result<Interval, Problem> {
     let query = read_selector(task, reader)?;
     read_aggregation_parameter(task.draft, reader)?;
-    if task.draft == Draft::V18 {
-        read_extensions(reader, ProblemType::InvalidExtension)?;
+    if task.draft.rules().has_job_extensions {
+        read_extensions(task.draft, reader, ProblemType::InvalidExtension)?;
     }
     Ok(query)
 }
@@ -126,7 +126,7 @@ fn read_request(task: &Task, reader: &mut Reader<'_>) -> Result<Interval, Proble
 /// A `Query` and a `BatchSelector` have one layout.
 fn write_selector(task: &Task, interval: Interval, out: &mut Vec<u8>) {
     out.push(TIME_INTERVAL);
-    if task.draft == Draft::V18 {
+    if task.draft.rules().has_selector_length {
         out.extend_from_slice(&16u16.to_be_bytes());
     }
     write_interval(task, interval, out);
@@ -134,7 +134,7 @@ fn write_selector(task: &Task, interval: Interval, out: &mut Vec<u8>) {
 
 fn read_selector(task: &Task, reader: &mut Reader<'_>) -> Result<Interval, Problem> {
     read_batch_mode(reader)?;
-    if task.draft == Draft::V18 && reader.u16()? != 16 {
+    if task.draft.rules().has_selector_length && reader.u16()? != 16 {
         return Err(Malformed("a time-interval query holds one interval").into());
     }
     read_interval(task, reader)

@@ -1,6 +1,8 @@
-use serde::{Deserialize, Serialize};
+//! The errors that the drafts register: a [`Reason`] rejects one report, and a [`ProblemType`] refuses a request.
+//!
+//! Which draft has which of them, and under what code, is in the table of drafts.
 
-use crate::{Draft, Malformed};
+use serde::{Deserialize, Serialize};
 
 /// Why one report was rejected. Files and the ledger use DAP-18's names under both drafts.
 ///
@@ -8,21 +10,34 @@ use crate::{Draft, Malformed};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
+    /// The report's batch is closed.
     BatchCollected,
+    /// Another report with this ID has been counted.
     ReportReplayed,
+    /// The aggregator cannot tell whether the report is valid, as when it is too old.
     ReportDropped,
+    /// The share is encrypted to a key that the aggregator does not have.
     HpkeUnknownConfigId,
+    /// The share does not decrypt.
     HpkeDecryptError,
+    /// The proof that the measurement is valid does not hold.
     VdafVerifyError,
+    /// A batch of fixed size is full. Only a foreign Helper can send this.
     BatchSaturated,
+    /// The report is dated after the task's end.
     TaskExpired,
+    /// The share does not decode, or has an extension.
     InvalidMessage,
+    /// The report is dated too far in the future.
     ReportTooEarly,
+    /// The report is dated before the task's start.
     TaskNotStarted,
+    /// The upload is encrypted to a key that the Leader no longer has. The client should fetch the keys again.
     OutdatedConfig,
 }
 
 impl Reason {
+    /// Every reason, in stored order.
     pub const ALL: [Self; 12] = [
         Self::BatchCollected,
         Self::ReportReplayed,
@@ -38,48 +53,97 @@ impl Reason {
         Self::OutdatedConfig,
     ];
 
-    /// The name, and the code under DAP-09 and DAP-18 where the draft has one.
-    fn row(self) -> (&'static str, Option<u8>, Option<u8>) {
-        match self {
-            Self::BatchCollected => ("batch_collected", Some(0), Some(1)),
-            Self::ReportReplayed => ("report_replayed", Some(1), Some(2)),
-            Self::ReportDropped => ("report_dropped", Some(2), Some(3)),
-            Self::HpkeUnknownConfigId => ("hpke_unknown_config_id", Some(3), Some(4)),
-            Self::HpkeDecryptError => ("hpke_decrypt_error", Some(4), Some(5)),
-            Self::VdafVerifyError => ("vdaf_verify_error", Some(5), Some(6)),
-            Self::BatchSaturated => ("batch_saturated", Some(6), None),
-            Self::TaskExpired => ("task_expired", Some(7), Some(7)),
-            Self::InvalidMessage => ("invalid_message", Some(8), Some(8)),
-            Self::ReportTooEarly => ("report_too_early", Some(9), Some(9)),
-            Self::TaskNotStarted => ("task_not_started", None, Some(10)),
-            Self::OutdatedConfig => ("outdated_config", None, Some(11)),
-        }
-    }
-
+    /// The name in DAP-18's registry, which files, metrics and the ledger use.
     pub fn name(self) -> &'static str {
-        self.row().0
-    }
-
-    fn exact_code(self, draft: Draft) -> Option<u8> {
-        match draft {
-            Draft::V09 => self.row().1,
-            Draft::V18 => self.row().2,
+        match self {
+            Self::BatchCollected => "batch_collected",
+            Self::ReportReplayed => "report_replayed",
+            Self::ReportDropped => "report_dropped",
+            Self::HpkeUnknownConfigId => "hpke_unknown_config_id",
+            Self::HpkeDecryptError => "hpke_decrypt_error",
+            Self::VdafVerifyError => "vdaf_verify_error",
+            Self::BatchSaturated => "batch_saturated",
+            Self::TaskExpired => "task_expired",
+            Self::InvalidMessage => "invalid_message",
+            Self::ReportTooEarly => "report_too_early",
+            Self::TaskNotStarted => "task_not_started",
+            Self::OutdatedConfig => "outdated_config",
         }
-    }
-
-    /// A reason that the draft lacks is sent as `report_dropped`.
-    pub(crate) fn code(self, draft: Draft) -> u8 {
-        self.exact_code(draft).unwrap_or_else(|| Self::ReportDropped.code(draft))
-    }
-
-    pub(crate) fn from_code(draft: Draft, code: u8) -> Result<Self, Malformed> {
-        let found = Self::ALL.into_iter().find(|reason| reason.exact_code(draft) == Some(code));
-        found.ok_or(Malformed("a report error has an unknown code"))
     }
 }
 
 impl std::fmt::Display for Reason {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str(self.name())
+    }
+}
+
+/// Why a whole request was refused: the `type` of a [`crate::Problem`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProblemType {
+    /// The request does not decode, or breaks a rule that has no type of its own.
+    InvalidMessage,
+    /// The server has no task with this ID.
+    UnrecognizedTask,
+    /// The Helper has no aggregation job with this ID.
+    UnrecognizedAggregationJob,
+    /// The interval is not made of whole buckets.
+    BatchInvalid,
+    /// The batch has fewer reports than the task's minimum.
+    InvalidBatchSize,
+    /// The two aggregators differ on the batch's count or checksum.
+    BatchMismatch,
+    /// The two aggregators differ on which step an aggregation job has reached.
+    StepMismatch,
+    /// The interval overlaps a batch that is already collected.
+    BatchOverlap,
+    /// The report is encrypted to a key that the Leader no longer has.
+    OutdatedConfig,
+    /// The Leader will not take the report, as when its batch is closed.
+    ReportRejected,
+    /// The report is dated too far in the future.
+    ReportTooEarly,
+    /// The request's token is missing or wrong.
+    UnauthorizedRequest,
+    /// The aggregation parameter is not one that the VDAF takes.
+    InvalidAggregationParameter,
+    /// The request has an extension that the server does not know.
+    UnsupportedExtension,
+    /// The request's list of extensions is badly formed.
+    InvalidExtension,
+}
+
+impl ProblemType {
+    /// The types that every draft registers.
+    pub(crate) const COMMON: [Self; 8] = [
+        Self::InvalidMessage,
+        Self::UnrecognizedTask,
+        Self::UnrecognizedAggregationJob,
+        Self::BatchInvalid,
+        Self::InvalidBatchSize,
+        Self::BatchMismatch,
+        Self::StepMismatch,
+        Self::BatchOverlap,
+    ];
+
+    /// The end of the type's URN.
+    pub(crate) fn token(self) -> &'static str {
+        match self {
+            Self::InvalidMessage => "invalidMessage",
+            Self::UnrecognizedTask => "unrecognizedTask",
+            Self::UnrecognizedAggregationJob => "unrecognizedAggregationJob",
+            Self::BatchInvalid => "batchInvalid",
+            Self::InvalidBatchSize => "invalidBatchSize",
+            Self::BatchMismatch => "batchMismatch",
+            Self::StepMismatch => "stepMismatch",
+            Self::BatchOverlap => "batchOverlap",
+            Self::OutdatedConfig => "outdatedConfig",
+            Self::ReportRejected => "reportRejected",
+            Self::ReportTooEarly => "reportTooEarly",
+            Self::UnauthorizedRequest => "unauthorizedRequest",
+            Self::InvalidAggregationParameter => "invalidAggregationParameter",
+            Self::UnsupportedExtension => "unsupportedExtension",
+            Self::InvalidExtension => "invalidExtension",
+        }
     }
 }

@@ -6,6 +6,9 @@ use crate::{
     task::TIME_INTERVAL,
 };
 
+/// The ID of a task's only verification key.
+const VERIFY_KEY_ID: u8 = 0;
+
 /// One report in a job's request: `VerifyInit`, or DAP-09's `PrepareInit`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Init<'a> {
@@ -45,39 +48,39 @@ pub fn encode_request(draft: Draft, inits: &[Init<'_>]) -> Vec<u8> {
             out.put_opaque32(init.message);
         }
     };
-    match draft {
-        Draft::V09 => {
-            out.put_opaque32(&[]);
-            out.push(TIME_INTERVAL);
-            out.put_nested32(write_inits);
-        }
-        Draft::V18 => {
-            out.push(0);
-            out.put_opaque32(&[]);
-            out.put_opaque16(&[]);
-            write_inits(&mut out);
-        }
+    let rules = draft.rules();
+    if rules.has_verify_key_id {
+        out.push(VERIFY_KEY_ID);
     }
+    out.put_opaque32(&[]); // The aggregation parameter.
+    if rules.has_partial_batch_selector {
+        out.push(TIME_INTERVAL);
+    }
+    if rules.has_job_extensions {
+        out.put_opaque16(&[]);
+    }
+    write_list(draft, &mut out, write_inits);
     out
 }
 
 /// Decodes a request, and makes every check that depends on its bytes alone.
 pub fn decode_request<'a>(task: &Task, body: &'a [u8]) -> Result<Vec<Init<'a>>, Problem> {
-    let list = Reader::whole(body, |reader| match task.draft {
-        Draft::V09 => {
-            read_aggregation_parameter(task.draft, reader)?;
+    let rules = task.draft.rules();
+    let list = Reader::whole(body, |reader| {
+        if rules.has_verify_key_id && reader.u8()? != VERIFY_KEY_ID {
+            return Err(Malformed("the task has one verification key, with ID 0").into());
+        }
+        read_aggregation_parameter(task.draft, reader)?;
+        if rules.has_partial_batch_selector {
             read_batch_mode(reader)?;
-            Ok::<_, Problem>(non_empty(reader.opaque32()?)?)
         }
-        Draft::V18 => {
-            if reader.u8()? != 0 {
-                return Err(Malformed("the task has one verification key, with ID 0").into());
-            }
-            read_aggregation_parameter(task.draft, reader)?;
-            read_extensions(reader, ProblemType::InvalidMessage)?;
-            // The answer to no reports would be an empty body, which tells the Leader to poll.
-            Ok(non_empty(std::mem::take(&mut reader.0))?)
+        if rules.has_job_extensions {
+            read_extensions(task.draft, reader, ProblemType::InvalidMessage)?;
         }
+        let list = if rules.has_list_lengths { reader.opaque32()? } else { std::mem::take(&mut reader.0) };
+        // DAP-09 forbids a job of no reports. Under DAP-18 the answer to it would be an empty body, which tells the
+        // Leader to poll.
+        Ok::<_, Problem>(non_empty(list)?)
     })?;
     let inits = Reader::list(list, |reader| {
         Ok(Init { share: ReportShare::read(task, reader)?, message: read_message(task.draft, reader)? })
@@ -103,23 +106,21 @@ pub fn encode_response<'a>(
                     out.put_opaque32(message);
                 }
                 Answer::Finish => out.push(1),
-                Answer::Reject(reason) => out.extend([2, reason.code(draft)]),
+                Answer::Reject(reason) => out.extend([2, draft.code_of(reason)]),
                 Answer::RejectOther(code) => out.extend([2, code]),
             }
         }
     };
     let mut out = Vec::new();
-    match draft {
-        Draft::V09 => out.put_nested32(write_answers),
-        Draft::V18 => write_answers(&mut out),
-    }
+    write_list(draft, &mut out, write_answers);
     out
 }
 
 pub fn decode_response(draft: Draft, body: &[u8]) -> Result<Vec<(ReportId, Answer<'_>)>, Malformed> {
-    let list = match draft {
-        Draft::V09 => non_empty(Reader::whole(body, Reader::opaque32)?)?,
-        Draft::V18 => body,
+    let list = if draft.rules().has_list_lengths {
+        non_empty(Reader::whole(body, Reader::opaque32)?)?
+    } else {
+        body
     };
     Reader::list(list, |reader| {
         let id = ReportId(reader.array()?);
@@ -128,7 +129,7 @@ pub fn decode_response(draft: Draft, body: &[u8]) -> Result<Vec<(ReportId, Answe
             1 => Answer::Finish,
             2 => {
                 let code = reader.u8()?;
-                Reason::from_code(draft, code).map_or(Answer::RejectOther(code), Answer::Reject)
+                draft.reason_of(code).map_or(Answer::RejectOther(code), Answer::Reject)
             }
             _ => return Err(Malformed("an answer has an unknown type")),
         };
@@ -136,11 +137,13 @@ pub fn decode_response(draft: Draft, body: &[u8]) -> Result<Vec<(ReportId, Answe
     })
 }
 
+fn write_list(draft: Draft, out: &mut Vec<u8>, write_items: impl FnOnce(&mut Vec<u8>)) {
+    if draft.rules().has_list_lengths { out.put_nested32(write_items) } else { write_items(out) }
+}
+
 fn read_message<'a>(draft: Draft, reader: &mut Reader<'a>) -> Result<&'a [u8], Malformed> {
-    match draft {
-        Draft::V09 => reader.opaque32(),
-        Draft::V18 => non_empty(reader.opaque32()?),
-    }
+    let message = reader.opaque32()?;
+    if draft.rules().allows_empty_message { Ok(message) } else { non_empty(message) }
 }
 
 pub(crate) fn read_batch_mode(reader: &mut Reader<'_>) -> Result<(), Malformed> {
@@ -151,21 +154,24 @@ pub(crate) fn read_batch_mode(reader: &mut Reader<'_>) -> Result<(), Malformed> 
 }
 
 pub(crate) fn read_aggregation_parameter(draft: Draft, reader: &mut Reader<'_>) -> Result<(), Problem> {
-    let kind = match (reader.opaque32()?, draft) {
-        ([], _) => return Ok(()),
-        (_, Draft::V09) => ProblemType::InvalidMessage,
-        (_, Draft::V18) => ProblemType::InvalidAggregationParameter,
-    };
+    if reader.opaque32()?.is_empty() {
+        return Ok(());
+    }
+    let kind = draft.rules().bad_aggregation_parameter;
     Err(Problem::new(draft, kind, "Prio3's aggregation parameter is empty"))
 }
 
-/// Reads a DAP-18 list of extensions, none of which is supported.
-pub(crate) fn read_extensions(reader: &mut Reader<'_>, if_unordered: ProblemType) -> Result<(), Problem> {
+/// Reads the extensions of an aggregation or collection job, none of which is supported.
+pub(crate) fn read_extensions(
+    draft: Draft,
+    reader: &mut Reader<'_>,
+    if_unordered: ProblemType,
+) -> Result<(), Problem> {
     let types = reader.extension_types()?;
     if !types.is_sorted_by(|a, b| a < b) {
-        Err(Problem::new(Draft::V18, if_unordered, "extensions are out of order"))
+        Err(Problem::new(draft, if_unordered, "extensions are out of order"))
     } else if let Some(first) = types.first() {
-        Err(Problem::new(Draft::V18, ProblemType::UnsupportedExtension, format!("unknown extension {first}")))
+        Err(Problem::new(draft, ProblemType::UnsupportedExtension, format!("unknown extension {first}")))
     } else {
         Ok(())
     }

@@ -7,6 +7,7 @@
 mod bound_id;
 mod codec;
 pub mod collect;
+mod draft;
 mod error_codes;
 mod hpke;
 mod id;
@@ -20,12 +21,13 @@ mod time;
 pub mod upload;
 
 pub use codec::Malformed;
-pub use error_codes::Reason;
+pub use draft::{Draft, JobNaming, Rules, Uploads, VdafVersion};
+pub use error_codes::{ProblemType, Reason};
 pub use hpke::{Ciphertext, HpkeConfig};
 pub use id::{InvalidId, JobId, ReportId, TaskId};
 pub use media::Media;
-pub use problem::{Problem, ProblemType};
+pub use problem::Problem;
 pub use report::{Metadata, Report, ReportShare, decode_input_share, encode_input_share, input_share_len};
 pub use secret::Secret;
-pub use task::{Draft, Role, Task, Vdaf};
+pub use task::{Role, Task, Vdaf};
 pub use time::{Bucket, Interval, Time};

@@ -2,65 +2,28 @@
 
 use serde::{Deserialize, Deserializer, Serialize, de::IgnoredAny};
 
-use crate::{Draft, Malformed, TaskId};
+use crate::{Draft, Malformed, ProblemType, TaskId};
 
+/// How the URI of each type that DAP registers begins.
 const NAMESPACE: &str = "urn:ietf:params:ppm:dap:error:";
 
-/// The errors that the drafts register.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ProblemType {
-    InvalidMessage,
-    UnrecognizedTask,
-    UnrecognizedAggregationJob,
-    BatchInvalid,
-    InvalidBatchSize,
-    BatchMismatch,
-    StepMismatch,
-    BatchOverlap,
-    OutdatedConfig,
-    ReportRejected,
-    ReportTooEarly,
-    UnauthorizedRequest,
-    InvalidAggregationParameter,
-    UnsupportedExtension,
-    InvalidExtension,
-}
-
-impl ProblemType {
-    /// The token, and the only draft that registers it if not both do.
-    fn row(self) -> (&'static str, Option<Draft>) {
-        match self {
-            Self::InvalidMessage => ("invalidMessage", None),
-            Self::UnrecognizedTask => ("unrecognizedTask", None),
-            Self::UnrecognizedAggregationJob => ("unrecognizedAggregationJob", None),
-            Self::BatchInvalid => ("batchInvalid", None),
-            Self::InvalidBatchSize => ("invalidBatchSize", None),
-            Self::BatchMismatch => ("batchMismatch", None),
-            Self::StepMismatch => ("stepMismatch", None),
-            Self::BatchOverlap => ("batchOverlap", None),
-            Self::OutdatedConfig => ("outdatedConfig", Some(Draft::V09)),
-            Self::ReportRejected => ("reportRejected", Some(Draft::V09)),
-            Self::ReportTooEarly => ("reportTooEarly", Some(Draft::V09)),
-            Self::UnauthorizedRequest => ("unauthorizedRequest", Some(Draft::V09)),
-            Self::InvalidAggregationParameter => ("invalidAggregationParameter", Some(Draft::V18)),
-            Self::UnsupportedExtension => ("unsupportedExtension", Some(Draft::V18)),
-            Self::InvalidExtension => ("invalidExtension", Some(Draft::V18)),
-        }
-    }
-}
-
-/// A problem document.
+/// The JSON body of a refusal.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Problem {
+    /// The kind of problem: one of DAP's URNs, or `about:blank`.
     #[serde(rename = "type", deserialize_with = "or_default")]
     pub uri: String,
+    /// A short name for that kind.
     #[serde(deserialize_with = "or_default")]
     pub title: String,
+    /// The HTTP status of the reply.
     #[serde(deserialize_with = "or_default")]
     pub status: u16,
+    /// What went wrong with this request, for a person to read.
     #[serde(deserialize_with = "or_default")]
     pub detail: String,
+    /// The task that the request named, if the server knows it.
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "or_default")]
     pub taskid: Option<TaskId>,
 }
@@ -80,13 +43,21 @@ fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D)
 }
 
 impl Problem {
+    /// The `Content-Type` of a problem document, under every draft.
+    pub const MEDIA_TYPE: &str = "application/problem+json";
+
     /// A 400 with a registered type. A draft's namespace holds only its own types, so others are left blank.
     pub fn new(draft: Draft, kind: ProblemType, detail: impl Into<String>) -> Self {
-        let (token, only) = kind.row();
-        match only {
-            Some(only) if only != draft => Self::plain(400, detail),
-            _ => Self { uri: format!("{NAMESPACE}{token}"), title: token.into(), ..Self::plain(400, detail) },
+        if ProblemType::COMMON.contains(&kind) || draft.rules().own_problem_types.contains(&kind) {
+            Self::registered(kind, detail)
+        } else {
+            Self::plain(400, detail)
         }
+    }
+
+    fn registered(kind: ProblemType, detail: impl Into<String>) -> Self {
+        let token = kind.token();
+        Self { uri: format!("{NAMESPACE}{token}"), title: token.into(), ..Self::plain(400, detail) }
     }
 
     /// A problem that means no more than its HTTP status.
@@ -95,19 +66,21 @@ impl Problem {
         Self { uri: "about:blank".into(), title, status, detail: detail.into(), taskid: None }
     }
 
+    /// The same problem under another HTTP status.
     pub fn with_status(self, status: u16) -> Self {
         let title = if self.uri.starts_with(NAMESPACE) { self.title } else { format!("HTTP {status}") };
         Self { status, title, ..self }
     }
 
+    /// Whether the document has this registered type.
     pub fn is(&self, kind: ProblemType) -> bool {
-        self.uri.strip_prefix(NAMESPACE) == Some(kind.row().0)
+        self.uri.strip_prefix(NAMESPACE) == Some(kind.token())
     }
 }
 
 impl From<Malformed> for Problem {
     fn from(fault: Malformed) -> Self {
-        Self::new(Draft::V18, ProblemType::InvalidMessage, fault.0)
+        Self::registered(ProblemType::InvalidMessage, fault.0)
     }
 }
 

@@ -1,7 +1,7 @@
 //! A report, and the part of it that each aggregator gets.
 
 use crate::{
-    Ciphertext, Draft, ReportId, Role, Task, Time,
+    Ciphertext, ReportId, Role, Task, Time,
     codec::{Malformed, Reader, Writer},
 };
 
@@ -22,7 +22,7 @@ impl<'a> Metadata<'a> {
     pub fn encode(task: &Task, id: ReportId, time: Time, out: &mut Vec<u8>) {
         out.extend_from_slice(&id.0);
         out.put_u64(time.0 / task.wire_unit_secs());
-        if task.draft == Draft::V18 {
+        if task.draft.rules().has_public_extensions {
             out.put_opaque16(&[]);
         }
     }
@@ -35,7 +35,7 @@ impl<'a> Metadata<'a> {
         let start = *reader;
         let id = ReportId(reader.array()?);
         let time = Time(reader.u64()?.saturating_mul(task.wire_unit_secs()));
-        let has_extensions = task.draft == Draft::V18 && !reader.opaque16()?.is_empty();
+        let has_extensions = task.draft.rules().has_public_extensions && !reader.opaque16()?.is_empty();
         Ok(Self { id, time, has_extensions, bytes: reader.since(start) })
     }
 }

@@ -2,66 +2,27 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, TaskId, Time, codec::Writer};
+use crate::{Bucket, Draft, TaskId, Time, VdafVersion, codec::Writer};
 
 /// The only batch mode (DAP-09: query type) that is supported.
 pub(crate) const TIME_INTERVAL: u8 = 1;
 
-/// A draft of DAP. Files name it by its number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "u8", into = "u8")]
-pub enum Draft {
-    /// DAP-09, with VDAF-08.
-    V09,
-    /// DAP-18, with VDAF-18.
-    V18,
-}
-
 impl Draft {
-    pub const ALL: [Self; 2] = [Self::V09, Self::V18];
-
-    /// Where a splitsum node serves this draft, below its URL.
-    pub fn path(self) -> &'static str {
-        match self {
-            Self::V09 => "v09/",
-            Self::V18 => "v18/",
-        }
-    }
-
-    fn label(self) -> &'static [u8] {
-        match self {
-            Self::V09 => b"dap-09",
-            Self::V18 => b"dap-18",
-        }
-    }
-
     /// The HPKE `info` of an input share for `receiver`.
     pub fn input_share_info(self, receiver: Role) -> Vec<u8> {
-        [self.label(), b" input share", &[1, receiver as u8]].concat()
+        [self.rules().label, b" input share", &[CLIENT, receiver as u8]].concat()
     }
 
     /// The HPKE `info` of an aggregate share from `sender`.
     pub fn aggregate_share_info(self, sender: Role) -> Vec<u8> {
-        [self.label(), b" aggregate share", &[sender as u8, 0]].concat()
+        [self.rules().label, b" aggregate share", &[sender as u8, COLLECTOR]].concat()
     }
 }
 
-impl From<Draft> for u8 {
-    fn from(draft: Draft) -> u8 {
-        match draft {
-            Draft::V09 => 9,
-            Draft::V18 => 18,
-        }
-    }
-}
-
-impl TryFrom<u8> for Draft {
-    type Error = &'static str;
-
-    fn try_from(number: u8) -> Result<Self, Self::Error> {
-        Self::ALL.into_iter().find(|&draft| u8::from(draft) == number).ok_or("the DAP draft must be 9 or 18")
-    }
-}
+/// The collector's value on the wire, beside those of [`Role`].
+const COLLECTOR: u8 = 0;
+/// The client's value on the wire.
+const CLIENT: u8 = 1;
 
 /// One of the two aggregators. The values are those on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -153,24 +114,31 @@ impl Task {
 
     /// The seconds in one unit of a time on the wire.
     pub(crate) fn wire_unit_secs(&self) -> u64 {
-        match self.draft {
-            Draft::V09 => 1,
-            Draft::V18 => self.time_precision_secs,
-        }
+        if self.draft.rules().counts_time_in_buckets { self.time_precision_secs } else { 1 }
     }
 
     /// The application context of every VDAF call. VDAF-08 has none.
     pub fn vdaf_context(&self) -> Vec<u8> {
-        match self.draft {
-            Draft::V09 => Vec::new(),
-            Draft::V18 => [self.draft.label(), &self.id.0].concat(),
+        let rules = self.draft.rules();
+        match rules.vdaf {
+            VdafVersion::V08 => Vec::new(),
+            VdafVersion::V18 => [rules.label, &self.id.0].concat(),
+        }
+    }
+
+    /// The path and query of the request for an aggregator's HPKE keys, below that aggregator's URL.
+    pub fn hpke_config_resource(&self) -> String {
+        if self.draft.rules().key_request_names_task {
+            format!("hpke_config?task_id={}", self.id)
+        } else {
+            "hpke_config".into()
         }
     }
 
     /// How all of this task's HPKE associated data begins: its ID and, under DAP-18, its configuration.
     pub fn aad_prefix(&self) -> Vec<u8> {
         let mut out = self.id.0.to_vec();
-        if self.draft == Draft::V18 {
+        if self.draft.rules().binds_configuration {
             self.encode_configuration(&mut out);
         }
         out
