@@ -129,7 +129,7 @@ impl Host {
     }
 
     /// Queries this node's replica. Its state may be stale, and after a restart may be older than it was.
-    pub async fn peek(&self, group: GroupId, query: Bytes) -> Result<Bytes, Error> {
+    pub async fn read_stale(&self, group: GroupId, query: Bytes) -> Result<Bytes, Error> {
         let replica = self.node.replica(group).map_err(refused)?;
         replica.applier.query(query).await.map_err(refused)
     }

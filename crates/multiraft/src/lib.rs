@@ -4,12 +4,12 @@
 //! proposals and reads for any group to that group's leader. `docs/replication.md` describes the whole.
 
 mod api;
-mod audit;
 mod checkpoint;
 mod disk;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod host;
+mod inspect;
 mod log;
 mod message;
 mod net;
@@ -25,7 +25,7 @@ pub use api::{
     Checkpointer, Config, Directory, Entry, Error, GroupId, KeyPin, MAX_ENTRY_BYTES, Machine, Machines,
     NodeId, Pins, ReplicaStatus, Timing, node_name,
 };
-pub use audit::unseal;
 pub use disk::{NO_ROOM, Need};
 pub use host::Host;
+pub use inspect::decrypt_file;
 pub use rescue::{Forced, force_sole_voter, stored_groups};

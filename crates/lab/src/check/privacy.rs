@@ -124,7 +124,7 @@ pub fn search_node(searcher: &Searcher, role: Role, node: &LocalNode) -> Result<
         let Ok(bytes) = fs::read(&path) else { continue };
         let place = path.display().to_string();
         searcher.search(&bytes, None, &place, &mut findings);
-        for (_, plain) in multiraft::unseal(&config.storage_key, &path).unwrap_or_default() {
+        for (_, plain) in multiraft::decrypt_file(&config.storage_key, &path).unwrap_or_default() {
             searcher.search(&plain, Some(role), &place, &mut findings);
         }
     }
@@ -146,7 +146,7 @@ fn replay_control(storage_key: &[u8; 32], group: &Path) -> Result<Option<Cluster
     let unseal = |folder| -> BTreeMap<_, _> {
         let mut files = files_within(&group.join(folder));
         files.sort();
-        files.iter().flat_map(|path| multiraft::unseal(storage_key, path).unwrap_or_default()).collect()
+        files.iter().flat_map(|path| multiraft::decrypt_file(storage_key, path).unwrap_or_default()).collect()
     };
     let (next, mut control) = match unseal("checkpoints").pop_last() {
         Some((index, bytes)) => (index + 1, state::load(&bytes)?),

@@ -12,7 +12,7 @@ fn any_node_proposes_and_reads() {
         assert!(rig.read(node % 4 + 1).ends_with(&format!("from-{node}")));
     }
     (1..=3).for_each(|node| rig.await_state(node, "from-1 from-2 from-3 from-4"));
-    assert_eq!(rig.peek(4), None);
+    assert_eq!(rig.read_stale(4), None);
     let before = SystemTime::now();
     let clock = rig.on(4, |host| async move { host.clock_of(NodeId(2), PATIENCE).await }).unwrap();
     assert!(before <= clock && clock <= SystemTime::now());
@@ -55,7 +55,7 @@ fn a_killed_leader_is_replaced_and_gets_the_lead_back() {
     rig.propose(3, "during");
     rig.start(1);
     rig.await_leader(1);
-    assert_eq!(rig.peek(1).unwrap(), "before during");
+    assert_eq!(rig.read_stale(1).unwrap(), "before during");
 }
 
 #[test]

@@ -14,7 +14,7 @@ fn stall(rig: &Rig, follower: u32) -> impl FnOnce() + use<> {
     let release = rig.hang_log(follower);
     let index = rig.propose(follower, "checkpoint");
     until("its purge has begun", || {
-        rig.peek(follower).is_some_and(|heads| !heads.is_empty()) && rig.entry(follower, index).is_err()
+        rig.read_stale(follower).is_some_and(|heads| !heads.is_empty()) && rig.entry(follower, index).is_err()
     });
     release
 }
@@ -50,7 +50,7 @@ fn a_node_that_returns_reads_the_log_if_the_snapshot_is_larger() {
     let missed = rig.try_propose(1, "large", vec![1; 1_500_000], PATIENCE).unwrap();
     rig.propose(1, "checkpoint");
     until("a replica without followers drops it", || {
-        rig.peek(2).unwrap().ends_with("large checkpoint") && rig.entry(2, missed).is_err()
+        rig.read_stale(2).unwrap().ends_with("large checkpoint") && rig.entry(2, missed).is_err()
     });
     std::thread::sleep(A_WHILE);
     assert!(rig.entry(1, missed).is_ok());

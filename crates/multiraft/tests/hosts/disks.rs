@@ -119,7 +119,7 @@ fn a_leader_whose_disk_hangs_leaves_service_and_returns_with_the_disk() {
     release();
     rig.await_leader(1);
     assert!(rig.host(1).healthy());
-    assert_eq!(rig.peek(1).unwrap(), "checkpoint during");
+    assert_eq!(rig.read_stale(1).unwrap(), "checkpoint during");
 }
 
 #[test]
@@ -137,7 +137,7 @@ fn a_leader_whose_writes_fail_leaves_service_and_returns_as_itself() {
     fs::remove_file(&scratch).unwrap();
     fs::create_dir(&scratch).unwrap();
     rig.await_leader(1);
-    assert_eq!(rig.peek(1).unwrap(), "checkpoint during");
+    assert_eq!(rig.read_stale(1).unwrap(), "checkpoint during");
     assert_eq!(identity_of(&rig, 1), identity);
 }
 
@@ -165,7 +165,7 @@ fn a_leader_whose_disk_fills_leaves_service_and_returns_when_there_is_room() {
     assert!(!rig.host(1).healthy());
     fs::remove_file(ballast).unwrap();
     rig.await_leader(1);
-    assert!(rig.peek(1).unwrap().ends_with("during"));
+    assert!(rig.read_stale(1).unwrap().ends_with("during"));
     assert_eq!(identity_of(&rig, 1), identity);
 }
 
@@ -183,5 +183,5 @@ fn a_disk_that_the_log_fills_frees_itself_once_the_log_is_settled() {
     rig.propose(2, "release");
     rig.await_leader(1);
     assert!(rig.host(1).healthy());
-    assert_eq!(rig.peek(1).unwrap(), rig.read(2));
+    assert_eq!(rig.read_stale(1).unwrap(), rig.read(2));
 }

@@ -194,8 +194,8 @@ impl Rig {
         self.try_read(node, PATIENCE).unwrap()
     }
 
-    pub fn peek(&self, node: u32) -> Option<String> {
-        self.on(node, |host| async move { host.peek(GROUP, Bytes::new()).await }).ok().map(text)
+    pub fn read_stale(&self, node: u32) -> Option<String> {
+        self.on(node, |host| async move { host.read_stale(GROUP, Bytes::new()).await }).ok().map(text)
     }
 
     pub fn entry(&self, node: u32, index: u64) -> io::Result<Option<Entry>> {
@@ -217,7 +217,7 @@ impl Rig {
 
     #[track_caller]
     pub fn await_state(&self, node: u32, heads: &str) {
-        until("the replica catches up", || self.peek(node).as_deref() == Some(heads));
+        until("the replica catches up", || self.read_stale(node).as_deref() == Some(heads));
     }
 
     #[track_caller]

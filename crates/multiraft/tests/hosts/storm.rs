@@ -165,7 +165,7 @@ impl Storm {
             assert!(acknowledged.is_none_or(|number| place[&number] < *length), "a read was stale");
         }
         for &node in &self.voters {
-            let heads = || self.rig.peek(node).map(|heads| parse(heads.as_bytes()));
+            let heads = || self.rig.read_stale(node).map(|heads| parse(heads.as_bytes()));
             until("every replica holds that log", || heads().is_some_and(|heads| heads.starts_with(&log)));
         }
         assert!(!history.committed.is_empty() && !history.reads.is_empty());

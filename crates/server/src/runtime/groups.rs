@@ -122,7 +122,7 @@ impl Groups for Replicated {
     }
 
     fn read_stale(&self, group: GroupId, query: Bytes) -> GroupReply<'_> {
-        self.0.peek(raft(group), query).map_err(group_error).boxed()
+        self.0.read_stale(raft(group), query).map_err(group_error).boxed()
     }
 
     fn entry(&self, group: GroupId, index: u64) -> BoxFuture<'_, io::Result<Option<Entry>>> {

@@ -12,7 +12,7 @@ use crate::log::{Codec, Meta};
 
 /// The plaintext in one file of a data directory, by log index: the heads of a segment's entries, or a
 /// checkpoint's state. Other files hold none. It changes nothing, and stops at the first damaged entry.
-pub fn unseal(storage_key: &[u8; 32], path: &Path) -> io::Result<Vec<(u64, Bytes)>> {
+pub fn decrypt_file(storage_key: &[u8; 32], path: &Path) -> io::Result<Vec<(u64, Bytes)>> {
     let (cipher, folder) = (Cipher::new(storage_key), path.parent().unwrap_or(path));
     if path.ends_with("state") {
         let index = folder.file_name().and_then(|name| name.to_str()?.parse().ok()).unwrap_or(0);
