@@ -7,7 +7,7 @@ use std::{io::IsTerminal, process::ExitCode};
 use clap::{CommandFactory, Parser};
 use commands::*;
 use rustix::process::{Resource, Rlimit, setrlimit, umask};
-use server::runtime::log_output;
+use server::logging;
 use tokio::runtime::Builder;
 use tracing_subscriber::{EnvFilter, fmt::writer::BoxMakeWriter};
 
@@ -96,7 +96,7 @@ fn main() -> ExitCode {
     let runs_a_node = cli.command.runs_a_node();
     let failure = run(cli).err().map(|error| format!("error: {error:#}"));
     if runs_a_node {
-        log_output::finish(failure.as_deref());
+        logging::finish(failure.as_deref());
     } else if let Some(failure) = &failure {
         eprintln!("{failure}");
     }
@@ -118,7 +118,7 @@ fn keep_secrets(command: &Command) -> std::io::Result<()> {
 fn run(Cli { command, log_json }: Cli) -> anyhow::Result<()> {
     keep_secrets(&command)?;
     let (mut runtime, level, writer) = match command.runs_a_node() {
-        true => (Builder::new_current_thread(), "info,openraft=off", BoxMakeWriter::new(log_output::start())),
+        true => (Builder::new_current_thread(), "info,openraft=off", BoxMakeWriter::new(logging::start())),
         false if matches!(command, Command::Browsers) => {
             (Builder::new_current_thread(), "warn", BoxMakeWriter::new(std::io::stderr))
         }

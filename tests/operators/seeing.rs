@@ -104,7 +104,7 @@ async fn a_panic_is_reported_and_ends_the_process_even_if_its_output_is_a_full_p
     const IS_CHILD: &str = "SPLITSUM_TEST_PANICS";
     if std::env::var_os(IS_CHILD).is_some() {
         setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
-        let mut log = server::runtime::log_output::start();
+        let mut log = server::logging::start();
         (0..1000).for_each(|_| log.write_all(b"a line\n").unwrap());
         panic!("as planned");
     }

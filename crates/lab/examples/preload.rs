@@ -17,7 +17,7 @@ use client::{Measurement, SealedReport};
 use dap::{ReportId, Role, Time};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use multiraft::Host;
-use server::{config::Config, runtime};
+use server::config::Config;
 use splitsum_lab::local::Local;
 use state::{
     GroupId, Request, TaskKey,
@@ -81,11 +81,11 @@ fn id(role: Role, number: u64) -> ReportId {
 }
 
 async fn fill(config: &Config, task: &str, numbers: Range<u64>) -> Result<()> {
-    let host = Host::start(config.cluster()?, Arc::new(runtime::Machines)).await?;
+    let host = Host::start(config.cluster()?, Arc::new(server::env::Machines)).await?;
     let view =
         host.read(multiraft::GroupId(GroupId::CONTROL.0), ReadMetadata { known: 0 }.encode().into(), TIMEOUT);
     let view = ReadMetadata::decode_reply(&view.await?)?.context("the cluster is not founded")?;
-    host.set_directory(runtime::directory(&view));
+    host.set_directory(server::env::directory(&view));
     let named = view.tasks.iter().find(|(_, record)| record.settings.task.name == task);
     let task = *named.context("there is no such task")?.0;
     let (step, end, began) = (IDS_AN_ENTRY * u64::from(view.identity.shards), numbers.end, Instant::now());

@@ -2,7 +2,16 @@
 
 mod admin;
 pub mod config;
-pub mod runtime;
+pub mod env;
+mod health;
+mod http;
+pub mod logging;
+mod maintenance;
+mod metrics;
+mod process;
+mod renew;
 pub mod setup;
+mod stopping;
+mod tls;
 
-pub use self::runtime::run;
+pub use self::process::run;

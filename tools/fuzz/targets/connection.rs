@@ -1,9 +1,9 @@
 //! The two parsers that see a stranger's bytes before `rustls` and `hyper` do.
 #![no_main]
 
-#[path = "../../../crates/server/src/runtime/direct/head.rs"]
+#[path = "../../../crates/server/src/http/fast_path/head.rs"]
 mod head;
-#[path = "../../../crates/server/src/runtime/tls/hello.rs"]
+#[path = "../../../crates/server/src/tls/hello.rs"]
 mod hello;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {

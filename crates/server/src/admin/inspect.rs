@@ -68,7 +68,7 @@ impl Session<'_> {
         Ok(api::Health {
             node: self.node.id,
             version: env!("CARGO_PKG_VERSION").into(),
-            ready: crate::runtime::can_serve(self.node, self.host).await,
+            ready: crate::health::can_serve(self.node, self.host).await,
             disk_healthy: self.host.healthy(),
             room_bytes: Some(self.host.room_bytes()),
             replicas: self.host.replicas(),

@@ -8,8 +8,8 @@ mod inspect;
 mod jobs;
 mod keys;
 mod members;
-mod page;
 mod repair;
+mod status_page;
 mod tasks;
 
 use std::{sync::Arc, time::Duration};
@@ -72,7 +72,7 @@ pub async fn handle(
     request: Request<Incoming>,
 ) -> Response<Bytes> {
     if request.method() == Method::GET
-        && let Some(file) = page::file(request.uri().path())
+        && let Some(file) = status_page::file(request.uri().path())
     {
         return file;
     }

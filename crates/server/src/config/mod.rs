@@ -2,7 +2,6 @@
 //!
 //! `init` and `join` write the file. Nothing in it can found a cluster or change its membership.
 
-mod certificate;
 mod durable;
 pub mod pins;
 
@@ -19,7 +18,8 @@ use dap::Secret;
 use rustls::server::ResolvesServerCert;
 use serde::{Deserialize, Serialize};
 
-pub use self::{certificate::CertificateFiles, durable::declare_disposable};
+pub use self::durable::declare_disposable;
+pub use crate::tls::CertificateFiles;
 use admin::{Profile, files};
 use aggregator::Settings;
 

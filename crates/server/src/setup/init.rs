@@ -20,7 +20,7 @@ use super::{
     folder::Unsigned,
     unfinished::{Place, Unfinished},
 };
-use crate::{config::Config, runtime};
+use crate::{config::Config, env};
 use admin::setup::{
     authority::{self, Application},
     base_url, new_token,
@@ -85,7 +85,7 @@ pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<
 }
 
 async fn found_control(config: &Config, command: &Found) -> Result<()> {
-    let host = multiraft::Host::start(config.cluster()?, Arc::new(runtime::Machines)).await?;
+    let host = multiraft::Host::start(config.cluster()?, Arc::new(env::Machines)).await?;
     let outcome = async {
         let control = multiraft::GroupId(GroupId::CONTROL.0);
         host.found(control).await?;
@@ -96,7 +96,7 @@ async fn found_control(config: &Config, command: &Found) -> Result<()> {
         }
         let metadata =
             host.read(control, ReadMetadata { known: 0 }.encode().into(), FOUNDING_TIMEOUT).await?;
-        host.set_directory(runtime::directory(
+        host.set_directory(env::directory(
             &ReadMetadata::decode_reply(&metadata)?.context("control is still empty")?,
         ));
         Ok(())

@@ -37,7 +37,7 @@ impl ResolvesServerCert for Current {
 }
 
 impl CertificateFiles {
-    pub(super) fn watch(self) -> Result<Arc<dyn ResolvesServerCert>> {
+    pub(crate) fn watch(self) -> Result<Arc<dyn ResolvesServerCert>> {
         let current = Arc::new(Current(ArcSwap::from_pointee(self.read()?)));
         let weak = Arc::downgrade(&current);
         // A thread of its own, so that a slow disk never delays a handshake.

@@ -25,7 +25,7 @@ use aggregator::{
 /// A group that has grown needs less than this to rebuild its founder's old copy.
 const REBUILT_WITHIN: Duration = Duration::from_secs(5);
 
-pub(super) struct Replicated(pub Host);
+pub(crate) struct Replicated(pub Host);
 
 /// Where control wants each group, in replication's terms.
 pub fn directory(metadata: &ClusterMetadata) -> Directory {
@@ -49,7 +49,7 @@ pub fn directory(metadata: &ClusterMetadata) -> Directory {
 }
 
 /// Resolves if this node is control's only voter and has lost its mark, which nothing in the cluster can repair.
-pub(super) async fn stranded_founder(host: &Host) -> anyhow::Error {
+pub(crate) async fn stranded_founder(host: &Host) -> anyhow::Error {
     tokio::time::sleep(REBUILT_WITHIN).await;
     if !host.is_stranded(raft(GroupId::CONTROL)) {
         return std::future::pending().await;
@@ -65,7 +65,7 @@ pub(super) async fn stranded_founder(host: &Host) -> anyhow::Error {
 }
 
 /// Resolves once this node hears that it is no longer a member. It could only go on refusing uploads.
-pub(super) async fn removed(host: &Host, node: NodeId) -> anyhow::Error {
+pub(crate) async fn removed(host: &Host, node: NodeId) -> anyhow::Error {
     while !host.directory().removed.contains(&multiraft::NodeId(node.0)) {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
@@ -73,7 +73,7 @@ pub(super) async fn removed(host: &Host, node: NodeId) -> anyhow::Error {
 }
 
 /// Has the groups that `node` leads refuse the entries that would take their disks' reserve.
-pub(super) fn keep_reserve(host: &Host, node: &Arc<Node>) {
+pub(crate) fn keep_reserve(host: &Host, node: &Arc<Node>) {
     let (reserve_bytes, node) = (u64::from(node.settings.disk_reserve_mb) << 20, Arc::downgrade(node));
     host.keep_reserve(reserve_bytes, move |group, entry| {
         // A node can lead before it has read control. Only a Leader has lanes, and its rule spares the shards.

@@ -25,7 +25,7 @@ const FEW_CONNECTIONS: usize = 1000;
 
 /// What one port's connections may hold.
 #[derive(Clone, Debug)]
-pub(in crate::runtime) struct PortLimits {
+pub(crate) struct PortLimits {
     pub connections: usize,
     /// Their TLS and HTTP buffers, and their requests apart from large bodies.
     pub bytes: usize,
@@ -34,7 +34,7 @@ pub(in crate::runtime) struct PortLimits {
 }
 
 /// The limits of a node's ports.
-pub(in crate::runtime) struct Limits {
+pub(crate) struct Limits {
     pub dap: PortLimits,
     /// For the admin port, and again for the metrics port.
     pub private: PortLimits,

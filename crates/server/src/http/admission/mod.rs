@@ -30,17 +30,17 @@ use parking_lot::Mutex;
 use prometheus::IntCounter;
 use slab::Slab;
 
-pub(super) use self::{
+pub(crate) use self::{
     acceptor::{Acceptor, Next},
     limits::{Limits, PortLimits},
 };
 use aggregator::{api::min_rate::MAX_TIME, metrics::Metrics};
 
 /// The memory of a connection that has made its handshake and buffers at most one small request.
-pub(super) const CONNECTION_BYTES: usize = 12 << 10;
+pub(crate) const CONNECTION_BYTES: usize = 12 << 10;
 /// An idle connection is closed after this long. Proxies commonly give theirs up after a minute, and the side that
 /// closes first avoids the race with a request.
-pub(super) const MAX_IDLE: Duration = Duration::from_secs(80);
+pub(crate) const MAX_IDLE: Duration = Duration::from_secs(80);
 /// A stalled connection is closed after this long, which leaves time to answer a late body with 408.
 const MAX_STALL: Duration = MAX_TIME.saturating_add(Duration::from_secs(5));
 /// The patience for a handshake, a request or a reply under way: three round trips of 300 ms and a lost packet.
@@ -58,12 +58,12 @@ const MIN_PATIENCE: Duration = Duration::from_millis(50);
 const MIN_POOLED_PATIENCE: Duration = Duration::from_millis(500);
 const POOLED_REQUESTS: u8 = 8;
 /// The least time between two scans of the table, and so how often anyone who waits for room looks again.
-pub(super) const SCAN_GAP: Duration = Duration::from_millis(10);
+pub(crate) const SCAN_GAP: Duration = Duration::from_millis(10);
 /// A wait for memory that lasts this long raises the alarm.
 const LONG_WAIT: Duration = Duration::from_secs(1);
 
 /// A port's open connections.
-pub(super) struct ConnectionTable {
+pub(crate) struct ConnectionTable {
     port: &'static str,
     limits: PortLimits,
     entries: Mutex<Slab<Arc<Mutex<Entry>>>>,
@@ -81,7 +81,7 @@ pub(super) struct ConnectionTable {
 
 /// What a port has run out of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Shortage {
+pub(crate) enum Shortage {
     Places,
     Memory,
     /// The process could open no more files, though the port had places left.
@@ -98,7 +98,7 @@ struct Entry {
 
 /// The node's wait for a client.
 #[derive(Clone, Copy)]
-pub(super) struct Wait {
+pub(crate) struct Wait {
     /// When it began, moved on by the time that the client's bytes have [bought](aggregator::api::min_rate).
     since: Instant,
     /// How long it must have lasted before the connection can lose its place.
@@ -134,7 +134,7 @@ impl Wait {
 
 /// What a connection has been used for, which tells how likely it is to be used again.
 #[derive(Clone, Copy)]
-pub(super) struct Usage {
+pub(crate) struct Usage {
     /// Requests that succeeded, as far as a byte counts.
     pub served: u8,
     /// The connection is new, or its last reply was to a browser's preflight.
@@ -295,7 +295,7 @@ impl Entry {
 }
 
 /// One connection's place in its port's table, until it is dropped.
-pub(super) struct ConnectionPermit {
+pub(crate) struct ConnectionPermit {
     table: Arc<ConnectionTable>,
     entry: Arc<Mutex<Entry>>,
     key: usize,

@@ -5,7 +5,7 @@ use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use mio::{event::Event, net::TcpStream};
 use rustls::ServerConnection;
 
-use crate::runtime::tls::{self, Agreement};
+use crate::tls::{self, Agreement};
 
 /// Several times what any plain request takes. Padding and key updates can spread one over any number of bytes,
 /// and the thread's other connections wait while it reads.

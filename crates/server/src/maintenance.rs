@@ -13,7 +13,7 @@ const CHECK_EVERY: Duration = Duration::from_millis(250);
 
 /// Marks the data directory with the cluster's format version, which a node that joined or lost its disk after the
 /// raise has not done. And saves the members' keys whenever they change.
-pub(super) async fn keep_records(node: Arc<Node>, host: Host, keys_dir: Arc<Path>) {
+pub(crate) async fn keep_records(node: Arc<Node>, host: Host, keys_dir: Arc<Path>) {
     let (mut watch, mut recorded) = (FailureWatch::new(&node, "record the members' keys"), pins::Pins::new());
     loop {
         let is_news = |cache: &Arc<MetadataCache>| {

@@ -8,7 +8,7 @@ use mio::{
 };
 
 use super::{DOOR, Inbox, Message};
-use crate::runtime::admission::{Acceptor, ConnectionTable, Next};
+use crate::http::admission::{Acceptor, ConnectionTable, Next};
 
 /// Those that arrive together stay together, up to this many, so that their handshakes fill the vector lanes.
 const HAND: usize = 16;

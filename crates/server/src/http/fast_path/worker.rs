@@ -15,13 +15,13 @@ use slab::Slab;
 use super::{
     DOOR, Handover, Inbox, Message, Owner, Setting,
     connection::{Awaits, Connection, Step},
-    door::Door,
+    dispatcher::Door,
     head::Head,
     reply::Encoder,
     requests::Requests,
     session::Session,
 };
-use crate::runtime::{admission::ConnectionPermit, tls};
+use crate::{http::admission::ConnectionPermit, tls};
 
 /// Requests gather in their sockets for this long. They would wait for their entry anyway, and a wake-up costs
 /// more than a request does. A reply does not wait.

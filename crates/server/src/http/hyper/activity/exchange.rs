@@ -20,7 +20,7 @@ const REQUEST_BYTES: usize = 4 << 10;
 const HEADER_BYTES: usize = 128;
 
 /// One request on a connection, from its head until its reply has been sent.
-pub(in crate::runtime) struct Exchange {
+pub(crate) struct Exchange {
     activity: Arc<Activity>,
     /// Its phase, and the bytes that are charged for it.
     state: Mutex<(Phase, usize)>,
@@ -96,7 +96,7 @@ impl Drop for Exchange {
 }
 
 /// A request's body, which reports its progress. Once it is dropped, the node is no longer waiting for it.
-pub(in crate::runtime) struct RequestBody {
+pub(crate) struct RequestBody {
     body: Incoming,
     guard: ReceivingGuard,
     received: usize,

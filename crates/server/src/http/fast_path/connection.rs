@@ -12,8 +12,8 @@ use super::{
     reply::Encoder,
     session::Session,
 };
-use crate::runtime::{
-    admission::{CONNECTION_BYTES, ConnectionPermit, MAX_IDLE, Usage, Wait},
+use crate::{
+    http::admission::{CONNECTION_BYTES, ConnectionPermit, MAX_IDLE, Usage, Wait},
     tls::HANDSHAKE_WITHIN,
 };
 use aggregator::api::{

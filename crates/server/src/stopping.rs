@@ -7,7 +7,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::server::Servers;
+use crate::http::Servers;
 use aggregator::Node;
 
 /// For this last part of the notice, replies close their connections. By then the balancer sends their clients to

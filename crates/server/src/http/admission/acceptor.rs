@@ -20,7 +20,7 @@ const LONG_QUEUE: Duration = Duration::from_secs(10);
 const RETRY_GAP: Duration = Duration::from_millis(2);
 
 /// The head of a port's queue of newcomers. The rest of the queue is the kernel's.
-pub(in crate::runtime) struct Acceptor<S> {
+pub(crate) struct Acceptor<S> {
     table: Arc<ConnectionTable>,
     /// A newcomer that has been accepted, and has no place yet.
     first: Option<S>,
@@ -31,7 +31,7 @@ pub(in crate::runtime) struct Acceptor<S> {
 }
 
 /// What an [`Acceptor`] has for its caller.
-pub(in crate::runtime) enum Next<S> {
+pub(crate) enum Next<S> {
     Admitted(S, ConnectionPermit),
     /// Ask again when the socket is ready.
     Nobody,

@@ -14,7 +14,7 @@ use aggregator::{Node, failure_watch::FailureWatch};
 const SAMPLES_KEPT: usize = 180;
 const FILES_CHECK_GAP: Duration = Duration::from_secs(15);
 
-pub(super) fn start(node: &Arc<Node>, config: &Config) -> Result<()> {
+pub(crate) fn start(node: &Arc<Node>, config: &Config) -> Result<()> {
     let own = |certificate: KeyFile, key: KeyFile| CertificateFiles {
         certificate: certificate.within(&config.keys_dir),
         key: key.within(&config.keys_dir),

@@ -1,5 +1,9 @@
 //! Accepts connections and serves HTTP/1.1 and HTTP/2 on them. A client's address is never read.
 
+pub(crate) mod admission;
+mod fast_path;
+mod hyper;
+
 use std::{
     convert::Infallible,
     future::poll_fn,
@@ -14,11 +18,11 @@ use std::{
     time::Instant,
 };
 
+use ::hyper::{body::Incoming, service::service_fn};
 use bytes::Bytes;
 use futures::FutureExt;
 use http::{HeaderValue, Request, Response, Version, header::CONNECTION};
 use http_body_util::Full;
-use hyper::{body::Incoming, service::service_fn};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     server::conn::auto::Builder,
@@ -32,12 +36,12 @@ use tokio::{
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-use super::{
-    activity::{ADVANCE_BYTES, Activity, Exchange, RequestBody, WatchedSocket},
+use self::{
     admission::{Acceptor, ConnectionPermit, ConnectionTable, MAX_IDLE, Next},
-    direct::{self, Handover},
-    tls,
+    fast_path::Handover,
+    hyper::activity::{ADVANCE_BYTES, Activity, Exchange, RequestBody, WatchedSocket},
 };
+use crate::tls;
 use aggregator::Node;
 
 const MAX_HEADER_BYTES: u32 = 16 << 10;
@@ -64,7 +68,7 @@ const MAX_UNSENT_BYTES: u32 = 32 << 10;
 const BACKLOG: u32 = 65_535;
 
 /// Answers requests that have this type of body.
-pub(super) trait Handler<B = RequestBody>: Send + Sync + 'static {
+pub(crate) trait Handler<B = RequestBody>: Send + Sync + 'static {
     fn handle(
         &self,
         request: Request<B>,
@@ -88,7 +92,7 @@ where
 type Begun = (ServerConnection, Vec<u8>);
 
 #[derive(Clone, Default)]
-pub(super) struct Servers {
+pub(crate) struct Servers {
     shedding: Arc<AtomicBool>,
     draining: CancellationToken,
     connections: TaskTracker,
@@ -102,7 +106,7 @@ struct Server<H> {
 }
 
 impl Servers {
-    /// Serves the DAP address. `handler` gets the connections that [`direct`] hands over.
+    /// Serves the DAP address. `handler` gets the connections that [`fast_path`] hands over.
     pub fn listen_for_dap(
         &self,
         address: SocketAddr,
@@ -119,8 +123,8 @@ impl Servers {
                 servers.spawn(server.clone(), stream, Some((tls, unread)), permit);
             }
         });
-        let setting = direct::Setting { node, tls, hand_over, shedding: self.shedding.clone() };
-        let drain = direct::start(bind(address)?.into_std()?, table, setting, &self.connections)?;
+        let setting = fast_path::Setting { node, tls, hand_over, shedding: self.shedding.clone() };
+        let drain = fast_path::start(bind(address)?.into_std()?, table, setting, &self.connections)?;
         tokio::spawn(self.draining.clone().cancelled_owned().map(|()| drain()));
         Ok(())
     }

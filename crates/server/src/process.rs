@@ -1,37 +1,26 @@
 //! Runs a node as a process: real groups, sockets, disks and threads.
 
-mod activity;
-mod admission;
-mod direct;
-mod groups;
-pub mod log_output;
-mod machines;
-mod meters;
-mod metrics_page;
-mod platform;
-mod records;
-mod server;
-mod stopping;
-mod tls;
-
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
-use http::{HeaderValue, Request, Response, StatusCode, header::CONTENT_TYPE};
-use hyper::body::Incoming;
 use multiraft::Host;
 use tokio::runtime::Builder;
 
-use self::{
-    admission::{ConnectionTable, Limits},
-    groups::Replicated,
-    platform::{Internet, ThisMachine},
-    server::Servers,
+use crate::{
+    config::Config,
+    env::{
+        Machines,
+        groups::{self, Replicated},
+        platform::{Internet, ThisMachine},
+    },
+    http::{
+        Servers,
+        admission::{ConnectionTable, Limits},
+    },
+    maintenance,
+    metrics::{probe, sampling},
     stopping::StopSignals,
 };
-pub use self::{groups::directory, machines::Machines};
-use crate::config::Config;
 use aggregator::{Node, api, env::Env};
 
 /// How long requests under way may take to finish when the node is told to stop.
@@ -72,8 +61,8 @@ async fn serve(config: Config) -> Result<()> {
     groups::keep_reserve(&host, &node);
     let answering = Arc::downgrade(&node);
     host.answer_calls(move |call| answering.upgrade()?.pass_on(&call));
-    node.spawn(crate::setup::keep_certificates_fresh(node.clone(), config.keys_dir.clone().into()));
-    node.spawn(records::keep_records(node.clone(), host.clone(), config.keys_dir.clone().into()));
+    node.spawn(crate::renew::keep_certificates_fresh(node.clone(), config.keys_dir.clone().into()));
+    node.spawn(maintenance::keep_records(node.clone(), host.clone(), config.keys_dir.clone().into()));
     let servers = Servers::default();
     let table = |port, limits| ConnectionTable::start(port, limits, &node);
     let cannot_listen = |address: SocketAddr| move || format!("cannot listen on {address}");
@@ -96,7 +85,7 @@ async fn serve(config: Config) -> Result<()> {
         .listen(listen.admin, Some(config.admin_tls()?), table("admin", &limits.private), admin)
         .with_context(cannot_listen(listen.admin))?;
 
-    meters::start(&node, &config)?;
+    sampling::start(&node, &config)?;
     let shared = (node.clone(), host.clone());
     let probes = move |request| probe(shared.0.clone(), shared.1.clone(), request);
     servers
@@ -119,26 +108,4 @@ async fn serve(config: Config) -> Result<()> {
     node.stop();
     host.shutdown().await;
     outcome
-}
-
-/// What the load balancer is told. Many clients never retry, so it must step around a node that cannot
-/// store an upload, or is about to close its port.
-pub(crate) async fn can_serve(node: &Node, host: &Host) -> bool {
-    !node.leaving.is_cancelled() && host.healthy() && !host.is_cut_off() && node.can_take_work().await
-}
-
-async fn probe(node: Arc<Node>, host: Host, request: Request<Incoming>) -> Response<Bytes> {
-    let verdict =
-        |is_good| api::empty(if is_good { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE });
-    match request.uri().path() {
-        "/healthz" => verdict(host.healthy()),
-        "/readyz" => verdict(can_serve(&node, &host).await),
-        "/metrics" => {
-            let mut reply = Response::new(metrics_page::render(&node, &host).await.into());
-            let format = HeaderValue::from_static(prometheus::TEXT_FORMAT);
-            reply.headers_mut().insert(CONTENT_TYPE, format);
-            reply
-        }
-        _ => api::empty(StatusCode::NOT_FOUND),
-    }
 }

@@ -17,7 +17,7 @@ use aggregator::{
 
 const VERIFY_NICENESS: i32 = 3;
 
-pub(super) struct ThisMachine {
+pub(crate) struct ThisMachine {
     /// Only its blocking threads are used. They start when needed, and end when idle.
     verifiers: ManuallyDrop<Runtime>,
     host: Host,
@@ -51,7 +51,7 @@ impl Platform for ThisMachine {
 
 /// One pool of connections for each authority that a task's Helper is trusted under.
 #[derive(Default)]
-pub(super) struct Internet(Mutex<HashMap<Option<String>, Result<Http, Error>>>);
+pub(crate) struct Internet(Mutex<HashMap<Option<String>, Result<Http, Error>>>);
 
 impl Peer for Internet {
     fn send<'a>(

@@ -13,11 +13,11 @@ use tokio::{
 };
 
 use super::Activity;
-use crate::runtime::admission::SCAN_GAP;
+use crate::http::admission::SCAN_GAP;
 
 /// A connection's plaintext stream. It is not read while its client leaves replies unread, or while its port has
 /// no memory for it, since whatever is read must be kept somewhere.
-pub(in crate::runtime) struct WatchedSocket<S> {
+pub(crate) struct WatchedSocket<S> {
     stream: S,
     activity: Arc<Activity>,
     /// The last write or flush had to wait.

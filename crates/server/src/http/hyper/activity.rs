@@ -20,11 +20,11 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-pub(super) use self::{
+pub(crate) use self::{
     exchange::{Exchange, RequestBody},
     socket::WatchedSocket,
 };
-use super::admission::{ConnectionPermit, Usage, Wait};
+use crate::http::admission::{ConnectionPermit, Usage, Wait};
 use aggregator::api::min_rate::time_bought;
 
 /// What may pile up behind a socket that takes no more: TLS records, `hyper`'s buffer, and the heads of replies.
@@ -34,7 +34,7 @@ const BLOCKED_BYTES: usize = 256 << 10;
 const FEW_REQUESTS_BYTES: usize = 256 << 10;
 /// A new HTTP/2 connection is charged in advance for that much and the two windows that it may overshoot by, for
 /// this long. Otherwise a burst of them would all be let in before the first had shown its size.
-pub(super) const ADVANCE_BYTES: usize = FEW_REQUESTS_BYTES + (128 << 10);
+pub(crate) const ADVANCE_BYTES: usize = FEW_REQUESTS_BYTES + (128 << 10);
 const ADVANCE_FOR: Duration = Duration::from_millis(50);
 /// How often a connection is checked for having timed out.
 const TIMEOUT_CHECK_GAP: Duration = Duration::from_secs(5);
@@ -45,7 +45,7 @@ const LINGER: Duration = Duration::from_secs(1);
 const SHORT_LINGER: Duration = Duration::from_millis(100);
 
 /// One connection's state, shared by its socket and its requests.
-pub(super) struct Activity {
+pub(crate) struct Activity {
     permit: ConnectionPermit,
     /// The memory of the connection's own buffers.
     buffer_bytes: usize,

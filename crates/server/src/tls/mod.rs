@@ -4,8 +4,9 @@
 //! with its report. X25519 is half of a handshake, so handshakes that arrive together share that work.
 
 mod batch;
-mod exchange;
+mod certificate;
 mod hello;
+mod key_exchange;
 #[cfg(test)]
 mod tests;
 
@@ -22,16 +23,17 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-use self::exchange::{X25519, X25519Mlkem768};
-pub(super) use self::{
+pub use self::certificate::CertificateFiles;
+use self::key_exchange::{X25519, X25519Mlkem768};
+pub(crate) use self::{
     batch::{Agreement, agree},
-    exchange::with_agreement,
     hello::x25519_share,
+    key_exchange::with_agreement,
 };
 
-pub(super) const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
+pub(crate) const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
 
-pub(super) fn server_config(certificate: Arc<dyn ResolvesServerCert>) -> Arc<ServerConfig> {
+pub(crate) fn server_config(certificate: Arc<dyn ResolvesServerCert>) -> Arc<ServerConfig> {
     let mut config = ServerConfig::builder_with_provider(provider().into())
         .with_safe_default_protocol_versions()
         .expect("the provider supports the default versions")
@@ -47,7 +49,7 @@ pub(super) fn server_config(certificate: Arc<dyn ResolvesServerCert>) -> Arc<Ser
 }
 
 /// Finishes the handshake of `begun`, wherever it stands, or else makes a whole one.
-pub(super) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
+pub(crate) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
     config: Arc<ServerConfig>,
     stream: S,
     begun: Option<ServerConnection>,

@@ -1,10 +1,18 @@
 //! The `/metrics` page: the aggregator's counters, and gauges that are read at each scrape.
 
-use aggregator::{AlarmKind, Node, metrics::Series};
+pub(crate) mod sampling;
+
+use crate::health::can_serve;
+use aggregator::{AlarmKind, Node, api, metrics::Series};
+use bytes::Bytes;
+use http::{HeaderValue, Request, Response, StatusCode, header::CONTENT_TYPE};
+use hyper::body::Incoming;
+use multiraft::Host;
 use prometheus::{IntCounter, IntGauge, TextEncoder};
+use std::sync::Arc;
 
 /// The metrics page, in Prometheus's text format.
-pub(super) async fn render(node: &Node, host: &multiraft::Host) -> String {
+pub(crate) async fn render(node: &Node, host: &multiraft::Host) -> String {
     let current = Series::default();
     for (name, help, value) in gauges(node, host).await {
         current.add(IntGauge::new(name, help)).set(value.try_into().unwrap_or(i64::MAX));
@@ -15,7 +23,7 @@ pub(super) async fn render(node: &Node, host: &multiraft::Host) -> String {
         alarms.with_label_values(&[kind.name()]).set(count as i64);
     }
     let dropped = IntCounter::new("log_lines_dropped_total", "Log lines that could not be written");
-    current.add(dropped).inc_by(crate::runtime::log_output::dropped_lines());
+    current.add(dropped).inc_by(crate::logging::dropped_lines());
     let version = current.family("build_info", "The version that this node runs", &["version"]);
     version.with_label_values(&[env!("CARGO_PKG_VERSION")]).set(1);
     let families = [node.metrics.series.0.gather(), current.0.gather()].concat();
@@ -27,7 +35,7 @@ async fn gauges(node: &Node, host: &multiraft::Host) -> [(&'static str, &'static
     let count = |holds: fn(&&multiraft::ReplicaStatus) -> bool| replicas.iter().filter(holds).count() as u64;
     let age = waiting.since.zip(node.now()).map_or(0, |(since, now)| now.minus(since.0).0);
     [
-        ("ready", "Whether this node can take reports", crate::runtime::can_serve(node, host).await.into()),
+        ("ready", "Whether this node can take reports", crate::health::can_serve(node, host).await.into()),
         ("disk_healthy", "0 while the data disk is full, failing or hung", host.healthy().into()),
         (
             "disk_reserve_bytes",
@@ -53,4 +61,20 @@ async fn gauges(node: &Node, host: &multiraft::Host) -> [(&'static str, &'static
         ("pending_bytes", "The size of those reports", waiting.bytes),
         ("oldest_pending_seconds", "How long the oldest of those reports has waited", age),
     ]
+}
+
+pub(crate) async fn probe(node: Arc<Node>, host: Host, request: Request<Incoming>) -> Response<Bytes> {
+    let verdict =
+        |is_good| api::empty(if is_good { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE });
+    match request.uri().path() {
+        "/healthz" => verdict(host.healthy()),
+        "/readyz" => verdict(can_serve(&node, &host).await),
+        "/metrics" => {
+            let mut reply = Response::new(render(&node, &host).await.into());
+            let format = HeaderValue::from_static(prometheus::TEXT_FORMAT);
+            reply.headers_mut().insert(CONTENT_TYPE, format);
+            reply
+        }
+        _ => api::empty(StatusCode::NOT_FOUND),
+    }
 }

@@ -6,7 +6,7 @@
 //! header that changes framing. At anything else the connection passes to `hyper` for good.
 
 mod connection;
-mod door;
+mod dispatcher;
 mod head;
 mod reply;
 mod requests;
@@ -26,7 +26,7 @@ use rustls::{ServerConfig, ServerConnection};
 use tokio::runtime::Handle;
 use tokio_util::task::TaskTracker;
 
-use self::{door::Door, requests::Answers, worker::Worker};
+use self::{dispatcher::Door, requests::Answers, worker::Worker};
 use super::admission::{ConnectionPermit, ConnectionTable};
 use aggregator::Node;
 

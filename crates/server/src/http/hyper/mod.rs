@@ -1,0 +1,3 @@
+//! HTTP by `hyper`.
+
+pub(super) mod activity;
