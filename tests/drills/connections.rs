@@ -268,7 +268,7 @@ async fn clients_that_stall_at_any_step_and_come_back_keep_no_one_out() {
         _ = join_all(stalled.map(|start| clusters.stall_for_ever(start.map(str::as_bytes)))) => unreachable!(),
         served = good => served.unwrap(),
     }
-    assert!(clusters.leader_metric("connections_evicted_total").await > 0);
+    assert!(clusters.leader_metric("connections_cut_off_total").await > 0);
 }
 
 #[tokio::test]
@@ -359,6 +359,21 @@ async fn stalled_streams_are_limited_over_all_connections_and_refuse_no_other_st
     // Their bodies come to 128 MB.
     let peak = serve_beside_stalled_streams(clusters, 200, MAX_CONNECTIONS).await;
     assert!(peak - before < 64, "the node grew from {before} MB to {peak} MB");
+}
+
+#[tokio::test]
+async fn hellos_that_all_grow_at_once_stay_within_the_memory() {
+    raise_own_file_limit();
+    let clusters = Clusters::up(&task("sums", 18, "1h", 10), "info", &["connections_memory_mb=16"]).await;
+    let mut sockets = try_join_all((0..900).map(|_| dial(clusters.leader_url()))).await.unwrap();
+    let before = peak_megabytes(&clusters.local.leader.nodes[0]);
+    // Three full records of a ClientHello that announces 65,000 bytes. All 900 come to 44 MB.
+    let record = |start: &[u8]| [&[0x16, 3, 1, 0x40, 0], start, &vec![0; 0x4000 - start.len()]].concat();
+    let hello = [record(&[1, 0, 0xfd, 0xe8]), record(&[]), record(&[])].concat();
+    join_all(sockets.iter_mut().map(|socket| socket.write_all(&hello))).await;
+    clusters.browse("http/1.1", &clusters.upload(1).await, 8).await;
+    let peak = peak_megabytes(&clusters.local.leader.nodes[0]);
+    assert!(peak - before < 28, "the node grew from {before} MB to {peak} MB");
 }
 
 #[tokio::test]

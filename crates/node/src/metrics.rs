@@ -37,6 +37,7 @@ pub(crate) struct Metrics {
     pub connections_limit: IntGaugeVec,
     pub connections_memory_bytes: IntGaugeVec,
     pub connections_evicted: IntCounterVec,
+    pub connections_cut_off: IntCounterVec,
     pub connections_turned_away: IntCounterVec,
     /// For the status page's charts, the oldest first.
     pub recent: Mutex<VecDeque<Sample>>,
@@ -98,6 +99,12 @@ impl Default for Metrics {
             connections_evicted: counters(
                 "connections_evicted",
                 "Idle or stalled connections that were closed to make room",
+                "port",
+                &[],
+            ),
+            connections_cut_off: counters(
+                "connections_cut_off",
+                "Evicted connections that had stalled in a handshake, a request or a reply",
                 "port",
                 &[],
             ),

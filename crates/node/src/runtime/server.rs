@@ -247,7 +247,8 @@ impl<H: Handler> Server<H> {
             (true, Some(_)) => (HTTP2_BYTES + SOCKET_BUFFER_BYTES, SOCKET_BUFFER_BYTES),
             (true, None) => (HTTP2_BYTES, NARROW_SOCKET_BUFFER_BYTES),
         };
-        permit.reserve(bytes + if is_http2 { ADVANCE_BYTES } else { 0 }).await;
+        let advance_bytes = if is_http2 { ADVANCE_BYTES } else { 0 };
+        permit.unless_evicted(permit.reserve(bytes + advance_bytes)).await?;
         let Some(config) = self.tls.clone() else {
             return Box::pin(self.serve_any(stream, Activity::new(permit, bytes, None), None, draining))
                 .await;

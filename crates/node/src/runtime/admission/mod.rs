@@ -76,6 +76,7 @@ pub(super) struct ConnectionTable {
     /// When clients last suffered from a shortage, and from which.
     last_shortage: Mutex<Option<(Instant, Shortage)>>,
     evicted: IntCounter,
+    cut_off: IntCounter,
     turned_away: IntCounter,
 }
 
@@ -165,6 +166,7 @@ impl ConnectionTable {
             memory_queue: Default::default(),
             last_shortage: Mutex::default(),
             evicted: metrics.connections_evicted.with_label_values(&[port]),
+            cut_off: metrics.connections_cut_off.with_label_values(&[port]),
             turned_away: metrics.connections_turned_away.with_label_values(&[port]),
         })
     }
@@ -323,11 +325,11 @@ impl ConnectionPermit {
         }
     }
 
-    /// Waits its turn until there is memory, and then charges the connection `bytes` in all.
+    /// Waits its turn until there is memory, and then charges the connection `bytes` in all. One that already holds
+    /// more than its place's memory can be evicted meanwhile, or the queue could fill the memory that it waits for.
     pub async fn reserve(&self, bytes: usize) {
-        let began = Instant::now();
-        let held = self.entry.lock().bytes;
-        self.update(None, held, began);
+        let (began, held) = (Instant::now(), self.entry.lock().bytes);
+        self.update((held > CONNECTION_BYTES).then(|| Wait::busy(began, Usage::NEW)), held, began);
         let _first = self.table.memory_queue.lock().await;
         while self.table.is_short_of_memory() {
             tokio::time::sleep(SCAN_GAP).await;
@@ -337,6 +339,16 @@ impl ConnectionPermit {
             self.table.note_shortage(Shortage::Memory, now);
         }
         self.update(Some(Wait::busy(now, Usage::NEW)), bytes, now);
+    }
+
+    /// Whether the connection must close at once, because it has large buffers and its port has no memory left. This
+    /// is for an owner that cannot stop reading instead, and counts as turning the client away.
+    pub fn has_overdrawn(&self) -> bool {
+        let has_overdrawn = self.table.is_out_of_memory() && self.entry.lock().bytes > SMALL_BUFFERS_BYTES;
+        if has_overdrawn {
+            self.table.turn_away(Shortage::Memory, Instant::now());
+        }
+        has_overdrawn
     }
 
     /// What the node waits for, if anything.
@@ -381,6 +393,7 @@ impl Drop for ConnectionPermit {
         self.table.open.fetch_sub(1, Relaxed);
         if entry.is_evicted {
             self.table.evicted.inc();
+            self.table.cut_off.inc_by(entry.wait.is_some_and(|wait| !wait.is_idle).into());
         }
     }
 }

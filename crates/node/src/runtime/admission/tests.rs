@@ -84,6 +84,18 @@ fn large_buffers_make_way_before_a_newcomer_s_handshake_and_all_memory_comes_bac
     assert_eq!((table.open.load(Relaxed), table.bytes.load(Relaxed)), (0, 0));
 }
 
+#[tokio::test]
+async fn a_queue_for_memory_that_itself_fills_the_memory_still_moves() {
+    let table = table(64, MB);
+    let permits = Vec::from_iter((0..40).map(|_| table.admit(Instant::now()).unwrap()));
+    permits.iter().for_each(|permit| permit.update(None, 3 * CONNECTION_BYTES, Instant::now()));
+    assert!(permits[0].has_overdrawn());
+    let turn = async |permit: ConnectionPermit| permit.unless_evicted(permit.reserve(MB / 8)).await;
+    let turns = futures::future::join_all(permits.into_iter().map(turn));
+    let served = tokio::time::timeout(ms(60_000), turns).await.expect("the queue waits for itself");
+    assert!(served.contains(&Some(())));
+}
+
 #[test]
 fn newcomers_queue_for_a_place_and_are_turned_away_only_when_none_comes_free() {
     let table = table(1, 64 * MB);

@@ -86,8 +86,9 @@ impl Connection {
         }
     }
 
-    /// Tells the port's table where the connection stands after [`Self::advance`].
-    pub fn update_permit(&mut self, now: Instant) {
+    /// Tells the port's table where the connection stands after [`Self::advance`]. Returns false if an unfinished
+    /// request has grown past the memory that is left.
+    pub fn update_permit(&mut self, now: Instant) -> bool {
         let read_bytes = self.session.read_bytes();
         let has_begun = match self.awaits {
             Awaits::FirstHead => !self.unread.is_empty(),
@@ -97,7 +98,9 @@ impl Connection {
         if has_begun {
             (self.awaits, self.since, self.paid_until) = (Awaits::Head, now, now);
         }
-        self.bytes = self.bytes.max(CONNECTION_BYTES + 2 * read_bytes.saturating_sub(USUAL_READ_BYTES));
+        let needed = CONNECTION_BYTES + 2 * read_bytes.saturating_sub(USUAL_READ_BYTES);
+        let has_grown = needed > self.bytes;
+        self.bytes = self.bytes.max(needed);
         let wait = match self.awaits {
             Awaits::Reply => None,
             Awaits::Nothing => Some(Wait::idle(self.since, self.usage)),
@@ -108,6 +111,7 @@ impl Connection {
             }
         };
         self.permit.update(wait, self.bytes, now);
+        !(has_grown && wait.is_some() && self.permit.has_overdrawn())
     }
 
     /// Reads as far as the end of the next request, which it appends to `buffer` and shows to `take`.

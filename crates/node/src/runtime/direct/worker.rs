@@ -195,9 +195,7 @@ impl Worker {
         let start = self.buffer.len();
         let take = |head: &Head<'_>, body: &[u8]| self.requests.take(key, start, head, body);
         let step = connection.advance(&mut self.buffer, self.now, take);
-        if step.is_ok() {
-            connection.update_permit(self.now);
-        }
+        let step = step.map(|step| if connection.update_permit(self.now) { step } else { Step::Close });
         self.take_step(key, step);
         if self.buffer.len() >= BUFFER_BYTES {
             self.requests.submit(&mut self.buffer);
