@@ -38,6 +38,9 @@ pub(super) const ADVANCE_BYTES: usize = FEW_REQUESTS_BYTES + (128 << 10);
 const ADVANCE_FOR: Duration = Duration::from_millis(50);
 /// How often a connection is checked for having timed out.
 const TIMEOUT_CHECK_GAP: Duration = Duration::from_secs(5);
+/// A busy node may not yet have read what a client has sent. So an eviction waits for this timer, behind the tasks
+/// that are ready to run, and any request that they find whole cancels it.
+const LAST_LOOK: Duration = Duration::from_millis(5);
 /// How long a connection that was told to go away may keep the node waiting. A request that crossed the notice
 /// arrives within one round trip.
 const LINGER: Duration = Duration::from_secs(1);
@@ -140,10 +143,19 @@ impl Activity {
                 sleep(TIMEOUT_CHECK_GAP).await;
             }
         };
+        let evicted = async {
+            loop {
+                self.permit.evicted().await;
+                sleep(LAST_LOOK).await;
+                if self.permit.is_evicted() {
+                    return;
+                }
+            }
+        };
         OwnWaker::new(async move {
             tokio::select! {
                 () = draining.cancelled() => return true,
-                () = self.permit.evicted() => {}
+                () = evicted => {}
                 () = timed_out => {}
             }
             let may_be_proxy = self.window_bytes.is_some() && self.state.lock().usage.served > 0;
