@@ -41,8 +41,8 @@ back whenever they were closed, took a node to 202 MB in one run and 241 MB in a
 - **That a reserve for bodies' last step rules out deadlock.** Bodies that held a part still waited for each other's parts. A test with 200
   stalled senders found it. A body that holds a part now waits only for its whole.
 - **That whoever waits for the node must never be evicted.** Connections in the queue for memory hold some, and enough of them would wait for
-  themselves.
-- **That a client is stalled when its request is unfinished.** A starved node may simply not have read it, so both paths look once more before they close.
+  themselves. Making all but the smallest evictable then cut off good HTTP/2 clients, whose turn took longer than their patience. That was first
+  put down to a starved node, and a last look before closing did not mend it. The queue is now safe up to three quarters of the memory.
 
 ## What is left
 - Stalled clients are told from live ones only by time. A new HTTP/2 connection with dozens of unfinished requests has about a tenth of a second

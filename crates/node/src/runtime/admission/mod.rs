@@ -73,6 +73,8 @@ pub(super) struct ConnectionTable {
     next_scan: Mutex<Instant>,
     /// Connections that wait for memory queue here, so that only the first of them polls.
     memory_queue: tokio::sync::Mutex<()>,
+    /// The memory that connections in that queue may hold and yet be safe from eviction: three quarters of it.
+    sheltered_bytes: tokio::sync::Semaphore,
     /// When clients last suffered from a shortage, and from which.
     last_shortage: Mutex<Option<(Instant, Shortage)>>,
     evicted: IntCounter,
@@ -158,6 +160,7 @@ impl ConnectionTable {
     fn new(port: &'static str, limits: PortLimits, metrics: &Metrics) -> Arc<Self> {
         Arc::new(Self {
             port,
+            sheltered_bytes: tokio::sync::Semaphore::new(limits.bytes / 4 * 3),
             limits,
             entries: Mutex::default(),
             open: AtomicUsize::new(0),
@@ -325,11 +328,12 @@ impl ConnectionPermit {
         }
     }
 
-    /// Waits its turn until there is memory, and then charges the connection `bytes` in all. One that already holds
-    /// more than its place's memory can be evicted meanwhile, or the queue could fill the memory that it waits for.
+    /// Waits its turn until there is memory, and then charges the connection `bytes` in all. It is safe from
+    /// eviction meanwhile, unless the queue already holds so much that it would be waiting for its own memory.
     pub async fn reserve(&self, bytes: usize) {
         let (began, held) = (Instant::now(), self.entry.lock().bytes);
-        self.update((held > CONNECTION_BYTES).then(|| Wait::busy(began, Usage::NEW)), held, began);
+        let shelter = self.table.sheltered_bytes.try_acquire_many(held as u32);
+        self.update(shelter.is_err().then(|| Wait::busy(began, Usage::NEW)), held, began);
         let _first = self.table.memory_queue.lock().await;
         while self.table.is_short_of_memory() {
             tokio::time::sleep(SCAN_GAP).await;
