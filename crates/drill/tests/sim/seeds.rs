@@ -403,7 +403,7 @@ fn faults_while_ids_and_buckets_expire_break_no_promise() {
     assert!(reached.contains(&Mark::ClaimTooOld) && reached.contains(&Mark::BatchExpired), "{reached:?}");
 }
 
-/// In the second, the Leader's clock is ahead, and a job that was too early is resent just before its bucket expires.
+/// A seed tells another story whenever the draws change, so what it once found needs a directed test too.
 #[test]
 fn seeds_that_once_failed_break_no_promise() {
     for seed in [12177, 12181] {

@@ -88,3 +88,15 @@ fn retries_end_when_the_ids_expire() {
         });
     }
 }
+
+#[test]
+fn a_job_keeps_its_verdict_until_the_bucket_of_its_early_report_expires() {
+    each_draft_with(short_lived, async |sim, task| {
+        let (leader, now) = (ForeignLeader::new(sim, task), sim.helper.time());
+        let job = leader.job(&sim.reports(task, now.plus(3600), 1));
+        assert_eq!(leader.verdicts(&job).await, [Err(Reason::ReportTooEarly)]);
+        // The buckets that had begun when the job came have expired by then, and the report's has not.
+        sim.skip(secs(task.settings.expire_after_secs + 1800)).await;
+        assert_eq!(leader.verdicts(&job).await, [Err(Reason::ReportTooEarly)]);
+    });
+}
