@@ -194,6 +194,20 @@ fn a_reply_that_lists_the_wrong_reports_for_a_while_costs_nothing() {
 }
 
 #[test]
+fn a_reply_that_always_has_an_answer_too_many_counts_each_report_once_and_raises_an_alarm() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        tamper(sim, |answers| answers.push(answers[0]));
+        sim.upload(NodeId(1), &sim.reports(task, time, 2)).await;
+        sim.drain(task).await;
+        let counts = sim.counts(&sim.leader, task).await;
+        assert_eq!((counts.stored, counts.aggregated), (2, 2));
+        assert!(sim.leader.has_alarm(AlarmKind::HelperDisagrees));
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 2);
+    });
+}
+
+#[test]
 fn answers_in_another_order_are_as_good() {
     each_draft(async |sim, task| {
         let (time, batch) = sim.past(task);
