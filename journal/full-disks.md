@@ -13,7 +13,7 @@ had returned. With one larger disk it did the same.
 | The lane's leader, from its followers' answers to beats | One tick behind, no new message, and it covers uploads that a 0.1.0 spare forwards | The refusal has to travel as a known string in `Refusal::Failed`, since the enum is frozen. |
 
 Only the second was built. The room travels as a blob of the beat's reply, which 0.1.0 drops unread. Free space is measured each
-second and counted down with each append in between. In the tests, uploads stop within about 10 MB of the reserve.
+second and counted down with each append in between. In the tests, uploads stop within about 20 MB of the reserve.
 
 ## What a drain needs
 - **Space that grows with the backlog.** A log is freed one checkpoint at a time, 32 are kept, and settling stores about 60 bytes a
@@ -33,6 +33,19 @@ uploads that they refused, and the same lanes stepped aside twice within 12 s. I
 upload after an election by up to a tick.
 
 With those three 250 GB disks, upgrading the nodes in turn drained the backlog, and the ledger then held exactly the fleet's 120,000 reports.
+
+## At 60,000 reports a second
+`SPLITSUM_RATE=60000 cargo test --workspace --test full_disks -- --ignored --nocapture`, with a twentieth of the reports late. One run each, of a
+test build on 32 cores that other heavy work shared. Times count from the Helper's return, and all totals were exact.
+
+| Disks | Accepted before 503 | Uploads go on after | Exact after | Reports |
+|---|--:|--:|--:|--:|
+| Three of 20 GB | 974,102 | 8.7 s | 12.9 s | 1,237,676 |
+| Three of 250 GB | 970,010 | 11.4 s | 17.3 s | 1,231,580 |
+| Unequal, and a spare | 971,003 | 6.9 s | 11.5 s | 1,231,981 |
+
+The fleet stopped a second after uploads went on, so this does not show a drain under lasting peak load. In the 250 GB run it had reached its limit
+of 200,000 unanswered uploads by the time that every node was seen to refuse, so that run does not show that it kept its schedule.
 
 ## Readiness
 A flag set by failed uploads never clears once the balancer stops sending, and a background probe costs an idle cluster of a
