@@ -73,9 +73,12 @@ pub(crate) struct ConnectionTable {
     next_scan: Mutex<Instant>,
     /// Connections that wait for memory queue here, so that only the first of them polls.
     memory_queue: tokio::sync::Mutex<()>,
+    /// The memory that connections in that queue may hold and yet be safe from eviction: three quarters of it.
+    sheltered_bytes: tokio::sync::Semaphore,
     /// When clients last suffered from a shortage, and from which.
     last_shortage: Mutex<Option<(Instant, Shortage)>>,
     evicted: IntCounter,
+    cut_off: IntCounter,
     turned_away: IntCounter,
 }
 
@@ -157,6 +160,7 @@ impl ConnectionTable {
     fn new(port: &'static str, limits: PortLimits, metrics: &Metrics) -> Arc<Self> {
         Arc::new(Self {
             port,
+            sheltered_bytes: tokio::sync::Semaphore::new(limits.bytes / 4 * 3),
             limits,
             entries: Mutex::default(),
             open: AtomicUsize::new(0),
@@ -165,6 +169,7 @@ impl ConnectionTable {
             memory_queue: Default::default(),
             last_shortage: Mutex::default(),
             evicted: metrics.connections_evicted.with_label_values(&[port]),
+            cut_off: metrics.connections_cut_off.with_label_values(&[port]),
             turned_away: metrics.connections_turned_away.with_label_values(&[port]),
         })
     }
@@ -323,11 +328,12 @@ impl ConnectionPermit {
         }
     }
 
-    /// Waits its turn until there is memory, and then charges the connection `bytes` in all.
+    /// Waits its turn until there is memory, and then charges the connection `bytes` in all. It is safe from
+    /// eviction meanwhile, unless the queue already holds so much that it would be waiting for its own memory.
     pub async fn reserve(&self, bytes: usize) {
-        let began = Instant::now();
-        let held = self.entry.lock().bytes;
-        self.update(None, held, began);
+        let (began, held) = (Instant::now(), self.entry.lock().bytes);
+        let shelter = self.table.sheltered_bytes.try_acquire_many(held as u32);
+        self.update(shelter.is_err().then(|| Wait::busy(began, Usage::NEW)), held, began);
         let _first = self.table.memory_queue.lock().await;
         while self.table.is_short_of_memory() {
             tokio::time::sleep(SCAN_GAP).await;
@@ -337,6 +343,16 @@ impl ConnectionPermit {
             self.table.note_shortage(Shortage::Memory, now);
         }
         self.update(Some(Wait::busy(now, Usage::NEW)), bytes, now);
+    }
+
+    /// Whether the connection must close at once, because it has large buffers and its port has no memory left. This
+    /// is for an owner that cannot stop reading instead, and counts as turning the client away.
+    pub fn has_overdrawn(&self) -> bool {
+        let has_overdrawn = self.table.is_out_of_memory() && self.entry.lock().bytes > SMALL_BUFFERS_BYTES;
+        if has_overdrawn {
+            self.table.turn_away(Shortage::Memory, Instant::now());
+        }
+        has_overdrawn
     }
 
     /// What the node waits for, if anything.
@@ -381,6 +397,7 @@ impl Drop for ConnectionPermit {
         self.table.open.fetch_sub(1, Relaxed);
         if entry.is_evicted {
             self.table.evicted.inc();
+            self.table.cut_off.inc_by(entry.wait.is_some_and(|wait| !wait.is_idle).into());
         }
     }
 }
