@@ -212,7 +212,13 @@ impl ConnectionTable {
         self.holds_more_than(self.limits.bytes / 8 * 7)
     }
 
-    /// Whether small ones must wait too.
+    /// Whether newcomers with more than a small request must wait too. They stop short of the limit, so that they
+    /// do not hold up the connections that are being served.
+    pub fn is_nearly_out_of_memory(&self) -> bool {
+        self.holds_more_than(self.limits.bytes / 16 * 15)
+    }
+
+    /// Whether every buffer must wait.
     pub fn is_out_of_memory(&self) -> bool {
         self.holds_more_than(self.limits.bytes)
     }
@@ -343,16 +349,6 @@ impl ConnectionPermit {
             self.table.note_shortage(Shortage::Memory, now);
         }
         self.update(Some(Wait::busy(now, Usage::NEW)), bytes, now);
-    }
-
-    /// Whether the connection must close at once, because it has large buffers and its port has no memory left. This
-    /// is for an owner that cannot stop reading instead, and counts as turning the client away.
-    pub fn has_overdrawn(&self) -> bool {
-        let has_overdrawn = self.table.is_out_of_memory() && self.entry.lock().bytes > SMALL_BUFFERS_BYTES;
-        if has_overdrawn {
-            self.table.turn_away(Shortage::Memory, Instant::now());
-        }
-        has_overdrawn
     }
 
     /// What the node waits for, if anything.

@@ -89,7 +89,7 @@ async fn a_queue_for_memory_that_itself_fills_the_memory_still_moves() {
     let table = table(64, MB);
     let permits = Vec::from_iter((0..40).map(|_| table.admit(Instant::now()).unwrap()));
     permits.iter().for_each(|permit| permit.update(None, 3 * CONNECTION_BYTES, Instant::now()));
-    assert!(permits[0].has_overdrawn());
+    assert!(table.is_out_of_memory());
     let turn = async |permit: ConnectionPermit| permit.unless_evicted(permit.reserve(MB / 8)).await;
     let turns = futures::future::join_all(permits.into_iter().map(turn));
     let served = tokio::time::timeout(ms(60_000), turns).await.expect("the queue waits for itself");

@@ -28,6 +28,8 @@ use crate::{
 const BODY_WITHIN: Duration = Duration::from_secs(1);
 /// [`CONNECTION_BYTES`] covers a handshake and request of this size. A longer one may be in two buffers.
 const USUAL_READ_BYTES: usize = 4 << 10;
+/// This much of a handshake and request is read however little memory is left.
+const UNPAUSED_BYTES: usize = 6 << 10;
 
 pub(super) struct Connection {
     pub session: Session,
@@ -35,6 +37,8 @@ pub(super) struct Connection {
     /// The start of the next request.
     pub unread: Vec<u8>,
     pub awaits: Awaits,
+    /// It is not being read, because its request is long and its port has no memory for it.
+    pub is_paused: bool,
     /// When the node began to await that.
     since: Instant,
     /// The time up to which the client has kept to the minimum rate, or at which it became idle.
@@ -76,6 +80,7 @@ impl Connection {
             permit,
             unread: Vec::new(),
             awaits: Awaits::Hello,
+            is_paused: false,
             since: now,
             paid_until: now,
             credited_bytes: 0,
@@ -86,9 +91,8 @@ impl Connection {
         }
     }
 
-    /// Tells the port's table where the connection stands after [`Self::advance`]. Returns false if an unfinished
-    /// request has grown past the memory that is left.
-    pub fn update_permit(&mut self, now: Instant) -> bool {
+    /// Tells the port's table where the connection stands after [`Self::advance`].
+    pub fn update_permit(&mut self, now: Instant) {
         let read_bytes = self.session.read_bytes();
         let has_begun = match self.awaits {
             Awaits::FirstHead => !self.unread.is_empty(),
@@ -99,7 +103,6 @@ impl Connection {
             (self.awaits, self.since, self.paid_until) = (Awaits::Head, now, now);
         }
         let needed = CONNECTION_BYTES + 2 * read_bytes.saturating_sub(USUAL_READ_BYTES);
-        let has_grown = needed > self.bytes;
         self.bytes = self.bytes.max(needed);
         let wait = match self.awaits {
             Awaits::Reply => None,
@@ -111,7 +114,6 @@ impl Connection {
             }
         };
         self.permit.update(wait, self.bytes, now);
-        !(has_grown && wait.is_some() && self.permit.has_overdrawn())
     }
 
     /// Reads as far as the end of the next request, which it appends to `buffer` and shows to `take`.
@@ -166,7 +168,11 @@ impl Connection {
                 // HTTP/2's preface ends up here too, so its handshake is made as cheaply as any other.
                 Parsed::Other => return Ok((Step::HandOver, 0)),
             }
-            if !self.session.receive(buffer)? {
+            let may_read = |read_bytes| {
+                self.is_paused = read_bytes > UNPAUSED_BYTES && self.permit.table().is_nearly_out_of_memory();
+                !self.is_paused
+            };
+            if !self.session.receive(buffer, may_read)? {
                 return Ok((if self.session.has_read_too_much() { Step::HandOver } else { Step::Wait }, 0));
             }
         }

@@ -99,7 +99,12 @@ impl Session {
     }
 
     /// Appends a record's plaintext to `out`, reading if need be. Returns false if none has arrived.
-    pub fn receive(&mut self, out: &mut Vec<u8>) -> io::Result<bool> {
+    /// `may_read` is asked before each read, with the bytes read since the last reply.
+    pub fn receive(
+        &mut self,
+        out: &mut Vec<u8>,
+        mut may_read: impl FnMut(usize) -> bool,
+    ) -> io::Result<bool> {
         loop {
             self.process(None)?;
             let mut reader = self.tls.reader();
@@ -115,7 +120,11 @@ impl Session {
                 Err(error) => return Err(error),
             }
             // A client that does not read what it is sent is not listened to either.
-            if !self.flush()? || self.has_read_too_much() || !self.read(|_| {})? {
+            if !self.flush()?
+                || self.has_read_too_much()
+                || !may_read(self.read_bytes)
+                || !self.read(|_| {})?
+            {
                 return Ok(false);
             }
         }

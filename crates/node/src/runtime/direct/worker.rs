@@ -112,6 +112,12 @@ impl Worker {
         let was_draining = self.is_draining;
         let messages = mem::take(&mut *self.inbox.messages.lock());
         messages.into_iter().for_each(|message| self.hear(message, &mut ready));
+        if is_sweep_due {
+            // The kernel will not tell again of bytes that were left unread for lack of memory.
+            ready.extend(self.connections.iter().filter(|(_, one)| one.is_paused).map(|(key, _)| key));
+            ready.sort_unstable();
+            ready.dedup();
+        }
         self.greet(&ready);
         ready.iter().for_each(|&key| self.advance(key));
         self.requests.submit(&mut self.buffer);
@@ -195,7 +201,9 @@ impl Worker {
         let start = self.buffer.len();
         let take = |head: &Head<'_>, body: &[u8]| self.requests.take(key, start, head, body);
         let step = connection.advance(&mut self.buffer, self.now, take);
-        let step = step.map(|step| if connection.update_permit(self.now) { step } else { Step::Close });
+        if step.is_ok() {
+            connection.update_permit(self.now);
+        }
         self.take_step(key, step);
         if self.buffer.len() >= BUFFER_BYTES {
             self.requests.submit(&mut self.buffer);
