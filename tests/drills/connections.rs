@@ -73,9 +73,11 @@ impl Kept {
     }
 
     /// Fails unless the reply is 200.
-    async fn send(&mut self, request: Request<Bytes>) -> Result<()> {
+    async fn send(&mut self, mut request: Request<Bytes>) -> Result<()> {
         let response = match self {
             Self::Http1(sender) => {
+                // As a browser does. A whole URL would take the connection off the node's fast path.
+                *request.uri_mut() = request.uri().path().parse()?;
                 sender.ready().await?;
                 sender.send_request(request.map(Full::new)).await?
             }

@@ -126,11 +126,14 @@ impl Activity {
         self.permit.update(wait, self.buffer_bytes + bytes, now);
     }
 
-    /// Whether the connection must not be read until evictions have made room.
+    /// Whether the connection must not be read until evictions have made room. What it has been charged for in
+    /// advance is its own.
     fn lacks_memory(&self) -> bool {
         let table = self.permit.table();
-        table.is_short_of_memory()
-            && (table.is_out_of_memory() || self.state.lock().bytes > FEW_REQUESTS_BYTES)
+        table.is_short_of_memory() && {
+            let State { bytes, advance_bytes, .. } = *self.state.lock();
+            bytes > FEW_REQUESTS_BYTES || (advance_bytes == 0 && table.is_out_of_memory())
+        }
     }
 
     /// Returns when the connection should close, and whether to tell its client first. A stalled client is simply
