@@ -44,7 +44,8 @@ back whenever they were closed, took a node to 202 MB in one run and 241 MB in a
   themselves. Making all but the smallest evictable then cut off good HTTP/2 clients, whose turn took longer than their patience. That was first
   put down to a starved node, and a last look before closing did not mend it. The queue is now safe up to three quarters of the memory.
 - **That a newcomer which outgrows the last of the memory can just be closed.** A proxy's first record is 16 KB too, and the test of stalled
-  streams failed twice in five runs. Such a newcomer is now left unread until there is room.
+  streams failed twice in five runs. Such a newcomer is now left unread until there is room. The test still failed one time in four. A trace of evictions
+  then showed a proxy with one request served and 39 under way: its first reply had ended its advance, so it was paused, and looked stalled.
 
 ## What is left
 - Stalled clients are told from live ones only by time. A new HTTP/2 connection with dozens of unfinished requests has about a tenth of a second

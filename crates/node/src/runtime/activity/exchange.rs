@@ -62,10 +62,7 @@ impl Exchange {
 
     /// Counts `reply`. The exchange ends when `hyper` drops its body, which a client can put off by not reading.
     pub fn reply(self: Arc<Self>, reply: Response<Bytes>) -> Response<Bytes> {
-        self.advance(Phase::Replying, reply.body().len(), |state, _| {
-            state.usage.note_reply(reply.status());
-            state.advance_bytes = 0;
-        });
+        self.advance(Phase::Replying, reply.body().len(), |state, _| state.usage.note_reply(reply.status()));
         reply.map(|bytes| match bytes.is_empty() {
             true => bytes,
             false => Bytes::from_owner(ReplyBody { bytes, _exchange: self }),

@@ -54,9 +54,8 @@ const MAX_IDLE_PATIENCE: Duration = Duration::from_secs(3);
 const SMALL_BUFFERS_BYTES: usize = 2 * CONNECTION_BYTES;
 /// The patience for the largest, which is longer than a busy node takes to get round to reading them.
 const MIN_PATIENCE: Duration = Duration::from_millis(50);
-/// The same for a connection that has had this many requests served, and so may be a distant proxy's.
+/// The same for a connection that has had a request served, and so may be a distant proxy's.
 const MIN_POOLED_PATIENCE: Duration = Duration::from_millis(500);
-const POOLED_REQUESTS: u8 = 8;
 /// The least time between two scans of the table, and so how often anyone who waits for room looks again.
 pub(super) const SCAN_GAP: Duration = Duration::from_millis(10);
 /// A wait for memory that lasts this long raises the alarm.
@@ -114,7 +113,7 @@ pub(super) struct Wait {
 impl Wait {
     /// A wait for the rest of a handshake or a request, or for the client to read a reply.
     pub fn busy(since: Instant, usage: Usage) -> Self {
-        Self { since, patience: BUSY_PATIENCE, is_idle: false, is_pooled: usage.served >= POOLED_REQUESTS }
+        Self { since, patience: BUSY_PATIENCE, is_idle: false, is_pooled: usage.served > 0 }
     }
 
     /// A wait for the next request.
