@@ -49,7 +49,8 @@ back whenever they were closed, took a node to 202 MB in one run and 241 MB in a
 
 ## What is left
 - Stalled clients are told from live ones only by time. A new HTTP/2 connection with dozens of unfinished requests has about a tenth of a second
-  while memory is short, which a distant proxy can miss.
+  while memory is short, which a distant proxy can miss. The test of stalled streams still lost its proxy once in 21 runs, ten at a
+  time on a busy machine. That is the likely cause, but it was not traced.
 - Large uploads that stall are cleared at 40 to 80 a second. Past several hundred that keep coming back, a good one would wait out its 10 s.
 - A client that keeps to the minimum rate is live, and enough of them are a flood.
 - Two runs of 3,000 browsers a second for ten minutes were spoiled by the machine: the fleet ran up to 38 and 25 s late. In the second, 98.05% were
