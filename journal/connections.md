@@ -43,10 +43,14 @@ back whenever they were closed, took a node to 202 MB in one run and 241 MB in a
 - **That whoever waits for the node must never be evicted.** Connections in the queue for memory hold some, and enough of them would wait for
   themselves. Making all but the smallest evictable then cut off good HTTP/2 clients, whose turn took longer than their patience. That was first
   put down to a starved node, and a last look before closing did not mend it. The queue is now safe up to three quarters of the memory.
+- **That a newcomer which outgrows the last of the memory can just be closed.** A proxy's first record is 16 KB too, and the test of stalled
+  streams failed twice in five runs. Such a newcomer is now left unread until there is room. The test still failed one time in four. A trace of evictions
+  then showed a proxy with one request served and 39 under way: its first reply had ended its advance, so it was paused, and looked stalled.
 
 ## What is left
 - Stalled clients are told from live ones only by time. A new HTTP/2 connection with dozens of unfinished requests has about a tenth of a second
-  while memory is short, which a distant proxy can miss.
+  while memory is short, which a distant proxy can miss. The test of stalled streams still lost its proxy once in 21 runs, ten at a
+  time on a busy machine. That is the likely cause, but it was not traced.
 - Large uploads that stall are cleared at 40 to 80 a second. Past several hundred that keep coming back, a good one would wait out its 10 s.
 - A client that keeps to the minimum rate is live, and enough of them are a flood.
 - Two runs of 3,000 browsers a second for ten minutes were spoiled by the machine: the fleet ran up to 38 and 25 s late. In the second, 98.05% were

@@ -54,9 +54,8 @@ const MAX_IDLE_PATIENCE: Duration = Duration::from_secs(3);
 const SMALL_BUFFERS_BYTES: usize = 2 * CONNECTION_BYTES;
 /// The patience for the largest, which is longer than a busy node takes to get round to reading them.
 const MIN_PATIENCE: Duration = Duration::from_millis(50);
-/// The same for a connection that has had this many requests served, and so may be a distant proxy's.
+/// The same for a connection that has had a request served, and so may be a distant proxy's.
 const MIN_POOLED_PATIENCE: Duration = Duration::from_millis(500);
-const POOLED_REQUESTS: u8 = 8;
 /// The least time between two scans of the table, and so how often anyone who waits for room looks again.
 pub(crate) const SCAN_GAP: Duration = Duration::from_millis(10);
 /// A wait for memory that lasts this long raises the alarm.
@@ -114,7 +113,7 @@ pub(crate) struct Wait {
 impl Wait {
     /// A wait for the rest of a handshake or a request, or for the client to read a reply.
     pub fn busy(since: Instant, usage: Usage) -> Self {
-        Self { since, patience: BUSY_PATIENCE, is_idle: false, is_pooled: usage.served >= POOLED_REQUESTS }
+        Self { since, patience: BUSY_PATIENCE, is_idle: false, is_pooled: usage.served > 0 }
     }
 
     /// A wait for the next request.
@@ -212,7 +211,13 @@ impl ConnectionTable {
         self.holds_more_than(self.limits.bytes / 8 * 7)
     }
 
-    /// Whether small ones must wait too.
+    /// Whether newcomers with more than a small request must wait too. They stop short of the limit, so that they
+    /// do not hold up the connections that are being served.
+    pub fn is_nearly_out_of_memory(&self) -> bool {
+        self.holds_more_than(self.limits.bytes / 16 * 15)
+    }
+
+    /// Whether every buffer must wait.
     pub fn is_out_of_memory(&self) -> bool {
         self.holds_more_than(self.limits.bytes)
     }
@@ -343,16 +348,6 @@ impl ConnectionPermit {
             self.table.note_shortage(Shortage::Memory, now);
         }
         self.update(Some(Wait::busy(now, Usage::NEW)), bytes, now);
-    }
-
-    /// Whether the connection must close at once, because it has large buffers and its port has no memory left. This
-    /// is for an owner that cannot stop reading instead, and counts as turning the client away.
-    pub fn has_overdrawn(&self) -> bool {
-        let has_overdrawn = self.table.is_out_of_memory() && self.entry.lock().bytes > SMALL_BUFFERS_BYTES;
-        if has_overdrawn {
-            self.table.turn_away(Shortage::Memory, Instant::now());
-        }
-        has_overdrawn
     }
 
     /// What the node waits for, if anything.
