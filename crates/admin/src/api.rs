@@ -1,5 +1,7 @@
-//! The admin calls. Each is a JSON `POST` to its name below [`PREFIX`], and can safely be repeated.
-//! A `task` is a name or an ID.
+//! The admin API's calls and replies.
+//!
+//! Each call is a JSON `POST` to its name below [`PREFIX`], with a bearer token, and is idempotent. Fields
+//! that a release adds have defaults, so that a command can talk to nodes of an older one.
 
 use dap::{HpkeConfig, JobId, Role, Secret, Task, Time};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -10,17 +12,21 @@ use state::{
 
 pub use state::control::ChangePolicy;
 
-use crate::setup::Terms;
-use crate::setup::authority::{Certificates, PublicKeys};
+use crate::authority::{Certificates, PublicKeys};
+use crate::terms::Terms;
 pub use aggregator::{
     LedgerRow,
     metrics::{Sample, Waiting},
 };
 
+/// The path below which the calls lie.
 pub const PREFIX: &str = "/v1/";
 
+/// A request to the admin endpoint. The value is the request's body.
 pub trait Call: Serialize + DeserializeOwned {
+    /// The last segment of the call's path.
     const NAME: &str;
+    /// The body of a successful reply.
     type Reply: Serialize + DeserializeOwned;
 }
 
@@ -38,7 +44,6 @@ calls! {
     "health": ReadHealth => Health;
     "backlog": ReadBacklog => Vec<LaneBacklog>;
     "recent": ReadRecent => Vec<Sample>;
-    "overview": ReadOverview => Overview;
     "ledger": Ledger => Vec<LedgerRow>;
     "invite": Invite => ();
     "join": Join => Joined;
@@ -64,16 +69,20 @@ calls! {
 /// The body of every reply but a success. After a 5xx the call may be tried again.
 #[derive(Serialize, Deserialize)]
 pub struct Failure {
+    /// The reason, in words for an operator.
     pub error: String,
 }
 
-/// Asks what control holds, without its secrets.
+/// Asks for the cluster's metadata, without its secrets.
 #[derive(Serialize, Deserialize)]
 pub struct Describe {}
 
+/// A cluster's metadata, as control holds it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Cluster {
+    /// Whether it is a Leader or a Helper.
     pub role: Role,
+    /// The base URL that its tasks name.
     pub url: String,
     /// False if the node could not reach control, and answered from its cache.
     pub fresh: bool,
@@ -82,12 +91,17 @@ pub struct Cluster {
     /// The cluster's format version.
     #[serde(default)]
     pub format: state::Format,
+    /// Cluster time, if the node knows it.
     pub time: Option<Time>,
+    /// The nodes that have joined and have not been removed.
     pub members: Vec<MemberInfo>,
+    /// Its Raft groups: control, the lanes and the shards.
     pub groups: Vec<GroupInfo>,
+    /// Every task, including those that have ended.
     pub tasks: Vec<TaskInfo>,
-    /// The oldest first.
+    /// Its HPKE keys, the oldest first.
     pub keys: Vec<KeyInfo>,
+    /// The period of scheduled key rotation, if that is on.
     pub rotate_keys_every_secs: Option<u64>,
     /// What holds up scheduled rotation, if anything does.
     #[serde(default)]
@@ -97,14 +111,19 @@ pub struct Cluster {
     pub policy: Policy,
 }
 
+/// One of the cluster's HPKE keys, without its private half.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct KeyInfo {
+    /// The HPKE configuration ID, by which reports name the key.
     pub id: u8,
+    /// Where it is in its life cycle.
     pub state: KeyState,
+    /// When it entered that state.
     pub since: Option<Time>,
     /// When it last decrypted a report, to within an hour.
     #[serde(default)]
     pub last_used: Option<Time>,
+    /// Whether it came from another server, through [`ImportKey`].
     #[serde(default)]
     pub imported: bool,
     /// Its public half.
@@ -126,28 +145,38 @@ impl From<&state::control::Key> for KeyInfo {
     }
 }
 
+/// One node of the cluster.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct MemberInfo {
+    /// The number that it was given when it joined.
     pub id: NodeId,
+    /// Its name, zone and addresses.
     #[serde(flatten)]
     pub member: Member,
+    /// Whether it holds groups.
     pub duty: Duty,
 }
 
+/// A member's part in the placement of groups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Duty {
     /// It is in a triple, and holds that triple's groups.
     Placed,
+    /// It holds no group, and can replace a node that fails.
     Spare,
+    /// It was told to drain, and groups are still moving.
     Draining,
     /// No group needs it any longer, so it can be removed.
     Drained,
 }
 
+/// One Raft group, and where control has placed it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GroupInfo {
+    /// Its number, which also determines its kind.
     pub id: GroupId,
+    /// Whether it is control, a lane or a shard.
     pub kind: GroupKind,
     /// `founding`, `settled` or `moving`.
     pub stage: String,
@@ -157,16 +186,22 @@ pub struct GroupInfo {
     pub dormant: bool,
 }
 
+/// One task, without its verify key and tokens.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct TaskInfo {
+    /// The parameters that clients see.
     #[serde(flatten)]
     pub task: Task,
+    /// The hash that the two operators compare to know that they hold the same task.
     pub fingerprint: String,
     /// The collector's public key.
     #[serde(default)]
     pub collector: Option<HpkeConfig>,
+    /// How old a report may be when it is uploaded.
     pub max_report_age_secs: u64,
+    /// How long after its end a bucket expires, if it has not been collected.
     pub expire_after_secs: u64,
+    /// The time that [`EndTask`] set, if any.
     pub ends_at: Option<Time>,
 }
 
@@ -174,15 +209,22 @@ pub struct TaskInfo {
 #[derive(Serialize, Deserialize)]
 pub struct ReadHealth {}
 
+/// One node's account of itself.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Health {
+    /// Who answered, so that the caller can tell if an address leads to another node.
     pub node: NodeId,
+    /// The release of splitsum that it runs.
     pub version: String,
+    /// What its `/readyz` tells the load balancer.
     pub ready: bool,
+    /// False while its disk is full, failing or hung.
     pub disk_healthy: bool,
     /// How much more its disk takes before uploads are refused.
     pub room_bytes: Option<u64>,
+    /// Its replica of each group that it holds.
     pub replicas: Vec<multiraft::ReplicaStatus>,
+    /// The alarms that it has raised and not yet cleared.
     pub alarms: Vec<aggregator::Alarm>,
     /// Whether one device holds both the data and the key that encrypts it.
     #[serde(default)]
@@ -192,52 +234,54 @@ pub struct Health {
     pub offers_format: state::Format,
 }
 
+/// Asks each of a Leader's lanes what waits in it.
 #[derive(Serialize, Deserialize)]
 pub struct ReadBacklog {}
 
+/// The reports that one lane has stored and not yet finished.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LaneBacklog {
+    /// The lane that was asked.
     pub lane: GroupId,
     /// Absent if the lane did not answer.
     pub waiting: Option<Waiting>,
 }
 
-/// Asks one node for its last quarter of an hour, the oldest sample first.
+/// Asks one node for its traffic in the last quarter of an hour, the oldest sample first.
 #[derive(Serialize, Deserialize)]
 pub struct ReadRecent {}
 
-/// Asks one node to ask all of them.
-#[derive(Serialize, Deserialize)]
-pub struct ReadOverview {}
-
-#[derive(Serialize, Deserialize)]
-pub struct Overview {
-    pub status: super::status::Status,
-    /// The sum over the nodes that answered.
-    pub recent: Vec<Sample>,
-}
-
+/// Asks what became of a task's reports, bucket by bucket.
 #[derive(Serialize, Deserialize)]
 pub struct Ledger {
+    /// The task's name or ID.
     pub task: String,
 }
 
+/// Lets nodes [`Join`] with a token, for a while.
 #[derive(Serialize, Deserialize)]
 pub struct Invite {
+    /// The hash of the invitation's token.
     pub token: TokenHash,
+    /// How long it lasts, from a second to 7 days.
     pub valid_secs: u64,
 }
 
-/// Takes an invitation's token in place of the admin's.
+/// Adds a node to the cluster. It is authorised by an invitation's token in place of the admin's.
 #[derive(Serialize, Deserialize)]
 pub struct Join {
+    /// The node's name, zone and addresses.
     pub member: Member,
+    /// The keys that it wants certificates for.
     pub keys: PublicKeys,
 }
 
+/// What a new node needs in order to start.
 #[derive(Serialize, Deserialize)]
 pub struct Joined {
+    /// Its number in the cluster.
     pub id: NodeId,
+    /// Its certificates, signed by the cluster's authority.
     pub certificates: Certificates,
     /// The addresses of some other members.
     pub seeds: Vec<String>,
@@ -246,11 +290,13 @@ pub struct Joined {
     pub pins: std::collections::BTreeMap<NodeId, state::control::KeyPin>,
 }
 
+/// Adds a task in this cluster's role.
 #[derive(Serialize, Deserialize)]
 pub struct AddTask {
+    /// Its parameters and secrets.
     #[serde(flatten)]
     pub settings: TaskSettings,
-    /// Only a Helper looks at them.
+    /// The operator's conditions for accepting it. Only a Helper looks at them.
     #[serde(default)]
     pub terms: Terms,
 }
@@ -259,85 +305,113 @@ pub struct AddTask {
 #[derive(Serialize, Deserialize)]
 pub struct RepairTask(pub AddTask);
 
+/// Moves every group off some members, so that they can be removed.
 #[derive(Serialize, Deserialize)]
 pub struct DrainMembers {
+    /// The members to drain.
     pub ids: Vec<NodeId>,
+    /// Cancel their draining instead.
     pub undo: bool,
 }
 
+/// Removes a member, which shuts it out for good.
 #[derive(Serialize, Deserialize)]
 pub struct RemoveMember {
+    /// The member's number.
     pub id: NodeId,
 }
 
+/// Has a Leader test each address of a task's Helper, with requests that count no report.
 #[derive(Serialize, Deserialize)]
 pub struct CheckTask {
+    /// The task's name or ID.
     pub task: String,
 }
 
 /// The result of one test of one of the Helper's addresses.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Finding {
+    /// The base URL that was tested.
     pub address: String,
+    /// Which test it was: `address`, `keys`, `clock`, `task` or `parameters`.
     pub subject: String,
+    /// Whether the test passed.
     pub ok: bool,
+    /// What was found, in words for an operator.
     pub detail: String,
 }
 
-/// Changes the parts of the Helper link that are given.
+/// Changes how a Leader reaches a task's Helper. Parts that are not given stay as they are.
 #[derive(Default, Serialize, Deserialize)]
 pub struct LinkTask {
+    /// The task's name or ID.
     pub task: String,
+    /// The bearer token to present to the Helper.
     pub token: Option<Secret>,
+    /// The authority to trust for the Helper's certificates, in PEM.
     pub ca_pem: Option<String>,
+    /// Trust the system's authorities instead.
     pub system_ca: bool,
-    /// Without the path of the task's Helper URL.
+    /// Where to send jobs, each without the path of the task's Helper URL.
     pub addresses: Vec<String>,
 }
 
+/// Makes a task take no reports from some time on. An end can only be brought forward.
 #[derive(Serialize, Deserialize)]
 pub struct EndTask {
+    /// The task's name or ID.
     pub task: String,
+    /// How long from now, by cluster time.
     pub after_secs: u64,
 }
 
+/// Asks a Leader for a task's open aggregation jobs, the oldest first.
 #[derive(Serialize, Deserialize)]
 pub struct ListJobs {
+    /// The task's name or ID.
     pub task: String,
 }
 
+/// An aggregation job that has not finished.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobInfo {
+    /// What [`HalveJob`] and the Leader's log call it.
     pub id: JobId,
+    /// The lane that holds its reports.
     pub lane: GroupId,
+    /// How many reports it has.
     pub reports: u64,
     /// When its oldest report arrived.
     pub since: Time,
-    /// Only a job that the Helper has refused can be split.
+    /// Whether the Helper has refused it. Only such a job can be split.
     pub refused: bool,
     /// A send is under way or got no answer, so the Helper may have counted it.
     pub in_doubt: bool,
 }
 
-/// The reply is false if the job is not open.
+/// Splits a job that the Helper refuses into two. The reply is false if the job is not open.
 #[derive(Serialize, Deserialize)]
 pub struct HalveJob {
+    /// The task's name or ID.
     pub task: String,
+    /// The job, as [`ListJobs`] gave it.
     pub job: JobId,
     /// Halve it even if it is in doubt.
     #[serde(default)]
     pub accept_risk: bool,
 }
 
+/// Adds a pending HPKE key, which will take over from the current one.
 #[derive(Serialize, Deserialize)]
 pub struct RotateKey {
-    /// The ID of the newest key that the caller knows.
+    /// The ID of the newest key that the caller knows, so that repeating the call adds no second key.
     pub after: u8,
 }
 
 /// Closes a retired HPKE key.
 #[derive(Serialize, Deserialize)]
 pub struct CloseKey {
+    /// The key's HPKE configuration ID.
     pub id: u8,
     /// Close it even if it may be in use.
     pub force: bool,
@@ -346,33 +420,43 @@ pub struct CloseKey {
 /// Takes uploads under a closed HPKE key again.
 #[derive(Serialize, Deserialize)]
 pub struct ReopenKey {
+    /// The key's HPKE configuration ID.
     pub id: u8,
 }
 
 /// Adds another server's X25519 private key under its configuration ID.
 #[derive(Serialize, Deserialize)]
 pub struct ImportKey {
+    /// The HPKE configuration ID by which clients know the key.
     pub id: u8,
+    /// The private key's 32 bytes.
     pub secret: Secret,
     /// Replace a key with that ID, if the cluster has no task yet.
     pub replace: bool,
 }
 
+/// Turns the scheduled rotation of HPKE keys on or off.
 #[derive(Serialize, Deserialize)]
 pub struct ScheduleKeys {
+    /// The period, or `None` for off.
     pub every_secs: Option<u64>,
 }
 
+/// Replaces the admin token, or the token that a task accepts.
 #[derive(Serialize, Deserialize)]
 pub struct RotateToken {
-    /// Without one, it is the admin token.
+    /// The task's name or ID. Without one, the admin token is replaced.
     pub task: Option<String>,
+    /// The hash of the new token.
     pub token: TokenHash,
+    /// How long the old token is still accepted.
     pub overlap_secs: u64,
 }
 
-/// Makes this the only admin token. It takes the answering node's reset token in place of the admin's.
+/// Replaces every admin token, for an operator who has lost theirs. It is authorised by the answering node's
+/// reset token in place of the admin's.
 #[derive(Serialize, Deserialize)]
 pub struct ResetAdmin {
+    /// The hash of the new admin token.
     pub token: TokenHash,
 }

@@ -1,4 +1,4 @@
-//! The operator's side of the admin endpoint.
+//! The client of the admin endpoint, and the profile that tells it where a cluster is.
 
 use std::{
     path::Path,
@@ -16,22 +16,29 @@ use http::{HeaderValue, Request, header};
 use serde::{Deserialize, Serialize};
 use transport::http::Http;
 
-use super::api::{Call, Failure, PREFIX};
+use crate::api::{Call, Failure, PREFIX};
 use crate::{
     files::{self, Access, LockedDir},
-    setup::base_url,
+    url::base_url,
 };
 
+/// How long [`Admin::call`] waits for one node. It outlasts the endpoint's own time limit, so that the node's
+/// reason is heard.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long [`Admin::call_node`] waits. A silent node holds up `status` for this long.
 const NODE_TIMEOUT: Duration = Duration::from_secs(4);
-const PAUSE: Duration = Duration::from_millis(100);
+/// How long a call is retried by default while the cluster cannot serve it.
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
+/// The pause after every node has been tried in vain.
+const RETRY_GAP: Duration = Duration::from_millis(100);
 
-/// One operator's admin addresses, certificate authority and credential.
+/// The contents of `admin.toml`: one cluster's admin addresses, certificate authority and credential.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Profile {
     /// Any of these nodes can serve any call.
     pub urls: Vec<String>,
+    /// The bearer token that calls carry.
     #[serde(with = "files::token")]
     pub token: Secret,
     /// The authority's certificate, in PEM.
@@ -39,6 +46,7 @@ pub struct Profile {
 }
 
 impl Profile {
+    /// Saves the profile in a file that only its owner can read.
     pub fn write(&self, path: &Path) -> Result<()> {
         files::write_toml(path, self, Access::Private)
     }
@@ -50,33 +58,39 @@ impl Profile {
     }
 }
 
+/// A client of one cluster's admin endpoint, which fails over between its nodes.
 #[derive(Clone, Debug)]
 pub struct Admin {
     profile: Profile,
     http: Http,
     patience: Duration,
-    /// The node that answered last is asked first, so one that hangs delays only one call.
+    /// The index of the node that answered last. It is asked first, so a node that hangs delays only one
+    /// call.
     first: Arc<AtomicUsize>,
 }
 
 /// Why one attempt failed.
-enum Attempt {
+enum AttemptError {
+    /// The answer is final, and no other node is asked.
     Refused(anyhow::Error),
     /// The node answered that the cluster cannot serve the call yet.
     Later(String),
+    /// No admin endpoint answered.
     Unreachable(String),
 }
 
 impl Admin {
+    /// A client for the cluster in the profile file at this path.
     pub fn open(profile: &Path) -> Result<Self> {
         Self::new(files::read_toml(profile)?).with_context(|| profile.display().to_string())
     }
 
+    /// A client for the cluster in `profile`. It connects only when a call is made.
     pub fn new(mut profile: Profile) -> Result<Self> {
         ensure!(!profile.urls.is_empty(), "urls: the list is empty");
         profile.urls = profile.urls.iter().map(|url| base_url(url)).collect::<Result<_>>().context("urls")?;
         let http = Http::new(Some(&profile.ca)).context("ca")?;
-        Ok(Self { profile, http, patience: Duration::from_secs(30), first: Arc::default() })
+        Ok(Self { profile, http, patience: DEFAULT_PATIENCE, first: Arc::default() })
     }
 
     /// Sets how long a call waits for a cluster that cannot serve it yet.
@@ -84,6 +98,7 @@ impl Admin {
         Self { patience, ..self }
     }
 
+    /// The profile that it was made from, with its URLs normalised.
     pub fn profile(&self) -> &Profile {
         &self.profile
     }
@@ -101,44 +116,52 @@ impl Admin {
                         self.first.store(at, Relaxed);
                         return Ok(reply);
                     }
-                    Err(Attempt::Refused(error)) => return Err(error),
-                    Err(Attempt::Later(cause)) => later = Some(cause),
-                    Err(Attempt::Unreachable(cause)) => unreachable.push(format!("{url}: {cause}")),
+                    Err(AttemptError::Refused(error)) => return Err(error),
+                    Err(AttemptError::Later(cause)) => later = Some(cause),
+                    Err(AttemptError::Unreachable(cause)) => unreachable.push(format!("{url}: {cause}")),
                 }
             }
             // A node that was only just started gets a moment, but a cluster that is down is reported quickly.
-            if started.elapsed() >= if later.is_some() { self.patience } else { self.patience / 6 } {
+            let limit = if later.is_some() { self.patience } else { self.patience / 6 };
+            if started.elapsed() >= limit {
                 return Err(anyhow!(
                     later.unwrap_or_else(|| format!("no node answers: {}", unreachable.join("; ")))
                 ));
             }
-            tokio::time::sleep(PAUSE).await;
+            tokio::time::sleep(RETRY_GAP).await;
         }
     }
 
     /// Asks one node, once, for something that it knows by itself.
     pub async fn call_node<C: Call>(&self, url: &str, call: &C) -> Result<C::Reply> {
-        self.attempt(url, call, NODE_TIMEOUT).await.map_err(|attempt| match attempt {
-            Attempt::Refused(error) => error,
-            Attempt::Later(cause) | Attempt::Unreachable(cause) => anyhow!(cause),
+        self.attempt(url, call, NODE_TIMEOUT).await.map_err(|error| match error {
+            AttemptError::Refused(error) => error,
+            AttemptError::Later(cause) | AttemptError::Unreachable(cause) => anyhow!(cause),
         })
     }
 
-    async fn attempt<C: Call>(&self, url: &str, call: &C, timeout: Duration) -> Result<C::Reply, Attempt> {
-        let request = self.request(url, call).map_err(Attempt::Refused)?;
+    async fn attempt<C: Call>(
+        &self,
+        url: &str,
+        call: &C,
+        timeout: Duration,
+    ) -> Result<C::Reply, AttemptError> {
+        let request = self.request(url, call).map_err(AttemptError::Refused)?;
         let response = self.http.send(request, timeout).await;
-        let response = response.map_err(|error| Attempt::Unreachable(error.to_string()))?;
+        let response = response.map_err(|error| AttemptError::Unreachable(error.to_string()))?;
         let status = response.status();
         if status.is_success() {
             let reply = serde_json::from_slice(response.body());
             return reply
                 .with_context(|| format!("{url} sent a reply that this version cannot read"))
-                .map_err(Attempt::Refused);
+                .map_err(AttemptError::Refused);
         }
         match serde_json::from_slice(response.body()) {
-            Ok(Failure { error }) if status.is_server_error() => Err(Attempt::Later(error)),
-            Ok(Failure { error }) => Err(Attempt::Refused(anyhow!(error))),
-            Err(_) => Err(Attempt::Unreachable(format!("it answers {status}, and is not an admin endpoint"))),
+            Ok(Failure { error }) if status.is_server_error() => Err(AttemptError::Later(error)),
+            Ok(Failure { error }) => Err(AttemptError::Refused(anyhow!(error))),
+            Err(_) => {
+                Err(AttemptError::Unreachable(format!("it answers {status}, and is not an admin endpoint")))
+            }
         }
     }
 

@@ -1,4 +1,6 @@
-//! The files that people write and exchange. Every error names the file and, where there is one, the key.
+//! Reading, writing and locking the files that people edit and exchange.
+//!
+//! Writes are atomic and durable. Every error names the file and, where there is one, the key.
 
 use std::{
     fs,
@@ -11,14 +13,15 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Serialize, de::DeserializeOwned};
 
+/// The largest file that is read, so that a wrong path cannot fill memory.
 const MAX_BYTES: u64 = 4 << 20;
 /// How long a command waits for another that is at work in the same folder. It outlasts a few admin calls that time out.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(120);
 /// How often a waiting command tries the lock.
 const LOCK_POLL: Duration = Duration::from_millis(20);
 
-/// A folder in which no other splitsum command writes until this is dropped. The lock ends with its process, so a
-/// command that is killed leaves none behind.
+/// An exclusive lock on a folder: no other splitsum command writes in it until this is dropped. The lock ends
+/// with its process, so a command that is killed leaves none behind.
 pub struct LockedDir {
     path: PathBuf,
     /// Dropped before the lock is.
@@ -71,8 +74,8 @@ fn try_lock(folder: &Path) -> std::io::Result<Option<fs::File>> {
     Ok(folder.metadata().is_ok_and(|current| current.ino() == locked).then_some(lock))
 }
 
-/// Folders that a command is about to make. Dropping this removes those that are still empty, so a command that is
-/// refused leaves nothing behind.
+/// A guard for folders that a command is about to make. Dropping it removes those that are still empty, so a
+/// command that is refused leaves nothing behind.
 pub struct NewDirs(Vec<PathBuf>);
 
 impl NewDirs {
@@ -100,7 +103,9 @@ fn folder_of(file: &Path) -> std::io::Result<PathBuf> {
 /// Who may read a file.
 #[derive(Clone, Copy)]
 pub enum Access {
+    /// Every user of the machine.
     Public = 0o644,
+    /// Only its owner.
     Private = 0o600,
 }
 
@@ -116,6 +121,7 @@ pub fn read_text(path: &Path) -> Result<String> {
     Ok(text.into_owned())
 }
 
+/// Reads a file with [`read_text`], and parses it with [`parse_toml`].
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     parse_toml(&read_text(path)?, &path.display().to_string())
 }
@@ -133,6 +139,7 @@ pub fn parse_toml<T: DeserializeOwned>(text: &str, origin: &str) -> Result<T> {
     serde_path_to_error::deserialize(document).map_err(|error| explain(error.inner(), key_of(error.path())))
 }
 
+/// Reads a file with [`read_text`], and parses it as JSON.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text = read_text(path)?;
     serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_str(&text)).map_err(|error| {
@@ -166,10 +173,12 @@ pub fn rename(from: &Path, to: &Path) -> Result<()> {
     renamed.with_context(|| format!("cannot rename {} to {}", from.display(), to.display()))
 }
 
+/// Replaces a file with indented JSON, as [`write()`] does.
 pub fn write_json(path: &Path, value: &impl Serialize, access: Access) -> Result<()> {
     write(path, serde_json::to_string_pretty(value)? + "\n", access)
 }
 
+/// Replaces a file with TOML, as [`write()`] does.
 pub fn write_toml(path: &Path, value: &impl Serialize, access: Access) -> Result<()> {
     write(path, toml::to_string(value)?, access)
 }
@@ -197,14 +206,17 @@ pub mod duration {
 
     use serde::{Deserializer, Serializer, de};
 
+    /// Writes a duration in the form that [`parse`] reads.
     pub fn serialize<S: Serializer>(duration: &Duration, to: S) -> Result<S::Ok, S::Error> {
         to.collect_str(&humantime::format_duration(*duration))
     }
 
+    /// Reads a string with [`parse`]. A bare number is refused, since its unit would be a guess.
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
         from.deserialize_str(Text)
     }
 
+    /// Parses a duration, in either case. The error is a message for the user.
     pub fn parse(text: &str) -> Result<Duration, String> {
         // To `humantime` a capital M is a month, and to most people who type `60M` it is a minute.
         if text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "M") {
@@ -234,10 +246,12 @@ pub mod token {
     use dap::Secret;
     use serde::{Deserialize, Deserializer, Serializer, de::Error};
 
+    /// Writes the token in the clear, so the file must be private.
     pub fn serialize<S: Serializer>(token: &Secret, to: S) -> Result<S::Ok, S::Error> {
         to.serialize_str(&String::from_utf8_lossy(token.expose()))
     }
 
+    /// Reads 16 to 1,024 printable ASCII characters, ignoring space around them.
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Secret, D::Error> {
         let token = Secret::new(String::deserialize(from)?.trim());
         let usable =

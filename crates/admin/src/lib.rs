@@ -1,9 +1,22 @@
-//! Administering a splitsum cluster: the admin API's types and client, and the files that operators exchange.
+//! Administering a splitsum cluster from outside it.
+//!
+//! - [`api`] defines the calls of a node's admin endpoint, and [`Admin`] makes them.
+//! - [`status`] combines every node's answers into one picture of the cluster.
+//! - [`setup`] provisions tasks, collectors and invitations.
+//! - [`authority`] issues the certificates of a cluster's nodes.
+//! - [`files`] reads and writes the files that all of these use.
+//!
+//! The endpoint itself is in the server crate.
+
+#![warn(missing_docs, unreachable_pub)]
 
 pub mod api;
+pub mod authority;
 mod client;
 pub mod files;
 pub mod setup;
 pub mod status;
+mod terms;
+mod url;
 
 pub use self::client::{Admin, Profile};

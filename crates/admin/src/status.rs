@@ -1,59 +1,94 @@
-//! Puts every node's answer together into the cluster's status, for the command and for the page.
+//! A cluster's status, combined from every node's answers, for `splitsum status` and for the status page.
 
 use anyhow::Result;
 use futures::{StreamExt, future::join, stream};
 use serde::{Deserialize, Serialize};
 use state::{Format, NodeId};
 
-use super::{
+use crate::{
     Admin,
     api::{self, Health, MemberInfo},
 };
 
-/// Each node that is asked reads control.
+/// How many nodes are asked at a time. Each reads control to check the token, so this bounds the load on it.
 pub const NODES_AT_ONCE: usize = 64;
 
+/// The state of a whole cluster, and what is wrong with it.
 #[derive(Serialize, Deserialize)]
 pub struct Status {
+    /// Whether it is a Leader or a Helper.
     pub role: dap::Role,
+    /// The base URL that its tasks name.
     pub url: String,
+    /// Cluster time, if the node that answered knows it.
     pub time: Option<dap::Time>,
     /// The cluster's format version.
     #[serde(default)]
     pub format: Format,
+    /// True if there are no `problems`.
     pub healthy: bool,
     /// Everything that is wrong, alarms included.
     pub problems: Vec<String>,
     /// What an operator should know, though it leaves the cluster healthy.
     #[serde(default)]
     pub notes: Vec<String>,
+    /// Every member, whether or not it answered.
     pub nodes: Vec<NodeStatus>,
+    /// Every Raft group that control has placed.
     pub groups: Vec<GroupStatus>,
+    /// What waits in each lane. A Helper has none.
     pub backlog: Vec<api::LaneBacklog>,
+    /// Every task, without its secrets.
     pub tasks: Vec<api::TaskInfo>,
 }
 
+/// One member, as control and the node itself describe it.
 #[derive(Serialize, Deserialize)]
 pub struct NodeStatus {
+    /// What control holds about it.
     #[serde(flatten)]
     pub info: MemberInfo,
+    /// Its own answer, if it gave one.
     #[serde(flatten)]
     pub health: Option<Health>,
     /// Why it gave no answer.
     pub error: Option<String>,
 }
 
+/// One Raft group, as control and its replicas describe it.
 #[derive(Serialize, Deserialize)]
 pub struct GroupStatus {
+    /// The group's ID as people read it.
     pub name: String,
+    /// Where control wants it.
     #[serde(flatten)]
     pub info: api::GroupInfo,
+    /// The leader of the highest term that any replica reports.
     pub leader: Option<NodeId>,
     /// The nodes that answered, and whose replicas are full members that hear from the leader, if any.
     pub in_service: Vec<NodeId>,
 }
 
+/// Asks one node to gather the whole cluster's status, for a browser that can reach only that node.
+#[derive(Serialize, Deserialize)]
+pub struct ReadOverview {}
+
+/// What the status page shows.
+#[derive(Serialize, Deserialize)]
+pub struct Overview {
+    /// The same as `splitsum status` prints.
+    pub status: Status,
+    /// Recent traffic, summed over the nodes that answered.
+    pub recent: Vec<api::Sample>,
+}
+
+impl api::Call for ReadOverview {
+    const NAME: &str = "overview";
+    type Reply = Overview;
+}
+
 impl Status {
+    /// Asks one node to describe the cluster, and then every member about itself.
     pub async fn gather(admin: &Admin) -> Result<Self> {
         let mut cluster = admin.call(&api::Describe {}).await?;
         let members = std::mem::take(&mut cluster.members);
@@ -62,6 +97,7 @@ impl Status {
         Ok(Self::new(cluster, nodes, backlog?))
     }
 
+    /// Combines the answers, and works out the problems and notes that follow from them.
     pub fn new(cluster: api::Cluster, nodes: Vec<NodeStatus>, backlog: Vec<api::LaneBacklog>) -> Self {
         let groups: Vec<_> = cluster.groups.into_iter().map(|info| GroupStatus::new(info, &nodes)).collect();
 
@@ -105,12 +141,11 @@ impl Status {
         ] {
             problems.extend((cluster.formed && !names.is_empty()).then(|| format!("{problem}: {names}")));
         }
-        let (role, url, time, tasks) = (cluster.role, cluster.url, cluster.time, cluster.tasks);
         let notes = note_on_keys(&nodes).into_iter().chain(note_on_format(cluster.format, &nodes)).collect();
         Self {
-            role,
-            url,
-            time,
+            role: cluster.role,
+            url: cluster.url,
+            time: cluster.time,
             format: cluster.format,
             healthy: problems.is_empty(),
             problems,
@@ -118,7 +153,7 @@ impl Status {
             nodes,
             groups,
             backlog,
-            tasks,
+            tasks: cluster.tasks,
         }
     }
 }
@@ -152,6 +187,7 @@ fn note_on_format(format: Format, nodes: &[NodeStatus]) -> Option<String> {
 }
 
 impl NodeStatus {
+    /// Asks each member for its health, once. A member that does not answer gets an `error`.
     pub async fn ask_all(admin: &Admin, members: Vec<MemberInfo>) -> Vec<Self> {
         let ask = |info: MemberInfo| async move {
             let health =

@@ -11,8 +11,8 @@ use rcgen::KeyPair;
 use state::{NodeId, control::ClusterMetadata};
 
 use crate::config::KeyFile;
+use admin::authority::{CERTIFICATE_LIFE, CertificateRequest, PublicKeys};
 use admin::files::{self, Access};
-use admin::setup::authority::{Application, CERTIFICATE_LIFE, PublicKeys};
 use aggregator::{Node, failure_watch::FailureWatch};
 
 const CHECK_EVERY: Duration = Duration::from_secs(86_400);
@@ -43,7 +43,7 @@ fn renew_if_due(keys_dir: &Path, metadata: &ClusterMetadata, id: NodeId, now: Ti
     let keys = PublicKeys { node: public(KeyFile::NodeKey)?, server: public(KeyFile::ServerKey)? };
     let member = metadata.members.get(&id).context("it is no longer a member")?;
     let certificates =
-        Application::new(member, &metadata.identity.url, &keys)?.sign(&metadata.authority, id)?;
+        CertificateRequest::new(member, &metadata.identity.url, &keys)?.sign(&metadata.authority, id)?;
     files::write(&KeyFile::NodeCertificate.within(keys_dir), certificates.node, Access::Public)?;
     files::write(&KeyFile::ServerCertificate.within(keys_dir), certificates.server, Access::Public)?;
     tracing::info!("renewed this node's certificates");

@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use state::control::TokenHash;
 use transport::CollectorCredential;
 
-use super::{new_token, offer::short_hash};
+use super::secrets::{new_token, short_hash};
 use crate::files::{self, Access, LockedDir};
 use aggregator::token_hash;
 
@@ -34,7 +34,7 @@ fn read_hash<'de, D: Deserializer<'de>>(from: D) -> Result<TokenHash, D::Error> 
     hex::FromHex::from_hex(String::deserialize(from)?).map(TokenHash).map_err(D::Error::custom)
 }
 
-/// Where `propose` gets a task's collector from.
+/// Where [`propose`](super::propose) gets a task's collector from.
 #[derive(Clone, Debug)]
 pub enum CollectorPlan {
     /// The collector has made its own credential.
@@ -61,7 +61,8 @@ impl CollectorKey {
     }
 }
 
-/// What the Helper compares with the collector, to know that the Leader has not put in a key of its own.
+/// The fingerprint of a collector's public key. The Helper's operator compares it with the collector, to know
+/// that the Leader has not substituted a key of its own.
 pub fn collector_fingerprint(key: &HpkeConfig) -> String {
     short_hash(digest(&SHA256, &HpkeConfig::encode_list(std::slice::from_ref(key))))
 }
@@ -88,7 +89,8 @@ pub async fn make_collector(path: &Path, same_key_as: Option<&Path>) -> Result<(
     Ok((public, key))
 }
 
-/// The caller holds the lock on the file's folder, or on the folder of the task that it is for.
+/// Reads the credential at `path`, generating it first if there is none. The caller holds the lock on the
+/// file's folder, or on the folder of the task that it is for.
 pub(super) fn read_or_make(path: &Path) -> Result<CollectorCredential> {
     if !path.exists() {
         files::write_json(path, &CollectorCredential::generate(), Access::Private)?;

@@ -1,35 +1,17 @@
-//! Tasks whose other operator runs another implementation, and whose parameters were agreed by hand.
+//! Importing a task whose parameters were agreed by hand, because the other operator runs another
+//! implementation.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use dap::{HpkeConfig, Role, Secret, Task, TaskId};
-use serde::Deserialize;
+use dap::{HpkeConfig, Role, Task};
 
-use super::{Offer, TaskSpec, Terms, accept, base_url, offer::check_helper_url};
+use super::{Offer, TaskSpec, Terms, accept, base_url, offer::check_helper_url, task_file::Token};
 use crate::{Admin, api, files};
 use aggregator::token_hash;
 
-/// The `[task.agreed]` table. Byte strings are in unpadded base64url.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct Agreed {
-    id: TaskId,
-    leader_url: String,
-    helper_url: String,
-    verify_key: Secret,
-    /// An encoded `HpkeConfig`.
-    collector_hpke_config: Secret,
-    aggregator_token: Token,
-    collector_token: Option<Token>,
-    helper_ca: Option<PathBuf>,
-}
-
-#[derive(Clone, Debug, Deserialize)]
-#[serde(transparent)]
-struct Token(#[serde(with = "files::token")] Secret);
-
-/// Adds a task in this cluster's role. A relative `helper_ca` starts at `folder`, and `floor` binds a Helper.
+/// Adds a task in this cluster's role. A relative `helper_ca` starts at `folder`. On a Helper, `floor` is the
+/// least `min_batch_size` to accept, as in [`Terms::floor`].
 pub async fn import(admin: &Admin, spec: &TaskSpec, folder: &Path, floor: Option<u64>) -> Result<Task> {
     let (offer, call) = prepare(admin, spec, folder, floor).await?;
     match call.settings.helper {

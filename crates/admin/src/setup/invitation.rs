@@ -1,5 +1,6 @@
-//! Adding a node: an operator invites, and the node trades the invitation for a number and certificates.
-//! Its private keys never leave its machine.
+//! Invitations, with which new nodes join a cluster without holding its admin token.
+//!
+//! A node trades an invitation for a number and certificates. Its private keys never leave its machine.
 
 use std::{path::Path, str::FromStr, time::Duration};
 
@@ -10,14 +11,15 @@ use super::new_token;
 use crate::{Admin, Profile, api, files};
 use aggregator::token_hash;
 
+/// The start of every invitation, which names its format.
 const PREFIX: &str = "splitsum1.";
 
-/// Where the cluster is, how to recognise it, and a token that is good for joining only.
+/// A cluster's admin addresses and certificate authority, with a token that is good only for joining.
 #[derive(Clone, Debug)]
 pub struct Invitation(pub Profile);
 
 impl Invitation {
-    /// Reads a file, or for `-` standard input.
+    /// Reads an invitation from a file, or from standard input if `path` is `-`.
     pub fn read(path: &Path) -> Result<Self> {
         ensure!(
             !path.to_string_lossy().contains(PREFIX),
@@ -48,7 +50,7 @@ impl FromStr for Invitation {
     }
 }
 
-/// Lets any number of nodes join for the next `valid_for`.
+/// Makes an invitation with which any number of nodes can join during the next `valid_for`.
 pub async fn invite(admin: &Admin, valid_for: Duration) -> Result<Invitation> {
     let token = new_token();
     admin.call(&api::Invite { token: token_hash(token.expose()), valid_secs: valid_for.as_secs() }).await?;

@@ -1,7 +1,9 @@
-//! Files in which other DAP servers keep their HPKE keys.
+//! Reading the files in which other DAP servers keep their HPKE keys, so that a cluster can take those keys
+//! over.
 //!
-//! Janus and Daphne both write a key as a `config` beside a `private_key`. Janus uses YAML or JSON with base64url, and
-//! lists its keys within each task. Daphne uses JSON with hexadecimal. No message here quotes the file, which is secret.
+//! Janus and Daphne both write a key as a `config` beside a `private_key`. Janus uses YAML or JSON with
+//! base64url, and lists its keys within each task. Daphne uses JSON with hexadecimal. No message here quotes
+//! the file, which is secret.
 
 use std::path::Path;
 
@@ -37,6 +39,7 @@ pub fn read_keys(path: &Path) -> Result<Vec<(u8, Secret)>> {
     Ok(keys)
 }
 
+/// Every mapping, at any depth, that has both a `config` and a `private_key`.
 fn key_pairs(value: &Value) -> Vec<&Value> {
     match value {
         Value::Mapping(fields) if fields.contains_key("config") && fields.contains_key("private_key") => {
@@ -66,7 +69,8 @@ fn read_pair(pair: &Value) -> Result<(u8, Secret)> {
     Ok((id, key.to_secret()))
 }
 
-/// An X25519 key has 64 characters in hexadecimal and 43 in base64, so its length tells which it is in.
+/// Decodes an X25519 key. It has 64 characters in hexadecimal and 43 in base64, so its length tells which it
+/// is in.
 fn read_bytes(value: &Value) -> Result<Vec<u8>> {
     let text = value.as_str().unwrap_or_default().trim().trim_end_matches('=');
     let bytes = match text.len() {

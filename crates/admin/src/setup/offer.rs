@@ -3,14 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use aws_lc_rs::digest::{Digest, SHA256, digest};
+use aws_lc_rs::digest::{SHA256, digest};
 use dap::{HpkeConfig, Role, Secret, Task, TaskId};
 use serde::{Deserialize, Serialize};
 use state::control::{HelperLink, TaskSettings, TokenHash};
 
 use super::{
     CollectorKey, CollectorPlan, TaskSpec, Terms, base_url, collector, helper_address, new_token,
-    task_file::check_task, task_name,
+    secrets::short_hash, task_file::check_task, task_name,
 };
 use crate::{
     Admin, api,
@@ -18,37 +18,46 @@ use crate::{
 };
 use aggregator::token_hash;
 
+/// The version of the offer file's layout.
 const FORMAT: u32 = 1;
 
-/// Everything that the two operators share about a task. It holds the verify key, so it is a secret.
+/// The file that the Leader hands to the Helper, with everything that they share about a task. It holds the
+/// verify key, so it is a secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Offer {
     format: u32,
+    /// The parameters that clients see too.
     pub task: Task,
     verify_key: Secret,
+    /// The public key to which both operators encrypt their aggregate shares.
     pub collector: HpkeConfig,
+    /// How old a report may be when it is uploaded.
     pub max_report_age_secs: u64,
+    /// How long after its end a bucket expires, if it has not been collected.
     pub expire_after_secs: u64,
-    /// What the Leader presents to the Helper.
+    /// The bearer token that the Leader presents to the Helper.
     #[serde(with = "files::token")]
     aggregator_token: Secret,
 }
 
-/// The other operator, as the Leader knows it.
+/// How the Leader reaches the Helper of a task that it proposes.
 #[derive(Clone, Debug)]
 pub struct HelperPlan {
     /// The URL that the Helper's cluster was founded with.
     pub url: String,
     /// Base URLs to send jobs to in its place.
     pub addresses: Vec<String>,
+    /// The authority of the Helper's certificates, in PEM. Without it, the system's are trusted.
     pub ca_pem: Option<String>,
 }
 
 /// A proposed task, and the files that were written for it.
 #[derive(Debug, Serialize)]
 pub struct Proposal {
+    /// The parameters that clients and the collector need.
     pub task: Task,
+    /// The task's [`fingerprint`], to compare with the Helper's operator.
     pub fingerprint: String,
     /// For clients and the collector: the task's public parameters.
     pub task_file: PathBuf,
@@ -58,16 +67,12 @@ pub struct Proposal {
     pub collector_credential: Option<PathBuf>,
 }
 
-/// What two operators compare to know that they hold the same task, its verify key included.
+/// A short hash of everything that two operators share about a task, its verify key included. They compare it
+/// to know that they hold the same task.
 pub fn fingerprint(settings: &TaskSettings) -> String {
     let TaskSettings { task, verify_key, collector, max_report_age_secs, expire_after_secs, .. } = settings;
     let shared = ("splitsum task 1", task, verify_key, collector, max_report_age_secs, expire_after_secs);
     short_hash(digest(&SHA256, &postcard::to_stdvec(&shared).expect("a task is plain data")))
-}
-
-/// The start of a hash, in groups that can be read out.
-pub(super) fn short_hash(hash: Digest) -> String {
-    hash.as_ref()[..16].chunks(4).map(hex::encode).collect::<Vec<_>>().join("-")
 }
 
 impl Offer {
@@ -78,19 +83,18 @@ impl Offer {
         collector: HpkeConfig,
         aggregator_token: Secret,
     ) -> Self {
-        let (max_report_age_secs, expire_after_secs) =
-            (spec.max_report_age.as_secs(), spec.expire_after.as_secs());
         Self {
             format: FORMAT,
             task,
             verify_key,
             collector,
-            max_report_age_secs,
-            expire_after_secs,
+            max_report_age_secs: spec.max_report_age.as_secs(),
+            expire_after_secs: spec.expire_after.as_secs(),
             aggregator_token,
         }
     }
 
+    /// Reads an offer file, and checks that this version can run its task.
     pub fn read(path: &Path) -> Result<Self> {
         #[derive(Deserialize)]
         struct Versioned {
@@ -110,10 +114,12 @@ impl Offer {
         Ok(offer)
     }
 
+    /// The [`fingerprint`] that the task will have in both clusters.
     pub fn fingerprint(&self) -> String {
         fingerprint(&self.for_helper())
     }
 
+    /// The task as the Helper's cluster stores it.
     pub(super) fn for_helper(&self) -> TaskSettings {
         TaskSettings {
             task: self.task.clone(),
@@ -127,6 +133,7 @@ impl Offer {
         }
     }
 
+    /// The task as the Leader's cluster stores it, with its link to the Helper.
     pub(super) fn for_leader(
         &self,
         spec: &TaskSpec,
@@ -225,7 +232,8 @@ pub async fn accept(admin: &Admin, offer: &Offer, terms: Terms) -> Result<()> {
     let name = &offer.task.name;
     let cluster = admin.call(&api::Describe {}).await?;
     ensure!(cluster.role == Role::Helper, "this profile is a Leader's, and only the Helper accepts a task");
-    let (settings, known) = (offer.for_helper(), cluster.tasks.iter().map(|info| &info.task));
+    let settings = offer.for_helper();
+    let known = cluster.tasks.iter().map(|info| &info.task);
     task_name::check_distinct(name, known.clone())
         .and_then(|()| offer.task.check_id().map_err(anyhow::Error::msg))
         .and_then(|()| terms.check(&cluster.policy, &settings, known))

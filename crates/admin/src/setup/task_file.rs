@@ -1,13 +1,16 @@
-//! The file in which a person describes tasks.
+//! Task files: the TOML in which a person describes tasks.
 
-use std::{path::Path, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
-use dap::{Draft, Task, TaskId, Vdaf};
+use dap::{Draft, Secret, Task, TaskId, Vdaf};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use state::control::TaskSettings;
 
-use super::{import::Agreed, task_name};
+use super::task_name;
 use crate::files;
 
 #[derive(Deserialize)]
@@ -21,28 +24,56 @@ struct TaskFile {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a [[task]] table")]
 pub struct TaskSpec {
+    /// What commands and files call the task. No two tasks of a cluster may have names that look alike.
     pub name: String,
+    /// The draft of DAP that its clients speak.
     #[serde(deserialize_with = "read_draft")]
     pub dap: Draft,
+    /// What is measured, and how it is added up.
     pub vdaf: VdafSpec,
+    /// The length of a time bucket. Reports' times are rounded to it.
     #[serde(with = "files::duration")]
     pub time_precision: Duration,
+    /// The fewest reports whose total may be collected.
     pub min_batch_size: u64,
+    /// How old a report may be when it is uploaded.
     #[serde(with = "files::duration", default = "secs::<{ TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS }>")]
     pub max_report_age: Duration,
+    /// How long after its end a bucket expires, if it has not been collected.
     #[serde(with = "files::duration", default = "secs::<{ TaskSettings::DEFAULT_EXPIRE_AFTER_SECS }>")]
     pub expire_after: Duration,
+    /// Whether a batch may be collected before its interval has ended.
     #[serde(default)]
     pub collect_early: bool,
-    /// Only for a task that was agreed with another implementation.
+    /// The parameters that were agreed by hand, if the other operator runs another implementation.
     pub(super) agreed: Option<Agreed>,
 }
+
+/// The `[task.agreed]` table. Byte strings are in unpadded base64url.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Agreed {
+    pub id: TaskId,
+    pub leader_url: String,
+    pub helper_url: String,
+    pub verify_key: Secret,
+    /// An encoded `HpkeConfig`.
+    pub collector_hpke_config: Secret,
+    pub aggregator_token: Token,
+    pub collector_token: Option<Token>,
+    pub helper_ca: Option<PathBuf>,
+}
+
+/// A bearer token, written as its own text.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(transparent)]
+pub(super) struct Token(#[serde(with = "files::token")] pub Secret);
 
 fn secs<const SECS: u64>() -> Duration {
     Duration::from_secs(SECS)
 }
 
-/// Takes `18`, `"09"` and `"DAP-18"` alike.
+/// Reads a draft's number, taking `18`, `"09"` and `"DAP-18"` alike.
 fn read_draft<'de, D: Deserializer<'de>>(from: D) -> Result<Draft, D::Error> {
     let number = match toml::Value::deserialize(from)? {
         toml::Value::Integer(number) => u8::try_from(number).ok(),
@@ -53,6 +84,7 @@ fn read_draft<'de, D: Deserializer<'de>>(from: D) -> Result<Draft, D::Error> {
 }
 
 impl TaskSpec {
+    /// Reads and checks every task of a task file.
     pub fn read(path: &Path) -> Result<Vec<Self>> {
         Self::parse(&files::read_text(path)?, &path.display().to_string())
     }
@@ -96,15 +128,16 @@ impl TaskSpec {
             self.expire_after.as_secs() / 86_400
         );
         // The batch is closed before anybody can tell that its total has passed the field's modulus.
-        let is_narrow = self.dap == Draft::V18 && self.agreed.is_none();
+        let can_overflow = self.dap == Draft::V18 && self.agreed.is_none();
         ensure!(
-            !(is_narrow && matches!(self.vdaf.0, Vdaf::Sum { max } if max > 1 << 32)),
+            !(can_overflow && matches!(self.vdaf.0, Vdaf::Sum { max } if max > 1 << 32)),
             "vdaf.max: above 4294967296, a DAP-18 sum can overflow its 64 bits and lose its batch; \
              use type \"sumvec\" with length = 1, which cannot"
         );
         check_task(&self.task(TaskId([0; 32]), "https://leader/".into(), "https://helper/".into()))
     }
 
+    /// The task's public parameters, once its ID and its operators are known.
     pub(super) fn task(&self, id: TaskId, leader_url: String, helper_url: String) -> Task {
         Task {
             id,
@@ -139,6 +172,7 @@ pub fn check_task(task: &Task) -> Result<()> {
 #[serde(try_from = "VdafTable", into = "VdafTable")]
 pub struct VdafSpec(pub Vdaf);
 
+/// The keys that a `vdaf` table can have. Its `type` decides which of them it must have.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a table such as {{ type = \"count\" }}")]
 struct VdafTable {

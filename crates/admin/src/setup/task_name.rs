@@ -1,5 +1,7 @@
-//! Task names, which people type and compare by eye. A task never changes and keeps its name for good, so a
-//! second one that looks like it would split its reports unnoticed.
+//! The rules for task names, which people type and compare by eye.
+//!
+//! A task keeps its name for good. A second task whose name looked the same would take part of the first
+//! one's reports unnoticed.
 
 use anyhow::{Result, bail, ensure};
 use dap::Task;
@@ -11,10 +13,12 @@ pub fn is_same(name: &str, word: &str) -> bool {
     name.nfc().eq(word.nfc())
 }
 
+/// The name in Unicode's composed form (NFC), as new tasks store it.
 pub(super) fn composed(name: &str) -> String {
     name.nfc().collect()
 }
 
+/// Refuses control characters, including those that change the direction of text.
 pub(super) fn check(name: &str) -> Result<()> {
     let reorders = |c| matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
     ensure!(

@@ -6,7 +6,7 @@ use state::{Format, GroupId, NodeId, control};
 
 use super::{Outcome, Refusal, Session};
 use admin::api;
-use admin::setup::authority::Application;
+use admin::authority::CertificateRequest;
 
 const MAX_INVITATION_SECS: u64 = 7 * 86_400;
 const SEEDS: usize = 8;
@@ -58,11 +58,11 @@ impl Session<'_> {
 
     pub(super) async fn join(&self, api::Join { member, keys }: api::Join) -> Outcome<api::Joined> {
         let metadata = &self.cache.metadata;
-        let application =
-            Application::new(&member, &metadata.identity.url, &keys).map_err(Refusal::invalid)?;
+        let request =
+            CertificateRequest::new(&member, &metadata.identity.url, &keys).map_err(Refusal::invalid)?;
         let others = metadata.members.values().filter(|other| other.address != member.address);
         let seeds = others.take(SEEDS).map(|other| other.address.clone()).collect();
-        let (name, key) = (member.name.clone(), application.pin());
+        let (name, key) = (member.name.clone(), request.pin());
         // A new key would shut out the machine that has the old one.
         if let Some((&id, _)) = metadata.members.iter().find(|(_, other)| **other == member)
             && metadata.pins.get(&id).is_some_and(|pinned| *pinned != key)
@@ -78,7 +78,7 @@ impl Session<'_> {
             Format::V2 => self.node.propose(GroupId::CONTROL, &control::JoinWithKey(command, key)).await??,
         };
         tracing::info!(name, id = id.0, "a node joined");
-        let certificates = application.sign(&metadata.authority, id).map_err(Refusal::invalid)?;
+        let certificates = request.sign(&metadata.authority, id).map_err(Refusal::invalid)?;
         // The others learn the key from this node's directory, should control go down before they have read it.
         _ = self.node.refresh().await;
         let mut pins = metadata.pins.clone();

@@ -125,7 +125,7 @@ async fn serve(
         api::ReadHealth::NAME => answer(body, |call| session.health(call, facts)).await,
         api::ReadBacklog::NAME => answer(body, |call| session.backlog(call)).await,
         api::ReadRecent::NAME => answer(body, |call| session.recent(call)).await,
-        api::ReadOverview::NAME => answer(body, |call| session.overview(call, bearer)).await,
+        admin::status::ReadOverview::NAME => answer(body, |call| session.overview(call, bearer)).await,
         api::Ledger::NAME => answer(body, |call| session.ledger(call)).await,
         api::CheckTask::NAME => answer(body, |call| session.check(call)).await,
         api::ListJobs::NAME => answer(body, |call| session.jobs(call)).await,

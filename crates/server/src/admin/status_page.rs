@@ -39,7 +39,11 @@ pub(super) fn file(path: &str) -> Option<Response<Bytes>> {
 impl Session<'_> {
     /// A browser reaches only the node that served the page, so that node asks the others with the caller's
     /// token. It is sent only to members' addresses, under the cluster's own authority.
-    pub(super) async fn overview(&self, _: api::ReadOverview, token: &[u8]) -> Outcome<api::Overview> {
+    pub(super) async fn overview(
+        &self,
+        _: admin::status::ReadOverview,
+        token: &[u8],
+    ) -> Outcome<admin::status::Overview> {
         let mut cluster = self.describe(api::Describe {}).await?;
         let members = std::mem::take(&mut cluster.members);
         let urls: Vec<_> = members.iter().map(|info| info.member.admin_url.clone()).collect();
@@ -63,7 +67,7 @@ impl Session<'_> {
         // Some nodes may not have taken the newest sample yet.
         let now = cluster.time.unwrap_or_default();
         let recent = sums.into_values().filter(|sample| sample.time.plus(2) <= now).collect();
-        Ok(api::Overview { status: Status::new(cluster, nodes, backlog?), recent })
+        Ok(admin::status::Overview { status: Status::new(cluster, nodes, backlog?), recent })
     }
 
     pub(super) async fn recent(&self, _: api::ReadRecent) -> Outcome<Vec<api::Sample>> {

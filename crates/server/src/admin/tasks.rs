@@ -10,7 +10,7 @@ use state::{
 
 use super::{Outcome, Refusal, Session};
 use admin::api;
-use admin::setup::{Terms, base_url, helper_address, task_file::check_task, task_name};
+use admin::setup::{Terms, base_url, check_task, helper_address, task_name};
 
 impl Session<'_> {
     /// Finds a task by its ID or, failing that, its name.

@@ -11,8 +11,8 @@ use state::{NodeId, control::Member};
 
 use super::unfinished::{Place, Unfinished};
 use crate::config::{CertificateFiles, Config, KeyFile, Listen, declare_disposable};
+use admin::authority::{Certificates, PublicKeys, new_key};
 use admin::files::{self, Access, LockedDir};
-use admin::setup::authority::{Certificates, PublicKeys, new_key};
 
 /// What a node will be. The addresses in `member` are what others dial, and may differ from `listen`.
 #[derive(Clone, Debug)]

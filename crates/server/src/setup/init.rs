@@ -21,13 +21,13 @@ use super::{
     unfinished::{Place, Unfinished},
 };
 use crate::{config::Config, env};
-use admin::setup::{
-    authority::{self, Application},
-    base_url, new_token,
-};
 use admin::{
     Profile,
     files::{self, Access, LockedDir},
+};
+use admin::{
+    authority::{self, CertificateRequest},
+    setup::{base_url, new_token},
 };
 use aggregator::token_hash;
 
@@ -67,7 +67,7 @@ pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<
     let mut node = Unsigned::new(&dir, plan).await?;
     let authority = authority::generate(cluster.role)?;
     let certificates =
-        Application::new(&plan.member, &url, &node.public_keys())?.sign(&authority, NodeId(1))?;
+        CertificateRequest::new(&plan.member, &url, &node.public_keys())?.sign(&authority, NodeId(1))?;
     let (ca_pem, token) = (authority.cert_pem.clone(), new_token());
     let config = node.write_keys(NodeId(1), &ca_pem, &certificates)?;
     let secret = Secret::new(rand::random::<[u8; 32]>());

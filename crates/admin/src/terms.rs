@@ -1,6 +1,7 @@
-//! Whether the Helper takes a task.
+//! The checks that a Helper applies to a task before it accepts it.
 //!
-//! The node that receives a task judges it. The command does so first, since a node that runs 0.1.0 would not.
+//! The node that receives a task applies them. The command does so first, since a node that runs 0.1.0 would
+//! not.
 
 use std::time::Duration;
 
@@ -10,12 +11,12 @@ use humantime::format_duration;
 use serde::{Deserialize, Serialize};
 use state::control::{Policy, TaskSettings};
 
-/// What the Helper's operator says about the tasks that one command adds.
+/// The Helper operator's conditions for the tasks that one command adds, on top of the cluster's [`Policy`].
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Terms {
     /// The least `min_batch_size` to take. It replaces the default, but cannot undercut a minimum that the policy sets.
     pub floor: Option<u64>,
-    /// Takes a task whose clients may have been told other parameters.
+    /// Accept a task whose ID does not bind its parameters, so that its clients may have been told others.
     pub allow_unbound: bool,
     /// Takes any task. This is for `local up`, where one person is both operators.
     pub waive_all: bool,
@@ -64,7 +65,7 @@ impl Terms {
     }
 }
 
-/// Whole days stay days, as task files write them.
+/// Formats a duration for a message. Whole days stay days, as task files write them.
 fn span(secs: u64) -> String {
     const DAY_SECS: u64 = 86_400;
     match secs.is_multiple_of(DAY_SECS) {

@@ -19,28 +19,36 @@ use state::{
 };
 use time::{Duration, OffsetDateTime};
 
+/// How long the authority's own certificate is valid. Nothing renews it.
 const AUTHORITY_LIFE: Duration = Duration::days(30 * 365);
+/// How long a node's certificates are valid. The node renews them halfway through.
 pub const CERTIFICATE_LIFE: Duration = Duration::days(10 * 365);
 
 /// The public halves of a node's two keys, in PEM.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PublicKeys {
+    /// The key for mutual TLS with other nodes.
     pub node: String,
+    /// The key for the DAP and admin ports.
     pub server: String,
 }
 
 /// A node's two certificates, in PEM.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Certificates {
+    /// The certificate for mutual TLS with other nodes.
     pub node: String,
+    /// The certificate for the DAP and admin ports.
     pub server: String,
 }
 
-/// Every new connection costs a signature, and P-256 is the cheapest that all browsers take.
+/// Generates a P-256 key. Every new connection costs a signature, and this is the cheapest that all browsers
+/// take.
 pub fn new_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
+/// Generates a new cluster's self-signed authority.
 pub fn generate(role: Role) -> Result<Authority> {
     let key = new_key()?;
     let name = format!("splitsum {role} {:08x}", rand::random::<u32>());
@@ -51,15 +59,16 @@ pub fn generate(role: Role) -> Result<Authority> {
 }
 
 /// A node's request for certificates, checked before the node is given a number.
-pub struct Application {
+pub struct CertificateRequest {
     name: String,
     hosts: Vec<String>,
     node_key: SubjectPublicKeyInfo,
     server_key: SubjectPublicKeyInfo,
 }
 
-impl Application {
-    /// The server certificate also covers `cluster_url`, so that any node can stand behind it.
+impl CertificateRequest {
+    /// Validates a node's names, addresses and keys. The server certificate will also cover `cluster_url`, so
+    /// that any node can serve that URL.
     pub fn new(member: &Member, cluster_url: &str, keys: &PublicKeys) -> Result<Self> {
         for (key, text) in [("name", &member.name), ("zone", &member.zone)] {
             let plain = text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.:".contains(&byte));
@@ -92,11 +101,12 @@ impl Application {
         })
     }
 
-    /// What control pins for the node.
+    /// The hash of the node's key, by which other members recognise it.
     pub fn pin(&self) -> KeyPin {
         KeyPin(aggregator::token_hash(&self.node_key.subject_public_key_info()).0)
     }
 
+    /// Issues both certificates for the node with this number.
     pub fn sign(&self, authority: &Authority, id: NodeId) -> Result<Certificates> {
         let key = KeyPair::from_pem(str::from_utf8(authority.key_pem.expose())?)?;
         let issuer = Issuer::from_ca_cert_pem(&authority.cert_pem, key)?;
@@ -120,7 +130,8 @@ impl Application {
     }
 }
 
-/// Certificates start long ago, so that a clock which is behind does not refuse them.
+/// The fields that all certificates share. They keep `rcgen`'s start date, which is long ago, so that a clock
+/// which is behind does not refuse them.
 fn params(subject: &str, names: Vec<String>, life: Duration) -> Result<CertificateParams> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, subject);
@@ -129,9 +140,10 @@ fn params(subject: &str, names: Vec<String>, life: Duration) -> Result<Certifica
     Ok(params)
 }
 
+/// The host of an HTTPS URL, as a server certificate names it. A node's internal name is refused.
 fn host_of(url: &str) -> Result<String> {
     ensure!(url.starts_with("https://"), "{url:?} must start with https://");
-    let parsed: http::Uri = super::base_url(url)?.parse()?;
+    let parsed: http::Uri = crate::url::base_url(url)?.parse()?;
     let host =
         parsed.host().unwrap_or_default().trim_matches(['[', ']']).trim_end_matches('.').to_ascii_lowercase();
     ensure!(ServerName::try_from(host.as_str()).is_ok(), "{host:?} is neither a host name nor an IP address");
