@@ -2,10 +2,10 @@
 
 use std::fmt;
 
-use dap::{Task, Vdaf};
+use dap::{Field, Shape, ShareError, Task};
 use serde::{Deserialize, Serialize};
 
-use crate::{ConfigError, field::Field, shape::Shape};
+use crate::field::Arithmetic;
 
 /// What one aggregator holds of a set of reports. The default is the empty set, of any task.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,19 +56,6 @@ impl fmt::Debug for BatchAggregation {
     }
 }
 
-/// Why two aggregate shares give no result.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ShareError {
-    #[error(transparent)]
-    Config(#[from] ConfigError),
-    #[error("an aggregate share is not a vector of the task's type")]
-    Malformed,
-    #[error("the aggregate shares add up to a total that {0} valid reports cannot have")]
-    Impossible(u64),
-    #[error("the sum of {0} reports may have passed the field's modulus; the task's max is too large")]
-    Wrapped(u64),
-}
-
 /// Adds the Leader's and the Helper's aggregate shares of `count` reports. Count and Sum give one element.
 pub fn unshard(task: &Task, shares: [&[u8]; 2], count: u64) -> Result<Vec<u128>, ShareError> {
     let shape = Shape::new(task.draft, &task.vdaf)?;
@@ -81,16 +68,5 @@ pub fn unshard(task: &Task, shares: [&[u8]; 2], count: u64) -> Result<Vec<u128>,
     }
     let totals: Vec<_> =
         field.decode(shares[0]).zip(field.decode(shares[1])).map(|(a, b)| field.add(a, b)).collect();
-    let ceiling = match task.vdaf {
-        Vdaf::Sum { max } | Vdaf::SumVec { max, .. } => u128::from(count) * u128::from(max),
-        _ => count.into(),
-    };
-    let histogram = matches!(task.vdaf, Vdaf::Histogram { .. });
-    if totals.iter().any(|&total| total > ceiling) || (histogram && totals.iter().sum::<u128>() != ceiling) {
-        Err(ShareError::Impossible(count))
-    } else if totals.iter().any(|total| ceiling - total >= field.modulus()) {
-        Err(ShareError::Wrapped(count))
-    } else {
-        Ok(totals)
-    }
+    shape.check_totals(&totals, count).map(|()| totals)
 }

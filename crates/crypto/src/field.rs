@@ -1,32 +1,36 @@
 //! Prio3's two fields, one element at a time. An element is a `u128` below the modulus.
 
+use dap::Field;
 use prio::field::{Field64, Field128};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Field {
-    F64,
-    #[default]
-    F128,
+/// Scalar arithmetic, for sums and for the constants that the vector kernels use.
+pub(crate) trait Arithmetic {
+    /// Reads little-endian integers, without checking that they are below the modulus.
+    fn decode(self, bytes: &[u8]) -> impl Iterator<Item = u128>;
+
+    fn encode(self, elements: &[u128]) -> Vec<u8>;
+
+    /// Adds one encoded vector to another.
+    fn add_encoded(self, sum: &mut [u8], other: &[u8]);
+
+    fn add(self, a: u128, b: u128) -> u128;
+
+    fn sub(self, a: u128, b: u128) -> u128;
+
+    fn mul(self, a: u128, b: u128) -> u128;
+
+    /// The time taken depends on the exponent.
+    fn pow(self, base: u128, exponent: u128) -> u128;
+
+    /// The inverse of `n`, a power of two.
+    fn inverse_of_order(self, n: usize) -> u128;
+
+    /// The powers of the specification's principal root of unity of order `n`, a power of two.
+    fn roots(self, n: usize) -> Vec<u128>;
 }
 
-impl Field {
-    pub const fn modulus(self) -> u128 {
-        match self {
-            Self::F64 => (0xffff_ffff << 32) + 1,
-            Self::F128 => (4_611_686_018_427_387_897 << 66) + 1,
-        }
-    }
-
-    pub const fn bytes(self) -> usize {
-        match self {
-            Self::F64 => 8,
-            Self::F128 => 16,
-        }
-    }
-
-    /// Reads little-endian integers, without checking that they are below the modulus.
-    pub fn decode(self, bytes: &[u8]) -> impl Iterator<Item = u128> {
+impl Arithmetic for Field {
+    fn decode(self, bytes: &[u8]) -> impl Iterator<Item = u128> {
         bytes.chunks_exact(self.bytes()).map(|element| {
             let mut wide = [0; 16];
             wide[..element.len()].copy_from_slice(element);
@@ -34,12 +38,11 @@ impl Field {
         })
     }
 
-    pub fn encode(self, elements: &[u128]) -> Vec<u8> {
+    fn encode(self, elements: &[u128]) -> Vec<u8> {
         elements.iter().flat_map(|element| element.to_le_bytes().into_iter().take(self.bytes())).collect()
     }
 
-    /// Adds one encoded vector to another.
-    pub fn add_encoded(self, sum: &mut [u8], other: &[u8]) {
+    fn add_encoded(self, sum: &mut [u8], other: &[u8]) {
         assert_eq!(sum.len(), other.len(), "only shares of one task are added");
         match self {
             Self::F64 => {
@@ -57,40 +60,37 @@ impl Field {
     }
 
     #[inline]
-    pub fn add(self, a: u128, b: u128) -> u128 {
+    fn add(self, a: u128, b: u128) -> u128 {
         self.sub(a, self.modulus() - b)
     }
 
     #[inline]
-    pub fn sub(self, a: u128, b: u128) -> u128 {
+    fn sub(self, a: u128, b: u128) -> u128 {
         let (difference, borrowed) = a.overflowing_sub(b);
         // The compiler branches on a mask that it can see through, even after `select_unpredictable`.
         let mask = std::hint::black_box(-i64::from(borrowed));
         difference.wrapping_add(self.modulus() & mask as u128)
     }
 
-    pub fn mul(self, a: u128, b: u128) -> u128 {
+    fn mul(self, a: u128, b: u128) -> u128 {
         match self {
             Self::F64 => u64::from(Field64::from(a as u64) * Field64::from(b as u64)).into(),
             Self::F128 => (Field128::from(a) * Field128::from(b)).into(),
         }
     }
 
-    /// The time taken depends on the exponent.
-    pub fn pow(self, base: u128, exponent: u128) -> u128 {
+    fn pow(self, base: u128, exponent: u128) -> u128 {
         (0..u128::BITS - exponent.leading_zeros()).rev().fold(1, |power, bit| {
             let square = self.mul(power, power);
             if exponent >> bit & 1 == 1 { self.mul(square, base) } else { square }
         })
     }
 
-    /// The inverse of `n`, a power of two.
-    pub fn inverse_of_order(self, n: usize) -> u128 {
+    fn inverse_of_order(self, n: usize) -> u128 {
         self.modulus() - (self.modulus() - 1) / n as u128
     }
 
-    /// The powers of the specification's principal root of unity of order `n`, a power of two.
-    pub fn roots(self, n: usize) -> Vec<u128> {
+    fn roots(self, n: usize) -> Vec<u128> {
         let root = self.pow(7, (self.modulus() - 1) / n as u128);
         std::iter::successors(Some(1), |&power| Some(self.mul(power, root))).take(n).collect()
     }

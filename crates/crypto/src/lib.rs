@@ -6,16 +6,13 @@
 mod aggregation;
 mod field;
 pub mod hpke;
-mod measurement;
 pub mod prio3;
-mod shape;
 mod sharder;
 pub mod simd;
 mod verifier;
 
-pub use aggregation::{BatchAggregation, ShareError, unshard};
-pub use measurement::{Measurement, MeasurementError};
-pub use prio3::Messages;
-pub use shape::{ConfigError, check, default_chunk_length, verify_key_len};
+pub use aggregation::{BatchAggregation, unshard};
+pub use dap::{ConfigError, Measurement, MeasurementError, ShareError, verify_key_len};
+pub use prio3::{Messages, check, default_chunk_length};
 pub use sharder::{Forgery, Sharder};
 pub use verifier::{Leading, Verified, Verifier};

@@ -1,12 +1,14 @@
 //! A client's side of a task: from measurements to encrypted reports.
 
-use dap::{HpkeConfig, Metadata, Reason, ReportId, ReportShare, Role, Task, Time, Vdaf};
+use dap::{
+    ConfigError, Digits, HpkeConfig, Measurement, MeasurementError, Metadata, Reason, ReportId, ReportShare,
+    Role, Task, Time, Vdaf,
+};
 
 use crate::{
-    ConfigError, Measurement, MeasurementError,
+    field::Arithmetic,
     hpke::{self, Message, Recipient},
     prio3::{Claim, Prio3, Shares},
-    shape::Digits,
 };
 
 /// A kind of invalid report, for fleets and drills.

@@ -3,13 +3,12 @@
 //! Everything here is a pure function of the task, the keys and the reports' bytes.
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
-use dap::{Draft, Reason, Report, ReportId, ReportShare, Role, Secret, Task, job::Init};
+use dap::{ConfigError, Reason, Report, ReportId, ReportShare, Role, Secret, Shape, Task, job::Init};
 
 use crate::{
-    BatchAggregation, ConfigError, Messages,
+    BatchAggregation, Messages,
     hpke::{self, Keyring, Sealed},
     prio3::{Batch, Input, Prio3},
-    shape::Shape,
     simd::Backend,
 };
 
@@ -104,8 +103,8 @@ impl Verifier {
         init: &'a Init<'_>,
         opened: Result<&'a [u8], hpke::Error>,
     ) -> Result<Input<'a>, Reason> {
-        let plaintext = opened.map_err(|error| match (error, self.prio3.shape().draft) {
-            (hpke::Error::UnknownKey, Draft::V09) => Reason::HpkeUnknownConfigId,
+        let plaintext = opened.map_err(|error| match error {
+            hpke::Error::UnknownKey => self.prio3.shape().draft.rules().unknown_key_reason,
             _ => Reason::HpkeDecryptError,
         })?;
         let ReportShare { metadata, public_share, .. } = &init.share;

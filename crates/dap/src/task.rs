@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Draft, TaskId, Time, VdafVersion, codec::Writer};
+use crate::{Bucket, Draft, TaskId, Time, Vdaf, VdafVersion, codec::Writer};
 
 /// The only batch mode (DAP-09: query type) that is supported.
 pub(crate) const TIME_INTERVAL: u8 = 1;
@@ -38,37 +38,6 @@ impl std::fmt::Display for Role {
             Self::Leader => "leader",
             Self::Helper => "helper",
         })
-    }
-}
-
-/// A Prio3 type with its parameters.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Vdaf {
-    Count,
-    Sum { max: u64 },
-    SumVec { length: u32, max: u64, chunk_length: u32 },
-    Histogram { length: u32, chunk_length: u32 },
-    Multihot { length: u32, max_weight: u64, chunk_length: u32 },
-}
-
-impl Vdaf {
-    /// The algorithm's identifier in VDAF-18, and its configuration as DAP-18 encodes it.
-    fn encode(&self) -> (u32, Vec<u8>) {
-        match *self {
-            Self::Count => (1, Vec::new()),
-            Self::Sum { max } => (2, max.to_be_bytes().into()),
-            Self::SumVec { length, max, chunk_length } => {
-                (3, [&length.to_be_bytes()[..], &max.to_be_bytes(), &chunk_length.to_be_bytes()].concat())
-            }
-            Self::Histogram { length, chunk_length } => {
-                (4, [length.to_be_bytes(), chunk_length.to_be_bytes()].concat())
-            }
-            Self::Multihot { length, max_weight, chunk_length } => (
-                5,
-                [&length.to_be_bytes()[..], &chunk_length.to_be_bytes(), &max_weight.to_be_bytes()].concat(),
-            ),
-        }
     }
 }
 

@@ -10,16 +10,26 @@ pub fn decode_request<'a>(task: &Task, body: &'a [u8]) -> Result<Vec<Report<'a>>
     Ok(reports)
 }
 
-/// Encodes DAP-18's `UploadErrors`.
-pub fn encode_errors(errors: impl IntoIterator<Item = (ReportId, Reason)>) -> Vec<u8> {
-    errors.into_iter().flat_map(|(id, reason)| id.0.into_iter().chain([Draft::V18.code_of(reason)])).collect()
+/// Encodes `UploadErrors`, the reply to a bulk upload that lists its refused reports.
+pub fn encode_failures(draft: Draft, failures: impl IntoIterator<Item = (ReportId, Reason)>) -> Vec<u8> {
+    failures.into_iter().flat_map(|(id, reason)| id.0.into_iter().chain([draft.code_of(reason)])).collect()
 }
 
-pub fn decode_errors(body: &[u8]) -> Result<Vec<(ReportId, Reason)>, Malformed> {
+/// Decodes `UploadErrors`. An empty body means that every report was taken.
+pub fn decode_failures(draft: Draft, body: &[u8]) -> Result<Vec<(ReportId, Reason)>, Malformed> {
     Reader::list(body, |reader| {
-        Ok((
-            ReportId(reader.array()?),
-            Draft::V18.reason_of(reader.u8()?).ok_or(Malformed("a report error has an unknown code"))?,
-        ))
+        let id = ReportId(reader.array()?);
+        let reason = draft.reason_of(reader.u8()?).ok_or(Malformed("a report error has an unknown code"))?;
+        Ok((id, reason))
     })
+}
+
+/// [`encode_failures`] under DAP-18.
+pub fn encode_errors(errors: impl IntoIterator<Item = (ReportId, Reason)>) -> Vec<u8> {
+    encode_failures(Draft::V18, errors)
+}
+
+/// [`decode_failures`] under DAP-18.
+pub fn decode_errors(body: &[u8]) -> Result<Vec<(ReportId, Reason)>, Malformed> {
+    decode_failures(Draft::V18, body)
 }

@@ -1,8 +1,6 @@
 //! What goes into and comes out of Prio3. A batch's results have fixed sizes, and lie in flat buffers.
 
-use dap::Reason;
-
-use crate::shape::Shape;
+use dap::{Reason, Shape};
 
 /// The types of ping-pong message that a VDAF with one round uses.
 pub(crate) const INITIALIZE: u8 = 0;

@@ -1,6 +1,6 @@
 //! The parts of the validity circuits that the prover and the verifier share.
 
-use dap::{Draft, Vdaf};
+use dap::{Vdaf, VdafVersion};
 
 use super::{
     element::{Element, Products},
@@ -29,11 +29,14 @@ impl<L: Lanes, const K: usize> RangeWeights<L, K> {
         self.starts.clear();
         self.starts.resize(shape.calls, one);
         self.ratios.clear();
-        if shape.draft == Draft::V18 {
-            for call in 0..shape.calls {
-                self.ratios.push(Element::read(joint_rand, call).times(radix));
+        match shape.version {
+            VdafVersion::V08 => {}
+            VdafVersion::V18 => {
+                for call in 0..shape.calls {
+                    self.ratios.push(Element::read(joint_rand, call).times(radix));
+                }
+                return;
             }
-            return;
         }
         let ratio = Element::read(joint_rand, 0).times(radix);
         self.ratios.resize(shape.calls, ratio);

@@ -8,10 +8,9 @@
 //! to less than `2^28 p²`. The limit on a report's size keeps a sum under 2^18 terms, and each term of
 //! a long sum is under `2^7 p²`.
 
-use crate::{
-    field::Field,
-    simd::{Lanes, MASK_52},
-};
+use dap::Field;
+
+use crate::simd::{Lanes, MASK_52};
 
 /// A constant, in the limbs of either field.
 pub(super) type Limbs = [u64; 3];

@@ -22,15 +22,21 @@ mod tests;
 mod xof;
 
 pub use batch::{Batch, Claim, Input, Messages, Shares};
-use dap::{Draft, Reason, Role, Task, Vdaf};
+use dap::{ConfigError, Draft, Field, Reason, Role, Shape, Task, Vdaf};
 
 use self::plan::Plan;
-use crate::{
-    ConfigError,
-    field::Field,
-    shape::Shape,
-    simd::{Backend, Kernel, Lanes, MAX_LANES},
-};
+use crate::simd::{Backend, Kernel, Lanes, MAX_LANES};
+
+/// Checks that `draft` has this type, and that its parameters are within the limits.
+pub fn check(draft: Draft, vdaf: &Vdaf) -> Result<(), ConfigError> {
+    Shape::new(draft, vdaf).map(drop)
+}
+
+/// The chunk length that gives the shortest proof. The type's own chunk length is ignored.
+pub fn default_chunk_length(vdaf: &Vdaf) -> u32 {
+    let chunk_length = prio::vdaf::prio3::optimal_chunk_length(vdaf.measurement_len());
+    u32::try_from(chunk_length).expect("a chunk is about the square root of the measurement's length")
+}
 
 /// One Prio3 type under one draft and application context.
 pub struct Prio3 {
@@ -44,8 +50,7 @@ impl Prio3 {
     }
 
     pub(crate) fn for_task(task: &Task) -> Result<Self, ConfigError> {
-        task.check().map_err(|cause| ConfigError { key: "task", cause: cause.into() })?;
-        Self::new(task.draft, &task.vdaf, &task.vdaf_context(), Backend::best())
+        Ok(Self { plan: Plan::new(Shape::of_task(task)?, &task.vdaf_context()), backend: Backend::best() })
     }
 
     pub(crate) fn shape(&self) -> &Shape {
@@ -145,7 +150,7 @@ impl Work for Expand<'_> {
         let (mut seed, mut words, mut rows) = (Vec::new(), Vec::new(), rows::Rows::default());
         rows::load([self.seed; MAX_LANES], &mut seed);
         xof::expand::<L, K>(
-            &plan::prefix(plan.shape.draft, self.tag),
+            &plan::prefix(plan.shape.version, self.tag),
             &seed,
             self.binder,
             &[],

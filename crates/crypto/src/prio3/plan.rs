@@ -1,12 +1,9 @@
 //! The constants of one Prio3 type, computed once for a task.
 
-use dap::{Draft, Vdaf};
+use dap::{Digits, Field, Shape, Vdaf, VdafVersion};
 
 use super::element::{Limbs, limbs};
-use crate::{
-    field::Field,
-    shape::{Digits, Shape},
-};
+use crate::field::Arithmetic;
 
 /// What an output of the XOF is for. The values are the specification's.
 #[derive(Clone, Copy)]
@@ -56,7 +53,7 @@ impl Plan {
             inverse_points: weight(field.inverse_of_order(shape.points)),
             roots: field.roots(2 * shape.points).into_iter().map(weight).collect(),
             digit_weights: digit_weights.map(weight).collect(),
-            prefixes: std::array::from_fn(|i| prefix(shape.draft, &tag(&shape, i as u8 + 1, context))),
+            prefixes: std::array::from_fn(|i| prefix(shape.version, &tag(&shape, i as u8 + 1, context))),
         }
     }
 
@@ -75,18 +72,18 @@ fn tag(shape: &Shape, usage: u8, context: &[u8]) -> Vec<u8> {
         Vdaf::Histogram { .. } => 3,
         Vdaf::Multihot { .. } => 4,
     };
-    let (version, algorithm) = match shape.draft {
-        Draft::V09 => (8, position),
-        Draft::V18 => (18, position + 1),
+    let (version, algorithm) = match shape.version {
+        VdafVersion::V08 => (8, position),
+        VdafVersion::V18 => (18, position + 1),
     };
     [&[version, 0, 0, 0, 0, algorithm, 0, usage], context].concat()
 }
 
 /// Frames a tag as the draft's XOF does. VDAF-18 also states the length of the seed that follows.
-pub(super) fn prefix(draft: Draft, tag: &[u8]) -> Vec<u8> {
+pub(super) fn prefix(version: VdafVersion, tag: &[u8]) -> Vec<u8> {
     let len = u8::try_from(tag.len()).expect("DAP's context is short");
-    match draft {
-        Draft::V09 => [&[len], tag].concat(),
-        Draft::V18 => [&[len, 0], tag, &[32]].concat(),
+    match version {
+        VdafVersion::V08 => [&[len], tag].concat(),
+        VdafVersion::V18 => [&[len, 0], tag, &[32]].concat(),
     }
 }

@@ -1,6 +1,6 @@
 //! The prover's polynomial: the gadget, applied to the polynomials of its wires.
 
-use dap::{Draft, Vdaf};
+use dap::{Vdaf, VdafVersion};
 
 use super::{
     circuit::{self, RangeWeights},
@@ -71,10 +71,14 @@ impl<'a, L: Lanes, const K: usize> Prover<'a, L, K> {
             }
         }
         let mut scale = Element::splat(plan.radix);
-        if shape.draft == Draft::V09 {
-            transform(plan, &mut self.values);
-            self.values[1..].reverse();
-            scale = scale.times(Element::splat(plan.inverse_points)).times(Element::splat(plan.half));
+        match shape.version {
+            // The proof holds the polynomial as coefficients under VDAF-08, and as values under VDAF-18.
+            VdafVersion::V08 => {
+                transform(plan, &mut self.values);
+                self.values[1..].reverse();
+                scale = scale.times(Element::splat(plan.inverse_points)).times(Element::splat(plan.half));
+            }
+            VdafVersion::V18 => {}
         }
         for value in &self.values[..2 * points - 1] {
             value.times(scale).write(proof);

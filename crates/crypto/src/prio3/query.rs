@@ -1,6 +1,6 @@
 //! The proof check: each aggregator queries its shares, and the Helper decides on the two results.
 
-use dap::{Draft, Vdaf};
+use dap::{Vdaf, VdafVersion};
 
 use super::{
     circuit::{self, RangeWeights},
@@ -47,9 +47,9 @@ impl<'a, L: Lanes, const K: usize> Query<'a, L, K> {
         let t = Element::read(input.query_rand, shape.query_rand_len() - 1).times(Element::splat(plan.radix));
         let power = lagrange(plan, t, &mut self.weights);
         let polynomial = &input.proof[shape.wires * Element::<L, K>::WORDS..];
-        let gadget_at_t = match shape.draft {
-            Draft::V09 => self.read_coefficients(polynomial, t),
-            Draft::V18 => self.read_values(polynomial, t, power),
+        let gadget_at_t = match shape.version {
+            VdafVersion::V08 => self.read_coefficients(polynomial, t),
+            VdafVersion::V18 => self.read_values(polynomial, t, power),
         };
         self.wires.clear();
         for wire in 0..shape.wires {
@@ -185,8 +185,8 @@ impl<'a, L: Lanes, const K: usize> Query<'a, L, K> {
     #[inline(always)]
     fn combine(&self, checks: &[Element<L, K>], input: Queried<'_, L>) -> Element<L, K> {
         let (shape, radix) = (&self.plan.shape, Element::splat(self.plan.radix));
-        match (shape.draft, checks) {
-            (Draft::V09, _) => {
+        match (shape.version, checks) {
+            (VdafVersion::V08, _) => {
                 let ratio = Element::read(input.joint_rand, shape.joint_rand_len - 1).times(radix);
                 let mut sum = Element::zero();
                 for &check in checks.iter().rev() {
@@ -194,8 +194,8 @@ impl<'a, L: Lanes, const K: usize> Query<'a, L, K> {
                 }
                 sum
             }
-            (Draft::V18, [only]) => only.times(Element::splat(self.plan.one)),
-            (Draft::V18, _) => {
+            (VdafVersion::V18, [only]) => only.times(Element::splat(self.plan.one)),
+            (VdafVersion::V18, _) => {
                 let mut sum = Products::new();
                 for (i, &check) in checks.iter().enumerate() {
                     sum.add(check, Element::read(input.query_rand, i));

@@ -1,6 +1,6 @@
 //! Cases that no chosen input can reach through the hash function.
 
-use dap::{Draft, Vdaf};
+use dap::{Draft, Field, Vdaf};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::{
@@ -13,7 +13,7 @@ use super::{
     xof,
 };
 use crate::{
-    field::Field,
+    field::Arithmetic as _,
     simd::{Backend, Lanes, MAX_LANES},
 };
 

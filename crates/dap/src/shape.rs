@@ -1,0 +1,279 @@
+//! The limits on a Prio3 type's parameters, and every size that follows from them.
+//!
+//! Clients, aggregators and collectors all check a task here, so they agree on which tasks exist.
+
+use crate::{Draft, Field, Role, Task, Vdaf, VdafVersion, input_share_len};
+
+/// The most entries in a vector, or buckets in a histogram.
+const MAX_LENGTH: u32 = 10_000;
+/// The largest encoded report. An aggregator holds whole reports in memory, and in one entry of its log.
+const MAX_REPORT_BYTES: usize = 4_000_000;
+/// The tag of every AEAD in HPKE.
+const TAG_BYTES: usize = 16;
+
+/// A parameter of a task that is outside the limits, or a key that does not suit the task.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{key}: {cause}")]
+pub struct ConfigError {
+    /// The setting at fault, as a task file names it.
+    pub key: &'static str,
+    /// What is wrong with it.
+    pub cause: String,
+}
+
+impl ConfigError {
+    /// Fails with this key and cause, unless the condition `holds`.
+    pub fn unless(holds: bool, key: &'static str, cause: impl Into<String>) -> Result<(), Self> {
+        if holds { Ok(()) } else { Err(Self { key, cause: cause.into() }) }
+    }
+}
+
+/// The bytes in the secret that both aggregators share, from which they derive each proof's challenge.
+pub fn verify_key_len(draft: Draft) -> usize {
+    match draft.rules().vdaf {
+        VdafVersion::V08 => 16,
+        VdafVersion::V18 => 32,
+    }
+}
+
+/// Why two aggregate shares give no result.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ShareError {
+    /// The task is outside the limits.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// A share has the wrong length, or an element that is outside the field.
+    #[error("an aggregate share is not a vector of the task's type")]
+    Malformed,
+    /// An aggregator has sent a wrong share, or a wrong count of reports, which this holds.
+    #[error("the aggregate shares add up to a total that {0} valid reports cannot have")]
+    Impossible(u64),
+    /// So many reports can add up to more than the field holds, so the true total is unknown.
+    #[error("the sum of {0} reports may have passed the field's modulus; the task's max is too large")]
+    Wrapped(u64),
+}
+
+/// A Prio3 type that is within the limits, with the sizes of its shares and proofs.
+///
+/// Lengths count field elements, unless they say bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    /// The task's draft of DAP.
+    pub draft: Draft,
+    /// That draft's version of Prio3.
+    pub version: VdafVersion,
+    /// The type and its parameters.
+    pub vdaf: Vdaf,
+    /// The field that shares are elements of.
+    pub field: Field,
+    /// The size of a seed of the XOF, and so of the verify key.
+    pub seed_bytes: usize,
+    /// The length of an encoded measurement.
+    pub measurement_len: usize,
+    /// The length of an output share, and so the number of totals.
+    pub output_len: usize,
+    /// The inputs of the type's one gadget.
+    pub wires: usize,
+    /// How often the validity circuit calls the gadget.
+    pub calls: usize,
+    /// The points that define a wire's polynomial: a power of two above `calls`.
+    pub points: usize,
+    /// The length of the joint randomness, which is derived from both shares. Zero if the type needs none.
+    pub joint_rand_len: usize,
+}
+
+impl Shape {
+    /// Checks that `draft` has this type, and that its parameters are within the limits.
+    pub fn new(draft: Draft, vdaf: &Vdaf) -> Result<Self, ConfigError> {
+        check_parameters(draft, vdaf)?;
+        let measurement_len = vdaf.measurement_len();
+        let (output_len, wires, calls) = match (vector(vdaf), vdaf) {
+            (Some((length, chunk)), _) => {
+                (length as usize, 2 * chunk as usize, measurement_len.div_ceil(chunk as usize))
+            }
+            (None, Vdaf::Count) => (1, 2, 1),
+            (None, _) => (1, 1, measurement_len),
+        };
+        let version = draft.rules().vdaf;
+        let joint_rand_len = match (vdaf, version) {
+            (Vdaf::Count, _) | (Vdaf::Sum { .. }, VdafVersion::V18) => 0,
+            (_, VdafVersion::V18) => calls,
+            (Vdaf::Histogram { .. }, VdafVersion::V08) => 2,
+            (_, VdafVersion::V08) => 1,
+        };
+        let shape = Self {
+            draft,
+            version,
+            vdaf: *vdaf,
+            field: Field::of(draft, vdaf),
+            seed_bytes: verify_key_len(draft),
+            measurement_len,
+            output_len,
+            wires,
+            calls,
+            points: (calls + 1).next_power_of_two(),
+            joint_rand_len,
+        };
+        let bytes = shape.report_bytes();
+        let cause = format!(
+            "a report would take {bytes} bytes, and the limit is {MAX_REPORT_BYTES}; \
+             lower length or max, or leave chunk_length out"
+        );
+        ConfigError::unless(bytes <= MAX_REPORT_BYTES, "vdaf", cause).map(|()| shape)
+    }
+
+    /// The shape of a task from outside, whose other fields are checked too.
+    pub fn of_task(task: &Task) -> Result<Self, ConfigError> {
+        task.check().map_err(|cause| ConfigError { key: "task", cause: cause.into() })?;
+        Self::new(task.draft, &task.vdaf)
+    }
+
+    /// Checks that `count` valid reports can add up to `totals`, and to nothing else that equals them in the field.
+    pub fn check_totals(&self, totals: &[u128], count: u64) -> Result<(), ShareError> {
+        let ceiling = match self.vdaf {
+            Vdaf::Sum { max } | Vdaf::SumVec { max, .. } => u128::from(count) * u128::from(max),
+            Vdaf::Count | Vdaf::Histogram { .. } | Vdaf::Multihot { .. } => count.into(),
+        };
+        let is_histogram = matches!(self.vdaf, Vdaf::Histogram { .. });
+        if totals.iter().any(|&total| total > ceiling)
+            || (is_histogram && totals.iter().sum::<u128>() != ceiling)
+        {
+            Err(ShareError::Impossible(count))
+        } else if totals.iter().any(|total| ceiling - total >= self.field.modulus()) {
+            Err(ShareError::Wrapped(count))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// One seed for each wire, then the gadget's polynomial.
+    #[inline]
+    pub fn proof_len(&self) -> usize {
+        self.wires + 2 * self.points - 1
+    }
+
+    /// The circuit's output, each wire at the test point, and the gadget's polynomial there.
+    #[inline]
+    pub fn verifier_len(&self) -> usize {
+        self.wires + 2
+    }
+
+    /// The test point. VDAF-18 draws a weight for each of the circuit's checks before it, if there are several.
+    #[inline]
+    pub fn query_rand_len(&self) -> usize {
+        1 + match (self.version, self.vdaf) {
+            (VdafVersion::V18, Vdaf::Sum { max: 2.. }) => self.calls,
+            (VdafVersion::V18, Vdaf::Histogram { .. } | Vdaf::Multihot { .. }) => 2,
+            (VdafVersion::V08 | VdafVersion::V18, _) => 0,
+        }
+    }
+
+    /// The size of a blind, a joint randomness part or the joint seed: zero if the type has none.
+    #[inline]
+    pub fn part_bytes(&self) -> usize {
+        if self.joint_rand_len > 0 { self.seed_bytes } else { 0 }
+    }
+
+    /// The public share is both aggregators' joint randomness parts.
+    #[inline]
+    pub fn public_share_bytes(&self) -> usize {
+        2 * self.part_bytes()
+    }
+
+    /// The Leader's input share is written out in full, and the Helper's is seeds that expand to it.
+    #[inline]
+    pub fn input_share_bytes(&self, role: Role) -> usize {
+        self.part_bytes()
+            + match (role, self.version) {
+                (Role::Leader, _) => (self.measurement_len + self.proof_len()) * self.field.bytes(),
+                (Role::Helper, VdafVersion::V08) => 2 * self.seed_bytes,
+                (Role::Helper, VdafVersion::V18) => self.seed_bytes,
+            }
+    }
+
+    /// A client's randomness is the Helper's input share, the Leader's blind and the prover's seed.
+    #[inline]
+    pub fn random_bytes(&self) -> usize {
+        self.input_share_bytes(Role::Helper) + self.part_bytes() + self.seed_bytes
+    }
+
+    /// What an aggregator derives from its input share for the other to check: a verifier and its own part.
+    #[inline]
+    pub fn verifier_share_bytes(&self) -> usize {
+        self.verifier_len() * self.field.bytes() + self.part_bytes()
+    }
+
+    /// The size of an output share, and of an aggregate share.
+    #[inline]
+    pub fn output_bytes(&self) -> usize {
+        self.output_len * self.field.bytes()
+    }
+
+    /// The size of an upload that uses X25519 and AES-GCM, and has no extensions.
+    #[inline]
+    pub fn report_bytes(&self) -> usize {
+        let extensions = if self.draft.rules().has_public_extensions { 2 } else { 0 };
+        let metadata = 16 + 8 + extensions; // An ID and a time come first.
+        let ciphertexts = self.ciphertext_bytes(Role::Leader) + self.ciphertext_bytes(Role::Helper);
+        metadata + 4 + self.public_share_bytes() + ciphertexts
+    }
+
+    /// An encoded `HpkeCiphertext` for `role`: a key's ID, an X25519 key and the payload, the last two with lengths.
+    #[inline]
+    pub fn ciphertext_bytes(&self, role: Role) -> usize {
+        1 + (2 + 32) + (4 + self.payload_bytes(role))
+    }
+
+    /// An encrypted input share without extensions.
+    #[inline]
+    pub fn payload_bytes(&self, role: Role) -> usize {
+        input_share_len(self.input_share_bytes(role)) + TAG_BYTES
+    }
+}
+
+/// The length and chunk length of a vector type.
+fn vector(vdaf: &Vdaf) -> Option<(u32, u32)> {
+    match *vdaf {
+        Vdaf::Count | Vdaf::Sum { .. } => None,
+        Vdaf::SumVec { length, chunk_length, .. }
+        | Vdaf::Histogram { length, chunk_length }
+        | Vdaf::Multihot { length, chunk_length, .. } => Some((length, chunk_length)),
+    }
+}
+
+fn check_parameters(draft: Draft, vdaf: &Vdaf) -> Result<(), ConfigError> {
+    let version = draft.rules().vdaf;
+    let require = ConfigError::unless;
+    if let Some((length, chunk_length)) = vector(vdaf) {
+        let cause = format!("must be from 1 to {MAX_LENGTH}, not {length}");
+        require((1..=MAX_LENGTH).contains(&length), "vdaf.length", cause)?;
+        require(chunk_length > 0, "vdaf.chunk_length", "must be at least 1".into())?;
+    }
+    if let Vdaf::Sum { max } | Vdaf::SumVec { max, .. } = *vdaf {
+        require(max > 0, "vdaf.max", "must be at least 1".into())?;
+        match version {
+            // VDAF-08 takes a number of bits, where VDAF-18 takes any maximum.
+            VdafVersion::V08 => {
+                let all_ones = u64::MAX >> max.leading_zeros();
+                let cause =
+                    format!("DAP-09 needs one less than a power of two, such as {all_ones}, not {max}");
+                require(max == all_ones, "vdaf.max", cause)?;
+            }
+            VdafVersion::V18 => {}
+        }
+    }
+    match (*vdaf, version) {
+        (Vdaf::Sum { max }, VdafVersion::V18) => {
+            let modulus = Field::F64.modulus();
+            require(u128::from(max) < modulus, "vdaf.max", format!("must be below {modulus}"))
+        }
+        (Vdaf::Multihot { .. }, VdafVersion::V08) => {
+            require(false, "vdaf.type", "DAP-09 has no multihot type; use DAP-18".into())
+        }
+        (Vdaf::Multihot { length, max_weight, .. }, VdafVersion::V18) => {
+            let cause = format!("must be from 1 to the length, {length}, not {max_weight}");
+            require((1..=length.into()).contains(&max_weight), "vdaf.max_weight", cause)
+        }
+        (_, VdafVersion::V08 | VdafVersion::V18) => Ok(()),
+    }
+}
