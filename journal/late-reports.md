@@ -72,6 +72,4 @@ job's verdicts until its latest bucket expires.
 **Measured.** A mock before a Helper of 0.1.0 called every report too early for 40 s, and kept its answer to each body. Of 180,000
 acknowledged reports, a Leader of 0.1.0 lost 122,399. The new one lost none, and the Helper took 143 jobs with a filler.
 
-**What it gives up.** If one job reaches two Helper nodes, one of them may find a report in time and claim its ID, while the other's
-"too early" is stored first. The successor is then told that the report is a replay. Both sides reject it, so totals still agree.
-That takes a repeated send in the moment when the report stops being too early, or when the Helper's time steps.
+A successor must be able to claim a report that its predecessor claimed but never counted: see [releasing claims](releasing-claims.md).

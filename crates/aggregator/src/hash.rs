@@ -4,7 +4,12 @@
 
 use aws_lc_rs::digest::{SHA256, digest};
 use dap::{JobId, ReportId, Secret};
-use state::{GroupId, TaskKey, control::TokenHash, lane::Origin, shard::JobKey};
+use state::{
+    GroupId, TaskKey,
+    control::TokenHash,
+    lane::Origin,
+    shard::{Claim, JobKey},
+};
 
 pub fn token_hash(token: &[u8]) -> TokenHash {
     TokenHash(digest(&SHA256, token).as_ref().try_into().expect("SHA-256 gives 32 bytes"))
@@ -17,6 +22,8 @@ enum Purpose {
     Body = 3,
     Job = 4,
     JobWithBody = 5,
+    Release = 6,
+    Successor = 7,
 }
 
 #[derive(Clone)]
@@ -45,6 +52,20 @@ impl Hasher {
         let id = id.unwrap_or_else(|| JobId(self.short(Purpose::Body, &[task, digest]).to_le_bytes()));
         let body = self.short(Purpose::JobWithBody, &[task, &id.0, digest]) as u64;
         (id, JobKey { id: self.short(Purpose::Job, &[task, &id.0]), body })
+    }
+
+    /// The key of the record by which `owner` releases the report that `claim` is for.
+    pub fn release(&self, claim: &Claim, owner: u64) -> u128 {
+        self.of_owned_report(Purpose::Release, claim, owner)
+    }
+
+    /// The key that stands for the report that `claim` is for, once `owner` has released it.
+    pub fn successor(&self, claim: &Claim, owner: u64) -> u128 {
+        self.of_owned_report(Purpose::Successor, claim, owner)
+    }
+
+    fn of_owned_report(&self, purpose: Purpose, claim: &Claim, owner: u64) -> u128 {
+        self.short(purpose, &[&claim.key.to_le_bytes(), &claim.expiry.to_le_bytes(), &owner.to_le_bytes()])
     }
 
     /// Hashes parts of fixed lengths that fit in one block.

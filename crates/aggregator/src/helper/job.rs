@@ -21,6 +21,7 @@ use state::{
     shard::{Claim, Claimed, Commit, Committed, Decided, Expiry, JobKey, Part, ReadDecided},
 };
 
+use super::release::{claim_released, release_too_early};
 use crate::{
     MetadataCache, Node, TransientError,
     api::{Refusal, Reply, located, message},
@@ -98,6 +99,7 @@ pub(crate) async fn run(
     let Decided::Rejected(rejected) = decided else {
         return Err(Problem::plain(409, "this aggregation job was made with another request").into());
     };
+    release_too_early(node, task, key, &inits, &rejected).await?;
     let reply =
         message(StatusCode::CREATED, task.dap().draft, Media::JobResponse, respond(task, &inits, rejected));
     let reply = stamped(reply, node);
@@ -172,7 +174,9 @@ async fn examine(
             return Err(TransientError::Busy("the task has just been repaired"));
         }
     }
-    for (at, claimed) in passed.into_iter().zip(node.claim(task, claims).await?) {
+    let mut outcomes = node.claim(task, claims).await?;
+    claim_released(node, task, key, inits, &passed, &mut outcomes).await?;
+    for (at, claimed) in passed.into_iter().zip(outcomes) {
         match claimed {
             Claimed::Won => {}
             Claimed::Lost => _ = findings.rejected.insert(at, Reason::ReportReplayed),

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use crypto::{BatchAggregation, Forgery};
-use dap::{Draft, Interval, JobId, ProblemType, Reason, Vdaf};
+use dap::{Draft, Interval, JobId, ProblemType, Reason, Time, Vdaf};
 use futures::future::join_all;
 use state::{
     aggregates::Close,
@@ -154,6 +154,66 @@ fn the_first_verdict_stands_even_if_it_was_too_early() {
         let (_, second) = tokio::join!(timeout(secs(1), leader.verdicts(&job)), second);
         assert_eq!(second, [Err(Reason::ReportTooEarly)]);
         assert_eq!(sim.counts(&sim.helper, task).await.aggregated, 0);
+    });
+}
+
+/// Sends a job twice at once. One send finds the first of `reports` in time and claims it, but the other, made
+/// while the Helper's clocks were ten minutes behind, commits "too early" first.
+async fn claim_and_call_too_early(sim: &Sim, leader: &ForeignLeader, reports: &[Arc<Report>]) -> Verdicts {
+    let set_clocks = async |error_secs| {
+        sim.set_clocks(&sim.helper, error_secs);
+        let has_read = |now: Option<Time>| now.is_some_and(|now| now.0.abs_diff(sim.helper.time().0) <= 2);
+        until("every node has heard", async || sim.helper.nodes().iter().all(|it| has_read(it.now()))).await;
+    };
+    let job = leader.job(reports);
+    let send_until_commit = async || {
+        let commit = sim.helper.hold_next::<Commit>(Leg::Request);
+        tokio::select! {
+            _ = leader.verdicts(&job) => panic!("the job was answered without its entry"),
+            () = commit.caught() => commit,
+        }
+    };
+    set_clocks(-600).await;
+    let too_early = send_until_commit().await;
+    set_clocks(0).await;
+    let in_time = send_until_commit().await;
+    drop(too_early);
+    sleep(secs(1)).await;
+    drop(in_time);
+    leader.verdicts(&job).await
+}
+
+#[test]
+fn a_report_that_was_claimed_but_called_too_early_counts_once_in_a_later_job() {
+    each_draft(async |sim, task| {
+        let leader = ForeignLeader::new(sim, task);
+        let early = sim.reports(task, sim.helper.time(), 1).remove(0);
+        let old = sim.reports(task, sim.helper.time().minus(900), 13);
+        let job_with = |other: &Arc<Report>| vec![early.clone(), other.clone()];
+        // The same happens to the successor and to its successor, which makes a chain.
+        for other in &old[..3] {
+            let verdicts = claim_and_call_too_early(sim, &leader, &job_with(other)).await;
+            assert_eq!(verdicts, [Err(Reason::ReportTooEarly), Ok(())]);
+        }
+        let (mut verdicts, _) =
+            aggregate_apart(sim, &leader, &Vec::from_iter(old[3..].iter().map(job_with))).await;
+        verdicts.sort();
+        assert_eq!(verdicts[0], [Ok(()); 2]);
+        assert_eq!(verdicts[1..], [[Err(Reason::ReportReplayed), Ok(())]; 9]);
+        // Those jobs released only the report that was too early.
+        assert_eq!(leader.aggregate(&old).await.0, [Err(Reason::ReportReplayed); 13]);
+        assert_eq!(sim.counts(&sim.helper, task).await.aggregated, 14);
+    });
+}
+
+#[test]
+fn a_released_id_passes_to_no_report_that_would_outlive_its_first_claim() {
+    each_draft(async |sim, task| {
+        let (leader, now) = (ForeignLeader::new(sim, task), sim.helper.time());
+        let early = sim.reports(task, now, 1);
+        assert_eq!(claim_and_call_too_early(sim, &leader, &early).await, [Err(Reason::ReportTooEarly)]);
+        let later = sim.make(task, early[0].id, now.plus(240), None);
+        assert_eq!(leader.aggregate(&[later]).await.0, [Err(Reason::ReportReplayed)]);
     });
 }
 

@@ -30,6 +30,11 @@ requests! {
     32: Query ReadDecided => Option<Decided>;
 }
 
+requests! {
+    since V2;
+    184: Query ReadOwners => Vec<Option<u64>>;
+}
+
 /// When a record may be forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Expiry(Minute);
@@ -37,6 +42,11 @@ pub struct Expiry(Minute);
 impl Expiry {
     pub fn at(time: Time) -> Self {
         Self(Minute::ceil(Duration::from_secs(time.0)))
+    }
+
+    /// Its stored form.
+    pub fn to_le_bytes(self) -> [u8; 4] {
+        self.0.to_le_bytes()
     }
 }
 
@@ -91,6 +101,10 @@ pub enum Claimed {
     /// The shard may have forgotten the ID.
     TooOld,
 }
+
+/// Asks who owns each of these keys in the ID index. The answer is `None` for one that is unclaimed or forgotten.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadOwners(pub Vec<u128>);
 
 /// The Helper's findings on one job. The reply is `None` if the expiry has already passed, which only a
 /// sender with a wrong time can cause.
@@ -157,6 +171,9 @@ impl<S: Store> Machine for Shard<S> {
         let (message, aggregates) = (Message::parse(query)?, &self.accounts.0);
         match message.tag {
             ReadDecided::TAG => message.try_answer(|ReadDecided(key)| key.read(&self.jobs)),
+            ReadOwners::TAG => {
+                message.try_answer(|ReadOwners(keys)| keys.into_iter().map(|key| self.ids.get(key)).collect())
+            }
             ReadFormat::TAG => message.answer(|ReadFormat| aggregates.format),
             ReadRevisions::TAG => message.answer(|query| aggregates.revisions(query)),
             ReadSums::TAG => message.answer(|query| aggregates.sums(query)),

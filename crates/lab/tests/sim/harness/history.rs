@@ -38,9 +38,6 @@ pub struct Fate {
     first_sent: Option<Time>,
     /// The Helper's time when the Leader first sent that latest job.
     job_sent: Time,
-    /// A job that was delivered more than once called it too early. Another delivery may have found it in time, and
-    /// claimed its ID, before that verdict was stored.
-    may_be_claimed: bool,
     pub verdict: Option<Result<(), Reason>>,
 }
 
@@ -63,7 +60,6 @@ struct Job {
     senders: BTreeSet<NodeId>,
     /// The sends that were not turned away before they could reach the Helper.
     unrefused_sends: u32,
-    deliveries: u32,
     reply: Option<Bytes>,
 }
 
@@ -135,7 +131,6 @@ impl History {
             job: None,
             first_sent: None,
             job_sent: Time(0),
-            may_be_claimed: false,
             verdict: None,
         };
         assert!(self.record.lock().fates.insert(key, fate).is_none(), "a run makes each report once");
@@ -173,13 +168,12 @@ impl History {
                 let earlier = fate.job.replace(key.clone());
                 let earlier = earlier.map(|earlier| &record.jobs[&earlier]);
                 let was_too_early =
-                    |job: &&Job| job.reply.is_some() && fate.verdict == Some(Err(Reason::ReportTooEarly));
+                    |job: &Job| job.reply.is_some() && fate.verdict == Some(Err(Reason::ReportTooEarly));
                 assert!(
-                    earlier.is_none_or(|job| job.unrefused_sends == 0 || was_too_early(&job)),
+                    earlier.is_none_or(|job| job.unrefused_sends == 0 || was_too_early(job)),
                     "R4, R5: report {} is in a second job, though the Helper may have counted the first",
                     report.1
                 );
-                fate.may_be_claimed |= earlier.filter(was_too_early).is_some_and(|job| job.deliveries > 1);
                 fate.job_sent = times[1];
                 fate.first_sent.get_or_insert(times[1]);
             }
@@ -188,13 +182,6 @@ impl History {
         job.senders.insert(from);
         job.unrefused_sends += 1;
         Sent { task, reports: reports.into_iter().map(|(_, id, _)| id).collect(), request }
-    }
-
-    /// A request is on its way to one of the Helper's nodes.
-    pub fn delivered(&self, sent: &Sent) {
-        if let Some(job) = self.record.lock().jobs.get_mut(&job_key(&sent.request)) {
-            job.deliveries += 1;
-        }
     }
 
     pub fn helper_refused(&self, sent: &Sent) {
@@ -255,7 +242,7 @@ impl History {
             }
             Err(Reason::ReportDropped) => is_forgotten(report),
             // The Leader may forget an ID before the Helper does.
-            Err(Reason::ReportReplayed) => fate.may_be_claimed || record.twins(report).any(Fate::was_sent),
+            Err(Reason::ReportReplayed) => record.twins(report).any(Fate::was_sent),
             Err(reason) => report.forgery.is_some_and(|forgery| forgery.reason() == reason),
         };
         assert!(

@@ -175,7 +175,6 @@ impl Wire {
     }
 
     async fn deliver(self: Arc<Self>, to: NodeId, sent: Arc<Sent>) -> Reply {
-        self.history.delivered(&sent);
         self.helper.env.transit().await.then_some(()).ok_or_else(broken)?;
         let mut request = sent.request.clone();
         if self.is_foreign.load(Relaxed) {

@@ -1,0 +1,158 @@
+//! Releasing the IDs of reports that a job called too early, so that a later job can claim them.
+//!
+//! One job may reach two nodes whose times differ. One finds a report in time and claims its ID, while the other's
+//! "too early" is committed first. The job then owns an ID that it will never count, and the Leader's next job with
+//! that report would be told that it is a replay.
+//!
+//! A claim cannot be undone, so two more kinds of record go into the ID index. Before each reply, a job writes a
+//! *release* for every report that its stored verdicts call too early. A job that loses a claim reads who won it. If
+//! the winner has released the report, the loser claims the report's *successor key*, which follows from the winner,
+//! and so on along the chain.
+//!
+//! No report counts twice, whatever the Leader sends:
+//! - A release is written only for a committed verdict, which never changes, so its job never counts the report.
+//! - The owner of each key fixes the next key, so every job walks the same chain. Every owner but the last has
+//!   released the report, and a resent job stops at the key that it won before.
+//! - A release names the report's expiry, so the whole chain expires together. Otherwise a report with the same ID
+//!   and a later timestamp could win a successor key, and later win the first key once that had been forgotten.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use dap::{Reason, Time, job::Init};
+use futures::future::try_join_all;
+use state::{
+    Format,
+    control::TaskSettings,
+    shard::{Claim, Claimed, Expiry, JobKey, ReadOwners},
+};
+
+use crate::{MetadataCache, Node, TransientError, cache::KnownTask};
+
+/// Writes a release for each report that the job's committed verdicts call too early. It is safe to repeat.
+pub(super) async fn release_too_early(
+    node: &Arc<Node>,
+    task: &KnownTask,
+    job: JobKey,
+    inits: &[Init<'_>],
+    rejected: &[(u32, Reason)],
+) -> Result<(), TransientError> {
+    let is_too_early = |(_, reason): &&(u32, Reason)| *reason == Reason::ReportTooEarly;
+    if !rejected.iter().any(|rejection| is_too_early(&rejection)) {
+        return Ok(());
+    }
+    let cache = node.cache_with(|cache| cache.is_ready).await?;
+    // A wild timestamp must not keep a record for ever. The watermark stands in for a time that has been set back.
+    let now = node.now().max(cache.metadata.watermark).ok_or(TransientError::Starting)?;
+    let latest = now.plus(TaskSettings::MAX_LEAD_SECS);
+    let release = |&(at, _): &(u32, Reason)| {
+        let init = &inits[at as usize];
+        let key = cache.hasher.release(&claim_of(&cache, task, job, init), job.body);
+        Claim { key, owner: job.body, expiry: expiry_of(task, init.share.metadata.time.min(latest)) }
+    };
+    let releases = rejected.iter().filter(is_too_early).map(release).collect();
+    node.claim(task, releases).await.map(drop)
+}
+
+/// Tries again for each lost claim whose winner has released the report, and updates its outcome.
+///
+/// `outcomes[i]` is that of the job's claim on the report at position `claimed[i]` of `inits`.
+pub(super) async fn claim_released(
+    node: &Arc<Node>,
+    task: &KnownTask,
+    job: JobKey,
+    inits: &[Init<'_>],
+    claimed: &[u32],
+    outcomes: &mut [Claimed],
+) -> Result<(), TransientError> {
+    if !outcomes.contains(&Claimed::Lost) {
+        return Ok(());
+    }
+    // Version 1 cannot read owners. A replay is final, so a stale cache must not decide that this is version 1.
+    if node.format() == Format::V1 && node.refresh().await?.metadata.format == Format::V1 {
+        return Ok(());
+    }
+    let cache = node.cache_with(|cache| cache.is_ready).await?;
+    let mut lost: Vec<_> = (0..outcomes.len())
+        .filter(|&at| outcomes[at] == Claimed::Lost)
+        .map(|at| Link::first(at, claim_of(&cache, task, job, &inits[claimed[at] as usize])))
+        .collect();
+    while !lost.is_empty() {
+        lost = successors(node, &cache, lost).await?;
+        let claims = lost.iter().map(|link| Claim { key: link.key, ..link.first }).collect();
+        for (link, outcome) in lost.iter().zip(node.claim(task, claims).await?) {
+            outcomes[link.at] = outcome;
+        }
+        lost.retain(|link| outcomes[link.at] == Claimed::Lost);
+    }
+    Ok(())
+}
+
+/// How far a job has come along one report's chain of keys.
+struct Link {
+    /// Which of the job's claims this is.
+    at: usize,
+    /// The claim on the report's own key.
+    first: Claim,
+    /// The key that the job claimed last, or claims next.
+    key: u128,
+}
+
+impl Link {
+    fn first(at: usize, first: Claim) -> Self {
+        Self { at, first, key: first.key }
+    }
+}
+
+/// The next link after each of these whose key's owner has released the report.
+async fn successors(
+    node: &Node,
+    cache: &MetadataCache,
+    lost: Vec<Link>,
+) -> Result<Vec<Link>, TransientError> {
+    let owners = read_owners(node, cache, lost.iter().map(|link| link.key).collect()).await?;
+    let owned: Vec<_> =
+        lost.into_iter().zip(owners).filter_map(|(link, owner)| Some((link, owner?))).collect();
+    let keys = owned.iter().map(|(link, owner)| cache.hasher.release(&link.first, *owner)).collect();
+    let releases = read_owners(node, cache, keys).await?;
+    let released = owned.into_iter().zip(releases).filter(|(_, release)| release.is_some());
+    Ok(released
+        .map(|((link, owner), _)| Link { key: cache.hasher.successor(&link.first, owner), ..link })
+        .collect())
+}
+
+/// The owner of each key, with one read of each shard that has any of them.
+async fn read_owners(
+    node: &Node,
+    cache: &MetadataCache,
+    keys: Vec<u128>,
+) -> Result<Vec<Option<u64>>, TransientError> {
+    let shards = cache.shards()?;
+    let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+    for (at, &key) in keys.iter().enumerate() {
+        by_shard.entry(shards[cache.shard_number(key)]).or_default().push(at);
+    }
+    let reads = by_shard.iter().map(|(&shard, places)| {
+        let query = ReadOwners(places.iter().map(|&at| keys[at]).collect());
+        async move { node.read(shard, &query).await }
+    });
+    let replies = try_join_all(reads).await?;
+    let mut owners = vec![None; keys.len()];
+    for (&at, owner) in by_shard.values().flatten().zip(replies.into_iter().flatten()) {
+        owners[at] = owner;
+    }
+    Ok(owners)
+}
+
+/// The job's claim on a report's own key.
+fn claim_of(cache: &MetadataCache, task: &KnownTask, job: JobKey, init: &Init<'_>) -> Claim {
+    let metadata = &init.share.metadata;
+    Claim {
+        key: cache.hasher.report(task.key, metadata.id),
+        owner: job.body,
+        expiry: expiry_of(task, metadata.time),
+    }
+}
+
+fn expiry_of(task: &KnownTask, time: Time) -> Expiry {
+    Expiry::at(task.settings.remembers_until(task.dap().bucket_of(time)))
+}
