@@ -67,9 +67,10 @@ impl Probe {
         let mut reports =
             client.seal(&[Measurement::SumVec(values.map(u64::from).into())], time).await.unwrap();
         reports.push(reports[0].clone());
+        let sharder = crypto::Sharder::for_keys(task, client.sharder().await.unwrap().keys()).unwrap();
         for forgery in Forgery::ALL {
             let id = ReportId(rand::random());
-            let bytes = client.sharder().await.unwrap().forge(id, time, forgery).unwrap();
+            let bytes = sharder.forge(id, time, forgery).unwrap();
             reports.push(SealedReport { id, bytes: bytes.into() });
         }
         for (report, protocol) in reports.iter().zip(["h2", "http/1.1"].iter().cycle()) {

@@ -1,4 +1,4 @@
-//! One operator's server, behind one address or several.
+//! Requests to one operator's server: failover between its addresses, and backoff between tries.
 
 use std::{
     sync::{
@@ -9,20 +9,25 @@ use std::{
 };
 
 use bytes::Bytes;
-use dap::{Draft, HpkeConfig, Task};
-use http::{HeaderMap, Request, Response, Uri, request, uri::PathAndQuery};
+use http::{HeaderMap, Response, Uri, request, uri::PathAndQuery};
 use tokio::time::Instant;
 
 use crate::{
     Error,
     error::check_status,
     http::{Http, check_url},
-    keys::FetchedKey,
 };
 
+/// How long one try may take, from connecting to the end of the reply.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// The first wait between tries. It is short, since the next address is likely to work.
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+/// The longest wait between tries, and so about how late a client notices that an outage has ended.
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
-/// Where an operator answers. After a transient failure, the next request goes to the next address.
+/// One operator's server, as a list of addresses.
+///
+/// After a transient failure, the next request goes to the next address.
 #[derive(Clone, Debug)]
 pub struct Aggregator {
     http: Http,
@@ -32,7 +37,7 @@ pub struct Aggregator {
 }
 
 impl Aggregator {
-    /// `bases` stand in for a task's URL of this operator, so they include the draft's path.
+    /// An operator that answers at each of `bases`. They replace its URL in the task, so they include the draft's path.
     pub fn new(http: Http, bases: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
         let parse = |base: &str| {
             let url = format!("{}/", base.trim_end_matches('/')).parse();
@@ -45,33 +50,6 @@ impl Aggregator {
             return Err(Error::input("an aggregator needs at least one address"));
         }
         Ok(Self { http, bases, current: Arc::default() })
-    }
-
-    /// The operator's most preferred key among those that this library can use.
-    pub async fn hpke_config(&self, task: &Task, patience: Duration) -> Result<HpkeConfig, Error> {
-        Ok(self.fetch_key(task, patience).await?.config)
-    }
-
-    pub(crate) async fn fetch_key(&self, task: &Task, patience: Duration) -> Result<FetchedKey, Error> {
-        let path = match task.draft {
-            Draft::V09 => self.path(&format!("hpke_config?task_id={}", task.id)),
-            Draft::V18 => self.path("hpke_config"),
-        };
-        let mut backoff = Backoff::new(patience);
-        let (response, asked_at) = loop {
-            let asked_at = crate::now();
-            match self.send(Request::builder(), &path, Bytes::new()).await {
-                Ok(response) => break (response, asked_at),
-                Err(error) if backoff.wait(&error).await => {}
-                Err(Error::Unknown { cause, after }) => return Err(Error::Retry { cause, after }),
-                Err(error) => return Err(error),
-            }
-        };
-        let configs = HpkeConfig::decode_list(response.body()).map_err(Error::reply)?;
-        let usable = configs.into_iter().find(crypto::hpke::supports);
-        let config =
-            usable.ok_or_else(|| Error::reply("no HPKE key is for X25519, HKDF-SHA256 and AES-128-GCM"))?;
-        Ok(FetchedKey::new(config, response.headers(), asked_at))
     }
 
     /// The first of the operator's addresses, to name it by.
@@ -116,7 +94,7 @@ impl Aggregator {
     }
 }
 
-/// The waits between tries: they double up to two seconds, unless the server names one.
+/// Exponential backoff with jitter: the waits between tries double, up to two seconds, on top of any `Retry-After`.
 #[derive(Debug)]
 pub struct Backoff {
     began: Instant,
@@ -127,7 +105,7 @@ pub struct Backoff {
 impl Backoff {
     /// Allows waits that end within `patience` from now.
     pub fn new(patience: Duration) -> Self {
-        Self { began: Instant::now(), patience, step: Duration::from_millis(20) }
+        Self { began: Instant::now(), patience, step: FIRST_BACKOFF }
     }
 
     /// Waits before another try, or says at once that there should be none.
@@ -139,7 +117,7 @@ impl Backoff {
     pub async fn pause(&mut self, asked: Option<Duration>) -> bool {
         // The random part keeps clients that failed together from coming back together.
         let wait = asked.unwrap_or_default() + self.step.mul_f64(rand::random_range(0.5..1.0));
-        self.step = (self.step * 2).min(Duration::from_secs(2));
+        self.step = (self.step * 2).min(MAX_BACKOFF);
         let in_time = self.began.elapsed() + wait < self.patience;
         if in_time {
             tokio::time::sleep(wait).await;

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use crypto::hpke;
-use dap::{Draft, Interval, JobId, Media, ProblemType, Role, Task, collect::Collection};
+use dap::{Interval, JobId, JobNaming, Media, ProblemType, Role, ShareError, Task, collect::Collection};
 use http::{
     HeaderValue, Method, Request, Response, StatusCode,
     header::{AUTHORIZATION, CONTENT_TYPE, LOCATION},
@@ -12,7 +11,9 @@ use http::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregator, Backoff, CollectorCredential, Error, Stage, http::Http, retry_after};
+use crate::{
+    Aggregator, Backoff, CollectorCredential, Error, Stage, hpke, http::Http, prio3::Prio3, retry_after,
+};
 
 /// The header in which a splitsum Leader says why it withholds a result.
 const WAITING: &str = "splitsum-waiting";
@@ -28,6 +29,7 @@ pub struct Collector {
 /// A request for one batch. It holds no secret; store it to go on waiting after a restart.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CollectionJob {
+    /// The buckets that are asked for.
     pub query: Interval,
     /// Under DAP-09 the collector names the job.
     id: JobId,
@@ -41,7 +43,7 @@ pub struct CollectionJob {
 }
 
 impl CollectionJob {
-    /// Nothing is sent until the job is polled.
+    /// A request for the reports in `query`. Nothing is sent until the job is polled.
     pub fn new(query: Interval) -> Self {
         Self { query, id: JobId(rand::random()), path: None, is_gone: false, stage: None }
     }
@@ -62,6 +64,7 @@ impl CollectionJob {
 /// The result of a collection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch {
+    /// The number of reports in the totals.
     pub count: u64,
     /// The smallest interval that holds every report.
     pub span: Interval,
@@ -69,10 +72,18 @@ pub struct Batch {
     pub totals: Vec<u128>,
 }
 
+/// The outcome of one poll of a [`CollectionJob`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Progress {
+    /// The job has finished, with this result.
     Ready(Batch),
-    Waiting { reason: Option<String>, retry_after: Option<Duration> },
+    /// The job has no result yet. Poll it again.
+    Waiting {
+        /// Why, in words, if that is known.
+        reason: Option<String>,
+        /// How long the Leader asks the collector to wait before the next poll.
+        retry_after: Option<Duration>,
+    },
 }
 
 impl Collector {
@@ -85,13 +96,15 @@ impl Collector {
     /// A collector with its own addresses for the Leader.
     pub fn via(task: Task, leader: Aggregator, credential: CollectorCredential) -> Result<Self, Error> {
         task.check_id().map_err(Error::input)?;
-        let key = hpke::PrivateKey::from_secret(credential.private_key()).map_err(Error::input)?;
+        let key = hpke::PrivateKey::new(credential.private_key())
+            .ok_or_else(|| Error::input("an HPKE private key has 32 bytes"))?;
         let mut authorization = HeaderValue::from_bytes(&[b"Bearer ", credential.token().expose()].concat())
             .map_err(Error::input)?;
         authorization.set_sensitive(true);
         Ok(Self { task, leader, key, authorization })
     }
 
+    /// The task that this collector collects.
     pub fn task(&self) -> &Task {
         &self.task
     }
@@ -133,28 +146,27 @@ impl Collector {
             return Err(Error::input("an interval must end after it starts"));
         }
         let jobs = self.jobs_path();
-        (job.is_gone, job.stage) = (false, None);
-        let response = match (self.task.draft, job.path.clone()) {
-            (Draft::V09, None) => {
+        job.is_gone = false;
+        job.stage = None;
+        let naming = self.task.draft.rules().job_naming;
+        let response = match (naming, job.path.clone()) {
+            (JobNaming::ByRequester, None) => {
                 let path = format!("{jobs}/{}", job.id);
                 self.create(Method::PUT, &path, job).await?;
                 self.fetch(Method::POST, job.path.insert(path), &mut job.stage).await?
             }
-            (Draft::V18, None) => {
+            (JobNaming::ByServer, None) => {
                 let response = self.create(Method::POST, &jobs, job).await?;
                 job.path =
                     response.headers().get(LOCATION).map(|to| resolve_location(&jobs, to)).transpose()?;
                 response
             }
-            (draft, Some(path)) => {
-                match self
-                    .fetch(
-                        if draft == Draft::V09 { Method::POST } else { Method::GET },
-                        &path,
-                        &mut job.stage,
-                    )
-                    .await
-                {
+            (_, Some(path)) => {
+                let method = match naming {
+                    JobNaming::ByRequester => Method::POST,
+                    JobNaming::ByServer => Method::GET,
+                };
+                match self.fetch(method, &path, &mut job.stage).await {
                     // It has been withdrawn: under DAP-18 perhaps by another collector of the interval.
                     Err(Error::Refused(problem)) if problem.status == 404 => {
                         return Ok(job.start_again(problem.to_string()));
@@ -163,15 +175,15 @@ impl Collector {
                 }
             }
         };
-        let is_waiting = match (self.task.draft, response.status()) {
-            (Draft::V09, StatusCode::NO_CONTENT) => {
+        let is_waiting = match (naming, response.status()) {
+            (JobNaming::ByRequester, StatusCode::NO_CONTENT) => {
                 return Ok(job.start_again("the Leader has deleted this job".into()));
             }
-            (Draft::V09, status) => status == StatusCode::ACCEPTED,
-            (Draft::V18, _) => response.body().is_empty(),
+            (JobNaming::ByRequester, status) => status == StatusCode::ACCEPTED,
+            (JobNaming::ByServer, _) => response.body().is_empty(),
         };
         if !is_waiting {
-            return self.open(job.query, response.body()).map(Progress::Ready);
+            return self.decrypt_result(job.query, response.body()).map(Progress::Ready);
         }
         let reason = response.headers().get(WAITING).and_then(|text| text.to_str().ok()).map(String::from);
         Ok(Progress::Waiting { reason, retry_after: retry_after(response.headers()) })
@@ -184,11 +196,11 @@ impl Collector {
     /// closes an interval that is due. So do not withdraw a job that was never polled.
     pub async fn withdraw(&self, job: &mut CollectionJob) -> Result<(), Error> {
         // The Leader may have made the job although its reply never came.
-        match (self.task.draft, &job.path) {
+        match (self.task.draft.rules().job_naming, &job.path) {
             (_, Some(_)) => {}
             _ if job.is_gone => {}
-            (Draft::V09, None) => job.path = Some(format!("{}/{}", self.jobs_path(), job.id)),
-            (Draft::V18, None) => match self.poll(job).await {
+            (JobNaming::ByRequester, None) => job.path = Some(format!("{}/{}", self.jobs_path(), job.id)),
+            (JobNaming::ByServer, None) => match self.poll(job).await {
                 // The job has failed, so nothing stands.
                 Err(Error::Refused(problem)) if problem.is(ProblemType::InvalidBatchSize) => {}
                 outcome => _ = outcome?,
@@ -200,7 +212,8 @@ impl Collector {
             outcome => _ = outcome?,
         }
         // Only now is the path forgotten, so that a withdrawal that failed can be tried again.
-        (job.path, job.is_gone) = (None, true);
+        job.path = None;
+        job.is_gone = true;
         Ok(())
     }
 
@@ -234,7 +247,7 @@ impl Collector {
         Request::builder().method(method).header(AUTHORIZATION, &self.authorization)
     }
 
-    fn open(&self, query: Interval, body: &[u8]) -> Result<Batch, Error> {
+    fn decrypt_result(&self, query: Interval, body: &[u8]) -> Result<Batch, Error> {
         let Collection { count, span, leader_share, helper_share } =
             Collection::decode(&self.task, body).map_err(Error::reply)?;
         if count < self.task.min_batch_size {
@@ -245,13 +258,15 @@ impl Collector {
             return Err(Error::reply("the batch reaches outside the interval that was asked for"));
         }
         let aad = dap::collect::share_aad(&self.task, query);
-        let open = |sender: Role, share| {
-            hpke::open(&self.key, &self.task.draft.aggregate_share_info(sender), &aad, share).map_err(|_| {
+        let decrypt = |sender: Role, share| {
+            self.key.decrypt(&self.task.draft.aggregate_share_info(sender), &aad, share).ok_or_else(|| {
                 Error::reply(format!("the {sender}'s share does not decrypt with this credential and task"))
             })
         };
-        let shares = [open(Role::Leader, &leader_share)?, open(Role::Helper, &helper_share)?];
-        let totals = crypto::unshard(&self.task, [&shares[0], &shares[1]], count);
+        let shares = [decrypt(Role::Leader, &leader_share)?, decrypt(Role::Helper, &helper_share)?];
+        let totals = Prio3::new(&self.task)
+            .map_err(ShareError::from)
+            .and_then(|prio3| prio3.unshard([&shares[0], &shares[1]], count));
         Ok(Batch { count, span, totals: totals.map_err(Error::reply)? })
     }
 }

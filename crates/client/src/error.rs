@@ -7,6 +7,7 @@ use dap::{Problem, ProblemType, Reason};
 use http::{Response, StatusCode};
 use transport::retry_after;
 
+/// A failed upload or collection. The variant says whether it is safe, and of any use, to try again.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The server refused the request, and stored nothing. Sending it again does not help.
@@ -17,11 +18,21 @@ pub enum Error {
     Rejected(Reason),
     /// The request took no effect, and may succeed later.
     #[error("try again later: {cause}")]
-    Retry { cause: String, after: Option<Duration> },
+    Retry {
+        /// What went wrong, for a person to read.
+        cause: String,
+        /// The wait that the server asked for, in `Retry-After`.
+        after: Option<Duration>,
+    },
     /// The request may have taken effect. The same bytes can be sent again safely, but a new report of
     /// the same measurement may count twice. A 503 belongs here.
     #[error("outcome unknown: {cause}")]
-    Unknown { cause: String, after: Option<Duration> },
+    Unknown {
+        /// What went wrong, for a person to read.
+        cause: String,
+        /// The wait that the server asked for, in `Retry-After`.
+        after: Option<Duration>,
+    },
     /// The task, measurement, credential or address cannot work. Nothing was sent.
     #[error("{0}")]
     Input(String),

@@ -6,14 +6,15 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use dap::{HpkeConfig, Task, Time};
 use http::{
-    HeaderMap,
+    HeaderMap, Request,
     header::{AGE, CACHE_CONTROL},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregator, Error};
+use crate::{Aggregator, Backoff, Error, hpke::PublicKey};
 
 /// The lifetime of a key whose operator names none.
 const DEFAULT_LIFETIME_SECS: u64 = 3600;
@@ -35,7 +36,7 @@ pub struct SavedKeys {
 /// One operator's key, with its lifetime. Times are by this machine's wall clock, which goes on during a suspend.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FetchedKey {
-    pub config: HpkeConfig,
+    config: HpkeConfig,
     fetched_at: Time,
     /// Until then it is used without asking the operator.
     fresh_until: Time,
@@ -45,8 +46,10 @@ pub(crate) struct FetchedKey {
 
 impl FetchedKey {
     /// Reads the lifetime from the headers of the reply to a request made at `fetched_at` (RFC 9111).
-    pub fn new(config: HpkeConfig, headers: &HeaderMap, fetched_at: Time) -> Self {
-        let (mut lifetime_secs, mut may_be_kept, mut may_be_stale) = (DEFAULT_LIFETIME_SECS, true, true);
+    fn new(config: HpkeConfig, headers: &HeaderMap, fetched_at: Time) -> Self {
+        let mut lifetime_secs = DEFAULT_LIFETIME_SECS;
+        let mut may_be_kept = true;
+        let mut may_be_stale = true;
         let lines = headers.get_all(CACHE_CONTROL).iter().filter_map(|line| line.to_str().ok());
         for directive in lines.flat_map(|line| line.split(',')) {
             let (name, value) = directive.split_once('=').unwrap_or((directive, ""));
@@ -67,13 +70,39 @@ impl FetchedKey {
     }
 
     /// Makes the next report ask the operator first.
-    pub fn mark_stale(&mut self) {
+    pub(crate) fn mark_stale(&mut self) {
         self.fresh_until = self.fetched_at;
     }
 
     /// If the clock has gone back past the fetch, the key's age is unknown, and it is not used.
     fn is_before(&self, deadline: Time, now: Time) -> bool {
         (self.fetched_at..deadline).contains(&now)
+    }
+}
+
+impl Aggregator {
+    /// The operator's most preferred key among those that this library can use.
+    pub async fn hpke_config(&self, task: &Task, patience: Duration) -> Result<HpkeConfig, Error> {
+        Ok(self.fetch_key(task, patience).await?.config)
+    }
+
+    async fn fetch_key(&self, task: &Task, patience: Duration) -> Result<FetchedKey, Error> {
+        let path = self.path(&task.hpke_config_resource());
+        let mut backoff = Backoff::new(patience);
+        let (response, asked_at) = loop {
+            let asked_at = crate::now();
+            match self.send(Request::builder(), &path, Bytes::new()).await {
+                Ok(response) => break (response, asked_at),
+                Err(error) if backoff.wait(&error).await => {}
+                Err(Error::Unknown { cause, after }) => return Err(Error::Retry { cause, after }),
+                Err(error) => return Err(error),
+            }
+        };
+        let configs = HpkeConfig::decode_list(response.body()).map_err(Error::reply)?;
+        let usable = configs.into_iter().find(|config| PublicKey::new(config).is_some());
+        let config =
+            usable.ok_or_else(|| Error::reply("no HPKE key is for X25519, HKDF-SHA256 and AES-128-GCM"))?;
+        Ok(FetchedKey::new(config, response.headers(), asked_at))
     }
 }
 

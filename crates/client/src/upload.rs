@@ -3,13 +3,12 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use crypto::Sharder;
-use dap::{Draft, HpkeConfig, Media, Reason, ReportId, Task, Time};
+use dap::{Draft, Media, Reason, ReportId, Task, Time, Uploads};
 use http::{Method, Request, Response, header::CONTENT_TYPE, request};
 use tokio::sync::Mutex;
 
 use crate::{
-    Aggregator, Backoff, Error, Measurement, SavedKeys,
+    Aggregator, Backoff, Error, Measurement, SavedKeys, Sharder,
     error::check_status,
     http::Http,
     keys::{self, FetchedKey},
@@ -17,6 +16,8 @@ use crate::{
 
 /// A bulk request is cut at this size, unless one report alone is larger.
 const BULK_BYTES: usize = 512 << 10;
+/// How long a request is retried by default: long enough for an operator to fail over to another node.
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Uploads measurements for one task. It can be shared between Tokio tasks.
 pub struct Client {
@@ -32,14 +33,16 @@ pub struct Client {
 struct Keys {
     leader: Option<FetchedKey>,
     helper: Option<FetchedKey>,
-    /// The last sharder that was made, with the two keys that it encrypts to.
-    sharder: Option<([HpkeConfig; 2], Arc<Sharder>)>,
+    /// The last sharder that was made, which serves until a key changes.
+    sharder: Option<Arc<Sharder>>,
 }
 
 /// An encoded report, whose shares only the two operators can decrypt.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SealedReport {
+    /// The report's random ID, by which the operators count it only once.
     pub id: ReportId,
+    /// The report as it is uploaded. Store these bytes to send it again.
     pub bytes: Bytes,
 }
 
@@ -57,7 +60,7 @@ impl Client {
     /// A client with its own addresses and certificate authority for each operator.
     pub fn via(task: Task, leader: Aggregator, helper: Aggregator) -> Result<Self, Error> {
         task.check_id().map_err(Error::input)?;
-        Ok(Self { task, leader, helper, patience: Duration::from_secs(30), keys: Mutex::default() })
+        Ok(Self { task, leader, helper, patience: DEFAULT_PATIENCE, keys: Mutex::default() })
     }
 
     /// How long a request is tried again after transient failures. The default is 30 seconds.
@@ -80,6 +83,7 @@ impl Client {
         SavedKeys { task: self.task.clone(), leader: leader.clone(), helper: helper.clone() }
     }
 
+    /// The task that this client uploads to.
     pub fn task(&self) -> &Task {
         &self.task
     }
@@ -117,21 +121,28 @@ impl Client {
     /// `time` is rounded down to the task's precision, so that it tells no more than the bucket.
     pub async fn seal(&self, measurements: &[Measurement], time: Time) -> Result<Vec<SealedReport>, Error> {
         let time = self.task.start_of(self.task.bucket_of(time));
-        let items: Vec<_> =
-            measurements.iter().map(|value| (ReportId(rand::random()), time, value.clone())).collect();
-        let encoded = self.sharder().await?.reports(&items).map_err(Error::input)?;
-        Ok(items
+        let sharder = self.sharder().await?;
+        // One invalid measurement fails the call, so find it before spending time on the others.
+        measurements
             .iter()
-            .zip(encoded)
-            .map(|(&(id, ..), bytes)| SealedReport { id, bytes: bytes.into() })
-            .collect())
+            .try_for_each(|measurement| measurement.check(&self.task.vdaf))
+            .map_err(Error::input)?;
+        let mut reports = Vec::with_capacity(measurements.len());
+        for measurement in measurements {
+            let id = ReportId(rand::random());
+            let bytes = sharder.report(id, time, measurement).map_err(Error::input)?;
+            reports.push(SealedReport { id, bytes: bytes.into() });
+            // Thousands of reports take seconds, for which the thread's other tasks must not stall.
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(reports)
     }
 
     /// Sends reports until each has an outcome or patience runs out. Sending a report twice is safe.
     pub async fn send(&self, reports: &[SealedReport]) -> Vec<Result<ReportId, Error>> {
-        let per_request = match (self.task.draft, reports.first()) {
-            (Draft::V18, Some(first)) => (BULK_BYTES / first.bytes.len().max(1)).max(1),
-            _ => 1,
+        let per_request = match (self.task.draft.rules().uploads, reports.first()) {
+            (Uploads::Bulk, Some(first)) => (BULK_BYTES / first.bytes.len().max(1)).max(1),
+            (Uploads::Bulk, None) | (Uploads::Single, _) => 1,
         };
         let mut outcomes = Vec::with_capacity(reports.len());
         let mut requests = reports.chunks(per_request);
@@ -147,7 +158,9 @@ impl Client {
         outcomes
     }
 
-    /// What encrypts reports to both operators' current keys. Each key is fetched again once the lifetime that its
+    /// A sharder for both operators' current keys.
+    ///
+    /// Each key is fetched again once the lifetime that its
     /// operator gave it has passed. If the operator then cannot be reached, the key serves for half as long again.
     pub async fn sharder(&self) -> Result<Arc<Sharder>, Error> {
         let Keys { leader, helper, sharder } = &mut *self.keys.lock().await;
@@ -158,12 +171,12 @@ impl Client {
         let configs: [_; 2] =
             tokio::try_join!(key_of("Leader", &self.leader, leader), key_of("Helper", &self.helper, helper))?
                 .into();
-        if let Some((_, sharder)) = sharder.as_ref().filter(|(made_for, _)| *made_for == configs) {
+        if let Some(sharder) = sharder.as_ref().filter(|sharder| *sharder.keys() == configs) {
             return Ok(sharder.clone());
         }
-        let [leader, helper] = configs.clone();
+        let [leader, helper] = configs;
         let made = Arc::new(Sharder::new(&self.task, leader, helper).map_err(Error::input)?);
-        *sharder = Some((configs, made.clone()));
+        *sharder = Some(made.clone());
         Ok(made)
     }
 
@@ -175,9 +188,11 @@ impl Client {
         keys.helper.iter_mut().for_each(FetchedKey::mark_stale);
     }
 
+    /// Sends one request until it gets a final reply or patience runs out.
     async fn deliver(&self, body: Bytes) -> (Delivery, Reply) {
         let path = self.leader.path(&resource(&self.task));
-        let (mut delivery, mut backoff) = (Delivery::default(), Backoff::new(self.patience));
+        let mut delivery = Delivery::default();
+        let mut backoff = Backoff::new(self.patience);
         loop {
             let response = self.leader.send(head(self.task.draft), &path, body.clone()).await;
             let reply = response.and_then(|response| read_reply(self.task.draft, &response));
@@ -201,7 +216,10 @@ pub fn resource(task: &Task) -> String {
 
 /// The method and media type of an upload.
 pub fn head(draft: Draft) -> request::Builder {
-    let method = if draft == Draft::V09 { Method::PUT } else { Method::POST };
+    let method = match draft.rules().uploads {
+        Uploads::Single => Method::PUT,
+        Uploads::Bulk => Method::POST,
+    };
     Request::builder()
         .method(method)
         .header(CONTENT_TYPE, http::HeaderValue::from_static(Media::Upload.name(draft)))
@@ -212,16 +230,20 @@ pub fn join<'a>(reports: impl IntoIterator<Item = &'a SealedReport>) -> Bytes {
     reports.into_iter().map(|report| &report.bytes[..]).collect::<Vec<_>>().concat().into()
 }
 
+/// Interprets the Leader's response to an upload, whatever its status.
 pub fn read_reply(draft: Draft, response: &Response<Bytes>) -> Reply {
     check_status(response)?;
-    if draft == Draft::V09 {
-        return Ok(HashMap::new());
-    }
     let unreadable = |fault| Error::Unknown { cause: format!("unreadable reply: {fault}"), after: None };
-    Ok(dap::upload::decode_errors(response.body()).map_err(unreadable)?.into_iter().collect())
+    let failures = match draft.rules().uploads {
+        Uploads::Single => Vec::new(),
+        Uploads::Bulk => dap::upload::decode_failures(draft, response.body()).map_err(unreadable)?,
+    };
+    Ok(failures.into_iter().collect())
 }
 
-/// What the tries of one request add up to. Once a try may have been stored, no refusal is final.
+/// The history of one request over its retries, from which each report's outcome follows.
+///
+/// Once a try may have been stored, a later refusal does not show that the report was not counted.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Delivery {
     may_be_stored: bool,

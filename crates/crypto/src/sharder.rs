@@ -62,6 +62,11 @@ impl Sharder {
         Ok(Self { prio3: Prio3::for_task(task)?, task: task.clone(), keys: [leader, helper], recipients })
     }
 
+    /// [`Sharder::new`] for the Leader's key and the Helper's, as the client library's sharder lists them.
+    pub fn for_keys(task: &Task, [leader, helper]: &[HpkeConfig; 2]) -> Result<Self, ConfigError> {
+        Self::new(task, leader.clone(), helper.clone())
+    }
+
     /// The Leader's key and the Helper's.
     pub fn keys(&self) -> &[HpkeConfig; 2] {
         &self.keys

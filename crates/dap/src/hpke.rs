@@ -21,6 +21,12 @@ impl HpkeConfig {
         Self { id, kem_id: 0x20, kdf_id: 1, aead_id: 1, public_key: public_key.into() }
     }
 
+    /// The public key, if it is one for the suite of [`HpkeConfig::x25519`]. It may still be of low order.
+    pub fn x25519_key(&self) -> Option<[u8; 32]> {
+        let key = self.public_key.as_slice().try_into().ok()?;
+        (*self == Self::x25519(self.id, key)).then_some(key)
+    }
+
     pub fn encode_list(configs: &[Self]) -> Vec<u8> {
         let mut items = Vec::new();
         for config in configs {

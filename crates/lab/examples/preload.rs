@@ -139,7 +139,8 @@ async fn replay(local: &Local, task: &str, stored: u64, each: u64, at: Time) -> 
     for role in [Role::Leader, Role::Helper] {
         let numbers = (0..each).map(|nth| nth * stride + rand::random_range(0..stride));
         let items: Vec<_> = numbers.map(|number| (id(role, number), at, Measurement::Histogram(0))).collect();
-        let sealed = items.iter().zip(client.sharder().await?.reports(&items)?);
+        let sharder = crypto::Sharder::for_keys(client.task(), client.sharder().await?.keys())?;
+        let sealed = items.iter().zip(sharder.reports(&items)?);
         let reports: Vec<_> =
             sealed.map(|(&(id, ..), bytes)| SealedReport { id, bytes: bytes.into() }).collect();
         client.send(&reports).await.into_iter().try_for_each(|outcome| outcome.map(drop))?;

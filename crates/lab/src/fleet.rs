@@ -88,7 +88,9 @@ impl Fleet {
         let clients = plan.clients()?;
         let mut sharders = Vec::new();
         for client in &clients {
-            sharders.push(ArcSwap::new(client.sharder().await.context("cannot get the operators' keys")?));
+            let stock = client.sharder().await.context("cannot get the operators' keys")?;
+            // The library's own sharder is far too slow for a fleet.
+            sharders.push(ArcSwap::from_pointee(Sharder::for_keys(client.task(), stock.keys())?));
         }
         let (installs, workers) = (plan.installs.unwrap_or(u64::MAX), plan.workers as u64);
         let abandon = CancellationToken::new();
@@ -180,8 +182,11 @@ async fn refresh_keys(shared: Arc<Shared>, clients: Vec<Client>) {
         tokio::time::sleep(KEY_REFRESH).await;
         for (client, sharder) in clients.iter().zip(&shared.sharders) {
             client.forget_keys().await;
-            if let Ok(fresh) = client.sharder().await {
-                sharder.store(fresh);
+            if let Ok(stock) = client.sharder().await
+                && stock.keys() != sharder.load().keys()
+                && let Ok(fresh) = Sharder::for_keys(client.task(), stock.keys())
+            {
+                sharder.store(Arc::new(fresh));
             }
         }
     }

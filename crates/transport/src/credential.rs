@@ -5,7 +5,7 @@ use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use dap::{HpkeConfig, Secret};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-/// The key that opens aggregate shares, and the bearer token that the Leader asks for.
+/// A collector's secrets: the key that decrypts aggregate shares, and the bearer token that the Leader asks for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CollectorCredential {
     id: u8,
@@ -52,6 +52,11 @@ impl CollectorCredential {
             private_key,
             token: Secret::new(BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>())),
         }
+    }
+
+    /// Reads a credential's file.
+    pub fn from_json(json: &[u8]) -> serde_json::Result<Self> {
+        serde_json::from_slice(json)
     }
 
     /// The public key to which both aggregators encrypt their shares.

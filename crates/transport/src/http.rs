@@ -12,24 +12,32 @@ use hyper_util::{
 };
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
+/// How long a TCP connection may take. It is short, so that a dead address is soon passed over.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Below the minute after which most servers and proxies close an idle connection.
+/// How long an unused connection is kept: less than the minute after which most servers and proxies close an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(25);
+/// The most that a server can make this side hold in memory for one response.
 const MAX_RESPONSE_BYTES: usize = 64 << 20;
 
 /// Why a request got no complete response.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
+    /// The certificates to trust cannot be read.
     #[error("no usable certificate authority: {0}")]
     Authority(String),
+    /// The URL would send the request over a network in plain text, or is no HTTP URL.
     #[error("{0} is neither an https:// URL nor an http:// URL of this machine")]
     Url(String),
+    /// The TCP or TLS handshake failed, so the request was not sent.
     #[error("cannot connect: {0}")]
     Connect(String),
+    /// The response was not complete within this time.
     #[error("no response within {0:?}")]
     Timeout(Duration),
+    /// The connection ended before the response did.
     #[error("the connection broke: {0}")]
     Broken(String),
+    /// The response's body is above the limit.
     #[error("the response is larger than 64 MB")]
     TooLarge,
 }
@@ -41,7 +49,9 @@ impl Error {
     }
 }
 
-/// HTTP/1.1 with keep-alive. Clones share one pool of connections.
+/// An HTTP/1.1 client with keep-alive, which trusts one set of certificate authorities.
+///
+/// Clones share one pool of connections.
 #[derive(Clone, Debug)]
 pub struct Http(Client<HttpsConnector<HttpConnector>, Full<Bytes>>);
 
@@ -83,7 +93,9 @@ pub fn tls_config(ca_pem: Option<&str>) -> Result<rustls::ClientConfig, Error> {
     roots(ca_pem).map(tls_config_with)
 }
 
-/// Prefers AES-128 with SHA-256, as browsers do. Processors have instructions for SHA-256, but not for SHA-384.
+/// A TLS configuration that trusts only `roots`.
+///
+/// It prefers AES-128 with SHA-256, as browsers do. Processors have instructions for SHA-256, but not for SHA-384.
 pub fn tls_config_with(roots: Arc<rustls::RootCertStore>) -> rustls::ClientConfig {
     let mut provider = rustls::crypto::aws_lc_rs::default_provider();
     provider

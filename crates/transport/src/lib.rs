@@ -1,5 +1,5 @@
-//! What the splitsum client library and the server share: an HTTPS client, the headers that both read, and a
-//! collector's credential.
+#![doc = include_str!("../README.md")]
+#![warn(missing_docs, unreachable_pub)]
 
 mod credential;
 mod headers;

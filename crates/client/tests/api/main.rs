@@ -1,6 +1,7 @@
 //! The library against a scripted server. Tests on running clusters are in the root package.
 
 mod collect;
+mod cryptography;
 mod keys;
 mod stand_in;
 mod transport;

@@ -66,7 +66,7 @@ async fn each_report_of_a_bulk_upload_has_its_own_outcome() {
             Report::decode_all(&task, request.body()).unwrap().iter().map(|it| it.metadata.id).collect();
         assert_eq!(ids.len(), [3, 1][n], "only the report with the outdated key is made again");
         let errors = (n == 0).then(|| [(ids[0], Reason::ReportTooEarly), (ids[2], Reason::OutdatedConfig)]);
-        reply(200, dap::upload::encode_errors(errors.into_iter().flatten()))
+        reply(200, dap::upload::encode_failures(Draft::V18, errors.into_iter().flatten()))
     })
     .await;
     let outcomes = client(&server, Draft::V18).upload_all(&[SLOW_PAGE; 3], Time(0)).await.unwrap();

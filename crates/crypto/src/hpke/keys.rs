@@ -98,7 +98,7 @@ pub struct Recipient {
 impl Recipient {
     /// Refuses other cipher suites, and keys of low order.
     pub fn new(config: &HpkeConfig) -> Result<Self, Error> {
-        let public = x25519_key(config).ok_or(Error::UnsupportedConfig)?;
+        let public = config.x25519_key().ok_or(Error::UnsupportedConfig)?;
         x25519::agree(Backend::PORTABLE, &[(&KeyPair::generate(), &public)])
             .get(0)
             .ok_or(Error::UnsupportedConfig)?;
@@ -115,9 +115,4 @@ impl fmt::Debug for Recipient {
 /// Whether messages can be sealed to `config`.
 pub fn supports(config: &HpkeConfig) -> bool {
     Recipient::new(config).is_ok()
-}
-
-fn x25519_key(config: &HpkeConfig) -> Option<[u8; 32]> {
-    let public = config.public_key.as_slice().try_into().ok()?;
-    (*config == HpkeConfig::x25519(config.id, public)).then_some(public)
 }

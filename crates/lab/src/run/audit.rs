@@ -114,7 +114,8 @@ impl<'a> Audit<'a> {
 
     /// A forged report takes its shares through the code that rejects them.
     async fn plant(&self, to: &Collectors, is_forged: bool) -> Result<()> {
-        let (task, sharder) = (to.client.task(), to.client.sharder().await?);
+        let task = to.client.task();
+        let sharder = crypto::Sharder::for_keys(task, to.client.sharder().await?.keys())?;
         let (id, time, values) = (ReportId(rand::random()), client::now(), rand::random::<[u8; 16]>());
         let forgery = Forgery::ALL[rand::random_range(..Forgery::ALL.len())];
         let forged = is_forged.then(|| sharder.forge(id, time, forgery)).flatten();

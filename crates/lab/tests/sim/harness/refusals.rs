@@ -53,7 +53,7 @@ impl Sim {
         let mut refused = self.refused(task).await;
         let (deferred, most) = (refused.remove("unavailable").unwrap_or(0), heard(&|it| !it.is_final));
         assert!(deferred <= most, "the ledger has {deferred} uploads with 503, and clients heard {most}");
-        let (counted, most) = (refused.values().sum(), heard(&|it| it.is_final));
+        let (counted, most) = (refused.values().sum::<u64>(), heard(&|it| it.is_final));
         assert!(
             (least..=most).contains(&counted),
             "clients heard {least} to {most} refusals, not {refused:?}"

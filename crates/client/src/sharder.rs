@@ -1,0 +1,58 @@
+//! Making reports: each measurement is split into two shares, and each share is encrypted to one aggregator.
+
+use dap::{
+    ConfigError, HpkeConfig, Measurement, MeasurementError, Metadata, ReportId, ReportShare, Role, Task, Time,
+};
+
+use crate::{hpke::PublicKey, prio3::Prio3};
+
+/// Makes one task's reports for one pair of keys. [`crate::Client::sharder`] has one for the current keys.
+pub struct Sharder {
+    task: Task,
+    prio3: Prio3,
+    configs: [HpkeConfig; 2],
+    keys: [PublicKey; 2],
+}
+
+impl Sharder {
+    /// Refuses a task that is outside the limits, and a key that is not usable.
+    pub fn new(task: &Task, leader: HpkeConfig, helper: HpkeConfig) -> Result<Self, ConfigError> {
+        let check = |key, config| {
+            let cause = "the HPKE configuration is not a usable key for X25519, HKDF-SHA256 and AES-128-GCM";
+            PublicKey::new(config).ok_or_else(|| ConfigError { key, cause: cause.into() })
+        };
+        let keys = [check("the Leader's key", &leader)?, check("the Helper's key", &helper)?];
+        Ok(Self { prio3: Prio3::new(task)?, task: task.clone(), configs: [leader, helper], keys })
+    }
+
+    /// The Leader's key and the Helper's.
+    pub fn keys(&self) -> &[HpkeConfig; 2] {
+        &self.configs
+    }
+
+    /// Makes an encoded report of each measurement. Each ID must be random, and used once.
+    pub fn reports(&self, items: &[(ReportId, Time, Measurement)]) -> Result<Vec<Vec<u8>>, MeasurementError> {
+        items.iter().map(|(id, time, measurement)| self.report(*id, *time, measurement)).collect()
+    }
+
+    pub(crate) fn report(
+        &self,
+        id: ReportId,
+        time: Time,
+        measurement: &Measurement,
+    ) -> Result<Vec<u8>, MeasurementError> {
+        let shares = self.prio3.shard(measurement, id)?;
+        let mut metadata = Vec::new();
+        Metadata::encode(&self.task, id, time, &mut metadata);
+        // A report begins as the associated data ends: with the metadata and the public share.
+        let mut report = Vec::new();
+        ReportShare::encode_aad_suffix(&metadata, &shares.public, &mut report);
+        let aad = [&self.task.aad_prefix()[..], &report].concat();
+        for (side, role) in [Role::Leader, Role::Helper].into_iter().enumerate() {
+            let mut plaintext = Vec::new();
+            dap::encode_input_share(&shares.inputs[side], &mut plaintext);
+            self.keys[side].encrypt(&self.task.draft.input_share_info(role), &aad, &plaintext, &mut report);
+        }
+        Ok(report)
+    }
+}
