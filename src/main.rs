@@ -1,15 +1,27 @@
 //! The `splitsum` command.
 
-mod commands;
+mod clients;
+mod node;
+mod operator;
+mod print;
+mod signals;
+mod test_tools;
+mod times;
 
 use std::{io::IsTerminal, process::ExitCode};
 
 use clap::{CommandFactory, Parser};
-use commands::*;
 use rustix::process::{Resource, Rlimit, setrlimit, umask};
 use server::logging;
 use tokio::runtime::Builder;
 use tracing_subscriber::{EnvFilter, fmt::writer::BoxMakeWriter};
+
+use self::test_tools::{bench, demo, drill, fleet, local};
+use self::{
+    clients::{collect, firefox, upload},
+    node::{init, join, recover, serve},
+    operator::{key, ledger, member, status, task},
+};
 
 /// Buffers are made on one thread and freed on another, which is slow in the system's allocator.
 #[global_allocator]
@@ -38,7 +50,7 @@ enum Command {
     #[command(name = lab::fleet::BROWSERS_COMMAND, hide = true)]
     Browsers,
     Bench(bench::Args),
-    Drill(commands::drill::Args),
+    Drill(drill::Args),
     Init(init::Args),
     Join(join::Args),
     Node(serve::Args),
@@ -65,7 +77,7 @@ impl Command {
             Self::Fleet(args) => fleet::run(args).await,
             Self::Browsers => lab::fleet::serve_browsers().await,
             Self::Bench(args) => bench::run(args).await,
-            Self::Drill(args) => commands::drill::run(args).await,
+            Self::Drill(args) => drill::run(args).await,
             Self::Init(args) => init::run(args).await,
             Self::Join(args) => join::run(args).await,
             Self::Node(args) => serve::run(args).await,

@@ -8,7 +8,7 @@ use client::{Measurement, SealedReport};
 use crypto::Forgery;
 use dap::{Draft, Interval, JobId, Media, Report, ReportId, Role, Task, Time, job::Init};
 use http::Request;
-use lab::check::privacy::{Findings, Secrets, search_node};
+use lab::leaks::{Findings, Secrets, search_node};
 
 use super::{CLIENT, Clusters, PATIENCE, command, dial, eventually, metric, metrics_page, output, task};
 

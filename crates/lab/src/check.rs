@@ -4,7 +4,6 @@
 //! after such a try, may count or not. Only the check that no batch closes before its end compares the
 //! clocks of two machines.
 
-pub mod privacy;
 mod promises;
 mod service;
 #[cfg(test)]

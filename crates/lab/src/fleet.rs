@@ -10,6 +10,7 @@
 //! connections (`link`), or through child processes (`browsers`), and keeps its own counts (`tally`).
 
 mod browsers;
+mod counters;
 mod endpoint;
 mod link;
 mod local;
@@ -18,7 +19,6 @@ mod network;
 mod observe;
 mod plan;
 mod send;
-mod tally;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -39,13 +39,13 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use self::tally::Tally;
+use self::counters::Tally;
 pub use self::{
     browsers::{COMMAND as BROWSERS_COMMAND, serve as serve_browsers},
+    counters::{BucketTruth, Latency, NodeSummary, Progress, Summary, TaskTruth},
     network::{Delays, RoundTrip},
     observe::{Attempt, Content, Observer, Report},
     plan::{LATE_SPAN, Mode, Operator, Plan, Target, When},
-    tally::{BucketTruth, Latency, NodeSummary, Progress, Summary, TaskTruth},
 };
 
 /// How often the operators' keys are fetched again, so that a run follows a rotation.

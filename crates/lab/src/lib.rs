@@ -4,6 +4,7 @@ pub mod check;
 pub mod faults;
 pub mod fleet;
 pub mod history;
+pub mod leaks;
 pub mod local;
 pub mod run;
 pub mod scenario;

@@ -1,7 +1,7 @@
 //! Runs a scenario, and leaves its history.
 
-mod audit;
-mod collect;
+mod collectors;
+mod leak_search;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,7 +18,7 @@ use futures::{
 };
 use tokio_util::sync::CancellationToken;
 
-use self::{audit::Audit, collect::Collectors};
+use self::{collectors::Collectors, leak_search::Audit};
 use crate::{
     faults::{self, Injector, Rig},
     fleet::{Fleet, Mode, Plan, When},
@@ -51,7 +51,7 @@ impl Drill<'_> {
         let (local, rig) = match running {
             Some(file) => (Local::load(file)?, None),
             None => {
-                let rig = Rig::up(self.scenario, &audit::tasks()?, self.binary, self.dir).await?;
+                let rig = Rig::up(self.scenario, &leak_search::tasks()?, self.binary, self.dir).await?;
                 (rig.local.clone(), Some(rig))
             }
         };
@@ -75,7 +75,8 @@ impl Drill<'_> {
             try_join_all(positions.into_iter().map(|task| Collectors::new(local, task, recorder.clone())))
         };
         let loaded = collectors(plans.iter().flat_map(|(_, tasks)| tasks).copied().collect()).await?;
-        let is_planted = |&task: &usize| rig.is_some() && audit::is_planted(&recorder.header.tasks[task]);
+        let is_planted =
+            |&task: &usize| rig.is_some() && leak_search::is_planted(&recorder.header.tasks[task]);
         let planted = collectors((0..local.tasks.len()).filter(is_planted).collect()).await?;
         let audit = rig.map(|rig| Audit::new(rig, recorder)).transpose()?;
         let fleets = try_join_all(plans.into_iter().map(|(plan, _)| Fleet::start(plan))).await?;
@@ -108,7 +109,7 @@ impl Drill<'_> {
     /// A fleet's plan, and the positions of its tasks in the history.
     fn plan(&self, local: &Local, load: &Load, recorder: &Arc<Recorder>) -> Result<(Plan, Vec<usize>)> {
         let mut plan = local.plan(&load.tasks)?;
-        plan.targets.retain(|target| !audit::is_planted(&target.task));
+        plan.targets.retain(|target| !leak_search::is_planted(&target.task));
         let mut tasks = Vec::new();
         for task in plan.targets.iter().map(|target| &target.task) {
             // Late reports go to batches that have ended, so the drill has only the others to wait for.

@@ -5,11 +5,9 @@ use std::{collections::BTreeMap, path::PathBuf};
 use dap::{Bucket, Draft, Interval, Reason, Role, Task, TaskId, Vdaf};
 use state::{BucketState, aggregates::Counts};
 
-use super::{
-    Verdict, judge,
-    privacy::{Findings, Needles},
-};
+use super::{Verdict, judge};
 use crate::history::{Promise::*, *};
+use crate::leaks::{Findings, Needles};
 
 const BUCKET: Bucket = Bucket(1000);
 

@@ -24,10 +24,10 @@ use tokio::{
 use super::{
     Attempt, Mode, Report, Shared,
     browsers::Browsers,
+    counters::Tally,
     link::{Link, Own},
     make::{Upload, Visit},
     network::Trip,
-    tally::Tally,
 };
 
 /// The most reports that a fleet holds without an outcome. Past it, the schedule falls behind.

@@ -1,0 +1,189 @@
+//! `splitsum collect`: a collector for any DAP server.
+
+mod follow;
+pub mod output;
+mod position;
+mod resumable;
+
+use std::{
+    io::{Write, stdout},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use admin::files;
+use anyhow::{Context, ensure};
+use client::{CollectionJob, Collector};
+use dap::{Bucket, Interval, ProblemType, Task, Time};
+
+use self::{follow::Follower, output::Format, position::PositionFile};
+use super::Source;
+use crate::{print, signals::interruptible, times};
+
+const WITHDRAWAL_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Collect a task's totals. A collected interval is closed: it takes no more reports, and no other batch
+/// may overlap it.
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("start").args(["last", "at", "from"]))]
+pub struct Args {
+    #[command(flatten)]
+    source: Source,
+    /// The collector's credential; with --dir, the task's own by default
+    #[arg(long, value_name = "FILE")]
+    credential: Option<PathBuf>,
+    /// The buckets that ended most recently, such as 3h
+    #[arg(long, value_name = "SPAN", value_parser = files::duration::parse)]
+    last: Option<Duration>,
+    /// The one bucket that holds this time: RFC 3339, Unix seconds or "2h ago"
+    #[arg(long, value_name = "TIME", value_parser = times::parse)]
+    at: Option<Time>,
+    /// The start of the first bucket
+    #[arg(long, value_name = "TIME", value_parser = times::parse)]
+    from: Option<Time>,
+    /// The end of the last bucket [default: one bucket after --from]
+    #[arg(long, value_name = "TIME", value_parser = times::parse, requires = "from", conflicts_with = "follow")]
+    to: Option<Time>,
+    /// Collect each bucket as a batch of its own
+    #[arg(long)]
+    each: bool,
+    /// Go on collecting each bucket as it ends, joining a short one to the next, and keep the position in this file
+    #[arg(long, value_name = "STATE_FILE")]
+    follow: Option<PathBuf>,
+    /// Give up on a batch after this long; --each then goes on to the next [default: wait for ever]
+    ///
+    /// --follow never gives up. If the Leader does not say why a batch waits, it joins the next bucket after this long
+    /// [default: 10m]
+    #[arg(long, value_name = "SPAN", value_parser = files::duration::parse)]
+    timeout: Option<Duration>,
+    #[arg(long, value_enum, default_value = "table", default_value_if("json", "true", "json"))]
+    format: Format,
+    /// Short for --format json
+    #[arg(long, conflicts_with = "format")]
+    json: bool,
+}
+
+struct Session {
+    args: Args,
+    collector: Collector,
+    /// The request that has no result yet.
+    waiting: Option<CollectionJob>,
+}
+
+/// Says on standard error what a request waits for, whenever that changes.
+struct Narrator {
+    start: String,
+    said: String,
+}
+
+impl Narrator {
+    fn new(task: &Task, query: Interval) -> Self {
+        Self { start: print::time(task.start_of(query.start)), said: String::new() }
+    }
+
+    fn say(&mut self, reason: &str) {
+        if reason != self.said {
+            eprintln!("{}: waiting: {reason}", self.start);
+            self.said = reason.into();
+        }
+    }
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let collector = args.source.collector(args.credential.as_deref())?;
+    let (query, follow) = (args.interval(collector.task())?, args.follow.clone());
+    let mut session = Session { args, collector, waiting: None };
+    let outcome = match follow {
+        Some(path) => interruptible(session.follow(&path, query)).await,
+        None => {
+            let query = query.context("say what to collect, with --last, --at or --from")?;
+            interruptible(session.once(query)).await
+        }
+    };
+    session.withdraw().await;
+    outcome
+}
+
+impl Args {
+    fn interval(&self, task: &Task) -> anyhow::Result<Option<Interval>> {
+        Ok(Some(match (self.last, self.at, self.from) {
+            (Some(span), ..) => times::last(task, span, client::now())?,
+            (_, Some(time), _) => Interval::of(task.bucket_of(time)),
+            (.., Some(from)) => {
+                let start = times::edge(task, from).context("--from")?;
+                let end = self.to.map_or(Ok(start.next()), |to| times::edge(task, to).context("--to"))?;
+                ensure!(start < end, "--to must be after --from");
+                Interval { start, end }
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    fn print_header(&self) -> std::io::Result<()> {
+        if self.format == Format::Csv { writeln!(stdout(), "{}", output::CSV_HEADER) } else { Ok(()) }
+    }
+}
+
+impl Session {
+    async fn once(&mut self, query: Interval) -> anyhow::Result<()> {
+        self.args.print_header()?;
+        if !self.args.each {
+            return self.collect(CollectionJob::new(query)).await;
+        }
+        let mut skipped = 0;
+        for bucket in (query.start.0..query.end.0).map(Bucket) {
+            skipped += u64::from(!self.collect_or_skip(CollectionJob::new(Interval::of(bucket))).await?);
+        }
+        ensure!(skipped == 0, "{skipped} of {} buckets gave no result", query.end.0 - query.start.0);
+        Ok(())
+    }
+
+    async fn follow(&mut self, path: &Path, from: Option<Interval>) -> anyhow::Result<()> {
+        let Self { args, collector, waiting } = self;
+        let task = collector.task();
+        let latest_ended = task.bucket_of(client::now().minus(task.time_precision_secs));
+        let position = PositionFile::new(path, task.id);
+        let follower = Follower { collector, position, format: args.format, timeout: args.timeout, waiting };
+        follower.run(path, from.map_or(latest_ended, |from| from.start)).await
+    }
+
+    /// Returns whether the batch was released in time.
+    async fn collect_or_skip(&mut self, job: CollectionJob) -> anyhow::Result<bool> {
+        let concerns_this_bucket = |error: &client::Error| match error {
+            client::Error::Refused(problem) => problem.is(ProblemType::InvalidBatchSize),
+            other => other.is_transient(),
+        };
+        match self.collect(job).await {
+            Err(error) if error.downcast_ref().is_some_and(concerns_this_bucket) => {
+                eprintln!("skipped: {error:#}");
+                self.withdraw().await;
+                Ok(false)
+            }
+            other => other.map(|()| true),
+        }
+    }
+
+    async fn collect(&mut self, job: CollectionJob) -> anyhow::Result<()> {
+        let (task, query) = (self.collector.task(), job.query);
+        let start = print::time(task.start_of(query.start));
+        let mut narrator = Narrator::new(task, query);
+        let patience = self.args.timeout.unwrap_or(Duration::MAX);
+        let batch =
+            self.collector.wait(self.waiting.insert(job), patience, |reason| narrator.say(reason)).await;
+        if !batch.as_ref().is_err_and(client::Error::is_transient) {
+            self.waiting = None;
+        }
+        let batch = batch.with_context(|| format!("no result for the batch from {start}"))?;
+        Ok(output::batch(&mut stdout().lock(), self.args.format, task, query, &batch)?)
+    }
+
+    /// A request that is left waiting would close its interval later, with nobody there to want that.
+    async fn withdraw(&mut self) {
+        let Some(job) = &mut self.waiting else { return };
+        let withdrawal = tokio::time::timeout(WITHDRAWAL_PATIENCE, self.collector.withdraw(job)).await;
+        if let Err(error) = withdrawal.context("no answer").and_then(|outcome| Ok(outcome?)) {
+            eprintln!("warning: the request may still stand, and close its interval later: {error:#}");
+        }
+        self.waiting = None;
+    }
+}

@@ -1,0 +1,81 @@
+//! A collected batch as a table, JSON or CSV.
+
+use std::io::{self, Write};
+
+use client::Batch;
+use dap::{Interval, Task};
+use indicatif::HumanCount;
+use serde::Serialize;
+
+use crate::print;
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Format {
+    /// Totals with bars
+    Table,
+    /// One object a line, for each batch
+    Json,
+    /// One row for each total of each batch
+    Csv,
+}
+
+pub const CSV_HEADER: &str = "start,end,count,index,total";
+
+#[derive(Serialize)]
+struct Row<'a> {
+    task: &'a str,
+    start: u64,
+    end: u64,
+    count: u64,
+    totals: &'a [u128],
+}
+
+pub fn batch(
+    out: &mut impl Write,
+    format: Format,
+    task: &Task,
+    query: Interval,
+    batch: &Batch,
+) -> io::Result<()> {
+    let Batch { count, totals, .. } = batch;
+    let edges = [query.start, query.end].map(|edge| task.start_of(edge));
+    let [start, end] = edges.map(print::time);
+    match format {
+        Format::Json => {
+            let row = Row { task: &task.name, start: edges[0].0, end: edges[1].0, count: *count, totals };
+            writeln!(out, "{}", serde_json::to_string(&row)?)?;
+        }
+        Format::Csv => {
+            for (index, total) in totals.iter().enumerate() {
+                writeln!(out, "{start},{end},{count},{index},{total}")?;
+            }
+        }
+        Format::Table => {
+            writeln!(out, "{}, {start} to {end}: {} reports", task.name.escape_debug(), HumanCount(*count))?;
+            for (index, cell) in cells(totals, 48).iter().enumerate() {
+                writeln!(out, "{index:>5}  {}", cell.trim_end())?;
+            }
+        }
+    }
+    out.flush()
+}
+
+/// Each total with its bar, all of one width. The largest bar is `columns` long.
+pub fn cells(totals: &[u128], columns: usize) -> Vec<String> {
+    const EIGHTHS: [&str; 8] = ["", "▏", "▎", "▍", "▌", "▋", "▊", "▉"];
+    let largest = totals.iter().copied().max().unwrap_or(0).max(1);
+    let digits = largest.to_string().len();
+    let cell = |&total: &u128| {
+        let eighths = (total as f64 / largest as f64 * (8 * columns) as f64).ceil() as usize;
+        format!("{total:>digits$} {:<columns$}", "█".repeat(eighths / 8) + EIGHTHS[eighths % 8])
+    };
+    totals.iter().map(cell).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_a_total_of_zero_has_no_bar() {
+        assert_eq!(super::cells(&[0, 1, 500, 1000], 2), ["   0   ", "   1 ▏ ", " 500 █ ", "1000 ██"]);
+    }
+}

@@ -1,0 +1,77 @@
+//! `splitsum upload`: a client for any DAP server.
+
+mod input;
+mod key_cache;
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::bail;
+use client::Error;
+use dap::Time;
+use serde_json::json;
+
+use self::key_cache::KeyCache;
+use super::Source;
+use crate::{print, times};
+
+/// Upload measurements, one report each.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    source: Source,
+    /// The authority that signs the Helper's certificates [default: the system's]
+    #[arg(long, value_name = "PEM", conflicts_with = "dir")]
+    helper_ca: Option<PathBuf>,
+    /// A histogram's bucket (7), a sum's value (120), a count (0 or 1), or a vector (3,0,0,1)
+    #[arg(required_unless_present = "input", conflicts_with = "input")]
+    measurements: Vec<String>,
+    /// Read the measurements from a file, one a line; - is standard input
+    #[arg(long, value_name = "FILE")]
+    input: Option<PathBuf>,
+    /// When they were measured: RFC 3339, Unix seconds or "2h ago"
+    #[arg(long, value_name = "TIME", value_parser = times::parse, default_value = "now")]
+    at: Time,
+    /// How long a request is sent again while it has no outcome
+    #[arg(long, value_name = "SPAN", value_parser = admin::files::duration::parse, default_value = "30s")]
+    timeout: Duration,
+    /// Where the operators' keys are saved between runs [default: D/client-keys with --dir, or ~/.cache/splitsum]
+    #[arg(long, value_name = "FOLDER")]
+    key_cache: Option<PathBuf>,
+    /// Print each report's outcome as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let client = args.source.client(args.helper_ca.as_deref())?.with_patience(args.timeout);
+    let vdaf = client.task().vdaf;
+    let measurements = match &args.input {
+        None => input::parse_lines(vdaf, &args.measurements.join("\n"), "measurement")?,
+        Some(path) => input::read(vdaf, path)?,
+    };
+    let cache = KeyCache::open(&args, client.task())?;
+    let client = cache.restore(client);
+    let outcomes = client.upload_all(&measurements, args.at).await;
+    cache.save(&client).await;
+    let outcomes = outcomes?;
+    let failed: Vec<_> =
+        (1..).zip(&outcomes).filter_map(|(n, outcome)| Some((n, outcome.as_ref().err()?))).collect();
+    print::text(match args.json {
+        true => outcomes.iter().map(describe).collect::<serde_json::Value>().to_string(),
+        false => format!("{} of {} reports accepted", outcomes.len() - failed.len(), outcomes.len()),
+    })?;
+    match failed.first() {
+        Some((number, error)) => bail!("{} failed; the first was number {number}: {error}", failed.len()),
+        None => Ok(()),
+    }
+}
+
+fn describe(outcome: &Result<dap::ReportId, Error>) -> serde_json::Value {
+    let (outcome, error) = match outcome {
+        Ok(id) => return json!({ "outcome": "accepted", "id": id }),
+        Err(error @ Error::Unknown { .. }) => ("unknown", error),
+        Err(error @ Error::Retry { .. }) => ("retry", error),
+        Err(error) => ("refused", error),
+    };
+    json!({ "outcome": outcome, "error": error.to_string() })
+}

@@ -1,0 +1,101 @@
+//! The options that describe a new node.
+
+pub mod init;
+pub mod join;
+pub mod recover;
+pub mod serve;
+
+use std::{net::SocketAddr, path::PathBuf};
+
+use anyhow::{Context, Result};
+use server::{config::CertificateFiles, setup::NodePlan};
+
+#[derive(clap::Args)]
+pub struct NodeArgs {
+    /// The operator's folder on this machine. The node gets a folder of its own inside
+    #[arg(long, default_value = ".")]
+    pub dir: PathBuf,
+    /// The node's name, unique in its cluster
+    #[arg(long)]
+    pub name: String,
+    /// The name or IP address at which the cluster's other nodes reach this one
+    #[arg(long)]
+    host: String,
+    /// The port for DAP. The next three are for admin, metrics and node traffic
+    #[arg(long, default_value_t = 8443)]
+    port: u16,
+    /// Nodes that may fail together share a zone [default: the host]
+    #[arg(long)]
+    zone: Option<String>,
+    /// Where reports and state are stored [default: DIR/NAME/data]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Where the node's keys are stored, best on another device than the data [default: DIR/NAME/keys]
+    #[arg(long, value_name = "DIR")]
+    keys_dir: Option<PathBuf>,
+    /// Allow the data and keys to be in memory (tmpfs or ramfs), where a reboot loses them
+    #[arg(long)]
+    disposable: bool,
+    /// A folder of the node's own, in storage that a reboot clears [default: one in /dev/shm]
+    #[arg(long, value_name = "DIR")]
+    mark_dir: Option<PathBuf>,
+    /// Serve admin here, and reach it at the host [default: the host if it is private, or else loopback]
+    #[arg(long, value_name = "IP:PORT")]
+    admin_listen: Option<SocketAddr>,
+    /// Serve metrics and health checks here [default: loopback]
+    #[arg(long, value_name = "IP:PORT")]
+    metrics_listen: Option<SocketAddr>,
+    /// The certificate chain that DAP clients see [default: one under the cluster's own authority]
+    #[arg(long, value_name = "PEM", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// That certificate's private key
+    #[arg(long, value_name = "PEM", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    #[command(flatten)]
+    settings: SettingArgs,
+    /// Then run the node, as `splitsum node` does
+    #[arg(long)]
+    pub run: bool,
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct SettingArgs {
+    /// One of a new node's settings, such as replace_after_secs=600
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    lines: Vec<String>,
+}
+
+impl SettingArgs {
+    pub fn table(&self) -> Result<toml::Table> {
+        admin::files::parse_toml(&self.lines.join("\n"), "--set")
+    }
+}
+
+impl NodeArgs {
+    pub fn plan(&self) -> Result<NodePlan> {
+        let absolute = |path: &Option<PathBuf>| path.as_ref().map(std::path::absolute).transpose();
+        let mut plan = NodePlan::new(&self.name, &self.host, self.port)?;
+        if let Some(zone) = &self.zone {
+            plan.member.zone = zone.clone();
+        }
+        if let Some(listen) = self.admin_listen {
+            let (host, _) = plan.member.address.rsplit_once(':').context("the host has no port")?;
+            plan.member.admin_url = format!("https://{host}:{}/", listen.port());
+            plan.listen.admin = listen;
+        }
+        plan.listen.metrics = self.metrics_listen.unwrap_or(plan.listen.metrics);
+        let public = absolute(&self.tls_certificate)?.zip(absolute(&self.tls_key)?);
+        Ok(NodePlan {
+            data_dir: absolute(&self.data_dir)?,
+            keys_dir: absolute(&self.keys_dir)?,
+            mark_dir: absolute(&self.mark_dir)?,
+            public_tls: public.map(|(certificate, key)| CertificateFiles { certificate, key }),
+            settings: self.settings.table()?,
+            is_disposable: self.disposable,
+            ..plan
+        })
+    }
+}

@@ -1,0 +1,80 @@
+//! `splitsum recover`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use server::config::Config;
+use state::{GroupId, GroupKind};
+
+use crate::print;
+
+/// The last resort for a group that has lost its majority for good. It can lose or repeat reports.
+///
+/// It makes one stopped node's replica the group's only voter. When that node starts, the group grows again.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The configuration of the node that survives. It must be stopped
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The groups, as `splitsum status` names them: control, lane-1, shard-8
+    #[arg(required_unless_present = "all", value_parser = parse_group)]
+    groups: Vec<GroupId>,
+    /// Every group of which this node has a replica
+    #[arg(long, conflicts_with = "groups")]
+    all: bool,
+    /// Go ahead. Without this, the command only says what it risks
+    #[arg(long)]
+    accept_risk: bool,
+}
+
+pub(super) fn parse_group(word: &str) -> Result<GroupId> {
+    let word = word.to_lowercase();
+    let group = GroupId(word.rsplit('-').next().and_then(|number| number.parse().ok()).unwrap_or(0));
+    (group.to_string() == word).then_some(group).context("expected a name such as control, lane-1 or shard-8")
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let config = Config::load(&args.config)?;
+    let groups = if args.all { stored_groups(&config)? } else { args.groups };
+    eprintln!("Whatever these groups committed that {} lacks will be lost:", config.name);
+    for group in &groups {
+        eprintln!("  {group}: {}", risk(group.kind()));
+    }
+    eprintln!(
+        "The lost nodes must never run again with their data. If two of them do, a group has two histories.\n\
+         If they can come back, wait instead: the cluster then heals by itself and loses nothing."
+    );
+    if !args.accept_risk {
+        bail!("nothing was changed: add --accept-risk to go ahead");
+    }
+    for group in groups {
+        let forced = multiraft::force_sole_voter(&config.cluster()?, multiraft::GroupId(group.0));
+        let forced = forced.with_context(|| format!("cannot recover {group} on {}", config.name))?;
+        print::text(format!(
+            "{group} goes on from entry {} of term {}",
+            forced.last_index, forced.last_term
+        ))?;
+    }
+    print::text(format!("Now start the node:\n  splitsum node --config {}", args.config.display()))
+}
+
+fn stored_groups(config: &Config) -> Result<Vec<GroupId>> {
+    let stored = multiraft::stored_groups(&config.cluster()?);
+    let stored = stored.with_context(|| format!("cannot list the groups on {}", config.name))?;
+    ensure!(!stored.is_empty(), "{} has no replica in {}", config.name, config.data_dir.display());
+    Ok(stored.into_iter().map(|group| GroupId(group.0)).collect())
+}
+
+fn risk(kind: GroupKind) -> &'static str {
+    match kind {
+        GroupKind::Control => {
+            "tasks, keys and members may vanish, and a batch may be released a second time with another total"
+        }
+        GroupKind::Lane => {
+            "acknowledged reports may vanish, and a batch may never be released because the two sides disagree"
+        }
+        GroupKind::Shard => {
+            "a repeated report may count twice, and a batch may never be released because the two sides disagree"
+        }
+    }
+}

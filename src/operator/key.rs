@@ -1,0 +1,125 @@
+//! `splitsum key`.
+
+mod tokens;
+
+use std::path::PathBuf;
+
+use admin::{api, files::duration, setup};
+use anyhow::{Context, Result};
+use serde_json::json;
+
+use super::{Family, Operator};
+use crate::print;
+
+pub type Args = Family<Command>;
+
+/// Look after the HPKE keys, and rotate credentials.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the HPKE keys, and when each was last used. This is the default.
+    List,
+    /// Make a new HPKE key. It is advertised once every node holds it, and the old one stays in use.
+    Rotate,
+    /// Set how often the HPKE key rotates by itself.
+    Schedule {
+        /// Such as 30d, or `off`
+        every: String,
+    },
+    /// Take no more uploads under a retired key, and delete it once no report can need it.
+    Close {
+        /// The key's ID, from `key list`
+        id: u8,
+        /// Close it although it may be in use. Clients that have it built in then lose their reports
+        #[arg(long)]
+        force: bool,
+    },
+    /// Take uploads under a closed key again.
+    Reopen {
+        /// The key's ID, from `key list`
+        id: u8,
+    },
+    /// Add another server's HPKE keys, so that clients that have them built in can upload here.
+    Import {
+        /// A JSON or YAML file with keys as Janus or Daphne writes them
+        file: PathBuf,
+        /// Replace a key that has the same ID. The cluster must have no task yet
+        #[arg(long)]
+        replace: bool,
+    },
+    /// On the collector's machine, make its private key and token, and a public file for the Leader.
+    NewCollector {
+        /// The credential to make, such as collector.json. If it exists, only its public file is written
+        credential: PathBuf,
+        /// Take the key from this credential, and draw only a new token
+        #[arg(long, value_name = "FILE")]
+        same_key_as: Option<PathBuf>,
+    },
+    #[command(flatten)]
+    Token(tokens::Command),
+}
+
+pub async fn run(Args { operator, command }: Args) -> Result<()> {
+    match command.unwrap_or(Command::List) {
+        Command::List => {}
+        Command::Rotate => {
+            let admin = operator.admin()?;
+            let after =
+                admin.call(&api::Describe {}).await?.keys.last().context("the cluster has no key")?.id;
+            admin.call(&api::RotateKey { after }).await?;
+        }
+        Command::Schedule { every } => {
+            let every = (!every.eq_ignore_ascii_case("off")).then(|| duration::parse(&every)).transpose();
+            let every_secs = every.map_err(anyhow::Error::msg)?.map(|every| every.as_secs());
+            operator.admin()?.call(&api::ScheduleKeys { every_secs }).await?;
+        }
+        Command::Close { id, force } => operator.admin()?.call(&api::CloseKey { id, force }).await?,
+        Command::Reopen { id } => operator.admin()?.call(&api::ReopenKey { id }).await?,
+        Command::Import { file, replace } => {
+            let admin = operator.admin()?;
+            for (id, secret) in setup::read_keys(&file)? {
+                admin.call(&api::ImportKey { id, secret, replace }).await?;
+            }
+        }
+        Command::NewCollector { credential, same_key_as } => {
+            let (public, key) = setup::make_collector(&credential, same_key_as.as_deref()).await?;
+            let fingerprint = setup::collector_fingerprint(&key.hpke_config);
+            let made =
+                json!({ "credential": credential, "public_file": public, "collector_key": fingerprint });
+            return operator.report(&made, |_| {
+                format!(
+                    "{} is secret, and stays on this machine. Give {} to the Leader.\n\
+                     The Helper should see this when it accepts a task:\n  collector's key       {fingerprint}",
+                    credential.display(),
+                    public.display()
+                )
+            });
+        }
+        Command::Token(command) => return tokens::run(&operator, command).await,
+    }
+    list(&operator).await
+}
+
+async fn list(operator: &Operator) -> Result<()> {
+    let api::Cluster { keys, rotate_keys_every_secs: every, rotation_waits_for, .. } =
+        operator.admin()?.call(&api::Describe {}).await?;
+    let listed =
+        json!({ "keys": keys, "rotate_every_secs": every, "rotation_waits_for": rotation_waits_for });
+    operator.report(&listed, |_| {
+        let rows = keys.iter().map(|key| {
+            [
+                key.id.to_string(),
+                format!("{:?}", key.state).to_lowercase(),
+                key.since.map_or("-".into(), print::time),
+                key.last_used.map_or("-".into(), print::time),
+                if key.imported { "imported" } else { "made here" }.into(),
+            ]
+        });
+        let schedule = every.map_or("only by command".into(), |secs| format!("every {}", print::span(secs)));
+        let wait =
+            rotation_waits_for.as_ref().map_or(String::new(), |what| format!(" Rotation waits for {what}."));
+        format!(
+            "{}\nThe key rotates {schedule}.{wait}",
+            print::table(["id", "state", "since", "last used", "origin"], rows)
+        )
+    })
+}

@@ -1,0 +1,193 @@
+//! The `key` commands that replace a bearer token.
+//!
+//! The new token is staged in a file of its own until the cluster has confirmed it, so no failure locks anybody out.
+//! Commands on one file take turns, and each first finishes a rotation that was cut short.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use admin::{
+    Admin, Profile, api,
+    files::{self, Access, LockedDir, duration},
+    setup::{CollectorKey, credential_with_token, new_token, task_name},
+};
+use aggregator::token_hash;
+use anyhow::{Context, Result, ensure};
+use client::CollectorCredential;
+use dap::{Role, Secret, Task, TaskId};
+use serde_json::json;
+use server::config::Config;
+use state::control::TokenHash;
+
+use crate::{operator::Operator, print};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Replace the admin token, and write the new one into the profile.
+    RotateAdmin {
+        /// How long the old token still works
+        #[arg(long, value_name = "SPAN", value_parser = duration::parse, default_value = "1h")]
+        overlap: Duration,
+    },
+    /// On a node's machine, replace an admin token that is lost or has leaked, and write a new profile.
+    ResetAdmin {
+        /// The node.toml of a running node. Its keys stand in for the token
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// As the Leader, replace a task's collector token. The collector's key stays the same.
+    RotateCollector {
+        #[command(flatten)]
+        token: TaskToken,
+        /// The public file from the collector's `key new-collector --same-key-as`, which names the new token
+        #[arg(long, value_name = "FILE", required_unless_present = "credential")]
+        collector_key: Option<PathBuf>,
+        /// Instead, the collector's credential, if it is on this machine. It gets the new token
+        #[arg(long, value_name = "FILE", conflicts_with = "collector_key")]
+        credential: Option<PathBuf>,
+    },
+    /// As the Helper, replace the token that the Leader presents. The Leader then runs `task link`.
+    RotatePeer {
+        #[command(flatten)]
+        token: TaskToken,
+        /// The file for the new token, which goes to the Leader alone
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct TaskToken {
+    /// The task's name or ID
+    #[arg(allow_hyphen_values = true)]
+    task: String,
+    /// How long the old token still works
+    #[arg(long, value_name = "SPAN", value_parser = duration::parse, default_value = "7d")]
+    overlap: Duration,
+}
+
+pub async fn run(operator: &Operator, command: Command) -> Result<()> {
+    let (file, overlap) = match command {
+        Command::RotateAdmin { overlap } => {
+            rotate_admin(operator.profile()?, overlap).await?;
+            (operator.profile()?.clone(), overlap)
+        }
+        Command::ResetAdmin { config } => {
+            reset_admin(operator.profile()?, &Config::load(&config)?).await?;
+            operator.complete_profile(&operator.admin()?, Vec::new()).await?;
+            (operator.profile()?.clone(), Duration::ZERO)
+        }
+        Command::RotateCollector { token: TaskToken { task, overlap }, collector_key, credential } => {
+            let admin = operator.admin()?;
+            let api::TaskInfo { task: Task { id: task, .. }, collector, .. } =
+                find_task(&admin, Role::Leader, &task).await?;
+            let order = async |token| admin.call(&rotation(Some(task), token, overlap)).await;
+            if let Some(file) = &collector_key {
+                let key = CollectorKey::read(file)?;
+                ensure!(
+                    collector.is_none_or(|collector| collector == key.hpke_config),
+                    "{} has another key than the task's, which never changes: make it with --same-key-as",
+                    file.display()
+                );
+                order(key.token_sha256).await?;
+            } else if let Some(file) = &credential {
+                let contents = |token: &Secret| credential_with_token(&files::read_json(file)?, token);
+                replace(file, Some(task), contents, async |staged| {
+                    order(CollectorKey::of(&files::read_json::<CollectorCredential>(staged)?).token_sha256)
+                        .await
+                })
+                .await?;
+            }
+            (collector_key.or(credential).context("give --collector-key or --credential")?, overlap)
+        }
+        Command::RotatePeer { token: TaskToken { task, overlap }, out } => {
+            let admin = operator.admin()?;
+            let task = find_task(&admin, Role::Helper, &task).await?.task.id;
+            let contents = |token: &Secret| Ok(format!("{}\n", str::from_utf8(token.expose())?));
+            replace(&out, Some(task), contents, async |staged| {
+                let token = token_hash(files::read_text(staged)?.trim().as_bytes());
+                admin.call(&rotation(Some(task), token, overlap)).await
+            })
+            .await?;
+            (out, overlap)
+        }
+    };
+    operator.report(&json!({ "file": file, "overlap_secs": overlap.as_secs() }), |_| {
+        format!(
+            "The token of {} is now in force. Older ones work for at most {}.",
+            file.display(),
+            print::span(overlap.as_secs())
+        )
+    })
+}
+
+async fn rotate_admin(path: &Path, overlap: Duration) -> Result<()> {
+    let contents =
+        |token: &Secret| Ok(toml::to_string(&Profile { token: token.clone(), ..files::read_toml(path)? })?);
+    replace(path, None, contents, async |staged| {
+        let new = Admin::open(staged)?;
+        let call = rotation(None, token_hash(new.profile().token.expose()), overlap);
+        match Admin::open(path)?.call(&call).await {
+            // An earlier try may have worked unheard, and ended the old token. Then the new one is taken.
+            Err(error) => new.call(&call).await.map_err(|_| error),
+            done => done,
+        }
+    })
+    .await
+}
+
+async fn reset_admin(path: &Path, config: &Config) -> Result<()> {
+    let node = Admin::new(config.reset_profile()?)?;
+    let contents = |token: &Secret| {
+        let is_ours = |old: Profile| old.ca.trim() == node.profile().ca.trim();
+        ensure!(
+            !path.exists() || files::read_toml(path).is_ok_and(is_ours),
+            "{} is not this cluster's profile: name another file",
+            path.display()
+        );
+        Ok(toml::to_string(&Profile { token: token.clone(), ..node.profile().clone() })?)
+    };
+    replace(path, None, contents, async |staged| {
+        let token = token_hash(files::read_toml::<Profile>(staged)?.token.expose());
+        node.call(&api::ResetAdmin { token }).await
+    })
+    .await
+}
+
+async fn find_task(admin: &Admin, role: Role, word: &str) -> Result<api::TaskInfo> {
+    let api::Cluster { role: own_role, mut tasks, .. } = admin.call(&api::Describe {}).await?;
+    ensure!(own_role == role, "this command takes the {role}'s profile");
+    let by_id = tasks.iter().position(|info| word.parse() == Ok(info.task.id));
+    let at = by_id.or_else(|| tasks.iter().position(|info| task_name::is_same(&info.task.name, word)));
+    Ok(tasks.swap_remove(at.with_context(|| format!("no task has the name or ID {word:?}"))?))
+}
+
+fn rotation(task: Option<TaskId>, token: TokenHash, overlap: Duration) -> api::RotateToken {
+    api::RotateToken { task: task.map(|id| id.to_string()), token, overlap_secs: overlap.as_secs() }
+}
+
+/// Gives the file at `path` a new token. `contents` makes the file's text, and `activate` tells the cluster of the token
+/// in a staged file. A task's token is staged under that task's ID, so that it is never taken up for another task.
+async fn replace(
+    path: &Path,
+    task: Option<TaskId>,
+    contents: impl Fn(&Secret) -> Result<String>,
+    activate: impl AsyncFn(&Path) -> Result<()>,
+) -> Result<()> {
+    let _lock = LockedDir::around(path).await?;
+    let staged = path.with_added_extension(task.map_or("new".into(), |id| format!("{id}.new")));
+    let finish = async || {
+        activate(&staged).await.with_context(|| {
+            format!("the token in {} may or may not be in force: run this command again", staged.display())
+        })?;
+        files::rename(&staged, path)
+    };
+    let text = contents(&new_token())?;
+    if staged.exists() {
+        finish().await?;
+    }
+    files::write(&staged, text, Access::Private)?;
+    finish().await
+}

@@ -1,0 +1,125 @@
+//! `splitsum member`.
+
+use std::time::Duration;
+
+use admin::{Admin, api, files, setup};
+use anyhow::{Context, Result, bail};
+use indicatif::{ProgressBar, ProgressFinish};
+use state::control::{Member, STILL_MOVING, STILL_PLACED};
+use tokio::time::sleep;
+
+use super::Family;
+use crate::print;
+
+const POLL: Duration = Duration::from_millis(500);
+
+pub type Args = Family<Command>;
+
+/// Invite, list, drain and remove nodes.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the nodes, and add their addresses to the profile. This is the default.
+    List,
+    /// Print a token with which `splitsum join` adds nodes. Whoever holds it can become a member.
+    Invite {
+        /// How long the token works
+        #[arg(long, value_name = "SPAN", value_parser = files::duration::parse, default_value = "1h")]
+        valid_for: Duration,
+    },
+    /// Move every group off some nodes, while they go on serving, and wait until that is done.
+    Drain {
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+        /// Return at once; `member list` shows how far it has come
+        #[arg(long)]
+        no_wait: bool,
+        /// Let the nodes hold groups again
+        #[arg(long)]
+        undo: bool,
+    },
+    /// Shut out nodes that have been drained or replaced, once a drain under way has ended. Each stops when it hears of it.
+    Remove {
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+    },
+}
+
+pub async fn run(Args { operator, command }: Args) -> Result<()> {
+    let admin = operator.admin()?;
+    match command.unwrap_or(Command::List) {
+        Command::Invite { valid_for } => {
+            let token = setup::invite(&admin, valid_for).await?.expose();
+            print::make_private()?;
+            operator.report(&serde_json::json!({ "token": token }), |_| token.clone())
+        }
+        Command::Drain { names, no_wait, undo } => {
+            let ids = named(&admin, &names).await?.iter().map(|info| info.id).collect();
+            admin.call(&api::DrainMembers { ids, undo }).await.context("cannot drain")?;
+            operator.learn_members(&admin).await?;
+            if !no_wait && !undo {
+                wait_until_drained(&admin, &names).await?;
+            }
+            operator.report(&named(&admin, &names).await?, |members| table(members))
+        }
+        Command::Remove { names } => {
+            let gone = named(&admin, &names).await?;
+            for info in &gone {
+                remove(&admin, info).await.with_context(|| format!("cannot remove {}", info.member.name))?;
+            }
+            let is_gone = |url: &String| gone.iter().any(|info| info.member.admin_url == *url);
+            let urls = admin.profile().urls.iter().filter(|url| !is_gone(url)).cloned().collect();
+            operator.complete_profile(&admin, urls).await?;
+            operator.report(&gone, |_| {
+                format!("Removed {}. Destroy the keys and the data of each.", names.join(", "))
+            })
+        }
+        Command::List => operator.report(&operator.learn_members(&admin).await?, |members| table(members)),
+    }
+}
+
+fn table(members: &[api::MemberInfo]) -> String {
+    let rows = members.iter().map(|api::MemberInfo { id, member, duty }| {
+        let Member { name, zone, address, url, .. } = member.clone();
+        [id.0.to_string(), name, zone, format!("{duty:?}").to_lowercase(), address, url]
+    });
+    print::table(["id", "name", "zone", "duty", "address", "url"], rows)
+}
+
+async fn named(admin: &Admin, names: &[String]) -> Result<Vec<api::MemberInfo>> {
+    let mut members = admin.call(&api::Describe {}).await?.members;
+    members.retain(|info| names.contains(&info.member.name));
+    match names.iter().find(|name| members.iter().all(|info| info.member.name != **name)) {
+        Some(name) => bail!("no node is named {name:?}"),
+        None => Ok(members),
+    }
+}
+
+/// Waits out the node's drain, and the moves that even out the cluster after it, which come in rounds.
+async fn remove(admin: &Admin, info: &api::MemberInfo) -> Result<()> {
+    while let Err(error) = admin.call(&api::RemoveMember { id: info.id }).await {
+        let is_early = [STILL_PLACED, STILL_MOVING].iter().any(|why| error.to_string().contains(why));
+        let is_leaving = |now: &api::MemberInfo| matches!(now.duty, api::Duty::Draining | api::Duty::Drained);
+        if !is_early || !named(admin, std::slice::from_ref(&info.member.name)).await?.iter().all(is_leaving) {
+            return Err(error);
+        }
+        sleep(POLL).await;
+    }
+    Ok(())
+}
+
+async fn wait_until_drained(admin: &Admin, names: &[String]) -> Result<()> {
+    let bar = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+    loop {
+        let cluster = admin.call(&api::Describe {}).await?;
+        let members = cluster.members.iter().filter(|info| names.contains(&info.member.name));
+        let left: Vec<_> = members.filter(|info| info.duty != api::Duty::Drained).collect();
+        if let Some(info) = left.iter().find(|info| cluster.fresh && info.duty != api::Duty::Draining) {
+            bail!("the drain of {} has been undone", info.member.name);
+        } else if left.is_empty() {
+            return Ok(());
+        }
+        let moving = cluster.groups.iter().filter(|group| group.stage == "moving").count();
+        bar.set_message(format!("{} nodes are draining, and {moving} groups are moving", left.len()));
+        sleep(POLL).await;
+    }
+}

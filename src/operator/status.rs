@@ -1,0 +1,110 @@
+//! `splitsum status`.
+
+mod forecast;
+
+use admin::{
+    api::{self, Health},
+    status::{GroupStatus, NodeStatus, Status},
+};
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use state::GroupKind;
+
+use self::forecast::Outlook;
+use crate::{operator::Operator, print};
+
+/// Show a cluster's nodes, groups, backlog and alarms.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    operator: Operator,
+    /// Exit with 1 unless the cluster is healthy
+    #[arg(long)]
+    check: bool,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    status: Status,
+    /// Where the backlog is heading. Absent while the lanes keep up.
+    outlook: Option<Outlook>,
+}
+
+pub async fn run(Args { operator, check }: Args) -> Result<()> {
+    let admin = operator.admin()?;
+    let status = Status::gather(&admin).await?;
+    let outlook =
+        Outlook::measure(&admin, status.time, &status.backlog, &status.nodes, &status.groups).await?;
+    let is_healthy = status.healthy;
+    operator.report(&Report { status, outlook }, describe)?;
+    ensure!(is_healthy || !check, "the cluster is not healthy");
+    Ok(())
+}
+
+fn describe(Report { status, outlook }: &Report) -> String {
+    let count = |kind| status.groups.iter().filter(|group| group.info.kind == kind).count();
+    let moving = status.groups.iter().filter(|group| group.info.stage == "moving").count();
+    let mut text = format!(
+        "{} cluster at {}: {}\n\n{}\ngroups   control, {} lanes and {} shards; {moving} moving\ntasks    {}\n",
+        status.role,
+        status.url,
+        if status.healthy { "healthy" } else { "NEEDS ATTENTION" },
+        print::table(
+            ["node", "zone", "url", "state", "version", "replicas", "leads", "log", "room"],
+            status.nodes.iter().map(|node| cells(status, node))
+        ),
+        count(GroupKind::Lane),
+        count(GroupKind::Shard),
+        status.tasks.iter().map(|info| &*info.task.name).collect::<Vec<_>>().join(", "),
+    );
+    if status.role == dap::Role::Leader {
+        text += &format!("backlog  {}\n", describe_backlog(status));
+    }
+    if let Some(outlook) = outlook {
+        text += &format!("outlook  {outlook}\n");
+    }
+    for note in &status.notes {
+        text += &format!("note     {note}\n");
+    }
+    status.problems.iter().fold(text + "\n", |text, problem| format!("{text}! {problem}\n"))
+}
+
+fn cells(status: &Status, NodeStatus { info, health, .. }: &NodeStatus) -> [String; 9] {
+    let of = |cell: fn(&Health) -> String| health.as_ref().map_or("-".into(), cell);
+    let state = match (health, info.duty) {
+        (None, _) => "no answer",
+        (Some(health), _) if !health.ready => "not ready",
+        (_, api::Duty::Draining) => "draining",
+        (_, api::Duty::Drained) => "drained",
+        _ => "ready",
+    };
+    [
+        info.member.name.clone(),
+        info.member.zone.clone(),
+        info.member.url.clone(),
+        state.into(),
+        of(|health| health.version.clone()),
+        of(|health| health.replicas.len().to_string()),
+        status.groups.iter().filter(|group| group.leader == Some(info.id)).count().to_string(),
+        of(|health| megabytes(health.replicas.iter().map(|replica| replica.log_bytes).sum())),
+        of(|health| health.room_bytes.map_or("-".into(), |bytes| format!("{:.1} GB", bytes as f64 / 1e9))),
+    ]
+}
+
+fn describe_backlog(status: &Status) -> String {
+    let known = || status.backlog.iter().filter_map(|lane| lane.waiting);
+    let reports: u64 = known().map(|waiting| waiting.reports).sum();
+    let mut text = format!("{reports} reports, {}", megabytes(known().map(|waiting| waiting.bytes).sum()));
+    if let Some((since, now)) = known().filter_map(|waiting| waiting.since).min().zip(status.time) {
+        text += &format!("; the oldest has waited {} s", now.0.saturating_sub(since.0));
+    }
+    match status.backlog.len() - known().count() {
+        0 => text,
+        silent => format!("{text}; {silent} lanes did not answer"),
+    }
+}
+
+fn megabytes(bytes: u64) -> String {
+    format!("{:.1} MB", bytes as f64 / 1e6)
+}

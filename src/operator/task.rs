@@ -1,0 +1,258 @@
+//! `splitsum task`.
+
+mod manage;
+mod policy;
+
+use std::path::{Path, PathBuf};
+
+use admin::{
+    api,
+    files::{self, LockedDir},
+    setup::{self, CollectorKey, CollectorPlan, HelperPlan, Offer, TaskSpec, Terms, VdafSpec},
+};
+use anyhow::{Context, Result, ensure};
+use dap::Task;
+use serde_json::json;
+
+use super::{Family, Operator};
+use crate::print;
+
+pub type Args = Family<Command>;
+
+/// Agree on tasks with the other operator, and look after them.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the tasks. This is the default.
+    List,
+    /// As the Leader, add the tasks in a task file, and write an offer of each for the Helper.
+    Propose(Propose),
+    /// Show what offers hold, and change nothing.
+    Review {
+        #[arg(required = true)]
+        offers: Vec<PathBuf>,
+    },
+    /// As the Helper, add the tasks that the Leader offers.
+    Accept {
+        #[arg(required = true)]
+        offers: Vec<PathBuf>,
+        #[command(flatten)]
+        floor: Floor,
+        /// Take a DAP-09 task whose ID is not a hash of its parameters, as from a Leader that runs 0.1.0. Compare
+        /// the parameters with those in the clients yourself
+        #[arg(long)]
+        allow_unbound: bool,
+    },
+    /// Add tasks whose parameters were agreed with another implementation.
+    Import {
+        /// A task file with a [task.agreed] table for each task
+        file: PathBuf,
+        #[command(flatten)]
+        floor: Floor,
+    },
+    /// Correct the parameters of tasks that have counted no report yet, as when an alarm says that one is paused.
+    Repair {
+        /// A task file as for `import`, with the right parameters. Each task is found by its ID
+        file: PathBuf,
+        #[command(flatten)]
+        floor: Floor,
+    },
+    /// As the Helper, show or change the limits within which it takes new tasks.
+    Policy(policy::Args),
+    #[command(flatten)]
+    Manage(manage::Command),
+}
+
+#[derive(clap::Args)]
+pub struct Floor {
+    /// As the Helper, refuse a task whose minimum batch size is below this [default: the policy's, or else 100]
+    #[arg(long, value_name = "N")]
+    floor: Option<u64>,
+}
+
+#[derive(clap::Args)]
+pub struct Propose {
+    /// The task file
+    file: PathBuf,
+    /// The URL that the Helper's cluster was founded with
+    #[arg(long, value_name = "URL")]
+    helper_url: String,
+    /// The authority that signs the Helper's certificates [default: the system's]
+    #[arg(long, value_name = "PEM")]
+    helper_ca: Option<PathBuf>,
+    /// Send jobs to these URLs in place of the Helper's. Give it once for each
+    #[arg(long, value_name = "URL")]
+    helper_address: Vec<String>,
+    /// The collector's public file, from `key new-collector` [default: make the collector's private key here]
+    #[arg(long, value_name = "FILE")]
+    collector_key: Option<PathBuf>,
+    /// The folder for each task's files
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    out: PathBuf,
+}
+
+pub async fn run(Args { operator, command }: Args) -> Result<()> {
+    match command.unwrap_or(Command::List) {
+        Command::List => list(&operator).await,
+        Command::Propose(args) => propose(&operator, args).await,
+        Command::Review { offers } => review(&operator, &read_offers(&offers)?),
+        Command::Accept { offers, floor, allow_unbound } => {
+            accept(
+                &operator,
+                &read_offers(&offers)?,
+                Terms { floor: floor.floor, allow_unbound, waive_all: false },
+            )
+            .await
+        }
+        Command::Import { file, floor } => import(&operator, &file, floor.floor).await,
+        Command::Repair { file, floor } => repair(&operator, &file, floor.floor).await,
+        Command::Policy(args) => policy::run(&operator, args).await,
+        Command::Manage(command) => manage::run(&operator, command).await,
+    }
+}
+
+async fn list(operator: &Operator) -> Result<()> {
+    let tasks = operator.admin()?.call(&api::Describe {}).await?.tasks;
+    operator.report(&tasks, |tasks| {
+        let rows = tasks.iter().map(|api::TaskInfo { task, fingerprint, ends_at, .. }| {
+            [
+                task.name.clone(),
+                u8::from(task.draft).to_string(),
+                VdafSpec(task.vdaf).to_string(),
+                print::span(task.time_precision_secs),
+                task.min_batch_size.to_string(),
+                ends_at.map_or("-".into(), print::time),
+                task.id.to_string(),
+                fingerprint.clone(),
+            ]
+        });
+        print::table(["name", "dap", "measurement", "bucket", "min batch", "ends", "id", "fingerprint"], rows)
+    })
+}
+
+async fn propose(operator: &Operator, args: Propose) -> Result<()> {
+    let (specs, admin) = (TaskSpec::read(&args.file)?, operator.admin()?);
+    let ca_pem = args.helper_ca.as_deref().map(read_authority).transpose()?;
+    let url = setup::base_url(&args.helper_url).context("--helper-url")?;
+    let helper = HelperPlan { url, addresses: args.helper_address, ca_pem };
+    let public = args.collector_key.as_deref().map(CollectorKey::read).transpose()?;
+    let mut proposals = Vec::new();
+    let out = LockedDir::new(&args.out).await?;
+    for spec in &specs {
+        let collector = match &public {
+            Some(key) => CollectorPlan::Public(key.clone()),
+            None => CollectorPlan::Credential(args.out.join(format!("{}.collector.json", spec.file_stem()))),
+        };
+        proposals.push(setup::propose(&admin, spec, &helper, &out, &collector).await?);
+    }
+    // The profile, which has the same kind of lock, is often in that folder.
+    drop(out);
+    if public.is_none() {
+        eprintln!(
+            "warning: the collector's private key is on this machine. Whoever has both it and the Leader can read \
+             single measurements. With --collector-key it never comes here."
+        );
+    }
+    operator.learn_members(&admin).await?;
+    operator.report(&proposals, |proposals| {
+        let describe = |proposal: &setup::Proposal| {
+            let files = [
+                ("for the Helper only", Some(&proposal.offer_file)),
+                ("for the collector", proposal.collector_credential.as_ref()),
+                ("for clients", Some(&proposal.task_file)),
+            ];
+            let files =
+                files.into_iter().filter_map(|(whom, path)| Some((whom, path?.display().to_string())));
+            describe(&proposal.task, &proposal.fingerprint, files)
+        };
+        proposals.iter().map(describe).collect()
+    })
+}
+
+fn read_authority(path: &Path) -> Result<String> {
+    let pem = files::read_text(path)?;
+    ensure!(
+        !pem.contains("PRIVATE KEY"),
+        "{} holds a private key, and only a certificate is wanted",
+        path.display()
+    );
+    client::http::tls_config(Some(&pem)).with_context(|| path.display().to_string())?;
+    Ok(pem)
+}
+
+fn read_offers(paths: &[PathBuf]) -> Result<Vec<Offer>> {
+    paths.iter().map(|path| Offer::read(path)).collect()
+}
+
+fn review(operator: &Operator, offers: &[Offer]) -> Result<()> {
+    let mut public = Vec::new();
+    for offer @ Offer { task, .. } in offers {
+        task.check_id().map_err(anyhow::Error::msg).with_context(|| format!("task {:?}", task.name))?;
+        public.push(json!({
+            "task": task,
+            "fingerprint": offer.fingerprint(),
+            "collector_key": setup::collector_fingerprint(&offer.collector),
+            "bound": task.binds_parameters(),
+        }));
+    }
+    operator.report(&public, |_| {
+        let describe = |offer: &Offer| {
+            let more = [
+                ("max_report_age", print::span(offer.max_report_age_secs)),
+                ("expire_after", print::span(offer.expire_after_secs)),
+                ("collector's key", setup::collector_fingerprint(&offer.collector)),
+            ];
+            describe(&offer.task, &offer.fingerprint(), more)
+        };
+        offers.iter().map(describe).collect()
+    })
+}
+
+async fn accept(operator: &Operator, offers: &[Offer], terms: Terms) -> Result<()> {
+    let admin = operator.admin()?;
+    for offer in offers {
+        setup::accept(&admin, offer, terms).await?;
+        eprintln!("accepted {}", offer.task.name);
+    }
+    operator.learn_members(&admin).await?;
+    review(operator, offers)
+}
+
+async fn import(operator: &Operator, file: &Path, floor: Option<u64>) -> Result<()> {
+    let admin = operator.admin()?;
+    for spec in TaskSpec::read(file)? {
+        let imported = setup::import(&admin, &spec, file.parent().unwrap_or(file), floor).await;
+        imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
+    }
+    list(operator).await
+}
+
+async fn repair(operator: &Operator, file: &Path, floor: Option<u64>) -> Result<()> {
+    let admin = operator.admin()?;
+    for spec in TaskSpec::read(file)? {
+        let repaired = spec.repair(&admin, file.parent().unwrap_or(file), floor).await;
+        repaired.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
+    }
+    list(operator).await
+}
+
+/// A paragraph on one task, which ends with the lines in `more`.
+fn describe(
+    task: &Task,
+    fingerprint: &str,
+    more: impl IntoIterator<Item = (&'static str, String)>,
+) -> String {
+    let caveat =
+        if task.binds_parameters() { "" } else { " (unbound: clients may be told other parameters)" };
+    let lines = [
+        ("fingerprint", fingerprint.into()),
+        ("id", format!("{}{caveat}", task.id)),
+        ("measurement", format!("{}, under DAP-{:02}", VdafSpec(task.vdaf), u8::from(task.draft))),
+        ("time_precision", print::span(task.time_precision_secs)),
+        ("min_batch_size", task.min_batch_size.to_string()),
+        ("leader", task.leader_url.clone()),
+        ("helper", task.helper_url.clone()),
+    ];
+    let lines: String =
+        lines.into_iter().chain(more).map(|(key, value)| format!("  {key:22}{value}\n")).collect();
+    format!("{}\n{lines}\n", task.name)
+}

@@ -1,0 +1,129 @@
+//! The `task` commands that look after a running task.
+
+use std::{path::PathBuf, time::Duration};
+
+use admin::{api, files};
+use anyhow::{Result, bail, ensure};
+use dap::{JobId, Secret};
+
+use super::{list, read_authority};
+use crate::{operator::Operator, print};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// As the Leader, test the Helper's address, keys, clock and credential.
+    Check(Named),
+    /// As the Leader, change how the Helper is reached. What is not given stays as it is.
+    Link {
+        #[command(flatten)]
+        named: Named,
+        #[command(flatten)]
+        changes: LinkChanges,
+    },
+    /// Take no more reports. Those already stored are still counted, and can be collected.
+    End {
+        #[command(flatten)]
+        named: Named,
+        /// End it this long from now. An end can be brought forward, but never put off
+        #[arg(long, value_name = "SPAN", value_parser = files::duration::parse, default_value = "0s")]
+        after: Duration,
+    },
+    /// As the Leader, list the jobs that the Helper has not answered, oldest first.
+    Jobs(Named),
+    /// As the Leader, halve jobs that the Helper keeps refusing, as when they are too large for it.
+    ///
+    /// A job is split only if the Helper refused every send of it, since it may have counted any other.
+    Split {
+        #[command(flatten)]
+        named: Named,
+        /// A job's ID, from `task jobs`. Give it once for each job
+        #[arg(long = "job", value_name = "ID", required = true, allow_hyphen_values = true)]
+        jobs: Vec<JobId>,
+        /// Split a refused job although an earlier send got no answer. If the Helper counted it, its batch is lost
+        #[arg(long)]
+        accept_risk: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Named {
+    /// The task's name or ID
+    #[arg(allow_hyphen_values = true)]
+    task: String,
+}
+
+#[derive(clap::Args)]
+#[group(required = true)]
+pub struct LinkChanges {
+    /// The file that the Helper's `key rotate-peer` wrote
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// The authority that signs the Helper's certificates
+    #[arg(long, value_name = "PEM")]
+    helper_ca: Option<PathBuf>,
+    /// Trust the system's authorities instead
+    #[arg(long, conflicts_with = "helper_ca")]
+    system_ca: bool,
+    /// Send jobs to these URLs, each followed by the path of the task's Helper URL. Give it once for each
+    #[arg(long, value_name = "URL")]
+    helper_address: Vec<String>,
+}
+
+pub async fn run(operator: &Operator, command: Command) -> Result<()> {
+    let admin = operator.admin()?;
+    match command {
+        Command::Check(Named { task }) => check(operator, task).await,
+        Command::Link { named: Named { task }, changes } => {
+            let token = changes.token_file.as_deref().map(files::read_text).transpose()?;
+            let call = api::LinkTask {
+                task: task.clone(),
+                token: token.map(|text| Secret::new(text.trim())),
+                ca_pem: changes.helper_ca.as_deref().map(read_authority).transpose()?,
+                system_ca: changes.system_ca,
+                addresses: changes.helper_address,
+            };
+            admin.call(&call).await?;
+            eprintln!("The link has been changed. Checking it:");
+            check(operator, task).await
+        }
+        Command::End { named: Named { task }, after } => {
+            admin.call(&api::EndTask { task, after_secs: after.as_secs() }).await?;
+            list(operator).await
+        }
+        Command::Jobs(Named { task }) => {
+            operator.report(&admin.call(&api::ListJobs { task }).await?, |jobs| {
+                let cells = |job: &api::JobInfo| {
+                    [
+                        job.id.to_string(),
+                        job.lane.to_string(),
+                        job.reports.to_string(),
+                        print::time(job.since),
+                    ]
+                };
+                print::table(["job", "lane", "reports", "waiting since"], jobs.iter().map(cells))
+            })
+        }
+        Command::Split { named: Named { task }, jobs, accept_risk } => {
+            for &job in &jobs {
+                if !admin.call(&api::HalveJob { task: task.clone(), job, accept_risk }).await? {
+                    bail!("job {job} is not open: it has settled, has been halved, or never was");
+                }
+                eprintln!("halved {job}");
+            }
+            operator.report(&serde_json::json!({ "halved": jobs }), |_| "The halves are being sent.".into())
+        }
+    }
+}
+
+async fn check(operator: &Operator, task: String) -> Result<()> {
+    let findings = operator.admin()?.call(&api::CheckTask { task }).await?;
+    operator.report(&findings, |findings| {
+        let rows = findings.iter().map(|api::Finding { address, subject, ok, detail }| {
+            [address.clone(), subject.clone(), if *ok { "ok" } else { "FAILED" }.into(), detail.clone()]
+        });
+        print::table(["helper", "check", "result", "detail"], rows)
+    })?;
+    let failed = findings.iter().filter(|finding| !finding.ok).count();
+    ensure!(failed == 0, "{failed} of the checks of the Helper failed");
+    Ok(())
+}

@@ -1,0 +1,360 @@
+//! `splitsum bench`: what a report costs, from upload to an exact result, on two clusters of three nodes.
+//!
+//! The measured run starts and ends with no backlog, and its time and CPU include the draining. So every
+//! report that it counts was settled by both operators, and is checked in the collection that follows.
+
+mod backlog;
+mod baselines;
+mod figures;
+mod machine;
+mod yardstick;
+
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use admin::{
+    Admin,
+    api::{Ledger, LedgerRow},
+    setup::TaskSpec,
+};
+use anyhow::{Context, ensure};
+use client::{CollectionJob, Collector, Progress, http::Http};
+use dap::{Bucket, Interval, Task, Time};
+use futures::{StreamExt, TryStreamExt, stream};
+use lab::{
+    fleet::{BucketTruth, Fleet, Mode, Plan, Summary, When},
+    local::{Local, Options},
+};
+use tokio::time::sleep;
+
+use self::{
+    backlog::{Backlog, Throttle},
+    figures::Figures,
+    machine::{Cores, Usage},
+};
+use super::{fleet::Traffic, with_clusters};
+use crate::print;
+
+/// A rate is sustained if no report is ever pending for longer. The gauge subtracts whole seconds, so only a
+/// lower reading proves it.
+const MAX_PENDING_SECS: f64 = 5.0;
+const COLLECTIONS_AT_ONCE: usize = 16;
+const SEARCH: Duration = Duration::from_secs(10);
+const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
+/// The longest wait for the backlog to drain, and for a result.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+/// Measure rate, CPU, latency, memory and disk on this machine. Fails if a total is wrong.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Cores for the six nodes together [default: 8, or all if there are fewer]
+    #[arg(long, value_name = "N")]
+    cores: Option<usize>,
+    /// Run the fleet on the nodes' cores, instead of on the others
+    #[arg(long)]
+    share_cores: bool,
+    /// Offer this many reports a second [default: the most that is sustained]
+    #[arg(long)]
+    rate: Option<f64>,
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
+    seconds: u32,
+    /// The DAP draft: 9 or 18
+    #[arg(long, default_value_t = 18)]
+    dap: u8,
+    /// page-load, errors, or a type as in a task file, such as '{ type = "sum", max = 255 }'; can be repeated
+    #[arg(long, default_value = "page-load", value_parser = task_choice)]
+    task: Vec<String>,
+    /// Use every task in this task file instead
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["dap", "task"])]
+    tasks: Option<PathBuf>,
+    #[command(flatten)]
+    traffic: Traffic,
+    /// Keep the nodes' data in a temporary folder under this one, which should be on a real disk
+    #[arg(long, value_name = "D", default_value_os_t = std::env::temp_dir())]
+    dir: PathBuf,
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let cores = Cores::divide(args.cores, args.share_cores)?;
+    let options = Options { tasks: Some(args.task_specs()?), ..Options::default() };
+    machine::pin(&cores.nodes)?;
+    let yardstick = yardstick::measure()?;
+    let bare_connection = match args.traffic.mode {
+        Mode::NewConnection | Mode::Browser => {
+            Some(baselines::measure().await.context("cannot time a bare connection")?)
+        }
+        _ => None,
+    };
+    eprintln!("Starting 3 + 3 nodes on cores {:?}.", cores.nodes);
+    let figures = with_clusters(&args.dir, &options, async |local| {
+        machine::pin(&cores.fleet)?;
+        Bench {
+            args: &args,
+            local,
+            cores: &cores,
+            yardstick,
+            bare_connection,
+            http: Http::new(None)?,
+            admin: local.leader.admin()?,
+        }
+        .run()
+        .await
+    });
+    print::report(args.json, &figures.await?, Figures::to_string)
+}
+
+fn task_choice(text: &str) -> anyhow::Result<String> {
+    let is_known = matches!(text, "page-load" | "errors") || text.trim().starts_with('{');
+    ensure!(is_known, r#"expected page-load, errors, or a type such as '{{ type = "count" }}'"#);
+    Ok(text.into())
+}
+
+impl Args {
+    fn task_specs(&self) -> anyhow::Result<Vec<TaskSpec>> {
+        if let Some(path) = &self.tasks {
+            return TaskSpec::read(path);
+        }
+        let entry = |(index, task): (usize, &String)| {
+            let (name, vdaf) = match task.as_str() {
+                "page-load" => (task.clone(), r#"{ type = "histogram", length = 32, chunk_length = 6 }"#),
+                "errors" => {
+                    (task.clone(), r#"{ type = "sumvec", length = 8, max = 255, chunk_length = 10 }"#)
+                }
+                vdaf => (format!("task-{index}"), vdaf),
+            };
+            let rest = "time_precision = \"1h\"\nmin_batch_size = 100";
+            format!("[[task]]\nname = \"{name}\"\ndap = {}\nvdaf = {vdaf}\n{rest}\n", self.dap)
+        };
+        TaskSpec::parse(&self.task.iter().enumerate().map(entry).collect::<String>(), "--task")
+    }
+}
+
+struct Bench<'a> {
+    args: &'a Args,
+    local: &'a Local,
+    cores: &'a Cores,
+    yardstick: Duration,
+    bare_connection: Option<Duration>,
+    http: Http,
+    admin: Admin,
+}
+
+/// One run of the fleet, up to the end of its backlog.
+struct Load {
+    summary: Summary,
+    seconds: f64,
+    oldest_pending_secs: f64,
+    /// What was being settled each second when the schedule ended.
+    final_throughput: f64,
+}
+
+impl Bench<'_> {
+    async fn run(&self) -> anyhow::Result<Figures> {
+        let (rate, search) = match self.args.rate {
+            Some(rate) => (rate, None),
+            None => self.search().await.map(|load| (load.final_throughput, Some(load.summary)))?,
+        };
+        eprintln!("Measuring for {} s, from {rate:.0} reports/s.", self.args.seconds);
+        let (time, duration) = (self.buckets_ago(2), Duration::from_secs(self.args.seconds.into()));
+        let plan = self.plan(rate, duration, time)?;
+        let fleet = Fleet::start(plan.clone()).await?;
+        let before = self.usage()?;
+        let load = self.load(&fleet, &plan).await?;
+        let after = self.usage()?;
+        let seal_to_result = self.collect(&plan, &load.summary, search.as_ref()).await?;
+        self.figures(&plan, &load, std::array::from_fn(|i| after[i].since(before[i])), seal_to_result)
+    }
+
+    /// Finds the rate to start from. Its punctual reports have a bucket of their own.
+    async fn search(&self) -> anyhow::Result<Load> {
+        eprintln!("Finding the rate that is sustained.");
+        let rate = self.cores.nodes.len() as f64 / self.yardstick.as_secs_f64() / 2.0;
+        let plan = self.plan(rate, SEARCH, self.buckets_ago(4))?;
+        self.load(&Fleet::start(plan.clone()).await?, &plan).await
+    }
+
+    fn buckets_ago(&self, buckets: u64) -> Time {
+        let longest = self.local.tasks.iter().map(|task| task.time_precision_secs).max();
+        client::now().minus(buckets * longest.unwrap_or_default())
+    }
+
+    fn plan(&self, rate: f64, duration: Duration, time: Time) -> anyhow::Result<Plan> {
+        let names: Vec<_> = self.local.tasks.iter().map(|task| &task.name).collect();
+        let plan =
+            self.args.traffic.apply(self.local.plan(&names)?, self.args.rate.unwrap_or(f64::INFINITY))?;
+        Ok(Plan { rate, duration: Some(duration), when: When::At(time), ..plan })
+    }
+
+    async fn load(&self, fleet: &Fleet, plan: &Plan) -> anyhow::Result<Load> {
+        let duration = plan.duration.context("a run needs an end")?;
+        let urls: Vec<_> = self.local.leader.nodes.iter().map(|node| node.metrics_url.clone()).collect();
+        let mut throttle = Throttle::new(plan.rate, plan.mean_network_delay());
+        let (mut oldest_pending_secs, mut finished) = (0.0_f64, None);
+        loop {
+            match finished {
+                None => {
+                    finished = tokio::time::timeout(SAMPLE_PERIOD, fleet.finish()).await.ok().transpose()?
+                }
+                Some(_) => sleep(SAMPLE_PERIOD / 5).await,
+            }
+            let (backlog, progress) = (Backlog::read(&self.http, &urls).await?, fleet.progress());
+            oldest_pending_secs = oldest_pending_secs.max(backlog.oldest_secs);
+            if self.args.rate.is_none() && progress.elapsed < duration {
+                fleet.set_rate(throttle.next_rate(&progress, backlog));
+            }
+            // The gauges leave out a lane that is between leaders, so the ledger has the last word.
+            if finished.is_some()
+                && backlog.reports == 0.0
+                && self.is_drained().await?
+                && let Some(summary) = finished.take()
+            {
+                let (seconds, final_throughput) = (progress.elapsed.as_secs_f64(), throttle.throughput());
+                return Ok(Load { summary, seconds, oldest_pending_secs, final_throughput });
+            }
+            ensure!(progress.elapsed < duration + PATIENCE, "{} reports are still pending", backlog.reports);
+        }
+    }
+
+    async fn is_drained(&self) -> anyhow::Result<bool> {
+        for task in &self.local.tasks {
+            if self.ledger(&task.name).await?.iter().any(|row| row.counts.pending > 0) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn ledger(&self, task: &str) -> anyhow::Result<Vec<LedgerRow>> {
+        self.admin.call(&Ledger { task: task.into() }).await
+    }
+
+    /// Checks every task, and returns the longest wait for a result.
+    async fn collect(
+        &self,
+        plan: &Plan,
+        run: &Summary,
+        search: Option<&Summary>,
+    ) -> anyhow::Result<Duration> {
+        run.check_shortages()?;
+        ensure!(run.accepted == run.sent, "not every upload was accepted: {:?}", run.failures);
+        let checks = stream::iter(&plan.targets).map(|target| self.check(&target.task, run, search));
+        let waits = checks.buffer_unordered(COLLECTIONS_AT_ONCE);
+        waits.try_fold(Duration::ZERO, async |longest, waited| Ok(waited.max(longest))).await
+    }
+
+    /// Collects all the buckets that `run` sent to as one batch, and checks its total. Each bucket's count and
+    /// rejections are checked in the ledger. Returns the wait for the result.
+    async fn check(&self, task: &Task, run: &Summary, search: Option<&Summary>) -> anyhow::Result<Duration> {
+        let name = &task.name;
+        let span = run.buckets(task).map(|(bucket, _)| Interval::of(bucket)).reduce(Interval::spanning);
+        let span = span.with_context(|| format!("{name} got no reports"))?;
+        // With late reports, the batch also holds what the search sent.
+        let (mut whole, mut by_bucket) = (BucketTruth::default(), BTreeMap::<Bucket, BucketTruth>::new());
+        let parts = search.into_iter().chain([run]).flat_map(|summary| summary.buckets(task));
+        for (bucket, part) in parts.filter(|(bucket, _)| span.contains(*bucket)) {
+            whole.absorb(part);
+            by_bucket.entry(bucket).or_default().absorb(part);
+        }
+        ensure!(whole.valid >= task.min_batch_size, "{name} got too few valid reports to be collected");
+
+        let (collector, asked) = (self.local.collector(name)?, Instant::now());
+        let batch = tokio::time::timeout(PATIENCE, poll_eagerly(&collector, span)).await;
+        let waited = asked.elapsed();
+        let batch = batch.with_context(|| format!("no result for {name}"))??;
+        whole.check(&batch).with_context(|| format!("the total of {name} is wrong"))?;
+
+        let rows = self.ledger(name).await?.into_iter().map(|row| (task.bucket_of(row.start), row.counts));
+        let mut ledger: BTreeMap<_, _> = rows.collect();
+        for (bucket, truth) in by_bucket {
+            let counts = ledger.remove(&bucket).unwrap_or_default();
+            let (found, sent) = ((counts.aggregated, counts.rejected), (truth.valid, truth.invalid));
+            let start = print::time(task.start_of(bucket));
+            ensure!(found == sent, "{name}, from {start}: {found:?} were added and rejected, not {sent:?}");
+        }
+        Ok(waited)
+    }
+
+    /// Of the Leader, the Helper and the fleet.
+    fn usage(&self) -> anyhow::Result<[Usage; 3]> {
+        let [leader, helper] = [&self.local.leader, &self.local.helper].map(|operator| {
+            Usage::of(&operator.nodes.iter().filter_map(|node| node.pid).collect::<Vec<_>>())
+        });
+        Ok([leader?, helper?, Usage::of(&[std::process::id()])?])
+    }
+
+    fn figures(
+        &self,
+        plan: &Plan,
+        load: &Load,
+        usage: [Usage; 3],
+        seal: Duration,
+    ) -> anyhow::Result<Figures> {
+        let ([leader, helper, fleet], summary) = (usage, &load.summary);
+        let (reports, cores) = (summary.accepted as f64, self.cores.nodes.len());
+        let per_report_us = |cpu_secs: f64| 1e6 * cpu_secs / reports;
+        let workload = match &plan.targets[..] {
+            tasks @ ([_] | [_, _]) => {
+                let each =
+                    tasks.iter().map(|to| format!("DAP-{:02} {:?}", u8::from(to.task.draft), to.task.vdaf));
+                each.collect::<Vec<_>>().join(" and ")
+            }
+            tasks => format!("{} tasks", tasks.len()),
+        };
+        Ok(Figures {
+            processor: machine::processor()?,
+            workload: format!(
+                "{workload}, {:.0}% invalid, {:.0}% late",
+                100.0 * plan.invalid_share,
+                100.0 * plan.late_share
+            ),
+            mode: plan.mode,
+            connections: if plan.mode == Mode::Browser { summary.sent as usize } else { plan.connections },
+            queued_share: summary.queued_share,
+            cores,
+            fleet_shares_cores: self.cores.fleet == self.cores.nodes,
+            reports: summary.accepted,
+            seconds: load.seconds,
+            reports_per_sec: reports / load.seconds,
+            reports_per_sec_per_core: reports / load.seconds / cores as f64,
+            // An upload that waits for its reply is a backlog too.
+            sustained: load.oldest_pending_secs.max(summary.latency_above_network.max_ms / 1e3)
+                < MAX_PENDING_SECS
+                && self.args.rate.is_none_or(|rate| reports >= 0.99 * rate * f64::from(self.args.seconds)),
+            cpu_us_per_report: per_report_us(leader.cpu_secs + helper.cpu_secs),
+            leader_cpu_us_per_report: per_report_us(leader.cpu_secs),
+            helper_cpu_us_per_report: per_report_us(helper.cpu_secs),
+            fleet_cpu_us_per_report: per_report_us(fleet.cpu_secs),
+            busy_share: (leader.cpu_secs + helper.cpu_secs) / load.seconds / cores as f64,
+            fleet_was_the_limit: summary.is_starved()
+                || (plan.mode == Mode::Browser && summary.fell_behind()),
+            yardstick_us: 1e6 * self.yardstick.as_secs_f64(),
+            bare_connection_us: self.bare_connection.map(|cpu| 1e6 * cpu.as_secs_f64()),
+            uploads_per_sec: summary.accepted_per_sec,
+            upload_latency: summary.latency,
+            upload_latency_above_network: summary.latency_above_network,
+            fleet_delay: summary.fleet_delay,
+            first_try_acceptance: summary.first_try_acceptance,
+            oldest_pending_secs: load.oldest_pending_secs,
+            peak_memory_bytes: leader.peak_memory_bytes.max(helper.peak_memory_bytes),
+            disk_bytes_per_report: (leader.written_bytes + helper.written_bytes) as f64 / reports,
+            seal_to_result_secs: seal.as_secs_f64(),
+        })
+    }
+}
+
+/// Ignores `Retry-After`, so that the time measured is the Leader's and not the polling interval.
+async fn poll_eagerly(collector: &Collector, query: Interval) -> Result<client::Batch, client::Error> {
+    let mut job = CollectionJob::new(query);
+    loop {
+        match collector.poll(&mut job).await {
+            Ok(Progress::Ready(batch)) => return Ok(batch),
+            Err(error) if !error.is_transient() => return Err(error),
+            _ => sleep(Duration::from_millis(20)).await,
+        }
+    }
+}

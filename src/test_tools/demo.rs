@@ -1,0 +1,91 @@
+//! `splitsum demo`: the main job from end to end, with a crash on each side.
+
+use std::time::Duration;
+
+use client::Batch;
+use dap::Task;
+use indicatif::HumanCount;
+use lab::{
+    fleet::{BucketTruth, Fleet, Plan, Summary, When},
+    local::{Local, Options},
+};
+
+use super::with_clusters;
+use crate::clients::collect::output::cells;
+
+/// Enough for Larkspur's minimum batch of 10,000, once the invalid reports are gone.
+const INSTALLS: u64 = 12_000;
+const TASKS: [&str; 2] = ["page-load", "errors"];
+const RATE: f64 = 3000.0;
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// Start both clusters, run a fleet, kill a node on each side, and compare the result with the truth.
+#[derive(clap::Args)]
+pub struct Args {}
+
+pub async fn run(Args {}: Args) -> anyhow::Result<()> {
+    eprintln!("Starting a Leader cluster and a Helper cluster, of three nodes each.");
+    with_clusters(&std::env::temp_dir(), &Options::default(), demonstrate).await?;
+    println!("Every total is exact, with a node dead on each side.");
+    Ok(())
+}
+
+async fn demonstrate(local: &Local) -> anyhow::Result<()> {
+    // Only an hour that has ended can be collected.
+    let time = client::now().minus(2 * 3600);
+    let plan = Plan {
+        rate: RATE,
+        installs: Some(INSTALLS),
+        when: When::At(time),
+        connections: 192,
+        invalid_share: 0.02,
+        repeat_share: 0.01,
+        workers: 2,
+        ..local.plan(&TASKS)?
+    };
+    eprintln!("{} installs each report a page-load time and their error counts.", HumanCount(INSTALLS));
+    let fleet = Fleet::start(plan).await?;
+    let (summary, ()) = tokio::try_join!(super::fleet::watch(&fleet), crash_midway(local, &fleet))?;
+    let Summary { accepted, first_try_acceptance, .. } = summary;
+    eprintln!(
+        "{} reports were accepted, {:.2}% at the first try.",
+        HumanCount(accepted),
+        100.0 * first_try_acceptance
+    );
+
+    eprintln!("Collecting.");
+    for name in TASKS {
+        let collector = local.collector(name)?;
+        let (task, hour) = (collector.task(), collector.task().bucket_of(time));
+        let batch = collector.collect(dap::Interval::of(hour), PATIENCE).await?;
+        let truth = summary.truth(task, hour);
+        draw(task, &batch, &truth);
+        truth.check(&batch)?;
+    }
+    Ok(())
+}
+
+async fn crash_midway(local: &Local, fleet: &Fleet) -> anyhow::Result<()> {
+    while fleet.progress().sent < INSTALLS * TASKS.len() as u64 / 3 {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let (leader, helper) = (&local.leader.nodes[0], &local.helper.nodes[0]);
+    tokio::try_join!(leader.kill(), helper.kill())?;
+    eprintln!("\r{:<72}", format!("Killed {} and {} with SIGKILL, under load.", leader.name, helper.name));
+    Ok(())
+}
+
+fn draw(task: &Task, batch: &Batch, truth: &BucketTruth) {
+    let counts = [batch.count, truth.valid, truth.invalid.values().sum(), truth.repeated];
+    let [collected, valid, invalid, repeated] = counts.map(HumanCount);
+    println!("\n{}: {collected} reports collected", task.name);
+    println!("The fleet sent {valid} valid reports, {invalid} invalid ones and {repeated} repeats.\n");
+    let (left, right) = (cells(&batch.totals, 26), cells(&truth.totals, 26));
+    let width = left.first().map_or(0, |cell| cell.chars().count());
+    println!("     {:<width$}    true", "collected");
+    for (index, (left, right)) in left.iter().zip(&right).enumerate() {
+        let sign = if batch.totals[index] == truth.totals[index] { '=' } else { '≠' };
+        println!("{index:>3}  {left} {sign}  {}", right.trim_end());
+    }
+    println!();
+}

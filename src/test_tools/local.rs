@@ -1,0 +1,86 @@
+//! `splitsum local`.
+
+use std::path::PathBuf;
+
+use admin::setup::TaskSpec;
+use anyhow::Result;
+use lab::local::{Local, Options};
+
+use crate::{node::SettingArgs, print, signals::interruptible};
+
+/// Run both operators' clusters on this machine.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Set up and start both clusters, or start whichever of their nodes are not running.
+    Up(Up),
+    /// Stop both clusters, and keep their data.
+    Down {
+        /// The folder that `local up` was given
+        #[arg(long)]
+        dir: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+struct Up {
+    /// The folder for both operators' files, and for local.json
+    #[arg(long)]
+    dir: PathBuf,
+    /// How many nodes the Leader has [default: 3]
+    #[arg(long, value_name = "N")]
+    leaders: Option<usize>,
+    /// How many nodes the Helper has [default: 3]
+    #[arg(long, value_name = "N")]
+    helpers: Option<usize>,
+    /// A task file [default: page-load and errors, and page-load-09 and errors-09 under DAP-09]
+    #[arg(long, value_name = "FILE")]
+    tasks: Option<PathBuf>,
+    /// How many groups share each cluster's report IDs [default: 16]
+    #[arg(long, value_name = "N")]
+    shards: Option<u16>,
+    #[command(flatten)]
+    settings: SettingArgs,
+    /// Print local.json
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    match args.command {
+        Command::Up(args) => up(args).await,
+        Command::Down { dir } if Local::stop_unfinished(&dir) => Ok(()),
+        Command::Down { dir } => Local::load(&dir)?.down().await,
+    }
+}
+
+async fn up(args: Up) -> Result<()> {
+    let options = Options {
+        leaders: args.leaders,
+        helpers: args.helpers,
+        tasks: args.tasks.as_deref().map(TaskSpec::read).transpose()?,
+        shards: args.shards,
+        settings: args.settings.table()?,
+        ..Options::default()
+    };
+    // Dropping an unfinished set-up stops the nodes that it started.
+    let local = interruptible(Local::up(&std::env::current_exe()?, &args.dir, &options)).await?;
+    print::report(args.json, &local, |local| {
+        let nodes =
+            local.nodes().map(|node| [node.name.clone(), node.url.clone(), node.log.display().to_string()]);
+        let tasks = local.tasks.iter().map(|task| {
+            [task.name.clone(), u8::from(task.dap).to_string(), task.vdaf.to_string(), task.id.to_string()]
+        });
+        format!(
+            "{}\n{}\nBoth clusters are up. {} describes them.",
+            print::table(["node", "url", "log"], nodes),
+            print::table(["task", "dap", "measurement", "id"], tasks),
+            local.file().display()
+        )
+    })
+}

@@ -1,0 +1,119 @@
+//! Times as people write them.
+
+use std::time::Duration;
+
+use admin::files::duration;
+use anyhow::{Context, bail, ensure};
+use dap::{Bucket, Interval, Task, Time};
+use jiff::{Timestamp, civil, tz::Offset};
+
+use crate::print;
+
+/// Reads `now`, `3h ago`, Unix seconds, RFC 3339, or a date and time without an offset, which is UTC.
+pub fn parse(text: &str) -> anyhow::Result<Time> {
+    parse_at(text, client::now())
+}
+
+fn parse_at(text: &str, now: Time) -> anyhow::Result<Time> {
+    let text = text.trim();
+    if text.eq_ignore_ascii_case("now") {
+        return Ok(now);
+    }
+    if let Some((span, ago)) = text.split_at_checked(text.len().saturating_sub(3))
+        && ago.eq_ignore_ascii_case("ago")
+    {
+        return Ok(now.minus(duration::parse(span).map_err(anyhow::Error::msg)?.as_secs()));
+    }
+    let timestamp = if let Ok(secs) = text.parse() {
+        Timestamp::from_second(secs).context("a number is Unix seconds, and this one is too large")?
+    } else if let Ok(timestamp) = text.parse() {
+        timestamp
+    } else if let Ok(civil) = text.parse::<civil::DateTime>() {
+        Offset::UTC.to_timestamp(civil)?
+    } else {
+        bail!("write a time like 2027-01-05T14:00:00Z, \"2027-01-05 14:00\", 1799157600 or \"3h ago\"");
+    };
+    Ok(Time(timestamp.as_second().try_into().ok().context("the time is before 1970")?))
+}
+
+/// The bucket that starts at `time`. Collecting closes a batch for good, so no edge is guessed.
+pub fn edge(task: &Task, time: Time) -> anyhow::Result<Bucket> {
+    let bucket = task.bucket_of(time);
+    let [before, after] = [bucket, bucket.next()].map(|bucket| print::time(task.start_of(bucket)));
+    ensure!(
+        task.start_of(bucket) == time,
+        "{} is inside a bucket: use {before} or {after}",
+        print::time(time)
+    );
+    Ok(bucket)
+}
+
+/// The buckets that ended most recently and add up to `span`.
+pub fn last(task: &Task, span: Duration, now: Time) -> anyhow::Result<Interval> {
+    let (secs, precision) = (span.as_secs(), task.time_precision_secs);
+    ensure!(
+        secs > 0 && secs.is_multiple_of(precision),
+        "--last must be a multiple of the task's time precision, {}",
+        print::span(precision)
+    );
+    Ok(Interval { start: task.bucket_of(now.minus(secs)), end: task.bucket_of(now) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TWO_PM: Time = Time(1_799_157_600);
+
+    fn hourly() -> Task {
+        Task {
+            id: dap::TaskId([0; 32]),
+            name: "hourly".into(),
+            draft: dap::Draft::V18,
+            vdaf: dap::Vdaf::Count,
+            leader_url: "https://leader.example/".into(),
+            helper_url: "https://helper.example/".into(),
+            time_precision_secs: 3600,
+            min_batch_size: 1,
+        }
+    }
+
+    #[test]
+    fn every_way_of_writing_a_time_reads_alike() {
+        for text in [
+            "2027-01-05T14:00:00Z",
+            "2027-01-05t14:00:00z",
+            "2027-01-05T15:30:00+01:30",
+            " 2027-01-05 14:00 ",
+            "1799157600",
+            "3h ago",
+            "180 min AGO",
+        ] {
+            assert_eq!(parse_at(text, TWO_PM.plus(3 * 3600)).unwrap(), TWO_PM, "{text}");
+        }
+    }
+
+    #[test]
+    fn milliseconds_and_nonsense_are_refused() {
+        for text in ["1799157600000", "-5", "yesterday-ish", "2027-13-01", "3M ago", ""] {
+            assert!(parse_at(text, TWO_PM).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn last_leaves_out_the_bucket_that_is_still_open() {
+        let (task, now) = (hourly(), TWO_PM.plus(59));
+        let interval = last(&task, Duration::from_secs(3 * 3600), now).unwrap();
+        assert_eq!(
+            [interval.start, interval.end].map(|edge| task.start_of(edge)),
+            [TWO_PM.minus(10_800), TWO_PM]
+        );
+        assert!(last(&task, Duration::from_secs(5400), now).is_err());
+    }
+
+    #[test]
+    fn a_time_inside_a_bucket_is_refused_with_both_edges() {
+        let message = edge(&hourly(), TWO_PM.plus(60)).unwrap_err().to_string();
+        assert!(message.contains("14:00:00Z or 2027-01-05T15:00:00Z"), "{message}");
+    }
+}
