@@ -10,14 +10,15 @@ use std::{
 };
 
 use bytes::Bytes;
+use dap::Role;
 use futures::future::BoxFuture;
 use http::{Request, Response};
 use state::{
-    Format, GroupId, NodeId,
+    Format, GroupId, GroupKind, NodeId, Request as _, Several,
     control::{ClusterMetadata, KeyPin},
+    lane::Store,
+    shard::{Claims, Commit},
 };
-
-pub use crate::room::need_of;
 
 #[derive(Clone)]
 pub struct Env {
@@ -112,4 +113,19 @@ pub trait Platform: Send + Sync {
     fn random(&self) -> [u8; 16];
     /// Whether this node's own disk is above its reserve.
     fn has_room(&self) -> bool;
+}
+
+/// What an entry for `group` demands of that group's disks. Entries that drain a backlog demand nothing.
+pub fn need_of(role: Role, group: GroupId, entry: &Entry) -> Option<Need> {
+    let command = &entry.command;
+    match group.kind() {
+        GroupKind::Lane if Store::is(command) => Some(Need::AboveReserve),
+        // Stuck reports are copied to the end of the log to free what lies behind them, so they may use the reserve.
+        GroupKind::Lane if !entry.body.is_empty() => Some(Need::NotFull),
+        // Jobs fill a Helper's disks, and only the watermark's entries empty them.
+        GroupKind::Shard if role == Role::Helper => {
+            (Claims::is(command) || Commit::is(command) || Several::is(command)).then_some(Need::NotFull)
+        }
+        _ => None,
+    }
 }

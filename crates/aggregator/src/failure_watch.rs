@@ -7,14 +7,14 @@ use std::{fmt::Display, sync::Arc, time::Duration};
 
 use tokio::time::Instant;
 
-use crate::{AlarmKind, Node};
+use crate::core::{Core, alarms::AlarmKind};
 
 /// How long rounds must fail, with no success between them, before the alarm is raised. It outlasts several elections.
 const ALARM_AFTER: Duration = Duration::from_secs(10);
 
 /// Watches one loop. Its alarm ends with the first success, or when the watch is dropped.
 pub struct FailureWatch {
-    node: Arc<Node>,
+    core: Arc<Core>,
     kind: AlarmKind,
     /// What the loop does, in words that follow "cannot".
     work: String,
@@ -24,13 +24,13 @@ pub struct FailureWatch {
 
 impl FailureWatch {
     /// A watch that raises [`AlarmKind::WorkStalled`]. `work` follows "cannot", as in "move the watermark".
-    pub fn new(node: &Arc<Node>, work: impl Into<String>) -> Self {
-        Self::raising(AlarmKind::WorkStalled, node, work)
+    pub fn new(core: &Arc<Core>, work: impl Into<String>) -> Self {
+        Self::raising(AlarmKind::WorkStalled, core, work)
     }
 
     /// A watch that raises an alarm of another kind.
-    pub fn raising(kind: AlarmKind, node: &Arc<Node>, work: impl Into<String>) -> Self {
-        Self { node: node.clone(), kind, work: work.into(), failing_since: None, is_raised: false }
+    pub fn raising(kind: AlarmKind, core: &Arc<Core>, work: impl Into<String>) -> Self {
+        Self { core: core.clone(), kind, work: work.into(), failing_since: None, is_raised: false }
     }
 
     /// Takes one round's outcome, and returns its value if it succeeded.
@@ -46,7 +46,7 @@ impl FailureWatch {
     pub fn reset(&mut self) {
         self.failing_since = None;
         if std::mem::take(&mut self.is_raised) {
-            self.node.alarms.clear_for(self.kind, None, &self.work);
+            self.core.alarms.clear_for(self.kind, None, &self.work);
         }
     }
 
@@ -54,9 +54,9 @@ impl FailureWatch {
         let work = &self.work;
         tracing::debug!(%error, "cannot {work}");
         let lasted = self.failing_since.get_or_insert_with(Instant::now).elapsed();
-        if lasted >= self.node.settings.paced(ALARM_AFTER) {
+        if lasted >= self.core.settings.paced(ALARM_AFTER) {
             let detail = format!("for {} s this node has been unable to {work}: {error:#}", lasted.as_secs());
-            self.node.alarms.raise_for(self.kind, None, work, detail);
+            self.core.alarms.raise_for(self.kind, None, work, detail);
             self.is_raised = true;
         }
     }

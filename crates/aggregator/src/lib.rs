@@ -1,37 +1,33 @@
-//! The aggregator: the protocol logic of a Leader or Helper node, with no sockets or disks.
-//!
-//! [`api`] answers DAP requests and [`Node`] runs the drivers. Both reach the outside only through
-//! [`env`], which the server crate fills with real groups, sockets and threads.
+//! x
 
-mod alarms;
-pub mod api;
-mod budget;
-mod cache;
-mod claims;
-mod clock;
+mod background;
+mod batching;
+mod core;
 pub mod env;
-mod errands;
+mod error;
 pub mod failure_watch;
-mod gather;
-mod hash;
-mod helper;
+pub mod helper;
 pub mod leader;
 mod ledger;
-mod losses;
-pub mod metrics;
+mod limits;
 mod node;
-mod room;
+mod readiness;
 mod settings;
 mod share;
-mod shifts;
 pub mod test_job;
-mod upkeep;
 
 pub use self::{
-    alarms::{Alarm, AlarmKind},
-    cache::{KnownTask, MetadataCache},
-    hash::{Hasher, token_hash},
+    core::{
+        Core,
+        alarms::{Alarm, AlarmKind, Alarms},
+        hash::{Hasher, token_hash},
+        losses::Losses,
+        metadata::{KnownTask, MetadataCache},
+        metrics,
+    },
+    error::{RequestError, TransientError},
     ledger::LedgerRow,
-    node::{Node, TransientError},
+    limits::memory,
+    node::Node,
     settings::Settings,
 };

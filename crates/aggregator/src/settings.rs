@@ -2,6 +2,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+/// How often background loops run until the cluster is ready, so that it starts quickly.
+pub(crate) const STARTUP_POLL: Duration = Duration::from_millis(100);
+
 /// A node's local tuning. No value here affects a result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -1,13 +1,12 @@
 //! What both roles do with a batch's aggregate share.
 
 use crypto::BatchAggregation;
-use dap::{Interval, JobId, Problem, ProblemType, Role};
-use state::control::BatchError;
+use dap::{Interval, JobId, Role};
 
-use crate::{TransientError, cache::KnownTask};
+use crate::{core::metadata::KnownTask, error::TransientError};
 
 /// Encrypts a share to the collector. This is the only way that a sum leaves the cluster.
-pub(crate) fn seal_share(
+pub(crate) fn encrypt_share(
     task: &KnownTask,
     role: Role,
     query: Interval,
@@ -17,19 +16,6 @@ pub(crate) fn seal_share(
         (task.dap().draft.aggregate_share_info(role), dap::collect::share_aad(task.dap(), query));
     crypto::hpke::seal(&task.settings.collector, &info, &aad, aggregation.expose_share())
         .map_err(TransientError::local)
-}
-
-pub(crate) fn batch_problem(task: &KnownTask, error: BatchError) -> Problem {
-    let kind = match error {
-        BatchError::Overlap => ProblemType::BatchOverlap,
-        BatchError::Expired => ProblemType::BatchInvalid,
-        BatchError::TooSmall => ProblemType::InvalidBatchSize,
-        BatchError::Mismatch => ProblemType::BatchMismatch,
-        BatchError::OtherInterval | BatchError::TooManyRequests => {
-            return Problem::plain(409, error.to_string());
-        }
-    };
-    Problem::new(task.dap().draft, kind, error.to_string())
 }
 
 /// Under DAP-18 the server names a collection job or a share, and the same request must get the same name.

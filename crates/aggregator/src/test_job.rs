@@ -6,7 +6,7 @@
 
 use std::time::UNIX_EPOCH;
 
-use dap::{Draft, Time};
+use dap::Time;
 use http::{HeaderMap, HeaderValue, header::DATE};
 use serde::Serialize;
 use state::control::TaskSettings;
@@ -27,15 +27,14 @@ fn digests(settings: &TaskSettings) -> Vec<String> {
         digest("verify_key", verify_key),
         digest("collector_hpke_config", collector),
     ];
-    match task.draft {
-        Draft::V09 => {}
-        Draft::V18 => digests.extend([
+    if task.draft.rules().binds_configuration {
+        digests.extend([
             digest("name", &task.name),
             digest("leader_url", &task.leader_url),
             digest("helper_url", &task.helper_url),
             digest("time_precision", &task.time_precision_secs),
             digest("min_batch_size", &task.min_batch_size),
-        ]),
+        ]);
     }
     digests
 }

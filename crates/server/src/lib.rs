@@ -15,3 +15,5 @@ mod stopping;
 mod tls;
 
 pub use self::process::run;
+
+pub use self::http::dap::DapEndpoint;

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use multiraft::Host;
 use tokio::runtime::Builder;
 
+use crate::http::dap::DapEndpoint;
 use crate::{
     config::Config,
     env::{
@@ -21,7 +22,7 @@ use crate::{
     metrics::{probe, sampling},
     stopping::StopSignals,
 };
-use aggregator::{Node, api, env::Env};
+use aggregator::{Node, env::Env};
 
 /// How long requests under way may take to finish when the node is told to stop.
 const DRAIN: Duration = Duration::from_secs(5);
@@ -67,13 +68,15 @@ async fn serve(config: Config) -> Result<()> {
     let table = |port, limits| ConnectionTable::start(port, limits, &node);
     let cannot_listen = |address: SocketAddr| move || format!("cannot listen on {address}");
 
-    let (listen, shared) = (&config.listen, node.clone());
+    let listen = &config.listen;
+    let endpoint = Arc::new(DapEndpoint::new(node.clone()));
+    let shared = endpoint.clone();
     let dap = move |request| {
-        let node = shared.clone();
-        async move { api::handle(&node, request).await }
+        let endpoint = shared.clone();
+        async move { endpoint.handle(request).await }
     };
     servers
-        .listen_for_dap(listen.dap, config.dap_tls()?, table("dap", &limits.dap), node.clone(), dap)
+        .listen_for_dap(listen.dap, config.dap_tls()?, table("dap", &limits.dap), endpoint, dap)
         .with_context(cannot_listen(listen.dap))?;
 
     let (shared, facts) = ((node.clone(), host.clone()), crate::admin::NodeFacts::read(&config)?);

@@ -9,7 +9,7 @@ use state::{
 };
 use tokio::time::sleep;
 
-use crate::{Node, TransientError, env::Entry};
+use crate::{core::Core, env::Entry, error::TransientError};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// Long enough for a node to sync its mark.
@@ -18,35 +18,35 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const ASKED_AT_ONCE: usize = 16;
 
 /// Runs on control's leader.
-pub(super) async fn raise_format(node: Arc<Node>) {
-    while node.format() < Format::LATEST {
-        match try_to_raise(&node).await {
+pub(super) async fn raise_format(core: Arc<Core>) {
+    while core.format() < Format::LATEST {
+        match try_to_raise(&core).await {
             Ok(true) => tracing::info!(format = %Format::LATEST, "raised the cluster's format version"),
             Ok(false) => {}
-            Err(transient) => tracing::warn!(%transient, "cannot raise the cluster's format version yet"),
+            Err(error) => tracing::warn!(%error, "cannot raise the cluster's format version yet"),
         }
-        sleep(node.settings.paced(ASK_EVERY)).await;
+        sleep(core.settings.paced(ASK_EVERY)).await;
     }
 }
 
 /// A node that has marked its data directory cannot go back, so none does until all have agreed.
-async fn try_to_raise(node: &Node) -> Result<bool, TransientError> {
+async fn try_to_raise(core: &Core) -> Result<bool, TransientError> {
     let members =
-        Vec::from_iter(node.cache().ok_or(TransientError::Starting)?.metadata.members.keys().copied());
-    if ask_all(node, &members, false).await.is_none() {
+        Vec::from_iter(core.cache().ok_or(TransientError::Starting)?.metadata.members.keys().copied());
+    if ask_all(core, &members, false).await.is_none() {
         return Ok(false);
     }
-    let Some(marked) = ask_all(node, &members, true).await else { return Ok(false) };
+    let Some(marked) = ask_all(core, &members, true).await else { return Ok(false) };
     let entry = Entry { command: Raise { marked }.encode().into(), ..Entry::default() };
-    let is_raised = node.propose_entry::<Raise>(GroupId::CONTROL, entry).await?;
-    node.refresh().await?;
+    let is_raised = core.propose_entry::<Raise>(GroupId::CONTROL, entry).await?;
+    core.refresh().await?;
     Ok(is_raised)
 }
 
 /// Every member's key, if all of them agree.
-async fn ask_all(node: &Node, members: &[NodeId], mark: bool) -> Option<BTreeMap<NodeId, KeyPin>> {
+async fn ask_all(core: &Core, members: &[NodeId], mark: bool) -> Option<BTreeMap<NodeId, KeyPin>> {
     let ask = |member| async move {
-        let key = node.env.groups.agrees_to(member, Format::LATEST, mark, ANSWER_WITHIN).await;
+        let key = core.env.groups.agrees_to(member, Format::LATEST, mark, ANSWER_WITHIN).await;
         key.map(|key| (member, key)).ok_or(())
     };
     stream::iter(members.to_vec()).map(ask).buffered(ASKED_AT_ONCE).try_collect().await.ok()

@@ -13,8 +13,7 @@ use state::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::HURRIED;
-use crate::{Node, TransientError, failure_watch::FailureWatch};
+use crate::{core::Core, error::TransientError, failure_watch::FailureWatch, settings::STARTUP_POLL};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// How many of the members that last answered are asked again in a round, in turn.
@@ -22,20 +21,20 @@ const ASKED_A_ROUND: usize = 12;
 
 /// What control's leader last heard from each member.
 #[derive(Default)]
-struct Roll {
+struct FailureDetector {
     answered: BTreeMap<NodeId, Instant>,
     silent_since: BTreeMap<NodeId, Instant>,
 }
 
-impl Roll {
+impl FailureDetector {
     /// Asks every member that is new or silent, and those that answered longest ago.
-    async fn call(&mut self, node: &Node, metadata: &ClusterMetadata) {
+    async fn poll(&mut self, core: &Core, metadata: &ClusterMetadata) {
         self.answered.retain(|id, _| metadata.members.contains_key(id));
         self.silent_since.retain(|id, _| metadata.members.contains_key(id));
         let mut due: Vec<_> = metadata.members.keys().copied().collect();
         due.sort_by_key(|id| self.answered.get(id));
         due.truncate(due.len() - self.answered.len() + ASKED_A_ROUND);
-        let answers = join_all(due.iter().map(|&id| node.env.groups.clock_of(id, ANSWER_WITHIN))).await;
+        let answers = join_all(due.iter().map(|&id| core.env.groups.clock_of(id, ANSWER_WITHIN))).await;
         for (id, answer) in due.into_iter().zip(answers) {
             if answer.is_some() {
                 self.silent_since.remove(&id);
@@ -52,42 +51,46 @@ impl Roll {
     }
 }
 
-pub(super) async fn arrange(node: Arc<Node>) {
-    let mut roll = Roll::default();
-    let mut watch = FailureWatch::new(&node, "place groups");
+pub(super) async fn arrange(core: Arc<Core>) {
+    let mut detector = FailureDetector::default();
+    let mut watch = FailureWatch::new(&core, "place groups");
     loop {
-        let is_busy = watch.note(arrange_once(&node, &mut roll).await).unwrap_or(false);
+        let is_busy = watch.note(arrange_once(&core, &mut detector).await).unwrap_or(false);
         let usual = Duration::from_secs(if is_busy { 1 } else { 3 });
-        sleep(if node.is_ready() { usual } else { node.settings.tick() }).await;
+        sleep(if core.is_ready() { usual } else { core.settings.tick() }).await;
     }
 }
 
 /// Returns whether groups are being founded or moved.
-async fn arrange_once(node: &Node, roll: &mut Roll) -> Result<bool, TransientError> {
-    let cache = node.refresh().await?;
-    let now = node.now().ok_or(TransientError::Starting)?;
-    roll.call(node, &cache.metadata).await;
-    let patience = Duration::from_secs(node.settings.replace_after_secs.into());
-    let command = Arrange { now, silent: roll.silent_for(Duration::ZERO), lost: roll.silent_for(patience) };
+async fn arrange_once(core: &Core, detector: &mut FailureDetector) -> Result<bool, TransientError> {
+    let cache = core.refresh().await?;
+    let now = core.now().ok_or(TransientError::Starting)?;
+    detector.poll(core, &cache.metadata).await;
+    let replace_after = Duration::from_secs(core.settings.replace_after_secs.into());
+    let command = Arrange {
+        now,
+        silent: detector.silent_for(Duration::ZERO),
+        lost: detector.silent_for(replace_after),
+    };
     let next = Placement::arranged(&cache.metadata, &command);
     if next != cache.metadata.placement {
-        node.propose(GroupId::CONTROL, &command).await?;
+        core.propose(GroupId::CONTROL, &command).await?;
     }
     Ok(!next.is_steady())
 }
 
 /// Each step is bounded and each wait is on the monotonic clock, which bounds how fast anything expires.
-pub(super) async fn advance_watermark(node: Arc<Node>) {
-    let mut watch = FailureWatch::new(&node, "move the watermark");
+pub(super) async fn advance_watermark(core: Arc<Core>) {
+    let mut watch = FailureWatch::new(&core, "move the watermark");
     loop {
-        let started = node.cache().is_some_and(|cache| cache.metadata.watermark.is_some());
-        sleep(if started { Duration::from_secs(Advance::EVERY_SECS) } else { HURRIED }).await;
+        let started = core.cache().is_some_and(|cache| cache.metadata.watermark.is_some());
+        sleep(if started { Duration::from_secs(Advance::EVERY_SECS) } else { STARTUP_POLL }).await;
         // Until control has three voters, cluster time is the founder's clock alone.
-        if !node.refresh().await.is_ok_and(|cache| cache.metadata.placement.serves(GroupId::CONTROL)) {
+        if !core.refresh().await.is_ok_and(|cache| cache.metadata.placement.serves(GroupId::CONTROL)) {
             continue;
         }
-        if let Some(now) = node.read_clocks().await {
-            watch.note(node.propose(GroupId::CONTROL, &Advance { now }).await);
+        if let Some(now) = core.read_clocks().await {
+            watch.note(core.propose(GroupId::CONTROL, &Advance { now }).await);
         }
     }
 }

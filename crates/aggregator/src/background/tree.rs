@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{Format, NodeId, control::ClusterMetadata, format};
 use tokio::time::{Instant, sleep};
 
-use crate::Node;
+use crate::core::Core;
 
 /// This many members are at the top, and as many below each member.
 const FAN_OUT: usize = 16;
@@ -44,54 +44,52 @@ fn parent_place(place: usize, misses: usize) -> Option<usize> {
     Some(place.checked_sub(FAN_OUT)? / FAN_OUT + misses % PARENTS)
 }
 
-impl Node {
-    /// Answers the call of a node below this one.
-    pub fn pass_on(&self, call: &[u8]) -> Option<Bytes> {
-        let known: u64 = decode(call)?;
-        // The age is taken first, so the view is at least that recent.
-        let (metadata_age, cache) = (self.cache_age()?, self.cache()?);
-        let ((reading, reading_age), version) = (self.clock.reading()?, cache.metadata.version);
-        let metadata = (version > known).then_some(&cache.metadata);
-        Some(encode(&News { version, metadata, metadata_age, reading, reading_age }))
-    }
-
-    fn parent(&self, misses: usize) -> Option<NodeId> {
-        let cache = self.cache()?;
-        let members = &cache.metadata.members;
-        members.keys().nth(parent_place(members.keys().position(|&id| id == self.id)?, misses)?).copied()
-    }
-
-    /// Whether this node is below the top of the tree.
-    pub(super) fn has_parent(&self) -> bool {
-        self.parent(0).is_some()
-    }
-
-    /// How long a node waits between two calls to its parent.
-    pub(super) fn news_gap(&self) -> Duration {
-        Duration::from_secs(1).max(2 * self.settings.tick())
-    }
-
-    async fn ask_for_news(&self, parent: NodeId) -> Option<()> {
-        let (call, asked) = (encode(&self.cache()?.metadata.version), Instant::now());
-        let patience = ANSWER_WITHIN.max(self.news_gap());
-        let news: News<ClusterMetadata> = decode(&self.env.groups.call(parent, call, patience).await?)?;
-        // The reading is dated from the answer and the view from the call, so neither is overstated.
-        if asked.elapsed() < ANSWER_WITHIN {
-            self.clock.hear(news.reading, Instant::now().checked_sub(news.reading_age)?);
+pub(super) async fn listen(core: Arc<Core>) {
+    let mut misses = 0;
+    loop {
+        if let Some(parent) = parent(&core, misses) {
+            misses += usize::from(ask_for_news(&core, parent).await.is_none());
         }
-        self.hear_of_metadata(news.version, news.metadata, asked.checked_sub(news.metadata_age)?).await;
-        (news.metadata_age < 3 * self.news_gap()).then_some(())
+        sleep(news_gap(&core)).await;
     }
 }
 
-pub(super) async fn listen(node: Arc<Node>) {
-    let mut misses = 0;
-    loop {
-        if let Some(parent) = node.parent(misses) {
-            misses += usize::from(node.ask_for_news(parent).await.is_none());
-        }
-        sleep(node.news_gap()).await;
+/// Answers the call of a node below this one.
+pub(crate) fn pass_on(core: &Core, call: &[u8]) -> Option<Bytes> {
+    let known: u64 = decode(call)?;
+    // The age is taken first, so the view is at least that recent.
+    let (metadata_age, cache) = (core.cache_age()?, core.cache()?);
+    let ((reading, reading_age), version) = (core.clock.reading()?, cache.metadata.version);
+    let metadata = (version > known).then_some(&cache.metadata);
+    Some(encode(&News { version, metadata, metadata_age, reading, reading_age }))
+}
+
+fn parent(core: &Core, misses: usize) -> Option<NodeId> {
+    let cache = core.cache()?;
+    let members = &cache.metadata.members;
+    members.keys().nth(parent_place(members.keys().position(|&id| id == core.id)?, misses)?).copied()
+}
+
+/// Whether this node is below the top of the tree.
+pub(super) fn has_parent(core: &Core) -> bool {
+    parent(core, 0).is_some()
+}
+
+/// How long a node waits between two calls to its parent.
+pub(super) fn news_gap(core: &Core) -> Duration {
+    Duration::from_secs(1).max(2 * core.settings.tick())
+}
+
+async fn ask_for_news(core: &Core, parent: NodeId) -> Option<()> {
+    let (call, asked) = (encode(&core.cache()?.metadata.version), Instant::now());
+    let timeout = ANSWER_WITHIN.max(news_gap(core));
+    let news: News<ClusterMetadata> = decode(&core.env.groups.call(parent, call, timeout).await?)?;
+    // The reading is dated from the answer and the view from the call, so neither is overstated.
+    if asked.elapsed() < ANSWER_WITHIN {
+        core.clock.hear(news.reading, Instant::now().checked_sub(news.reading_age)?);
     }
+    core.hear_of_metadata(news.version, news.metadata, asked.checked_sub(news.metadata_age)?).await;
+    (news.metadata_age < 3 * news_gap(core)).then_some(())
 }
 
 #[cfg(test)]

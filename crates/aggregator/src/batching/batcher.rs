@@ -1,4 +1,7 @@
-//! Turns many small requests into few large entries.
+//! Group commit: many callers add to one open buffer, which is flushed when it is full or its period is over.
+//!
+//! This works like Nagle's algorithm. After a quiet spell a buffer is flushed at once, and under load it is flushed
+//! once a period.
 
 use std::{sync::Arc, time::Duration};
 
@@ -8,81 +11,97 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::Node;
+use crate::core::Core;
 
-/// Work that is cheaper together.
-pub trait Batch: Default + Send + 'static {
+/// A buffer of work that is cheaper to do together.
+pub(crate) trait Flush: Default + Send + 'static {
+    /// What flushing needs besides the [`Core`]. It lives as long as the [`Batcher`].
+    type Context: Send + Sync;
+    /// The result of a flush, which everybody who added to the buffer sees.
     type Outcome: Send + Sync;
-    /// The least time between two batches that are not full. After a quiet spell, one leaves at once.
+    /// The least time between two flushes of buffers that are not full.
     const PERIOD: Duration;
 
-    /// The period that follows this batch.
+    /// The period that follows this buffer's flush.
     fn period(&self) -> Duration {
         Self::PERIOD
     }
 
+    /// Whether to flush without waiting for the period to end.
     fn is_full(&self) -> bool;
-    fn send(self, node: &Arc<Node>) -> impl Future<Output = Self::Outcome> + Send;
+
+    /// Does the buffered work.
+    fn flush(self, core: &Arc<Core>, context: &Self::Context) -> impl Future<Output = Self::Outcome> + Send;
 }
 
-/// Where everybody who added to a batch finds its outcome.
-pub(crate) type Receipt<B> = Arc<SetOnce<<B as Batch>::Outcome>>;
+/// Where everybody who added to a buffer finds the outcome of its flush.
+pub(crate) type Receipt<B> = Arc<SetOnce<<B as Flush>::Outcome>>;
 
-pub(crate) struct Gather<B: Batch>(Arc<Mutex<State<B>>>);
+/// Keeps one buffer open, and flushes each in a task of its own, so that flushes may overlap.
+pub(crate) struct Batcher<B: Flush>(Arc<Shared<B>>);
 
-struct State<B: Batch> {
+struct Shared<B: Flush> {
+    core: Arc<Core>,
+    context: B::Context,
+    state: Mutex<State<B>>,
+}
+
+struct State<B: Flush> {
     open: Option<(B, Receipt<B>)>,
+    /// When the current period ends.
     next: Instant,
 }
 
-impl<B: Batch> State<B> {
+impl<B: Flush> State<B> {
     fn close_if(&mut self, is_due: impl FnOnce(&B, &Receipt<B>) -> bool) -> Option<(B, Receipt<B>)> {
-        let closed = self.open.take_if(|(batch, receipt)| is_due(batch, receipt))?;
+        let closed = self.open.take_if(|(buffer, receipt)| is_due(buffer, receipt))?;
         self.next = Instant::now() + closed.0.period();
         Some(closed)
     }
 }
 
-impl<B: Batch> Default for Gather<B> {
-    fn default() -> Self {
-        Self(Arc::new(Mutex::new(State { open: None, next: Instant::now() })))
+impl<B: Flush> Batcher<B> {
+    pub fn new(core: &Arc<Core>, context: B::Context) -> Self {
+        let state = Mutex::new(State { open: None, next: Instant::now() });
+        Self(Arc::new(Shared { core: core.clone(), context, state }))
     }
-}
 
-impl<B: Batch> Gather<B> {
-    /// Lets `put` add to the open batch. The batch is sent even if nobody waits for the receipt.
-    pub fn add<T>(&self, node: &Arc<Node>, put: impl FnOnce(&mut B) -> T) -> (T, Receipt<B>) {
-        let mut state = self.0.lock();
+    pub fn context(&self) -> &B::Context {
+        &self.0.context
+    }
+
+    /// Lets `put` add to the open buffer. The buffer is flushed even if nobody waits for the receipt.
+    pub fn add<T>(&self, put: impl FnOnce(&mut B) -> T) -> (T, Receipt<B>) {
+        let mut state = self.0.state.lock();
         let due = state.open.is_none().then_some(state.next);
-        let (batch, receipt) = state.open.get_or_insert_with(Default::default);
-        let (added, receipt) = (put(batch), receipt.clone());
-        let full = state.close_if(|batch, _| batch.is_full());
+        let (buffer, receipt) = state.open.get_or_insert_with(Default::default);
+        let added = put(buffer);
+        let receipt = receipt.clone();
+        let full = state.close_if(|buffer, _| buffer.is_full());
         drop(state);
         if let Some(full) = full {
-            node.spawn(send(node.clone(), full));
+            self.0.core.spawn(self.0.clone().flush(full));
         } else if let Some(due) = due {
-            node.spawn(send_when_due(node.clone(), self.0.clone(), receipt.clone(), due));
+            self.0.core.spawn(self.0.clone().flush_when_due(receipt.clone(), due));
         }
         (added, receipt)
     }
 }
 
-async fn send_when_due<B: Batch>(
-    node: Arc<Node>,
-    state: Arc<Mutex<State<B>>>,
-    receipt: Receipt<B>,
-    due: Instant,
-) {
-    if due > Instant::now() {
-        sleep_until(due).await;
+impl<B: Flush> Shared<B> {
+    /// Flushes the buffer that `receipt` belongs to at `due`, unless it has filled up before.
+    async fn flush_when_due(self: Arc<Self>, receipt: Receipt<B>, due: Instant) {
+        if due > Instant::now() {
+            sleep_until(due).await;
+        }
+        let closed = self.state.lock().close_if(|_, open| Arc::ptr_eq(open, &receipt));
+        if let Some(closed) = closed {
+            self.flush(closed).await;
+        }
     }
-    let batch = state.lock().close_if(|_, open| Arc::ptr_eq(open, &receipt));
-    if let Some(batch) = batch {
-        send(node, batch).await;
-    }
-}
 
-async fn send<B: Batch>(node: Arc<Node>, (batch, receipt): (B, Receipt<B>)) {
-    let is_first = receipt.set(batch.send(&node).await).is_ok();
-    assert!(is_first, "a batch is taken, and so sent, once");
+    async fn flush(self: Arc<Self>, (buffer, receipt): (B, Receipt<B>)) {
+        let outcome = buffer.flush(&self.core, &self.context).await;
+        assert!(receipt.set(outcome).is_ok(), "a buffer is closed, and so flushed, once");
+    }
 }

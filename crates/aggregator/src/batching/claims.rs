@@ -1,5 +1,6 @@
 //! Claims report IDs. The claims of every job and task on a node travel together, one entry a shard.
 
+use crate::limits::verify::weight;
 use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
@@ -8,38 +9,42 @@ use state::{
     shard::{Claim, Claimed, Claims},
 };
 
+use super::{
+    batcher::{Batcher, Flush},
+    proposals::Proposals,
+};
 use crate::{
-    Node, TransientError,
-    cache::KnownTask,
-    errands::Errands,
-    gather::{Batch, Gather},
-    shifts::weight,
+    core::{Core, metadata::KnownTask},
+    error::TransientError,
+    limits::memory::Budget,
 };
 
-pub(crate) type Claimer = Gather<Pending>;
+/// A buffer is full at this many claims.
+const FULL_CLAIMS: usize = 100_000;
 
 #[derive(Default)]
-pub(crate) struct Pending {
+struct PendingClaims {
     claims: Vec<Claim>,
     weight: u64,
     /// The reports hold a quarter of the memory that the Leader has for jobs, and so wait no longer.
     is_heavy: bool,
-    riders: Errands,
+    piggybacked: Proposals,
 }
 
-impl Batch for Pending {
+impl Flush for PendingClaims {
+    type Context = ();
     type Outcome = Result<Vec<Claimed>, TransientError>;
     // No client waits for a claim, and an entry costs as much as a thousand of them.
     const PERIOD: Duration = Duration::from_millis(250);
 
     fn is_full(&self) -> bool {
-        self.claims.len() >= 100_000 || self.is_heavy || self.riders.is_full()
+        self.claims.len() >= FULL_CLAIMS || self.is_heavy || self.piggybacked.is_full()
     }
 
-    async fn send(self, node: &Arc<Node>) -> Self::Outcome {
-        let Self { claims, riders: mut errands, .. } = self;
+    async fn flush(self, core: &Arc<Core>, (): &()) -> Self::Outcome {
+        let Self { claims, piggybacked: mut proposals, .. } = self;
         let mut tickets = Vec::new();
-        let addressed = node.cache_with(|cache| cache.is_ready).await.and_then(|cache| {
+        let addressed = core.cache_with(|cache| cache.is_ready).await.and_then(|cache| {
             let shards = cache.shards()?;
             let mut by_shard = vec![Vec::new(); shards.len()];
             for (at, claim) in claims.iter().enumerate() {
@@ -47,13 +52,13 @@ impl Batch for Pending {
             }
             for (&shard, places) in shards.iter().zip(by_shard).filter(|(_, places)| !places.is_empty()) {
                 let packed: Claims = places.iter().map(|&at| claims[at]).collect();
-                tickets.push((errands.add(shard, packed.encode()), places));
+                tickets.push((proposals.add(shard, packed.encode()), places));
             }
             Ok(())
         });
-        // The riders go on even if the claims fail.
-        let sender = node.clone();
-        node.spawn(async move { errands.send(&sender).await });
+        // The piggybacked requests go on even if the claims fail.
+        let sender = core.clone();
+        core.spawn(async move { proposals.flush(&sender, &()).await });
         addressed?;
         let (tickets, places): (Vec<_>, Vec<_>) = tickets.into_iter().unzip();
         let replies = try_join_all(tickets.into_iter().map(|ticket| ticket.reply::<Claims>())).await?;
@@ -65,21 +70,32 @@ impl Batch for Pending {
     }
 }
 
-impl Node {
+/// Claims report IDs in the shards, for all of a node's jobs together.
+pub(crate) struct ClaimBatcher {
+    batcher: Batcher<PendingClaims>,
+    /// Claims for reports of this [`weight`] are flushed at once, since their jobs hold memory while they wait.
+    heavy_weight: u64,
+}
+
+impl ClaimBatcher {
+    pub fn new(core: &Arc<Core>, job_memory: &Budget) -> Self {
+        Self { batcher: Batcher::new(core, ()), heavy_weight: job_memory.size() / 4 }
+    }
+
     /// The outcome of each claim. Asking again with the same owners gives the same winners.
     pub(crate) async fn claim(
-        self: &Arc<Self>,
+        &self,
         task: &KnownTask,
         claims: Vec<Claim>,
     ) -> Result<Vec<Claimed>, TransientError> {
         if claims.is_empty() {
             return Ok(Vec::new());
         }
-        let (range, receipt) = self.claimer.add(self, |pending| {
+        let (range, receipt) = self.batcher.add(|pending| {
             let start = pending.claims.len();
             let reports = claims.len() as u64;
             pending.weight += weight(reports, reports * task.verifier.report_len() as u64);
-            pending.is_heavy = pending.weight >= self.jobs.size() / 4;
+            pending.is_heavy = pending.weight >= self.heavy_weight;
             pending.claims.extend(claims);
             start..pending.claims.len()
         });
@@ -87,12 +103,13 @@ impl Node {
     }
 
     /// Sends a shard a request that is safe to repeat, in the entry of the next claims.
-    pub(crate) async fn ride_with_claims<R: Request>(
-        self: &Arc<Self>,
+    pub(crate) async fn piggyback<R: Request>(
+        &self,
         shard: GroupId,
         request: &R,
     ) -> Result<R::Reply, TransientError> {
         let request = request.encode();
-        self.claimer.add(self, |pending| pending.riders.add(shard, request)).0.reply::<R>().await
+        let (ticket, _) = self.batcher.add(|pending| pending.piggybacked.add(shard, request));
+        ticket.reply::<R>().await
     }
 }

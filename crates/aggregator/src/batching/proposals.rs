@@ -7,17 +7,18 @@ use futures::future::join_all;
 use state::{Command, GroupId, Request, Several};
 use tokio::sync::SetOnce;
 
-use crate::{
-    Node, TransientError,
-    gather::{Batch, Gather},
-};
+use super::batcher::{Batcher, Flush};
+use crate::{core::Core, error::TransientError};
 
-pub(crate) type Courier = Gather<Errands>;
+/// A buffer is full at this size.
+const FULL_BYTES: usize = 1 << 20;
+
+/// The reply to each request in one group's entry.
 type Replies = Arc<SetOnce<Result<Vec<Bytes>, TransientError>>>;
 
 /// Requests that are safe to repeat.
 #[derive(Default)]
-pub(crate) struct Errands {
+pub(crate) struct Proposals {
     by_group: BTreeMap<GroupId, (Vec<Bytes>, Replies)>,
     bytes: usize,
 }
@@ -35,7 +36,7 @@ impl Ticket {
     }
 }
 
-impl Errands {
+impl Proposals {
     pub fn add(&mut self, group: GroupId, request: Vec<u8>) -> Ticket {
         let (requests, replies) = self.by_group.entry(group).or_default();
         self.bytes += request.len();
@@ -44,30 +45,38 @@ impl Errands {
     }
 }
 
-impl Batch for Errands {
+impl Flush for Proposals {
+    type Context = ();
     type Outcome = ();
     const PERIOD: Duration = Duration::from_millis(25);
 
     fn is_full(&self) -> bool {
-        self.bytes >= 1 << 20
+        self.bytes >= FULL_BYTES
     }
 
-    async fn send(self, node: &Arc<Node>) {
+    async fn flush(self, core: &Arc<Core>, (): &()) {
         let send = async |(group, (requests, replies)): (_, (_, Replies))| {
-            _ = replies.set(node.propose_idempotent(group, &Several(requests)).await);
+            _ = replies.set(core.propose_idempotent(group, &Several(requests)).await);
         };
         join_all(self.by_group.into_iter().map(send)).await;
     }
 }
 
-impl Node {
-    /// Like [`Self::propose_idempotent`], in an entry with whatever else goes to `group` soon.
-    pub(crate) async fn dispatch<C: Command>(
-        self: &Arc<Self>,
-        group: GroupId,
-        command: &C,
-    ) -> Result<C::Reply, TransientError> {
-        let command = self.encode(command)?;
-        self.courier.add(self, |errands| errands.add(group, command)).0.reply::<C>().await
+/// Proposes commands that are safe to repeat, many in one entry.
+pub(crate) struct ProposalBatcher {
+    core: Arc<Core>,
+    batcher: Batcher<Proposals>,
+}
+
+impl ProposalBatcher {
+    pub fn new(core: &Arc<Core>) -> Self {
+        Self { core: core.clone(), batcher: Batcher::new(core, ()) }
+    }
+
+    /// Like [`Core::propose_idempotent`], in an entry with whatever else goes to `group` soon.
+    pub async fn propose<C: Command>(&self, group: GroupId, command: &C) -> Result<C::Reply, TransientError> {
+        let command = self.core.encode(command)?;
+        let (ticket, _) = self.batcher.add(|proposals| proposals.add(group, command));
+        ticket.reply::<C>().await
     }
 }

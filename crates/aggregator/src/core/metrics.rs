@@ -9,9 +9,7 @@ use prometheus::{
     core::Collector,
 };
 use serde::{Deserialize, Serialize};
-use state::{GroupKind, lane::ReadBacklog, refusals::RefusalReason};
-
-use crate::Node;
+use state::refusals::RefusalReason;
 
 const UPLOAD_BUCKETS_SECS: [f64; 12] = [0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
 
@@ -136,20 +134,6 @@ impl Series {
 
     pub fn family(&self, name: &str, help: &str, labels: &[&str]) -> IntGaugeVec {
         self.add(IntGaugeVec::new(Opts::new(name, help), labels))
-    }
-}
-
-impl Node {
-    /// What waits in the lanes that this node leads.
-    pub async fn own_backlog(&self) -> Waiting {
-        let mut waiting = Waiting::default();
-        for lane in self.env.groups.leading().into_iter().filter(|group| group.kind() == GroupKind::Lane) {
-            let Ok(backlog) = self.read_stale(lane, &ReadBacklog).await else { continue };
-            waiting.reports += backlog.reports;
-            waiting.bytes += backlog.bytes;
-            waiting.since = waiting.since.into_iter().chain(backlog.waiting_since).min();
-        }
-        waiting
     }
 }
 

@@ -1,145 +1,125 @@
 //! A running node's shared state, and its typed access to the groups.
 
-use std::{sync::Arc, time::Duration};
+pub(crate) mod alarms;
+pub(crate) mod clock;
+pub(crate) mod hash;
+pub(crate) mod losses;
+pub(crate) mod metadata;
+pub mod metrics;
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::{Duration, UNIX_EPOCH},
+};
 
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use dap::Time;
-use state::{Command, Format, GroupId, NodeId, Query, Request};
-use tokio::sync::oneshot;
+use futures::future::join_all;
+use state::{
+    Command, Format, GroupId, NodeId, Query, Request, TaskKey,
+    control::{ClusterMetadata, ReadMetadata, TaskSettings},
+};
+use tokio::{
+    sync::{Mutex, oneshot},
+    time::{Instant, sleep_until},
+};
 use tokio_util::sync::CancellationToken;
 
-use crate::{
-    Alarm, MetadataCache, Settings,
-    alarms::Alarms,
-    api::BodyBudget,
-    budget::Budget,
-    cache::Refresher,
-    claims::Claimer,
-    clock::ClusterClock,
-    env::{Entry, Env, GroupError},
-    errands::Courier,
-    helper::job::Crowd,
-    leader::{Addresses, Contacts, Intake, RefusalCounter, Throttle, collect::census::Censuses},
+use self::{
+    alarms::{Alarm, AlarmKind, Alarms},
+    clock::{ClusterClock, disagreement},
     losses::Losses,
+    metadata::{KnownTask, MetadataCache},
     metrics::Metrics,
-    room::Probes,
-    shifts::{Shift, Shifts},
-    upkeep,
+};
+use crate::{
+    env::{Entry, Env, GroupError},
+    error::TransientError,
+    settings::Settings,
 };
 
 const GROUP_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A node's own trouble. It fails the attempt and never the report, so a client sees 503.
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum TransientError {
-    #[error("this node has not yet reached its cluster")]
-    Starting,
-    #[error("{0}")]
-    Busy(&'static str),
-    #[error("{group}: {error}")]
-    Group { group: GroupId, error: GroupError },
-    #[error("this needs format version {0}, and the cluster has not been raised to it: upgrade every node")]
-    NotRaised(Format),
-    #[error("{0}")]
-    Local(String),
-}
+/// However many requests name unknown tasks or keys, control is read no more often than this.
+const REFRESH_GAP: Duration = Duration::from_millis(100);
 
-impl TransientError {
-    pub(crate) fn local(cause: impl ToString) -> Self {
-        Self::Local(cause.to_string())
-    }
+/// A later answer is too old to count as a reading.
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
-    /// Whether a command that met this may still have been applied.
-    pub(crate) fn is_unknown(&self) -> bool {
-        !matches!(self, Self::Group { error: GroupError::Refused(_), .. } | Self::NotRaised(_))
-    }
-}
+/// However many timestamps call for it, the voters' clocks are read no more often than this.
+const CATCH_UP_GAP: Duration = Duration::from_millis(100);
 
-/// One Leader or Helper node. It holds nothing that a crash could lose.
-pub struct Node {
+/// Adding up more bytes of shares than this is worth handing over to a compute thread.
+const MAX_INLINE_BYTES: usize = 128 << 10;
+
+/// What the Leader and the Helper both stand on. It holds nothing that a crash could lose.
+pub struct Core {
+    /// This node's ID in its cluster.
     pub id: NodeId,
+    /// This node's local tuning.
     pub settings: Settings,
+    /// The way to everything outside the node.
     pub env: Env,
-    pub(crate) cache: ArcSwapOption<MetadataCache>,
-    pub(crate) refresher: Refresher,
-    pub(crate) clock: ClusterClock,
-    pub(crate) claimer: Claimer,
-    pub(crate) courier: Courier,
-    pub(crate) crowd: Crowd,
-    pub(crate) shifts: Shifts,
-    pub intake: Intake,
-    pub(crate) throttle: Throttle,
-    pub(crate) censuses: Censuses,
-    pub(crate) addresses: Addresses,
-    pub(crate) contacts: Contacts,
-    pub(crate) bodies: BodyBudget,
-    pub(crate) jobs: Budget,
-    pub(crate) refusals: RefusalCounter,
-    pub(crate) losses: Losses,
+    /// The conditions that need an operator.
     pub alarms: Alarms,
-    pub metrics: Metrics,
-    pub(crate) probes: tokio::sync::Mutex<Probes>,
+    /// The counters and gauges of the metrics page.
+    pub metrics: Arc<Metrics>,
+    /// Recent successes and failures, which raise an alarm when too many are failures.
+    pub losses: Losses,
     /// Cancelled once the node has told its load balancer that it is going.
     pub leaving: CancellationToken,
+    pub(crate) clock: ClusterClock,
+    /// When [`Self::catch_up`] last began to read the clocks, and whether it succeeded. Held during the next reading.
+    caught_up: Mutex<Option<(Instant, bool)>>,
+    cache: ArcSwapOption<MetadataCache>,
+    refresher: Refresher,
     stopped: CancellationToken,
 }
 
-impl Node {
-    /// Starts the node's drivers. It serves requests through [`crate::api::handle`].
-    pub fn start(id: NodeId, settings: Settings, env: Env) -> Arc<Self> {
-        let node = Arc::new(Self {
+/// Lets everybody who wants a fresh view at about the same time share one read.
+#[derive(Default)]
+struct Refresher {
+    started: AtomicU64,
+    /// Held while the catalog is replaced.
+    last: Mutex<Option<Refreshed>>,
+    /// The catalog holds everything that control had committed by then.
+    current_at: parking_lot::Mutex<Option<Instant>>,
+}
+
+struct Refreshed {
+    number: u64,
+    at: Instant,
+    outcome: Result<Arc<MetadataCache>, TransientError>,
+}
+
+/// Life cycle and threads.
+impl Core {
+    pub(crate) fn new(id: NodeId, settings: Settings, env: Env) -> Self {
+        let metrics = Arc::new(Metrics::default());
+        Self {
             id,
-            cache: ArcSwapOption::empty(),
-            refresher: Refresher::default(),
-            clock: ClusterClock::default(),
-            claimer: Claimer::default(),
-            courier: Courier::default(),
-            crowd: Crowd::default(),
-            shifts: Shifts::new(&settings),
-            intake: Intake::new(&settings),
-            throttle: Throttle::default(),
-            censuses: Censuses::default(),
-            addresses: Addresses::default(),
-            contacts: Contacts::default(),
-            bodies: BodyBudget::megabytes(settings.requests_memory_mb),
-            jobs: Budget::megabytes(settings.jobs_memory_mb),
-            refusals: RefusalCounter::default(),
-            losses: Losses::default(),
-            alarms: Alarms::default(),
-            metrics: Metrics::default(),
-            probes: Default::default(),
-            leaving: CancellationToken::new(),
-            stopped: CancellationToken::new(),
             settings,
             env,
-        });
-        upkeep::start(&node);
-        node
+            alarms: Alarms::default(),
+            losses: Losses::new(metrics.clone()),
+            metrics,
+            leaving: CancellationToken::new(),
+            clock: ClusterClock::default(),
+            caught_up: Mutex::default(),
+            cache: ArcSwapOption::empty(),
+            refresher: Refresher::default(),
+            stopped: CancellationToken::new(),
+        }
     }
 
     /// Ends every driver wherever it stands, as a crash would.
     pub fn stop(&self) {
         self.stopped.cancel();
-    }
-
-    pub fn cache(&self) -> Option<Arc<MetadataCache>> {
-        self.cache.load_full()
-    }
-
-    /// The cluster's format version, as far as this node has heard.
-    pub fn format(&self) -> Format {
-        self.cache.load().as_ref().map_or(Format::V1, |cache| cache.metadata.format)
-    }
-
-    /// Encodes a request, unless some member may be unable to read it.
-    pub fn encode<R: Request>(&self, request: &R) -> Result<Vec<u8>, TransientError> {
-        (R::FORMAT <= self.format()).then(|| request.encode()).ok_or(TransientError::NotRaised(R::FORMAT))
-    }
-
-    /// Cluster time. No node judges anything by its own wall clock.
-    pub fn now(&self) -> Option<Time> {
-        self.clock.now()
     }
 
     /// Whether the cluster is whole enough, and this node informed enough, to take reports.
@@ -157,6 +137,41 @@ impl Node {
         self.metrics.reports_aggregated.get()
     }
 
+    pub(crate) async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.env.platform.compute(Box::new(move || drop(sender.send(work())))).await;
+        receiver.await.expect("the platform runs the work before it returns")
+    }
+
+    /// Adds up this many bytes of shares. A few cost less than a hand-over to another thread.
+    pub(crate) async fn add_up<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if bytes <= MAX_INLINE_BYTES { work() } else { self.compute(work).await }
+    }
+
+    /// The wait between two rounds of work that every member brings to control, or control to every member.
+    /// Past `members` it grows with the cluster, so that control's work does not.
+    pub fn spaced(&self, usual: Duration, members: u32) -> Duration {
+        let size = self.cache().map_or(0, |cache| cache.metadata.members.len() as u32);
+        usual * size.max(members) / members
+    }
+
+    /// Runs `task` until it ends or the node stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stopped.clone().run_until_cancelled_owned(task));
+    }
+}
+
+/// Typed requests to the Raft groups.
+impl Core {
+    /// Encodes a request, unless some member may be unable to read it.
+    pub fn encode<R: Request>(&self, request: &R) -> Result<Vec<u8>, TransientError> {
+        (R::FORMAT <= self.format()).then(|| request.encode()).ok_or(TransientError::NotRaised(R::FORMAT))
+    }
+
     pub async fn propose<C: Command>(&self, group: GroupId, command: &C) -> Result<C::Reply, TransientError> {
         self.propose_with(group, command, Bytes::new()).await
     }
@@ -166,6 +181,15 @@ impl Node {
             group,
             self.env.groups.read(group, self.encode(query)?.into(), self.group_timeout()).await,
         )
+    }
+
+    /// Asks the local replica. The answer may be stale, so it can suggest a step but decides nothing.
+    pub(crate) async fn read_stale<Q: Query>(
+        &self,
+        group: GroupId,
+        query: &Q,
+    ) -> Result<Q::Reply, TransientError> {
+        decode::<Q>(group, self.env.groups.read_stale(group, self.encode(query)?.into()).await)
     }
 
     pub(crate) async fn propose_with<C: Command>(
@@ -186,11 +210,6 @@ impl Node {
         decode::<C>(group, self.env.groups.propose(group, entry, self.group_timeout()).await)
     }
 
-    /// Long enough for a group to elect a new leader, whatever the tick.
-    fn group_timeout(&self) -> Duration {
-        GROUP_TIMEOUT.max(15 * self.settings.tick())
-    }
-
     /// Proposes a command that is safe to repeat, once more if a change of leader swallowed it.
     pub(crate) async fn propose_idempotent<C: Command>(
         &self,
@@ -203,13 +222,26 @@ impl Node {
         }
     }
 
-    /// Asks the local replica. The answer may be stale, so it can suggest a step but decides nothing.
-    pub(crate) async fn read_stale<Q: Query>(
-        &self,
-        group: GroupId,
-        query: &Q,
-    ) -> Result<Q::Reply, TransientError> {
-        decode::<Q>(group, self.env.groups.read_stale(group, self.encode(query)?.into()).await)
+    /// Long enough for a group to elect a new leader, whatever the tick.
+    fn group_timeout(&self) -> Duration {
+        GROUP_TIMEOUT.max(15 * self.settings.tick())
+    }
+}
+
+fn decode<R: Request>(group: GroupId, reply: Result<Bytes, GroupError>) -> Result<R::Reply, TransientError> {
+    R::decode_reply(&reply.map_err(|error| TransientError::Group { group, error })?)
+        .map_err(TransientError::local)
+}
+
+/// The cache of the metadata that control holds.
+impl Core {
+    pub fn cache(&self) -> Option<Arc<MetadataCache>> {
+        self.cache.load_full()
+    }
+
+    /// The cluster's format version, as far as this node has heard.
+    pub fn format(&self) -> Format {
+        self.cache.load().as_ref().map_or(Format::V1, |cache| cache.metadata.format)
     }
 
     /// The catalog and cluster time, once the node has both.
@@ -217,37 +249,171 @@ impl Node {
         self.cache().zip(self.now()).ok_or(TransientError::Starting)
     }
 
-    pub(crate) async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let (sender, receiver) = oneshot::channel();
-        self.env.platform.compute(Box::new(move || drop(sender.send(work())))).await;
-        receiver.await.expect("the platform runs the work before it returns")
+    /// A catalog that holds everything that control had committed before this call.
+    pub async fn refresh(&self) -> Result<Arc<MetadataCache>, TransientError> {
+        let too_early = self.refresher.started.load(Ordering::SeqCst);
+        let mut last = self.refresher.last.lock().await;
+        match &*last {
+            Some(last) if last.number > too_early => return last.outcome.clone(),
+            Some(last) => tokio::time::sleep_until(last.at + REFRESH_GAP).await,
+            None => {}
+        }
+        let (number, at) = (self.refresher.started.fetch_add(1, Ordering::SeqCst) + 1, Instant::now());
+        let outcome = self.read_cache().await;
+        if outcome.is_ok() {
+            *self.refresher.current_at.lock() = Some(at);
+        }
+        *last = Some(Refreshed { number, at, outcome: outcome.clone() });
+        outcome
     }
 
-    /// Verifies reports, and then ends the shift.
-    pub(crate) async fn verify<T: Send + 'static>(
+    async fn read_cache(&self) -> Result<Arc<MetadataCache>, TransientError> {
+        let cached = self.cache();
+        let known = cached.as_ref().map_or(0, |cache| cache.metadata.version);
+        let Some(metadata) = self.read(GroupId::CONTROL, &ReadMetadata { known }).await? else {
+            return cached.ok_or(TransientError::Starting);
+        };
+        self.install(metadata)
+    }
+
+    fn install(&self, metadata: ClusterMetadata) -> Result<Arc<MetadataCache>, TransientError> {
+        let cache = Arc::new(MetadataCache::new(self.id, metadata, self.cache().as_deref())?);
+        self.env.groups.place(&cache.metadata);
+        self.cache.store(Some(cache.clone()));
+        Ok(cache)
+    }
+
+    /// How long ago the catalog was known to hold everything that control had committed.
+    pub(crate) fn cache_age(&self) -> Option<Duration> {
+        self.refresher.current_at.lock().map(|at| at.elapsed())
+    }
+
+    /// Takes another node's word that the view with this `version` was `current_at` some time. This never
+    /// stands in for [`Self::refresh`], nor takes the catalog back.
+    pub(crate) async fn hear_of_metadata(
         &self,
-        shift: Shift,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        self.compute(move || (work(), drop(shift)).0).await
+        version: u64,
+        metadata: Option<ClusterMetadata>,
+        current_at: Instant,
+    ) {
+        let _replacing = self.refresher.last.lock().await;
+        let own = || self.cache().map(|cache| cache.metadata.version);
+        if let Some(metadata) = metadata.filter(|metadata| own().is_some_and(|own| own < metadata.version)) {
+            _ = self.install(metadata);
+        }
+        if own() == Some(version) {
+            let mut known = self.refresher.current_at.lock();
+            *known = known.max(Some(current_at));
+        }
     }
 
-    /// Adds up this many bytes of shares. A few cost less than a hand-over to another thread.
-    pub(crate) async fn add_up<T: Send + 'static>(
+    /// The cached catalog if it `suffices`, or else a fresh one. Only what a fresh one lacks is really unknown.
+    pub async fn cache_with(
         &self,
-        bytes: usize,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        if bytes <= 128 << 10 { work() } else { self.compute(work).await }
+        suffices: impl FnOnce(&MetadataCache) -> bool,
+    ) -> Result<Arc<MetadataCache>, TransientError> {
+        match self.cache().ok_or(TransientError::Starting)? {
+            cache if suffices(&cache) => Ok(cache),
+            // Boxed, because this is rare and every request's future would carry it.
+            _ => Box::pin(self.refresh()).await,
+        }
     }
 
-    /// Runs `task` until it ends or the node stops.
-    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.stopped.clone().run_until_cancelled_owned(task));
+    /// A catalog to judge these key IDs by.
+    pub(crate) async fn cache_for_keys(
+        &self,
+        mut ids: impl Iterator<Item = u8>,
+    ) -> Result<Arc<MetadataCache>, TransientError> {
+        self.cache_with(|cache| ids.all(|id| cache.keys.contains(id))).await
+    }
+
+    /// A task that a group has named, and that therefore exists.
+    pub async fn task(&self, key: TaskKey) -> Result<Arc<KnownTask>, TransientError> {
+        let cache = self.cache_with(|cache| cache.task_by_key(key).is_some()).await?;
+        cache
+            .task_by_key(key)
+            .cloned()
+            .ok_or_else(|| TransientError::local(format!("control has no task {}", key.0)))
     }
 }
 
-fn decode<R: Request>(group: GroupId, reply: Result<Bytes, GroupError>) -> Result<R::Reply, TransientError> {
-    R::decode_reply(&reply.map_err(|error| TransientError::Group { group, error })?)
-        .map_err(TransientError::local)
+/// Cluster time.
+impl Core {
+    /// Cluster time. No node judges anything by its own wall clock.
+    pub fn now(&self) -> Option<Time> {
+        self.clock.now()
+    }
+
+    /// Sets cluster time afresh, and returns it if a majority answered.
+    pub(crate) async fn read_clocks(&self) -> Option<Time> {
+        let cache = self.cache()?;
+        let voters = cache.metadata.placement.nodes(GroupId::CONTROL);
+        let readings = join_all(voters.iter().map(|&voter| self.wall_clock(voter)));
+        let (asked, readings) = (Instant::now(), readings.await);
+        // If this process was paused meanwhile, the readings are as old as the pause.
+        if asked.elapsed() >= 2 * CLOCK_TIMEOUT {
+            return None;
+        }
+        let answered = voters.iter().zip(&readings).filter_map(|(&voter, &reading)| Some((voter, reading?)));
+        let mut clocks = BTreeMap::from_iter(answered);
+        let time = self.clock.set(readings);
+        if !clocks.contains_key(&self.id) {
+            clocks.extend(self.wall_clock(self.id).await.map(|own| (self.id, own)));
+        }
+        match disagreement(&clocks) {
+            Some((behind, ahead, gap)) => {
+                let name =
+                    |id| cache.metadata.members.get(&id).map_or("a former member", |member| &member.name);
+                let detail = format!(
+                    "the clock of {} is {} s behind that of {}",
+                    name(behind),
+                    gap.as_secs(),
+                    name(ahead)
+                );
+                self.alarms.raise(AlarmKind::ClocksDisagree, None, detail);
+            }
+            None => self.alarms.clear(AlarmKind::ClocksDisagree, None),
+        }
+        time
+    }
+
+    /// A node's wall clock, as the time since the epoch.
+    async fn wall_clock(&self, node: NodeId) -> Option<Duration> {
+        let time = self.env.groups.clock_of(node, CLOCK_TIMEOUT).await?;
+        Some(time.duration_since(UNIX_EPOCH).unwrap_or_default())
+    }
+
+    /// Reads the voters' clocks again if one of `timestamps` is too early by cluster time, but not by this node's
+    /// wall clock. If they cannot be read, nobody knows whether it is too early, and that is the node's own trouble.
+    pub(crate) async fn catch_up_with(
+        &self,
+        timestamps: impl Iterator<Item = Time>,
+    ) -> Result<(), TransientError> {
+        let latest_allowed = self.now().ok_or(TransientError::Starting)?.plus(TaskSettings::MAX_LEAD_SECS);
+        match timestamps.filter(|&time| time > latest_allowed).min() {
+            // Boxed, because this is rare and every request's future would carry it.
+            Some(early) => Box::pin(self.catch_up(early)).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn catch_up(&self, early: Time) -> Result<(), TransientError> {
+        let own_time = self.wall_clock(self.id).await.map(|own| Time(own.as_secs()));
+        if own_time.is_none_or(|own| early > own.plus(TaskSettings::MAX_LEAD_SECS)) {
+            return Ok(());
+        }
+        let asked = Instant::now();
+        let mut last = self.caught_up.lock().await;
+        let is_read = match *last {
+            Some((began, is_read)) if began > asked => is_read,
+            earlier => {
+                if let Some((began, _)) = earlier {
+                    sleep_until(began + CATCH_UP_GAP).await;
+                }
+                let began = Instant::now();
+                last.insert((began, self.read_clocks().await.is_some())).1
+            }
+        };
+        is_read.then_some(()).ok_or(TransientError::Busy("the cluster's clocks cannot be read"))
+    }
 }

@@ -5,16 +5,16 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     sync::Arc,
 };
 
 use bytes::Bytes;
 use crypto::Verified;
 use dap::{
-    Bucket, JobId, Media, Problem, ProblemType, Reason, Role, Time,
+    Bucket, JobId, Reason, Time,
     job::{Answer, Init},
 };
-use http::StatusCode;
 use state::{
     BucketState, GroupId, TaskKey,
     control::TaskSettings,
@@ -23,14 +23,18 @@ use state::{
 
 use super::release::{claim_released, release_too_early};
 use crate::{
-    MetadataCache, Node, TransientError,
-    api::{Refusal, Reply, located, message},
-    budget::Permit,
-    cache::KnownTask,
-    test_job::TIME_HEADER,
+    batching::claims::ClaimBatcher,
+    core::{
+        Core,
+        metadata::{KnownTask, MetadataCache},
+    },
+    error::{RequestError, TransientError},
+    limits::{
+        memory::{Budget, Permit},
+        verify::VerifyLimiter,
+    },
 };
 
-pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
 /// A short request can stand for long vectors, so a job is also limited by the memory that it needs.
 const MAX_WORK_BYTES: usize = 256 << 20;
 /// A job has a sum for each of its buckets, and they must all fit one entry.
@@ -40,106 +44,182 @@ const WORTH_ASKING_BYTES: usize = 32 << 10;
 /// A job with this much of reports, as uploaded, can wait for an entry without holding much of the Leader's memory.
 const SMALL_JOB_BYTES: usize = 256 << 10;
 /// With this many jobs under way, an entry for each would cost more than their reports do.
-const CROWD: usize = 32;
+const MANY_JOBS: usize = 32;
 
 /// Counts the jobs that a node is answering. A Leader that sends few at a time is never made to wait for more.
 #[derive(Default)]
-pub(crate) struct Crowd(Arc<()>);
+struct InFlightJobs(Arc<()>);
 
-impl Crowd {
-    fn join(&self) -> Arc<()> {
+impl InFlightJobs {
+    fn enter(&self) -> Arc<()> {
         self.0.clone()
     }
 
-    fn is_large(&self) -> bool {
-        Arc::strong_count(&self.0) > CROWD
+    fn are_many(&self) -> bool {
+        Arc::strong_count(&self.0) > MANY_JOBS
     }
 }
 
-/// Answers the job with this ID, or under DAP-18 with this body.
-pub(crate) async fn run(
-    node: &Arc<Node>,
-    task: &Arc<KnownTask>,
-    id: Option<JobId>,
-    body: Bytes,
-) -> Result<Reply, Refusal> {
-    let inits = dap::job::decode_request(task.dap(), &body)?;
-    check_size(task, &inits)?;
-    let cache = node.cache_with(|cache| cache.is_ready).await?;
-    let (name, key) = cache.hasher.job(task.key, id, &body);
-    let home = home_of(&cache, key)?;
-    // Asking first spares a repeated job its work, and keeps a reused job ID from claiming any report.
-    let asks_first = id.is_some() || body.len() > WORTH_ASKING_BYTES;
-    let _member = node.crowd.join();
-    let rides = || inits.len() * task.verifier.report_len() <= SMALL_JOB_BYTES && node.crowd.is_large();
-    let earlier = match asks_first {
-        true if rides() => node.ride_with_claims(home, &ReadDecided(key)).await?,
-        true => node.read(home, &ReadDecided(key)).await?,
-        false => None,
-    };
-    let decided = match earlier {
-        Some(decided) => decided,
-        None => {
-            let commit = examine(node, task, key, &body, &inits).await?;
-            let committed = if rides() {
-                node.ride_with_claims(home, &commit).await
-            } else {
-                node.propose_idempotent(home, &commit).await
-            };
-            let Committed { decided, is_first } =
-                committed?.ok_or(TransientError::Busy("this node's time is far behind its cluster's"))?;
-            if is_first && let Decided::Rejected(rejected) = &decided {
-                node.metrics.jobs_finished.inc();
-                let aggregated = (inits.len() - rejected.len()) as u64;
-                node.note_verdicts(task.key, aggregated, rejected.iter().map(|&(_, reason)| reason));
-            }
-            decided
+/// The Helper's `aggregation_jobs` resource.
+pub struct AggregationJobs {
+    core: Arc<Core>,
+    claims: ClaimBatcher,
+    verify_limiter: VerifyLimiter,
+    /// The memory for the shares of all jobs that are being verified.
+    memory: Budget,
+    in_flight: InFlightJobs,
+}
+
+/// The Helper's answer to a job.
+pub struct JobResponse {
+    /// The job's ID: the Leader's own, or else one that follows from the request's body.
+    pub id: JobId,
+    /// The encoded verdict on each report.
+    pub body: Vec<u8>,
+}
+
+impl AggregationJobs {
+    /// The longest body that a job's request may have.
+    pub const MAX_BODY_BYTES: usize = 16 << 20;
+
+    pub(super) fn new(core: &Arc<Core>) -> Self {
+        let memory = Budget::megabytes(core.settings.jobs_memory_mb);
+        Self {
+            core: core.clone(),
+            claims: ClaimBatcher::new(core, &memory),
+            verify_limiter: VerifyLimiter::new(&core.settings),
+            memory,
+            in_flight: InFlightJobs::default(),
         }
-    };
-    let Decided::Rejected(rejected) = decided else {
-        return Err(Problem::plain(409, "this aggregation job was made with another request").into());
-    };
-    release_too_early(node, task, key, &inits, &rejected).await?;
-    let reply =
-        message(StatusCode::CREATED, task.dap().draft, Media::JobResponse, respond(task, &inits, rejected));
-    let reply = stamped(reply, node);
-    Ok(if id.is_some() {
-        reply
-    } else {
-        located(reply, task.dap(), Role::Helper, format!("aggregation_jobs/{name}"))
-    })
-}
-
-/// Tells the Leader the time that this cluster judges reports by.
-pub(super) fn stamped(mut reply: Reply, node: &Node) -> Reply {
-    if let Some(Time(secs)) = node.now() {
-        reply.headers_mut().insert(TIME_HEADER, secs.into());
     }
-    reply
+
+    /// Answers a [test job](crate::test_job) by rejecting its one report. Nothing is claimed, counted or stored.
+    ///
+    /// The report is not verified, since the task's [description](crate::test_job::describe) says more, and a verdict
+    /// that is not stored could be asked for again and again.
+    pub fn answer_test(task: &KnownTask, body: &[u8]) -> Result<Vec<u8>, RequestError> {
+        let [init] = dap::job::decode_request(task.dap(), body)?[..] else {
+            return Err(RequestError::InvalidTestJob);
+        };
+        let answers = [(init.share.metadata.id, Answer::Reject(Reason::ReportDropped))];
+        Ok(dap::job::encode_response(task.dap().draft, answers))
+    }
+
+    /// Answers the job with this ID, or under DAP-18 with this body.
+    pub async fn initialize(
+        &self,
+        task: &Arc<KnownTask>,
+        id: Option<JobId>,
+        body: Bytes,
+    ) -> Result<JobResponse, RequestError> {
+        let inits = dap::job::decode_request(task.dap(), &body)?;
+        check_size(task, &inits)?;
+        let cache = self.core.cache_with(|cache| cache.is_ready).await?;
+        let (name, key) = cache.hasher.job(task.key, id, &body);
+        let home = home_of(&cache, key)?;
+        // Asking first spares a repeated job its work, and keeps a reused job ID from claiming any report.
+        let asks_first = id.is_some() || body.len() > WORTH_ASKING_BYTES;
+        let _in_flight = self.in_flight.enter();
+        let piggybacks =
+            || inits.len() * task.verifier.report_len() <= SMALL_JOB_BYTES && self.in_flight.are_many();
+        let earlier = match asks_first {
+            true if piggybacks() => self.claims.piggyback(home, &ReadDecided(key)).await?,
+            true => self.core.read(home, &ReadDecided(key)).await?,
+            false => None,
+        };
+        let decided = match earlier {
+            Some(decided) => decided,
+            None => {
+                let commit = self.examine(task, key, &body, &inits).await?;
+                let committed = if piggybacks() {
+                    self.claims.piggyback(home, &commit).await
+                } else {
+                    self.core.propose_idempotent(home, &commit).await
+                };
+                let Committed { decided, is_first } =
+                    committed?.ok_or(TransientError::Busy("this node's time is far behind its cluster's"))?;
+                if is_first && let Decided::Rejected(rejected) = &decided {
+                    self.core.metrics.jobs_finished.inc();
+                    let aggregated = (inits.len() - rejected.len()) as u64;
+                    self.core.losses.note_verdicts(
+                        task.key,
+                        aggregated,
+                        rejected.iter().map(|&(_, reason)| reason),
+                    );
+                }
+                decided
+            }
+        };
+        let Decided::Rejected(rejected) = decided else {
+            return Err(RequestError::JobIdReused);
+        };
+        release_too_early(&self.core, &self.claims, task, key, &inits, &rejected).await?;
+        Ok(JobResponse { id: name, body: respond(task, &inits, rejected) })
+    }
+
+    /// Prio3 finishes in its first step, so a request to continue names no report that is waiting for one.
+    pub async fn continue_job(&self, task: &KnownTask, id: JobId) -> Result<Infallible, RequestError> {
+        let cache = self.core.cache_with(|cache| cache.is_ready).await?;
+        let (_, key) = cache.hasher.job(task.key, Some(id), &[]);
+        let home = home_of(&cache, key)?;
+        match self.core.read(home, &ReadDecided(key)).await? {
+            Some(_) => Err(RequestError::AlreadyFinished),
+            None => Err(RequestError::UnknownAggregationJob),
+        }
+    }
+
+    async fn examine(
+        &self,
+        task: &Arc<KnownTask>,
+        key: JobKey,
+        body: &Bytes,
+        inits: &[Init<'_>],
+    ) -> Result<Commit, TransientError> {
+        let cache =
+            self.core.cache_for_keys(inits.iter().map(|init| init.share.ciphertext.config_id)).await?;
+        let work_bytes = inits.len() * task.verifier.work();
+        self.core.catch_up_with(inits.iter().map(|init| init.share.metadata.time)).await?;
+        // The permit comes first, so that one task cannot fill the queue for memory either.
+        let permit = self.verify_limiter.acquire(task.key).await;
+        let memory = self.memory.take(work_bytes as u64).await?;
+        let now = self.core.now().ok_or(TransientError::Starting)?;
+        let (known, body) = (task.clone(), body.clone());
+        let (mut findings, claims) =
+            permit.run(&self.core, move || Findings::new(&cache, &known, key, now, &body, memory)).await;
+        let passed: Vec<_> =
+            (0..inits.len() as u32).filter(|at| !findings.rejected.contains_key(at)).collect();
+        // Other parameters fail every report, and the task may have been repaired since this node last read control.
+        if passed.is_empty() {
+            let current = self.core.refresh().await?;
+            if !current
+                .task(&task.dap().id)
+                .is_some_and(|now| now.settings.has_same_parameters(&task.settings))
+            {
+                return Err(TransientError::Busy("the task has just been repaired"));
+            }
+        }
+        let mut outcomes = self.claims.claim(task, claims).await?;
+        claim_released(&self.core, &self.claims, task, key, inits, &passed, &mut outcomes).await?;
+        for (at, claimed) in passed.into_iter().zip(outcomes) {
+            match claimed {
+                Claimed::Won => {}
+                Claimed::Lost => _ = findings.rejected.insert(at, Reason::ReportReplayed),
+                Claimed::TooOld => _ = findings.rejected.insert(at, Reason::ReportDropped),
+            }
+        }
+        // "Too early" is final too, so the record outlives even the buckets that have not begun.
+        let latest =
+            task.dap().bucket_of(inits.iter().map(|init| init.share.metadata.time).fold(now, Time::max));
+        let (task, expiry) = (task.key, Expiry::at(task.settings.expires_at(latest)));
+        Ok(self.core.add_up(work_bytes, move || findings.into_commit(key, task, expiry)).await)
+    }
 }
 
-/// Prio3 finishes in its first step, so a request to continue names no report that is waiting for one.
-pub(crate) async fn refuse_to_continue(
-    node: &Node,
-    task: &KnownTask,
-    id: JobId,
-) -> Result<Problem, TransientError> {
-    let cache = node.cache_with(|cache| cache.is_ready).await?;
-    let (_, key) = cache.hasher.job(task.key, Some(id), &[]);
-    let home = home_of(&cache, key)?;
-    let (kind, detail) = match node.read(home, &ReadDecided(key)).await? {
-        Some(_) => (ProblemType::InvalidMessage, "every report of this job finished in its first step"),
-        None => (ProblemType::UnrecognizedAggregationJob, "there is no such aggregation job"),
-    };
-    Ok(Problem::new(task.dap().draft, kind, detail))
-}
-
-fn check_size(task: &KnownTask, inits: &[Init<'_>]) -> Result<(), Problem> {
+fn check_size(task: &KnownTask, inits: &[Init<'_>]) -> Result<(), RequestError> {
     let [reports, buckets] = [MAX_WORK_BYTES, MAX_SUMS_BYTES].map(|bytes| bytes / task.verifier.work());
     let spanned = || BTreeSet::from_iter(inits.iter().map(|it| task.dap().bucket_of(it.share.metadata.time)));
     if inits.len() > reports || inits.len() > buckets && spanned().len() > buckets {
-        let detail = format!("a job of this task may hold {reports} reports, from {buckets} batch buckets");
-        return Err(Problem::plain(413, detail));
+        return Err(RequestError::JobTooLarge { reports, buckets });
     }
     Ok(())
 }
@@ -147,46 +227,6 @@ fn check_size(task: &KnownTask, inits: &[Init<'_>]) -> Result<(), Problem> {
 /// The shard that holds a job's verdicts and sums.
 fn home_of(cache: &MetadataCache, key: JobKey) -> Result<GroupId, TransientError> {
     Ok(cache.shards()?[cache.shard_number(key.id)])
-}
-
-async fn examine(
-    node: &Arc<Node>,
-    task: &Arc<KnownTask>,
-    key: JobKey,
-    body: &Bytes,
-    inits: &[Init<'_>],
-) -> Result<Commit, TransientError> {
-    let cache = node.cache_for_keys(inits.iter().map(|init| init.share.ciphertext.config_id)).await?;
-    let work_bytes = inits.len() * task.verifier.work();
-    node.catch_up_with(inits.iter().map(|init| init.share.metadata.time)).await?;
-    // The shift comes first, so that one task cannot fill the queue for memory either.
-    let shift = node.shifts.take(task.key).await;
-    let memory = node.jobs.take(work_bytes as u64).await?;
-    let now = node.now().ok_or(TransientError::Starting)?;
-    let (known, body) = (task.clone(), body.clone());
-    let (mut findings, claims) =
-        node.verify(shift, move || Findings::new(&cache, &known, key, now, &body, memory)).await;
-    let passed: Vec<_> = (0..inits.len() as u32).filter(|at| !findings.rejected.contains_key(at)).collect();
-    // Other parameters fail every report, and the task may have been repaired since this node last read control.
-    if passed.is_empty() {
-        let current = node.refresh().await?;
-        if !current.task(&task.dap().id).is_some_and(|now| now.settings.has_same_parameters(&task.settings)) {
-            return Err(TransientError::Busy("the task has just been repaired"));
-        }
-    }
-    let mut outcomes = node.claim(task, claims).await?;
-    claim_released(node, task, key, inits, &passed, &mut outcomes).await?;
-    for (at, claimed) in passed.into_iter().zip(outcomes) {
-        match claimed {
-            Claimed::Won => {}
-            Claimed::Lost => _ = findings.rejected.insert(at, Reason::ReportReplayed),
-            Claimed::TooOld => _ = findings.rejected.insert(at, Reason::ReportDropped),
-        }
-    }
-    // "Too early" is final too, so the record outlives even the buckets that have not begun.
-    let latest = task.dap().bucket_of(inits.iter().map(|init| init.share.metadata.time).fold(now, Time::max));
-    let (task, expiry) = (task.key, Expiry::at(task.settings.expires_at(latest)));
-    Ok(node.add_up(work_bytes, move || findings.into_commit(key, task, expiry)).await)
 }
 
 struct Findings {

@@ -1,6 +1,52 @@
-//! The Helper. It has no drivers: every step is the answer to a request from the Leader.
+//! x
 
-pub(crate) mod job;
+mod aggregate_share;
+mod aggregation;
 mod release;
-pub(crate) mod share;
-pub(crate) mod test;
+
+use std::sync::Arc;
+
+use tokio::sync::Mutex;
+
+use self::aggregate_share::release_share;
+use crate::{
+    core::{
+        Core,
+        metadata::{KnownTask, MetadataCache},
+    },
+    error::RequestError,
+    readiness::ShardProbes,
+};
+
+pub use self::{
+    aggregate_share::AggregateShare,
+    aggregation::{AggregationJobs, JobResponse},
+};
+
+/// The state that only a Helper node has.
+pub struct Helper {
+    /// Verifies and adds up the reports that the Leader sends.
+    pub aggregation_jobs: AggregationJobs,
+    core: Arc<Core>,
+    probes: Mutex<ShardProbes>,
+}
+
+impl Helper {
+    pub(crate) fn new(core: &Arc<Core>) -> Self {
+        Self { aggregation_jobs: AggregationJobs::new(core), core: core.clone(), probes: Mutex::default() }
+    }
+
+    /// Answers the Leader's request for this operator's share of a batch, and seals the batch.
+    pub async fn aggregate_share(
+        &self,
+        task: &KnownTask,
+        body: &[u8],
+    ) -> Result<AggregateShare, RequestError> {
+        release_share(&self.core, task, body).await
+    }
+
+    /// Whether the shards would take a job's entries now.
+    pub(crate) async fn can_commit(&self, cache: &MetadataCache) -> bool {
+        self.probes.lock().await.all_have_room(&self.core, cache).await
+    }
+}

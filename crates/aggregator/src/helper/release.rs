@@ -16,7 +16,7 @@
 //! - A release names the report's expiry, so the whole chain expires together. Otherwise a report with the same ID
 //!   and a later timestamp could win a successor key, and later win the first key once that had been forgotten.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use dap::{Reason, Time, job::Init};
 use futures::future::try_join_all;
@@ -26,11 +26,19 @@ use state::{
     shard::{Claim, Claimed, Expiry, JobKey, ReadOwners},
 };
 
-use crate::{MetadataCache, Node, TransientError, cache::KnownTask};
+use crate::{
+    batching::claims::ClaimBatcher,
+    core::{
+        Core,
+        metadata::{KnownTask, MetadataCache},
+    },
+    error::TransientError,
+};
 
 /// Writes a release for each report that the job's committed verdicts call too early. It is safe to repeat.
 pub(super) async fn release_too_early(
-    node: &Arc<Node>,
+    core: &Core,
+    claimer: &ClaimBatcher,
     task: &KnownTask,
     job: JobKey,
     inits: &[Init<'_>],
@@ -40,9 +48,9 @@ pub(super) async fn release_too_early(
     if !rejected.iter().any(|rejection| is_too_early(&rejection)) {
         return Ok(());
     }
-    let cache = node.cache_with(|cache| cache.is_ready).await?;
+    let cache = core.cache_with(|cache| cache.is_ready).await?;
     // A wild timestamp must not keep a record for ever. The watermark stands in for a time that has been set back.
-    let now = node.now().max(cache.metadata.watermark).ok_or(TransientError::Starting)?;
+    let now = core.now().max(cache.metadata.watermark).ok_or(TransientError::Starting)?;
     let latest = now.plus(TaskSettings::MAX_LEAD_SECS);
     let release = |&(at, _): &(u32, Reason)| {
         let init = &inits[at as usize];
@@ -50,14 +58,15 @@ pub(super) async fn release_too_early(
         Claim { key, owner: job.body, expiry: expiry_of(task, init.share.metadata.time.min(latest)) }
     };
     let releases = rejected.iter().filter(is_too_early).map(release).collect();
-    node.claim(task, releases).await.map(drop)
+    claimer.claim(task, releases).await.map(drop)
 }
 
 /// Tries again for each lost claim whose winner has released the report, and updates its outcome.
 ///
 /// `outcomes[i]` is that of the job's claim on the report at position `claimed[i]` of `inits`.
 pub(super) async fn claim_released(
-    node: &Arc<Node>,
+    core: &Core,
+    claimer: &ClaimBatcher,
     task: &KnownTask,
     job: JobKey,
     inits: &[Init<'_>],
@@ -68,18 +77,18 @@ pub(super) async fn claim_released(
         return Ok(());
     }
     // Version 1 cannot read owners. A replay is final, so a stale cache must not decide that this is version 1.
-    if node.format() == Format::V1 && node.refresh().await?.metadata.format == Format::V1 {
+    if core.format() == Format::V1 && core.refresh().await?.metadata.format == Format::V1 {
         return Ok(());
     }
-    let cache = node.cache_with(|cache| cache.is_ready).await?;
+    let cache = core.cache_with(|cache| cache.is_ready).await?;
     let mut lost: Vec<_> = (0..outcomes.len())
         .filter(|&at| outcomes[at] == Claimed::Lost)
         .map(|at| Link::first(at, claim_of(&cache, task, job, &inits[claimed[at] as usize])))
         .collect();
     while !lost.is_empty() {
-        lost = successors(node, &cache, lost).await?;
+        lost = successors(core, &cache, lost).await?;
         let claims = lost.iter().map(|link| Claim { key: link.key, ..link.first }).collect();
-        for (link, outcome) in lost.iter().zip(node.claim(task, claims).await?) {
+        for (link, outcome) in lost.iter().zip(claimer.claim(task, claims).await?) {
             outcomes[link.at] = outcome;
         }
         lost.retain(|link| outcomes[link.at] == Claimed::Lost);
@@ -105,15 +114,15 @@ impl Link {
 
 /// The next link after each of these whose key's owner has released the report.
 async fn successors(
-    node: &Node,
+    core: &Core,
     cache: &MetadataCache,
     lost: Vec<Link>,
 ) -> Result<Vec<Link>, TransientError> {
-    let owners = read_owners(node, cache, lost.iter().map(|link| link.key).collect()).await?;
+    let owners = read_owners(core, cache, lost.iter().map(|link| link.key).collect()).await?;
     let owned: Vec<_> =
         lost.into_iter().zip(owners).filter_map(|(link, owner)| Some((link, owner?))).collect();
     let keys = owned.iter().map(|(link, owner)| cache.hasher.release(&link.first, *owner)).collect();
-    let releases = read_owners(node, cache, keys).await?;
+    let releases = read_owners(core, cache, keys).await?;
     let released = owned.into_iter().zip(releases).filter(|(_, release)| release.is_some());
     Ok(released
         .map(|((link, owner), _)| Link { key: cache.hasher.successor(&link.first, owner), ..link })
@@ -122,7 +131,7 @@ async fn successors(
 
 /// The owner of each key, with one read of each shard that has any of them.
 async fn read_owners(
-    node: &Node,
+    core: &Core,
     cache: &MetadataCache,
     keys: Vec<u128>,
 ) -> Result<Vec<Option<u64>>, TransientError> {
@@ -133,7 +142,7 @@ async fn read_owners(
     }
     let reads = by_shard.iter().map(|(&shard, places)| {
         let query = ReadOwners(places.iter().map(|&at| keys[at]).collect());
-        async move { node.read(shard, &query).await }
+        async move { core.read(shard, &query).await }
     });
     let replies = try_join_all(reads).await?;
     let mut owners = vec![None; keys.len()];

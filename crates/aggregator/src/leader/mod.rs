@@ -1,24 +1,80 @@
-//! The Leader, in the order that a report meets it: [`upload`], [`intake`], [`lane`], [`batch`], [`collect`].
+//! x
 
-mod batch;
-mod body_limit;
-pub(crate) mod collect;
-mod contact;
-mod intake;
-mod lane;
-pub mod peer;
-pub mod probe;
-mod refusals;
-mod throttle;
+pub(crate) mod aggregation;
+pub(crate) mod collection;
+pub(crate) mod peer;
 pub(crate) mod upload;
 
-pub use self::lane::Replica;
-pub(crate) use self::{
-    batch::drive_batches,
-    contact::Contacts,
-    intake::{Applied, Intake},
-    lane::{drive_lane, tidy_lane},
-    peer::Addresses,
-    refusals::{RefusalCounter, keep_writing_refusals},
-    throttle::Throttle,
+use std::sync::Arc;
+
+use state::{GroupId, GroupKind};
+use tokio::task::JoinSet;
+
+use self::{
+    aggregation::{attempt::JobContext, lane_driver::drive_lane, relocate::relocate_stuck_reports},
+    collection::{batch_driver::BatchContext, census::Censuses, watcher::drive_batches},
 };
+use crate::{core::Core, limits::throttle::Throttle};
+
+pub use self::{
+    aggregation::lane_client::{LaneClient, Replica},
+    collection::jobs::{CollectionJobs, CollectionState},
+    peer::{
+        client::{Call, Called, HelperClient, PeerError, Purpose, addresses_of},
+        prober::{Agreement, Finding, Prober, usable_key},
+    },
+    upload::{
+        handler::{AdmittedReport, PendingWrite, UploadOutcome, Uploads},
+        refusals::RefusalCounter,
+        report_writer::Applied,
+    },
+};
+pub use crate::limits::throttle::UploadCredit;
+
+/// The state that only a Leader node has.
+pub struct Leader {
+    /// Takes reports from clients.
+    pub uploads: Uploads,
+    /// Takes requests from collectors.
+    pub collection_jobs: CollectionJobs,
+    jobs: Arc<JobContext>,
+    batches: Arc<BatchContext>,
+}
+
+impl Leader {
+    pub(crate) fn new(core: &Arc<Core>) -> Self {
+        let throttle = Arc::new(Throttle::default());
+        let helper = Arc::new(HelperClient::new(core));
+        let censuses = Arc::new(Censuses::new(core));
+        Self {
+            uploads: Uploads::new(core, &throttle),
+            collection_jobs: CollectionJobs::new(core, &censuses),
+            jobs: Arc::new(JobContext::new(core, &helper, &throttle)),
+            batches: Arc::new(BatchContext { core: core.clone(), censuses, helper }),
+        }
+    }
+
+    /// Reads the aggregation jobs that are open in the lanes.
+    pub fn lanes(&self) -> &LaneClient {
+        &self.jobs.lanes
+    }
+
+    /// Sends requests to the tasks' Helpers.
+    pub fn helper_client(&self) -> &HelperClient {
+        &self.jobs.helper
+    }
+
+    /// Adds to `tasks` the drivers that run while this node leads `group`.
+    pub(crate) fn drive(&self, group: GroupId, tasks: &mut JoinSet<()>) {
+        match group.kind() {
+            GroupKind::Control => {
+                tasks.spawn(drive_batches(self.batches.clone()));
+            }
+            GroupKind::Lane => {
+                tasks.spawn(drive_lane(self.jobs.clone(), group));
+                tasks.spawn(relocate_stuck_reports(self.jobs.clone(), group));
+            }
+            GroupKind::Shard => {}
+        }
+    }
+}

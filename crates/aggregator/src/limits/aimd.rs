@@ -11,7 +11,7 @@ const LONGEST_ASKED_WAIT: Duration = Duration::from_secs(60);
 
 /// Waits that double with each failure.
 #[derive(Default)]
-pub(super) struct Backoff {
+pub(crate) struct Backoff {
     failures: u32,
     until: Option<Instant>,
 }
@@ -33,14 +33,14 @@ impl Backoff {
 }
 
 /// A window of bytes in flight, which halves on failure and grows by each success.
-pub(super) struct Pace {
+pub(crate) struct AimdWindow {
     in_flight: u64,
     window: u64,
     widest: u64,
     backoff: Backoff,
 }
 
-impl Pace {
+impl AimdWindow {
     pub fn new(widest: u64) -> Self {
         Self { in_flight: 0, window: widest, widest, backoff: Backoff::default() }
     }

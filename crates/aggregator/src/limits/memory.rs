@@ -4,20 +4,20 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::TransientError;
+use crate::error::TransientError;
 
 /// How long a request waits for memory before it is told to come back.
-pub(crate) const MAX_WAIT: Duration = Duration::from_secs(2);
+pub const MAX_WAIT: Duration = Duration::from_secs(2);
 /// What a request is told when it has waited in vain.
-pub(crate) const BUSY: TransientError = TransientError::Busy("this node has more work than it can take");
+pub const BUSY: TransientError = TransientError::Busy("this node has more work than it can take");
 
 /// A number of bytes. Work that is larger than the whole budget runs alone.
-pub(crate) struct Budget {
+pub struct Budget {
     bytes: Arc<Semaphore>,
     size: u32,
 }
 
-pub(crate) type Permit = OwnedSemaphorePermit;
+pub type Permit = OwnedSemaphorePermit;
 
 impl Budget {
     pub fn megabytes(size: u32) -> Self {

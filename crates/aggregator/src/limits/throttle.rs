@@ -12,15 +12,16 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{TransientError, budget::MAX_WAIT};
+use super::memory::MAX_WAIT;
+use crate::error::TransientError;
 
 /// A job whose reports have waited this long shows that its lane is behind.
 const BEHIND_SECS: u64 = 4;
 /// How long one such job counts as news.
-const NEWS_FOR: Duration = Duration::from_secs(2);
+const BEHIND_FOR: Duration = Duration::from_secs(2);
 const BURST_BYTES: usize = 64 << 20;
 /// How long credit stays set aside for a body that has not yet arrived.
-const TURN_LASTS: Duration = Duration::from_millis(250);
+const CREDIT_HELD_FOR: Duration = Duration::from_millis(250);
 
 pub(crate) struct Throttle {
     /// Bytes that were settled, and so may be uploaded.
@@ -30,15 +31,15 @@ pub(crate) struct Throttle {
 
 /// Credit that is set aside for one upload. It returns unless it is spent, so announcing a body uses up none.
 #[derive(Default)]
-pub(crate) struct Turn<'a>(Option<SemaphorePermit<'a>>);
+pub struct UploadCredit<'a>(Option<SemaphorePermit<'a>>);
 
-impl Turn<'_> {
+impl UploadCredit<'_> {
     /// Waits for a body. A slow one loses its turn, so that stalled uploads cannot hold all the credit.
     pub async fn hold_during<T>(self, mut read: Pin<&mut impl Future<Output = T>>) -> (T, Option<Self>) {
         if self.0.is_none() {
             return (read.await, Some(self));
         }
-        match Box::pin(tokio::time::timeout(TURN_LASTS, read.as_mut())).await {
+        match Box::pin(tokio::time::timeout(CREDIT_HELD_FOR, read.as_mut())).await {
             Ok(body) => (body, Some(self)),
             Err(_) => {
                 drop(self);
@@ -59,26 +60,26 @@ impl Default for Throttle {
 }
 
 impl Throttle {
-    pub fn note_settled(&self, bytes: u64, waited_secs: u64) {
+    pub fn note_finished(&self, bytes: u64, waited_secs: u64) {
         self.credit
             .add_permits((bytes as usize).min(BURST_BYTES.saturating_sub(self.credit.available_permits())));
         if waited_secs >= BEHIND_SECS {
-            *self.behind_until.lock() = Some(Instant::now() + NEWS_FOR);
+            *self.behind_until.lock() = Some(Instant::now() + BEHIND_FOR);
         }
     }
 
     /// Waits until a bulk upload of this size may be read.
-    pub async fn admit(&self, bytes: u32) -> Result<Turn<'_>, TransientError> {
+    pub async fn admit(&self, bytes: u32) -> Result<UploadCredit<'_>, TransientError> {
         if self.is_behind() {
             match tokio::time::timeout(MAX_WAIT, self.credit.acquire_many(bytes)).await {
-                Ok(credit) => return Ok(Turn(Some(credit.expect("the semaphore is never closed")))),
+                Ok(credit) => return Ok(UploadCredit(Some(credit.expect("the semaphore is never closed")))),
                 Err(_) if self.is_behind() => {
                     return Err(TransientError::Busy("reports arrive faster than they are verified"));
                 }
                 Err(_) => {}
             }
         }
-        Ok(Turn::default())
+        Ok(UploadCredit::default())
     }
 
     fn is_behind(&self) -> bool {
@@ -97,13 +98,13 @@ mod tests {
     /// How many megabytes are admitted without a wait, up to 1,000.
     fn admitted(throttle: &Throttle) -> usize {
         let admit = |_| tokio::task::unconstrained(throttle.admit(MB)).now_or_never();
-        (0..1000).map_while(admit).map(|turn| turn.unwrap().spend()).count()
+        (0..1000).map_while(admit).map(|credit| credit.unwrap().spend()).count()
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_body_that_never_arrives_uses_no_credit() {
         let throttle = Throttle::default();
-        throttle.note_settled(0, BEHIND_SECS);
+        throttle.note_finished(0, BEHIND_SECS);
         drop(throttle.admit(4 * MB).await.unwrap());
         assert_eq!(admitted(&throttle), 64);
     }
@@ -111,28 +112,28 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_stalled_body_does_not_keep_others_from_their_turn() {
         let throttle = Throttle::default();
-        throttle.note_settled(0, BEHIND_SECS);
+        throttle.note_finished(0, BEHIND_SECS);
         let never = std::pin::pin!(std::future::pending::<()>());
         let stalled = throttle.admit(64 * MB).await.unwrap().hold_during(never);
         tokio::select! {
             _ = stalled => unreachable!(),
-            turn = throttle.admit(MB) => assert!(turn.unwrap().0.is_some()),
+            credit = throttle.admit(MB) => assert!(credit.unwrap().0.is_some()),
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn only_a_lane_that_is_working_and_behind_slows_uploads_and_only_to_its_own_pace() {
         let throttle = Throttle::default();
-        throttle.note_settled(MB.into(), BEHIND_SECS - 1);
+        throttle.note_finished(MB.into(), BEHIND_SECS - 1);
         assert_eq!(admitted(&throttle), 1000);
 
-        throttle.note_settled(MB.into(), BEHIND_SECS);
+        throttle.note_finished(MB.into(), BEHIND_SECS);
         assert_eq!(admitted(&throttle), 64);
-        throttle.note_settled((3 * MB).into(), BEHIND_SECS);
+        throttle.note_finished((3 * MB).into(), BEHIND_SECS);
         assert_eq!(admitted(&throttle), 3);
 
         // No job settles any more, as when the Helper is away.
-        tokio::time::sleep(NEWS_FOR).await;
+        tokio::time::sleep(BEHIND_FOR).await;
         assert_eq!(admitted(&throttle), 1000);
     }
 }

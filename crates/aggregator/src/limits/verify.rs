@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use state::TaskKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::Settings;
+use crate::{core::Core, settings::Settings};
 
 /// However short a report is, it costs as much to verify as this many bytes of a long one.
 const MIN_REPORT_WEIGHT: u64 = 1024;
@@ -17,23 +17,36 @@ pub(crate) fn weight(reports: u64, bytes: u64) -> u64 {
     bytes.max(reports * MIN_REPORT_WEIGHT)
 }
 
-pub(crate) struct Shifts {
+pub(crate) struct VerifyLimiter {
     per_task: usize,
     free: Mutex<BTreeMap<TaskKey, Arc<Semaphore>>>,
 }
 
 /// The right to one place in the threads' queue. The work holds it, since that outlives a cancelled request.
-pub(crate) type Shift = OwnedSemaphorePermit;
+pub(crate) struct VerifyPermit(OwnedSemaphorePermit);
 
-impl Shifts {
+impl VerifyPermit {
+    /// Runs `work` on a compute thread, and then frees the place.
+    pub async fn run<T: Send + 'static>(self, core: &Core, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let Self(place) = self;
+        let work = move || {
+            let output = work();
+            drop(place);
+            output
+        };
+        core.compute(work).await
+    }
+}
+
+impl VerifyLimiter {
     pub fn new(settings: &Settings) -> Self {
         // A thread that ends one job finds the next already waiting.
         Self { per_task: 2 * settings.cores(), free: Mutex::default() }
     }
 
-    pub async fn take(&self, task: TaskKey) -> Shift {
+    pub async fn acquire(&self, task: TaskKey) -> VerifyPermit {
         let free =
             self.free.lock().entry(task).or_insert_with(|| Semaphore::new(self.per_task).into()).clone();
-        free.acquire_owned().await.expect("the semaphore is never closed")
+        VerifyPermit(free.acquire_owned().await.expect("the semaphore is never closed"))
     }
 }

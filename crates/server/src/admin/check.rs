@@ -12,10 +12,7 @@ use state::TaskKey;
 use super::{Outcome, Session};
 use admin::api;
 use aggregator::{
-    leader::{
-        peer::{Call, PeerError, Purpose, addresses_of},
-        probe::{Agreement, Prober, usable_key},
-    },
+    leader::{Agreement, Call, PeerError, Prober, Purpose, addresses_of, usable_key},
     test_job,
 };
 
@@ -25,14 +22,24 @@ impl Session<'_> {
     pub(super) async fn check(&self, api::CheckTask { task }: api::CheckTask) -> Outcome<Vec<api::Finding>> {
         let (key, _) = self.led_task(&task)?;
         let task = self.node.task(key).await?;
-        let prober = Prober { node: self.node, task: &task, now: self.now()?, timeout: TIMEOUT };
+        let prober = Prober {
+            client: self.leader()?.helper_client(),
+            task: &task,
+            now: self.now()?,
+            timeout: TIMEOUT,
+        };
         Ok(join_all(addresses_of(&task).iter().map(|url| check_address(prober, url))).await.concat())
     }
 
     /// Whether anything answers at any of the addresses of the task's Helper.
     pub(super) async fn reaches_helper(&self, task: TaskKey) -> Outcome<bool> {
         let task = self.node.task(task).await?;
-        let prober = Prober { node: self.node, task: &task, now: self.now()?, timeout: TIMEOUT };
+        let prober = Prober {
+            client: self.leader()?.helper_client(),
+            task: &task,
+            now: self.now()?,
+            timeout: TIMEOUT,
+        };
         Ok(join_all(addresses_of(&task).iter().map(|url| prober.fetch_keys(url)))
             .await
             .iter()
@@ -72,9 +79,9 @@ async fn check_address(prober: Prober<'_>, url: &str) -> Vec<api::Finding> {
 }
 
 /// A Helper calls an empty body invalid only after it has found the task and accepted the token.
-async fn send_empty_job(Prober { node, task, .. }: Prober<'_>, url: &str) -> Result<String> {
+async fn send_empty_job(Prober { client, task, .. }: Prober<'_>, url: &str) -> Result<String> {
     let call = Call::job(task, JobId(rand::random()), Bytes::new(), TIMEOUT);
-    match call.send_to(node, url, Purpose::Real).await.outcome {
+    match call.send_to(client, url, Purpose::Real).await.outcome {
         Err(error) if error.is_invalid_body() => Ok("it knows the task and takes our token".into()),
         Err(PeerError::Refused(problem)) if problem.is(ProblemType::UnrecognizedTask) => {
             bail!("it does not know the task: has it accepted the offer?")

@@ -7,11 +7,19 @@ use state::{GroupId, TaskKey, lane};
 
 use super::{Outcome, Refusal, Session};
 use admin::api;
-use aggregator::leader::Replica;
+use aggregator::{
+    TransientError,
+    leader::{Leader, Replica},
+};
 
 const LISTED_A_LANE: usize = 100;
 
 impl Session<'_> {
+    /// The node's Leader, for calls that have checked its role.
+    pub(super) fn leader(&self) -> Outcome<&Leader> {
+        Ok(self.node.leader().ok_or(TransientError::Starting)?)
+    }
+
     pub(super) async fn jobs(&self, api::ListJobs { task }: api::ListJobs) -> Outcome<Vec<api::JobInfo>> {
         let (task, _) = self.led_task(&task)?;
         self.open_jobs(task, LISTED_A_LANE).await
@@ -28,14 +36,14 @@ impl Session<'_> {
 
     async fn jobs_in(&self, lane: GroupId, task: TaskKey, limit: usize) -> Outcome<Vec<api::JobInfo>> {
         let query = lane::ReadWork { now: self.now()?, runs_per_task: 0, asked: Default::default() };
-        let mut work = self.node.lane_work(Replica::Current, lane, query).await?;
+        let mut work = self.leader()?.lanes().work(Replica::Current, lane, query).await?;
         let jobs = work.remove(&task).unwrap_or_default().jobs;
         let jobs = try_join_all(jobs.into_iter().take(limit).map(|job| self.job(lane, job.id))).await?;
         Ok(jobs.into_iter().flatten().map(|(_, info)| info).collect())
     }
 
     async fn job(&self, lane: GroupId, id: JobId) -> Outcome<Option<(TaskKey, api::JobInfo)>> {
-        Ok(self.node.open_job(Replica::Current, lane, id).await?.map(|job| {
+        Ok(self.leader()?.lanes().open_job(Replica::Current, lane, id).await?.map(|job| {
             let since = job.waiting_since();
             let (refused, in_doubt) = (job.is_refused, job.sends_in_doubt > 0);
             (job.task, api::JobInfo { id, lane, reports: job.count(), since, refused, in_doubt })

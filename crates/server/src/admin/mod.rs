@@ -25,8 +25,9 @@ use state::{
 use tokio::time::timeout;
 
 use crate::config::Config;
+use crate::http::dap::bearer_token;
 use admin::api::{self, Call};
-use aggregator::{MetadataCache, Node, TransientError, api::bearer_token, token_hash};
+use aggregator::{MetadataCache, Node, TransientError, token_hash};
 
 const NOT_AN_ADMIN: &str = "the token is not one of this cluster's admin tokens";
 const MAX_BODY_BYTES: usize = 1 << 20;

@@ -1,6 +1,7 @@
 //! Accepts connections and serves HTTP/1.1 and HTTP/2 on them. A client's address is never read.
 
 pub(crate) mod admission;
+pub(crate) mod dap;
 mod fast_path;
 mod hyper;
 
@@ -42,7 +43,6 @@ use self::{
     hyper::activity::{ADVANCE_BYTES, Activity, Exchange, RequestBody, WatchedSocket},
 };
 use crate::tls;
-use aggregator::Node;
 
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// The most that one read takes, and so the most that a connection buffers.
@@ -112,7 +112,7 @@ impl Servers {
         address: SocketAddr,
         certificate: Arc<dyn ResolvesServerCert>,
         table: Arc<ConnectionTable>,
-        node: Arc<Node>,
+        endpoint: Arc<dap::DapEndpoint>,
         handler: impl Handler,
     ) -> io::Result<()> {
         let tls = tls::server_config(certificate);
@@ -123,7 +123,7 @@ impl Servers {
                 servers.spawn(server.clone(), stream, Some((tls, unread)), permit);
             }
         });
-        let setting = fast_path::Setting { node, tls, hand_over, shedding: self.shedding.clone() };
+        let setting = fast_path::Setting { endpoint, tls, hand_over, shedding: self.shedding.clone() };
         let drain = fast_path::start(bind(address)?.into_std()?, table, setting, &self.connections)?;
         tokio::spawn(self.draining.clone().cancelled_owned().map(|()| drain()));
         Ok(())

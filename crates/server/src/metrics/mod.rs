@@ -3,7 +3,8 @@
 pub(crate) mod sampling;
 
 use crate::health::can_serve;
-use aggregator::{AlarmKind, Node, api, metrics::Series};
+use crate::http::dap;
+use aggregator::{AlarmKind, Node, metrics::Series};
 use bytes::Bytes;
 use http::{HeaderValue, Request, Response, StatusCode, header::CONTENT_TYPE};
 use hyper::body::Incoming;
@@ -65,7 +66,7 @@ async fn gauges(node: &Node, host: &multiraft::Host) -> [(&'static str, &'static
 
 pub(crate) async fn probe(node: Arc<Node>, host: Host, request: Request<Incoming>) -> Response<Bytes> {
     let verdict =
-        |is_good| api::empty(if is_good { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE });
+        |is_good| dap::empty(if is_good { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE });
     match request.uri().path() {
         "/healthz" => verdict(host.healthy()),
         "/readyz" => verdict(can_serve(&node, &host).await),
@@ -75,6 +76,6 @@ pub(crate) async fn probe(node: Arc<Node>, host: Host, request: Request<Incoming
             reply.headers_mut().insert(CONTENT_TYPE, format);
             reply
         }
-        _ => api::empty(StatusCode::NOT_FOUND),
+        _ => dap::empty(StatusCode::NOT_FOUND),
     }
 }

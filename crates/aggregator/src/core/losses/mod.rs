@@ -4,7 +4,6 @@
 //! job. Each node judges what it has seen itself. Successes are counted once for each log entry or job, so an
 //! accepted upload costs nothing more.
 
-mod advice;
 mod window;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -13,13 +12,14 @@ use dap::Reason;
 use parking_lot::Mutex;
 use state::{TaskKey, refusals::RefusalReason};
 
-use self::{
-    advice::advice,
-    window::{Excess, Rule, Window},
+use self::window::{Excess, Rule, Window};
+use super::{
+    alarms::{AlarmKind, Alarms},
+    metadata::MetadataCache,
+    metrics::Metrics,
 };
-use crate::{AlarmKind, Node, TransientError};
+use crate::error::TransientError;
 
-const JUDGE_EVERY: Duration = Duration::from_secs(1);
 /// Many clients never retry, so even a small share of 503s is lost data. The alarm ends soon after they stop,
 /// since a rolling restart waits for it.
 const DEFERRAL_RULE: Rule =
@@ -32,17 +32,21 @@ const TASK_RULE: Rule = Rule {
 };
 
 /// A node's recent successes and losses.
-#[derive(Default)]
-pub(crate) struct Losses {
+pub struct Losses {
+    metrics: Arc<Metrics>,
     /// Its failures are 503s, by their cause.
     requests: Mutex<Window<&'static str>>,
     /// A task has a window for its uploads and one for its verdicts, each named by the alarm that it raises.
     tasks: Mutex<BTreeMap<(TaskKey, AlarmKind), Window<RefusalReason>>>,
 }
 
-impl Node {
+impl Losses {
+    pub(super) fn new(metrics: Arc<Metrics>) -> Self {
+        Self { metrics, requests: Mutex::default(), tasks: Mutex::default() }
+    }
+
     /// Notes that a request is answered with 503.
-    pub(crate) fn note_deferred(&self, transient: &TransientError) {
+    pub fn note_deferred(&self, transient: &TransientError) {
         tracing::debug!(%transient, "a request must be sent again");
         let cause = match transient {
             TransientError::Busy(cause) => cause,
@@ -52,13 +56,12 @@ impl Node {
         };
         self.metrics.requests_deferred.inc();
         self.metrics.deferrals.with_label_values(&[cause]).inc();
-        self.losses.requests.lock().current.fail(cause, 1);
+        self.requests.lock().current.fail(cause, 1);
     }
 
     /// Notes that a lane has taken `count` reports of a task.
     pub(crate) fn note_stored(&self, task: TaskKey, count: u64) {
-        self.losses.tasks.lock().entry((task, AlarmKind::UploadsRefused)).or_default().current.successes +=
-            count;
+        self.tasks.lock().entry((task, AlarmKind::UploadsRefused)).or_default().current.successes += count;
     }
 
     /// Notes that one upload of a task is turned away.
@@ -66,13 +69,7 @@ impl Node {
         self.metrics.refusals.with_label_values(&[reason.name()]).inc();
         // A 503 has an alarm of its own, and an operator who ends a task wants its uploads refused.
         if !matches!(reason, RefusalReason::Unavailable | RefusalReason::Report(Reason::TaskExpired)) {
-            self.losses
-                .tasks
-                .lock()
-                .entry((task, AlarmKind::UploadsRefused))
-                .or_default()
-                .current
-                .fail(reason, 1);
+            self.tasks.lock().entry((task, AlarmKind::UploadsRefused)).or_default().current.fail(reason, 1);
         }
     }
 
@@ -84,7 +81,7 @@ impl Node {
         rejected: impl IntoIterator<Item = Reason>,
     ) {
         self.metrics.reports_aggregated.inc_by(aggregated);
-        let mut tasks = self.losses.tasks.lock();
+        let mut tasks = self.tasks.lock();
         let outcomes = &mut tasks.entry((task, AlarmKind::ReportsRejected)).or_default().current;
         outcomes.successes += aggregated;
         for reason in rejected {
@@ -94,22 +91,26 @@ impl Node {
         }
     }
 
-    fn judge_requests(&self, newly_served: u64) {
-        let mut window = self.losses.requests.lock();
+    pub(crate) fn judge_requests(&self, alarms: &Alarms, newly_served: u64) {
+        let mut window = self.requests.lock();
         window.current.successes += newly_served;
         let Some(Excess { failed, total, reason }) = window.judge(&DEFERRAL_RULE) else {
-            return self.alarms.clear(AlarmKind::RequestsDeferred, None);
+            return alarms.clear(AlarmKind::RequestsDeferred, None);
         };
         let advice = advice(RefusalReason::Unavailable);
         let detail =
             format!("{failed} of the last {total} requests got 503, mostly because {reason}: {advice}");
-        self.alarms.raise(AlarmKind::RequestsDeferred, None, detail);
+        alarms.raise(AlarmKind::RequestsDeferred, None, detail);
     }
 
     /// `raised` has the task's name for each alarm that is raised, so that it can be ended whatever becomes of the task.
-    fn judge_tasks(&self, raised: &mut BTreeMap<(TaskKey, AlarmKind), String>) {
-        let Some(cache) = self.cache() else { return };
-        self.losses.tasks.lock().retain(|&(task, kind), window| {
+    pub(crate) fn judge_tasks(
+        &self,
+        alarms: &Alarms,
+        cache: &MetadataCache,
+        raised: &mut BTreeMap<(TaskKey, AlarmKind), String>,
+    ) {
+        self.tasks.lock().retain(|&(task, kind), window| {
             match window.judge(&TASK_RULE).zip(cache.metadata.tasks.get(&task)) {
                 Some((Excess { failed, total, reason }, record)) => {
                     let what = if kind == AlarmKind::UploadsRefused {
@@ -121,25 +122,49 @@ impl Node {
                     let name =
                         raised.entry((task, kind)).or_insert_with(|| record.settings.task.name.clone());
                     let detail = format!("{failed} of the last {total} {what}, mostly as {why}: {advice}");
-                    self.alarms.raise(kind, Some(name), detail);
+                    alarms.raise(kind, Some(name), detail);
                 }
-                None => {
-                    raised.remove(&(task, kind)).iter().for_each(|name| self.alarms.clear(kind, Some(name)))
-                }
+                None => raised.remove(&(task, kind)).iter().for_each(|name| alarms.clear(kind, Some(name))),
             }
             !window.is_empty()
         });
     }
 }
 
-/// Runs on every node.
-pub(crate) async fn watch_losses(node: Arc<Node>) {
-    let (mut served_before, mut raised) = (0, BTreeMap::new());
-    loop {
-        tokio::time::sleep(JUDGE_EVERY).await;
-        // The Leader's requests are nearly all uploads, and the Helper's are jobs.
-        let served = node.metrics.reports_stored.get() + node.metrics.jobs_finished.get();
-        node.judge_requests(served - std::mem::replace(&mut served_before, served));
-        node.judge_tasks(&mut raised);
+/// The likely cause of many refusals or rejections for `reason`, and its remedy.
+fn advice(reason: RefusalReason) -> &'static str {
+    match reason {
+        RefusalReason::Report(reason) => match reason {
+            Reason::BatchCollected => {
+                "their batches are closed, so collect later, or check the clients' clocks"
+            }
+            Reason::ReportReplayed => "their IDs were used before, so check how clients make them",
+            Reason::ReportDropped => {
+                "they are too old, so check the clients' clocks and what holds reports up"
+            }
+            Reason::ReportTooEarly => {
+                "they are dated ahead, so check the clients' and both operators' clocks"
+            }
+            Reason::OutdatedConfig | Reason::HpkeUnknownConfigId => {
+                "clients use an HPKE key that is closed or unknown, so import it or give them the current one"
+            }
+            Reason::HpkeDecryptError => {
+                "check that clients have the right HPKE keys, and that clients and both operators have the same \
+                 task, down to its URLs"
+            }
+            Reason::VdafVerifyError => {
+                "check that clients and both operators have the same VDAF parameters, and both operators the same \
+                 verify key"
+            }
+            Reason::InvalidMessage => "check that clients use the task's draft and VDAF parameters",
+            Reason::TaskExpired | Reason::TaskNotStarted => {
+                "check that both operators agree on when the task starts and ends"
+            }
+            Reason::BatchSaturated => "the Helper limits the size of a batch, so ask its operator",
+        },
+        RefusalReason::TooLarge => "check that clients use the task's VDAF parameters, and send less at once",
+        RefusalReason::TooSlow => "check the network, and any proxy in front of the node",
+        RefusalReason::WrongProtocol => "check that clients use the task's draft, URL and content type",
+        RefusalReason::Unavailable => "look for a full disk or a group without a leader, or else add nodes",
     }
 }

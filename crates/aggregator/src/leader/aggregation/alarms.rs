@@ -7,20 +7,20 @@ use std::{
 
 use state::{GroupId, TaskKey, lane::TaskWork};
 
-use super::reports::Unreadable;
-use crate::{AlarmKind, Node};
+use super::log_reader::Unreadable;
+use crate::core::{Core, alarms::AlarmKind};
 
 /// The alarms that one lane's driver has raised. They end with it, and its successor raises them again if need be.
 pub(super) struct WorkAlarms {
-    node: Arc<Node>,
+    core: Arc<Core>,
     lane: GroupId,
     /// Each with its task's name.
     raised: BTreeSet<(AlarmKind, String)>,
 }
 
 impl WorkAlarms {
-    pub fn new(node: &Arc<Node>, lane: GroupId) -> Self {
-        Self { node: node.clone(), lane, raised: BTreeSet::new() }
+    pub fn new(core: &Arc<Core>, lane: GroupId) -> Self {
+        Self { core: core.clone(), lane, raised: BTreeSet::new() }
     }
 
     /// Raises the alarms that have cause, and ends the others.
@@ -44,19 +44,19 @@ impl WorkAlarms {
         let mut raised = BTreeSet::new();
         for (kind, task, detail) in causes {
             let Some(name) = self.name_of(task) else { continue };
-            self.node.alarms.raise_for(kind, Some(&name), &lane.to_string(), detail);
+            self.core.alarms.raise_for(kind, Some(&name), &lane.to_string(), detail);
             raised.insert((kind, name));
         }
         self.keep_only(raised);
     }
 
     fn name_of(&self, task: TaskKey) -> Option<String> {
-        Some(self.node.cache()?.metadata.tasks.get(&task)?.settings.task.name.clone())
+        Some(self.core.cache()?.metadata.tasks.get(&task)?.settings.task.name.clone())
     }
 
     fn keep_only(&mut self, raised: BTreeSet<(AlarmKind, String)>) {
         for (kind, name) in self.raised.difference(&raised) {
-            self.node.alarms.clear_for(*kind, Some(name), &self.lane.to_string());
+            self.core.alarms.clear_for(*kind, Some(name), &self.lane.to_string());
         }
         self.raised = raised;
     }

@@ -16,7 +16,7 @@ use state::{
     },
 };
 
-use crate::{Node, TransientError};
+use crate::{batching::proposals::ProposalBatcher, core::Core, error::TransientError};
 
 impl From<NeedsLaterFormat> for TransientError {
     fn from(_: NeedsLaterFormat) -> Self {
@@ -33,7 +33,17 @@ pub enum Replica {
     Current,
 }
 
-impl Node {
+/// Typed requests about a lane's jobs, which hide the difference between format versions.
+pub struct LaneClient {
+    core: Arc<Core>,
+    proposals: ProposalBatcher,
+}
+
+impl LaneClient {
+    pub(crate) fn new(core: &Arc<Core>) -> Self {
+        Self { core: core.clone(), proposals: ProposalBatcher::new(core) }
+    }
+
     async fn ask_replica<Q: state::Query>(
         &self,
         replica: Replica,
@@ -41,18 +51,18 @@ impl Node {
         query: &Q,
     ) -> Result<Q::Reply, TransientError> {
         match replica {
-            Replica::Local => self.read_stale(lane, query).await,
-            Replica::Current => self.read(lane, query).await,
+            Replica::Local => self.core.read_stale(lane, query).await,
+            Replica::Current => self.core.read(lane, query).await,
         }
     }
 
-    pub async fn lane_work(
+    pub async fn work(
         &self,
         replica: Replica,
         lane: GroupId,
         query: ReadWork,
     ) -> Result<BTreeMap<TaskKey, TaskWork>, TransientError> {
-        if self.format() > Format::V1 {
+        if self.core.format() > Format::V1 {
             return self.ask_replica(replica, lane, &query).await;
         }
         let ReadWork { now, runs_per_task, asked } = query;
@@ -66,7 +76,7 @@ impl Node {
         lane: GroupId,
         id: JobId,
     ) -> Result<Option<Job>, TransientError> {
-        if self.format() > Format::V1 {
+        if self.core.format() > Format::V1 {
             return self.ask_replica(replica, lane, &ReadJob(id)).await;
         }
         Ok(self.ask_replica(replica, lane, &v1::ReadJob(id)).await?.map(Job::from))
@@ -78,48 +88,48 @@ impl Node {
         lane: GroupId,
         backlog: &Backlog,
     ) -> Result<Option<Source>, TransientError> {
-        if self.format() > Format::V1 {
-            return self.read_stale(lane, &ReadOldest).await;
+        if self.core.format() > Format::V1 {
+            return self.core.read_stale(lane, &ReadOldest).await;
         }
         Ok(backlog.oldest.map(Source::from))
     }
 
     /// Makes a job. The lane counts its first send only with `counts_send`.
-    pub(super) async fn fix_job(
-        self: &Arc<Self>,
+    pub(super) async fn create_job(
+        &self,
         lane: GroupId,
-        fix: &CreateJob,
+        command: &CreateJob,
         counts_send: bool,
     ) -> Result<Option<Job>, TransientError> {
-        let take_back = (!counts_send).then_some(NoteRefusal { id: fix.id, may_have_acted: false });
-        if self.format() > Format::V1 {
-            return self.dispatch_before(lane, fix, take_back).await;
+        let take_back = (!counts_send).then_some(NoteRefusal { id: command.id, may_have_acted: false });
+        if self.core.format() > Format::V1 {
+            return self.propose_before(lane, command, take_back).await;
         }
-        Ok(self.dispatch_before(lane, &v1::CreateJob::try_from(fix)?, take_back).await?.map(Job::from))
+        Ok(self.propose_before(lane, &v1::CreateJob::try_from(command)?, take_back).await?.map(Job::from))
     }
 
     /// Puts `command` and any `refusal` in one entry, so that no crash can part them. A refusal is not safe to
     /// repeat, so such an entry is proposed once.
-    async fn dispatch_before<C: Command>(
-        self: &Arc<Self>,
+    async fn propose_before<C: Command>(
+        &self,
         lane: GroupId,
         command: &C,
         refusal: Option<NoteRefusal>,
     ) -> Result<C::Reply, TransientError> {
-        let Some(refusal) = refusal else { return self.dispatch(lane, command).await };
-        let both = Several(vec![self.encode(command)?.into(), self.encode(&refusal)?.into()]);
-        C::decode_reply(&self.propose(lane, &both).await?[0]).map_err(TransientError::local)
+        let Some(refusal) = refusal else { return self.proposals.propose(lane, command).await };
+        let both = Several(vec![self.core.encode(command)?.into(), self.core.encode(&refusal)?.into()]);
+        C::decode_reply(&self.core.propose(lane, &both).await?[0]).map_err(TransientError::local)
     }
 
-    pub(super) async fn settle_job(
-        self: &Arc<Self>,
+    pub(super) async fn finish_job(
+        &self,
         lane: GroupId,
         outcome: &FinishJob,
     ) -> Result<bool, TransientError> {
-        if self.format() > Format::V1 {
-            return self.dispatch(lane, outcome).await;
+        if self.core.format() > Format::V1 {
+            return self.proposals.propose(lane, outcome).await;
         }
-        self.dispatch(lane, &v1::FinishJob::try_from(outcome)?).await
+        self.proposals.propose(lane, &v1::FinishJob::try_from(outcome)?).await
     }
 
     pub(super) async fn move_reports(
@@ -128,10 +138,10 @@ impl Node {
         command: Move,
         body: Bytes,
     ) -> Result<bool, TransientError> {
-        if self.format() > Format::V1 {
-            return self.propose_with(lane, &command, body).await;
+        if self.core.format() > Format::V1 {
+            return self.core.propose_with(lane, &command, body).await;
         }
         let Move { source, sections } = command;
-        self.propose_with(lane, &v1::Move { source: source.try_into()?, sections }, body).await
+        self.core.propose_with(lane, &v1::Move { source: source.try_into()?, sections }, body).await
     }
 }

@@ -4,21 +4,6 @@
 //! Tasks take turns at the node's memory for jobs. Each has its own window and back-off, so a task
 //! whose Helper is slow or down holds up no other.
 
-mod alarms;
-mod asked;
-mod attempt;
-mod deliver;
-mod mistyped;
-mod pace;
-mod plan;
-mod reply;
-mod reports;
-mod requests;
-mod retry;
-mod size;
-mod tidy;
-mod turns;
-
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::ControlFlow,
@@ -26,73 +11,87 @@ use std::{
     time::Duration,
 };
 
-use state::{GroupId, TaskKey, lane::ReadWork};
-use tokio::{task::JoinSet, time::sleep};
-
-pub use self::requests::Replica;
-pub(crate) use self::tidy::tidy_lane;
-use self::{
-    alarms::WorkAlarms,
-    asked::Asked,
-    attempt::{Attempt, Failure},
-    pace::Pace,
-    plan::{Plan, Planner},
-    reports::Reader,
-    turns::{Full, Turns},
+use state::{
+    GroupId, TaskKey,
+    control::{PendingCollections, ReadPendingCollections},
+    lane::{ReadWork, merged},
 };
-use crate::{AlarmKind, Node, TransientError, failure_watch::FailureWatch};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
+
+use super::{
+    alarms::WorkAlarms,
+    attempt::{Attempt, JobContext},
+    failure::Failure,
+    job_driver::JobDriver,
+    lane_client::Replica,
+    log_reader::LogReader,
+    planner::{Plan, Planner},
+    scheduler::{FairScheduler, Full},
+};
+use crate::{
+    core::{Core, alarms::AlarmKind},
+    error::TransientError,
+    failure_watch::FailureWatch,
+    limits::aimd::AimdWindow,
+};
 
 const BUSY_TICK: Duration = Duration::from_millis(25);
 const IDLE_TICK: Duration = Duration::from_millis(200);
 
-struct Driver {
-    node: Arc<Node>,
+struct LaneDriver {
+    core: Arc<Core>,
+    context: Arc<JobContext>,
     lane: GroupId,
     attempts: JoinSet<(Plan, Result<(), Failure>)>,
     planner: Planner,
-    reader: Arc<Reader>,
-    paces: BTreeMap<TaskKey, Pace>,
+    reader: Arc<LogReader>,
+    windows: BTreeMap<TaskKey, AimdWindow>,
     /// The tasks for which an attempt may have raised an alarm.
-    troubled: BTreeSet<TaskKey>,
-    asked: Asked,
+    failing_tasks: BTreeSet<TaskKey>,
+    asked: CollectorDemand,
     alarms: WorkAlarms,
     /// Watches for attempts that fail through no fault of the Helper's.
     own_failures: FailureWatch,
 }
 
-pub(crate) async fn drive_lane(node: Arc<Node>, lane: GroupId) {
-    let mut watch = FailureWatch::new(&node, format!("read the work of {lane}"));
-    let mut driver = Driver {
-        alarms: WorkAlarms::new(&node, lane),
-        own_failures: FailureWatch::new(&node, format!("run the jobs of {lane}")),
-        asked: Asked::default(),
-        node,
+pub(crate) async fn drive_lane(context: Arc<JobContext>, lane: GroupId) {
+    let core = context.core.clone();
+    let mut watch = FailureWatch::new(&core, format!("read the work of {lane}"));
+    let mut driver = LaneDriver {
+        alarms: WorkAlarms::new(&core, lane),
+        own_failures: FailureWatch::new(&core, format!("run the jobs of {lane}")),
+        asked: CollectorDemand::default(),
+        core,
+        context,
         lane,
         attempts: JoinSet::new(),
         planner: Planner::default(),
-        reader: Reader::new(lane).into(),
-        paces: BTreeMap::new(),
-        troubled: BTreeSet::new(),
+        reader: LogReader::new(lane).into(),
+        windows: BTreeMap::new(),
+        failing_tasks: BTreeSet::new(),
     };
-    let mut turns = Turns::default();
+    let mut scheduler = FairScheduler::default();
     loop {
         while let Some(ended) = driver.attempts.try_join_next() {
             let (plan, outcome) = ended.expect("an attempt is not cancelled while its driver runs");
             driver.note(plan, outcome);
         }
-        watch.note(driver.schedule(&mut turns).await);
+        watch.note(driver.schedule(&mut scheduler).await);
         let (idle_tick, busy_tick) =
-            (driver.node.settings.paced(IDLE_TICK), BUSY_TICK * driver.planner.slowdown());
+            (driver.core.settings.paced(IDLE_TICK), BUSY_TICK * driver.planner.slowdown());
         sleep(if driver.attempts.is_empty() { idle_tick } else { busy_tick }).await;
     }
 }
 
-impl Driver {
-    async fn schedule(&mut self, turns: &mut Turns) -> Result<(), TransientError> {
-        let (_, now) = self.node.metadata_and_time()?;
+impl LaneDriver {
+    async fn schedule(&mut self, scheduler: &mut FairScheduler) -> Result<(), TransientError> {
+        let (_, now) = self.core.metadata_and_time()?;
         let query = ReadWork { now, runs_per_task: 512, asked: self.asked.current() };
         let failed_reads = self.reader.failures();
-        let work = self.node.lane_work(Replica::Local, self.lane, query).await?;
+        let work = self.context.lanes.work(Replica::Local, self.lane, query).await?;
         self.alarms.update(&work, &self.reader.still_needed(failed_reads, &work));
         let is_failing = |task: &TaskKey| {
             work.get(task)
@@ -101,42 +100,45 @@ impl Driver {
                 .any(|job| self.planner.failures(job.id) > 0)
         };
         // Alarms are the node's, so a lane that has had no trouble must not end another's.
-        self.troubled
+        self.failing_tasks
             .extract_if(.., |task| !is_failing(task))
-            .for_each(|task| clear_alarms(&self.node, task));
+            .for_each(|task| clear_alarms(&self.core, task));
         if work.is_empty() {
             self.own_failures.reset();
         }
-        let plans = self.planner.plan(&self.node, now, &work);
-        if !turns.deal(&plans, |plan| self.start(plan)) {
-            self.asked.update(&self.node);
+        let plans = self.planner.plan(&self.core, now, &work);
+        if !scheduler.start_all(&plans, |plan| self.start(plan)) {
+            self.asked.update(&self.core);
         }
         Ok(())
     }
 
     fn start(&mut self, plan: &Plan) -> ControlFlow<Full> {
         // One task leaves a quarter of the memory to the others.
-        let pace = self.paces.entry(plan.task).or_insert_with(|| Pace::new(self.node.jobs.size() / 4 * 3));
-        if !pace.has_room(plan.charge()) {
+        let window = self
+            .windows
+            .entry(plan.task)
+            .or_insert_with(|| AimdWindow::new(self.context.memory.size() / 4 * 3));
+        if !window.has_room(plan.charge()) {
             return ControlFlow::Break(Full::Task);
         }
-        let Some(memory) = self.node.jobs.try_take(plan.charge()) else {
+        let Some(memory) = self.context.memory.try_take(plan.charge()) else {
             return ControlFlow::Break(Full::Node);
         };
-        pace.begin(plan.charge());
+        window.begin(plan.charge());
         self.planner.begin(plan);
         let attempt = Attempt {
-            node: self.node.clone(),
+            core: self.core.clone(),
             lane: self.lane,
-            reader: self.reader.clone(),
+            context: self.context.clone(),
             task: plan.task,
             id: plan.id,
             failures: self.planner.failures(plan.id),
-            memory: memory.into(),
         };
+        let driver = JobDriver { attempt, reader: self.reader.clone(), memory: memory.into() };
         let plan = plan.clone();
         self.attempts.spawn(async move {
-            let outcome = attempt.run(plan.stretches.clone()).await;
+            let outcome = driver.run(plan.stretches.clone()).await;
             (plan, outcome)
         });
         ControlFlow::Continue(())
@@ -144,40 +146,70 @@ impl Driver {
 
     fn note(&mut self, plan: Plan, outcome: Result<(), Failure>) {
         self.planner.end(&plan, outcome.as_ref().err());
-        self.own_failures.note(if let Err(Failure::Own(transient)) = &outcome {
-            Err(transient)
-        } else {
-            Ok(())
-        });
-        let pace = self.paces.get_mut(&plan.task).expect("the attempt began at this pace");
+        self.own_failures.note(if let Err(Failure::Own(error)) = &outcome { Err(error) } else { Ok(()) });
+        let window = self.windows.get_mut(&plan.task).expect("the attempt began within this window");
         match outcome {
             Ok(()) => {
-                pace.succeed(plan.charge());
+                window.succeed(plan.charge());
                 let since = plan.stretches.map(|stretches| stretches[0].waiting_since());
-                let waited = since.zip(self.node.now()).map_or(0, |(since, now)| now.minus(since.0).0);
-                self.node.throttle.note_settled(plan.bytes, waited);
+                let waited = since.zip(self.core.now()).map_or(0, |(since, now)| now.minus(since.0).0);
+                self.context.throttle.note_finished(plan.bytes, waited);
             }
             Err(failure) => {
                 tracing::debug!(lane = %self.lane, job = %plan.id, %failure, "a job must be attempted again");
-                self.node.metrics.job_attempts_failed.inc();
-                pace.fail(plan.charge(), failure.task_wait());
-                self.troubled.insert(plan.task);
+                self.core.metrics.job_attempts_failed.inc();
+                window.fail(plan.charge(), failure.task_wait());
+                self.failing_tasks.insert(plan.task);
             }
         }
     }
 }
 
-impl Drop for Driver {
+impl Drop for LaneDriver {
     /// The lane's next leader raises them again, if they still have cause.
     fn drop(&mut self) {
-        self.paces.keys().for_each(|&task| clear_alarms(&self.node, task));
+        self.windows.keys().for_each(|&task| clear_alarms(&self.core, task));
     }
 }
 
-fn clear_alarms(node: &Node, task: TaskKey) {
-    let cache = node.cache();
+fn clear_alarms(core: &Core, task: TaskKey) {
+    let cache = core.cache();
     let record = cache.as_ref().and_then(|cache| cache.metadata.tasks.get(&task));
     for kind in [AlarmKind::JobRefused, AlarmKind::HelperUnavailable, AlarmKind::ReportsHeld] {
-        node.alarms.clear(kind, record.map(|record| record.settings.task.name.as_str()));
+        core.alarms.clear(kind, record.map(|record| record.settings.task.name.as_str()));
+    }
+}
+
+const READ_EVERY: Duration = Duration::from_secs(2);
+/// A lane that has not needed to ask for this long has caught up, and forgets what it heard.
+const FORGET_AFTER: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+struct CollectorDemand {
+    pending: PendingCollections,
+    reads: JoinSet<Option<PendingCollections>>,
+    next_read: Option<Instant>,
+}
+
+impl CollectorDemand {
+    fn current(&mut self) -> PendingCollections {
+        if let Some(Ok(Some(pending))) = self.reads.try_join_next() {
+            self.pending = pending;
+        }
+        if self.next_read.is_some_and(|due| due.elapsed() > FORGET_AFTER) {
+            self.pending.clear();
+        }
+        self.pending.clone()
+    }
+
+    /// Reads control in the background, so that jobs go on while it has no leader.
+    fn update(&mut self, core: &Arc<Core>) {
+        if self.reads.is_empty() && self.next_read.is_none_or(|due| due <= Instant::now()) {
+            self.next_read = Some(Instant::now() + core.spaced(READ_EVERY, 48));
+            let core = core.clone();
+            self.reads.spawn(async move {
+                core.read(GroupId::CONTROL, &ReadPendingCollections).await.ok().map(merged)
+            });
+        }
     }
 }

@@ -10,7 +10,7 @@ use state::{
     lane::{Contents, Stored, Stretch, TaskWork},
 };
 
-use crate::{Node, TransientError};
+use crate::{core::Core, error::TransientError};
 
 /// About 4 MB of them. That covers the entries which a lane has taken while its smallest jobs linger.
 const KNOWN_SECTIONS: usize = 64_000;
@@ -18,7 +18,7 @@ const KNOWN_SECTIONS: usize = 64_000;
 const ENTRY_COST: usize = 4;
 
 /// One lane's log. Many queues share its entries, so it remembers what the latest of them hold.
-pub(super) struct Reader {
+pub(super) struct LogReader {
     lane: GroupId,
     known: Mutex<Known>,
     unreadable: Mutex<Unreadable>,
@@ -46,7 +46,7 @@ impl Known {
     }
 }
 
-impl Reader {
+impl LogReader {
     pub fn new(lane: GroupId) -> Self {
         Self { lane, known: Mutex::default(), unreadable: Mutex::default() }
     }
@@ -54,11 +54,11 @@ impl Reader {
     /// The reports of `stretches`. A failure is remembered until they have been read, or are no longer needed.
     pub async fn load(
         &self,
-        node: &Node,
+        core: &Core,
         task: TaskKey,
         stretches: &[Stretch],
     ) -> Result<Reports, TransientError> {
-        let outcome = self.read(node, task, stretches).await;
+        let outcome = self.read(core, task, stretches).await;
         let key = (task, stretches.iter().map(|stretch| stretch.run.first).min().unwrap_or_default());
         match &outcome {
             Ok(_) => self.unreadable.lock().remove(&key),
@@ -88,7 +88,7 @@ impl Reader {
     }
 
     /// Reads each entry once, however many of the stretches reach across it.
-    async fn read(&self, node: &Node, task: TaskKey, stretches: &[Stretch]) -> io::Result<Reports> {
+    async fn read(&self, core: &Core, task: TaskKey, stretches: &[Stretch]) -> io::Result<Reports> {
         let mut covering = BTreeMap::<u64, Vec<usize>>::new();
         for (place, Stretch { run, .. }) in stretches.iter().enumerate() {
             (run.first..=run.last).for_each(|index| covering.entry(index).or_default().push(place));
@@ -97,7 +97,7 @@ impl Reader {
         for (index, places) in covering {
             let is_wanted =
                 |contents: &Contents| places.iter().any(|&at| contents.holds(task, &stretches[at]));
-            let Some((contents, body)) = self.entry(node, index, is_wanted).await? else { continue };
+            let Some((contents, body)) = self.entry(core, index, is_wanted).await? else { continue };
             for place in places {
                 found[place].extend(contents.read(task, &stretches[place], &body)?);
             }
@@ -116,7 +116,7 @@ impl Reader {
     /// An entry's sections and body, unless it is known not to be wanted.
     async fn entry(
         &self,
-        node: &Node,
+        core: &Core,
         index: u64,
         is_wanted: impl Fn(&Contents) -> bool,
     ) -> io::Result<Option<(Arc<Contents>, Bytes)>> {
@@ -124,7 +124,7 @@ impl Reader {
         if known.as_ref().is_some_and(|contents| !is_wanted(contents)) {
             return Ok(None);
         }
-        let Some(entry) = node.env.groups.entry(self.lane, index).await? else { return Ok(None) };
+        let Some(entry) = core.env.groups.entry(self.lane, index).await? else { return Ok(None) };
         let contents = match known {
             Some(contents) => contents,
             None => {

@@ -12,8 +12,11 @@ use state::{
 };
 use tokio::time::Instant;
 
-use super::{attempt::Failure, pace::Backoff, retry, size::Size};
-use crate::{Node, shifts::weight};
+use super::{failure::Failure, retry::MAX_WAIT_SECS, size::JobSize};
+use crate::{
+    core::Core,
+    limits::{aimd::Backoff, verify::weight},
+};
 
 /// How long a few reports wait for more to share their job.
 const LINGER: Duration = Duration::from_secs(1);
@@ -87,7 +90,7 @@ impl Planner {
     /// Each task's plans, most urgent first.
     pub fn plan(
         &mut self,
-        node: &Node,
+        core: &Core,
         now: Time,
         work: &BTreeMap<TaskKey, TaskWork>,
     ) -> BTreeMap<TaskKey, Vec<Plan>> {
@@ -96,7 +99,7 @@ impl Planner {
         self.probes.retain(|task, _| work.get(task).is_some_and(|work| work.jobs.len() >= MAX_WAITING_JOBS));
         self.lists = work.values().map(|work| work.ready.len()).sum();
         let lingered = std::mem::take(&mut self.lingering);
-        work.iter().map(|(&task, work)| (task, self.plan_task(node, now, task, work, &lingered))).collect()
+        work.iter().map(|(&task, work)| (task, self.plan_task(core, now, task, work, &lingered))).collect()
     }
 
     pub fn slowdown(&self) -> u32 {
@@ -128,7 +131,7 @@ impl Planner {
     /// Open jobs come before new ones. Refused jobs come last, or a few would take all of a slowed task's turns.
     fn plan_task(
         &mut self,
-        node: &Node,
+        core: &Core,
         now: Time,
         task: TaskKey,
         work: &TaskWork,
@@ -159,7 +162,7 @@ impl Planner {
         let (refused, mut plans): (Vec<_>, Vec<_>) =
             waiting.into_iter().map(resend).partition(|plan| is_refused(plan.id));
         plans.extend(
-            work.ready.iter().flat_map(|ready| self.cut(node, now, task, ready, lingered)).take(most_new),
+            work.ready.iter().flat_map(|ready| self.cut(core, now, task, ready, lingered)).take(most_new),
         );
         plans.extend(refused);
         plans
@@ -168,19 +171,19 @@ impl Planner {
     /// The new jobs that a list of runs is ready for. Each takes runs that follow one another in the log.
     fn cut(
         &mut self,
-        node: &Node,
+        core: &Core,
         now: Time,
         task: TaskKey,
         Ready { urgency, stretches }: &Ready,
         lingered: &BTreeMap<RunName, Instant>,
     ) -> Vec<Plan> {
-        let linger = node.settings.paced(LINGER / 2).max(LINGER).max(LINGER / 2 * self.slowdown());
+        let linger = core.settings.paced(LINGER / 2).max(LINGER).max(LINGER / 2 * self.slowdown());
         let mut free =
             stretches.iter().filter(|stretch| !self.busy_runs.contains(&name_of(task, stretch))).peekable();
         let mut plans = Vec::new();
         while let Some(first) = free.next() {
             let (mut taken, mut size) =
-                (vec![first.clone()], Size::of(&first.run, node.settings.job_bytes()));
+                (vec![first.clone()], JobSize::of(&first.run, core.settings.job_bytes()));
             while let Some(next) = free.next_if(|next| size.try_add(&next.run)) {
                 taken.push(next.clone());
             }
@@ -192,7 +195,7 @@ impl Planner {
             let surely_waited = Duration::from_secs(now.minus(first.waiting_since().0).minus(1).0);
             let has_lingered = listed.elapsed().max(surely_waited) >= linger;
             if *urgency == Urgency::Sealed || size.is_enough() || free.peek().is_some() || has_lingered {
-                let (id, Size { count, bytes, .. }) = (JobId(node.env.platform.random()), size);
+                let (id, JobSize { count, bytes, .. }) = (JobId(core.env.platform.random()), size);
                 plans.push(Plan { task, id, stretches: Some(taken), count, bytes, first: first.run.first });
             }
         }
@@ -204,7 +207,7 @@ impl Planner {
 /// timestamps, and say nothing of new reports.
 fn has_too_many_retries(work: &TaskWork, now: Time) -> bool {
     let is_backing_off =
-        |job: &&OpenJob| job.retry_at.is_some_and(|at| now < at && at <= now.plus(retry::MAX_WAIT_SECS));
+        |job: &&OpenJob| job.retry_at.is_some_and(|at| now < at && at <= now.plus(MAX_WAIT_SECS));
     let retries = work.jobs.iter().filter(is_backing_off);
     retries.clone().count() >= MAX_RETRIED_JOBS
         || retries.map(|job| job.count).sum::<u64>() >= MAX_RETRIED_REPORTS

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use crypto::Leading;
 use dap::{Draft, Reason, ReportId, job::Answer};
 
-use crate::leader::peer::PeerError;
+use crate::leader::peer::client::PeerError;
 
 /// What became of each report that was sent. A report is named by its place in the job's [`Leading`].
 #[derive(Default)]
@@ -16,7 +16,7 @@ pub(super) struct Verdicts {
 
 /// The verdicts in `response`, and how many of its answers are missing, extra or impossible. A report without a
 /// possible answer is listed as rejected. Answers that come in another order than the request's are as good.
-pub(super) fn read(
+pub(super) fn read_verdicts(
     draft: Draft,
     leading: &Leading,
     sent: &[(usize, ReportId)],

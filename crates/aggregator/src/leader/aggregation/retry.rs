@@ -5,10 +5,18 @@
 
 use std::sync::Arc;
 
-use dap::{Bucket, Ciphertext, Draft, JobId, Metadata, Reason, ReportId, ReportShare, Task, Time, job::Init};
+use dap::{
+    Bucket, Ciphertext, JobId, JobNaming, Metadata, Reason, ReportId, ReportShare, Task, Time, job::Init,
+};
 use state::{Format, lane::Job};
 
-use crate::{MetadataCache, Node, TransientError, cache::KnownTask};
+use crate::{
+    core::{
+        Core,
+        metadata::{KnownTask, MetadataCache},
+    },
+    error::TransientError,
+};
 
 /// The shortest wait before a successor job is sent.
 const MIN_WAIT_SECS: u64 = 2;
@@ -29,17 +37,17 @@ pub(super) struct RetryPolicy {
 
 impl RetryPolicy {
     pub fn new(
-        node: &Node,
+        core: &Core,
         cache: &MetadataCache,
         task: &Arc<KnownTask>,
         job: &Job,
     ) -> Result<Self, TransientError> {
-        let now = node.now().ok_or(TransientError::Starting)?;
+        let now = core.now().ok_or(TransientError::Starting)?;
         let waited = now.minus(job.waiting_since().0).0;
         Ok(Self {
-            successor: JobId(node.env.platform.random()),
+            successor: JobId(core.env.platform.random()),
             task: task.clone(),
-            watermark: cache.metadata.watermark.filter(|_| node.format() > Format::V1),
+            watermark: cache.metadata.watermark.filter(|_| core.format() > Format::V1),
             not_before: now.plus((waited / WAITED_PER_WAIT).clamp(MIN_WAIT_SECS, MAX_WAIT_SECS)),
         })
     }
@@ -76,7 +84,7 @@ impl Filler {
 
     /// The filler of a job that needs one. A DAP-09 job is named by its ID.
     pub fn of(task: &Task, id: JobId, job: &Job) -> Option<Self> {
-        (task.draft == Draft::V18 && job.retry_at.is_some()).then(|| {
+        (task.draft.rules().job_naming == JobNaming::ByServer && job.retry_at.is_some()).then(|| {
             let (id, mut metadata) = (ReportId(id.0), Vec::new());
             Metadata::encode(task, id, Time(0), &mut metadata);
             Self { id, metadata }

@@ -11,10 +11,10 @@ use std::{
 
 use state::TaskKey;
 
-use super::plan::Plan;
+use super::planner::Plan;
 
 /// The bytes that tasks start in turn, for each byte that is started from the back of the log.
-const IN_TURN_PER_OLDEST: i64 = 2;
+const ROUND_ROBIN_PER_OLDEST: i64 = 2;
 
 /// Why a job cannot start.
 pub(super) enum Full {
@@ -25,30 +25,30 @@ pub(super) enum Full {
 }
 
 #[derive(Default)]
-pub(super) struct Turns {
+pub(super) struct FairScheduler {
     /// The first task to take its turn next time.
     next: TaskKey,
     /// While this is positive, the turn is the oldest job's.
     owed_bytes: i64,
 }
 
-impl Turns {
+impl FairScheduler {
     /// Offers the plans to `start`, which breaks if it has no room. Returns whether it took them all.
-    pub fn deal(
+    pub fn start_all(
         &mut self,
         plans: &BTreeMap<TaskKey, Vec<Plan>>,
         mut start: impl FnMut(&Plan) -> ControlFlow<Full>,
     ) -> bool {
         let tasks = plans.range(self.next..).chain(plans.range(..self.next));
-        let mut in_turn: VecDeque<_> = tasks.map(|(_, plans)| plans.iter()).collect();
+        let mut round_robin: VecDeque<_> = tasks.map(|(_, plans)| plans.iter()).collect();
         let mut by_age: Vec<_> = plans.values().flatten().collect();
         by_age.sort_by_key(|plan| plan.first);
         let (mut by_age, mut started, mut full) = (by_age.into_iter(), BTreeSet::new(), BTreeSet::new());
-        while let Some(of_task) = in_turn.front_mut() {
+        while let Some(of_task) = round_robin.front_mut() {
             let may_start = |plan: &&Plan| !started.contains(&plan.id) && !full.contains(&plan.task);
             let oldest = if self.owed_bytes > 0 { by_age.find(may_start) } else { None };
             let Some(plan) = oldest.or_else(|| of_task.find(may_start)) else {
-                in_turn.pop_front();
+                round_robin.pop_front();
                 continue;
             };
             match start(plan) {
@@ -57,11 +57,11 @@ impl Turns {
                 ControlFlow::Continue(()) => {
                     started.insert(plan.id);
                     if oldest.is_some() {
-                        self.owed_bytes -= IN_TURN_PER_OLDEST * plan.charge() as i64;
+                        self.owed_bytes -= ROUND_ROBIN_PER_OLDEST * plan.charge() as i64;
                     } else {
                         self.owed_bytes += plan.charge() as i64;
                         self.next = TaskKey(plan.task.0 + 1);
-                        in_turn.rotate_left(1);
+                        round_robin.rotate_left(1);
                     }
                 }
             }

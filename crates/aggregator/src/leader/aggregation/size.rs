@@ -15,13 +15,13 @@ const MAX_OVERSIZE: u64 = 8;
 const MAX_JOB_BYTES: u64 = MAX_MIXED_JOB_BYTES;
 
 /// A job that is being put together.
-pub(super) struct Size {
+pub(super) struct JobSize {
     pub bytes: u64,
     pub count: u64,
     usual_bytes: u64,
 }
 
-impl Size {
+impl JobSize {
     pub fn of(first: &Run, usual_bytes: u64) -> Self {
         Self { bytes: first.bytes, count: first.count.into(), usual_bytes: usual_bytes.min(MAX_JOB_BYTES) }
     }
@@ -65,7 +65,7 @@ mod tests {
     fn job_of(count: u32, report_bytes: u64, usual_bytes: u64) -> u64 {
         let (since, until, bytes) = (Default::default(), Default::default(), report_bytes * u64::from(count));
         let run = Run { first: 0, last: 0, moved: false, count, bytes, since, until };
-        let mut size = Size::of(&run, usual_bytes);
+        let mut size = JobSize::of(&run, usual_bytes);
         while size.try_add(&run) {}
         size.count
     }

@@ -3,8 +3,6 @@
 //! The order is: seal in control, seal in every lane, drain, add up, get the Helper's share, store the result.
 //! Each step can be repeated, and none deletes anything.
 
-mod agenda;
-
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -23,19 +21,20 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-pub(crate) use self::agenda::drive_batches;
-use super::{
-    collect::census,
-    peer::{Call, PeerError},
-};
+use super::census::Censuses;
 use crate::{
-    AlarmKind, Node, TransientError, cache::KnownTask, failure_watch::FailureWatch, share::seal_share,
+    core::{Core, alarms::AlarmKind, metadata::KnownTask},
+    error::TransientError,
+    failure_watch::FailureWatch,
+    leader::peer::client::{Call, HelperClient, PeerError},
+    ledger::{read_sums, spread_seals},
+    share::encrypt_share,
 };
 
 /// How many of one task's batches may be on their way to the Helper's share at once.
 const BATCHES_AT_ONCE: usize = 32;
 /// A batch that has waited this long for the Helper makes way for the next, and counts as a retry from then on.
-const FIRST_TRY_PATIENCE: Duration = Duration::from_secs(2);
+const FIRST_TRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many more may be trying again after the Helper has failed them, or kept them waiting.
 const RETRIES_AT_ONCE: usize = 8;
 /// A retry that fails keeps its place for this long, which limits a task to 32 failed retries a second.
@@ -46,15 +45,15 @@ const SHARE_TIMEOUT: Duration = Duration::from_secs(20);
 const ASK_REFUSED_AFTER: Duration = Duration::from_secs(10);
 
 /// The time until the next look at something that has been awaited `since`. The longer the wait, the rarer the looks.
-fn wait_since(node: &Node, since: Instant) -> Duration {
+pub(super) fn wait_since(core: &Core, since: Instant) -> Duration {
     let wait = (since.elapsed() / 8).clamp(Duration::from_millis(50), Duration::from_secs(2));
     // A look reads every lane.
-    node.spaced(wait, 48)
+    core.spaced(wait, 48)
 }
 
 /// What one task's drivers share. A batch that waits for the Helper holds nothing that another task needs, and one
 /// that the Helper has failed holds nothing that the task's other batches need (bulkheads).
-struct Limits {
+pub(super) struct Limits {
     batches: Semaphore,
     retries: Semaphore,
     /// Shared with all other tasks, and never held while the Helper is asked.
@@ -62,7 +61,7 @@ struct Limits {
 }
 
 impl Limits {
-    fn new(lane_steps: Arc<Semaphore>) -> Self {
+    pub fn new(lane_steps: Arc<Semaphore>) -> Self {
         Self {
             batches: Semaphore::new(BATCHES_AT_ONCE),
             retries: Semaphore::new(RETRIES_AT_ONCE),
@@ -83,9 +82,16 @@ enum Step {
     Finished,
 }
 
+/// What all of a node's batch drivers and watchers share.
+pub(crate) struct BatchContext {
+    pub core: Arc<Core>,
+    pub censuses: Arc<Censuses>,
+    pub helper: Arc<HelperClient>,
+}
+
 /// Takes one interval from enough reports to a stored result.
-struct Driver {
-    node: Arc<Node>,
+pub(super) struct BatchDriver {
+    context: Arc<BatchContext>,
     task: TaskKey,
     interval: Interval,
     /// The count that justifies the seal, unless the batch was found sealed.
@@ -98,22 +104,28 @@ struct Driver {
     alarm: Option<String>,
 }
 
-impl Drop for Driver {
+impl Drop for BatchDriver {
     /// The batch has a result or has expired, or control's next leader drives it.
     fn drop(&mut self) {
         if let Some(name) = &self.alarm {
-            self.node.alarms.clear(AlarmKind::BatchRefused, Some(name));
+            self.context.core.alarms.clear(AlarmKind::BatchRefused, Some(name));
         }
     }
 }
 
-impl Driver {
-    fn new(node: Arc<Node>, task: TaskKey, interval: Interval, aggregated: Option<u64>) -> Self {
-        Self { node, task, interval, aggregated, lanes: None, since: Instant::now(), alarm: None }
+impl BatchDriver {
+    pub fn new(
+        context: Arc<BatchContext>,
+        task: TaskKey,
+        interval: Interval,
+        aggregated: Option<u64>,
+    ) -> Self {
+        Self { context, task, interval, aggregated, lanes: None, since: Instant::now(), alarm: None }
     }
 
-    async fn run(mut self, limits: Arc<Limits>) {
-        let mut failures = FailureWatch::new(&self.node, format!("collect a batch of task {}", self.task.0));
+    pub async fn run(mut self, limits: Arc<Limits>) {
+        let mut failures =
+            FailureWatch::new(&self.context.core, format!("collect a batch of task {}", self.task.0));
         let mut last = Step::Stalled;
         loop {
             last = failures.note(self.step(last, &limits).await).unwrap_or(last);
@@ -122,7 +134,7 @@ impl Driver {
                 Step::HelperFailed(wait) => wait,
                 Step::Stalled | Step::Draining => Duration::ZERO,
             };
-            sleep(wait_since(&self.node, self.since).max(at_least)).await;
+            sleep(wait_since(&self.context.core, self.since).max(at_least)).await;
         }
     }
 
@@ -130,7 +142,7 @@ impl Driver {
     async fn step(&mut self, last: Step, limits: &Limits) -> Result<Step, TransientError> {
         // All of a task's draining batches share one census, where each would read sums of its own.
         if last == Step::Draining
-            && census::take(&self.node, self.task).await?.fill(self.interval).pending > 0
+            && self.context.censuses.take(self.task).await?.fill(self.interval).pending > 0
         {
             return Ok(Step::Draining);
         }
@@ -141,16 +153,16 @@ impl Driver {
             self.lanes = self.seal().await?;
         }
         let Some(lanes) = &self.lanes else { return Ok(Step::Stalled) };
-        let sums = match self.node.sums(lanes, self.task, self.interval).await? {
+        let sums = match read_sums(&self.context.core, lanes, self.task, self.interval).await? {
             Ok(sums) if !sums.unsettled => sums,
             _ => return Ok(Step::Draining),
         };
         drop(lane_step);
-        let task = self.node.task(self.task).await?;
+        let task = self.context.core.task(self.task).await?;
         let mut finish = pin!(self.finish(&task, sums));
         let _place = if is_retry {
             place.ok()
-        } else if let Ok(step) = timeout(FIRST_TRY_PATIENCE, &mut finish).await {
+        } else if let Ok(step) = timeout(FIRST_TRY_TIMEOUT, &mut finish).await {
             return step;
         } else {
             drop(place);
@@ -169,21 +181,21 @@ impl Driver {
 
     /// Seals the batch in control and in its lanes.
     async fn seal(&mut self) -> Result<Option<Vec<GroupId>>, TransientError> {
-        let (node, task, interval) = (&self.node, self.task, self.interval);
-        let mut batch = node.read(GroupId::CONTROL, &ReadBatch { task, interval }).await?;
+        let (core, task, interval) = (&self.context.core, self.task, self.interval);
+        let mut batch = core.read(GroupId::CONTROL, &ReadBatch { task, interval }).await?;
         if let (Ok(None), Some(aggregated)) = (&batch, self.aggregated) {
-            let (_, now) = node.metadata_and_time()?;
-            node.propose(GroupId::CONTROL, &Seal { task, interval, aggregated, now }).await?;
-            batch = node.read(GroupId::CONTROL, &ReadBatch { task, interval }).await?;
+            let (_, now) = core.metadata_and_time()?;
+            core.propose(GroupId::CONTROL, &Seal { task, interval, aggregated, now }).await?;
+            batch = core.read(GroupId::CONTROL, &ReadBatch { task, interval }).await?;
         }
         let Ok(Some(Batch::Sealed { lanes, .. })) = batch else { return Ok(None) };
-        node.spread_seals(&lanes, task).await?;
+        spread_seals(core, &lanes, task).await?;
         self.since = Instant::now();
         Ok(Some(lanes))
     }
 
     async fn finish(&mut self, task: &KnownTask, sums: Sums) -> Result<Step, TransientError> {
-        let (node, interval, name) = (&self.node, self.interval, Some(task.dap().name.as_str()));
+        let (core, interval, name) = (&self.context.core, self.interval, Some(task.dap().name.as_str()));
         let request = ShareRequest {
             query: interval,
             batch: interval,
@@ -194,7 +206,7 @@ impl Driver {
             Ok(share) => share,
             Err(error) => {
                 let start = task.dap().start_of(interval.start).0;
-                node.alarms.raise(
+                core.alarms.raise(
                     AlarmKind::BatchRefused,
                     name,
                     format!("the batch that starts at {start}: {error}"),
@@ -204,12 +216,12 @@ impl Driver {
                     return Ok(Step::HelperFailed(ASK_UNAVAILABLE_AFTER));
                 };
                 if let Some(cause) = batch_error(&problem) {
-                    node.propose(GroupId::CONTROL, &Fail { task: self.task, interval, cause }).await?;
+                    core.propose(GroupId::CONTROL, &Fail { task: self.task, interval, cause }).await?;
                 }
                 return Ok(Step::HelperFailed(ASK_REFUSED_AFTER));
             }
         };
-        let leader_share = seal_share(task, Role::Leader, interval, &sums.aggregation)?;
+        let leader_share = encrypt_share(task, Role::Leader, interval, &sums.aggregation)?;
         let collection = Collection {
             count: request.count,
             span: sums.span.unwrap_or(interval),
@@ -217,10 +229,10 @@ impl Driver {
             helper_share: Ciphertext::decode(&helper_share).map_err(TransientError::local)?,
         };
         let result = Finished { request, body: collection.encode(task.dap()).into() };
-        if node.propose(GroupId::CONTROL, &Finish { task: self.task, result }).await?.is_err() {
+        if core.propose(GroupId::CONTROL, &Finish { task: self.task, result }).await?.is_err() {
             return Ok(Step::Stalled);
         }
-        node.metrics.batches_finished.inc();
+        core.metrics.batches_finished.inc();
         Ok(Step::Finished)
     }
 
@@ -234,7 +246,7 @@ impl Driver {
             body,
             timeout: SHARE_TIMEOUT,
         };
-        let share = call.send(&self.node).await?;
+        let share = call.send(&self.context.helper).await?;
         // Control keeps the share for good, so the Helper does not get to choose its size.
         if share.len() > task.verifier.work() + SHARE_SLACK_BYTES {
             return Err(PeerError::unavailable("the share is too long for the task"));

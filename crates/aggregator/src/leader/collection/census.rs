@@ -13,7 +13,10 @@ use futures::future::join_all;
 use state::{GroupId, TaskKey, aggregates::ReadLedger};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Node, TransientError, cache::KnownTask};
+use crate::{
+    core::{Core, metadata::KnownTask},
+    error::TransientError,
+};
 
 /// While callers keep coming, a node counts one task no more often than this.
 const CENSUS_GAP: Duration = Duration::from_millis(200);
@@ -58,8 +61,8 @@ impl Census {
 
     /// Checks that no lane is missing, not even one that this node had not heard of. Only then can it show that an
     /// interval is short.
-    pub async fn check_complete(&self, node: &Node) -> Result<(), TransientError> {
-        match node.refresh().await?.metadata.placement.lanes().find(|lane| !self.lanes.contains(lane)) {
+    pub async fn check_complete(&self, core: &Core) -> Result<(), TransientError> {
+        match core.refresh().await?.metadata.placement.lanes().find(|lane| !self.lanes.contains(lane)) {
             Some(lane) => Err(TransientError::local(format!("{lane} has not given its counts"))),
             None => Ok(()),
         }
@@ -70,13 +73,34 @@ impl Census {
 type Slot = tokio::sync::Mutex<Option<(Instant, Arc<Census>)>>;
 
 /// Lets callers that want a census of one task at about the same time share it (single flight).
-#[derive(Default)]
-pub(crate) struct Censuses(parking_lot::Mutex<BTreeMap<TaskKey, Weak<Slot>>>);
+pub(crate) struct Censuses {
+    core: Arc<Core>,
+    slots: parking_lot::Mutex<BTreeMap<TaskKey, Weak<Slot>>>,
+}
 
 impl Censuses {
+    pub fn new(core: &Arc<Core>) -> Self {
+        Self { core: core.clone(), slots: Default::default() }
+    }
+
+    /// A census that began after this call did, so each lane in it has counted every report acknowledged before.
+    pub(crate) async fn take(&self, task: TaskKey) -> Result<Arc<Census>, TransientError> {
+        let (called_at, slot) = (Instant::now(), self.slot(task));
+        let mut latest = slot.lock().await;
+        match &*latest {
+            Some((began_at, census)) if *began_at > called_at => return Ok(census.clone()),
+            Some((began_at, _)) => sleep_until(*began_at + self.core.spaced(CENSUS_GAP, 48)).await,
+            None => {}
+        }
+        let began_at = Instant::now();
+        let census = Arc::new(count(&self.core, task).await?);
+        *latest = Some((began_at, census.clone()));
+        Ok(census)
+    }
+
     /// A slot lives only while somebody waits on it.
     fn slot(&self, task: TaskKey) -> Arc<Slot> {
-        let mut slots = self.0.lock();
+        let mut slots = self.slots.lock();
         let held = slots.entry(task).or_default();
         let slot = held.upgrade().unwrap_or_default();
         *held = Arc::downgrade(&slot);
@@ -84,25 +108,10 @@ impl Censuses {
     }
 }
 
-/// A census that began after this call did, so each lane in it has counted every report acknowledged before.
-pub(crate) async fn take(node: &Node, task: TaskKey) -> Result<Arc<Census>, TransientError> {
-    let (called_at, slot) = (Instant::now(), node.censuses.slot(task));
-    let mut latest = slot.lock().await;
-    match &*latest {
-        Some((began_at, census)) if *began_at > called_at => return Ok(census.clone()),
-        Some((began_at, _)) => sleep_until(*began_at + node.spaced(CENSUS_GAP, 48)).await,
-        None => {}
-    }
-    let began_at = Instant::now();
-    let census = Arc::new(count(node, task).await?);
-    *latest = Some((began_at, census.clone()));
-    Ok(census)
-}
-
-async fn count(node: &Node, task: TaskKey) -> Result<Census, TransientError> {
+async fn count(core: &Core, task: TaskKey) -> Result<Census, TransientError> {
     let (asked, query) =
-        (Vec::from_iter(node.metadata_and_time()?.0.metadata.placement.lanes()), ReadLedger { task });
-    let ledgers = join_all(asked.iter().map(|&lane| node.read(lane, &query))).await;
+        (Vec::from_iter(core.metadata_and_time()?.0.metadata.placement.lanes()), ReadLedger { task });
+    let ledgers = join_all(asked.iter().map(|&lane| core.read(lane, &query))).await;
     let (mut lanes, mut fills) = (Vec::new(), BTreeMap::<Bucket, Fill>::new());
     for (lane, ledger) in asked.into_iter().zip(ledgers) {
         let Ok(ledger) = ledger else { continue };

@@ -1,7 +1,7 @@
 //! Watches the intervals that collectors wait for. It runs on control's leader.
 //!
 //! Each task has one watcher, which judges all of its intervals by one [`census`]. An interval with enough reports
-//! gets a [`Driver`]. One that can never have enough is given up. The others cost a comparison each.
+//! gets a [`BatchDriver`]. One that can never have enough is given up. The others cost a comparison each.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,15 +20,14 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Driver, Limits, wait_since};
-use crate::{
-    Node, TransientError,
-    failure_watch::FailureWatch,
-    leader::collect::census::{self, last_report_at},
+use super::{
+    batch_driver::{BatchContext, BatchDriver, Limits, wait_since},
+    census::last_report_at,
 };
+use crate::{error::TransientError, failure_watch::FailureWatch};
 
 /// How often a short agenda is read.
-const AGENDA_TICK: Duration = Duration::from_millis(100);
+const PENDING_TICK: Duration = Duration::from_millis(100);
 /// A long agenda is read less often, by this for each interval, which keeps the reads below a hundredth of a core.
 const TICK_PER_INTERVAL: Duration = Duration::from_micros(50);
 /// How often a watcher looks at the time while none of its intervals has ended.
@@ -36,19 +35,21 @@ const CLOCK_TICK: Duration = Duration::from_millis(500);
 /// How many batches, of all tasks, may be sealing or reading their lanes at once.
 const LANE_STEPS_AT_ONCE: usize = 32;
 
-pub(crate) async fn drive_batches(node: Arc<Node>) {
+pub(crate) async fn drive_batches(context: Arc<BatchContext>) {
+    let core = &context.core;
     let (mut watchers, lane_steps) = (BTreeMap::new(), Arc::new(Semaphore::new(LANE_STEPS_AT_ONCE)));
-    let mut failures = FailureWatch::new(&node, "read what collectors wait for");
+    let mut failures = FailureWatch::new(core, "read what collectors wait for");
     loop {
-        let agenda = failures.note(node.read_stale(GroupId::CONTROL, &ReadPendingCollections).await);
-        let tick = AGENDA_TICK + TICK_PER_INTERVAL * agenda.as_ref().map_or(0, |agenda| agenda.len() as u32);
-        if let Some(agenda) = agenda {
+        let pending = failures.note(core.read_stale(GroupId::CONTROL, &ReadPendingCollections).await);
+        let tick =
+            PENDING_TICK + TICK_PER_INTERVAL * pending.as_ref().map_or(0, |pending| pending.len() as u32);
+        if let Some(pending) = pending {
             let mut by_task = BTreeMap::<TaskKey, Vec<Interval>>::new();
-            agenda.into_iter().for_each(|(task, interval)| by_task.entry(task).or_default().push(interval));
+            pending.into_iter().for_each(|(task, interval)| by_task.entry(task).or_default().push(interval));
             watchers.retain(|task, _| by_task.contains_key(task));
             for (task, intervals) in by_task {
                 let (asked, _) =
-                    watchers.entry(task).or_insert_with(|| Watcher::spawn(&node, task, &lane_steps));
+                    watchers.entry(task).or_insert_with(|| Watcher::spawn(&context, task, &lane_steps));
                 if **asked.borrow() != intervals {
                     asked.send_replace(intervals.into());
                 }
@@ -59,11 +60,11 @@ pub(crate) async fn drive_batches(node: Arc<Node>) {
 }
 
 /// One task's intervals on the agenda, in order.
-type Asked = Arc<[Interval]>;
+type Intervals = Arc<[Interval]>;
 
 /// Watches one task's intervals, and owns their drivers.
 struct Watcher {
-    node: Arc<Node>,
+    context: Arc<BatchContext>,
     task: TaskKey,
     limits: Arc<Limits>,
     drivers: BTreeMap<Interval, AbortOnDropHandle<()>>,
@@ -75,13 +76,13 @@ struct Watcher {
 
 impl Watcher {
     fn spawn(
-        node: &Arc<Node>,
+        context: &Arc<BatchContext>,
         task: TaskKey,
         lane_steps: &Arc<Semaphore>,
-    ) -> (watch::Sender<Asked>, AbortOnDropHandle<()>) {
-        let (sender, receiver) = watch::channel(Asked::default());
+    ) -> (watch::Sender<Intervals>, AbortOnDropHandle<()>) {
+        let (sender, receiver) = watch::channel(Intervals::default());
         let watcher = Self {
-            node: node.clone(),
+            context: context.clone(),
             task,
             limits: Arc::new(Limits::new(lane_steps.clone())),
             drivers: BTreeMap::new(),
@@ -91,15 +92,16 @@ impl Watcher {
         (sender, AbortOnDropHandle::new(tokio::spawn(watcher.run(receiver))))
     }
 
-    async fn run(mut self, mut agenda: watch::Receiver<Asked>) {
+    async fn run(mut self, mut pending: watch::Receiver<Intervals>) {
         let mut failures =
-            FailureWatch::new(&self.node, format!("judge the batches of task {}", self.task.0));
+            FailureWatch::new(&self.context.core, format!("judge the batches of task {}", self.task.0));
         loop {
-            let asked = agenda.borrow_and_update().clone();
+            let asked = pending.borrow_and_update().clone();
             self.drivers.retain(|interval, _| asked.binary_search(interval).is_ok());
             failures.note(self.judge(&asked).await);
-            let wait = if self.due.is_empty() { CLOCK_TICK } else { wait_since(&self.node, self.since) };
-            if let Ok(Err(_closed)) = timeout(wait, agenda.changed()).await {
+            let wait =
+                if self.due.is_empty() { CLOCK_TICK } else { wait_since(&self.context.core, self.since) };
+            if let Ok(Err(_closed)) = timeout(wait, pending.changed()).await {
                 return;
             }
         }
@@ -107,11 +109,11 @@ impl Watcher {
 
     /// Starts a driver for each interval that is ready for one, and gives up those that never will be.
     async fn judge(&mut self, asked: &[Interval]) -> Result<(), TransientError> {
-        let task = self.node.task(self.task).await?;
+        let task = self.context.core.task(self.task).await?;
         // The time is read before the census, so that the census holds every report stored until then.
-        let (_, now) = self.node.metadata_and_time()?;
+        let (_, now) = self.context.core.metadata_and_time()?;
         let has_ended = |interval| now >= task.settings.seals_at(interval);
-        let may_give_up = self.node.format() >= Format::V2;
+        let may_give_up = self.context.core.format() >= Format::V2;
         let is_final = |interval| may_give_up && now >= last_report_at(&task, interval);
 
         let mut due = Vec::new();
@@ -132,7 +134,7 @@ impl Watcher {
             return Ok(());
         }
 
-        let (census, mut hopeless) = (census::take(&self.node, self.task).await?, Vec::new());
+        let (census, mut hopeless) = (self.context.censuses.take(self.task).await?, Vec::new());
         for interval in due {
             let fill = census.fill(interval);
             if fill.aggregated >= task.dap().min_batch_size && has_ended(interval) {
@@ -142,8 +144,11 @@ impl Watcher {
             }
         }
         if !hopeless.is_empty() {
-            census.check_complete(&self.node).await?;
-            self.node.propose(GroupId::CONTROL, &GiveUp { task: self.task, intervals: hopeless }).await?;
+            census.check_complete(&self.context.core).await?;
+            self.context
+                .core
+                .propose(GroupId::CONTROL, &GiveUp { task: self.task, intervals: hopeless })
+                .await?;
             // One of them may be asked for again before the agenda is next read, and is then as new.
             self.since = Instant::now();
         }
@@ -151,7 +156,7 @@ impl Watcher {
     }
 
     fn drive(&mut self, interval: Interval, aggregated: Option<u64>) {
-        let driver = Driver::new(self.node.clone(), self.task, interval, aggregated);
+        let driver = BatchDriver::new(self.context.clone(), self.task, interval, aggregated);
         self.drivers.insert(interval, AbortOnDropHandle::new(tokio::spawn(driver.run(self.limits.clone()))));
     }
 }

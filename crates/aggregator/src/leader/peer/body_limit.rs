@@ -9,10 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{
-    peer::{PeerError, at_any_address},
-    probe::Prober,
-};
+use super::{client::PeerError, prober::Prober};
 
 /// The size that is taken to pass without a test. Its doublings lie just below the round numbers that operators
 /// choose as limits: the sixth is 983,040, for nginx's default of 1 MiB.
@@ -85,7 +82,7 @@ impl BodyLimit {
                 (2 * step_at_most(known.passes)).max(FIRST_BYTES)
             };
             let (called, _) =
-                at_any_address(prober.node, prober.task, |base| prober.send_padded(base, next)).await;
+                prober.client.at_any_address(prober.task, |base| prober.send_padded(base, next)).await;
             let mut known = self.known.lock();
             match called.outcome {
                 // Only a Helper that has received a body can call it invalid.

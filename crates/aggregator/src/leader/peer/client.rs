@@ -1,9 +1,9 @@
 //! Requests to the Helper: which address to use, how to poll, and what an answer means.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use dap::{Draft, JobId, Media, Problem, ProblemType};
+use dap::{JobId, JobNaming, Media, Problem, ProblemType};
 use http::{
     HeaderValue, Method, Request, Response, StatusCode, Uri,
     header::{AUTHORIZATION, CONTENT_TYPE, LOCATION},
@@ -13,7 +13,10 @@ use state::{NodeId, control::HelperLink};
 use tokio::time::{Instant, sleep};
 use transport::http::Error;
 
-use crate::{Node, cache::KnownTask, test_job::TEST_HEADER};
+use crate::{
+    core::{Core, metadata::KnownTask},
+    test_job::TEST_HEADER,
+};
 
 /// An address that failed is used only as a last resort for this long.
 const SHUN: Duration = Duration::from_secs(5);
@@ -47,9 +50,44 @@ impl PeerError {
     }
 }
 
+/// The Leader's HTTP client for its tasks' Helpers, which balances requests over their addresses.
+pub struct HelperClient {
+    pub(crate) core: Arc<Core>,
+    addresses: Addresses,
+}
+
+impl HelperClient {
+    pub(crate) fn new(core: &Arc<Core>) -> Self {
+        Self { core: core.clone(), addresses: Addresses::default() }
+    }
+
+    /// Runs `call` at up to three of the Helper's addresses, until one is available. Also returns the last of them.
+    pub(crate) async fn at_any_address<'a, T, F: Future<Output = Called<T>>>(
+        &'a self,
+        task: &'a KnownTask,
+        call: impl Fn(&'a str) -> F,
+    ) -> (Called<T>, &'a str) {
+        let urls = addresses_of(task);
+        let (mut tries_left, mut may_have_acted) = (urls.len().min(3), false);
+        loop {
+            let address = self.addresses.pick(self.core.id, urls);
+            let called = call(address.url).await;
+            tries_left -= 1;
+            may_have_acted |= called.may_have_acted;
+            let is_unavailable = matches!(called.outcome, Err(PeerError::Unavailable { .. }));
+            if is_unavailable {
+                address.change(|address| address.shunned_until = Some(Instant::now() + SHUN));
+            }
+            if !is_unavailable || tries_left == 0 {
+                return (Called { may_have_acted, ..called }, address.url);
+            }
+        }
+    }
+}
+
 /// How each of the Helper's addresses has been doing.
 #[derive(Default)]
-pub struct Addresses(Mutex<BTreeMap<String, Address>>);
+struct Addresses(Mutex<BTreeMap<String, Address>>);
 
 #[derive(Clone, Copy, Default)]
 struct Address {
@@ -123,7 +161,7 @@ pub enum Purpose {
 }
 
 /// How the Leader reaches the task's Helper.
-pub fn link_of(task: &KnownTask) -> &HelperLink {
+pub(crate) fn link_of(task: &KnownTask) -> &HelperLink {
     task.settings.helper.as_ref().expect("control gives each of a Leader's tasks a link")
 }
 
@@ -133,51 +171,29 @@ pub fn addresses_of(task: &KnownTask) -> &[String] {
     if urls.is_empty() { std::slice::from_ref(&task.dap().helper_url) } else { urls }
 }
 
-/// Runs `call` at up to three of the Helper's addresses, until one is available. Also returns the last of them.
-pub async fn at_any_address<'a, T, F: Future<Output = Called<T>>>(
-    node: &'a Node,
-    task: &'a KnownTask,
-    call: impl Fn(&'a str) -> F,
-) -> (Called<T>, &'a str) {
-    let urls = addresses_of(task);
-    let (mut tries_left, mut may_have_acted) = (urls.len().min(3), false);
-    loop {
-        let address = node.addresses.pick(node.id, urls);
-        let called = call(address.url).await;
-        tries_left -= 1;
-        may_have_acted |= called.may_have_acted;
-        let is_unavailable = matches!(called.outcome, Err(PeerError::Unavailable { .. }));
-        if is_unavailable {
-            address.change(|address| address.shunned_until = Some(Instant::now() + SHUN));
-        }
-        if !is_unavailable || tries_left == 0 {
-            return (Called { may_have_acted, ..called }, address.url);
-        }
-    }
-}
-
 impl<'a> Call<'a> {
     /// The request that makes an aggregation job. Under DAP-18 the body names the job, and `id` is not sent.
     pub fn job(task: &'a KnownTask, id: JobId, body: Bytes, timeout: Duration) -> Self {
-        let (method, resource) = match task.dap().draft {
-            Draft::V09 => (Method::PUT, format!("aggregation_jobs/{id}")),
-            Draft::V18 => (Method::POST, "aggregation_jobs".into()),
+        let (method, resource) = match task.dap().draft.rules().job_naming {
+            JobNaming::ByRequester => (Method::PUT, format!("aggregation_jobs/{id}")),
+            JobNaming::ByServer => (Method::POST, "aggregation_jobs".into()),
         };
         Self { task, method, resource, media: Media::JobRequest, body, timeout }
     }
 
     /// The body of the Helper's answer, from any of its addresses.
-    pub async fn send(&self, node: &Node) -> Result<Bytes, PeerError> {
+    pub async fn send(&self, client: &HelperClient) -> Result<Bytes, PeerError> {
         let (called, _) =
-            at_any_address(node, self.task, |base| self.send_to(node, base, Purpose::Real)).await;
+            client.at_any_address(self.task, |base| self.send_to(client, base, Purpose::Real)).await;
         called.outcome.map(Response::into_body)
     }
 
     /// Makes the call at one of the Helper's addresses.
-    pub async fn send_to(&self, node: &Node, base: &str, purpose: Purpose) -> Called {
+    pub async fn send_to(&self, client: &HelperClient, base: &str, purpose: Purpose) -> Called {
         let deadline = Instant::now() + self.timeout;
         let link = link_of(self.task);
-        let mut dialogue = Dialogue { node, link, deadline, may_have_acted: false, connection_failed: false };
+        let mut dialogue =
+            Dialogue { core: &client.core, link, deadline, may_have_acted: false, connection_failed: false };
         let outcome = self.converse(&mut dialogue, base, purpose).await;
         Called {
             outcome,
@@ -202,7 +218,7 @@ impl<'a> Call<'a> {
         }
         let mut response = dialogue.exchange(request.uri(&url), self.body.clone()).await?;
         // A DAP-18 Helper may answer later, at a location of its choice.
-        while task.draft == Draft::V18 && response.body().is_empty() {
+        while task.draft.rules().job_naming == JobNaming::ByServer && response.body().is_empty() {
             if let Some(location) = response.headers().get(LOCATION) {
                 let path = transport::resolve_location(url.path(), location)
                     .map_err(|error| PeerError::unavailable(format!("bad reply: {error}")))?;
@@ -227,7 +243,7 @@ impl<'a> Call<'a> {
 
 /// The requests of one call to one address: the first, and any polls that follow it.
 struct Dialogue<'a> {
-    node: &'a Node,
+    core: &'a Core,
     link: &'a HelperLink,
     deadline: Instant,
     may_have_acted: bool,
@@ -246,7 +262,7 @@ impl Dialogue<'_> {
         bearer.set_sensitive(true);
         let request = request.header(AUTHORIZATION, bearer).body(body).map_err(PeerError::unavailable)?;
         let timeout = self.deadline - Instant::now();
-        let response = self.node.env.peer.send(self.link.ca_pem.as_deref(), request, timeout).await;
+        let response = self.core.env.peer.send(self.link.ca_pem.as_deref(), request, timeout).await;
         let response = response.map_err(|error| {
             self.may_have_acted |= error.may_have_arrived();
             self.connection_failed = matches!(error, Error::Connect(_) | Error::Broken(_));

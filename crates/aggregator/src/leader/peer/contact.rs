@@ -4,7 +4,11 @@
 //! All of it comes from [test jobs](super::probe) and from the Helper's replies, so nothing that a client sends can
 //! pause a task. None of it is stored: a node that restarts asks again.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use dap::Time;
 use parking_lot::Mutex;
@@ -13,20 +17,28 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     body_limit::BodyLimit,
-    peer::{PeerError, at_any_address, link_of},
-    probe::{Agreement, Finding, Prober},
+    client::{HelperClient, PeerError, link_of},
+    prober::{Agreement, Finding, Prober},
 };
-use crate::{AlarmKind, Node, cache::KnownTask, test_job};
+use crate::{
+    core::{alarms::AlarmKind, metadata::KnownTask},
+    test_job,
+};
 
 /// The least time between two tests of a Helper that answers, and the time between tests while an alarm lasts.
 const RETEST_AFTER: Duration = Duration::from_secs(5);
 
 /// This node's [`Contact`] for each task.
-#[derive(Default)]
-pub(crate) struct Contacts(Mutex<BTreeMap<TaskKey, Arc<Contact>>>);
+pub(crate) struct Contacts {
+    client: Arc<HelperClient>,
+    by_task: Mutex<BTreeMap<TaskKey, Arc<Contact>>>,
+}
 
 /// What is known of one task's Helper. It holds for one set of parameters and one link.
 pub(crate) struct Contact {
+    client: Arc<HelperClient>,
+    /// Where a newer contact would take this one's place.
+    contacts: Weak<Contacts>,
     task: Arc<KnownTask>,
     pub body_limit: BodyLimit,
     knowledge: Mutex<Knowledge>,
@@ -52,21 +64,32 @@ impl Knowledge {
     }
 }
 
-impl Node {
+impl Contacts {
+    pub fn new(client: &Arc<HelperClient>) -> Self {
+        Self { client: client.clone(), by_task: Mutex::default() }
+    }
+
     /// What is known of the task's Helper. Nothing is, after a change to the task or its link.
-    pub(crate) fn contact(&self, task: &Arc<KnownTask>) -> Arc<Contact> {
-        let mut contacts = self.contacts.0.lock();
+    pub fn of(self: &Arc<Self>, task: &Arc<KnownTask>) -> Arc<Contact> {
+        let mut contacts = self.by_task.lock();
         match contacts.get(&task.key) {
             Some(contact) if contact.holds_for(task) => return contact.clone(),
             Some(outdated) => {
                 for kind in [AlarmKind::TaskPaused, AlarmKind::HelperClock] {
-                    self.alarms.clear(kind, outdated.task_name());
+                    self.client.core.alarms.clear(kind, outdated.task_name());
                 }
             }
             None => {}
         }
-        let (body_limit, knowledge, testing) = Default::default();
-        let contact = Arc::new(Contact { task: task.clone(), body_limit, knowledge, testing });
+
+        let contact = Arc::new(Contact {
+            client: self.client.clone(),
+            contacts: Arc::downgrade(self),
+            task: task.clone(),
+            body_limit: BodyLimit::default(),
+            knowledge: Mutex::default(),
+            testing: Default::default(),
+        });
         contacts.insert(task.key, contact.clone());
         contact
     }
@@ -83,11 +106,7 @@ impl Contact {
     }
 
     /// What a test shows of the Helper. It is tested only if no earlier test still stands.
-    pub async fn finding(
-        self: &Arc<Self>,
-        node: &Arc<Node>,
-        prober: Prober<'_>,
-    ) -> Result<Finding, PeerError> {
+    pub async fn finding(self: &Arc<Self>, prober: Prober<'_>) -> Result<Finding, PeerError> {
         let asked = Instant::now();
         if let Some(outcome) = self.standing(asked) {
             return outcome;
@@ -96,8 +115,8 @@ impl Contact {
         if let Some(outcome) = self.standing(asked) {
             return outcome;
         }
-        let (called, _) = at_any_address(node, prober.task, |base| prober.examine(base)).await;
-        self.record(node, called.outcome.clone());
+        let (called, _) = self.client.at_any_address(prober.task, |base| prober.examine(base)).await;
+        self.record(called.outcome.clone());
         called.outcome
     }
 
@@ -112,13 +131,13 @@ impl Contact {
         stands.then(|| outcome.clone())
     }
 
-    fn record(self: &Arc<Self>, node: &Arc<Node>, outcome: Result<Finding, PeerError>) {
+    fn record(self: &Arc<Self>, outcome: Result<Finding, PeerError>) {
         match &outcome {
             Ok(Finding { agreement: Agreement::Differs(what), .. }) => {
                 let detail = format!("{what}. Reports wait until `splitsum task repair` mends either side");
-                node.alarms.raise(AlarmKind::TaskPaused, self.task_name(), detail);
+                self.client.core.alarms.raise(AlarmKind::TaskPaused, self.task_name(), detail);
             }
-            _ => node.alarms.clear(AlarmKind::TaskPaused, self.task_name()),
+            _ => self.client.core.alarms.clear(AlarmKind::TaskPaused, self.task_name()),
         }
         let helper_time = outcome.as_ref().ok().and_then(|finding| finding.helper_time);
         {
@@ -126,41 +145,48 @@ impl Contact {
             knowledge.tested = Some((outcome, Instant::now()));
             knowledge.is_doubted = false;
         }
-        self.compare_clocks(node, helper_time);
+        self.compare_clocks(helper_time);
     }
 
     /// Raises or ends the alarm about the Helper's clock, given the time in a reply that has just come.
-    pub fn compare_clocks(self: &Arc<Self>, node: &Arc<Node>, helper_time: Option<Time>) {
-        let skew = helper_time.zip(node.now()).and_then(|(theirs, ours)| test_job::skew(theirs, ours));
+    pub fn compare_clocks(self: &Arc<Self>, helper_time: Option<Time>) {
+        let skew =
+            helper_time.zip(self.client.core.now()).and_then(|(theirs, ours)| test_job::skew(theirs, ours));
         let mut knowledge = self.knowledge.lock();
         match &skew {
             Some(skew) => {
-                node.alarms.raise(
+                self.client.core.alarms.raise(
                     AlarmKind::HelperClock,
                     self.task_name(),
                     format!("the Helper's time is {skew}"),
                 );
             }
-            None if knowledge.is_clock_wrong => node.alarms.clear(AlarmKind::HelperClock, self.task_name()),
+            None if knowledge.is_clock_wrong => {
+                self.client.core.alarms.clear(AlarmKind::HelperClock, self.task_name())
+            }
             None => {}
         }
         knowledge.is_clock_wrong = skew.is_some();
         if knowledge.has_alarm() && !knowledge.is_watched {
             knowledge.is_watched = true;
-            node.spawn(self.clone().watch(node.clone()));
+            self.client.core.spawn(self.clone().watch());
         }
     }
 
     /// Tests again until the alarms end, since this node may get no other job of the task.
-    async fn watch(self: Arc<Self>, node: Arc<Node>) {
+    async fn watch(self: Arc<Self>) {
+        let Some(contacts) = self.contacts.upgrade() else { return };
         loop {
             sleep(RETEST_AFTER).await;
-            let (Ok(task), Some(now)) = (node.task(self.task.key).await, node.now()) else { continue };
-            if !Arc::ptr_eq(&self, &node.contact(&task)) {
+            let (Ok(task), Some(now)) = (self.client.core.task(self.task.key).await, self.client.core.now())
+            else {
+                continue;
+            };
+            if !Arc::ptr_eq(&self, &contacts.of(&task)) {
                 return;
             }
             // The outcome is recorded, and a failure has an alarm of its own once a job meets it.
-            _ = self.finding(&node, Prober { node: &node, task: &task, now, timeout: RETEST_AFTER }).await;
+            _ = self.finding(Prober { client: &self.client, task: &task, now, timeout: RETEST_AFTER }).await;
             let mut knowledge = self.knowledge.lock();
             if !knowledge.has_alarm() {
                 knowledge.is_watched = false;

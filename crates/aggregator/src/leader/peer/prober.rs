@@ -11,13 +11,13 @@ use crypto::{
     hpke::{self, PrivateKey},
 };
 use dap::{
-    Ciphertext, Draft, HpkeConfig, JobId, Reason, Report, ReportId, ReportShare, Role, Time,
+    Ciphertext, HpkeConfig, JobId, Reason, Report, ReportId, ReportShare, Role, Time,
     job::{Answer, Init},
 };
 use http::{Request, Response, header::CACHE_CONTROL};
 
-use super::peer::{Call, Called, PeerError, Purpose, link_of};
-use crate::{Node, cache::KnownTask, test_job};
+use super::client::{Call, Called, HelperClient, PeerError, Purpose, link_of};
+use crate::{core::metadata::KnownTask, test_job};
 
 /// Whether the Helper holds the task as the Leader does.
 #[derive(Clone, Debug)]
@@ -44,7 +44,7 @@ pub struct Finding {
 /// Sends test jobs of one task.
 #[derive(Clone, Copy)]
 pub struct Prober<'a> {
-    pub node: &'a Node,
+    pub client: &'a HelperClient,
     pub task: &'a KnownTask,
     /// The test report's timestamp.
     pub now: Time,
@@ -101,19 +101,19 @@ impl Prober<'_> {
                 Agreement::Differs(format!("the Helper's {} differs from ours", names.join(" and ")))
             });
         }
-        Ok(match (self.task.dap().draft, answer) {
-            (_, Answer::Continue(_) | Answer::Finish) => {
+        let is_bound = self.task.dap().draft.rules().binds_configuration;
+        Ok(match answer { Answer::Continue(_) | Answer::Finish => {
                 Agreement::Unknown("it has accepted a report whose proof is broken")
             }
-            (Draft::V09, _) => Agreement::Unknown("DAP-09 binds no parameter to a report"),
+            _ if !is_bound => Agreement::Unknown("DAP-09 binds no parameter to a report"),
             _ if !has_key => Agreement::Unknown(NO_KEY),
-            (Draft::V18, Answer::Reject(Reason::HpkeDecryptError)) => Agreement::Differs(
+            Answer::Reject(Reason::HpkeDecryptError) => Agreement::Differs(
                 "the Helper cannot decrypt a test report, so its name, leader_url, helper_url, time_precision, \
                  min_batch_size or vdaf differs from ours, if only by a trailing slash"
                     .into(),
             ),
-            (Draft::V18, Answer::Reject(Reason::VdafVerifyError)) => Agreement::Decrypted,
-            (Draft::V18, _) => Agreement::Unknown("it rejects the test report for another reason than its proof"),
+            Answer::Reject(Reason::VdafVerifyError) => Agreement::Decrypted,
+            _ => Agreement::Unknown("it rejects the test report for another reason than its proof"),
         })
     }
 
@@ -127,18 +127,20 @@ impl Prober<'_> {
 
     /// The reply from the Helper's `hpke_config`, whatever its status.
     pub async fn fetch_keys(self, base: &str) -> anyhow::Result<Response<Bytes>> {
-        let query = match self.task.dap().draft {
-            Draft::V09 => format!("?task_id={}", self.task.dap().id),
-            Draft::V18 => String::new(),
-        };
-        let url = format!("{}/hpke_config{query}", base.trim_end_matches('/'));
+        let url = format!("{}/{}", base.trim_end_matches('/'), self.task.dap().hpke_config_resource());
         let request = Request::get(url).header(CACHE_CONTROL, "no-cache").body(Bytes::new())?;
-        Ok(self.node.env.peer.send(link_of(self.task).ca_pem.as_deref(), request, self.timeout).await?)
+        Ok(self
+            .client
+            .core
+            .env
+            .peer
+            .send(link_of(self.task).ca_pem.as_deref(), request, self.timeout)
+            .await?)
     }
 
     async fn send(self, base: &str, job: &TestJob) -> Called {
         let call = Call::job(self.task, JobId(job.report.0), job.request.clone(), self.timeout);
-        call.send_to(self.node, base, Purpose::Test).await
+        call.send_to(self.client, base, Purpose::Test).await
     }
 
     fn answer<'r>(self, job: &TestJob, reply: &'r Response<Bytes>) -> Result<Answer<'r>, PeerError> {
@@ -151,7 +153,7 @@ impl Prober<'_> {
     /// A job of one forged report, at least `bytes` long. Without `helper_key`, the Helper cannot decrypt it.
     async fn make(self, helper_key: Option<HpkeConfig>, bytes: usize) -> TestJob {
         let (task, verifier) = (self.task.dap().clone(), self.task.verifier.clone());
-        let (id, now) = (ReportId(self.node.env.platform.random()), self.now);
+        let (id, now) = (ReportId(self.client.core.env.platform.random()), self.now);
         let make = move || {
             let own_key = PrivateKey::generate();
             let helper_key = helper_key.unwrap_or_else(|| own_key.config(0));
@@ -169,7 +171,10 @@ impl Prober<'_> {
             payload.resize(payload.len() + bytes.saturating_sub(encode(&payload).len()), 0);
             encode(&payload)
         };
-        TestJob { report: id, request: self.node.add_up(self.task.verifier.report_len(), make).await.into() }
+        TestJob {
+            report: id,
+            request: self.client.core.add_up(self.task.verifier.report_len(), make).await.into(),
+        }
     }
 }
 

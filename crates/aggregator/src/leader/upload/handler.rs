@@ -3,15 +3,22 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dap::{Draft, Media, Problem, ProblemType, Reason, Report, ReportId, Time};
-use http::StatusCode;
+use dap::{Malformed, Reason, Report, ReportId, Time};
 use state::{BucketState, control::TaskSettings, lane::QueueKey, refusals::RefusalReason};
 
-use super::{Applied, throttle::Turn};
+use super::{
+    refusals::RefusalCounter,
+    report_writer::{Applied, ReportBuffer, ReportWriteBatcher},
+};
 use crate::{
-    MetadataCache, Node, TransientError,
-    api::{Refusal, Reply, empty, message, refuse},
-    cache::KnownTask,
+    batching::batcher::Receipt,
+    core::{
+        Core,
+        metadata::{KnownTask, MetadataCache},
+    },
+    error::TransientError,
+    limits::throttle::{Throttle, UploadCredit},
+    readiness::{VERDICT_LASTS, lane_with_room},
 };
 
 /// The most that a DAP-18 upload may hold, unless one report of the task is larger.
@@ -26,21 +33,186 @@ const NEAR_DUE_STEP_SECS: u64 = 5;
 /// One that is further ahead does so at a multiple of this. An entry is read once for each due time that it holds.
 const FAR_DUE_STEP_SECS: u64 = 60;
 
-pub(crate) fn max_body_bytes(task: &KnownTask) -> usize {
-    match task.dap().draft {
-        Draft::V09 => max_report_bytes(task),
-        Draft::V18 => max_report_bytes(task).max(BULK_BYTES),
+/// The Leader's `reports` resource.
+pub struct Uploads {
+    /// Counts refused uploads for the ledger. A server adds those that it refuses before reading any report.
+    pub refusals: RefusalCounter,
+    core: Arc<Core>,
+    writer: ReportWriteBatcher,
+    throttle: Arc<Throttle>,
+}
+
+/// What became of the reports of one upload. Every report that was not stored has been counted as refused.
+pub enum UploadOutcome {
+    /// Every report is durable, except these, which are refused for good.
+    Decided(Vec<(ReportId, Reason)>),
+    /// The reports may or may not have been stored, and should be sent again.
+    Unknown(TransientError),
+}
+
+/// The one report of an upload, which has passed every check. See [`Uploads::admit_lone`].
+pub struct AdmittedReport {
+    /// The lane's queue that it belongs in.
+    pub queue: QueueKey,
+    id: ReportId,
+}
+
+/// Reports that are on their way to a lane, in one entry.
+pub struct PendingWrite(Result<Option<Receipt<ReportBuffer>>, TransientError>);
+
+impl PendingWrite {
+    /// Waits until a lane has applied the entry, or no lane will.
+    ///
+    /// # Panics
+    /// If no report was submitted.
+    pub async fn applied(&self) -> Result<&Applied, &TransientError> {
+        self.0.as_ref()?.as_ref().expect("there are reports").wait().await.as_ref()
     }
 }
 
-/// Waits until an upload of this many bytes may go on.
-pub(crate) async fn await_turn<'a>(
-    node: &'a Node,
-    task: &KnownTask,
-    bytes: u64,
-) -> Result<Turn<'a>, TransientError> {
-    let is_bulk = (max_report_bytes(task) as u64 + 1..=max_body_bytes(task) as u64).contains(&bytes);
-    if is_bulk { Box::pin(node.throttle.admit(bytes as u32)).await } else { Ok(Turn::default()) }
+impl Uploads {
+    pub(crate) fn new(core: &Arc<Core>, throttle: &Arc<Throttle>) -> Self {
+        Self {
+            refusals: RefusalCounter::new(core),
+            core: core.clone(),
+            writer: ReportWriteBatcher::new(core),
+            throttle: throttle.clone(),
+        }
+    }
+
+    /// The longest body that an upload to `task` may have.
+    pub fn max_body_bytes(task: &KnownTask) -> usize {
+        match task.dap().draft.rules().uploads {
+            dap::Uploads::Single => max_report_bytes(task),
+            dap::Uploads::Bulk => max_report_bytes(task).max(BULK_BYTES),
+        }
+    }
+
+    /// Waits until an upload of this many bytes may be read. Only bulk uploads ever wait.
+    pub async fn await_credit(
+        &self,
+        task: &KnownTask,
+        bytes: u64,
+    ) -> Result<UploadCredit<'_>, TransientError> {
+        let is_bulk =
+            (max_report_bytes(task) as u64 + 1..=Self::max_body_bytes(task) as u64).contains(&bytes);
+        if is_bulk { Box::pin(self.throttle.admit(bytes as u32)).await } else { Ok(UploadCredit::default()) }
+    }
+
+    /// Checks the reports in `body`, and stores those that pass. A malformed body is not counted here.
+    pub async fn upload(&self, task: &KnownTask, body: Bytes) -> Result<UploadOutcome, Malformed> {
+        let reports = dap::upload::decode_request(task.dap(), &body)?;
+        let count =
+            |report: &Report<'_>, reason| self.refusals.count(task, Some(report.metadata.time), reason);
+        let fates = match self.store(task, &body, &reports).await {
+            Ok(fates) => fates,
+            Err(error) => {
+                reports.iter().for_each(|report| count(report, RefusalReason::Unavailable));
+                return Ok(UploadOutcome::Unknown(error));
+            }
+        };
+        let mut refused = Vec::new();
+        for (report, fate) in reports.iter().zip(fates) {
+            if let Err(reason) = fate {
+                count(report, RefusalReason::Report(reason));
+                refused.push((report.metadata.id, reason));
+            }
+        }
+        Ok(self.decided(reports.len(), refused))
+    }
+
+    /// The first of the fast path's three steps, which together do what [`Self::upload`] does with no future for
+    /// each report. It succeeds if `body` is one report that passes every check.
+    ///
+    /// It refuses nothing, so `cache` may be stale: on `None`, [`Self::upload`] decides.
+    #[inline]
+    pub fn admit_lone(
+        cache: &MetadataCache,
+        task: &KnownTask,
+        now: Time,
+        body: &[u8],
+    ) -> Option<AdmittedReport> {
+        let [report] = dap::upload::decode_request(task.dap(), body).ok()?[..] else { return None };
+        let queue = admit(cache, task, now, &report).ok()?;
+        Some(AdmittedReport { queue, id: report.metadata.id })
+    }
+
+    /// The second step. Puts admitted `reports`, which are parts of `buffer`, in one entry.
+    pub fn submit<'a>(
+        &self,
+        buffer: &Bytes,
+        reports: impl Iterator<Item = (QueueKey, &'a [u8])> + Clone,
+    ) -> PendingWrite {
+        PendingWrite(self.writer.submit(buffer, reports))
+    }
+
+    /// The third step. Gives one report's outcome, from that of [its entry](PendingWrite::applied).
+    #[inline]
+    pub fn conclude_lone(
+        &self,
+        report: AdmittedReport,
+        applied: Result<&Applied, &TransientError>,
+    ) -> UploadOutcome {
+        let AdmittedReport { queue, id } = report;
+        let count = |reason| self.refusals.count_in(queue.task, queue.bucket, reason);
+        match applied.map_err(Clone::clone).and_then(|applied| applied.state(queue)).map(check_open) {
+            Ok(Ok(())) => self.decided(1, Vec::new()),
+            Ok(Err(reason)) => {
+                count(RefusalReason::Report(reason));
+                self.decided(1, vec![(id, reason)])
+            }
+            Err(error) => {
+                count(RefusalReason::Unavailable);
+                UploadOutcome::Unknown(error)
+            }
+        }
+    }
+
+    /// Whether some lane near this node would take an entry now.
+    pub(crate) async fn can_store(&self, cache: &MetadataCache) -> bool {
+        // Under overload a probe can be slow, though uploads still succeed.
+        if self.writer.has_stored_within(VERDICT_LASTS) {
+            return true;
+        }
+        let Some(lane) = lane_with_room(&self.core, cache).await else { return false };
+        self.writer.note_room_in(lane);
+        true
+    }
+
+    /// Stores those of `reports` that are admitted, and returns the fate of each.
+    async fn store(
+        &self,
+        task: &KnownTask,
+        body: &Bytes,
+        reports: &[Report<'_>],
+    ) -> Result<Vec<Result<(), Reason>>, TransientError> {
+        let cache =
+            self.core.cache_for_keys(reports.iter().map(|report| report.leader_share.config_id)).await?;
+        self.core.catch_up_with(reports.iter().map(|report| report.metadata.time)).await?;
+        let now = self.core.now().ok_or(TransientError::Starting)?;
+        let queues: Vec<_> = reports.iter().map(|report| admit(&cache, task, now, report)).collect();
+        let admitted =
+            queues.iter().zip(reports).filter_map(|(queue, report)| Some((queue.ok()?, report.bytes)));
+        let mut fates: Vec<_> = queues.iter().map(|queue| queue.map(drop)).collect();
+        if let Some(receipt) = self.writer.submit(body, admitted)? {
+            let applied = receipt.wait().await.as_ref().map_err(Clone::clone)?;
+            for (at, queue) in
+                queues.into_iter().enumerate().filter_map(|(at, queue)| Some((at, queue.ok()?)))
+            {
+                fates[at] = check_open(applied.state(queue)?);
+            }
+        }
+        Ok(fates)
+    }
+
+    /// Counts the outcome of `total` reports in the metrics.
+    fn decided(&self, total: usize, refused: Vec<(ReportId, Reason)>) -> UploadOutcome {
+        self.core.metrics.reports_stored.inc_by((total - refused.len()) as u64);
+        if !refused.is_empty() {
+            self.core.metrics.reports_refused.inc_by(refused.len() as u64);
+        }
+        UploadOutcome::Decided(refused)
+    }
 }
 
 /// The Leader cannot see what a Helper's share holds, so it allows for any cipher suite and for extensions.
@@ -48,76 +220,8 @@ fn max_report_bytes(task: &KnownTask) -> usize {
     task.verifier.report_len() + MAX_ENCAPSULATED_KEY_BYTES + HELPER_EXTENSIONS_BYTES
 }
 
-/// An error means that the body holds no reports to count. Any other refusal is a reply, and is counted here.
-pub(crate) async fn upload(node: &Arc<Node>, task: &KnownTask, body: Bytes) -> Result<Reply, Refusal> {
-    let reports = dap::upload::decode_request(task.dap(), &body)?;
-    let count = |report: &Report<'_>, reason| node.count_refusal(task, Some(report.metadata.time), reason);
-    let outcome = match store(node, task, &body, &reports).await {
-        Ok(fates) => {
-            for (report, fate) in reports.iter().zip(&fates) {
-                if let Err(reason) = fate {
-                    count(report, RefusalReason::Report(*reason));
-                }
-            }
-            answer(node, task.dap().draft, reports.iter().map(|report| report.metadata.id).zip(fates))
-        }
-        Err(transient) => {
-            reports.iter().for_each(|report| count(report, RefusalReason::Unavailable));
-            Err(transient.into())
-        }
-    };
-    Ok(outcome.unwrap_or_else(|refusal| refuse(node, refusal, Some(task.dap().id))))
-}
-
-/// Stores those of `reports` that are admitted, and returns the fate of each.
-async fn store(
-    node: &Arc<Node>,
-    task: &KnownTask,
-    body: &Bytes,
-    reports: &[Report<'_>],
-) -> Result<Vec<Result<(), Reason>>, TransientError> {
-    let cache = node.cache_for_keys(reports.iter().map(|report| report.leader_share.config_id)).await?;
-    node.catch_up_with(reports.iter().map(|report| report.metadata.time)).await?;
-    let now = node.now().ok_or(TransientError::Starting)?;
-    let queues: Vec<_> = reports.iter().map(|report| admit(&cache, task, now, report)).collect();
-    let admitted = queues.iter().zip(reports).filter_map(|(queue, report)| Some((queue.ok()?, report.bytes)));
-    let mut fates: Vec<_> = queues.iter().map(|queue| queue.map(drop)).collect();
-    if let Some(receipt) = node.intake.submit(node, body, admitted)? {
-        let applied = receipt.wait().await.as_ref().map_err(Clone::clone)?;
-        for (at, queue) in queues.into_iter().enumerate().filter_map(|(at, queue)| Some((at, queue.ok()?))) {
-            fates[at] = fate(applied, queue)?;
-        }
-    }
-    Ok(fates)
-}
-
-/// Whether an admitted report is durable, or else why it was refused.
-pub(crate) fn fate(applied: &Applied, queue: QueueKey) -> Result<Result<(), Reason>, TransientError> {
-    applied.state(queue).map(check_open)
-}
-
-pub(crate) fn answer(
-    node: &Node,
-    draft: Draft,
-    fates: impl IntoIterator<Item = (ReportId, Result<(), Reason>), IntoIter: ExactSizeIterator>,
-) -> Result<Reply, Refusal> {
-    let fates = fates.into_iter();
-    let (count, failed) =
-        (fates.len(), Vec::from_iter(fates.filter_map(|(id, fate)| Some((id, fate.err()?)))));
-    node.metrics.reports_stored.inc_by((count - failed.len()) as u64);
-    // Firefox takes only 200 as success, though DAP-09 says 201.
-    let Some(&(_, first)) = failed.first() else { return Ok(empty(StatusCode::OK)) };
-    node.metrics.reports_refused.inc_by(failed.len() as u64);
-    match draft {
-        Draft::V09 => Err(problem(first).into()),
-        Draft::V18 => {
-            Ok(message(StatusCode::OK, Draft::V18, Media::UploadErrors, dap::upload::encode_errors(failed)))
-        }
-    }
-}
-
 /// The queue that a report belongs in, or why it is refused.
-pub(crate) fn admit(
+fn admit(
     cache: &MetadataCache,
     task: &KnownTask,
     now: Time,
@@ -159,26 +263,4 @@ fn check_open(state: BucketState) -> Result<(), Reason> {
         BucketState::Sealed | BucketState::Collected => Err(Reason::BatchCollected),
         BucketState::Expired => Err(Reason::ReportDropped),
     }
-}
-
-/// DAP-09 refuses the request, where DAP-18 lists the report.
-fn problem(reason: Reason) -> Problem {
-    let (kind, detail) = match reason {
-        Reason::OutdatedConfig => {
-            (ProblemType::OutdatedConfig, "fetch hpke_config again, and make a new report")
-        }
-        Reason::ReportTooEarly => {
-            (ProblemType::ReportTooEarly, "the timestamp is more than five minutes ahead")
-        }
-        Reason::TaskExpired => (ProblemType::ReportRejected, "the task has ended"),
-        Reason::BatchCollected => (ProblemType::ReportRejected, "the report's batch is closed"),
-        Reason::ReportDropped => (ProblemType::ReportRejected, "the report is older than the task allows"),
-        Reason::InvalidMessage => (
-            ProblemType::InvalidMessage,
-            "the report's length does not fit the task: it has extensions, or was made with another vdaf type, \
-             length, max or chunk_length",
-        ),
-        other => (ProblemType::InvalidMessage, other.name()),
-    };
-    Problem::new(Draft::V09, kind, detail)
 }

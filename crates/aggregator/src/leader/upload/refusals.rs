@@ -3,7 +3,7 @@
 //! Counts wait in memory for about a second, so a crash loses those of its last moments. None is written twice:
 //! see [`state::refusals`].
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use dap::{Bucket, Time};
 use futures::future::join_all;
@@ -14,10 +14,11 @@ use state::{
     refusals::{CountRefusals, RefusalCounts, RefusalReason},
 };
 
-use crate::{Node, TransientError, cache::KnownTask, failure_watch::FailureWatch};
+use crate::{
+    core::{Core, metadata::KnownTask},
+    error::TransientError,
+};
 
-/// The pause between two writes. A node that refuses nothing writes nothing.
-const WRITE_EVERY: Duration = Duration::from_secs(1);
 /// Clients choose their timestamps, so a refusal gets a ledger row of its own only this many buckets before the
 /// oldest that the task admits, and [`BUCKETS_AHEAD`] after the newest.
 const BUCKETS_BEHIND: u64 = 1000;
@@ -27,8 +28,8 @@ const BUCKETS_AHEAD: u64 = 24;
 const MAX_UNWRITTEN: usize = 16_384;
 
 /// The counts that no lane is known to hold yet.
-#[derive(Default)]
-pub(crate) struct RefusalCounter {
+pub struct RefusalCounter {
+    core: Arc<Core>,
     unwritten: Mutex<RefusalCounts>,
     /// Held during a write, so that there is one at a time.
     outbox: tokio::sync::Mutex<Outbox>,
@@ -42,18 +43,22 @@ struct Outbox {
     unanswered: BTreeMap<GroupId, CountRefusals>,
 }
 
-impl Node {
+impl RefusalCounter {
+    pub(super) fn new(core: &Arc<Core>) -> Self {
+        Self { core: core.clone(), unwritten: Mutex::default(), outbox: Default::default() }
+    }
+
     /// Counts one refused upload. `time` is its report's timestamp, if the body was read that far.
-    pub(crate) fn count_refusal(&self, task: &KnownTask, time: Option<Time>, reason: RefusalReason) {
+    pub fn count(&self, task: &KnownTask, time: Option<Time>, reason: RefusalReason) {
         // A node that has just started may know its tasks before it knows the time.
-        let now = self.now().or_else(|| self.cache()?.metadata.watermark).unwrap_or_default();
-        self.count_refusal_in(task.key, ledger_bucket(&task.settings, time, now), reason);
+        let now = self.core.now().or_else(|| self.core.cache()?.metadata.watermark).unwrap_or_default();
+        self.count_in(task.key, ledger_bucket(&task.settings, time, now), reason);
     }
 
     /// Counts one refused upload in a bucket that the task has admitted.
-    pub(crate) fn count_refusal_in(&self, task: TaskKey, bucket: Bucket, reason: RefusalReason) {
-        self.note_refused(task, reason);
-        let mut counts = self.refusals.unwritten.lock();
+    pub(crate) fn count_in(&self, task: TaskKey, bucket: Bucket, reason: RefusalReason) {
+        self.core.losses.note_refused(task, reason);
+        let mut counts = self.unwritten.lock();
         let mut key = (task, reason, bucket);
         if counts.len() >= MAX_UNWRITTEN && !counts.contains_key(&key) {
             let mut similar = counts.range((task, reason, Bucket(0))..=(task, reason, Bucket(u64::MAX)));
@@ -63,11 +68,11 @@ impl Node {
     }
 
     /// Writes every count so far to the ledger. Until the format version is raised, they stay in memory.
-    pub async fn write_refusals(&self) -> Result<(), TransientError> {
-        let mut outbox = self.refusals.outbox.lock().await;
+    pub(crate) async fn write(&self) -> Result<(), TransientError> {
+        let mut outbox = self.outbox.lock().await;
         self.make_batch(&mut outbox);
         let sends =
-            outbox.unanswered.iter().map(async |(&lane, batch)| (lane, self.propose(lane, batch).await));
+            outbox.unanswered.iter().map(async |(&lane, batch)| (lane, self.core.propose(lane, batch).await));
         let mut outcome = Ok(());
         for (lane, reply) in join_all(sends.collect::<Vec<_>>()).await {
             match reply {
@@ -77,7 +82,7 @@ impl Node {
                     }
                     outbox.unanswered.remove(&lane);
                 }
-                Err(transient) => outcome = Err(transient),
+                Err(error) => outcome = Err(error),
             }
         }
         outcome
@@ -85,28 +90,19 @@ impl Node {
 
     /// Gives the unwritten counts to a lane that owes no answer, if possible one that this node leads.
     fn make_batch(&self, outbox: &mut Outbox) {
-        if self.refusals.unwritten.lock().is_empty() || self.format() < CountRefusals::FORMAT {
+        if self.unwritten.lock().is_empty() || self.core.format() < CountRefusals::FORMAT {
             return;
         }
-        let (Some(cache), leading) = (self.cache(), self.env.groups.leading()) else { return };
+        let (Some(cache), leading) = (self.core.cache(), self.core.env.groups.leading()) else { return };
         let free = cache.lanes.iter().filter(|lane| !outbox.unanswered.contains_key(lane));
         let lane = free.min_by_key(|lane| !leading.contains(lane));
         let Some((&lane, made_at)) = lane.zip(cache.metadata.watermark) else { return };
-        let sender = *outbox.sender.get_or_insert_with(|| self.env.platform.random());
-        let counts = std::mem::take(&mut *self.refusals.unwritten.lock());
+        let sender = *outbox.sender.get_or_insert_with(|| self.core.env.platform.random());
+        let counts = std::mem::take(&mut *self.unwritten.lock());
         outbox
             .unanswered
             .insert(lane, CountRefusals { sender, number: outbox.batches_made, made_at, counts });
         outbox.batches_made += 1;
-    }
-}
-
-/// Runs on every node.
-pub(crate) async fn keep_writing_refusals(node: Arc<Node>) {
-    let mut watch = FailureWatch::new(&node, "write refused uploads to the ledger");
-    loop {
-        tokio::time::sleep(WRITE_EVERY).await;
-        watch.note(node.write_refusals().await);
     }
 }
 

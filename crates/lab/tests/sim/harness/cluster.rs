@@ -13,6 +13,7 @@ use dap::{Role, Secret, Time};
 use http::{Request, Response};
 use http_body_util::Full;
 use parking_lot::Mutex;
+use server::DapEndpoint;
 use state::{
     Command, Format, GroupId, NodeId,
     control::{
@@ -37,6 +38,7 @@ const INVITATION: &[u8] = b"invitation";
 /// One process's life. Dropping it is a crash.
 struct Life {
     node: Arc<Node>,
+    endpoint: Arc<DapEndpoint>,
     ended: CancellationToken,
     _end: DropGuard,
 }
@@ -253,10 +255,10 @@ impl Cluster {
     /// Has a node answer a request. There is no answer if it is down, or crashes first.
     pub async fn serve(&self, id: NodeId, request: Request<Bytes>) -> Option<Response<Bytes>> {
         self.resumed(id).await;
-        let (node, ended) =
-            self.host(id, |host| host.life.as_ref().map(|it| (it.node.clone(), it.ended.clone())))?;
+        let (endpoint, ended) =
+            self.host(id, |host| host.life.as_ref().map(|it| (it.endpoint.clone(), it.ended.clone())))?;
         let (method, path) = (request.method().clone(), request.uri().path().to_owned());
-        let reply = ended.run_until_cancelled(aggregator::api::handle(&node, request.map(Full::new))).await?;
+        let reply = ended.run_until_cancelled(endpoint.handle(request.map(Full::new))).await?;
         self.env.note(("answer", self.role, id, method, path, reply.status(), reply.body().len()));
         if reply.status().is_server_error() {
             assert_eq!(reply.status(), 503, "a node's own trouble is a 503");
@@ -280,7 +282,10 @@ impl Cluster {
         let (seams, ended) = (Arc::new(Seams { cluster: self.clone(), me: id }), CancellationToken::new());
         let env = NodeEnv { groups: seams.clone(), peer: seams.clone(), platform: seams };
         let node = Node::start(id, self.settings.clone(), env);
-        self.host(id, |host| host.life = Some(Life { node, _end: ended.clone().drop_guard(), ended }));
+        let endpoint = Arc::new(DapEndpoint::new(node.clone()));
+        self.host(id, |host| {
+            host.life = Some(Life { node, endpoint, _end: ended.clone().drop_guard(), ended })
+        });
         self.machines.lock().links.running.insert(id);
     }
 

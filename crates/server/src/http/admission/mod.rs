@@ -34,7 +34,8 @@ pub(crate) use self::{
     acceptor::{Acceptor, Next},
     limits::{Limits, PortLimits},
 };
-use aggregator::{api::min_rate::MAX_TIME, metrics::Metrics};
+use crate::http::dap::min_rate::MAX_TIME;
+use aggregator::metrics::Metrics;
 
 /// The memory of a connection that has made its handshake and buffers at most one small request.
 pub(crate) const CONNECTION_BYTES: usize = 12 << 10;
@@ -101,7 +102,7 @@ struct Entry {
 /// The node's wait for a client.
 #[derive(Clone, Copy)]
 pub(crate) struct Wait {
-    /// When it began, moved on by the time that the client's bytes have [bought](aggregator::api::min_rate).
+    /// When it began, moved on by the time that the client's bytes have [bought](crate::http::dap::min_rate).
     since: Instant,
     /// How long it must have lasted before the connection can lose its place.
     patience: Duration,

@@ -13,8 +13,8 @@ use std::{
 use bytes::Bytes;
 use dap::Problem;
 use futures::FutureExt;
-use http_body::Body;
 use http_body_util::BodyExt;
+use hyper::body::Body;
 use tokio::{
     sync::watch,
     task::unconstrained,
@@ -22,16 +22,16 @@ use tokio::{
 };
 
 use super::{
-    Refusal,
     min_rate::{MAX_TIME, time_bought},
+    reply::Refusal,
 };
-use crate::{
+use aggregator::{
     TransientError,
-    budget::{BUSY, Budget, MAX_WAIT, Permit},
+    memory::{BUSY, Budget, MAX_WAIT, Permit},
 };
 
 /// A body up to this size is charged to its connection, so that a lone report never waits for bulk uploads.
-pub const SMALL_BYTES: usize = 16 << 10;
+pub(crate) const SMALL_BYTES: usize = 16 << 10;
 /// The most memory that a stranger's body holds for each byte that has arrived.
 const GROWTH: usize = 4;
 /// How long a stranger's body waits for memory. In this time several hundred stalled ones can be cleared away.
@@ -55,7 +55,7 @@ pub(super) enum Sender {
 }
 
 /// The memory for all the bodies that a node is reading or working on.
-pub(crate) struct BodyBudget {
+pub(super) struct BodyBudget {
     all: Budget,
     /// The half of `all` that bodies may hold while they will still need more. The rest lets some of them finish,
     /// so they cannot all wait for each other.
@@ -82,7 +82,7 @@ impl Drop for Waiter<'_> {
 
 impl BodyBudget {
     /// A budget of this size.
-    pub fn megabytes(size: u32) -> Self {
+    pub(super) fn megabytes(size: u32) -> Self {
         let all = Budget::megabytes(size);
         Self { growing: Budget::bytes(all.size() / 2), all, waiters: watch::Sender::new(0) }
     }

@@ -6,13 +6,13 @@
 use std::time::Duration;
 
 /// The longest that a request's head may take, and then its body.
-pub const MAX_TIME: Duration = Duration::from_secs(30);
+pub(crate) const MAX_TIME: Duration = Duration::from_secs(30);
 /// The rate asked of a client that holds little memory. The slowest mobile links manage it.
 const MIN_BYTES_A_SECOND: f64 = 4096.0;
 
 /// How much time `bytes` buy for a client that holds `held` bytes of memory. The more it holds the faster it
 /// must be: fast enough to fill that memory within [`MAX_TIME`].
-pub fn time_bought(bytes: usize, held: usize) -> Duration {
+pub(crate) fn time_bought(bytes: usize, held: usize) -> Duration {
     let rate = MIN_BYTES_A_SECOND.max(held as f64 / MAX_TIME.as_secs_f64());
     Duration::from_secs_f64(bytes as f64 / rate)
 }

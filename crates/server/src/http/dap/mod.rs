@@ -1,154 +1,258 @@
-//! DAP over HTTP: finds the resource and the task, checks the credential, and only then reads the body.
+//! DAP over HTTP: turns requests into calls to the node's Leader or Helper, and their outcomes into replies.
+//!
+//! A request's resource and task are found, and its credential is checked, before any of its body is read. Nothing
+//! here touches a socket, so the simulator serves its requests with the same [`DapEndpoint`].
 
 mod body;
-mod lone;
-pub mod min_rate;
-mod refused;
+mod collection;
+pub(crate) mod min_rate;
 mod reply;
 mod route;
+mod upload;
 
 use std::sync::Arc;
 
+use aggregator::{
+    KnownTask, Node,
+    helper::{AggregationJobs, Helper},
+    leader::{Leader, Uploads},
+    test_job::{self, TEST_HEADER, TIME_HEADER},
+    token_hash,
+};
 use bytes::Bytes;
-use dap::{Draft, Media, Problem, ProblemType, Role, TaskId};
+use dap::{JobId, JobNaming, Media, Problem, ProblemType, Role, TaskId, Time};
 use http::{
     HeaderMap, HeaderValue, Method, Request, StatusCode,
     header::{
-        ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_ALLOW_ORIGIN,
-        ACCESS_CONTROL_EXPOSE_HEADERS, ACCESS_CONTROL_MAX_AGE, AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE,
-        ORIGIN,
+        ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_MAX_AGE, AUTHORIZATION,
+        CACHE_CONTROL, CONTENT_TYPE, ORIGIN,
     },
 };
-use http_body::Body;
+use hyper::body::Body;
 use state::control::Key;
 
-pub(crate) use self::{body::BodyBudget, refused::refuse};
-pub use self::{
+pub(crate) use self::{
     body::SMALL_BYTES,
-    lone::LoneReport,
-    reply::{Refusal, Reply, empty, located, message},
+    reply::{Reply, empty},
+    upload::{LoneReport, uploads_of},
 };
 use self::{
-    body::Sender,
-    route::{Action, Resource, Route},
+    body::{BodyBudget, BodyPermit, Sender},
+    reply::{Refusal, conclude, located, message, refuse},
+    route::{Action, Resource, Route, find_task},
 };
-use crate::{MetadataCache, Node, cache::KnownTask, helper, leader, test_job::TEST_HEADER, token_hash};
 
 /// Requests about a batch are a few dozen bytes, and extensions could add this much.
 const SMALL_BODY_BYTES: usize = 128 << 10;
 
-/// Answers one request to the node's DAP address.
-pub async fn handle<B>(node: &Arc<Node>, request: Request<B>) -> Reply
-where
-    B: Body<Data = Bytes> + Unpin,
-{
-    let (head, body) = request.into_parts();
-    let route = match Route::parse(head.uri.path(), head.uri.query()) {
-        Ok(route) => route,
-        Err(problem) => return Refusal::Problem(problem).into_reply(None),
-    };
-    let is_public = matches!(route.resource, Resource::HpkeConfig | Resource::Reports);
-    let outcome = match (&head.method, route.task) {
-        (&Method::OPTIONS, _) if is_public => Ok(preflight()),
-        (method, Some(id)) if route.resource != Resource::HpkeConfig => {
-            serve_task(node, &route, id, method, &head.headers, body).await
-        }
-        (&Method::GET | &Method::HEAD, _) => hpke_config(node, &route).await,
-        _ => Err(Refusal::Method("GET, HEAD")),
-    };
-    if let Err(refusal) = &outcome {
-        refused::count_unread(node, &route, &head.method, refusal);
-    }
-    // Any page may upload. Keys are cached, so their replies must not depend on who asked.
-    let is_for_any_page =
-        route.resource == Resource::HpkeConfig || (is_public && head.headers.contains_key(ORIGIN));
-    conclude(node, outcome, route.task, is_for_any_page)
+/// Answers the requests to a node's DAP address.
+pub struct DapEndpoint {
+    /// The node that does the work.
+    pub node: Arc<Node>,
+    bodies: BodyBudget,
 }
 
-fn conclude(
-    node: &Node,
-    outcome: Result<Reply, Refusal>,
-    task: Option<TaskId>,
-    is_for_any_page: bool,
-) -> Reply {
-    let mut reply = outcome.unwrap_or_else(|refusal| refuse(node, refusal, task));
-    if is_for_any_page {
-        reply.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
-        reply.headers_mut().insert(ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("retry-after"));
-    }
-    reply
-}
-
-async fn serve_task<B: Body<Data = Bytes> + Unpin>(
-    node: &Arc<Node>,
-    route: &Route,
-    id: TaskId,
-    method: &Method,
-    headers: &HeaderMap,
+/// An authorized request to one of a task's resources, whose body has not been read.
+struct TaskRequest<'a, B> {
+    task: &'a Arc<KnownTask>,
+    headers: &'a HeaderMap,
     body: B,
-) -> Result<Reply, Refusal> {
-    let action = route.action(method)?;
-    let is_allowed = |task: &KnownTask| action == Action::Upload || is_authorized(task, headers);
-    let cache = node.cache_with(|cache| cache.task(&id).is_some_and(|task| is_allowed(task))).await?;
-    let task = find_task(&cache, route.draft, id)?;
-    if cache.role() != action.role() {
-        return Err(
-            Problem::plain(404, format!("this is a {}, which has no such resource", cache.role())).into()
-        );
+}
+
+impl DapEndpoint {
+    /// An endpoint whose request bodies share the memory that the node's settings allow them.
+    pub fn new(node: Arc<Node>) -> Self {
+        Self { bodies: BodyBudget::megabytes(node.settings.requests_memory_mb), node }
     }
-    if !is_allowed(task) {
-        let problem =
-            Problem::new(route.draft, ProblemType::UnauthorizedRequest, "the token is missing or wrong");
-        return Err(problem.with_status(401).into());
+
+    /// Answers one request.
+    pub async fn handle<B>(&self, request: Request<B>) -> http::Response<Bytes>
+    where
+        B: Body<Data = Bytes> + Unpin,
+    {
+        let (head, body) = request.into_parts();
+        let route = match Route::parse(head.uri.path(), head.uri.query()) {
+            Ok(route) => route,
+            Err(problem) => return Refusal::Problem(problem).into_reply(None),
+        };
+        let is_public = matches!(route.resource, Resource::HpkeConfig | Resource::Reports);
+        let outcome = match (&head.method, route.task) {
+            (&Method::OPTIONS, _) if is_public => Ok(preflight()),
+            (method, Some(id)) if route.resource != Resource::HpkeConfig => {
+                self.serve_task(&route, id, method, &head.headers, body).await
+            }
+            (&Method::GET | &Method::HEAD, _) => hpke_config(&self.node, &route).await,
+            _ => Err(Refusal::Method("GET, HEAD")),
+        };
+        if let Err(refusal) = &outcome {
+            upload::count_unread(&self.node, &route, &head.method, refusal);
+        }
+        // Any page may upload. Keys are cached, so their replies must not depend on who asked.
+        let is_for_any_page =
+            route.resource == Resource::HpkeConfig || (is_public && head.headers.contains_key(ORIGIN));
+        conclude(&self.node, outcome, route.task, is_for_any_page)
     }
-    let declared = body.size_hint().exact();
-    let read = |media: Media, limit| {
-        let named = headers.get(CONTENT_TYPE).is_some_and(|name| media.matches(route.draft, name.as_bytes()));
-        async move {
-            if !named {
-                let detail = format!("the content type must be {}", media.name(route.draft));
-                return Err(Problem::new(route.draft, ProblemType::InvalidMessage, detail)
-                    .with_status(415)
-                    .into());
+
+    async fn serve_task<B: Body<Data = Bytes> + Unpin>(
+        &self,
+        route: &Route,
+        id: TaskId,
+        method: &Method,
+        headers: &HeaderMap,
+        body: B,
+    ) -> Result<Reply, Refusal> {
+        let action = route.action(method)?;
+        let is_allowed = |task: &KnownTask| action == Action::Upload || is_authorized(task, headers);
+        let cache =
+            self.node.cache_with(|cache| cache.task(&id).is_some_and(|task| is_allowed(task))).await?;
+        let task = find_task(&cache, route.draft, id)?;
+        if cache.role() != action.role() {
+            let detail = format!("this is a {}, which has no such resource", cache.role());
+            return Err(Problem::plain(404, detail).into());
+        }
+        if !is_allowed(task) {
+            let problem =
+                Problem::new(route.draft, ProblemType::UnauthorizedRequest, "the token is missing or wrong");
+            return Err(problem.with_status(401).into());
+        }
+        let request = TaskRequest { task, headers, body };
+        let leader = || self.node.leader().expect("the node has the action's role");
+        let helper = || self.node.helper().expect("the node has the action's role");
+        let refusal = |error| Refusal::of(route.draft, error);
+        // The rare actions are boxed, so that an upload's future stays small.
+        match action {
+            Action::Upload => self.upload(&leader().uploads, request).await,
+            Action::Collect(job) => Box::pin(self.create_collection_job(leader(), job, request)).await,
+            Action::Poll(job) => {
+                let state = Box::pin(leader().collection_jobs.poll(task, job)).await.map_err(refusal)?;
+                Ok(collection::answer(task, state))
             }
-            let sender = if action == Action::Upload { Sender::Anyone } else { Sender::Authorized };
-            body::read(&node.bodies, body, limit, sender).await
-        }
-    };
-    // The rare actions are boxed, so that an upload's future stays small.
-    match action {
-        Action::Upload => {
-            let turn = leader::upload::await_turn(node, task, declared.unwrap_or(0)).await?;
-            let reading = std::pin::pin!(read(Media::Upload, leader::upload::max_body_bytes(task)));
-            let (outcome, turn) = turn.hold_during(reading).await;
-            let (body, _memory) = outcome?;
-            match turn.filter(|_| declared.is_some()) {
-                Some(turn) => turn.spend(),
-                None => leader::upload::await_turn(node, task, body.len() as u64).await?.spend(),
+            Action::Abandon(job) => {
+                Box::pin(leader().collection_jobs.delete(task, job)).await?;
+                Ok(empty(StatusCode::NO_CONTENT))
             }
-            leader::upload::upload(node, task, body).await
-        }
-        Action::Collect(job) => {
-            let (body, _memory) = read(Media::CollectionRequest, SMALL_BODY_BYTES).await?;
-            Box::pin(leader::collect::create(node, task, job, &body)).await
-        }
-        Action::Poll(job) => Box::pin(leader::collect::poll(node, task, job)).await,
-        Action::Abandon(job) => Box::pin(leader::collect::delete(node, task, job)).await,
-        Action::Job(job) => {
-            let (body, _memory) = read(Media::JobRequest, helper::job::MAX_BODY_BYTES).await?;
-            if headers.contains_key(TEST_HEADER) {
-                return helper::test::answer(node, task, &body);
+            Action::Job(job) => Box::pin(self.initialize_job(helper(), job, request)).await,
+            Action::Continue(job) => {
+                let Err(error) = Box::pin(helper().aggregation_jobs.continue_job(task, job)).await;
+                Err(refusal(error))
             }
-            Box::pin(helper::job::run(node, task, job, body)).await
+            Action::Share => Box::pin(self.aggregate_share(helper(), request)).await,
+            Action::Discard => Ok(empty(StatusCode::NO_CONTENT)),
         }
-        Action::Continue(job) => {
-            Err(Box::pin(helper::job::refuse_to_continue(node, task, job)).await?.into())
+    }
+
+    /// An error means that the body held no reports to count. The Leader has counted any other refusal.
+    async fn upload<B: Body<Data = Bytes> + Unpin>(
+        &self,
+        uploads: &Uploads,
+        request: TaskRequest<'_, B>,
+    ) -> Result<Reply, Refusal> {
+        let task = request.task;
+        let declared = request.body.size_hint().exact();
+        let credit = uploads.await_credit(task, declared.unwrap_or(0)).await?;
+        let reading =
+            std::pin::pin!(self.read(request, Media::Upload, Uploads::max_body_bytes(task), Sender::Anyone));
+        let (outcome, credit) = credit.hold_during(reading).await;
+        let (body, _memory) = outcome?;
+        match credit.filter(|_| declared.is_some()) {
+            Some(credit) => credit.spend(),
+            None => uploads.await_credit(task, body.len() as u64).await?.spend(),
         }
-        Action::Share => {
-            let (body, _memory) = read(Media::ShareRequest, SMALL_BODY_BYTES).await?;
-            Box::pin(helper::share::release(node, task, &body)).await
+        let answer = upload::answer(task.dap().draft, uploads.upload(task, body).await?);
+        Ok(answer.unwrap_or_else(|refusal| refuse(&self.node, refusal, Some(task.dap().id))))
+    }
+
+    async fn create_collection_job<B: Body<Data = Bytes> + Unpin>(
+        &self,
+        leader: &Leader,
+        id: Option<JobId>,
+        request: TaskRequest<'_, B>,
+    ) -> Result<Reply, Refusal> {
+        let task = request.task;
+        let refusal = |error| Refusal::of(task.dap().draft, error);
+        let (body, _memory) =
+            self.read(request, Media::CollectionRequest, SMALL_BODY_BYTES, Sender::Authorized).await?;
+        if let Some(id) = id {
+            leader.collection_jobs.create_named(task, id, &body).await.map_err(refusal)?;
+            return Ok(empty(StatusCode::CREATED));
         }
-        Action::Discard => Ok(empty(StatusCode::NO_CONTENT)),
+        let (id, state) = leader.collection_jobs.create(task, &body).await.map_err(refusal)?;
+        Ok(located(
+            collection::answer(task, state),
+            task.dap(),
+            Role::Leader,
+            format!("collection_jobs/{id}"),
+        ))
+    }
+
+    async fn initialize_job<B: Body<Data = Bytes> + Unpin>(
+        &self,
+        helper: &Helper,
+        id: Option<JobId>,
+        request: TaskRequest<'_, B>,
+    ) -> Result<Reply, Refusal> {
+        let task = request.task;
+        let is_test = request.headers.contains_key(TEST_HEADER);
+        let refusal = |error| Refusal::of(task.dap().draft, error);
+        let created =
+            |body: Vec<u8>| message(StatusCode::CREATED, task.dap().draft, Media::JobResponse, body);
+        let (body, _memory) = self
+            .read(request, Media::JobRequest, AggregationJobs::MAX_BODY_BYTES, Sender::Authorized)
+            .await?;
+        if is_test {
+            let mut reply = created(AggregationJobs::answer_test(task, &body).map_err(refusal)?);
+            reply.headers_mut().insert(TEST_HEADER, test_job::describe(&task.settings));
+            return Ok(self.with_cluster_time(reply));
+        }
+        let response = helper.aggregation_jobs.initialize(task, id, body).await.map_err(refusal)?;
+        let reply = self.with_cluster_time(created(response.body));
+        Ok(match id {
+            Some(_) => reply,
+            None => located(reply, task.dap(), Role::Helper, format!("aggregation_jobs/{}", response.id)),
+        })
+    }
+
+    async fn aggregate_share<B: Body<Data = Bytes> + Unpin>(
+        &self,
+        helper: &Helper,
+        request: TaskRequest<'_, B>,
+    ) -> Result<Reply, Refusal> {
+        let task = request.task;
+        let draft = task.dap().draft;
+        let (body, _memory) =
+            self.read(request, Media::ShareRequest, SMALL_BODY_BYTES, Sender::Authorized).await?;
+        let share = helper.aggregate_share(task, &body).await.map_err(|error| Refusal::of(draft, error))?;
+        let reply = message(StatusCode::OK, draft, Media::Share, share.body);
+        Ok(match draft.rules().job_naming {
+            JobNaming::ByRequester => reply,
+            JobNaming::ByServer => {
+                located(reply, task.dap(), Role::Helper, format!("aggregate_shares/{}", share.id))
+            }
+        })
+    }
+
+    /// Reads a body of up to `limit` bytes, if the request says that it is of the type `media`.
+    async fn read<B: Body<Data = Bytes> + Unpin>(
+        &self,
+        request: TaskRequest<'_, B>,
+        media: Media,
+        limit: usize,
+        sender: Sender,
+    ) -> Result<(Bytes, BodyPermit), Refusal> {
+        let draft = request.task.dap().draft;
+        if !request.headers.get(CONTENT_TYPE).is_some_and(|name| media.matches(draft, name.as_bytes())) {
+            let detail = format!("the content type must be {}", media.name(draft));
+            return Err(Problem::new(draft, ProblemType::InvalidMessage, detail).with_status(415).into());
+        }
+        body::read(&self.bodies, request.body, limit, sender).await
+    }
+
+    /// Tells the Leader the time that this cluster judges reports by.
+    fn with_cluster_time(&self, mut reply: Reply) -> Reply {
+        if let Some(Time(secs)) = self.node.now() {
+            reply.headers_mut().insert(TIME_HEADER, secs.into());
+        }
+        reply
     }
 }
 
@@ -163,26 +267,19 @@ async fn hpke_config(node: &Node, route: &Route) -> Result<Reply, Refusal> {
     Ok(reply)
 }
 
-fn find_task(cache: &MetadataCache, draft: Draft, id: TaskId) -> Result<&Arc<KnownTask>, Problem> {
-    let detail = match cache.task(&id) {
-        Some(task) if task.dap().draft == draft => return Ok(task),
-        Some(task) => format!("this task is served under {}", task.dap().draft.path()),
-        None => "there is no such task".into(),
-    };
-    Err(Problem::new(draft, ProblemType::UnrecognizedTask, detail))
-}
-
 /// Only hashes are compared, so the time that this takes says nothing about a token.
 fn is_authorized(task: &KnownTask, headers: &HeaderMap) -> bool {
     let token = bearer_token(headers).or_else(|| Some(headers.get("dap-auth-token")?.as_bytes()));
     token.is_some_and(|token| task.settings.tokens.contains(&token_hash(token)))
 }
 
-pub fn bearer_token(headers: &HeaderMap) -> Option<&[u8]> {
+/// The token in an `Authorization: Bearer` header.
+pub(crate) fn bearer_token(headers: &HeaderMap) -> Option<&[u8]> {
     let (scheme, token) = headers.get(AUTHORIZATION)?.as_bytes().split_at_checked("bearer ".len())?;
     scheme.eq_ignore_ascii_case(b"bearer ").then(|| token.trim_ascii())
 }
 
+/// The answer to a CORS preflight request for a public resource.
 fn preflight() -> Reply {
     let mut reply = empty(StatusCode::NO_CONTENT);
     for (name, value) in [
@@ -193,13 +290,4 @@ fn preflight() -> Reply {
         reply.headers_mut().insert(name, HeaderValue::from_static(value));
     }
     reply
-}
-
-impl Action {
-    fn role(self) -> Role {
-        match self {
-            Self::Upload | Self::Collect(_) | Self::Poll(_) | Self::Abandon(_) => Role::Leader,
-            Self::Job(_) | Self::Continue(_) | Self::Share | Self::Discard => Role::Helper,
-        }
-    }
 }

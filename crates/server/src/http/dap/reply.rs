@@ -1,17 +1,21 @@
 //! Replies, and the three ways to refuse a request.
 
 use bytes::Bytes;
-use dap::{Draft, Malformed, Media, Problem, Role, Task, TaskId};
+use dap::{Draft, Malformed, Media, Problem, ProblemType, Role, Task, TaskId};
 use http::{
     HeaderValue, Response, StatusCode, Uri,
-    header::{ALLOW, CONTENT_TYPE, LOCATION, RETRY_AFTER, WWW_AUTHENTICATE},
+    header::{
+        ACCESS_CONTROL_ALLOW_ORIGIN, ACCESS_CONTROL_EXPOSE_HEADERS, ALLOW, CONTENT_TYPE, LOCATION,
+        RETRY_AFTER, WWW_AUTHENTICATE,
+    },
 };
+use state::control::BatchError;
 
-use crate::TransientError;
+use aggregator::{Core, RequestError, TransientError};
 
-pub type Reply = Response<Bytes>;
+pub(crate) type Reply = Response<Bytes>;
 
-pub enum Refusal {
+pub(crate) enum Refusal {
     /// The request is at fault, and changed nothing.
     Problem(Problem),
     /// The resource takes only these methods.
@@ -33,22 +37,52 @@ impl From<Malformed> for Refusal {
 }
 
 impl From<TransientError> for Refusal {
-    fn from(transient: TransientError) -> Self {
-        Self::Later(transient)
+    fn from(error: TransientError) -> Self {
+        Self::Later(error)
     }
 }
 
 impl Refusal {
-    pub fn into_reply(self, task: Option<TaskId>) -> Reply {
+    /// How `draft` words one of the aggregator's errors.
+    pub(super) fn of(draft: Draft, error: RequestError) -> Self {
+        Self::Problem(match error {
+            RequestError::Transient(error) => return Self::Later(error),
+            RequestError::Invalid(problem) => problem,
+            RequestError::Batch(error) => batch_problem(draft, error),
+            RequestError::UnknownCollectionJob => Problem::plain(404, "there is no such collection job"),
+            RequestError::UnknownAggregationJob => Problem::new(
+                draft,
+                ProblemType::UnrecognizedAggregationJob,
+                "there is no such aggregation job",
+            ),
+            RequestError::AlreadyFinished => Problem::new(
+                draft,
+                ProblemType::InvalidMessage,
+                "every report of this job finished in its first step",
+            ),
+            RequestError::JobIdReused => {
+                Problem::plain(409, "this aggregation job was made with another request")
+            }
+            RequestError::JobTooLarge { reports, buckets } => {
+                let detail =
+                    format!("a job of this task may hold {reports} reports, from {buckets} batch buckets");
+                Problem::plain(413, detail)
+            }
+            RequestError::InvalidTestJob => Problem::plain(400, "a test job holds one report"),
+        })
+    }
+
+    /// The problem document. Use [`refuse`] for anything that may be a 503, so that it is counted.
+    pub(crate) fn into_reply(self, task: Option<TaskId>) -> Reply {
         let (problem, header) = match self {
             Self::Problem(problem) if problem.status == 401 => (problem, Some((WWW_AUTHENTICATE, "Bearer"))),
             Self::Problem(problem) => (problem, None),
             Self::Method(allowed) => {
                 (Problem::plain(405, format!("this resource takes {allowed}")), Some((ALLOW, allowed)))
             }
-            Self::Later(transient) => {
+            Self::Later(error) => {
                 // The cluster's inner workings are for its log, not for strangers.
-                let detail = if let TransientError::Busy(cause) = transient {
+                let detail = if let TransientError::Busy(cause) = error {
                     cause
                 } else {
                     "the cluster cannot do this now"
@@ -58,30 +92,68 @@ impl Refusal {
         };
         let status = StatusCode::from_u16(problem.status).expect("problems are made with valid statuses");
         let body = serde_json::to_vec(&Problem { taskid: task.or(problem.taskid), ..problem });
-        let mut reply = message(status, Draft::V18, Media::Problem, body.expect("a problem is plain data"));
+        let mut reply = empty(status).map(|_| body.expect("a problem is plain data").into());
+        reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(Problem::MEDIA_TYPE));
         reply.headers_mut().extend(header.map(|(name, value)| (name, HeaderValue::from_static(value))));
         reply
     }
 }
 
-pub fn empty(status: StatusCode) -> Reply {
+pub(crate) fn empty(status: StatusCode) -> Reply {
     let mut reply = Reply::default();
     *reply.status_mut() = status;
     reply
 }
 
-pub fn message(status: StatusCode, draft: Draft, media: Media, body: impl Into<Bytes>) -> Reply {
+pub(crate) fn message(status: StatusCode, draft: Draft, media: Media, body: impl Into<Bytes>) -> Reply {
     let mut reply = empty(status).map(|_| body.into());
     reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(media.name(draft)));
     reply
 }
 
 /// Names the task's new `resource`, by a path alone so that it holds at whichever address was asked.
-pub fn located(mut reply: Reply, task: &Task, role: Role, resource: String) -> Reply {
+pub(crate) fn located(mut reply: Reply, task: &Task, role: Role, resource: String) -> Reply {
     let base = if role == Role::Leader { &task.leader_url } else { &task.helper_url };
     let base =
         base.parse::<Uri>().map_or_else(|_| format!("/{}", task.draft.path()), |url| url.path().into());
     let path = format!("{}/tasks/{}/{resource}", base.trim_end_matches('/'), task.id);
     reply.headers_mut().extend(HeaderValue::try_from(path).map(|path| (LOCATION, path)));
+    reply
+}
+
+/// The problem for a batch that cannot be collected.
+pub(super) fn batch_problem(draft: Draft, error: BatchError) -> Problem {
+    let kind = match error {
+        BatchError::Overlap => ProblemType::BatchOverlap,
+        BatchError::Expired => ProblemType::BatchInvalid,
+        BatchError::TooSmall => ProblemType::InvalidBatchSize,
+        BatchError::Mismatch => ProblemType::BatchMismatch,
+        BatchError::OtherInterval | BatchError::TooManyRequests => {
+            return Problem::plain(409, error.to_string());
+        }
+    };
+    Problem::new(draft, kind, error.to_string())
+}
+
+/// The reply for a refusal. A 503 is noted for the metrics and its alarm.
+pub(super) fn refuse(core: &Core, refusal: Refusal, task: Option<TaskId>) -> Reply {
+    if let Refusal::Later(error) = &refusal {
+        core.losses.note_deferred(error);
+    }
+    refusal.into_reply(task)
+}
+
+/// The reply for a request's outcome. With `is_for_any_page`, CORS lets a script of any origin read it.
+pub(super) fn conclude(
+    core: &Core,
+    outcome: Result<Reply, Refusal>,
+    task: Option<TaskId>,
+    is_for_any_page: bool,
+) -> Reply {
+    let mut reply = outcome.unwrap_or_else(|refusal| refuse(core, refusal, task));
+    if is_for_any_page {
+        reply.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
+        reply.headers_mut().insert(ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("retry-after"));
+    }
     reply
 }

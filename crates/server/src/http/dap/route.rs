@@ -1,15 +1,18 @@
 //! The resources of both drafts, and what each method does to them.
 
-use dap::{Draft, JobId, Problem, ProblemType, TaskId};
+use std::sync::Arc;
+
+use aggregator::{KnownTask, MetadataCache};
+use dap::{Draft, JobId, JobNaming, Problem, ProblemType, Role, TaskId, Uploads};
 use http::Method;
 
-use super::Refusal;
+use super::reply::Refusal;
 
 pub(super) struct Route {
-    pub draft: Draft,
+    pub(super) draft: Draft,
     /// Only `hpke_config` can be without one.
-    pub task: Option<TaskId>,
-    pub resource: Resource,
+    pub(super) task: Option<TaskId>,
+    pub(super) resource: Resource,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,7 +38,7 @@ pub(super) enum Action {
 }
 
 impl Route {
-    pub fn parse(path: &str, query: Option<&str>) -> Result<Self, Problem> {
+    pub(super) fn parse(path: &str, query: Option<&str>) -> Result<Self, Problem> {
         let unknown =
             || Problem::plain(404, "DAP resources are under /v09/ and /v18/, and this is none of them");
         // Clients append `/tasks/…` to a URL whether or not it ends in a slash, and ours do.
@@ -66,16 +69,19 @@ impl Route {
         Ok(Self { draft, task, resource })
     }
 
-    pub fn action(&self, method: &Method) -> Result<Action, Refusal> {
-        use {Draft::*, Resource::*};
+    pub(super) fn action(&self, method: &Method) -> Result<Action, Refusal> {
+        use {JobNaming::*, Resource::*};
         let pick = |actions: &[(&str, Action)], allowed| {
             let found = actions.iter().find(|(name, _)| *name == method.as_str());
             found.map(|(_, action)| *action).ok_or(Refusal::Method(allowed))
         };
-        match (self.draft, self.resource) {
-            (V09, Reports) => pick(&[("PUT", Action::Upload)], "PUT"),
-            (V18, Reports) => pick(&[("POST", Action::Upload)], "POST"),
-            (V09, Collections(Some(id))) => pick(
+        let rules = self.draft.rules();
+        match (rules.job_naming, self.resource) {
+            (_, Reports) => match rules.uploads {
+                Uploads::Single => pick(&[("PUT", Action::Upload)], "PUT"),
+                Uploads::Bulk => pick(&[("POST", Action::Upload)], "POST"),
+            },
+            (ByRequester, Collections(Some(id))) => pick(
                 &[
                     ("PUT", Action::Collect(Some(id))),
                     ("POST", Action::Poll(id)),
@@ -83,11 +89,11 @@ impl Route {
                 ],
                 "PUT, POST, DELETE",
             ),
-            (V18, Collections(None)) => pick(&[("POST", Action::Collect(None))], "POST"),
-            (V18, Collections(Some(id))) => {
+            (ByServer, Collections(None)) => pick(&[("POST", Action::Collect(None))], "POST"),
+            (ByServer, Collections(Some(id))) => {
                 pick(&[("GET", Action::Poll(id)), ("DELETE", Action::Abandon(id))], "GET, DELETE")
             }
-            (V09, Jobs(Some(id))) => pick(
+            (ByRequester, Jobs(Some(id))) => pick(
                 &[
                     ("PUT", Action::Job(Some(id))),
                     ("POST", Action::Continue(id)),
@@ -95,15 +101,35 @@ impl Route {
                 ],
                 "PUT, POST, DELETE",
             ),
-            (V18, Jobs(None)) => pick(&[("POST", Action::Job(None))], "POST"),
-            (V18, Jobs(Some(id))) => {
+            (ByServer, Jobs(None)) => pick(&[("POST", Action::Job(None))], "POST"),
+            (ByServer, Jobs(Some(id))) => {
                 pick(&[("POST", Action::Continue(id)), ("DELETE", Action::Discard)], "POST, DELETE")
             }
             (_, Shares(None)) => pick(&[("POST", Action::Share)], "POST"),
-            (V18, Shares(Some(_))) => pick(&[("DELETE", Action::Discard)], "DELETE"),
+            (ByServer, Shares(Some(_))) => pick(&[("DELETE", Action::Discard)], "DELETE"),
             _ => Err(Problem::plain(404, "this draft has no such resource").into()),
         }
     }
+}
+
+impl Action {
+    /// The role that has this action's resource.
+    pub(super) fn role(self) -> Role {
+        match self {
+            Self::Upload | Self::Collect(_) | Self::Poll(_) | Self::Abandon(_) => Role::Leader,
+            Self::Job(_) | Self::Continue(_) | Self::Share | Self::Discard => Role::Helper,
+        }
+    }
+}
+
+/// The task with this ID, if it is served under `draft`.
+pub(super) fn find_task(cache: &MetadataCache, draft: Draft, id: TaskId) -> Result<&Arc<KnownTask>, Problem> {
+    let detail = match cache.task(&id) {
+        Some(task) if task.dap().draft == draft => return Ok(task),
+        Some(task) => format!("this task is served under {}", task.dap().draft.path()),
+        None => "there is no such task".into(),
+    };
+    Err(Problem::new(draft, ProblemType::UnrecognizedTask, detail))
 }
 
 #[cfg(test)]

@@ -12,13 +12,13 @@ use super::{
     reply::Encoder,
     session::Session,
 };
+use crate::http::dap::{
+    Reply,
+    min_rate::{MAX_TIME, time_bought},
+};
 use crate::{
     http::admission::{CONNECTION_BYTES, ConnectionPermit, MAX_IDLE, Usage, Wait},
     tls::HANDSHAKE_WITHIN,
-};
-use aggregator::api::{
-    Reply,
-    min_rate::{MAX_TIME, time_bought},
 };
 
 /// A slower body passes to `hyper`, which can refuse a request before its body ends. That takes ten times the

@@ -28,7 +28,7 @@ use tokio_util::task::TaskTracker;
 
 use self::{dispatcher::Door, requests::Answers, worker::Worker};
 use super::admission::{ConnectionPermit, ConnectionTable};
-use aggregator::Node;
+use crate::http::dap::DapEndpoint;
 
 const INBOX: Token = Token(usize::MAX);
 const DOOR: Token = Token(usize::MAX - 1);
@@ -44,7 +44,7 @@ pub(super) struct Handover {
 
 /// What the threads share.
 pub(super) struct Setting {
-    pub node: Arc<Node>,
+    pub endpoint: Arc<DapEndpoint>,
     pub tls: Arc<ServerConfig>,
     /// Whether every reply is its connection's last.
     pub shedding: Arc<AtomicBool>,
@@ -58,7 +58,7 @@ pub(super) fn start(
     setting: Setting,
     tracker: &TaskTracker,
 ) -> io::Result<impl FnOnce() + use<>> {
-    let (settings, setting) = (setting.node.settings.clone(), Arc::new(setting));
+    let (settings, setting) = (setting.endpoint.node.settings.clone(), Arc::new(setting));
     let polls = (0..settings.cores()).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
     let inboxes = polls.iter().map(Inbox::new).collect::<io::Result<Vec<_>>>()?;
     let first = inboxes[0].clone();

@@ -7,7 +7,7 @@ use std::{
 
 use http::StatusCode;
 
-use aggregator::api::Reply;
+use crate::http::dap::Reply;
 
 #[derive(Default)]
 pub(super) struct Encoder {

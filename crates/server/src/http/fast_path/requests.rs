@@ -11,16 +11,14 @@ use http::{
 use http_body_util::Full;
 
 use super::{Inbox, Message, head::Head};
-use aggregator::{
-    MetadataCache, Node,
-    api::{self, LoneReport, Reply},
-};
+use crate::http::dap::{DapEndpoint, LoneReport, Reply, uploads_of};
+use aggregator::MetadataCache;
 
 /// Replies, each for the connection with that key.
 pub(super) type Answers = Vec<(usize, Reply)>;
 
 pub(super) struct Requests {
-    node: Arc<Node>,
+    endpoint: Arc<DapEndpoint>,
     inbox: Arc<Inbox>,
     /// As of the start of the turn.
     metadata_and_time: Option<(Arc<MetadataCache>, Time)>,
@@ -29,12 +27,12 @@ pub(super) struct Requests {
 }
 
 impl Requests {
-    pub fn new(node: Arc<Node>, inbox: Arc<Inbox>) -> Self {
-        Self { node, inbox, metadata_and_time: None, admitted: Vec::new() }
+    pub fn new(endpoint: Arc<DapEndpoint>, inbox: Arc<Inbox>) -> Self {
+        Self { endpoint, inbox, metadata_and_time: None, admitted: Vec::new() }
     }
 
     pub fn begin_turn(&mut self) {
-        self.metadata_and_time = self.node.metadata_and_time().ok();
+        self.metadata_and_time = self.endpoint.node.metadata_and_time().ok();
     }
 
     /// Promises connection `key` a reply, unless it returns false. The request starts at `start` in the buffer.
@@ -54,9 +52,9 @@ impl Requests {
             request = request.header(ORIGIN, HeaderValue::from_static("null"));
         }
         let Ok(request) = request.body(Full::new(Bytes::copy_from_slice(body))) else { return false };
-        let (node, inbox) = (self.node.clone(), self.inbox.clone());
+        let (endpoint, inbox) = (self.endpoint.clone(), self.inbox.clone());
         tokio::spawn(
-            async move { inbox.send(Message::Answered(vec![(key, api::handle(&node, request).await)])) },
+            async move { inbox.send(Message::Answered(vec![(key, endpoint.handle(request).await)])) },
         );
         true
     }
@@ -66,18 +64,16 @@ impl Requests {
         if self.admitted.is_empty() {
             return buffer.clear();
         }
-        let (admitted, node, inbox) =
-            (std::mem::take(&mut self.admitted), self.node.clone(), self.inbox.clone());
+        let (admitted, endpoint, inbox) =
+            (std::mem::take(&mut self.admitted), self.endpoint.clone(), self.inbox.clone());
         let bytes = Bytes::copy_from_slice(buffer);
         buffer.clear();
-        let reports = admitted.iter().map(|(_, report, range)| (report.queue, &bytes[range.clone()]));
-        let receipt = node.intake.submit(&node, &bytes, reports);
+        let reports = admitted.iter().map(|(_, report, range)| (report.queue(), &bytes[range.clone()]));
+        let write = uploads_of(&endpoint.node).submit(&bytes, reports);
         tokio::spawn(async move {
-            let applied = match &receipt {
-                Ok(receipt) => receipt.as_ref().expect("there are reports").wait().await.as_ref(),
-                Err(transient) => Err(transient),
-            };
-            let answers = admitted.into_iter().map(|(key, report, _)| (key, report.reply(&node, applied)));
+            let applied = write.applied().await;
+            let answers =
+                admitted.into_iter().map(|(key, report, _)| (key, report.reply(&endpoint.node, applied)));
             inbox.send(Message::Answered(answers.collect()));
         });
     }

@@ -55,7 +55,7 @@ pub(super) struct Worker {
 impl Worker {
     pub fn new(setting: Arc<Setting>, poll: Poll, inbox: Arc<Inbox>, door: Option<Door>) -> Self {
         Self {
-            requests: Requests::new(setting.node.clone(), inbox.clone()),
+            requests: Requests::new(setting.endpoint.clone(), inbox.clone()),
             setting,
             poll,
             inbox,

@@ -25,7 +25,7 @@ pub(crate) use self::{
     socket::WatchedSocket,
 };
 use crate::http::admission::{ConnectionPermit, Usage, Wait};
-use aggregator::api::min_rate::time_bought;
+use crate::http::dap::min_rate::time_bought;
 
 /// What may pile up behind a socket that takes no more: TLS records, `hyper`'s buffer, and the heads of replies.
 const BLOCKED_BYTES: usize = 256 << 10;

@@ -1,8 +1,8 @@
 use std::convert::Infallible;
 
 use futures::{StreamExt, future::join_all, stream};
-use http_body::Frame;
 use http_body_util::StreamBody;
+use hyper::body::Frame;
 use tokio::time::sleep;
 
 use super::*;

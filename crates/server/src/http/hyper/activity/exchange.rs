@@ -12,7 +12,7 @@ use hyper::body::{Body, Frame, Incoming, SizeHint};
 use parking_lot::Mutex;
 
 use super::{Activity, State};
-use aggregator::api::SMALL_BYTES;
+use crate::http::dap::SMALL_BYTES;
 
 /// The memory of a request apart from its head and body: its task, and its stream's state.
 const REQUEST_BYTES: usize = 4 << 10;

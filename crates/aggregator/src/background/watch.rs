@@ -1,0 +1,85 @@
+//! x
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use tokio::time::sleep;
+
+use super::{
+    follow::found_ordered,
+    tree::{has_parent, news_gap},
+};
+use crate::{
+    core::{Core, alarms::AlarmKind},
+    failure_watch::FailureWatch,
+    settings::STARTUP_POLL,
+};
+
+const READ_CONTROL_EVERY: Duration = Duration::from_secs(1);
+
+const READ_CLOCKS_EVERY: Duration = Duration::from_secs(5);
+
+const JUDGE_EVERY: Duration = Duration::from_secs(1);
+
+/// Whether a node can do without asking control, since what it has from the tree is only of this `age`.
+/// A node at the top renews that every `usual`. If the tree fails, the rest ask no more than `members` would.
+fn is_recent(core: &Core, age: Option<Duration>, usual: Duration, members: u32) -> bool {
+    let limit = core.spaced(usual, members).max(usual + 4 * news_gap(core));
+    core.is_ready() && has_parent(core) && age.is_some_and(|age| age < limit)
+}
+
+pub(super) async fn watch_control(core: Arc<Core>) {
+    let is_changing = || core.cache().is_some_and(|cache| cache.metadata.placement.is_changing(core.id));
+    let mut watch = FailureWatch::raising(AlarmKind::ControlUnreadable, &core, "read control");
+    loop {
+        let mut has_failed = false;
+        if is_changing() || !is_recent(&core, core.cache_age(), READ_CONTROL_EVERY, 48) {
+            match watch.note(core.refresh().await) {
+                Some(cache) => found_ordered(&core, &cache).await,
+                None => has_failed = true,
+            }
+        } else {
+            watch.reset();
+        }
+        if core.env.platform.has_room() {
+            core.alarms.clear(AlarmKind::DiskLow, None);
+        } else {
+            core.alarms.raise(AlarmKind::DiskLow, None, "the disk is down to its reserve");
+        }
+        let wait = match (core.is_ready(), is_changing()) {
+            (false, _) => core.spaced(STARTUP_POLL, 32).max(core.settings.tick()),
+            (true, true) => core.spaced(READ_CONTROL_EVERY, 256),
+            (true, false) if has_failed && has_parent(&core) => core.spaced(READ_CONTROL_EVERY, 48),
+            (true, false) => READ_CONTROL_EVERY.max(core.settings.tick()),
+        };
+        sleep(wait).await;
+    }
+}
+
+pub(super) async fn watch_clocks(core: Arc<Core>) {
+    let mut watch = FailureWatch::new(&core, "read cluster time");
+    loop {
+        if !is_recent(&core, core.clock.reading().map(|(_, age)| age), READ_CLOCKS_EVERY, 24) {
+            watch.note(core.read_clocks().await.ok_or("most of control's voters do not answer"));
+        } else {
+            watch.reset();
+        }
+        let hurried = core.spaced(STARTUP_POLL, 24).max(core.settings.tick());
+        sleep(if core.is_ready() { READ_CLOCKS_EVERY } else { hurried }).await;
+    }
+}
+
+/// Raises and ends the alarms about [lost reports](crate::core::losses).
+pub(super) async fn watch_losses(core: Arc<Core>) {
+    let mut served_before = 0;
+    let mut raised = BTreeMap::new();
+    loop {
+        sleep(JUDGE_EVERY).await;
+        // The Leader's requests are nearly all uploads, and the Helper's are jobs.
+        let served = core.metrics.reports_stored.get() + core.metrics.jobs_finished.get();
+        core.losses.judge_requests(&core.alarms, served - served_before);
+        served_before = served;
+        if let Some(cache) = core.cache() {
+            core.losses.judge_tasks(&core.alarms, &cache, &mut raised);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! x
+
+use state::{Format, GroupId, control::BatchError};
+
+use crate::env::{GroupError, NO_ROOM};
+
+/// A node's own trouble. It fails the attempt and never the report, so a client sees 503.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum TransientError {
+    #[error("this node has not yet reached its cluster")]
+    Starting,
+    #[error("{0}")]
+    Busy(&'static str),
+    #[error("{group}: {error}")]
+    Group { group: GroupId, error: GroupError },
+    #[error("this needs format version {0}, and the cluster has not been raised to it: upgrade every node")]
+    NotRaised(Format),
+    #[error("{0}")]
+    Local(String),
+}
+
+impl TransientError {
+    pub(crate) fn local(cause: impl ToString) -> Self {
+        Self::Local(cause.to_string())
+    }
+
+    /// Whether a command that met this may still have been applied.
+    pub(crate) fn is_unknown(&self) -> bool {
+        !matches!(self, Self::Group { error: GroupError::Refused(_), .. } | Self::NotRaised(_))
+    }
+
+    /// Whether a group refused an entry because its disks do not meet the entry's need.
+    pub(crate) fn is_lack_of_room(&self) -> bool {
+        matches!(self, Self::Group { error: GroupError::Refused(cause), .. } if cause == NO_ROOM)
+    }
+}
+
+/// Why a DAP request to either role failed.
+#[derive(Debug)]
+pub enum RequestError {
+    /// The body cannot be decoded, or does not suit the task. The decoder's problem document says why.
+    Invalid(dap::Problem),
+    /// The batch that the request names cannot be collected.
+    Batch(BatchError),
+    /// No collection job has this ID.
+    UnknownCollectionJob,
+    /// No aggregation job has this ID.
+    UnknownAggregationJob,
+    /// The request continues an aggregation job, but Prio3 finishes every report in the first step.
+    AlreadyFinished,
+    /// An aggregation job with this ID was made with another body.
+    JobIdReused,
+    /// The aggregation job would need too much memory, or its sums would not fit one log entry.
+    JobTooLarge {
+        /// The most reports that a job of the task may hold.
+        reports: usize,
+        /// The most buckets that they may come from.
+        buckets: usize,
+    },
+    /// A [test job](crate::test_job) does not hold exactly one report.
+    InvalidTestJob,
+    /// Nothing is wrong with the request. It may or may not have taken effect, and should be sent again.
+    Transient(TransientError),
+}
+
+impl From<dap::Problem> for RequestError {
+    fn from(error: dap::Problem) -> Self {
+        Self::Invalid(error)
+    }
+}
+
+impl From<BatchError> for RequestError {
+    fn from(error: BatchError) -> Self {
+        Self::Batch(error)
+    }
+}
+
+impl From<TransientError> for RequestError {
+    fn from(error: TransientError) -> Self {
+        Self::Transient(error)
+    }
+}

@@ -1,0 +1,141 @@
+//! x
+
+use std::{sync::Arc, time::Duration};
+
+use dap::JobId;
+use futures::future::try_join_all;
+use state::{
+    GroupId, TaskKey,
+    lane::{FinishJob, Job, NoteInvalid, NoteRefusal, ReadAccepted, SplitJob},
+};
+
+use super::{
+    failure::Failure,
+    lane_client::{LaneClient, Replica},
+};
+use crate::{
+    batching::claims::ClaimBatcher,
+    core::{Core, alarms::AlarmKind, metadata::KnownTask},
+    error::TransientError,
+    leader::peer::{
+        client::{HelperClient, PeerError},
+        contact::Contacts,
+        prober::Prober,
+    },
+    limits::{memory::Budget, throttle::Throttle, verify::VerifyLimiter},
+};
+
+/// The time that the Helper has to answer. It doubles with each failure, so that a slow one gets what it needs.
+const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What all of a Leader node's aggregation jobs share.
+pub(crate) struct JobContext {
+    pub core: Arc<Core>,
+    pub lanes: LaneClient,
+    pub helper: Arc<HelperClient>,
+    pub(super) contacts: Arc<Contacts>,
+    pub(super) claims: ClaimBatcher,
+    pub(super) verify_limiter: VerifyLimiter,
+    /// The memory for the reports of all jobs under way.
+    pub(super) memory: Budget,
+    /// Told of each finished job, so that bulk uploads keep to the pace of aggregation.
+    pub(super) throttle: Arc<Throttle>,
+}
+
+impl JobContext {
+    pub fn new(core: &Arc<Core>, helper: &Arc<HelperClient>, throttle: &Arc<Throttle>) -> Self {
+        let memory = Budget::megabytes(core.settings.jobs_memory_mb);
+        Self {
+            core: core.clone(),
+            lanes: LaneClient::new(core),
+            helper: helper.clone(),
+            contacts: Arc::new(Contacts::new(helper)),
+            claims: ClaimBatcher::new(core, &memory),
+            verify_limiter: VerifyLimiter::new(&core.settings),
+            memory,
+            throttle: throttle.clone(),
+        }
+    }
+}
+
+/// One try at one job, on this node.
+pub(super) struct Attempt {
+    pub core: Arc<Core>,
+    pub context: Arc<JobContext>,
+    pub lane: GroupId,
+    pub task: TaskKey,
+    pub id: JobId,
+    /// How many earlier attempts at this job have failed.
+    pub failures: u32,
+}
+
+impl Attempt {
+    /// The job as the lane has it now, unless it is no longer open.
+    pub async fn open_job(&self) -> Result<Option<Job>, TransientError> {
+        self.context.lanes.open_job(Replica::Current, self.lane, self.id).await
+    }
+
+    pub async fn finish(&self, outcome: FinishJob) -> Result<(), Failure> {
+        if self.context.lanes.finish_job(self.lane, &outcome).await? {
+            self.core.metrics.jobs_finished.inc();
+            self.core.losses.note_verdicts(self.task, outcome.aggregated(), outcome.rejected());
+        }
+        Ok(())
+    }
+
+    pub fn raise_alarm(&self, task: &KnownTask, failure: &Failure) {
+        let (kind, cause) = match failure {
+            Failure::Own(_) | Failure::Paused(_) => return,
+            Failure::Peer(error @ PeerError::Unavailable { .. }) => {
+                (AlarmKind::HelperUnavailable, error.to_string())
+            }
+            Failure::Peer(error) => (AlarmKind::JobRefused, error.to_string()),
+            Failure::Mistyped(_) => (AlarmKind::ReportsHeld, failure.to_string()),
+            other => (AlarmKind::JobRefused, other.to_string()),
+        };
+        self.core.alarms.raise(
+            kind,
+            Some(&task.dap().name),
+            format!("job {} of {}: {cause}", self.id, self.lane),
+        );
+    }
+
+    pub fn timeout(&self) -> Duration {
+        FIRST_TIMEOUT * (1 << self.failures.min(4))
+    }
+
+    pub fn prober<'a>(&'a self, task: &'a KnownTask) -> Result<Prober<'a>, TransientError> {
+        let now = self.core.now().ok_or(TransientError::Starting)?;
+        Ok(Prober { client: &self.context.helper, task, now, timeout: self.timeout() })
+    }
+
+    /// Marks the job as refused and, unless the Helper `may_have_acted`, takes this attempt's send out of its count.
+    /// Applied twice it would take another's, so it is proposed once, and never after an unknown outcome.
+    pub async fn note_refusal(&self, may_have_acted: bool) -> Result<(), TransientError> {
+        self.core.propose(self.lane, &NoteRefusal { id: self.id, may_have_acted }).await
+    }
+
+    /// Whether the job is open, and the Helper cannot have counted it.
+    pub async fn is_surely_uncounted(&self) -> Result<bool, TransientError> {
+        Ok(self.open_job().await?.is_some_and(|job| job.sends_in_doubt == 0))
+    }
+
+    pub async fn split(&self, even_in_doubt: bool) -> Result<bool, TransientError> {
+        let halves = [(); 2].map(|()| JobId(self.core.env.platform.random()));
+        self.core.propose(self.lane, &SplitJob { id: self.id, halves, even_in_doubt }).await
+    }
+
+    /// Returns whether the Helper has accepted a job of the task, in any lane, since this one's first refusal.
+    pub async fn note_invalid(&self) -> Result<bool, TransientError> {
+        let accepted = self.jobs_answered().await?;
+        self.core.propose(self.lane, &NoteInvalid { id: self.id, accepted }).await
+    }
+
+    /// How many jobs of the task the Helper has answered, over all lanes.
+    pub async fn jobs_answered(&self) -> Result<u64, TransientError> {
+        let lanes = Vec::from_iter(self.core.refresh().await?.metadata.placement.lanes());
+        let query = ReadAccepted(self.task);
+        let counts = try_join_all(lanes.into_iter().map(|lane| self.core.read(lane, &query))).await?;
+        Ok(counts.into_iter().sum())
+    }
+}

@@ -1,0 +1,18 @@
+//! x
+
+mod alarms;
+pub(crate) mod attempt;
+mod delivery;
+mod failure;
+mod job_driver;
+pub(crate) mod lane_client;
+pub(crate) mod lane_driver;
+mod log_reader;
+mod planner;
+mod preflight;
+mod prepare;
+pub(crate) mod relocate;
+mod response;
+mod retry;
+mod scheduler;
+mod size;

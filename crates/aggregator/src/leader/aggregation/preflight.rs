@@ -1,0 +1,104 @@
+//! x
+
+use std::sync::Arc;
+
+use state::lane::{Job, Stretch};
+
+use super::{attempt::Attempt, failure::Failure};
+use crate::{
+    core::metadata::KnownTask,
+    error::TransientError,
+    leader::peer::{
+        client::PeerError,
+        prober::{Agreement, Finding},
+    },
+};
+
+/// The outcome of the Helper's last test, for a task that is not paused.
+pub(super) struct Preflight<'a> {
+    attempt: &'a Attempt,
+    task: &'a Arc<KnownTask>,
+    tested: Result<Finding, PeerError>,
+}
+
+impl<'a> Preflight<'a> {
+    /// Tests the Helper, unless an earlier test stands. It fails if the task is paused, so that no job is made.
+    pub async fn test_helper(attempt: &'a Attempt, task: &'a Arc<KnownTask>) -> Result<Self, Failure> {
+        match attempt.context.contacts.of(task).finding(attempt.prober(task)?).await {
+            Ok(Finding { agreement: Agreement::Differs(what), .. }) => Err(Failure::Paused(what)),
+            tested => Ok(Self { attempt, task, tested }),
+        }
+    }
+
+    /// Whether a job of `stretches` could be sent as it is. If not, it is fixed with no send counted. Otherwise a
+    /// crash could leave it in doubt, too large to send and unsafe to halve.
+    pub(super) async fn expects_send(&self, stretches: &[Stretch]) -> Result<bool, TransientError> {
+        let Ok(finding) = &self.tested else { return Ok(false) };
+        let count: usize = stretches.iter().map(|stretch| stretch.run.count as usize).sum();
+        let (contact, bytes) = (self.attempt.context.contacts.of(self.task), count * finding.report_bytes);
+        Ok(count < 2
+            || matches!(contact.body_limit.admits(self.attempt.prober(self.task)?, bytes).await, Ok(true)))
+    }
+
+    /// Whether to verify and send a job. One that is too large is halved here, before any work is spent on it.
+    ///
+    /// If the test failed, the job fails as it would have, but unsent. So an outage puts no further job in doubt.
+    pub(super) async fn may_send(self, job: &Job, is_counted: bool) -> Result<bool, Failure> {
+        let fit = match self.tested {
+            Ok(finding) => {
+                fit_to_body_limit(
+                    self.attempt,
+                    self.task,
+                    job.count(),
+                    job.count() as usize * finding.report_bytes,
+                    is_counted,
+                )
+                .await
+            }
+            Err(error) => {
+                if matches!(error, PeerError::Refused(_)) && !job.is_refused {
+                    self.attempt.note_refusal(true).await?;
+                }
+                Err(error.into())
+            }
+        };
+        fit.map(|fit| matches!(fit, Fit::Send))
+            .inspect_err(|failure| self.attempt.raise_alarm(self.task, failure))
+    }
+}
+
+/// What to do with a job, given its size.
+pub(super) enum Fit {
+    Send,
+    /// It has been halved, or is no longer open.
+    Closed,
+}
+
+/// Halves a job that is too large, unless it is in doubt: then it can only be sent as it is.
+/// `is_counted` says that the lane has counted a send that this attempt has not made yet.
+pub(super) async fn fit_to_body_limit(
+    attempt: &Attempt,
+    task: &Arc<KnownTask>,
+    count: u64,
+    bytes: usize,
+    is_counted: bool,
+) -> Result<Fit, Failure> {
+    if count < 2 {
+        return Ok(Fit::Send);
+    }
+    let admitted = attempt.context.contacts.of(task).body_limit.admits(attempt.prober(task)?, bytes).await;
+    if matches!(admitted, Ok(true)) {
+        return Ok(Fit::Send);
+    }
+    let Some(job) = attempt.open_job().await? else { return Ok(Fit::Closed) };
+    if job.sends_in_doubt > u64::from(is_counted) {
+        return Ok(Fit::Send);
+    }
+    if is_counted {
+        attempt.note_refusal(false).await?;
+    }
+    admitted?;
+    // If another driver has sent it meanwhile, it stays open, and the next attempt finds it in doubt.
+    attempt.split(false).await?;
+    Ok(Fit::Closed)
+}

@@ -1,0 +1,153 @@
+//! x
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use crypto::{Leading, Verifier, hpke::Keyring};
+use dap::{Bucket, JobId, Reason, Report, ReportId, Role, Task, Time, job::Init};
+use state::lane::{BucketOutcome, FinishJob, Job, Retry};
+
+use super::{
+    log_reader::Reports,
+    response::Verdicts,
+    retry::{Filler, RetryPolicy},
+};
+use crate::{
+    core::metadata::{KnownTask, MetadataCache},
+    limits::memory::Permit,
+};
+
+/// All that a job's request follows from, besides its task.
+pub(super) struct LoadedJob {
+    pub job: Job,
+    pub reports: Reports,
+    pub cache: Arc<MetadataCache>,
+}
+
+/// One report of a job.
+struct Member {
+    position: u32,
+    bucket: Bucket,
+    time: Time,
+}
+
+/// A job whose verification the Leader has begun. Its shares exist only here, in memory.
+pub(super) struct Prepared {
+    pub leading: Leading,
+    /// The job's reports, in the order of their places in `leading`.
+    members: Vec<Member>,
+    /// Each of them that is in the request, by its place.
+    pub sent: Vec<(usize, ReportId)>,
+    /// Why each of the others is not.
+    rejected: Vec<(usize, Reason)>,
+    /// The ID of the [`Filler`] that ends the request, if one does.
+    pub filler: Option<ReportId>,
+    pub request: Bytes,
+    /// The [other URLs](urls_of_clients) that the reports were made for, if that is why none is sent.
+    pub urls_of_clients: Option<String>,
+    retries: RetryPolicy,
+    _memory: Arc<Permit>,
+}
+
+impl Prepared {
+    pub fn new(
+        task: &KnownTask,
+        id: JobId,
+        loaded: &LoadedJob,
+        retries: RetryPolicy,
+        _memory: Arc<Permit>,
+    ) -> Self {
+        let LoadedJob { job, reports, cache } = loaded;
+        let (all, buckets) = (reports.decode(task.dap()), Vec::from_iter(reports.buckets()));
+        let member = |position| {
+            let (bucket, time) = (buckets[position as usize], all[position as usize].metadata.time);
+            Member { position, bucket, time }
+        };
+        let members: Vec<_> = job.members().map(member).collect();
+        let reports = members.iter().map(|member| &all[member.position as usize]);
+        let shares: Vec<_> = reports.clone().map(|report| report.share(Role::Leader)).collect();
+        let leading = task.verifier.lead(&cache.keys, &shares);
+        let filler = Filler::of(task.dap(), id, job);
+        let (mut sent, mut inits, mut rejected) = (Vec::new(), Vec::new(), Vec::new());
+        for (at, report) in reports.enumerate() {
+            match leading.message(at) {
+                Ok(message) => {
+                    sent.push((at, report.metadata.id));
+                    inits.push(Init { share: report.share(Role::Helper), message });
+                }
+                Err(reason) => rejected.push((at, reason)),
+            }
+        }
+        inits.extend(filler.as_ref().zip(inits.first().copied()).map(|(filler, model)| filler.init(model)));
+        let request = dap::job::encode_request(task.dap().draft, &inits).into();
+        let filler = filler.map(|filler| filler.id);
+        let urls_of_clients = if sent.is_empty() { urls_of_clients(task, &cache.keys, &all) } else { None };
+        Self { leading, members, sent, rejected, filler, request, urls_of_clients, retries, _memory }
+    }
+
+    /// The job's outcome, given a verdict on each report that was sent.
+    pub fn outcome(self, id: JobId, verdicts: Verdicts, answered: bool) -> FinishJob {
+        let mut accepted = BTreeMap::<Bucket, Vec<usize>>::new();
+        for at in verdicts.accepted {
+            accepted.entry(self.members[at].bucket).or_default().push(at);
+        }
+        let sum = |places: Vec<_>| BucketOutcome {
+            aggregation: self.leading.aggregation(&places),
+            rejected: Vec::new(),
+        };
+        let mut buckets =
+            BTreeMap::from_iter(accepted.into_iter().map(|(bucket, places)| (bucket, sum(places))));
+        let (mut positions, mut latest) = (Vec::new(), Time(0));
+        for (at, reason) in verdicts.rejected.into_iter().chain(self.rejected) {
+            let Member { position, bucket, time } = self.members[at];
+            if self.retries.retries(reason, bucket) {
+                positions.push(position);
+                latest = latest.max(time);
+            } else {
+                buckets.entry(bucket).or_default().rejected.push(reason);
+            }
+        }
+        positions.sort_unstable();
+        let retry = Retry { id: self.retries.successor, positions, at: self.retries.send_at(latest) };
+        FinishJob { id, buckets, retry: Some(retry).filter(|retry| !retry.positions.is_empty()), answered }
+    }
+}
+
+/// How many of a job's reports are tried. It bounds what junk can cost.
+const TRIED_REPORTS: usize = 8;
+
+/// The URLs that some of `reports` were made for, if they differ from the task's only by trailing slashes.
+///
+/// DAP-18 binds both URLs into each report byte for byte, and the commonest slip is a trailing slash. When both
+/// operators have made it, no test of the Helper shows it: the Leader merely cannot decrypt anything. Junk looks the
+/// same, so a job is held only if one of its reports does decrypt with the other spelling. Anybody can make such a
+/// report. So only its own job waits, never the task, and only until the Helper has answered any job of the task.
+fn urls_of_clients(task: &KnownTask, keys: &Keyring, reports: &[Report<'_>]) -> Option<String> {
+    let ours = task.dap();
+    if !ours.draft.rules().binds_configuration {
+        return None;
+    }
+    let shares = Vec::from_iter(reports.iter().take(TRIED_REPORTS).map(|report| report.share(Role::Leader)));
+    let decrypts = |theirs: &Task| {
+        Verifier::new(theirs, &task.settings.verify_key).is_ok_and(|verifier| {
+            let leading = verifier.lead(keys, &shares);
+            (0..shares.len()).any(|at| leading.message(at).is_ok())
+        })
+    };
+    let variants = [(false, true), (true, false), (true, true)].map(|(leader, helper)| Task {
+        leader_url: spelled(&ours.leader_url, leader),
+        helper_url: spelled(&ours.helper_url, helper),
+        ..ours.clone()
+    });
+    let Task { leader_url, helper_url, .. } = variants.into_iter().find(decrypts)?;
+    Some(format!("leader_url {leader_url:?} and helper_url {helper_url:?}"))
+}
+
+/// The URL as it is, or `otherwise` with its trailing slash removed or added.
+fn spelled(url: &str, otherwise: bool) -> String {
+    match url.strip_suffix('/') {
+        _ if !otherwise => url.into(),
+        Some(bare) => bare.into(),
+        None => format!("{url}/"),
+    }
+}

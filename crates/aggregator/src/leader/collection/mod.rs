@@ -1,0 +1,6 @@
+//! x
+
+pub(crate) mod batch_driver;
+pub(crate) mod census;
+pub(crate) mod jobs;
+pub(crate) mod watcher;

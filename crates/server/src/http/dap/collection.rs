@@ -1,0 +1,57 @@
+//! The reply for each state of a collection job.
+//!
+//! DAP has no way to say why a result is not ready, so these replies add two headers of splitsum's own.
+
+use aggregator::{KnownTask, leader::CollectionState};
+use dap::{JobNaming, Media, Role};
+use http::{HeaderValue, StatusCode, header::RETRY_AFTER};
+use state::control::BatchError;
+use transport::Stage;
+
+use super::reply::{Refusal, Reply, batch_problem, empty, message};
+
+/// A collector is told to poll again within this many seconds, however far off the batch's end is.
+const MAX_RETRY_AFTER_SECS: u64 = 60;
+
+/// The reply to a poll that found the job in `state`.
+pub(super) fn answer(task: &KnownTask, state: CollectionState) -> Reply {
+    match state {
+        CollectionState::Finished(body) => message(StatusCode::OK, task.dap().draft, Media::Collection, body),
+        CollectionState::Waiting { stage, secs_until_due } => not_yet(task, stage, secs_until_due),
+        CollectionState::TooSmall(according_to) => too_small(task, according_to),
+    }
+}
+
+fn not_yet(task: &KnownTask, stage: Stage, secs_until_due: u64) -> Reply {
+    let cause = match stage {
+        Stage::Open if task.settings.collect_early => {
+            "the interval has not ended, and the batch is below its minimum"
+        }
+        Stage::Open => "the interval has not ended",
+        Stage::Short => "the batch does not yet hold the minimum number of valid reports",
+        Stage::Filling => "the batch's reports are still being verified or counted",
+        Stage::Closed => "the batch is closed, and its last reports or the Helper's share are outstanding",
+    };
+    let mut reply = empty(match task.dap().draft.rules().job_naming {
+        JobNaming::ByRequester => StatusCode::ACCEPTED,
+        JobNaming::ByServer => StatusCode::OK,
+    });
+    reply.headers_mut().insert(RETRY_AFTER, secs_until_due.clamp(1, MAX_RETRY_AFTER_SECS).into());
+    reply.headers_mut().insert("splitsum-waiting", HeaderValue::from_static(cause));
+    with_stage(reply, stage)
+}
+
+fn too_small(task: &KnownTask, according_to: Role) -> Reply {
+    let (stage, detail) = match according_to {
+        Role::Helper => (Stage::Closed, ", says the Helper, although the Leader counts enough"),
+        Role::Leader => (Stage::Short, ", and can take no more: ask for a wider interval"),
+    };
+    let mut problem = batch_problem(task.dap().draft, BatchError::TooSmall);
+    problem.detail += detail;
+    with_stage(Refusal::Problem(problem).into_reply(Some(task.dap().id)), stage)
+}
+
+fn with_stage(mut reply: Reply, stage: Stage) -> Reply {
+    reply.headers_mut().insert(Stage::HEADER, HeaderValue::from_static(stage.name()));
+    reply
+}

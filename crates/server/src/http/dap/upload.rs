@@ -1,0 +1,124 @@
+//! The HTTP side of an upload: the reply for each outcome, and the shortcut for a lone report.
+
+use aggregator::{
+    MetadataCache, Node, TransientError,
+    leader::{AdmittedReport, Applied, UploadOutcome, Uploads},
+};
+use dap::{Draft, Media, Problem, ProblemType, Reason, Role, TaskId, Time};
+use http::{Method, StatusCode};
+use state::{lane::QueueKey, refusals::RefusalReason};
+
+use super::{
+    reply::{Refusal, Reply, conclude, empty, message},
+    route::{Action, Resource, Route, find_task},
+};
+
+/// The commonest request: an upload of one report that passes every check. The fast path admits it and answers it
+/// in two plain calls, so that it needs no future of its own.
+pub(crate) struct LoneReport {
+    report: AdmittedReport,
+    task: TaskId,
+    draft: Draft,
+    has_origin: bool,
+}
+
+impl LoneReport {
+    /// `None` for any other request. It refuses nothing, so `cache` may be stale: the general handler decides.
+    pub(crate) fn admit(
+        cache: &MetadataCache,
+        now: Time,
+        method: &Method,
+        path: &str,
+        content_type: &[u8],
+        has_origin: bool,
+        body: &[u8],
+    ) -> Option<Self> {
+        let route = Route::parse(path, None).ok()?;
+        let draft = route.draft;
+        let task = find_task(cache, draft, route.task?).ok()?;
+        let is_upload = route.action(method).ok()? == Action::Upload
+            && cache.role() == Role::Leader
+            && Media::Upload.matches(draft, content_type);
+        let report = is_upload.then(|| Uploads::admit_lone(cache, task, now, body))??;
+        Some(Self { report, task: task.dap().id, draft, has_origin })
+    }
+
+    /// The lane's queue that the report belongs in.
+    pub(crate) fn queue(&self) -> QueueKey {
+        self.report.queue
+    }
+
+    /// The reply, given what became of the report's entry.
+    pub(crate) fn reply(self, node: &Node, applied: Result<&Applied, &TransientError>) -> Reply {
+        let outcome = uploads_of(node).conclude_lone(self.report, applied);
+        conclude(node, answer(self.draft, outcome), Some(self.task), self.has_origin)
+    }
+}
+
+/// The uploads of a node that has admitted a [`LoneReport`].
+pub(crate) fn uploads_of(node: &Node) -> &Uploads {
+    &node.leader().expect("only a Leader admits reports").uploads
+}
+
+/// The reply to an upload. A draft with one report to a request refuses the request, and one with bulk uploads lists
+/// the refused reports in a successful reply.
+pub(super) fn answer(draft: Draft, outcome: UploadOutcome) -> Result<Reply, Refusal> {
+    let refused = match outcome {
+        UploadOutcome::Decided(refused) => refused,
+        UploadOutcome::Unknown(error) => return Err(error.into()),
+    };
+    // Firefox takes only 200 as success, though DAP-09 says 201.
+    let Some(&(_, first)) = refused.first() else { return Ok(empty(StatusCode::OK)) };
+    match draft.rules().uploads {
+        dap::Uploads::Single => Err(problem(draft, first).into()),
+        dap::Uploads::Bulk => Ok(message(
+            StatusCode::OK,
+            draft,
+            Media::UploadErrors,
+            dap::upload::encode_failures(draft, refused),
+        )),
+    }
+}
+
+/// The problem that refuses a request's only report.
+fn problem(draft: Draft, reason: Reason) -> Problem {
+    let (kind, detail) = match reason {
+        Reason::OutdatedConfig => {
+            (ProblemType::OutdatedConfig, "fetch hpke_config again, and make a new report")
+        }
+        Reason::ReportTooEarly => {
+            (ProblemType::ReportTooEarly, "the timestamp is more than five minutes ahead")
+        }
+        Reason::TaskExpired => (ProblemType::ReportRejected, "the task has ended"),
+        Reason::BatchCollected => (ProblemType::ReportRejected, "the report's batch is closed"),
+        Reason::ReportDropped => (ProblemType::ReportRejected, "the report is older than the task allows"),
+        Reason::InvalidMessage => (
+            ProblemType::InvalidMessage,
+            "the report's length does not fit the task: it has extensions, or was made with another vdaf type, \
+             length, max or chunk_length",
+        ),
+        other => (ProblemType::InvalidMessage, other.name()),
+    };
+    Problem::new(draft, kind, detail)
+}
+
+/// Counts a request that was refused before any report was read from it, if it was an upload to a known task.
+/// It counts as one, whatever it held.
+pub(super) fn count_unread(node: &Node, route: &Route, method: &Method, refusal: &Refusal) {
+    let is_upload = route.resource == Resource::Reports && [Method::PUT, Method::POST].contains(method);
+    let Some(leader) = node.leader().filter(|_| is_upload) else { return };
+    let cache = node.cache();
+    let Some(task) = cache.as_ref().and_then(|cache| cache.task(&route.task?)) else { return };
+    let reason = match refusal {
+        Refusal::Later(_) => RefusalReason::Unavailable,
+        Refusal::Method(_) => RefusalReason::WrongProtocol,
+        Refusal::Problem(problem) => match problem.status {
+            408 => RefusalReason::TooSlow,
+            413 => RefusalReason::TooLarge,
+            415 => RefusalReason::WrongProtocol,
+            _ if problem.is(ProblemType::UnrecognizedTask) => RefusalReason::WrongProtocol,
+            _ => RefusalReason::Report(Reason::InvalidMessage),
+        },
+    };
+    leader.uploads.refusals.count(task, None, reason);
+}
