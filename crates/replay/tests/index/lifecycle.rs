@@ -73,6 +73,18 @@ fn expired_files_leave_the_disk() {
 }
 
 #[test]
+fn a_few_records_that_never_expire_do_not_keep_an_expired_file() {
+    let disk = Disk::new();
+    let mut index = disk.empty();
+    let lasting = records(0..5, u32::MAX);
+    disk.add(&mut index, &[lasting.clone(), records(5..2000, DAY)].concat());
+    index.forget_through(minute(3 * DAY));
+    wait_for_merges(&index);
+    assert_eq!(index.stats().records, 5);
+    assert_holds(&mut index, &lasting);
+}
+
+#[test]
 fn expired_records_leave_the_disk_within_a_day_however_many_others_share_their_file() {
     for (lasting_records, is_reopened) in [(5, false), (5, true), (1995, false), (1995, true)] {
         let disk = Disk::new();
