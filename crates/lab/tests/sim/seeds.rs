@@ -151,11 +151,8 @@ async fn storm(sim: Arc<Sim>) {
 fn misbehave(sim: &Sim) {
     let (env, odds) = (sim.env.clone(), sim.env.one_of([0.0, 0.1, 0.4]));
     let body_limit = env.one_of([usize::MAX, usize::MAX, 1000]);
-    sim.wire.proxy(move |sent| match env.chance(odds).then(|| env.number(0..13)) {
+    sim.wire.proxy(move |sent| match env.chance(odds).then(|| env.number(0..9)) {
         _ if sent.request.body().len() > body_limit => Act::Refuse(Problem::plain(413, "too large")),
-        Some(9) => Act::Unreachable,
-        Some(10) => Act::Close,
-        Some(11) => Act::Refuse(invalid_message().with_status(415)),
         Some(0) => Act::Lose,
         Some(1) => Act::LoseReply,
         Some(2 | 3) => Act::Repeat,
@@ -163,7 +160,13 @@ fn misbehave(sim: &Sim) {
         Some(5) => Act::Refuse(Problem::plain(env.one_of([400, 403, 413, 429, 500, 503]), "no")),
         Some(6) => Act::Rewrite(Box::new(|body| body.slice(..body.len() - 1))),
         Some(7) => Act::Rewrite(Box::new(|_| Bytes::from_static(b"<html>This proxy needs a login</html>"))),
-        _ => Act::Pass,
+        // A proxy's own faults come on top, so that they make none of the above rarer.
+        _ => match env.chance(odds / 2.0).then(|| env.number(0..3)) {
+            Some(0) => Act::Unreachable,
+            Some(1) => Act::Close,
+            Some(_) => Act::Refuse(invalid_message().with_status(415)),
+            None => Act::Pass,
+        },
     });
 }
 
@@ -188,12 +191,29 @@ async fn break_things(sim: Arc<Sim>) {
         } else {
             faults.spawn_local(fault(sim.clone(), cluster));
         }
+        // This comes on top, so that it makes no other fault rarer.
+        if env.chance(0.05) {
+            faults.spawn_local(damage_bodies(sim.clone()));
+        }
     }
+}
+
+/// A proxy damages every body, so the Helper calls invalid even the jobs that it has counted.
+async fn damage_bodies(sim: Arc<Sim>) {
+    let time = fault_time(&sim.env);
+    sim.wire.proxy(|_| Act::Refuse(invalid_message()));
+    sleep(time).await;
+    misbehave(&sim);
+}
+
+/// Draws how long a fault lasts.
+fn fault_time(env: &Env) -> Duration {
+    env.millis(0..env.one_of([200, 3000, 15_000]))
 }
 
 async fn fault(sim: Arc<Sim>, cluster: Arc<Cluster>) {
     let (env, id) = (&sim.env, cluster.any_id());
-    let time = env.millis(0..env.one_of([200, 3000, 15_000]));
+    let time = fault_time(env);
     match env.number(0..21) {
         0..6 => {
             if env.chance(0.2) {
@@ -229,12 +249,6 @@ async fn fault(sim: Arc<Sim>, cluster: Arc<Cluster>) {
         15 => {
             let replies_only = env.chance(0.5);
             sim.wire.script(move |_| if replies_only { Act::LoseReply } else { Act::Lose });
-            sleep(time).await;
-            misbehave(&sim);
-        }
-        17 => {
-            // A proxy damages every body, so the Helper calls invalid even the jobs that it has counted.
-            sim.wire.proxy(|_| Act::Refuse(invalid_message()));
             sleep(time).await;
             misbehave(&sim);
         }

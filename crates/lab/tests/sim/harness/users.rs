@@ -9,8 +9,8 @@ use dap::{Draft, Interval, JobId, Problem, ProblemType, Reason, ReportId, Time};
 use futures::future::join_all;
 use http::{Method, Request, Response, StatusCode};
 use state::{
-    NodeId,
-    control::{CloseKey, TaskSettings},
+    GroupId, NodeId,
+    control::{CloseKey, KeyState, TaskSettings},
 };
 
 use super::{
@@ -41,6 +41,14 @@ pub struct Collection {
     resource: Option<String>,
     /// What the last reply said that the job waits for.
     pub stage: Option<Stage>,
+}
+
+/// What the Leader's control had committed about closing keys, at one moment.
+struct KeyClosings {
+    /// The key of each `CloseKey` that succeeded, in order.
+    commanded: Vec<u8>,
+    /// The keys that were closed.
+    closed: Vec<u8>,
 }
 
 fn leader_key_of(report: &Report) -> u8 {
@@ -96,6 +104,7 @@ impl Sim {
 
     async fn upload_together(&self, to: NodeId, reports: &[Arc<Report>]) -> Vec<Upload> {
         let (task, sent_at) = (&reports[0].task, self.leader.time());
+        let keys_then = self.key_closings();
         reports.iter().for_each(|report| self.history.record.lock().fate(report).open_uploads += 1);
         let Some(reply) = self.ask_leader(to, task.upload_request(reports)).await else {
             self.env.mark(Mark::UploadDeferred);
@@ -122,7 +131,7 @@ impl Sim {
         }
         let outcome = |report: &Arc<Report>| {
             let refusal = errors.iter().find(|(id, _)| *id == report.id);
-            let refusal = refusal.map(|(_, reason)| self.check_refusal(report, *reason, sent_at));
+            let refusal = refusal.map(|(_, reason)| self.check_refusal(report, *reason, sent_at, &keys_then));
             let mut record = self.history.record.lock();
             record.fate(report).open_uploads -= 1;
             record.fate(report).acknowledged |= refusal.is_none();
@@ -131,7 +140,13 @@ impl Sim {
         reports.iter().map(outcome).collect()
     }
 
-    fn check_refusal(&self, report: &Report, reason: Reason, sent_at: Time) -> Refusal {
+    fn check_refusal(
+        &self,
+        report: &Report,
+        reason: Reason,
+        sent_at: Time,
+        keys_then: &KeyClosings,
+    ) -> Refusal {
         let (task, bucket) = (&report.task, report.bucket());
         let is_early = report.time.plus(CLOCK_SLACK_SECS) > sent_at.plus(TaskSettings::MAX_LEAD_SECS);
         let is_old = self.latest_time() >= task.settings.admits_until(bucket);
@@ -143,16 +158,33 @@ impl Sim {
                 self.env.mark(Mark::UploadRefusedAsLate);
                 Refusal::TooLate
             }
-            Reason::OutdatedConfig if self.was_key_closed_by_command(report) => Refusal::TooLate,
+            Reason::OutdatedConfig if self.was_key_closed_by_command(report, keys_then) => Refusal::TooLate,
             // The key's state is the Leader's own word, so it excuses no report whose time is sound.
             Reason::OutdatedConfig if (is_old || is_early) && self.has_closed_key(report) => Refusal::TooLate,
             _ => panic!("R8: at {sent_at:?} a report from {:?} is refused as {reason}", report.time),
         }
     }
 
-    fn was_key_closed_by_command(&self, report: &Report) -> bool {
-        let closings = self.leader.committed::<CloseKey>();
-        closings.iter().any(|(close, reply)| close.id == leader_key_of(report) && reply.is_ok())
+    fn key_closings(&self) -> KeyClosings {
+        let commands =
+            self.leader.group(GroupId::CONTROL, |control| Vec::from_iter(control.committed::<CloseKey>()));
+        let closed = self.leader.metadata().keys.into_iter().filter(|key| key.state == KeyState::Closed);
+        KeyClosings {
+            commanded: commands
+                .into_iter()
+                .filter(|(_, reply)| reply.is_ok())
+                .map(|(close, _)| close.id)
+                .collect(),
+            closed: closed.map(|key| key.id).collect(),
+        }
+    }
+
+    /// Whether a command had the report's key closed at some moment of its upload, which began at `then`.
+    /// A closing that was undone before the upload excuses nothing.
+    fn was_key_closed_by_command(&self, report: &Report, then: &KeyClosings) -> bool {
+        let id = leader_key_of(report);
+        let was_closed = then.commanded.contains(&id) && then.closed.contains(&id);
+        was_closed || self.key_closings().commanded[then.commanded.len()..].contains(&id)
     }
 
     /// In format version 1 a key is closed two days after it is retired, so never in a run's first two days.
