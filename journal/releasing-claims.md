@@ -21,6 +21,9 @@ The first design keyed a release by the report's key and the owner alone. But a 
 report with that ID and a later timestamp could then win the successor key, wait until the first key was forgotten, win that too,
 and count twice. So both hashes also cover the report's expiry.
 
+Releases and successor keys lie in the report's own shard. At first they lay wherever their hashes fell. That depends on the job's
+ciphertexts, which no seed fixes, so one simulator run in ten could not be replayed.
+
 Releases are ordinary claims, which release 0.1.0 can apply. They are written at format version 1 too, so that a job answered
 before the raise can have a successor after it.
 

@@ -64,8 +64,10 @@ impl Hasher {
         self.of_owned_report(Purpose::Successor, claim, owner)
     }
 
+    /// The key is in the report's own shard, so a whole chain of claims expires by one watermark.
     fn of_owned_report(&self, purpose: Purpose, claim: &Claim, owner: u64) -> u128 {
-        self.short(purpose, &[&claim.key.to_le_bytes(), &claim.expiry.to_le_bytes(), &owner.to_le_bytes()])
+        let parts: [&[u8]; 3] = [&claim.key.to_le_bytes(), &claim.expiry.to_le_bytes(), &owner.to_le_bytes()];
+        claim.in_same_shard(self.short(purpose, &parts))
     }
 
     /// Hashes parts of fixed lengths that fit in one block.

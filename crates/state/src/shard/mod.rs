@@ -62,6 +62,12 @@ pub struct Claim {
 
 impl Claim {
     const LEN: usize = 16 + 8 + 4;
+
+    /// `hash`, with the bits that [choose a shard](crate::control::Identity::shard_number) taken from this claim's key.
+    pub fn in_same_shard(&self, hash: u128) -> u128 {
+        let shard_bits = u128::from(u16::MAX);
+        hash & !shard_bits | self.key & shard_bits
+    }
 }
 
 /// Claims from any number of jobs and tasks, packed. The reply has one outcome for each.
