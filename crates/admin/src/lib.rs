@@ -4,6 +4,7 @@
 //! - [`status`] combines every node's answers into one picture of the cluster.
 //! - [`setup`] provisions tasks, collectors and invitations.
 //! - [`authority`] issues the certificates of a cluster's nodes.
+//! - [`local`] reads the tasks of the clusters that `splitsum local up` starts.
 //! - [`files`] reads and writes the files that all of these use.
 //!
 //! The endpoint itself is in the server crate.
@@ -14,6 +15,7 @@ pub mod api;
 pub mod authority;
 mod client;
 pub mod files;
+pub mod local;
 pub mod setup;
 pub mod status;
 mod terms;

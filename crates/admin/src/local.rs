@@ -1,0 +1,81 @@
+//! The tasks in `local.json`, the file in which `splitsum local up` describes the clusters that it started.
+//!
+//! The test tools write that file. Its tasks are defined here because `upload --dir` and `collect --dir` read them too,
+//! and those commands are also in a build without the test tools.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use dap::{Draft, Task, TaskId};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use transport::CollectorCredential;
+
+use crate::{
+    files,
+    setup::{VdafSpec, task_name},
+};
+
+/// The file's name, in the folder that `local up` is given.
+pub const FILE_NAME: &str = "local.json";
+
+/// Reads `local.json`, given the file or its folder. Returns its contents, and the folder's absolute path.
+pub fn read<T: DeserializeOwned>(path: &Path) -> Result<(T, PathBuf)> {
+    let file = std::path::absolute(if path.is_dir() { path.join(FILE_NAME) } else { path.into() })?;
+    Ok((files::read_json(&file)?, file.parent().unwrap_or(&file).into()))
+}
+
+/// One task that both clusters have, with the files that its clients and its collector need.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LocalTask {
+    /// The name by which commands refer to the task.
+    pub name: String,
+    /// The task's ID in DAP's messages and URLs.
+    pub id: TaskId,
+    /// The draft that the task speaks.
+    pub dap: Draft,
+    /// What follows an operator's or a node's URL for this task, such as `v09/`.
+    pub path: String,
+    /// The type of its measurements.
+    pub vdaf: VdafSpec,
+    /// The length of a time bucket.
+    pub time_precision_secs: u64,
+    /// The fewest reports whose total is released.
+    pub min_batch_size: u64,
+    /// The file with the collector's private key and token.
+    pub collector_credential: PathBuf,
+    /// The file with the public parameters, as `upload` and `collect` read it without `--dir`.
+    #[serde(default)]
+    pub task_file: PathBuf,
+}
+
+impl LocalTask {
+    /// Finds the task whose name or ID is `word`. The error lists the names that there are.
+    pub fn find<'a>(tasks: &'a [Self], word: &str) -> Result<&'a Self> {
+        let is_meant = |task: &&Self| task_name::is_same(&task.name, word) || word.parse() == Ok(task.id);
+        tasks.iter().find(is_meant).with_context(|| {
+            let names: Vec<_> = tasks.iter().map(|task| &task.name).collect();
+            format!("no task has the name or ID {word:?}; the tasks are {names:?}")
+        })
+    }
+
+    /// The task's public parameters, checked, for the clusters at these URLs.
+    pub fn task(&self, leader_url: &str, helper_url: &str) -> Result<Task> {
+        let task = Task {
+            id: self.id,
+            name: self.name.clone(),
+            draft: self.dap,
+            vdaf: self.vdaf.0,
+            leader_url: format!("{leader_url}{}", self.path),
+            helper_url: format!("{helper_url}{}", self.path),
+            time_precision_secs: self.time_precision_secs,
+            min_batch_size: self.min_batch_size,
+        };
+        task.check().map_err(anyhow::Error::msg).with_context(|| format!("task {:?}", task.name))?;
+        Ok(task)
+    }
+
+    /// Reads the collector's credential from its file.
+    pub fn credential(&self) -> Result<CollectorCredential> {
+        files::read_json(&self.collector_credential)
+    }
+}
