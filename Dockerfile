@@ -1,7 +1,8 @@
 FROM rust:1-trixie AS build
 WORKDIR /src
 COPY . .
-RUN cargo build --release --locked
+# Without the test tools, which a node in production has no use for.
+RUN cargo build --release --locked --no-default-features
 
 FROM debian:trixie-slim
 RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates && rm -rf /var/lib/apt/lists/* \

@@ -1,19 +1,26 @@
-//! Where `upload` and `collect` find a task, its operators and its credential.
+//! The commands of a task's clients and its collector: `upload`, `collect` and `firefox`. They work with any DAP server.
+//!
+//! This module holds what they share: the options that say where the task comes from. That is either a task file, or
+//! the `local.json` of clusters that `local up` started.
 
-pub mod collect;
-pub mod firefox;
-pub mod upload;
+pub(crate) mod collect;
+pub(crate) mod firefox;
+pub(crate) mod upload;
 
 use std::path::{Path, PathBuf};
 
-use admin::files::{read_json, read_text};
-use anyhow::Context;
+use admin::{
+    files::{read_json, read_text},
+    local::LocalTask,
+};
+use anyhow::{Context, Result};
 use client::{Aggregator, Client, Collector, http::Http};
 use dap::Task;
-use lab::local::Local;
+use serde::Deserialize;
 
+/// The options that name a task, and the authority to trust for its Leader.
 #[derive(clap::Args)]
-pub struct Source {
+struct Source {
     /// A task's public JSON file, or with --dir a task's name or ID
     task: String,
     /// The folder of `local up`
@@ -25,49 +32,70 @@ pub struct Source {
 }
 
 impl Source {
-    pub fn client(&self, helper_ca: Option<&Path>) -> anyhow::Result<Client> {
-        match &self.dir {
-            Some(dir) => Local::load(dir)?.client(&self.task),
-            None => Ok(Client::new(self.task_file()?, trusting(self.ca.as_deref())?, trusting(helper_ca)?)?),
-        }
+    fn client(&self, helper_ca: Option<&Path>) -> Result<Client> {
+        let Some(dir) = &self.dir else {
+            return Ok(Client::new(self.task_file()?, trusting(self.ca.as_deref())?, trusting(helper_ca)?)?);
+        };
+        let (Clusters { leader, helper, tasks }, _) = admin::local::read(dir)?;
+        let entry = LocalTask::find(&tasks, &self.task)?;
+        let task = entry.task(&leader.url, &helper.url)?;
+        Ok(Client::via(task, leader.aggregator(entry)?, helper.aggregator(entry)?)?)
     }
 
-    pub fn collector(&self, credential: Option<&Path>) -> anyhow::Result<Collector> {
-        let (task, leader, credential) = match &self.dir {
-            Some(dir) => {
-                let local = Local::load(dir)?;
-                let Some(credential) = credential else { return local.collector(&self.task) };
-                (
-                    local.task(&self.task)?,
-                    local.leader.aggregator(&local.entry(&self.task)?.path)?,
-                    credential,
-                )
-            }
-            None => {
-                let task = self.task_file()?;
-                let leader = Aggregator::new(trusting(self.ca.as_deref())?, [&task.leader_url])?;
-                (task, leader, credential.context("a task from a file needs --credential")?)
-            }
+    fn collector(&self, credential: Option<&Path>) -> Result<Collector> {
+        let Some(dir) = &self.dir else {
+            let task = self.task_file()?;
+            let leader = Aggregator::new(trusting(self.ca.as_deref())?, [&task.leader_url])?;
+            let credential = credential.context("a task from a file needs --credential")?;
+            return Ok(Collector::via(task, leader, read_json(credential)?)?);
         };
-        Ok(Collector::via(task, leader, read_json(credential)?)?)
+        let (Clusters { leader, helper, tasks }, _) = admin::local::read(dir)?;
+        let entry = LocalTask::find(&tasks, &self.task)?;
+        let task = entry.task(&leader.url, &helper.url)?;
+        let credential = credential.unwrap_or(&entry.collector_credential);
+        Ok(Collector::via(task, leader.aggregator(entry)?, read_json(credential)?)?)
     }
 
     /// The folder of `local up`, if the task comes from one.
-    pub fn local_dir(&self) -> anyhow::Result<Option<PathBuf>> {
-        self.dir.as_deref().map(|dir| Ok(Local::load(dir)?.dir)).transpose()
+    fn local_dir(&self) -> Result<Option<PathBuf>> {
+        self.dir.as_deref().map(|dir| Ok(admin::local::read::<Clusters>(dir)?.1)).transpose()
     }
 
-    /// The file of the Leader's authority, if one was named.
-    pub fn ca(&self) -> Option<&Path> {
-        self.ca.as_deref()
-    }
-
-    fn task_file(&self) -> anyhow::Result<Task> {
+    fn task_file(&self) -> Result<Task> {
         read_json(self.task.as_ref()).context("without --dir, the task is a file")
     }
 }
 
-fn trusting(authority: Option<&Path>) -> anyhow::Result<Http> {
+/// The part of `local.json` that a client needs.
+#[derive(Deserialize)]
+struct Clusters {
+    leader: Cluster,
+    helper: Cluster,
+    tasks: Vec<LocalTask>,
+}
+
+#[derive(Deserialize)]
+struct Cluster {
+    url: String,
+    ca: PathBuf,
+    nodes: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+struct Node {
+    url: String,
+}
+
+impl Cluster {
+    /// A local cluster has no load balancer, so the client is given every node, and fails over between them.
+    fn aggregator(&self, task: &LocalTask) -> Result<Aggregator> {
+        let urls = self.nodes.iter().map(|node| format!("{}/{}", node.url.trim_end_matches('/'), task.path));
+        Ok(Aggregator::new(trusting(Some(&self.ca))?, urls)?)
+    }
+}
+
+/// An HTTP client that trusts the authority in a PEM file, or else the system's.
+fn trusting(authority: Option<&Path>) -> Result<Http> {
     match authority {
         Some(path) => Http::new(Some(&read_text(path)?)).with_context(|| path.display().to_string()),
         None => Ok(Http::new(None)?),

@@ -5,6 +5,7 @@ mod node;
 mod operator;
 mod print;
 mod signals;
+#[cfg(feature = "lab")]
 mod test_tools;
 mod times;
 
@@ -16,6 +17,7 @@ use server::logging;
 use tokio::runtime::Builder;
 use tracing_subscriber::{EnvFilter, fmt::writer::BoxMakeWriter};
 
+#[cfg(feature = "lab")]
 use self::test_tools::{bench, demo, drill, fleet, local};
 use self::{
     clients::{collect, firefox, upload},
@@ -40,16 +42,22 @@ struct Cli {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    #[cfg(feature = "lab")]
     Demo(demo::Args),
+    #[cfg(feature = "lab")]
     Local(local::Args),
     Upload(upload::Args),
     Collect(collect::Args),
     Firefox(firefox::Args),
+    #[cfg(feature = "lab")]
     Fleet(fleet::Args),
     /// A child process of a fleet of browsers.
+    #[cfg(feature = "lab")]
     #[command(name = lab::fleet::BROWSERS_COMMAND, hide = true)]
     Browsers,
+    #[cfg(feature = "lab")]
     Bench(bench::Args),
+    #[cfg(feature = "lab")]
     Drill(drill::Args),
     Init(init::Args),
     Join(join::Args),
@@ -69,14 +77,20 @@ enum Command {
 impl Command {
     async fn run(self) -> anyhow::Result<()> {
         match self {
+            #[cfg(feature = "lab")]
             Self::Local(args) => local::run(args).await,
+            #[cfg(feature = "lab")]
             Self::Demo(args) => demo::run(args).await,
             Self::Upload(args) => upload::run(args).await,
             Self::Collect(args) => collect::run(args).await,
             Self::Firefox(args) => firefox::run(args).await,
+            #[cfg(feature = "lab")]
             Self::Fleet(args) => fleet::run(args).await,
+            #[cfg(feature = "lab")]
             Self::Browsers => lab::fleet::serve_browsers().await,
+            #[cfg(feature = "lab")]
             Self::Bench(args) => bench::run(args).await,
+            #[cfg(feature = "lab")]
             Self::Drill(args) => drill::run(args).await,
             Self::Init(args) => init::run(args).await,
             Self::Join(args) => join::run(args).await,
@@ -131,6 +145,7 @@ fn run(Cli { command, log_json }: Cli) -> anyhow::Result<()> {
     keep_secrets(&command)?;
     let (mut runtime, level, writer) = match command.runs_a_node() {
         true => (Builder::new_current_thread(), "info,openraft=off", BoxMakeWriter::new(logging::start())),
+        #[cfg(feature = "lab")]
         false if matches!(command, Command::Browsers) => {
             (Builder::new_current_thread(), "warn", BoxMakeWriter::new(std::io::stderr))
         }

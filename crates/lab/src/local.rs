@@ -9,15 +9,15 @@ mod up;
 
 use std::path::{Path, PathBuf};
 
-use admin::{Admin, files, setup::VdafSpec};
+use admin::{
+    Admin, files,
+    local::{FILE_NAME, LocalTask},
+};
 use anyhow::{Context, Result};
-use client::CollectorCredential;
-use dap::{Draft, Role, Task, TaskId};
+use dap::{Role, Task};
 use serde::{Deserialize, Serialize};
 
 pub use self::up::{Advertise, DEFAULT_TASKS, Door, MAX_NODES, Options};
-
-const FILE_NAME: &str = "local.json";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Local {
@@ -56,26 +56,11 @@ pub struct LocalNode {
     pub log: PathBuf,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LocalTask {
-    pub name: String,
-    pub id: TaskId,
-    pub dap: Draft,
-    pub path: String,
-    pub vdaf: VdafSpec,
-    pub time_precision_secs: u64,
-    pub min_batch_size: u64,
-    pub collector_credential: PathBuf,
-    /// The public parameters, as `upload` and `collect` read them.
-    #[serde(default)]
-    pub task_file: PathBuf,
-}
-
 impl Local {
     /// Reads `local.json`, given the file or its folder.
     pub fn load(path: &Path) -> Result<Self> {
-        let file = std::path::absolute(if path.is_dir() { path.join(FILE_NAME) } else { path.into() })?;
-        Ok(Self { dir: file.parent().unwrap_or(&file).into(), ..files::read_json(&file)? })
+        let (local, dir) = admin::local::read(path)?;
+        Ok(Self { dir, ..local })
     }
 
     pub fn file(&self) -> PathBuf {
@@ -103,30 +88,12 @@ impl Local {
 
     /// Finds a task by its name or ID.
     pub fn entry(&self, word: &str) -> Result<&LocalTask> {
-        self.tasks
-            .iter()
-            .find(|task| admin::setup::task_name::is_same(&task.name, word) || word.parse() == Ok(task.id))
-            .with_context(|| {
-                let names: Vec<_> = self.tasks.iter().map(|task| &task.name).collect();
-                format!("no task has the name or ID {word:?}; the tasks are {names:?}")
-            })
+        LocalTask::find(&self.tasks, word)
     }
 
     /// The public parameters of the task with this name or ID.
     pub fn task(&self, word: &str) -> Result<Task> {
-        let entry = self.entry(word)?;
-        let task = Task {
-            id: entry.id,
-            name: entry.name.clone(),
-            draft: entry.dap,
-            vdaf: entry.vdaf.0,
-            leader_url: format!("{}{}", self.leader.url, entry.path),
-            helper_url: format!("{}{}", self.helper.url, entry.path),
-            time_precision_secs: entry.time_precision_secs,
-            min_batch_size: entry.min_batch_size,
-        };
-        task.check().map_err(anyhow::Error::msg).with_context(|| format!("task {:?}", task.name))?;
-        Ok(task)
+        self.entry(word)?.task(&self.leader.url, &self.helper.url)
     }
 
     /// Both operators' authorities in PEM, as a client needs them.
@@ -152,12 +119,6 @@ impl Operator {
 
     pub fn ca_pem(&self) -> Result<String> {
         files::read_text(&self.ca)
-    }
-}
-
-impl LocalTask {
-    pub fn credential(&self) -> Result<CollectorCredential> {
-        files::read_json(&self.collector_credential)
     }
 }
 

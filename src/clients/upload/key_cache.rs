@@ -27,8 +27,8 @@ impl KeyCache {
             (None, Some(dir)) => Some(dir.join("client-keys")),
             (None, None) => dirs::cache_dir().map(|caches| caches.join("splitsum")),
         };
-        let [leader_ca, helper_ca] =
-            [args.source.ca(), args.helper_ca.as_deref()].map(|ca| ca.map(files::read_text).transpose());
+        let [leader_ca, helper_ca] = [args.source.ca.as_deref(), args.helper_ca.as_deref()]
+            .map(|ca| ca.map(files::read_text).transpose());
         let hash = aggregator::token_hash(&serde_json::to_vec(&(task, leader_ca?, helper_ca?))?).0;
         let name: String = hash[..16].iter().map(|byte| format!("{byte:02x}")).collect();
         let path = folder.map(|folder| folder.join(format!("keys-{name}.json")));
