@@ -1,0 +1,45 @@
+#!/usr/bin/env bash
+# Checks that the client library can be used from outside this repository. It publishes nothing.
+#
+# It packages the library and the crates under it. Then it compiles the first Rust example of docs/clients.md in a new
+# project, whose only dependency is the line that the same page gives.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+root=$PWD
+export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$root/target/package-check}
+
+cargo package --locked --allow-dirty -p splitsum-dap -p splitsum-transport -p splitsum-client
+
+if cargo tree --locked -p splitsum-client --edges normal --prefix none | grep '^splitsum-crypto '; then
+  echo "the client library must not link the server's cryptography" >&2
+  exit 1
+fi
+
+# Prints the manual's first block of code in the language $1, and fails if there is none.
+first_block() {
+  awk -v fence="\`\`\`$1" '
+    inside && $0 == "```" { found = 1; exit }
+    inside { print }
+    index($0, fence) == 1 { inside = 1 }
+    END { if (!found) { print "docs/clients.md has no block that opens with " fence >"/dev/stderr"; exit 1 } }
+  ' "$root/docs/clients.md"
+}
+
+dependency=$(first_block toml | sed '/^\[dependencies\]$/d; /^$/d')
+if [[ $dependency != splitsum-client* || $dependency == *$'\n'* ]]; then
+  echo "docs/clients.md must give splitsum-client as the only dependency" >&2
+  exit 1
+fi
+
+# The manual's path assumes that the project lies beside a clone named splitsum.
+outside=$(mktemp -d)
+trap 'rm -r "$outside"' EXIT
+ln -s "$root" "$outside/splitsum"
+mkdir -p "$outside/example/src"
+cd "$outside/example"
+printf '[package]\nname = "example"\nedition = "2024"\n\n[dependencies]\n%s\n' "$dependency" >Cargo.toml
+first_block rust >src/lib.rs
+# The repository's versions of other crates, so that the result does not change with the registry.
+cp "$root/Cargo.lock" .
+cargo check
+echo "The client library packages, and the manual's example compiles."
