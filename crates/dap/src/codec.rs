@@ -5,12 +5,13 @@
 #[error("{0}")]
 pub struct Malformed(pub &'static str);
 
+/// A cursor over a message: the bytes that have not been read yet.
 #[derive(Clone, Copy)]
 pub(crate) struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
     /// Decodes one value that fills `bytes`.
-    pub fn whole<T, E: From<Malformed>>(
+    pub(crate) fn whole<T, E: From<Malformed>>(
         bytes: &'a [u8],
         decode: impl FnOnce(&mut Self) -> Result<T, E>,
     ) -> Result<T, E> {
@@ -23,11 +24,12 @@ impl<'a> Reader<'a> {
     }
 
     /// Decodes values until `bytes` ends.
-    pub fn list<T>(
+    pub(crate) fn list<T>(
         bytes: &'a [u8],
         mut decode: impl FnMut(&mut Self) -> Result<T, Malformed>,
     ) -> Result<Vec<T>, Malformed> {
-        let (mut reader, mut items) = (Self(bytes), Vec::new());
+        let mut reader = Self(bytes);
+        let mut items = Vec::new();
         while !reader.0.is_empty() {
             items.push(decode(&mut reader)?);
         }
@@ -35,42 +37,42 @@ impl<'a> Reader<'a> {
     }
 
     /// What was read since `earlier`, a copy of this reader.
-    pub fn since(&self, earlier: Self) -> &'a [u8] {
+    pub(crate) fn since(&self, earlier: Self) -> &'a [u8] {
         &earlier.0[..earlier.0.len() - self.0.len()]
     }
 
-    pub fn take(&mut self, len: usize) -> Result<&'a [u8], Malformed> {
+    pub(crate) fn take(&mut self, len: usize) -> Result<&'a [u8], Malformed> {
         self.0.split_off(..len).ok_or(Malformed("the message ends early"))
     }
 
-    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
+    pub(crate) fn array<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
         Ok(self.take(N)?.try_into().expect("take returns the length asked for"))
     }
 
-    pub fn u8(&mut self) -> Result<u8, Malformed> {
+    pub(crate) fn u8(&mut self) -> Result<u8, Malformed> {
         self.array().map(u8::from_be_bytes)
     }
 
-    pub fn u16(&mut self) -> Result<u16, Malformed> {
+    pub(crate) fn u16(&mut self) -> Result<u16, Malformed> {
         self.array().map(u16::from_be_bytes)
     }
 
-    pub fn u64(&mut self) -> Result<u64, Malformed> {
+    pub(crate) fn u64(&mut self) -> Result<u64, Malformed> {
         self.array().map(u64::from_be_bytes)
     }
 
-    pub fn opaque16(&mut self) -> Result<&'a [u8], Malformed> {
+    pub(crate) fn opaque16(&mut self) -> Result<&'a [u8], Malformed> {
         let len = self.u16()?;
         self.take(len.into())
     }
 
-    pub fn opaque32(&mut self) -> Result<&'a [u8], Malformed> {
+    pub(crate) fn opaque32(&mut self) -> Result<&'a [u8], Malformed> {
         let len = u32::from_be_bytes(self.array()?);
         self.take(len as usize)
     }
 
     /// The types in a list of extensions.
-    pub fn extension_types(&mut self) -> Result<Vec<u16>, Malformed> {
+    pub(crate) fn extension_types(&mut self) -> Result<Vec<u16>, Malformed> {
         Self::list(self.opaque16()?, |reader| {
             let kind = reader.u16()?;
             reader.opaque16()?;
@@ -79,10 +81,12 @@ impl<'a> Reader<'a> {
     }
 }
 
+/// Refuses an empty field whose length the draft bounds from below.
 pub(crate) fn non_empty<T>(items: &[T]) -> Result<&[T], Malformed> {
     if items.is_empty() { Err(Malformed("a field that must have content is empty")) } else { Ok(items) }
 }
 
+/// Appends fields to a message. `opaque16` and `opaque32` are byte strings after a length of that many bits.
 pub(crate) trait Writer {
     fn put_u64(&mut self, value: u64);
     fn put_opaque16(&mut self, bytes: &[u8]);

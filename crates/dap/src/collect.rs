@@ -9,6 +9,9 @@ use crate::{
     task::TIME_INTERVAL,
 };
 
+/// An encoded interval: a start and a duration, of 64 bits each.
+const INTERVAL_BYTES: u16 = 16;
+
 /// Encodes the collector's request for `query`.
 pub fn encode_request(task: &Task, query: Interval) -> Vec<u8> {
     let mut out = Vec::new();
@@ -37,17 +40,21 @@ pub fn share_aad(task: &Task, query: Interval) -> Vec<u8> {
     out
 }
 
-/// A finished collection job.
+/// The result of a collection job. The collector decrypts the two shares and adds them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Collection<'a> {
+    /// The number of reports in the batch.
     pub count: u64,
     /// The smallest interval that holds every report in the batch.
     pub span: Interval,
+    /// The Leader's aggregate share, encrypted to the collector.
     pub leader_share: Ciphertext<'a>,
+    /// The Helper's aggregate share, encrypted to the collector.
     pub helper_share: Ciphertext<'a>,
 }
 
 impl<'a> Collection<'a> {
+    /// The body of the Leader's reply to the poll of a finished job.
     pub fn encode(&self, task: &Task) -> Vec<u8> {
         let mut out = Vec::new();
         if task.draft.rules().has_partial_batch_selector {
@@ -60,6 +67,7 @@ impl<'a> Collection<'a> {
         out
     }
 
+    /// Decodes that body, and checks that the span is made of whole buckets.
     pub fn decode(task: &Task, body: &'a [u8]) -> Result<Self, Problem> {
         Reader::whole(body, |reader| {
             if task.draft.rules().has_partial_batch_selector {
@@ -80,12 +88,16 @@ impl<'a> Collection<'a> {
 pub struct ShareRequest {
     /// What the collector asked for. Only DAP-18 lets this be wider than `batch`.
     pub query: Interval,
+    /// The buckets whose reports are added up.
     pub batch: Interval,
+    /// The number of reports that the Leader has in the batch. The Helper must have as many.
     pub count: u64,
+    /// The XOR of the SHA-256 hashes of those reports' IDs, which shows that both have the same reports.
     pub checksum: [u8; 32],
 }
 
 impl ShareRequest {
+    /// The body of the request.
     pub fn encode(&self, task: &Task) -> Vec<u8> {
         let mut out = encode_request(task, self.query);
         if task.draft.rules().shares_bind_request {
@@ -96,6 +108,7 @@ impl ShareRequest {
         out
     }
 
+    /// Decodes that body, and checks that the batch is within the query.
     pub fn decode(task: &Task, body: &[u8]) -> Result<Self, Problem> {
         Reader::whole(body, |reader| {
             // DAP-09's selector and parameter have the layout of its collection request.
@@ -127,14 +140,14 @@ fn read_request(task: &Task, reader: &mut Reader<'_>) -> Result<Interval, Proble
 fn write_selector(task: &Task, interval: Interval, out: &mut Vec<u8>) {
     out.push(TIME_INTERVAL);
     if task.draft.rules().has_selector_length {
-        out.extend_from_slice(&16u16.to_be_bytes());
+        out.extend_from_slice(&INTERVAL_BYTES.to_be_bytes());
     }
     write_interval(task, interval, out);
 }
 
 fn read_selector(task: &Task, reader: &mut Reader<'_>) -> Result<Interval, Problem> {
     read_batch_mode(reader)?;
-    if task.draft.rules().has_selector_length && reader.u16()? != 16 {
+    if task.draft.rules().has_selector_length && reader.u16()? != INTERVAL_BYTES {
         return Err(Malformed("a time-interval query holds one interval").into());
     }
     read_interval(task, reader)
@@ -148,7 +161,8 @@ fn write_interval(task: &Task, interval: Interval, out: &mut Vec<u8>) {
 }
 
 fn read_interval(task: &Task, reader: &mut Reader<'_>) -> Result<Interval, Problem> {
-    let (start, duration) = (reader.u64()?, reader.u64()?);
+    let start = reader.u64()?;
+    let duration = reader.u64()?;
     let edge = |units: Option<u64>| {
         let secs = units?.checked_mul(task.wire_unit_secs())?;
         secs.is_multiple_of(task.time_precision_secs).then_some(Bucket(secs / task.time_precision_secs))

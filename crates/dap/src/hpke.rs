@@ -7,10 +7,15 @@ use crate::codec::{Malformed, Reader, Writer, non_empty};
 /// A public key with its cipher suite.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HpkeConfig {
+    /// The number by which ciphertexts name this key, among its owner's.
     pub id: u8,
+    /// The key encapsulation mechanism, by its number in RFC 9180.
     pub kem_id: u16,
+    /// The key derivation function, likewise.
     pub kdf_id: u16,
+    /// The authenticated cipher, likewise.
     pub aead_id: u16,
+    /// The key, as its mechanism encodes it.
     #[serde(with = "crate::id::bytes_or_text")]
     pub public_key: Vec<u8>,
 }
@@ -27,6 +32,7 @@ impl HpkeConfig {
         (*self == Self::x25519(self.id, key)).then_some(key)
     }
 
+    /// Encodes an `HpkeConfigList`, whose first key is the most preferred.
     pub fn encode_list(configs: &[Self]) -> Vec<u8> {
         let mut items = Vec::new();
         for config in configs {
@@ -39,6 +45,7 @@ impl HpkeConfig {
         out
     }
 
+    /// Decodes an `HpkeConfigList`, which has at least one key, of any suite.
     pub fn decode_list(bytes: &[u8]) -> Result<Vec<Self>, Malformed> {
         Reader::list(non_empty(Reader::whole(bytes, Reader::opaque16)?)?, |reader| {
             Ok(Self {
@@ -52,11 +59,14 @@ impl HpkeConfig {
     }
 }
 
-/// An `HpkeCiphertext`.
+/// A message encrypted to one [`HpkeConfig`]: the drafts' `HpkeCiphertext`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ciphertext<'a> {
+    /// The ID of the recipient's key.
     pub config_id: u8,
+    /// The encapsulated key: with X25519, the sender's ephemeral public key.
     pub enc: &'a [u8],
+    /// The encrypted message, with its tag.
     pub payload: &'a [u8],
 }
 
@@ -66,6 +76,7 @@ impl<'a> Ciphertext<'a> {
         Reader::whole(bytes, Self::read)
     }
 
+    /// Appends the encoding to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.push(self.config_id);
         out.put_opaque16(self.enc);

@@ -78,7 +78,7 @@ identifier!(
 pub(crate) mod bytes_or_text {
     use super::*;
 
-    pub fn serialize<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+    pub(crate) fn serialize<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
         if to.is_human_readable() {
             to.serialize_str(&BASE64_URL_SAFE_NO_PAD.encode(bytes))
         } else {
@@ -86,7 +86,7 @@ pub(crate) mod bytes_or_text {
         }
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
         if from.is_human_readable() {
             // The decoder's own error quotes the offending byte, which may belong to a secret.
             let text = String::deserialize(from)?;

@@ -1,4 +1,7 @@
-//! Aggregation jobs. Prio3 has one round, so a job is one request and one response.
+//! Aggregation jobs, in which the Leader and the Helper verify a list of reports together.
+//!
+//! Each sends the other one *ping-pong message* for each report, which is the VDAF's framing of its step of the proof
+//! check. Prio3 has one round, so a job is one request and one response.
 
 use crate::{
     Draft, Malformed, Problem, ProblemType, Reason, ReportId, ReportShare, Task,
@@ -12,6 +15,7 @@ const VERIFY_KEY_ID: u8 = 0;
 /// One report in a job's request: `VerifyInit`, or DAP-09's `PrepareInit`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Init<'a> {
+    /// The Helper's part of the report.
     pub share: ReportShare<'a>,
     /// The Leader's ping-pong message.
     pub message: &'a [u8],
@@ -20,15 +24,17 @@ pub struct Init<'a> {
 /// The Helper's answer for one report: `VerifyResp`, or DAP-09's `PrepareResp`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer<'a> {
-    /// The Helper's ping-pong message.
+    /// The Helper accepts the report, and this is its ping-pong message.
     Continue(&'a [u8]),
     /// Well formed, but never right for Prio3.
     Finish,
+    /// The Helper will not count the report.
     Reject(Reason),
     /// A rejection whose code this draft lacks. The list can grow, and the report is rejected all the same.
     RejectOther(u8),
 }
 
+/// Encodes the Leader's request. The same reports always give the same bytes.
 pub fn encode_request(draft: Draft, inits: &[Init<'_>]) -> Vec<u8> {
     // The reports of one task nearly always have one size.
     let each = inits.first().map_or(0, |Init { share, message }| {
@@ -93,6 +99,7 @@ pub fn decode_request<'a>(task: &Task, body: &'a [u8]) -> Result<Vec<Init<'a>>, 
     Ok(inits)
 }
 
+/// Encodes the Helper's answers, which must be in the order of the request.
 pub fn encode_response<'a>(
     draft: Draft,
     answers: impl IntoIterator<Item = (ReportId, Answer<'a>)>,
@@ -116,6 +123,7 @@ pub fn encode_response<'a>(
     out
 }
 
+/// Decodes the Helper's answers. The caller must check that their IDs are those of the request.
 pub fn decode_response(draft: Draft, body: &[u8]) -> Result<Vec<(ReportId, Answer<'_>)>, Malformed> {
     let list = if draft.rules().has_list_lengths {
         non_empty(Reader::whole(body, Reader::opaque32)?)?

@@ -1,8 +1,18 @@
-//! The messages of DAP-09 and DAP-18, with no I/O, and no cryptography but the hash in a task's ID.
+#![doc = include_str!("../README.md")]
 //!
-//! Everything that differs between the drafts on the wire is in this crate. Each message is encoded
-//! and decoded for a [`Task`], which names its draft. Messages that carry reports borrow from the
-//! buffer that they were decoded from.
+//! The messages, in the order in which a report meets them:
+//!
+//! | From, to | What | Where |
+//! |---|---|---|
+//! | Aggregator, client | Public keys | [`HpkeConfig`] |
+//! | Client, Leader | Reports, each with an encrypted share for either aggregator | [`upload`], [`Report`] |
+//! | Leader, Helper | An aggregation job, in which the two verify reports | [`job`] |
+//! | Collector, Leader, Helper | A request for a batch, and the two shares of its totals | [`collect`] |
+//!
+//! Messages that carry reports borrow from the buffer that they were decoded from.
+//!
+//! A new draft goes in `draft.rs`, and a report extension in `report.rs`. Each header gives the steps.
+#![warn(missing_docs, unreachable_pub)]
 
 mod bound_id;
 mod codec;

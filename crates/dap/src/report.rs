@@ -1,17 +1,34 @@
 //! A report, and the part of it that each aggregator gets.
+//!
+//! # Extensions
+//! A report can carry extensions in two places: public ones in its [`Metadata`], where the draft has them, and private
+//! ones inside each encrypted share. None is supported, and both drafts make an unknown extension an error. To add one:
+//!
+//! | Kind | The client writes it in | An aggregator reads it in |
+//! |---|---|---|
+//! | Public | [`Metadata::encode`] | `Metadata::read`, which sets [`Metadata::has_extensions`] |
+//! | Private | [`encode_input_share`] | [`decode_input_share`] |
+//!
+//! The Leader refuses public extensions at upload, and both aggregators' verifiers reject either kind. The Leader also
+//! expects its share to have the length that [`input_share_len`] gives, and [`crate::Shape::report_bytes`] assumes
+//! empty lists, so both must allow for the new extension.
 
 use crate::{
     Ciphertext, ReportId, Role, Task, Time,
     codec::{Malformed, Reader, Writer},
 };
 
-/// A report's public metadata.
+/// An encoded list of extensions, without its length.
+const NO_EXTENSIONS: &[u8] = &[];
+
+/// The part of a report that both aggregators can read, and that both ciphertexts authenticate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Metadata<'a> {
+    /// The client's random name for the report, by which replays are found.
     pub id: ReportId,
-    /// A DAP-18 time too large to count in seconds reads as the largest time.
+    /// When the measurement was made. A DAP-18 time too large to count in seconds reads as the largest time.
     pub time: Time,
-    /// No report extension is supported, so a report with any is invalid.
+    /// Whether the list of public extensions has any. None is supported, so such a report is invalid.
     pub has_extensions: bool,
     /// The encoding, which is authenticated and forwarded just as the client wrote it.
     pub bytes: &'a [u8],
@@ -23,10 +40,11 @@ impl<'a> Metadata<'a> {
         out.extend_from_slice(&id.0);
         out.put_u64(time.0 / task.wire_unit_secs());
         if task.draft.rules().has_public_extensions {
-            out.put_opaque16(&[]);
+            out.put_opaque16(NO_EXTENSIONS);
         }
     }
 
+    /// Decodes metadata that fills `bytes`.
     pub fn decode(task: &Task, bytes: &'a [u8]) -> Result<Self, Malformed> {
         Reader::whole(bytes, |reader| Self::read(task, reader))
     }
@@ -43,9 +61,13 @@ impl<'a> Metadata<'a> {
 /// A report as a client uploads it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Report<'a> {
+    /// The report's ID and time.
     pub metadata: Metadata<'a>,
+    /// The two joint randomness parts of the proof. It is empty for types that have none.
     pub public_share: &'a [u8],
+    /// The Leader's input share, encrypted to its key.
     pub leader_share: Ciphertext<'a>,
+    /// The Helper's input share, which the Leader forwards and cannot read.
     pub helper_share: Ciphertext<'a>,
     /// The whole encoding.
     pub bytes: &'a [u8],
@@ -64,6 +86,7 @@ impl<'a> Report<'a> {
         Reader::list(bytes, |reader| Self::read(task, reader))
     }
 
+    /// The report without the other aggregator's ciphertext.
     pub fn share(&self, role: Role) -> ReportShare<'a> {
         let ciphertext = match role {
             Role::Leader => self.leader_share,
@@ -84,8 +107,11 @@ impl<'a> Report<'a> {
 /// What one aggregator needs of a report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReportShare<'a> {
+    /// The report's ID and time.
     pub metadata: Metadata<'a>,
+    /// The two joint randomness parts of the proof. It is empty for types that have none.
     pub public_share: &'a [u8],
+    /// This aggregator's input share, encrypted to its key.
     pub ciphertext: Ciphertext<'a>,
 }
 
@@ -112,7 +138,7 @@ impl<'a> ReportShare<'a> {
 
 /// Appends a `PlaintextInputShare` without extensions.
 pub fn encode_input_share(payload: &[u8], out: &mut Vec<u8>) {
-    out.put_opaque16(&[]);
+    out.put_opaque16(NO_EXTENSIONS);
     out.put_opaque32(payload);
 }
 

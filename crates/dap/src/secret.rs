@@ -1,3 +1,5 @@
+//! Bytes that must not reach a log.
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -9,10 +11,12 @@ use zeroize::Zeroize;
 pub struct Secret(#[serde(with = "crate::id::bytes_or_text")] Vec<u8>);
 
 impl Secret {
+    /// Takes the bytes. Any copy that the caller keeps is not wiped.
     pub fn new(bytes: impl Into<Vec<u8>>) -> Self {
         Self(bytes.into())
     }
 
+    /// The bytes themselves. The name makes each use easy to search for.
     pub fn expose(&self) -> &[u8] {
         &self.0
     }

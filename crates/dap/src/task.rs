@@ -28,7 +28,9 @@ const CLIENT: u8 = 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
+    /// Takes uploads and collection requests, and drives aggregation.
     Leader = 2,
+    /// Verifies and adds up its shares when the Leader asks.
     Helper = 3,
 }
 
@@ -41,18 +43,24 @@ impl std::fmt::Display for Role {
     }
 }
 
-/// What clients, both aggregators and the collector agree on. It holds no secret, and never changes.
+/// One thing that is measured: what clients, both aggregators and the collector agree on. It holds no secret, and never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Task {
+    /// The task's name in URLs and in the associated data of every ciphertext.
     pub id: TaskId,
-    /// DAP-18's `task_info`.
+    /// A name for people, which is also DAP-18's `task_info`.
     pub name: String,
+    /// The draft of DAP that all parties speak for this task.
     pub draft: Draft,
+    /// The type of its measurements.
     pub vdaf: Vdaf,
     /// The base of the Leader's resources, with the draft's path. DAP-18 binds these very bytes.
     pub leader_url: String,
+    /// The base of the Helper's resources, likewise.
     pub helper_url: String,
+    /// The length of a bucket. A batch is made of whole buckets.
     pub time_precision_secs: u64,
+    /// The fewest reports whose total an aggregator will release.
     pub min_batch_size: u64,
 }
 
@@ -73,10 +81,12 @@ impl Task {
         }
     }
 
+    /// The bucket that `time` falls in.
     pub fn bucket_of(&self, time: Time) -> Bucket {
         Bucket(time.0 / self.time_precision_secs)
     }
 
+    /// The first second of `bucket`.
     pub fn start_of(&self, bucket: Bucket) -> Time {
         Time(bucket.0.saturating_mul(self.time_precision_secs))
     }

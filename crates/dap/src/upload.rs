@@ -2,6 +2,7 @@
 
 use crate::{Draft, Malformed, Reason, Report, ReportId, Task, Uploads, codec::Reader};
 
+/// Decodes an upload's body into its reports. One that is malformed fails them all.
 pub fn decode_request<'a>(task: &Task, body: &'a [u8]) -> Result<Vec<Report<'a>>, Malformed> {
     let reports = Report::decode_all(task, body)?;
     if task.draft.rules().uploads == Uploads::Single && reports.len() != 1 {

@@ -31,8 +31,12 @@ fn codecs(task: &Task) -> Vec<(Recode, Vec<u8>)> {
     vec![
         (recode_upload, report.clone()),
         (
-            |_, bytes| upload::decode_errors(bytes).ok().map(upload::encode_errors),
-            upload::encode_errors([(ID, Reason::OutdatedConfig)]),
+            |_, bytes| {
+                upload::decode_failures(Draft::V18, bytes)
+                    .ok()
+                    .map(|failures| upload::encode_failures(Draft::V18, failures))
+            },
+            upload::encode_failures(Draft::V18, [(ID, Reason::OutdatedConfig)]),
         ),
         (
             |_, bytes| HpkeConfig::decode_list(bytes).ok().map(|list| HpkeConfig::encode_list(&list)),
