@@ -6,7 +6,7 @@ use dap::{Draft, Role, Vdaf};
 use rand::Rng;
 use splitsum_crypto::{
     Measurement, default_chunk_length,
-    prio3::{Claim, Input, Prio3},
+    prio3::{Input, Prio3, Unsharded},
     simd::Backend,
     verify_key_len,
 };
@@ -78,9 +78,9 @@ fn row(draft: Draft, vdaf: Vdaf, measurement: &Measurement) -> Vec<String> {
     let count = if digits.len() < 1_000 { 256 } else { 16 };
     let random: Vec<u8> = rand::rng().random_iter().take(count * best.random_len()).collect();
     let nonce = &[3; 16];
-    let claims: Vec<_> =
-        random.chunks(best.random_len()).map(|random| Claim { nonce, digits, random }).collect();
-    let shares = best.shard(&claims, false);
+    let measurements: Vec<_> =
+        random.chunks(best.random_len()).map(|random| Unsharded { nonce, digits, random }).collect();
+    let shares = best.shard(&measurements, false);
     let input = |side: usize, i: usize, message| {
         Ok(Input { nonce, public_share: &shares[i].public, input_share: &shares[i].inputs[side], message })
     };
@@ -93,7 +93,7 @@ fn row(draft: Draft, vdaf: Vdaf, measurement: &Measurement) -> Vec<String> {
     let verifying = sides.each_ref().map(|(role, inputs)| {
         time(1, || assert!(stock.verify(&key, *role, &inputs[0].expect("a whole report")).is_ok()))
     });
-    let mut cells = vec![cell(verifying, time(1, || stock.shard(&claims[0])))];
+    let mut cells = vec![cell(verifying, time(1, || stock.shard(&measurements[0])))];
     for (backend, count) in Backend::available().map(|backend| (backend, count)).chain([(Backend::best(), 1)])
     {
         let prio3 = on(backend);
@@ -102,7 +102,7 @@ fn row(draft: Draft, vdaf: Vdaf, measurement: &Measurement) -> Vec<String> {
                 assert!(prio3.verify(&key, *role, &inputs[..count]).verdicts.iter().all(Result::is_ok))
             })
         });
-        cells.push(cell(verifying, time(count, || prio3.shard(&claims[..count], false))));
+        cells.push(cell(verifying, time(count, || prio3.shard(&measurements[..count], false))));
     }
     cells
 }

@@ -14,7 +14,7 @@ use timing::time;
 
 fn main() {
     println!("µs a report on the {} back end.\n", Backend::best().kind().name());
-    println!("| Type | Batch | Client | Leader | Helper | Tally |\n|---|---|---|---|---|---|");
+    println!("| Type | Batch | Client | Leader | Helper | Aggregate |\n|---|---|---|---|---|---|");
     for draft in Draft::ALL {
         for (name, vdaf) in [
             ("Histogram(32)", Vdaf::Histogram { length: 32, chunk_length: 6 }),

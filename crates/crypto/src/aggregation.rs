@@ -7,9 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::field::Arithmetic;
 
-/// What one aggregator holds of a set of reports. The default is the empty set, of any task.
+/// One aggregator's running sum over a set of reports: its share of their totals, their count and a checksum.
+///
+/// The default is the empty set, of any task.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchAggregation {
+    /// The number of reports.
     pub count: u64,
     /// The XOR of the SHA-256 hashes of the report IDs.
     pub checksum: [u8; 32],
@@ -23,7 +26,7 @@ impl BatchAggregation {
         Self { field: shape.field, share: vec![0; shape.output_bytes()], ..Self::default() }
     }
 
-    /// Adds a tally of the same task.
+    /// Adds an aggregation of other reports of the same task.
     pub fn add(&mut self, other: &Self) {
         if self.share.is_empty() {
             self.field = other.field;
@@ -36,7 +39,7 @@ impl BatchAggregation {
         }
     }
 
-    /// The VDAF's encoded aggregate share. The default tally's is empty.
+    /// The VDAF's encoded aggregate share. That of the default is empty.
     pub fn expose_share(&self) -> &[u8] {
         &self.share
     }
@@ -52,7 +55,7 @@ impl BatchAggregation {
 
 impl fmt::Debug for BatchAggregation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Tally").field("count", &self.count).finish_non_exhaustive()
+        f.debug_struct("BatchAggregation").field("count", &self.count).finish_non_exhaustive()
     }
 }
 

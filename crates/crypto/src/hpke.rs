@@ -1,6 +1,7 @@
 //! HPKE (RFC 9180) in base mode, for the suite that DAP requires: X25519, HKDF-SHA256 and AES-128-GCM.
 //!
-//! Work is done in batches. An item that fails does so alone, and leaves no plaintext behind.
+//! Many messages are handled at once, one in each SIMD lane. As in the RFC, to *seal* is to encrypt and to *open* is to
+//! decrypt. An item that fails does so alone, and leaves no plaintext behind.
 
 mod keys;
 mod schedule;
@@ -20,34 +21,44 @@ pub use self::sha256::sha256_batch;
 use self::x25519::KeyPair;
 use crate::simd::Backend;
 
+/// AES-GCM's authentication tag, which ends each payload.
 const TAG_BYTES: usize = 16;
 
 /// What an encoded ciphertext holds before its payload: an ID, a length, a public key and a length.
 const HEADER_BYTES: usize = 1 + 2 + 32 + 4;
 
+/// Why a key cannot be used, or a message does not decrypt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
+    /// The secret has the wrong length.
     #[error("an HPKE private key has 32 bytes")]
     BadPrivateKey,
+    /// The public key is for another cipher suite, or is of low order.
     #[error("the HPKE configuration is not a usable key for X25519, HKDF-SHA256 and AES-128-GCM")]
     UnsupportedConfig,
+    /// The keyring lacks the key that the ciphertext names.
     #[error("no HPKE key has the ciphertext's configuration ID")]
     UnknownKey,
+    /// The encapsulated key is unusable, or the tag is wrong.
     #[error("the ciphertext is damaged, or was made for another key or context")]
     BadCiphertext,
 }
 
-/// One item for [`open_batch`].
+/// One message to decrypt, for [`open_batch`].
 #[derive(Clone, Copy)]
 pub struct Sealed<'a> {
+    /// The associated data, which must equal the sender's.
     pub aad: &'a [u8],
+    /// The message, which names its key.
     pub ciphertext: Ciphertext<'a>,
 }
 
-/// One item for [`seal_batch`].
+/// One message to encrypt, for [`seal_batch`].
 #[derive(Clone, Copy)]
 pub struct Message<'a> {
+    /// The associated data: authenticated, but neither encrypted nor sent.
     pub aad: &'a [u8],
+    /// What is encrypted.
     pub plaintext: &'a [u8],
 }
 
@@ -113,7 +124,8 @@ pub fn open_batch_on(backend: Backend, keys: &Keyring, info: &[u8], items: &[Sea
     let ciphers = schedule::derive(backend, info, &Vec::from_iter(exchanges));
 
     let mut bytes = vec![0; parsed.iter().flatten().map(|item| item.body.len()).sum()];
-    let (mut ciphers, mut end) = (ciphers.iter().enumerate(), 0);
+    let mut ciphers = ciphers.iter().enumerate();
+    let mut end = 0;
     let open = |item: Result<Parsed<'_>, Error>| {
         let item = item?;
         let (index, cipher) = ciphers.next().expect("each parsed item has a cipher");
@@ -154,10 +166,12 @@ pub struct Plaintexts {
 }
 
 impl Plaintexts {
+    /// The plaintext of item `index`, or why it did not decrypt.
     pub fn get(&self, index: usize) -> Result<&[u8], Error> {
         self.items[index].clone().map(|range| &self.bytes[range])
     }
 
+    /// [`Plaintexts::get`] of every item in turn.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Result<&[u8], Error>> {
         (0..self.items.len()).map(|index| self.get(index))
     }

@@ -1,7 +1,18 @@
-//! The cryptography of a report: HPKE and Prio3, a batch at a time.
+//! An aggregator's cryptography: HPKE and Prio3, for many reports at a time.
 //!
-//! A [`Sharder`] makes reports. Each aggregator's [`Verifier`] checks them and adds them up in a
-//! [`BatchAggregation`], and [`unshard`] turns the two tallies into the result.
+//! Each aggregator's [`Verifier`] decrypts and checks reports, and adds them up in a [`BatchAggregation`]. To test and
+//! load a server, a [`Sharder`] makes valid and forged reports as fast, and [`unshard`] turns two aggregations into
+//! totals. Real clients and collectors use neither: the client library runs on the stock `prio` and `hpke` crates.
+//!
+//! | Module | What it holds |
+//! |---|---|
+//! | [`hpke`] | Encryption, with X25519 and SHA-256 computed for several messages at once |
+//! | [`prio3`] | Secret sharing and the proof of validity, likewise |
+//! | [`simd`] | The vector instructions that both are written over |
+//!
+//! In this crate a *lane* is always a SIMD lane: one of the slots of a vector register, which holds one report's data.
+//! It has nothing to do with the Leader's lanes, which are Raft groups.
+#![warn(missing_docs, unreachable_pub)]
 
 mod aggregation;
 mod field;

@@ -1,4 +1,4 @@
-//! A client's side of a task: from measurements to encrypted reports.
+//! Making reports in bulk, valid or forged, for load generators, tests and the Leader's probe of its Helper.
 
 use dap::{
     ConfigError, Digits, HpkeConfig, Measurement, MeasurementError, Metadata, Reason, ReportId, ReportShare,
@@ -8,7 +8,7 @@ use dap::{
 use crate::{
     field::Arithmetic,
     hpke::{self, Message, Recipient},
-    prio3::{Claim, Prio3, Shares},
+    prio3::{Prio3, Shares, Unsharded},
 };
 
 /// A kind of invalid report, for fleets and drills.
@@ -16,16 +16,20 @@ use crate::{
 pub enum Forgery {
     /// An invalid measurement, such as a histogram with two buckets set, with an honestly built proof.
     OutOfRange,
+    /// A valid measurement, with one element of its proof changed.
     BrokenProof,
+    /// One bit of the Leader's ciphertext is flipped.
     LeaderUndecryptable,
+    /// One bit of the Helper's ciphertext is flipped.
     HelperUndecryptable,
     /// The Helper's ciphertext decrypts, but holds no input share.
     Undecodable,
-    /// Passes the proof check although the aggregators' joint randomness differs (R9). SumVec only.
+    /// Passes the proof check although the aggregators' joint randomness differs (promise R9). SumVec only.
     FalseJointRandomness,
 }
 
 impl Forgery {
+    /// Every kind.
     pub const ALL: [Self; 6] = [
         Self::OutOfRange,
         Self::BrokenProof,
@@ -45,7 +49,7 @@ impl Forgery {
     }
 }
 
-/// Makes one task's reports.
+/// Makes one task's reports for one pair of keys, many at a time.
 pub struct Sharder {
     task: Task,
     prio3: Prio3,
@@ -54,6 +58,7 @@ pub struct Sharder {
 }
 
 impl Sharder {
+    /// Refuses a task that is outside the limits, and a key that is not usable.
     pub fn new(task: &Task, leader: HpkeConfig, helper: HpkeConfig) -> Result<Self, ConfigError> {
         let recipient = |key, config| {
             Recipient::new(config).map_err(|error| ConfigError { key, cause: error.to_string() })
@@ -77,7 +82,7 @@ impl Sharder {
         let encode =
             |(id, _, measurement): &(_, _, Measurement)| Ok((*id, measurement.digits(&self.task.vdaf)?));
         let shares = self.shard(&items.iter().map(encode).collect::<Result<Vec<_>, _>>()?, false);
-        Ok(self.seal(items.iter().map(|&(id, time, _)| (id, time)).zip(&shares)))
+        Ok(self.encrypt(items.iter().map(|&(id, time, _)| (id, time)).zip(&shares)))
     }
 
     /// Makes a report that the aggregators must reject, if the task's type has such a forgery.
@@ -100,7 +105,7 @@ impl Sharder {
             Forgery::Undecodable => shares.inputs[1].push(0),
             _ => {}
         }
-        let mut report = self.seal([((id, time), &shares)].into_iter()).remove(0);
+        let mut report = self.encrypt([((id, time), &shares)].into_iter()).remove(0);
         let end = report.len();
         match forgery {
             Forgery::LeaderUndecryptable => report[end - shape.ciphertext_bytes(Role::Helper) - 1] ^= 1,
@@ -113,9 +118,10 @@ impl Sharder {
     fn shard(&self, items: &[(ReportId, Vec<u8>)], false_part: bool) -> Vec<Shares> {
         let mut random = vec![0; items.len() * self.prio3.random_len()];
         aws_lc_rs::rand::fill(&mut random).expect("the system has randomness");
-        let claims = items.iter().zip(random.chunks(self.prio3.random_len()));
-        let claims = claims.map(|((id, digits), random)| Claim { nonce: &id.0, digits, random });
-        self.prio3.shard(&Vec::from_iter(claims), false_part)
+        let measurements = items.iter().zip(random.chunks(self.prio3.random_len()));
+        let measurements =
+            measurements.map(|((id, digits), random)| Unsharded { nonce: &id.0, digits, random });
+        self.prio3.shard(&Vec::from_iter(measurements), false_part)
     }
 
     fn valid_digits(&self) -> Vec<u8> {
@@ -143,9 +149,10 @@ impl Sharder {
     }
 
     /// Encrypts each report's two input shares.
-    fn seal<'a>(&self, items: impl Iterator<Item = ((ReportId, Time), &'a Shares)>) -> Vec<Vec<u8>> {
+    fn encrypt<'a>(&self, items: impl Iterator<Item = ((ReportId, Time), &'a Shares)>) -> Vec<Vec<u8>> {
         let prefix = self.task.aad_prefix();
-        let (mut aads, mut plaintexts) = (Vec::new(), Vec::new());
+        let mut aads = Vec::new();
+        let mut plaintexts = Vec::new();
         let mut metadata = Vec::new();
         for ((id, time), shares) in items {
             metadata.clear();

@@ -1,4 +1,6 @@
-//! Vectors of 64-bit lanes, so that a kernel is written once and runs on several reports at a time.
+//! Portable SIMD: vectors of 64-bit lanes, so that a kernel is written once and runs on several reports at a time.
+//!
+//! A *lane* is one slot of a vector register. A *back end* is one instruction set: AVX-512 IFMA, AVX2 or none.
 //!
 //! A kernel is generic over [`Lanes`] and needs no `unsafe`: the vector types are private to this module,
 //! and [`Backend::run`] hands one out only on a processor that has its instructions.
@@ -26,6 +28,7 @@ pub const MAX_LANES: usize = 8;
 /// The bits that [`Lanes::mul_add_low`] and [`Lanes::mul_add_high`] read from each factor.
 pub const MASK_52: u64 = (1 << 52) - 1;
 
+/// The environment variable that names the fastest back end to use.
 const CAP_VARIABLE: &str = "SPLITSUM_CPU";
 
 /// `N` unsigned 64-bit numbers. `+` and `-` wrap, and shifts are logical, by less than 64.
@@ -42,13 +45,16 @@ pub trait Lanes:
     + Shl<u32, Output = Self>
     + Shr<u32, Output = Self>
 {
+    /// The number of lanes.
     const N: usize;
+    /// The instruction set behind this type.
     const KIND: Kind;
 
     /// Runs an `#[inline(always)]` closure as a function of its own, with this back end's instructions.
     /// Wrap the body of a large function in it, so that the body is compiled once and not at every call.
     fn outline<R>(body: impl FnOnce() -> R) -> R;
 
+    /// `value` in every lane.
     fn splat(value: u64) -> Self;
 
     /// The first `N` values.
@@ -93,11 +99,13 @@ pub trait Lanes:
     /// Rotates each 32-bit half on its own, by 1 to 31.
     fn rotate_right_halves(self, bits: u32) -> Self;
 
+    /// Zero in every lane.
     #[inline(always)]
     fn zero() -> Self {
         Self::splat(0)
     }
 
+    /// `lane(i)` in lane `i`.
     #[inline(always)]
     fn from_fn(mut lane: impl FnMut(usize) -> u64) -> Self {
         let mut values = [0; MAX_LANES];
@@ -113,6 +121,7 @@ pub trait Lanes:
         (self << bits) | (self >> ((64 - bits) % 64))
     }
 
+    /// `self ^ b ^ c`, which is one instruction with AVX-512.
     #[inline(always)]
     fn xor3(self, b: Self, c: Self) -> Self {
         self ^ b ^ c
@@ -133,13 +142,14 @@ pub trait Lanes:
 
 /// Work that can run on any back end.
 pub trait Kernel {
+    /// The work's result, which is the same on every back end.
     type Output;
 
-    /// Mark it `#[inline(always)]`.
+    /// Does the work with the vectors `L`. Mark it `#[inline(always)]`.
     fn run<L: Lanes>(self) -> Self::Output;
 }
 
-/// The back ends, slowest first.
+/// An instruction set, whether or not this processor has it. They are ordered slowest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     /// One lane, in ordinary registers.
@@ -153,6 +163,7 @@ pub enum Kind {
 impl Kind {
     const ALL: [Self; 3] = [Self::Portable, Self::Avx2, Self::Ifma];
 
+    /// The name that `SPLITSUM_CPU` takes.
     pub fn name(self) -> &'static str {
         match self {
             Self::Portable => "portable",
@@ -174,6 +185,7 @@ impl Kind {
     }
 }
 
+/// `SPLITSUM_CPU` names no back end.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{CAP_VARIABLE} is {0:?}, but must be ifma, avx2 or portable")]
 pub struct UnknownBackend(String);
@@ -183,6 +195,7 @@ pub struct UnknownBackend(String);
 pub struct Backend(Kind);
 
 impl Backend {
+    /// The back end that every processor has.
     pub const PORTABLE: Self = Self(Kind::Portable);
 
     /// The fastest back end that `SPLITSUM_CPU` allows, or the portable one if its value is unknown.
@@ -202,6 +215,7 @@ impl Backend {
         Kind::ALL.into_iter().filter(|kind| kind.is_supported()).map(Self)
     }
 
+    /// The back end's instruction set.
     pub fn kind(self) -> Kind {
         self.0
     }
@@ -215,6 +229,7 @@ impl Backend {
         }
     }
 
+    /// Runs `kernel`, compiled for this back end's instructions.
     pub fn run<K: Kernel>(self, kernel: K) -> K::Output {
         match self.0 {
             #[cfg(target_arch = "x86_64")]

@@ -8,14 +8,12 @@ use dap::{ConfigError, Reason, Report, ReportId, ReportShare, Role, Secret, Shap
 use crate::{
     BatchAggregation, Messages,
     hpke::{self, Keyring, Sealed},
-    prio3::{Batch, Input, Prio3},
-    simd::Backend,
+    prio3::{Input, Outcomes, Prio3},
+    simd::{Backend, MAX_LANES},
 };
 
-/// Reports are decrypted in runs of about this many bytes, which bounds the plaintext held at once.
-const RUN_BYTES: usize = 256 * 1024;
-/// A shorter run would leave the vector lanes part empty.
-const MIN_RUN: usize = 8;
+/// Reports are decrypted in chunks of about this many bytes, which bounds the plaintext held at once.
+const CHUNK_BYTES: usize = 256 * 1024;
 
 /// Verifies one task's reports, in either role.
 pub struct Verifier {
@@ -25,9 +23,11 @@ pub struct Verifier {
 }
 
 impl Verifier {
+    /// Refuses a task that is outside the limits, and a verify key of the wrong length for its draft.
     pub fn new(task: &Task, verify_key: &Secret) -> Result<Self, ConfigError> {
         let prio3 = Prio3::for_task(task)?;
-        let (found, expected) = (verify_key.expose().len(), prio3.shape().seed_bytes);
+        let found = verify_key.expose().len();
+        let expected = prio3.shape().seed_bytes;
         let cause = format!("this draft needs {expected} bytes, not {found}");
         ConfigError::unless(found == expected, "verify_key", cause)?;
         Ok(Self { prio3, verify_key: verify_key.clone(), aad_prefix: task.aad_prefix() })
@@ -71,15 +71,16 @@ impl Verifier {
     fn verify(&self, keys: &Keyring, role: Role, inits: &[Init<'_>]) -> Verified {
         let shape = *self.prio3.shape();
         let info = shape.draft.input_share_info(role);
-        let mut batch = Batch::with_capacity(&shape, inits.len());
-        let run_len = (RUN_BYTES / shape.input_share_bytes(role)).max(1).next_multiple_of(MIN_RUN);
-        for run in inits.chunks(run_len) {
-            let plaintexts = self.decrypt(keys, &info, run);
+        let mut outcomes = Outcomes::with_capacity(&shape, inits.len());
+        // A multiple of the widest vector leaves no SIMD lane empty.
+        let chunk_len = (CHUNK_BYTES / shape.input_share_bytes(role)).max(1).next_multiple_of(MAX_LANES);
+        for chunk in inits.chunks(chunk_len) {
+            let plaintexts = self.decrypt(keys, &info, chunk);
             let inputs: Vec<_> =
-                run.iter().zip(plaintexts.iter()).map(|(init, opened)| self.input(init, opened)).collect();
-            self.prio3.verify_into(self.verify_key.expose(), role, &inputs, &mut batch);
+                chunk.iter().zip(plaintexts.iter()).map(|(init, opened)| self.input(init, opened)).collect();
+            self.prio3.verify_into(self.verify_key.expose(), role, &inputs, &mut outcomes);
         }
-        Verified { shape, batch, ids: inits.iter().map(|init| init.share.metadata.id).collect() }
+        Verified { shape, outcomes, ids: inits.iter().map(|init| init.share.metadata.id).collect() }
     }
 
     fn decrypt(&self, keys: &Keyring, info: &[u8], inits: &[Init<'_>]) -> hpke::Plaintexts {
@@ -120,12 +121,13 @@ pub struct Leading(Verified);
 impl Leading {
     /// The ping-pong message for report `i`, or why the Leader rejects it.
     pub fn message(&self, i: usize) -> Result<&[u8], Reason> {
-        self.0.verdict(i).map(|()| self.0.batch.verifier_shares.get(i))
+        self.0.verdict(i).map(|()| self.0.outcomes.verifier_shares.get(i))
     }
 
     /// The Leader's last check: both aggregators used the same joint randomness for report `i`.
     pub fn confirms(&self, i: usize, reply: &[u8]) -> bool {
-        self.0.verdict(i).is_ok() && verify_slices_are_equal(self.0.batch.confirmations.get(i), reply).is_ok()
+        self.0.verdict(i).is_ok()
+            && verify_slices_are_equal(self.0.outcomes.confirmations.get(i), reply).is_ok()
     }
 
     /// Adds up these reports, each of which must have a message.
@@ -137,22 +139,23 @@ impl Leading {
 /// A job's reports at the Helper, decided.
 pub struct Verified {
     shape: Shape,
-    batch: Batch,
+    outcomes: Outcomes,
     ids: Vec<ReportId>,
 }
 
 impl Verified {
+    /// Whether report `i` is valid, or why it is rejected.
     pub fn verdict(&self, i: usize) -> Result<(), Reason> {
-        self.batch.verdicts[i]
+        self.outcomes.verdicts[i]
     }
 
     /// Adds up these reports, each of which must have been accepted.
     pub fn aggregation(&self, which: &[usize]) -> BatchAggregation {
         let mut aggregation = BatchAggregation::zero(&self.shape);
         for &i in which {
-            assert!(self.verdict(i).is_ok(), "a rejected report is never tallied");
+            assert!(self.verdict(i).is_ok(), "a rejected report is never added up");
             aggregation.count += 1;
-            aggregation.add_share(self.batch.expose_output(i));
+            aggregation.add_share(self.outcomes.expose_output(i));
         }
         let ids: Vec<_> = which.iter().map(|&i| self.ids[i].0).collect();
         hpke::sha256_batch(Backend::best(), &ids).iter().for_each(|hash| aggregation.add_checksum(hash));

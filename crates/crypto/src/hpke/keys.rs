@@ -1,4 +1,4 @@
-//! Private keys, and the public keys that messages are sealed to.
+//! Private keys, and the public keys that messages are encrypted to.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -16,15 +16,18 @@ use crate::simd::Backend;
 pub struct PrivateKey(Arc<KeyPair>);
 
 impl PrivateKey {
+    /// Draws a new key from the system's randomness.
     pub fn generate() -> Self {
         Self(Arc::new(KeyPair::generate()))
     }
 
+    /// Reads a stored key, which is any 32 bytes.
     pub fn from_secret(secret: &Secret) -> Result<Self, Error> {
         let secret = secret.expose().try_into().map_err(|_| Error::BadPrivateKey)?;
         Ok(Self(Arc::new(KeyPair::from_secret(secret))))
     }
 
+    /// The key's 32 bytes, for storing.
     pub fn to_secret(&self) -> Secret {
         Secret::new(self.0.secret())
     }
@@ -55,11 +58,13 @@ impl Default for Keyring {
 }
 
 impl Keyring {
+    /// Whether there is a key with this configuration ID.
     pub fn contains(&self, id: u8) -> bool {
         self.keys.contains_key(&id)
     }
 
-    /// Shares the notes of the keyring that this one replaces, which may still be at work.
+    /// Makes this keyring record the use of keys in the same place as the `earlier` one that it replaces, so that
+    /// decryptions which are still running with that one are not missed.
     pub fn succeeding(self, earlier: Option<&Self>) -> Self {
         Self { used: earlier.map_or(self.used, |earlier| earlier.used.clone()), keys: self.keys }
     }
@@ -69,7 +74,7 @@ impl Keyring {
         self.keys.keys().copied().filter(|&id| self.used[usize::from(id)].swap(false, Relaxed))
     }
 
-    /// It writes only when the note is new, so that threads do not fight over the cache line.
+    /// Records that key `id` has decrypted something. It writes only if that is news, to keep the cache line shared.
     pub(super) fn note_use(&self, id: u8) {
         let used = &self.used[usize::from(id)];
         if !used.load(Relaxed) {
@@ -112,7 +117,7 @@ impl fmt::Debug for Recipient {
     }
 }
 
-/// Whether messages can be sealed to `config`.
+/// Whether messages can be encrypted to `config`.
 pub fn supports(config: &HpkeConfig) -> bool {
     Recipient::new(config).is_ok()
 }

@@ -14,7 +14,7 @@ use crate::simd::{Backend, Kernel, Lanes};
 const SUITE: &[u8] = b"HPKE-v1HPKE\x00\x20\x00\x01\x00\x01";
 
 /// What one sender and the recipient have after the key agreement.
-pub struct Exchange<'a> {
+pub(super) struct Exchange<'a> {
     pub dh: &'a [u8; 32],
     pub enc: &'a [u8; 32],
     pub recipient: &'a [u8; 32],
@@ -22,19 +22,19 @@ pub struct Exchange<'a> {
 
 /// The key and nonce of one message.
 #[derive(Clone, Default)]
-pub struct Cipher {
+pub(super) struct Cipher {
     key: [u8; 16],
     nonce: [u8; 12],
 }
 
 impl Cipher {
     /// Encrypts in place, and appends the tag.
-    pub fn seal(&self, aad: &[u8], text: &mut Vec<u8>) {
+    pub(super) fn seal(&self, aad: &[u8], text: &mut Vec<u8>) {
         let (key, nonce) = self.prepare();
         key.seal_in_place_append_tag(nonce, Aad::from(aad), text).expect("a message is under 64 GB");
     }
 
-    pub fn open(&self, aad: &[u8], body: &[u8], tag: &[u8], out: &mut [u8]) -> Result<(), Error> {
+    pub(super) fn open(&self, aad: &[u8], body: &[u8], tag: &[u8], out: &mut [u8]) -> Result<(), Error> {
         let (key, nonce) = self.prepare();
         key.open_separate_gather(nonce, Aad::from(aad), body, tag, out).map_err(|_| Error::BadCiphertext)
     }
@@ -51,7 +51,7 @@ impl Drop for Cipher {
     }
 }
 
-pub fn derive(backend: Backend, info: &[u8], exchanges: &[Exchange<'_>]) -> Vec<Cipher> {
+pub(super) fn derive(backend: Backend, info: &[u8], exchanges: &[Exchange<'_>]) -> Vec<Cipher> {
     let labels = &Labels::new(info);
     let mut ciphers = vec![Cipher::default(); exchanges.len()];
     if fills_lanes(backend, exchanges.len()) {

@@ -51,12 +51,12 @@ impl Kernel for HashIds<'_> {
 
 /// 32 bytes for each of `2 * L::N` messages, as big-endian words.
 #[derive(Clone, Copy)]
-pub struct Digests<L>([L; 8]);
+pub(super) struct Digests<L>([L; 8]);
 
 impl<L: Lanes> Digests<L> {
     /// A shorter value is followed by zeros.
     #[inline(always)]
-    pub fn load<'a, const BYTES: usize>(value: impl Fn(usize) -> &'a [u8; BYTES]) -> Self {
+    pub(super) fn load<'a, const BYTES: usize>(value: impl Fn(usize) -> &'a [u8; BYTES]) -> Self {
         let mut words = [L::zero(); 8];
         for (index, word) in words[..BYTES / 4].iter_mut().enumerate() {
             let half = |message| u64::from(u32::from_be_bytes(value(message).as_chunks().0[index]));
@@ -67,7 +67,7 @@ impl<L: Lanes> Digests<L> {
 
     /// Fills `out`, a whole number of words, with the start of one message's digest.
     #[inline(always)]
-    pub fn store(&self, message: usize, out: &mut [u8]) {
+    pub(super) fn store(&self, message: usize, out: &mut [u8]) {
         for (bytes, word) in out.as_chunks_mut().0.iter_mut().zip(&self.0) {
             *bytes = ((word.to_array()[message / 2] >> (message % 2 * 32)) as u32).to_be_bytes();
         }
@@ -75,18 +75,18 @@ impl<L: Lanes> Digests<L> {
 }
 
 /// The hash's states after the key's inner and outer blocks.
-pub struct Keys<L> {
+pub(super) struct Keys<L> {
     inner: [L; 8],
     outer: [L; 8],
 }
 
 impl<L: Lanes> Keys<L> {
-    pub fn new(key: &Digests<L>) -> Self {
+    pub(super) fn new(key: &Digests<L>) -> Self {
         outline!(L, Self { inner: absorb_key(key, 0x3636_3636), outer: absorb_key(key, 0x5c5c_5c5c) })
     }
 
     /// Authenticates `prefix`, `values` and `suffix`, which together are under 120 bytes.
-    pub fn sign(&self, prefix: &[u8], values: &[&Digests<L>], suffix: &[u8]) -> Digests<L> {
+    pub(super) fn sign(&self, prefix: &[u8], values: &[&Digests<L>], suffix: &[u8]) -> Digests<L> {
         finish(&self.outer, &[], &[&finish(&self.inner, prefix, values, suffix)], &[])
     }
 }

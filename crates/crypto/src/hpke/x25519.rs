@@ -1,7 +1,7 @@
 //! X25519 (RFC 7748) in batches, for HPKE and for TLS handshakes.
 //!
-//! A vector costs the same however many of its lanes are in use, so the smallest batches go to the library,
-//! as does everything on a processor without vectors.
+//! A vector costs the same however many of its SIMD lanes are in use, so the smallest batches go to
+//! AWS-LC ("the library" below), as does everything on a processor without vectors.
 
 mod field;
 mod multiply;
@@ -20,6 +20,7 @@ use self::multiply::{Multiply, Points};
 use self::table::Table;
 use crate::simd::{Backend, Kind};
 
+/// The multiples of the curve's base point, for making public keys.
 static BASE: LazyLock<Table> = LazyLock::new(|| {
     let mut u = [0; 32];
     u[0] = 9;
@@ -35,10 +36,12 @@ pub struct KeyPair {
 }
 
 impl KeyPair {
+    /// Draws a new key from the system's randomness.
     pub fn generate() -> Self {
         Self::from_secret(&random_secrets(1)[0])
     }
 
+    /// Computes the public key of `secret`, which may be any 32 bytes.
     pub fn from_secret(secret: &[u8; 32]) -> Self {
         let mut pair = Self::from_parts(secret, [0; 32]);
         let public = pair.parsed().compute_public_key().expect("every key has a public half");
@@ -46,6 +49,7 @@ impl KeyPair {
         pair
     }
 
+    /// The public key: a u-coordinate, little-endian.
     pub fn public(&self) -> &[u8; 32] {
         &self.public
     }
@@ -127,11 +131,11 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    pub fn new(public: [u8; 32]) -> Self {
+    pub(super) fn new(public: [u8; 32]) -> Self {
         Self { public, table: OnceLock::new() }
     }
 
-    pub fn agree(&self, backend: Backend, keys: &[KeyPair]) -> SharedSecrets {
+    pub(super) fn agree(&self, backend: Backend, keys: &[KeyPair]) -> SharedSecrets {
         if fills_lanes(backend, keys.len())
             && let Some(table) = self.table.get_or_init(|| Table::new(&self.public))
         {

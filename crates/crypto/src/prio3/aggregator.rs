@@ -1,4 +1,4 @@
-//! An aggregator's steps, for as many reports at a time as there are lanes.
+//! An aggregator's steps, for as many reports at a time as there are SIMD lanes.
 //!
 //! Lanes never mix, and a lane that holds nonsense computes on like the others. Its verdict is read
 //! from masks at the end, so one report cannot affect another.
@@ -6,8 +6,8 @@
 use dap::{Reason, Role};
 
 use super::{
-    Batch, Input, Messages, Work,
-    batch::{INITIALIZE, unframe},
+    Input, Messages, Outcomes, Work,
+    buffers::{INITIALIZE, unframe},
     circuit,
     element::Element,
     plan::Plan,
@@ -22,12 +22,12 @@ pub(super) struct Verify<'a> {
     pub key: &'a [u8],
     pub role: Role,
     pub inputs: &'a [Result<Input<'a>, Reason>],
-    pub out: &'a mut Batch,
+    pub out: &'a mut Outcomes,
 }
 
 /// A report whose parts have the right sizes.
 struct Admitted<'a> {
-    /// Its place in the batch.
+    /// Its place in the list of reports.
     index: usize,
     input: Input<'a>,
     /// The Leader's verifier share, at the Helper.
@@ -115,7 +115,7 @@ impl<'a, L: Lanes, const K: usize> Group<'a, L, K> {
     }
 
     #[inline(always)]
-    fn verify(&mut self, reports: &[Admitted<'_>], out: &mut Batch) {
+    fn verify(&mut self, reports: &[Admitted<'_>], out: &mut Outcomes) {
         let shape = &self.plan.shape;
         let measurement_words = shape.measurement_len * Element::<L, K>::WORDS;
         rows::load(rows::of(reports, |report| report.input.nonce), &mut self.nonce);
@@ -193,7 +193,7 @@ impl<'a, L: Lanes, const K: usize> Group<'a, L, K> {
         rows::load(rows::of(reports, |report| report.leaders), &mut self.scratch);
         let (leaders, leaders_part) = self.scratch.split_at(self.scratch.len() - self.stated.len() / 2);
         let proved = query::decide::<L, K>(self.plan, [leaders, &self.verifier]);
-        // The specification has the Helper check the Leader's part. The Helper also checks its own (R9):
+        // The specification has the Helper check the Leader's part. The Helper also checks its own (promise R9):
         // if that is misstated, only the Leader would find out, after the Helper had counted the report.
         let stated_truly = rows::equal(leaders_part, &self.stated) & rows::equal(&self.parts, &self.stated);
         (proved & stated_truly).and_not(Element::<L, K>::out_of_range(leaders))

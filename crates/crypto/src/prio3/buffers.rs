@@ -1,4 +1,4 @@
-//! What goes into and comes out of Prio3. A batch's results have fixed sizes, and lie in flat buffers.
+//! What goes into and comes out of Prio3. Each report's results have a fixed size, and lie in flat buffers.
 
 use dap::{Reason, Shape};
 
@@ -11,8 +11,11 @@ const HEADER_BYTES: usize = 5;
 /// One report as an aggregator sees it after decryption.
 #[derive(Clone, Copy)]
 pub struct Input<'a> {
+    /// The report's ID.
     pub nonce: &'a [u8; 16],
+    /// Both joint randomness parts, as the client states them.
     pub public_share: &'a [u8],
+    /// This aggregator's share of the measurement and the proof.
     pub input_share: &'a [u8],
     /// The Leader's ping-pong message. Only the Helper reads it.
     pub message: &'a [u8],
@@ -20,24 +23,27 @@ pub struct Input<'a> {
 
 /// One measurement before it is split.
 #[derive(Clone, Copy)]
-pub struct Claim<'a> {
+pub struct Unsharded<'a> {
+    /// The report's ID.
     pub nonce: &'a [u8; 16],
     /// The encoded measurement.
     pub digits: &'a [u8],
-    /// Secret, and never used twice.
+    /// The randomness that hides it, of [`super::Prio3::random_len`] bytes. It is secret, and never used twice.
     pub random: &'a [u8],
 }
 
 /// One measurement as a client splits it.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Shares {
+    /// The public share, which both aggregators get.
     pub public: Vec<u8>,
-    /// The Leader's, then the Helper's.
+    /// The input shares: the Leader's, then the Helper's.
     pub inputs: [Vec<u8>; 2],
 }
 
-/// One aggregator's results. Only the verdict of a rejected report means anything.
-pub struct Batch {
+/// One aggregator's results for a list of reports, in order. Only the verdict of a rejected report means anything.
+pub struct Outcomes {
+    /// Whether each report has passed this aggregator's checks.
     pub verdicts: Vec<Result<(), Reason>>,
     /// This aggregator's verifier shares, framed as the Leader sends them.
     pub verifier_shares: Messages,
@@ -47,7 +53,7 @@ pub struct Batch {
     output_bytes: usize,
 }
 
-impl Batch {
+impl Outcomes {
     pub(crate) fn with_capacity(shape: &Shape, len: usize) -> Self {
         Self {
             verdicts: Vec::with_capacity(len),
@@ -85,6 +91,7 @@ impl Messages {
         Self::new(FINISH, shape.part_bytes(), len)
     }
 
+    /// Message `i`, as it is sent.
     pub fn get(&self, i: usize) -> &[u8] {
         &self.bytes[i * self.stride..][..self.stride]
     }

@@ -18,13 +18,13 @@ pub(super) struct RangeWeights<L, const K: usize> {
 }
 
 impl<L: Lanes, const K: usize> RangeWeights<L, K> {
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self { starts: Vec::new(), ratios: Vec::new() }
     }
 
     /// VDAF-18 has a random number for each call. In VDAF-08 the powers of one run on from call to call.
     #[inline(always)]
-    pub fn set(&mut self, plan: &Plan, joint_rand: &[L]) {
+    pub(super) fn set(&mut self, plan: &Plan, joint_rand: &[L]) {
         let (shape, one, radix) = (&plan.shape, Element::splat(plan.one), Element::splat(plan.radix));
         self.starts.clear();
         self.starts.resize(shape.calls, one);

@@ -1,9 +1,9 @@
-//! A client's steps, for as many measurements at a time as there are lanes.
+//! A client's steps, for as many measurements at a time as there are SIMD lanes.
 
 use dap::Role;
 
 use super::{
-    Claim, Shares, Work,
+    Shares, Unsharded, Work,
     element::Element,
     plan::Plan,
     prove::{Prover, Term},
@@ -14,7 +14,7 @@ use crate::simd::Lanes;
 
 /// Splits and proves measurements, and appends their shares to `out`.
 pub(super) struct Shard<'a> {
-    pub claims: &'a [Claim<'a>],
+    pub measurements: &'a [Unsharded<'a>],
     pub false_part: bool,
     pub out: &'a mut Vec<Shares>,
 }
@@ -25,12 +25,12 @@ impl Work for Shard<'_> {
         let helper_bytes = plan.shape.input_share_bytes(Role::Helper);
         let mut group = Group::<L, K>::new(plan);
         let (mut public, mut leader) = (Rows::default(), Rows::default());
-        for claims in self.claims.chunks(L::N) {
-            group.shard(claims, self.false_part);
+        for measurements in self.measurements.chunks(L::N) {
+            group.shard(measurements, self.false_part);
             public.store(&group.parts);
             leader.store(&group.leader);
-            for (lane, claim) in claims.iter().enumerate() {
-                let inputs = [leader.get(lane).into(), claim.random[..helper_bytes].into()];
+            for (lane, item) in measurements.iter().enumerate() {
+                let inputs = [leader.get(lane).into(), item.random[..helper_bytes].into()];
                 self.out.push(Shares { public: public.get(lane).into(), inputs });
             }
         }
@@ -64,10 +64,10 @@ impl<'a, L: Lanes, const K: usize> Group<'a, L, K> {
     }
 
     #[inline(always)]
-    fn shard(&mut self, claims: &[Claim<'_>], false_part: bool) {
+    fn shard(&mut self, measurements: &[Unsharded<'_>], false_part: bool) {
         let (plan, shape) = (self.plan, &self.plan.shape);
-        rows::load(rows::of(claims, |claim| claim.nonce), &mut self.nonce);
-        rows::load(rows::of(claims, |claim| claim.random), &mut self.random);
+        rows::load(rows::of(measurements, |item| item.nonce), &mut self.nonce);
+        rows::load(rows::of(measurements, |item| item.random), &mut self.random);
         let (helper_input, rest) = self.random.split_at(shape.input_share_bytes(Role::Helper) / 8);
         let (leader_blind, prove_seed) = rest.split_at(shape.part_bytes() / 8);
         for words in
@@ -76,7 +76,7 @@ impl<'a, L: Lanes, const K: usize> Group<'a, L, K> {
             words.clear();
         }
 
-        let digits = rows::of(claims, |claim| claim.digits);
+        let digits = rows::of(measurements, |item| item.digits);
         for (i, _) in digits[0].iter().enumerate() {
             self.measurement.push(L::from_fn(|lane| digits[lane][i].into()));
             self.measurement.resize((i + 1) * Element::<L, K>::WORDS, L::zero());

@@ -1,4 +1,4 @@
-//! Field64 and Field128 in vector lanes.
+//! Field64 and Field128 in SIMD lanes.
 //!
 //! An element has `K` limbs of 52 bits: two for Field64 and three for Field128. Products are Montgomery's,
 //! so they divide by `R = 2^(52K)`. Shares stay as they are, and their *weights* carry the factor `R`.
@@ -25,17 +25,17 @@ pub(super) struct Element<L, const K: usize>([L; K]);
 
 impl<L: Lanes, const K: usize> Element<L, K> {
     /// The 64-bit words of an encoded element.
-    pub const WORDS: usize = K - 1;
+    pub(super) const WORDS: usize = K - 1;
     const P: u128 = if K == 2 { Field::F64.modulus() } else { Field::F128.modulus() };
     const MODULUS: Limbs = limbs(Self::P);
 
     #[inline(always)]
-    pub fn zero() -> Self {
+    pub(super) fn zero() -> Self {
         Self([L::zero(); K])
     }
 
     #[inline(always)]
-    pub fn splat(value: Limbs) -> Self {
+    pub(super) fn splat(value: Limbs) -> Self {
         let mut out = Self::zero();
         for (limb, value) in out.0.iter_mut().zip(value) {
             *limb = L::splat(value);
@@ -45,7 +45,7 @@ impl<L: Lanes, const K: usize> Element<L, K> {
 
     /// Numbers below 2^52.
     #[inline(always)]
-    pub fn small(value: L) -> Self {
+    pub(super) fn small(value: L) -> Self {
         let mut out = Self::zero();
         out.0[0] = value;
         out
@@ -53,7 +53,7 @@ impl<L: Lanes, const K: usize> Element<L, K> {
 
     /// Element `index` of an encoded vector.
     #[inline(always)]
-    pub fn read(words: &[L], index: usize) -> Self {
+    pub(super) fn read(words: &[L], index: usize) -> Self {
         let (words, mask) = (&words[index * Self::WORDS..][..Self::WORDS], L::splat(MASK_52));
         let mut out = Self::small(words[0] & mask);
         out.0[1] = words[0] >> 52;
@@ -66,7 +66,7 @@ impl<L: Lanes, const K: usize> Element<L, K> {
 
     /// Appends the encoding of an element below `2p`.
     #[inline(always)]
-    pub fn write(self, words: &mut Vec<L>) {
+    pub(super) fn write(self, words: &mut Vec<L>) {
         let limbs = self.canonical().0;
         words.push(limbs[0] | (limbs[1] << 52));
         if K == 3 {
@@ -76,7 +76,7 @@ impl<L: Lanes, const K: usize> Element<L, K> {
 
     /// The mask of the lanes where any integer of an encoded vector is `p` or more.
     #[inline(always)]
-    pub fn out_of_range(words: &[L]) -> L {
+    pub(super) fn out_of_range(words: &[L]) -> L {
         // Only the top word of `p - 1` is not zero.
         let top = L::splat(((Self::P - 1) >> (64 * (Self::WORDS - 1))) as u64);
         let mut mask = L::zero();
@@ -92,7 +92,7 @@ impl<L: Lanes, const K: usize> Element<L, K> {
 
     /// The mask of the lanes where an element below `2p` is zero.
     #[inline(always)]
-    pub fn is_zero(self) -> L {
+    pub(super) fn is_zero(self) -> L {
         let mut any = L::zero();
         for limb in self.canonical().0 {
             any = any | limb;
@@ -101,7 +101,7 @@ impl<L: Lanes, const K: usize> Element<L, K> {
     }
 
     #[inline(always)]
-    pub fn plus(mut self, other: Self) -> Self {
+    pub(super) fn plus(mut self, other: Self) -> Self {
         for i in 0..K {
             self.0[i] = self.0[i] + other.0[i];
         }
@@ -110,19 +110,19 @@ impl<L: Lanes, const K: usize> Element<L, K> {
 
     /// Subtracts an element below `2p`, such as a product. The result is at most `2p` above `self`.
     #[inline(always)]
-    pub fn minus(self, other: Self) -> Self {
+    pub(super) fn minus(self, other: Self) -> Self {
         self.minus_from_multiple(other, 2)
     }
 
     /// Subtracts an element below `p`. The result is at most `p` above `self`.
     #[inline(always)]
-    pub fn minus_canonical(self, other: Self) -> Self {
+    pub(super) fn minus_canonical(self, other: Self) -> Self {
         self.minus_from_multiple(other, 1)
     }
 
     /// `self · other / R`, below `2p`.
     #[inline(always)]
-    pub fn times(self, other: Self) -> Self {
+    pub(super) fn times(self, other: Self) -> Self {
         let mut product = Products::new();
         product.add(self, other);
         product.reduce()
@@ -175,12 +175,12 @@ impl<L: Lanes, const K: usize> Products<L, K> {
     const TERMS_PER_CARRY: u32 = 512;
 
     #[inline(always)]
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self { columns: [L::zero(); 6], terms: 0 }
     }
 
     #[inline(always)]
-    pub fn add(&mut self, a: Element<L, K>, b: Element<L, K>) {
+    pub(super) fn add(&mut self, a: Element<L, K>, b: Element<L, K>) {
         for i in 0..K {
             for j in 0..K {
                 self.add_limb_product(i + j, a.0[i], b.0[j]);
@@ -195,7 +195,7 @@ impl<L: Lanes, const K: usize> Products<L, K> {
 
     /// The sum divided by `R`, below `2p`.
     #[inline(always)]
-    pub fn reduce(mut self) -> Element<L, K> {
+    pub(super) fn reduce(mut self) -> Element<L, K> {
         let modulus = Element::<L, K>::MODULUS;
         let mut out = Element::zero();
         for i in 0..K {

@@ -1,4 +1,4 @@
-//! Prio3 for two aggregators, from bytes to bytes, with one report in each vector lane.
+//! Prio3 for two aggregators, from bytes to bytes, with one report in each SIMD lane.
 //!
 //! `aggregator` and `client` hold the protocol's steps. They rest on `query` and `prove`, the two sides of
 //! the proof, and on `xof`. Below those are the field (`element`) and TurboSHAKE (`sponge`).
@@ -7,7 +7,7 @@
 //! skips a random draw that is outside the field, and where a verdict is recorded.
 
 mod aggregator;
-mod batch;
+mod buffers;
 mod circuit;
 mod client;
 mod element;
@@ -21,7 +21,7 @@ mod sponge;
 mod tests;
 mod xof;
 
-pub use batch::{Batch, Claim, Input, Messages, Shares};
+pub use buffers::{Input, Messages, Outcomes, Shares, Unsharded};
 use dap::{ConfigError, Draft, Field, Reason, Role, Shape, Task, Vdaf};
 
 use self::plan::Plan;
@@ -38,13 +38,14 @@ pub fn default_chunk_length(vdaf: &Vdaf) -> u32 {
     u32::try_from(chunk_length).expect("a chunk is about the square root of the measurement's length")
 }
 
-/// One Prio3 type under one draft and application context.
+/// The VDAF of one Prio3 type, under one draft and application context.
 pub struct Prio3 {
     plan: Plan,
     backend: Backend,
 }
 
 impl Prio3 {
+    /// Refuses a type that is outside the limits. `context` is the VDAF's application context.
     pub fn new(draft: Draft, vdaf: &Vdaf, context: &[u8], backend: Backend) -> Result<Self, ConfigError> {
         Ok(Self { plan: Plan::new(Shape::new(draft, vdaf)?, context), backend })
     }
@@ -59,10 +60,10 @@ impl Prio3 {
 
     /// Verifies each report as far as `role` can: the Leader starts, and the Helper decides.
     /// A report that has already failed keeps its reason.
-    pub fn verify(&self, key: &[u8], role: Role, inputs: &[Result<Input<'_>, Reason>]) -> Batch {
-        let mut batch = Batch::with_capacity(self.shape(), inputs.len());
-        self.verify_into(key, role, inputs, &mut batch);
-        batch
+    pub fn verify(&self, key: &[u8], role: Role, inputs: &[Result<Input<'_>, Reason>]) -> Outcomes {
+        let mut outcomes = Outcomes::with_capacity(self.shape(), inputs.len());
+        self.verify_into(key, role, inputs, &mut outcomes);
+        outcomes
     }
 
     /// Appends to `out`, which has room.
@@ -71,14 +72,14 @@ impl Prio3 {
         key: &[u8],
         role: Role,
         inputs: &[Result<Input<'_>, Reason>],
-        out: &mut Batch,
+        out: &mut Outcomes,
     ) {
         assert_eq!(key.len(), self.shape().seed_bytes, "the verify key's length was checked");
         self.run(aggregator::Verify { key, role, inputs, out });
     }
 
     /// The Helper's replies for reports that it accepted. It accepts a report only if the public share
-    /// states both joint randomness parts truly (R9), so the reply follows from the public share alone.
+    /// states both joint randomness parts truly (promise R9), so the reply follows from the public share alone.
     pub fn confirmations(&self, public_shares: &[&[u8]]) -> Messages {
         let mut out = Messages::confirmations(self.shape(), public_shares.len());
         if self.shape().joint_rand_len > 0 {
@@ -87,19 +88,19 @@ impl Prio3 {
         out
     }
 
-    /// Splits and proves each claim, valid or not.
+    /// Splits and proves each measurement, valid or not.
     ///
     /// With `false_part`, the public share misstates the Helper's joint randomness part. The aggregators
     /// then use different joint randomness, and the proof is built on the wires that they will really see.
-    pub fn shard(&self, claims: &[Claim<'_>], false_part: bool) -> Vec<Shares> {
+    pub fn shard(&self, measurements: &[Unsharded<'_>], false_part: bool) -> Vec<Shares> {
         let sizes = (self.shape().measurement_len, self.random_len());
-        assert!(claims.iter().all(|claim| (claim.digits.len(), claim.random.len()) == sizes));
-        let mut out = Vec::with_capacity(claims.len());
-        self.run(client::Shard { claims, false_part, out: &mut out });
+        assert!(measurements.iter().all(|item| (item.digits.len(), item.random.len()) == sizes));
+        let mut out = Vec::with_capacity(measurements.len());
+        self.run(client::Shard { measurements, false_part, out: &mut out });
         out
     }
 
-    /// The length of a [`Claim`]'s randomness.
+    /// The length of an [`Unsharded`]'s randomness.
     pub fn random_len(&self) -> usize {
         self.shape().random_bytes()
     }

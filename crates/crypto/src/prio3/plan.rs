@@ -35,7 +35,7 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    pub fn new(shape: Shape, context: &[u8]) -> Self {
+    pub(super) fn new(shape: Shape, context: &[u8]) -> Self {
         let field = shape.field;
         let radix = field.pow(2, if field == Field::F64 { 2 * 52 } else { 3 * 52 });
         let weight = |value| limbs(field.mul(value, radix));
@@ -58,7 +58,7 @@ impl Plan {
     }
 
     /// What the XOF absorbs before its seed.
-    pub fn prefix(&self, usage: Usage) -> &[u8] {
+    pub(super) fn prefix(&self, usage: Usage) -> &[u8] {
         &self.prefixes[usage as usize - 1]
     }
 }

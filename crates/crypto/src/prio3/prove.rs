@@ -31,7 +31,7 @@ pub(super) struct Prover<'a, L, const K: usize> {
 
 impl<'a, L: Lanes, const K: usize> Prover<'a, L, K> {
     #[inline(always)]
-    pub fn new(plan: &'a Plan) -> Self {
+    pub(super) fn new(plan: &'a Plan) -> Self {
         let blank = vec![Element::zero(); 2 * plan.shape.points];
         let mut twist = Vec::new();
         for &root in &plan.roots[..plan.shape.points] {
@@ -44,7 +44,7 @@ impl<'a, L: Lanes, const K: usize> Prover<'a, L, K> {
     /// Appends the encoded polynomial to the wire seeds in `proof`. The measurement is the sum of `terms`:
     /// one for an honest client, and two if the aggregators' joint randomness is to differ.
     #[inline(always)]
-    pub fn prove(&mut self, terms: &[Term<'_, L>], proof: &mut Vec<L>) {
+    pub(super) fn prove(&mut self, terms: &[Term<'_, L>], proof: &mut Vec<L>) {
         let (plan, shape, points) = (self.plan, &self.plan.shape, self.plan.shape.points);
         let vector = !matches!(shape.vdaf, Vdaf::Count | Vdaf::Sum { .. });
         for (range, term) in self.ranges.iter_mut().zip(terms) {

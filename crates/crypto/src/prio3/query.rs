@@ -34,7 +34,7 @@ pub(super) struct Query<'a, L, const K: usize> {
 }
 
 impl<'a, L: Lanes, const K: usize> Query<'a, L, K> {
-    pub fn new(plan: &'a Plan) -> Self {
+    pub(super) fn new(plan: &'a Plan) -> Self {
         let range = RangeWeights::new();
         Self { plan, weights: vec![], odd_weights: vec![], range, gadget: vec![], wires: vec![] }
     }
@@ -42,7 +42,7 @@ impl<'a, L: Lanes, const K: usize> Query<'a, L, K> {
     /// Appends the encoded verifier share. Returns the mask of the lanes that must not use it: there the
     /// test point is one at which the wires hold the measurement itself.
     #[inline(always)]
-    pub fn run(&mut self, input: Queried<'_, L>, out: &mut Vec<L>) -> L {
+    pub(super) fn run(&mut self, input: Queried<'_, L>, out: &mut Vec<L>) -> L {
         let (plan, shape) = (self.plan, &self.plan.shape);
         let t = Element::read(input.query_rand, shape.query_rand_len() - 1).times(Element::splat(plan.radix));
         let power = lagrange(plan, t, &mut self.weights);

@@ -33,7 +33,7 @@ pub(super) struct Rows {
 
 impl Rows {
     #[inline(always)]
-    pub fn store<L: Lanes>(&mut self, words: &[L]) {
+    pub(super) fn store<L: Lanes>(&mut self, words: &[L]) {
         outline!(L, {
             let stride = words.len().div_ceil(8);
             self.len = 8 * words.len();
@@ -48,7 +48,7 @@ impl Rows {
         });
     }
 
-    pub fn get(&self, lane: usize) -> &[u8] {
+    pub(super) fn get(&self, lane: usize) -> &[u8] {
         &self.blocks[lane * self.len.div_ceil(64)..].as_flattened()[..self.len]
     }
 }

@@ -1,4 +1,4 @@
-//! TurboSHAKE128 (RFC 9861) in vector lanes. All lanes absorb and squeeze the same number of bytes.
+//! TurboSHAKE128 (RFC 9861) in SIMD lanes. All lanes absorb and squeeze the same number of bytes.
 
 use crate::simd::{Lanes, outline};
 
@@ -36,13 +36,13 @@ pub(super) struct Absorbing<L> {
 
 impl<L: Lanes> Absorbing<L> {
     #[inline(always)]
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self { state: [L::zero(); 25], position: 0 }
     }
 
     /// Absorbs the same bytes in every lane.
     #[inline(always)]
-    pub fn bytes(&mut self, bytes: &[u8]) {
+    pub(super) fn bytes(&mut self, bytes: &[u8]) {
         let (words, rest) = bytes.as_chunks();
         for word in words {
             self.absorb(L::splat(u64::from_le_bytes(*word)), 8);
@@ -51,14 +51,14 @@ impl<L: Lanes> Absorbing<L> {
     }
 
     #[inline(always)]
-    pub fn words(&mut self, words: &[L]) {
+    pub(super) fn words(&mut self, words: &[L]) {
         for &word in words {
             self.absorb(word, 8);
         }
     }
 
     #[inline(always)]
-    pub fn finish(&mut self) -> Squeezing<'_, L> {
+    pub(super) fn finish(&mut self) -> Squeezing<'_, L> {
         let (index, shift) = (self.position / 8, self.position % 8 * 8);
         self.state[index] = self.state[index] ^ L::splat(DOMAIN << shift);
         self.state[RATE_WORDS - 1] = self.state[RATE_WORDS - 1] ^ L::splat(1 << 63);
@@ -92,7 +92,7 @@ pub(super) struct Squeezing<'a, L> {
 impl<L: Lanes> Squeezing<'_, L> {
     /// Appends the next `count` words.
     #[inline(always)]
-    pub fn words(&mut self, mut count: usize, out: &mut Vec<L>) {
+    pub(super) fn words(&mut self, mut count: usize, out: &mut Vec<L>) {
         while count > 0 {
             if self.used == RATE_WORDS {
                 permute(self.state);

@@ -1,4 +1,4 @@
-//! The seeds and field vectors that Prio3 derives, in vector lanes. Each is appended to a vector of words.
+//! The seeds and field vectors that Prio3 derives, in SIMD lanes. Each is appended to a vector of words.
 
 use dap::Role;
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use dap::{Draft, Reason, Role, Vdaf};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use splitsum_crypto::{
-    prio3::{Batch, Claim, Input, Prio3, Shares},
+    prio3::{Input, Outcomes, Prio3, Shares, Unsharded},
     simd::Backend,
     verify_key_len,
 };
@@ -19,7 +19,7 @@ const P64: u128 = 0xffff_ffff_0000_0001;
 const P128: u128 = 0xffff_ffff_ffff_ffe4_0000_0000_0000_0001;
 
 /// How many reports ended with each role and verdict.
-type Outcomes = BTreeMap<(Role, Result<(), Reason>), usize>;
+type VerdictCounts = BTreeMap<(Role, Result<(), Reason>), usize>;
 
 struct Rig {
     draft: Draft,
@@ -46,16 +46,16 @@ impl Rig {
     }
 
     fn shard(&self, sources: &[Source]) -> Vec<Shares> {
-        let claims: Vec<_> =
-            sources.iter().map(|(nonce, digits, random)| Claim { nonce, digits, random }).collect();
-        let expected: Vec<_> = claims.iter().map(|claim| self.stock.shard(claim)).collect();
+        let measurements: Vec<_> =
+            sources.iter().map(|(nonce, digits, random)| Unsharded { nonce, digits, random }).collect();
+        let expected: Vec<_> = measurements.iter().map(|item| self.stock.shard(item)).collect();
         for prio3 in &self.backends {
-            assert!(prio3.shard(&claims, false) == expected, "{:?} {:?}", self.draft, self.vdaf);
+            assert!(prio3.shard(&measurements, false) == expected, "{:?} {:?}", self.draft, self.vdaf);
         }
         expected
     }
 
-    fn verify(&self, role: Role, sources: &[Source], shares: &[Shares], messages: &[Vec<u8>]) -> Batch {
+    fn verify(&self, role: Role, sources: &[Source], shares: &[Shares], messages: &[Vec<u8>]) -> Outcomes {
         let input = |i: usize| Input {
             nonce: &sources[i].0,
             public_share: &shares[i].public,
@@ -94,7 +94,7 @@ impl Rig {
     }
 
     /// Runs a mix of valid reports, invalid ones with honest proofs, and damaged ones.
-    fn mix(&self, count: usize, rng: &mut StdRng, outcomes: &mut Outcomes) {
+    fn mix(&self, count: usize, rng: &mut StdRng, outcomes: &mut VerdictCounts) {
         let mut sources: Vec<_> = (0..count).map(|_| self.source(rng)).collect();
         for (_, digits, _) in &mut sources {
             if rng.random_ratio(1, 5) {
@@ -159,7 +159,7 @@ fn random_type(rng: &mut StdRng) -> (Draft, Vdaf) {
 
 /// Each seed picks a type, a context whose length shifts every hash input, and a batch.
 fn fuzz(seeds: std::ops::Range<u64>) {
-    let mut outcomes = Outcomes::new();
+    let mut outcomes = VerdictCounts::new();
     for seed in seeds {
         println!("seed {seed}");
         let rng = &mut StdRng::seed_from_u64(seed);
@@ -248,7 +248,7 @@ fn every_back_end_rejects_false_joint_randomness() {
         let rig = Rig::new(draft, Vdaf::SumVec { length: 8, max: 255, chunk_length: 10 }, &[]);
         for prio3 in &rig.backends {
             let (nonce, _, random) = rig.source(rng);
-            let shares = prio3.shard(&[Claim { nonce: &nonce, digits: &[1; 64], random: &random }], true);
+            let shares = prio3.shard(&[Unsharded { nonce: &nonce, digits: &[1; 64], random: &random }], true);
             let sources = [(nonce, vec![], random)];
             let message = rig.verify(Role::Leader, &sources, &shares, &[]).verifier_shares.get(0).into();
             let helper = rig.verify(Role::Helper, &sources, &shares, &[message]);

@@ -121,7 +121,7 @@ impl Pair {
         Report::decode_all(&self.task, report).unwrap().remove(0)
     }
 
-    /// Runs one job, and returns each report's verdict and both sides' tallies.
+    /// Runs one job, and returns each report's verdict and both sides' aggregations.
     pub fn run(&self, reports: &[Vec<u8>]) -> (Vec<Result<(), Reason>>, [BatchAggregation; 2]) {
         let reports: Vec<_> = reports.iter().map(|report| self.decode(report)).collect();
         let shares: Vec<_> = reports.iter().map(|report| report.share(Role::Leader)).collect();

@@ -211,6 +211,9 @@ fn aggregations_add_up_across_jobs_and_storage() {
             checksum.iter_mut().zip(hash.as_ref()).for_each(|(sum, byte)| *sum ^= byte);
         }
         assert_eq!((sum.count, sum.checksum), (21, checksum));
-        assert_eq!(format!("{sum:?} {:?}", Measurement::Sum(5)), "Tally { count: 21, .. } Measurement(..)");
+        assert_eq!(
+            format!("{sum:?} {:?}", Measurement::Sum(5)),
+            "BatchAggregation { count: 21, .. } Measurement(..)"
+        );
     }
 }

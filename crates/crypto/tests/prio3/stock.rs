@@ -1,7 +1,7 @@
 //! The reference: the `prio` crate, version 0.16 for VDAF-08 and 0.18 for VDAF-18, one report at a time.
 
 use dap::{Draft, Reason, Role, Vdaf};
-use splitsum_crypto::prio3::{Claim, Input, Shares};
+use splitsum_crypto::prio3::{Input, Shares, Unsharded};
 
 /// One aggregator's encoded results for a report that it accepts.
 #[derive(Debug, PartialEq)]
@@ -12,11 +12,11 @@ pub struct Accepted {
 }
 
 pub trait Stock {
-    /// What `prio` does, and at the Helper the check of its own joint randomness part (R9).
+    /// What `prio` does, and at the Helper the check of its own joint randomness part (promise R9).
     fn verify(&self, key: &[u8], role: Role, input: &Input<'_>) -> Result<Accepted, Reason>;
 
     /// `prio` takes neither chosen randomness nor an invalid measurement, so this joins its prover and XOF.
-    fn shard(&self, claim: &Claim<'_>) -> Shares;
+    fn shard(&self, item: &Unsharded<'_>) -> Shares;
 }
 
 pub fn new(draft: Draft, vdaf: Vdaf, context: &[u8]) -> Box<dyn Stock> {
@@ -132,7 +132,7 @@ macro_rules! implement {
                     }
                 }
 
-                fn shard(&self, claim: &Claim<'_>) -> Shares {
+                fn shard(&self, item: &Unsharded<'_>) -> Shares {
                     let xof = |seed: &[u8], usage: u8, binder: &[u8]| {
                         let id = self.vdaf.algorithm_id().to_be_bytes();
                         let tag = [&[$version, 0][..], &id, &[0, usage], &self.context].concat();
@@ -148,18 +148,18 @@ macro_rules! implement {
                     };
                     let circuit = &self.circuit;
                     let part = if circuit.joint_rand_len() > 0 { $seed } else { 0 };
-                    let (rest, prove_seed) = claim.random.split_at(claim.random.len() - $seed);
+                    let (rest, prove_seed) = item.random.split_at(item.random.len() - $seed);
                     let (helper_input, leader_blind) = rest.split_at(rest.len() - part);
                     let (seeds, helper_blind) = helper_input.split_at(helper_input.len() - part);
 
                     let element = |&digit| (0..digit).fold(T::Field::zero(), |sum, _| sum + T::Field::one());
-                    let measurement: Vec<_> = claim.digits.iter().map(element).collect();
+                    let measurement: Vec<_> = item.digits.iter().map(element).collect();
                     let helpers = expand(&seeds[..$seed], 1, &[1], measurement.len());
                     let leaders = minus(&measurement, &helpers);
                     let mut public = Vec::new();
                     let sides = [(0, leader_blind, &leaders), (1, helper_blind, &encode_all(&helpers))];
                     for (id, blind, share) in sides.into_iter().filter(|_| part > 0) {
-                        let binder = [&[id][..], claim.nonce, share].concat();
+                        let binder = [&[id][..], item.nonce, share].concat();
                         public.extend(encode(&xof(blind, 7, &binder).into_seed()));
                     }
                     let joint_seed = encode(&xof(&[0; $seed], 6, &public).into_seed());

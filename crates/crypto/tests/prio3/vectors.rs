@@ -6,7 +6,7 @@ use dap::{Draft, Reason, Role, Vdaf};
 use serde_json::Value;
 use splitsum_crypto::{
     Measurement,
-    prio3::{Batch, Claim, Input, Prio3},
+    prio3::{Input, Outcomes, Prio3, Unsharded},
     simd::Backend,
     unshard,
 };
@@ -104,7 +104,7 @@ fn check_prio3(backend: Backend, draft: Draft, vdaf: Vdaf, file: &Value) {
         let nonce = bytes(&report["nonce"]).try_into().unwrap();
         let public_share = &bytes(&report["public_share"]);
         let inputs = [0, 1].map(|side| bytes(&report["input_shares"][side]));
-        let verify = |role, input_share, message| -> Batch {
+        let verify = |role, input_share, message| -> Outcomes {
             let input = Input { nonce: &nonce, public_share, input_share, message };
             prio3.verify(&bytes(&file["verify_key"]), role, &[Ok(input)])
         };
@@ -128,7 +128,7 @@ fn check_prio3(backend: Backend, draft: Draft, vdaf: Vdaf, file: &Value) {
                 let digits = measurement(vdaf, &report["measurement"]).digits(&vdaf).unwrap();
                 let shares = prio3
                     .shard(
-                        &[Claim { nonce: &nonce, digits: &digits, random: &bytes(&report["rand"]) }],
+                        &[Unsharded { nonce: &nonce, digits: &digits, random: &bytes(&report["rand"]) }],
                         false,
                     )
                     .remove(0);

@@ -17,13 +17,13 @@ use std::ops::{Add, Mul, Sub};
 use crate::simd::{Lanes, outline};
 
 /// A little-endian 256-bit number in each lane.
-pub type Words<L> = [L; 4];
+pub(super) type Words<L> = [L; 4];
 
 #[derive(Clone, Copy)]
-pub struct Factor<L, const K: usize>([L; K]);
+pub(super) struct Factor<L, const K: usize>([L; K]);
 
 #[derive(Clone, Copy)]
-pub struct Product<L, const K: usize>([L; K]);
+pub(super) struct Product<L, const K: usize>([L; K]);
 
 /// A loop of up to ten rounds that is always unrolled, so that limbs stay in registers.
 macro_rules! unroll {
@@ -41,7 +41,7 @@ macro_rules! unroll {
 impl<L: Lanes, const K: usize> Factor<L, K> {
     /// Ignores bit 255.
     #[inline(always)]
-    pub fn from_words(words: Words<L>) -> Self {
+    pub(super) fn from_words(words: Words<L>) -> Self {
         let mut limbs = [L::zero(); K];
         unroll!(i in K => {
             let (word, shift) = (start::<K>(i) as usize / 64, start::<K>(i) % 64);
@@ -55,12 +55,12 @@ impl<L: Lanes, const K: usize> Factor<L, K> {
     }
 
     #[inline(always)]
-    pub fn constant(words: [u64; 4]) -> Self {
+    pub(super) fn constant(words: [u64; 4]) -> Self {
         Self(Product::constant(words).0)
     }
 
     /// The number's one representative below p.
-    pub fn to_words(self) -> Words<L> {
+    pub(super) fn to_words(self) -> Words<L> {
         outline!(L, {
             let mut limbs = self.0;
             let excess = carry_through(&mut limbs);
@@ -85,25 +85,25 @@ impl<L: Lanes, const K: usize> Factor<L, K> {
 
     /// The mask of the lanes that hold zero.
     #[inline(always)]
-    pub fn is_zero(self) -> L {
+    pub(super) fn is_zero(self) -> L {
         let [a, b, c, d] = self.to_words();
         (a | b | c | d).equals(L::zero())
     }
 
     #[inline(always)]
-    pub fn select(mask: L, set: Self, mut clear: Self) -> Self {
+    pub(super) fn select(mask: L, set: Self, mut clear: Self) -> Self {
         unroll!(i in K => { clear.0[i] = mask.select(set.0[i], clear.0[i]) });
         clear
     }
 
     #[inline(always)]
-    pub fn square(self) -> Product<L, K> {
+    pub(super) fn square(self) -> Product<L, K> {
         Product(if const { K == 5 } { square_51(&self.0) } else { square_25(&self.0) })
     }
 
     /// `self * small + addend`, for `small` below 2^17.
     #[inline(always)]
-    pub fn mul_small_add(self, small: u64, addend: Product<L, K>) -> Self {
+    pub(super) fn mul_small_add(self, small: u64, addend: Product<L, K>) -> Self {
         let (small, mut sum) = (L::splat(small), addend.0);
         if const { K == 5 } {
             unroll!(i in K => {
@@ -119,18 +119,18 @@ impl<L: Lanes, const K: usize> Factor<L, K> {
     }
 
     /// A product that is compiled once, for code outside the inner loops.
-    pub fn times(&self, other: &Self) -> Self {
+    pub(super) fn times(&self, other: &Self) -> Self {
         outline!(L, (*self * *other).factor())
     }
 
     /// `self^(p - 2)`: the inverse, or zero for zero.
-    pub fn invert(&self) -> Self {
+    pub(super) fn invert(&self) -> Self {
         let (ones_250, eleventh) = self.power_chain();
         ones_250.square_times(5).times(&eleventh)
     }
 
     /// `self^((p + 3) / 8)`, whose square is `±self` if `self` has a root.
-    pub fn root_candidate(&self) -> Self {
+    pub(super) fn root_candidate(&self) -> Self {
         self.power_chain().0.square_times(2).times(self).times(self)
     }
 
@@ -162,7 +162,10 @@ impl<L: Lanes, const K: usize> Factor<L, K> {
 
 /// Inverts numbers that are not zero, for the price of one inversion and three products each.
 /// `scratch` is at least as long as `values`.
-pub fn invert_all<L: Lanes, const K: usize>(values: &mut [Factor<L, K>], scratch: &mut [Factor<L, K>]) {
+pub(super) fn invert_all<L: Lanes, const K: usize>(
+    values: &mut [Factor<L, K>],
+    scratch: &mut [Factor<L, K>],
+) {
     let mut running = outline!(L, Factor::constant([1, 0, 0, 0]));
     for (value, before) in values.iter().zip(&mut *scratch) {
         *before = running;
@@ -177,17 +180,17 @@ pub fn invert_all<L: Lanes, const K: usize>(values: &mut [Factor<L, K>], scratch
 impl<L: Lanes, const K: usize> Product<L, K> {
     /// Ignores bit 255.
     #[inline(always)]
-    pub fn from_words(words: Words<L>) -> Self {
+    pub(super) fn from_words(words: Words<L>) -> Self {
         Self(Factor::from_words(words).0)
     }
 
     #[inline(always)]
-    pub fn constant([a, b, c, d]: [u64; 4]) -> Self {
+    pub(super) fn constant([a, b, c, d]: [u64; 4]) -> Self {
         Self::from_words([L::splat(a), L::splat(b), L::splat(c), L::splat(d)])
     }
 
     #[inline(always)]
-    pub fn factor(self) -> Factor<L, K> {
+    pub(super) fn factor(self) -> Factor<L, K> {
         Factor(if const { K == 5 } { carry_once(self.0) } else { self.0 })
     }
 }

@@ -11,14 +11,14 @@ const GROUP: usize = 16;
 const A24: u64 = 121_665;
 
 /// The X25519 function of RFC 7748, for each scalar. A point of low order gives zero.
-pub struct Multiply<'a> {
+pub(super) struct Multiply<'a> {
     pub scalars: &'a [&'a [u8; 32]],
     pub points: Points<'a>,
     pub results: &'a mut [[u8; 32]],
 }
 
 #[derive(Clone, Copy)]
-pub enum Points<'a> {
+pub(super) enum Points<'a> {
     Each(&'a [&'a [u8; 32]]),
     Fixed(&'a Table),
 }
@@ -99,7 +99,7 @@ fn clamp<L: Lanes>([a, b, c, d]: Words<L>) -> Words<L> {
 
 /// The first values, one in each lane. Spare lanes hold zero.
 #[inline(always)]
-pub fn load<L: Lanes>(values: &[&[u8; 32]]) -> Words<L> {
+pub(super) fn load<L: Lanes>(values: &[&[u8; 32]]) -> Words<L> {
     let mut words = [L::zero(); 4];
     for (index, word) in words.iter_mut().enumerate() {
         *word = L::from_fn(|lane| {

@@ -20,16 +20,19 @@ type Entry = [[u64; 4]; 3];
 const IDENTITY: Entry = [HALF, HALF, [0; 4]];
 
 /// Row `i` holds 1 to 8 times `16^i` times the point: 48 KB in all.
-pub struct Table(Vec<[Entry; 8]>);
+pub(super) struct Table(Vec<[Entry; 8]>);
 
 impl Table {
     /// Gives `None` if `u` is on the curve's twist, which has no Edwards form of this shape.
-    pub fn new(u: &[u8; 32]) -> Option<Self> {
+    pub(super) fn new(u: &[u8; 32]) -> Option<Self> {
         Backend::PORTABLE.run(Build(u))
     }
 
     /// Multiplies by a scalar below 2^255, in digits from -7 to 8. Returns u as a fraction.
-    pub fn multiply<L: Lanes, const K: usize>(&self, scalar: &Words<L>) -> (Factor<L, K>, Factor<L, K>) {
+    pub(super) fn multiply<L: Lanes, const K: usize>(
+        &self,
+        scalar: &Words<L>,
+    ) -> (Factor<L, K>, Factor<L, K>) {
         outline!(L, {
             let (zero, one) = (Product::constant([0; 4]), Product::constant(ONE));
             let mut sum = Point { x: zero, y: one, z: one, t: zero };

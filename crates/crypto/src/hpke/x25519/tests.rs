@@ -6,7 +6,7 @@ use rand::prelude::*;
 use super::*;
 
 /// Batch sizes on both sides of a vector, a hash vector and a shared inversion.
-pub const SIZES: [usize; 14] = [0, 1, 2, 3, 4, 5, 8, 9, 16, 17, 64, 65, 128, 131];
+pub(crate) const SIZES: [usize; 14] = [0, 1, 2, 3, 4, 5, 8, 9, 16, 17, 64, 65, 128, 131];
 
 fn encode(number: BigUint) -> [u8; 32] {
     let mut bytes = number.to_bytes_le();
@@ -19,7 +19,7 @@ fn two_to(power: u32) -> BigUint {
 }
 
 /// Every encoding of a point whose order divides 8, on the curve or its twist.
-pub fn low_order_points() -> Vec<[u8; 32]> {
+pub(crate) fn low_order_points() -> Vec<[u8; 32]> {
     let p = two_to(255) - 19u8;
     let [zero, one, eighth, other_eighth] = [
         "0",
