@@ -1,4 +1,4 @@
-//! A run's filter: 17 bits a key, no false negatives, and about one false positive in 30,000.
+//! A file's filter: 17 bits a key, no false negatives, and about one false positive in 30,000.
 //!
 //! It is a homogeneous Ribbon filter (Dillinger and Walzer, *Ribbon filter: practically smaller than Bloom and
 //! Xor*, 2021). A key picks 64 adjacent slots and a random subset of them. Each of 15 *planes* holds one bit a
@@ -23,17 +23,19 @@ const FRONT_PLANES: usize = 4;
 const BACK_PLANES: usize = 11;
 const PLANES: usize = FRONT_PLANES + BACK_PLANES;
 const BLOCK_SLOTS: usize = 64;
+/// About how many keys one segment holds.
 const SEGMENT_KEYS: usize = 16_384;
 /// How many probes have their memory fetched together.
 const PROBES_AHEAD: usize = 128;
 const CACHE_LINE_WORDS: usize = 8;
 
+/// An approximate set of keys, which may hold a key that was never added but never lacks one that was.
 #[derive(Default)]
 pub(crate) struct Filter {
     /// How many blocks of 64 slots each segment has.
     sizes: Vec<u32>,
     /// Every block's front planes, then every block's back planes. Each segment is its own allocation, so that
-    /// a merged run's filter fits in the holes that earlier ones left in the heap.
+    /// a merged file's filter fits in the holes that earlier ones left in the heap.
     segments: Vec<Box<[u64]>>,
 }
 
@@ -45,14 +47,14 @@ pub(crate) struct Shape {
 }
 
 impl Shape {
-    pub fn bytes(&self) -> usize {
+    pub(crate) fn bytes(&self) -> usize {
         self.segments * size_of::<u32>() + self.blocks * size_of::<[u64; PLANES]>()
     }
 }
 
 impl Filter {
     /// Reads what [`Self::parts`] gave. The caller checks the contents.
-    pub fn read(shape: Shape, source: &mut impl Read) -> io::Result<Self> {
+    pub(crate) fn read(shape: Shape, source: &mut impl Read) -> io::Result<Self> {
         let mut filter =
             Self { sizes: vec![0; shape.segments], segments: Vec::with_capacity(shape.segments) };
         source.read_exact(cast_slice_mut(&mut filter.sizes))?;
@@ -67,16 +69,16 @@ impl Filter {
         Ok(filter)
     }
 
-    pub fn shape(&self) -> Shape {
+    pub(crate) fn shape(&self) -> Shape {
         Shape { segments: self.sizes.len(), blocks: self.sizes.iter().map(|&blocks| blocks as usize).sum() }
     }
 
-    pub fn parts(&self) -> impl Iterator<Item = &[u8]> {
+    pub(crate) fn parts(&self) -> impl Iterator<Item = &[u8]> {
         iter::once(cast_slice(&self.sizes)).chain(self.segments.iter().map(|words| cast_slice(words)))
     }
 
     /// The positions in `keys` of those that may be stored.
-    pub fn candidates(&self, keys: &[u128]) -> Vec<usize> {
+    pub(crate) fn candidates(&self, keys: &[u128]) -> Vec<usize> {
         let probe = |(at, &key)| {
             let (number, fraction) = key::scale(key::place(key), self.segments.len() as u64);
             let segment = &*self.segments[number as usize];
@@ -157,17 +159,17 @@ pub(crate) struct Builder {
 }
 
 impl Builder {
-    pub fn new(most_keys: usize) -> Self {
+    pub(crate) fn new(most_keys: usize) -> Self {
         Self { filter: Filter::default(), segments: most_keys.div_ceil(SEGMENT_KEYS).max(1) }
     }
 
     /// The last [`key::place`] of the next segment, until all have been pushed.
-    pub fn next_segment_end(&self) -> Option<u64> {
+    pub(crate) fn next_segment_end(&self) -> Option<u64> {
         let (number, segments) = (self.filter.sizes.len() as u128 + 1, self.segments as u128);
         (number <= segments).then(|| ((number << 64).div_ceil(segments) - 1) as u64)
     }
 
-    pub fn push_segment(&mut self, keys: impl ExactSizeIterator<Item = u128>) {
+    pub(crate) fn push_segment(&mut self, keys: impl ExactSizeIterator<Item = u128>) {
         let blocks = blocks_for(keys.len());
         let mut rows = vec![0; blocks * BLOCK_SLOTS];
         for key in keys {
@@ -184,7 +186,7 @@ impl Builder {
         self.filter.sizes.push(blocks.try_into().expect("a segment has under 2^37 keys"));
     }
 
-    pub fn finish(self) -> Filter {
+    pub(crate) fn finish(self) -> Filter {
         self.filter
     }
 }

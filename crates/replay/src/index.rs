@@ -1,10 +1,10 @@
-//! The index on disk.
+//! The index on disk: its lookups, inserts and checkpoints.
 //!
 //! Invariants:
-//! - A key has at most one unexpired record in all the tables and runs together, so their order never matters.
+//! - A key has at most one unexpired record in all the memtables and files together, so their order never matters.
 //! - A record is dropped only at or below a watermark that the caller has already set. A checkpoint takes its
-//!   runs and its watermark under one lock, so none of its runs lacks a record that its watermark keeps.
-//! - A run is synced before it is listed. Nothing is durable until a checkpoint's closure has returned.
+//!   files and its watermark under one lock, so none of its files lacks a record that its watermark keeps.
+//! - A sorted file is synced before it is listed. Nothing is durable until a checkpoint's closure has returned.
 
 use std::{
     fs::{self, File},
@@ -18,14 +18,15 @@ use parking_lot::RwLock;
 use crate::{
     Minute, Record, Store, key,
     manifest::Manifest,
+    memtable::Memtable,
     merge,
-    run::{Folder, Run},
-    table::{self, Table},
+    shared::{Shared, State},
+    sorted_file::{Folder, SortedFile},
 };
 
 /// A [`Store`] for billions of records, with about 2.2 bytes of memory for each.
 pub struct Index {
-    table: Table,
+    memtable: Memtable,
     shared: Arc<Shared>,
 }
 
@@ -35,28 +36,16 @@ pub type Checkpoint = Box<dyn FnOnce(&Path) -> io::Result<Vec<u8>> + Send>;
 /// What an index holds, expired records that are yet to be dropped included.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stats {
+    /// The records in memtables and files.
     pub records: u64,
+    /// The size of all sorted files.
     pub disk_bytes: u64,
+    /// The size of the memtables, and of the files' filters and fences.
     pub memory_bytes: u64,
     /// The number of files, which is also the number of filters that a new key is tried against.
     pub files: usize,
     /// Whether files are being merged or deleted, or are waiting to be.
     pub merging: bool,
-}
-
-/// What checkpoints and merges share with the index.
-pub(crate) struct Shared {
-    pub folder: Folder,
-    pub state: RwLock<State>,
-}
-
-#[derive(Default)]
-pub(crate) struct State {
-    pub watermark: Minute,
-    /// Tables that checkpoints have frozen but not yet written.
-    frozen: Vec<Arc<Table>>,
-    pub runs: Vec<Arc<Run>>,
-    pub merging: merge::Status,
 }
 
 impl Index {
@@ -70,20 +59,20 @@ impl Index {
         let folder = Folder { work_dir: work_dir.into(), name: name.into() };
         let mut state = State::default();
         if let Some((manifest, checkpoint)) = from {
-            let Manifest { watermark, runs } = Manifest::decode(manifest)?;
+            let Manifest { watermark, files } = Manifest::decode(manifest)?;
             state.watermark = watermark;
-            for description in runs {
-                state.runs.push(Arc::new(Run::open(&folder, checkpoint, description)?));
+            for description in files {
+                state.files.push(Arc::new(SortedFile::open(&folder, checkpoint, description)?));
             }
         }
         let shared = Arc::new(Shared { folder, state: RwLock::new(state) });
         merge::request(&shared);
-        Ok(Self { table: Table::default(), shared })
+        Ok(Self { memtable: Memtable::default(), shared })
     }
 
-    /// Whether the memory table is full. Inserts still work, but memory grows until a checkpoint is taken.
+    /// Whether the memtable is full. Inserts still work, but memory grows until a checkpoint is taken.
     pub fn wants_checkpoint(&self) -> bool {
-        self.table.is_full()
+        self.memtable.is_full()
     }
 
     /// Freezes the present state, without I/O. The closure may run on another thread while inserts go on. Run
@@ -93,39 +82,42 @@ impl Index {
     /// comes to light.
     pub fn checkpoint(&mut self) -> Checkpoint {
         let mut state = self.shared.state.write();
-        if self.table.len() > 0 {
-            state.frozen.push(Arc::new(mem::take(&mut self.table)));
+        if self.memtable.len() > 0 {
+            state.frozen.push(Arc::new(mem::take(&mut self.memtable)));
         }
-        let (watermark, frozen, mut runs) = (state.watermark, state.frozen.clone(), state.runs.clone());
+        let watermark = state.watermark;
+        let frozen = state.frozen.clone();
+        let mut files = state.files.clone();
         let shared = self.shared.clone();
         Box::new(move |dir| {
-            runs.extend(shared.flush(&frozen, watermark)?);
+            files.extend(shared.flush(&frozen, watermark)?);
             let failure = shared.state.write().merging.take_failure();
             merge::request(&shared);
             failure?;
-            runs.retain(|run| run.description.format.last_expiry > watermark);
-            for run in &runs {
-                run.link_into(&shared.folder, dir)?;
+            files.retain(|file| file.description.format.last_expiry > watermark);
+            for file in &files {
+                file.link_into(&shared.folder, dir)?;
             }
-            if !runs.is_empty() {
+            if !files.is_empty() {
                 File::open(dir)?.sync_all()?;
             }
-            Ok(Manifest { watermark, runs: runs.iter().map(|run| run.description).collect() }.encode())
+            Ok(Manifest { watermark, files: files.iter().map(|file| file.description).collect() }.encode())
         })
     }
 
+    /// Measures the index, without I/O.
     pub fn stats(&self) -> Stats {
         let state = self.shared.state.read();
         let mut stats =
-            Stats { files: state.runs.len(), merging: state.merging.is_busy(), ..Stats::default() };
-        for table in state.frozen.iter().map(Arc::as_ref).chain([&self.table]) {
-            stats.records += table.len() as u64;
-            stats.memory_bytes += table.memory_bytes();
+            Stats { files: state.files.len(), merging: state.merging.is_busy(), ..Stats::default() };
+        for memtable in state.frozen.iter().map(Arc::as_ref).chain([&self.memtable]) {
+            stats.records += memtable.len() as u64;
+            stats.memory_bytes += memtable.memory_bytes();
         }
-        for run in &state.runs {
-            stats.records += run.description.records as u64;
-            stats.memory_bytes += run.memory_bytes();
-            stats.disk_bytes += run.disk_bytes();
+        for file in &state.files {
+            stats.records += file.description.records as u64;
+            stats.memory_bytes += file.memory_bytes();
+            stats.disk_bytes += file.disk_bytes();
         }
         stats
     }
@@ -137,14 +129,15 @@ impl Store for Index {
         let state = self.shared.state.read();
         let mut owners = state.find(&keys)?;
         for ((owner, &record), key) in owners.iter_mut().zip(records).zip(keys) {
-            *owner = owner.or_else(|| self.table.insert(Record { key, ..record }, state.watermark));
+            *owner = owner.or_else(|| self.memtable.insert(Record { key, ..record }, state.watermark));
         }
         Ok(owners)
     }
 
     fn get(&self, key: u128) -> io::Result<Option<u64>> {
-        let (key, state) = (key::spread(key), self.shared.state.read());
-        Ok(state.find(&[key])?[0].or_else(|| self.table.get(key, state.watermark)))
+        let key = key::spread(key);
+        let state = self.shared.state.read();
+        Ok(state.find(&[key])?[0].or_else(|| self.memtable.get(key, state.watermark)))
     }
 
     fn forget_through(&mut self, watermark: Minute) {
@@ -153,31 +146,4 @@ impl Store for Index {
         drop(state);
         merge::request(&self.shared);
     }
-}
-
-impl Shared {
-    /// Replaces frozen tables with a run.
-    fn flush(&self, tables: &[Arc<Table>], watermark: Minute) -> io::Result<Option<Arc<Run>>> {
-        let run = table::flush(tables, watermark, &self.folder)?.map(Arc::new);
-        let mut state = self.state.write();
-        remove(&mut state.frozen, tables);
-        state.runs.extend(run.clone());
-        Ok(run)
-    }
-}
-
-impl State {
-    /// The unexpired value under each key, in the frozen tables or the runs.
-    fn find(&self, keys: &[u128]) -> io::Result<Vec<Option<u64>>> {
-        let frozen = |&key: &u128| self.frozen.iter().find_map(|table| table.get(key, self.watermark));
-        let mut owners: Vec<_> = keys.iter().map(frozen).collect();
-        for run in self.runs.iter().filter(|run| run.description.format.last_expiry > self.watermark) {
-            run.find(keys, self.watermark, &mut owners)?;
-        }
-        Ok(owners)
-    }
-}
-
-pub(crate) fn remove<T>(list: &mut Vec<Arc<T>>, gone: &[Arc<T>]) {
-    list.retain(|item| !gone.iter().any(|gone| Arc::ptr_eq(item, gone)));
 }

@@ -1,22 +1,25 @@
 //! The replay index: an exact, first-writer-wins map from report IDs to their owners, with expiry.
 //!
-//! [`Index`] keeps new records in a memory table. A checkpoint writes that table out as a *run*: an immutable
-//! sorted file, with a filter that stays in memory. A background thread merges runs of like size and deletes
-//! records within a day of their expiry.
+//! [`Index`] is a small log-structured merge tree. New records go into a *memtable*. A checkpoint writes that out as
+//! an immutable *sorted file*, with a filter that stays in memory, so looking up a new ID almost never reads the
+//! disk. A background thread merges files of like size, and deletes records within a day of their expiry.
 //!
 //! The index has no log of its own: after a crash, the caller opens the last
 //! checkpoint and repeats the calls made since.
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod filter;
 mod index;
 mod key;
 mod manifest;
 mod memory;
+mod memtable;
 mod merge;
 mod minute;
 mod page;
-mod run;
-mod table;
+mod shared;
+mod sorted_file;
 
 use std::io;
 

@@ -1,4 +1,4 @@
-//! The reference model.
+//! An index in memory alone, which is the reference model for the one on disk.
 
 use std::{collections::BTreeMap, io};
 
@@ -13,14 +13,14 @@ pub struct Memory {
 
 impl Store for Memory {
     fn insert(&mut self, records: &[Record]) -> io::Result<Vec<Option<u64>>> {
-        let claim = |record: &Record| {
+        let insert = |record: &Record| {
             let owner = self.get(record.key)?;
             if owner.is_none() {
                 self.records.insert(record.key, *record);
             }
             Ok(owner)
         };
-        records.iter().map(claim).collect()
+        records.iter().map(insert).collect()
     }
 
     fn get(&self, key: u128) -> io::Result<Option<u64>> {

@@ -1,8 +1,9 @@
-//! Merging runs and dropping expired records, on one thread for the whole process.
+//! Size-tiered compaction: merging sorted files and dropping expired records, on one thread for the whole
+//! process.
 //!
-//! Runs fall into tiers by size, each 16 times the last, and 16 runs of a tier become one. So a tier adds at most
-//! 15 filter probes, and a record that starts in a full table is written three times on its way into a run of 13
-//! million. Runs that are merged were made at about the same time, so most files expire whole.
+//! Files fall into tiers by size, each 16 times the last, and 16 files of a tier become one. So a tier adds at most
+//! 15 filter probes, and a record that starts in a full memtable is written three times on its way into a sorted file of 13
+//! million. Files that are merged were made at about the same time, so most files expire whole.
 //!
 //! A merge needs room for its output beside its inputs, which in the top tier is a whole index. It waits while it
 //! would take over half of the disk's free space beyond [`KEPT_BYTES`], and meanwhile its tier costs more probes.
@@ -16,21 +17,22 @@ use std::{
 };
 
 use crate::{
-    Minute,
-    index::{self, Shared, State},
-    key,
-    run::{Run, Writer},
+    Minute, key,
+    shared::{self, MergeStatus, Shared, State},
+    sorted_file::{SortedFile, Writer},
 };
 
+/// How many files of one tier are merged into one, which is also the ratio between the tiers' sizes.
 const FAN_IN: usize = 16;
-/// Tiers start at 1,024, 16,384, 262,144 and so on, which puts a full table well inside one.
+/// The unit of the tiers' sizes. They start at 1,024, 16,384, 262,144 and so on, which puts a full memtable
+/// well inside one.
 const SMALLEST_RECORDS: usize = 64;
-/// How long after its first record has expired a run is left to expire whole, before it is rewritten. So a run is
+/// How long after its first record has expired a sorted file is left to expire whole, before it is rewritten. So a sorted file is
 /// rewritten about once a day at most, and an hour of the day is left for the rewriting and the next checkpoint.
 const LINGER: Duration = Duration::from_hours(23);
 /// Merges up to this size never wait for room, since small files would soon pile up.
 const SMALL_BYTES: u64 = 64 << 20;
-/// Larger merges leave this much free. On a nearly full disk, that space is needed to settle what has filled it.
+/// Larger merges leave this much free. On a nearly full disk, that space is needed to finish the reports that have filled it.
 const KEPT_BYTES: u64 = 2 << 30;
 
 /// An index is in the queue at most once, which bounds it.
@@ -41,62 +43,40 @@ static QUEUE: LazyLock<mpsc::Sender<Weak<Shared>>> = LazyLock::new(|| {
     sender
 });
 
-#[derive(Default)]
-pub(crate) enum Status {
-    #[default]
-    Idle,
-    Busy,
-    /// Merging waits until a checkpoint has reported this.
-    Failed(io::Error),
-}
-
-impl Status {
-    pub fn is_busy(&self) -> bool {
-        matches!(self, Self::Busy)
-    }
-
-    pub fn take_failure(&mut self) -> io::Result<()> {
-        match std::mem::take(self) {
-            Self::Failed(error) => return Err(error),
-            other => *self = other,
-        }
-        Ok(())
-    }
-}
-
 /// Queues the index if it has work to do.
 pub(crate) fn request(index: &Arc<Shared>) {
     let mut state = index.state.write();
-    if matches!(state.merging, Status::Idle) {
+    if matches!(state.merging, MergeStatus::Idle) {
         queue(index, &mut state);
     }
 }
 
 fn queue(index: &Arc<Shared>, state: &mut State) {
     state.merging = if choose(state, room(index)).is_empty() {
-        Status::Idle
+        MergeStatus::Idle
     } else {
         QUEUE.send(Arc::downgrade(index)).expect("the merge thread never ends");
-        Status::Busy
+        MergeStatus::Busy
     };
 }
 
 /// Does one merge, then lets other indexes have their turn.
 fn step(index: &Arc<Shared>) {
     let state = index.state.read();
-    let (inputs, watermark) = (choose(&state, room(index)), state.watermark);
+    let inputs = choose(&state, room(index));
+    let watermark = state.watermark;
     drop(state);
     let outcome = merge(index, &inputs, watermark).map(|output| {
         let mut state = index.state.write();
-        index::remove(&mut state.runs, &inputs);
-        state.runs.extend(output.map(Arc::new));
+        shared::remove(&mut state.files, &inputs);
+        state.files.extend(output.map(Arc::new));
     });
     // Deleting a large file is slow, so it happens outside the lock.
     drop(inputs);
     let mut state = index.state.write();
     match outcome {
         Ok(()) => queue(index, &mut state),
-        Err(error) => state.merging = Status::Failed(error),
+        Err(error) => state.merging = MergeStatus::Failed(error),
     }
 }
 
@@ -106,40 +86,47 @@ fn room(index: &Shared) -> u64 {
     disk.map_or(0, |disk| (disk.f_bavail * disk.f_frsize).saturating_sub(KEPT_BYTES) / 2).max(SMALL_BYTES)
 }
 
-/// The runs to replace next: expired ones, else a full tier with all below it, else one with records that
+/// The files to replace next: expired ones, else a full tier with all below it, else one with records that
 /// expired long ago. Of those, the one that is furthest gone comes first.
-fn choose(State { runs, watermark, .. }: &State, room_bytes: u64) -> Vec<Arc<Run>> {
+fn choose(State { files, watermark, .. }: &State, room_bytes: u64) -> Vec<Arc<SortedFile>> {
     let expired: Vec<_> =
-        runs.iter().filter(|run| run.description.format.last_expiry <= *watermark).cloned().collect();
+        files.iter().filter(|file| file.description.format.last_expiry <= *watermark).cloned().collect();
     if !expired.is_empty() {
         return expired;
     }
-    let is_full = |&level: &u32| runs.iter().filter(|run| tier(run) == level).count() >= FAN_IN;
-    let levels: BTreeSet<_> = runs.iter().map(|run| tier(run)).collect();
-    let through = |level| runs.iter().filter(|run| tier(run) <= level).cloned().collect();
-    let is_stale = |run: &&Arc<Run>| run.earliest_expiry.since_epoch() + LINGER <= watermark.since_epoch();
-    let mut stale = Vec::from_iter(runs.iter().filter(is_stale));
-    stale.sort_by_key(|run| run.description.median_expiry);
-    let stale = stale.into_iter().map(|run| vec![run.clone()]);
-    let fits = |inputs: &Vec<Arc<Run>>| inputs.iter().map(|run| run.disk_bytes()).sum::<u64>() <= room_bytes;
+    let is_full = |&level: &u32| files.iter().filter(|file| tier(file) == level).count() >= FAN_IN;
+    let levels: BTreeSet<_> = files.iter().map(|file| tier(file)).collect();
+    let through = |level| files.iter().filter(|file| tier(file) <= level).cloned().collect();
+    let is_stale =
+        |file: &&Arc<SortedFile>| file.earliest_expiry.since_epoch() + LINGER <= watermark.since_epoch();
+    let mut stale = Vec::from_iter(files.iter().filter(is_stale));
+    stale.sort_by_key(|file| file.description.median_expiry);
+    let stale = stale.into_iter().map(|file| vec![file.clone()]);
+    let fits = |inputs: &Vec<Arc<SortedFile>>| {
+        inputs.iter().map(|file| file.disk_bytes()).sum::<u64>() <= room_bytes
+    };
     levels.into_iter().rev().filter(is_full).map(through).chain(stale).find(fits).unwrap_or_default()
 }
 
-fn tier(run: &Run) -> u32 {
-    (run.description.records / SMALLEST_RECORDS).max(1).ilog(FAN_IN)
+fn tier(file: &SortedFile) -> u32 {
+    (file.description.records / SMALLEST_RECORDS).max(1).ilog(FAN_IN)
 }
 
-/// Writes the inputs' unexpired records, if there are any, as one run.
-fn merge(index: &Arc<Shared>, inputs: &[Arc<Run>], watermark: Minute) -> io::Result<Option<Run>> {
-    let formats = inputs.iter().map(|run| run.description.format);
+/// Writes the inputs' unexpired records, if there are any, as one file.
+fn merge(
+    index: &Arc<Shared>,
+    inputs: &[Arc<SortedFile>],
+    watermark: Minute,
+) -> io::Result<Option<SortedFile>> {
+    let formats = inputs.iter().map(|file| file.description.format);
     let last_expiry = formats.clone().map(|format| format.last_expiry).max();
     let Some(last_expiry) = last_expiry.filter(|&last| last > watermark) else { return Ok(None) };
     let first_expiry =
         formats.map(|format| format.first_expiry).fold(last_expiry, Minute::min).max(watermark);
-    let most_records = inputs.iter().map(|run| run.description.records).sum();
+    let most_records = inputs.iter().map(|file| file.description.records).sum();
 
-    let mut scans = inputs.iter().map(|run| run.scan()).collect::<io::Result<Vec<_>>>()?;
-    let run = Writer::new(&index.folder, most_records, first_expiry..=last_expiry)?.write(|end, out| {
+    let mut scans = inputs.iter().map(|file| file.scan()).collect::<io::Result<Vec<_>>>()?;
+    let file = Writer::new(&index.folder, most_records, first_expiry..=last_expiry)?.write(|end, out| {
         if Arc::strong_count(index) == 1 {
             return Err(io::Error::other("the index was closed"));
         }
@@ -151,7 +138,7 @@ fn merge(index: &Arc<Shared>, inputs: &[Arc<Run>], watermark: Minute) -> io::Res
         out.sort_by_key(|record| key::place(record.key));
         Ok(())
     })?;
-    Ok(Some(run))
+    Ok(Some(file))
 }
 
 #[cfg(test)]
@@ -159,8 +146,8 @@ mod tests {
     use super::*;
     use crate::{
         Record,
-        run::Folder,
-        table::{self, Table},
+        memtable::{self, Memtable},
+        sorted_file::Folder,
     };
 
     #[test]
@@ -169,13 +156,15 @@ mod tests {
         let (folder, mut state) =
             (Folder { work_dir: dir.path().into(), name: "ids".into() }, State::default());
         for records in [[10; FAN_IN], [2000; FAN_IN]].concat() {
-            let mut table = Table::default();
+            let mut memtable = Memtable::default();
             for _ in 0..records {
-                table.insert(Record { key: rand::random(), value: 0, expires: Minute(1) }, Minute(0));
+                memtable.insert(Record { key: rand::random(), value: 0, expires: Minute(1) }, Minute(0));
             }
-            state.runs.extend(table::flush(&[table.into()], Minute(0), &folder).unwrap().map(Arc::new));
+            state
+                .files
+                .extend(memtable::flush(&[memtable.into()], Minute(0), &folder).unwrap().map(Arc::new));
         }
-        let bytes: u64 = state.runs.iter().map(|run| run.disk_bytes()).sum();
+        let bytes: u64 = state.files.iter().map(|file| file.disk_bytes()).sum();
         assert_eq!([bytes, bytes - 1, 0].map(|room| choose(&state, room).len()), [2 * FAN_IN, FAN_IN, 0]);
     }
 }

@@ -1,7 +1,7 @@
 //! A page: up to 128 records in key order, then a CRC-32.
 //!
-//! A record is its key, its value, and its expiry's distance from the run's earliest, all little-endian. The
-//! checksum also covers the run's ID and the page's number, so a sound page in the wrong place fails it.
+//! A record is its key, its value, and its expiry's distance from the file's earliest, all little-endian. The
+//! checksum also covers the file's ID and the page's number, so a sound page in the wrong place fails it.
 
 use std::ops::Range;
 
@@ -9,33 +9,35 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Minute, Record};
 
+/// The records in a full page, about 3.3 KB, which is what one lookup reads.
 pub(crate) const PAGE_RECORDS: usize = 128;
 const KEY_AND_VALUE_BYTES: usize = 24;
 const CHECKSUM_BYTES: usize = 4;
 
-/// How one run's pages are encoded.
+/// How one file's pages are encoded.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Format {
-    pub run_id: u64,
+pub(crate) struct PageFormat {
+    pub file_id: u64,
     /// No record expires before this.
     pub first_expiry: Minute,
     /// No record expires after this.
     pub last_expiry: Minute,
 }
 
-impl Format {
+impl PageFormat {
     /// Where a page lies in a file of `records` records.
-    pub fn span(&self, page: usize, records: usize) -> Range<u64> {
+    pub(crate) fn span(&self, page: usize, records: usize) -> Range<u64> {
         self.size(page * PAGE_RECORDS)..self.size(records.min((page + 1) * PAGE_RECORDS))
     }
 
     /// The size in bytes of the pages that hold `records` records.
-    pub fn size(&self, records: usize) -> u64 {
+    pub(crate) fn size(&self, records: usize) -> u64 {
         (records * self.record_bytes() + records.div_ceil(PAGE_RECORDS) * CHECKSUM_BYTES) as u64
     }
 
-    pub fn encode(&self, page: usize, records: &[Record], out: &mut Vec<u8>) {
-        let (start, width) = (out.len(), self.record_bytes());
+    pub(crate) fn encode(&self, page: usize, records: &[Record], out: &mut Vec<u8>) {
+        let start = out.len();
+        let width = self.record_bytes();
         let end = start + records.len() * width;
         out.resize(end + CHECKSUM_BYTES, 0);
         for (at, record) in records.iter().enumerate() {
@@ -50,7 +52,7 @@ impl Format {
     }
 
     /// The page's records, or `None` if it is damaged.
-    pub fn decode(&self, page: usize, bytes: &[u8]) -> Option<impl Iterator<Item = Record>> {
+    pub(crate) fn decode(&self, page: usize, bytes: &[u8]) -> Option<impl Iterator<Item = Record>> {
         let (body, checksum) = bytes.split_last_chunk::<CHECKSUM_BYTES>()?;
         let width = self.record_bytes();
         let expiry_mask = ((1u64 << (8 * (width - KEY_AND_VALUE_BYTES))) - 1) as u32;
@@ -71,7 +73,7 @@ impl Format {
     }
 
     fn checksum(&self, page: usize, body: &[u8]) -> [u8; CHECKSUM_BYTES] {
-        let mut hasher = crc32fast::Hasher::new_with_initial(self.run_id as u32 ^ page as u32);
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.file_id as u32 ^ page as u32);
         hasher.update(body);
         hasher.finalize().to_le_bytes()
     }

@@ -1,15 +1,13 @@
-//! A run: an immutable file of records in key order.
+//! A sorted file: an immutable file of records in key order.
 //!
 //! The file is a sequence of pages, then a summary that is kept in memory: a version tag, the filter, and where
 //! each page starts in the key space. Opening reads and checks the summary alone; a page is checked whenever it
 //! is read. Reads are rare, so no file descriptor is held between them.
 
-mod write;
-
 use std::{
     fs::{self, File},
-    io::{self, Read, Seek, SeekFrom},
-    ops::Range,
+    io::{self, Read, Seek, SeekFrom, Write},
+    ops::{Range, RangeInclusive},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -17,24 +15,27 @@ use std::{
 use bytemuck::{cast_slice, cast_slice_mut};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::write::Writer;
 use crate::{
     Minute, Record,
-    filter::{Filter, Shape},
+    filter::{Builder, Filter, Shape},
     invalid, key,
-    page::{Format, PAGE_RECORDS},
+    page::{PAGE_RECORDS, PageFormat},
 };
 
+/// The first bytes of a summary, which end in the file format's version.
 const TAG: [u8; 8] = *b"ss-ids\x00\x01";
 /// How many pages a scan reads at once.
 const SCAN_PAGES: usize = 16;
+/// How many pages, about 14 MB, are written between syncs. Syncing as it goes keeps a large merge from stalling the
+/// log's syncs on the same disk.
+const SYNC_PAGES: usize = 4096;
 
 const _: () = assert!(cfg!(target_endian = "little"), "summaries are stored as they lie in memory");
 
-/// What a manifest says about a run.
+/// What a manifest says about a sorted file.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Description {
-    pub format: Format,
+    pub format: PageFormat,
     pub records: usize,
     /// About half of the records have expired by then.
     pub median_expiry: Minute,
@@ -42,37 +43,38 @@ pub(crate) struct Description {
     summary_checksum: u32,
 }
 
-pub(crate) struct Run {
+/// An open sorted file, with the summary that lookups need.
+pub(crate) struct SortedFile {
     pub description: Description,
-    /// No record expires before this. It is exact, unless the run was opened from a checkpoint.
+    /// No record expires before this. It is exact, unless the file was opened from a checkpoint.
     pub earliest_expiry: Minute,
-    file: WorkFile,
+    name: WorkFile,
     filter: Filter,
     /// The [`key::place`] of each page's first record.
     fences: Vec<u64>,
 }
 
-impl Run {
-    /// Opens the run in a checkpoint's directory, which is not needed afterwards.
-    pub fn open(folder: &Folder, checkpoint: &Path, description: Description) -> io::Result<Self> {
-        let source = folder.path_in(checkpoint, description.format.run_id);
-        let mut run = Self {
+impl SortedFile {
+    /// Opens the file in a checkpoint's directory, which is not needed afterwards.
+    pub(crate) fn open(folder: &Folder, checkpoint: &Path, description: Description) -> io::Result<Self> {
+        let source = folder.path_in(checkpoint, description.format.file_id);
+        let mut sorted = Self {
             description,
             earliest_expiry: description.format.first_expiry,
-            file: folder.new_file(),
+            name: folder.new_file(),
             filter: Filter::default(),
             fences: vec![0; description.records.div_ceil(PAGE_RECORDS)],
         };
-        fs::hard_link(&source, &run.file.0).and_then(|()| run.read_summary()).map_err(|error| {
+        fs::hard_link(&source, &sorted.name.0).and_then(|()| sorted.read_summary()).map_err(|error| {
             let missing = error.kind() == io::ErrorKind::NotFound;
             let kind = if missing { io::ErrorKind::InvalidData } else { error.kind() };
             io::Error::new(kind, format!("{}: {error}", source.display()))
         })?;
-        Ok(run)
+        Ok(sorted)
     }
 
     fn read_summary(&mut self) -> io::Result<()> {
-        let mut file = File::open(&self.file.0)?;
+        let mut file = File::open(&self.name.0)?;
         if file.metadata()?.len() != self.disk_bytes() {
             return Err(invalid("the replay index file has the wrong length".into()));
         }
@@ -87,12 +89,17 @@ impl Run {
         Ok(())
     }
 
-    pub fn link_into(&self, folder: &Folder, checkpoint: &Path) -> io::Result<()> {
-        fs::hard_link(&self.file.0, folder.path_in(checkpoint, self.description.format.run_id))
+    pub(crate) fn link_into(&self, folder: &Folder, checkpoint: &Path) -> io::Result<()> {
+        fs::hard_link(&self.name.0, folder.path_in(checkpoint, self.description.format.file_id))
     }
 
-    /// Fills in `owners[i]` wherever this run holds an unexpired record under `keys[i]`.
-    pub fn find(&self, keys: &[u128], watermark: Minute, owners: &mut [Option<u64>]) -> io::Result<()> {
+    /// Fills in `owners[i]` wherever this file holds an unexpired record under `keys[i]`.
+    pub(crate) fn find(
+        &self,
+        keys: &[u128],
+        watermark: Minute,
+        owners: &mut [Option<u64>],
+    ) -> io::Result<()> {
         let mut candidates = self.filter.candidates(keys);
         candidates.retain(|&at| owners[at].is_none());
         if candidates.is_empty() {
@@ -110,15 +117,15 @@ impl Run {
         Ok(())
     }
 
-    pub fn scan(&self) -> io::Result<Scan<'_>> {
+    pub(crate) fn scan(&self) -> io::Result<Scan<'_>> {
         Ok(Scan { reader: Reader::new(self)?, next_page: 0, taken: 0 })
     }
 
-    pub fn memory_bytes(&self) -> u64 {
+    pub(crate) fn memory_bytes(&self) -> u64 {
         (TAG.len() + self.description.filter.bytes() + size_of_val(&self.fences[..])) as u64
     }
 
-    pub fn disk_bytes(&self) -> u64 {
+    pub(crate) fn disk_bytes(&self) -> u64 {
         self.description.format.size(self.description.records) + self.memory_bytes()
     }
 }
@@ -133,7 +140,7 @@ fn checksum<'a>(summary: impl Iterator<Item = &'a [u8]>) -> u32 {
     hasher.finalize()
 }
 
-/// Reads a whole run in key order.
+/// Reads a whole file in key order.
 pub(crate) struct Scan<'a> {
     reader: Reader<'a>,
     next_page: usize,
@@ -143,13 +150,13 @@ pub(crate) struct Scan<'a> {
 
 impl Scan<'_> {
     /// Moves to `out` the remaining records whose [`key::place`] is at most `end`.
-    pub fn take_through(&mut self, end: u64, out: &mut Vec<Record>) -> io::Result<()> {
+    pub(crate) fn take_through(&mut self, end: u64, out: &mut Vec<Record>) -> io::Result<()> {
         loop {
             let rest = &self.reader.records[self.taken..];
             let count = rest.partition_point(|record| key::place(record.key) <= end);
             out.extend_from_slice(&rest[..count]);
             self.taken += count;
-            let pages = self.next_page..self.reader.run.fences.len().min(self.next_page + SCAN_PAGES);
+            let pages = self.next_page..self.reader.sorted.fences.len().min(self.next_page + SCAN_PAGES);
             if count < rest.len() || pages.is_empty() {
                 return Ok(());
             }
@@ -159,21 +166,22 @@ impl Scan<'_> {
     }
 }
 
+/// Reads and checks ranges of pages, reusing its buffers.
 struct Reader<'a> {
-    run: &'a Run,
+    sorted: &'a SortedFile,
     file: File,
     bytes: Vec<u8>,
     records: Vec<Record>,
 }
 
 impl<'a> Reader<'a> {
-    fn new(run: &'a Run) -> io::Result<Self> {
-        Ok(Self { run, file: File::open(&run.file.0)?, bytes: Vec::new(), records: Vec::new() })
+    fn new(sorted: &'a SortedFile) -> io::Result<Self> {
+        Ok(Self { sorted, file: File::open(&sorted.name.0)?, bytes: Vec::new(), records: Vec::new() })
     }
 
     fn read(&mut self, pages: Range<usize>) -> io::Result<&[Record]> {
-        let Description { format, records, .. } = self.run.description;
-        let path = self.run.file.0.display();
+        let Description { format, records, .. } = self.sorted.description;
+        let path = self.sorted.name.0.display();
         let damaged = |page| invalid(format!("{path}: page {page} of the replay index file is damaged"));
         let start = format.size(pages.start * PAGE_RECORDS);
         self.bytes.resize((format.size(records.min(pages.end * PAGE_RECORDS)) - start) as usize, 0);
@@ -188,6 +196,98 @@ impl<'a> Reader<'a> {
             self.records.extend(format.decode(page, bytes).ok_or_else(|| damaged(page))?);
         }
         Ok(&self.records)
+    }
+}
+
+/// Writes one sorted file, and builds its filter and fences on the way.
+pub(crate) struct Writer {
+    name: WorkFile,
+    file: File,
+    format: PageFormat,
+    filter: Builder,
+    fences: Vec<u64>,
+    records: usize,
+    earliest_expiry: Minute,
+    median_expiry: Minute,
+    synced_pages: usize,
+    buffer: Vec<u8>,
+}
+
+impl Writer {
+    pub(crate) fn new(
+        folder: &Folder,
+        most_records: usize,
+        expiries: RangeInclusive<Minute>,
+    ) -> io::Result<Self> {
+        let name = folder.new_file();
+        let (first_expiry, last_expiry) = expiries.into_inner();
+        Ok(Self {
+            file: File::create_new(&name.0)?,
+            name,
+            format: PageFormat { file_id: rand::random(), first_expiry, last_expiry },
+            filter: Builder::new(most_records),
+            fences: Vec::with_capacity(most_records.div_ceil(PAGE_RECORDS)),
+            records: 0,
+            earliest_expiry: last_expiry,
+            median_expiry: last_expiry,
+            synced_pages: 0,
+            buffer: Vec::new(),
+        })
+    }
+
+    /// Writes and syncs the file. Each call of `take_through` fills an empty vector with the remaining records
+    /// up to a [`key::place`], in key order.
+    pub(crate) fn write(
+        mut self,
+        mut take_through: impl FnMut(u64, &mut Vec<Record>) -> io::Result<()>,
+    ) -> io::Result<SortedFile> {
+        let mut segment = Vec::new();
+        let mut unwritten = Vec::new();
+        while let Some(end) = self.filter.next_segment_end() {
+            take_through(end, &mut segment)?;
+            self.filter.push_segment(segment.iter().map(|record| record.key));
+            unwritten.append(&mut segment);
+            let whole_pages = unwritten.len() / PAGE_RECORDS * PAGE_RECORDS;
+            self.write_pages(unwritten.drain(..whole_pages).as_slice())?;
+        }
+        self.write_pages(&unwritten)?;
+        self.finish()
+    }
+
+    fn write_pages(&mut self, records: &[Record]) -> io::Result<()> {
+        self.buffer.clear();
+        for page in records.chunks(PAGE_RECORDS) {
+            if self.fences.is_empty() {
+                // Keys are hashes, so any page is a fair sample.
+                let mut expiries: Vec<_> = page.iter().map(|record| record.expires).collect();
+                self.median_expiry = *expiries.select_nth_unstable(page.len() / 2).1;
+            }
+            self.format.encode(self.fences.len(), page, &mut self.buffer);
+            self.fences.push(key::place(page[0].key));
+        }
+        self.records += records.len();
+        self.earliest_expiry =
+            records.iter().map(|record| record.expires).fold(self.earliest_expiry, Minute::min);
+        self.file.write_all(&self.buffer)?;
+        if self.fences.len() >= self.synced_pages + SYNC_PAGES {
+            self.synced_pages = self.fences.len();
+            self.file.sync_data()?;
+        }
+        Ok(())
+    }
+
+    fn finish(self) -> io::Result<SortedFile> {
+        let Self { name, mut file, format, filter, fences, records, earliest_expiry, median_expiry, .. } =
+            self;
+        let filter = filter.finish();
+        for part in summary(&filter, &fences) {
+            file.write_all(part)?;
+        }
+        file.sync_data()?;
+        let summary_checksum = checksum(summary(&filter, &fences));
+        let description =
+            Description { format, records, median_expiry, filter: filter.shape(), summary_checksum };
+        Ok(SortedFile { description, earliest_expiry, name, filter, fences })
     }
 }
 
@@ -223,20 +323,20 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::table::{self, Table};
+    use crate::memtable::{self, Memtable};
 
     #[test]
     fn finds_keys_that_share_a_place_across_several_pages() {
         let dir = tempfile::tempdir().unwrap();
         let folder = Folder { work_dir: dir.path().into(), name: "ids".into() };
         let keys: Vec<u128> = (0..1200).map(|number| (number % 3) << 64 | number).collect();
-        let mut table = Table::default();
+        let mut memtable = Memtable::default();
         for &key in &keys {
-            table.insert(Record { key, value: key as u64, expires: Minute(1) }, Minute(0));
+            memtable.insert(Record { key, value: key as u64, expires: Minute(1) }, Minute(0));
         }
-        let run = table::flush(&[Arc::new(table)], Minute(0), &folder).unwrap().unwrap();
+        let sorted = memtable::flush(&[Arc::new(memtable)], Minute(0), &folder).unwrap().unwrap();
         let mut owners = vec![None; keys.len()];
-        run.find(&keys, Minute(0), &mut owners).unwrap();
+        sorted.find(&keys, Minute(0), &mut owners).unwrap();
         assert_eq!(owners, (0..1200).map(Some).collect::<Vec<_>>());
     }
 }

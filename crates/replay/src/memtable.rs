@@ -1,0 +1,102 @@
+//! The memtable: a hash map of the records that are in no sorted file yet.
+
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    hash::{BuildHasherDefault, Hasher},
+    io,
+    sync::Arc,
+};
+
+use crate::{
+    Minute, Record, key,
+    sorted_file::{Folder, SortedFile, Writer},
+};
+
+/// The size at which a memtable asks for a checkpoint. The map doubles past 57,344 records (2.2 MB), and
+/// stopping short of that leaves room for the calls under way.
+const FULL_RECORDS: usize = 50_000;
+
+#[derive(Default)]
+pub(crate) struct Memtable(HashMap<u128, Held, BuildHasherDefault<KeyHasher>>);
+
+/// A record without its key.
+struct Held {
+    value: u64,
+    expires: Minute,
+}
+
+impl Memtable {
+    /// Inserts the record, unless an unexpired one is there: then gives that one's value.
+    pub(crate) fn insert(
+        &mut self,
+        Record { key, value, expires }: Record,
+        watermark: Minute,
+    ) -> Option<u64> {
+        match self.0.entry(key) {
+            Entry::Occupied(held) if held.get().expires > watermark => Some(held.get().value),
+            entry => {
+                entry.insert_entry(Held { value, expires });
+                None
+            }
+        }
+    }
+
+    pub(crate) fn get(&self, key: u128, watermark: Minute) -> Option<u64> {
+        self.0.get(&key).filter(|held| held.expires > watermark).map(|held| held.value)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.len() >= FULL_RECORDS
+    }
+
+    /// The map has eight buckets for each seven records that it can hold, and a control byte for each.
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        (self.0.capacity() * 8 / 7 * (size_of::<(u128, Held)>() + 1)) as u64
+    }
+}
+
+/// Writes the memtables' unexpired records, if there are any, as one file.
+pub(crate) fn flush(
+    memtables: &[Arc<Memtable>],
+    watermark: Minute,
+    folder: &Folder,
+) -> io::Result<Option<SortedFile>> {
+    let mut records = Vec::with_capacity(memtables.iter().map(|memtable| memtable.len()).sum());
+    for memtable in memtables {
+        let live = memtable.0.iter().filter(|(_, held)| held.expires > watermark);
+        records.extend(live.map(|(&key, &Held { value, expires })| Record { key, value, expires }));
+    }
+    let expiries = records.iter().map(|record| record.expires);
+    let Some((first, last)) = expiries.clone().min().zip(expiries.max()) else { return Ok(None) };
+    records.sort_unstable_by_key(|record| key::place(record.key));
+    let mut rest = &records[..];
+    let file = Writer::new(folder, records.len(), first..=last)?.write(|end, out| {
+        let segment;
+        (segment, rest) = rest.split_at(rest.partition_point(|record| key::place(record.key) <= end));
+        out.extend_from_slice(segment);
+        Ok(())
+    })?;
+    Ok(Some(file))
+}
+
+/// A cheap hasher for the map. Keys are already secret-keyed hashes, so nobody can choose ones that collide.
+#[derive(Default)]
+struct KeyHasher(u64);
+
+impl Hasher for KeyHasher {
+    fn write(&mut self, _: &[u8]) {
+        unreachable!("only 128-bit keys are hashed");
+    }
+
+    fn write_u128(&mut self, key: u128) {
+        self.0 = key::hash(key);
+    }
+
+    fn finish(&self) -> u64 {
+        self.0
+    }
+}

@@ -1,0 +1,83 @@
+//! The part of an index that its owner, its checkpoints and the merge thread all use, under one lock.
+
+use std::{io, sync::Arc};
+
+use parking_lot::RwLock;
+
+use crate::{
+    Minute,
+    memtable::{self, Memtable},
+    sorted_file::{Folder, SortedFile},
+};
+
+/// What checkpoints and merges share with the index.
+pub(crate) struct Shared {
+    pub folder: Folder,
+    pub state: RwLock<State>,
+}
+
+/// Everything in an index but the memtable that takes inserts.
+#[derive(Default)]
+pub(crate) struct State {
+    pub watermark: Minute,
+    /// Tables that checkpoints have frozen but not yet written.
+    pub frozen: Vec<Arc<Memtable>>,
+    pub files: Vec<Arc<SortedFile>>,
+    pub merging: MergeStatus,
+}
+
+impl Shared {
+    /// Replaces frozen memtables with a sorted file.
+    pub(crate) fn flush(
+        &self,
+        memtables: &[Arc<Memtable>],
+        watermark: Minute,
+    ) -> io::Result<Option<Arc<SortedFile>>> {
+        let file = memtable::flush(memtables, watermark, &self.folder)?.map(Arc::new);
+        let mut state = self.state.write();
+        remove(&mut state.frozen, memtables);
+        state.files.extend(file.clone());
+        Ok(file)
+    }
+}
+
+impl State {
+    /// The unexpired value under each key, in the frozen memtables or the files.
+    pub(crate) fn find(&self, keys: &[u128]) -> io::Result<Vec<Option<u64>>> {
+        let frozen = |&key: &u128| self.frozen.iter().find_map(|memtable| memtable.get(key, self.watermark));
+        let mut owners: Vec<_> = keys.iter().map(frozen).collect();
+        for file in self.files.iter().filter(|file| file.description.format.last_expiry > self.watermark) {
+            file.find(keys, self.watermark, &mut owners)?;
+        }
+        Ok(owners)
+    }
+}
+
+/// Removes from `list` the very items that `gone` points to.
+pub(crate) fn remove<T>(list: &mut Vec<Arc<T>>, gone: &[Arc<T>]) {
+    list.retain(|item| !gone.iter().any(|gone| Arc::ptr_eq(item, gone)));
+}
+
+/// Whether the merge thread has work for an index.
+#[derive(Default)]
+pub(crate) enum MergeStatus {
+    #[default]
+    Idle,
+    Busy,
+    /// Merging waits until a checkpoint has reported this.
+    Failed(io::Error),
+}
+
+impl MergeStatus {
+    pub(crate) fn is_busy(&self) -> bool {
+        matches!(self, Self::Busy)
+    }
+
+    pub(crate) fn take_failure(&mut self) -> io::Result<()> {
+        match std::mem::take(self) {
+            Self::Failed(error) => return Err(error),
+            other => *self = other,
+        }
+        Ok(())
+    }
+}
