@@ -12,8 +12,7 @@ use serde_with::{As, Same};
 
 use crate::{
     BucketState, Closed, Format, TaskKey,
-    format::StoredLayout,
-    format::broken_invariant,
+    format::{StoredLayout, broken_invariant},
     message::requests,
     refusals::{CountRefusals, Refusals},
 };
@@ -34,41 +33,51 @@ requests! {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadFormat;
 
-/// Brings a group's copy of control's decisions forward.
+/// Brings a lane's or a shard's copy of control's decisions forward: which buckets are closed, and the
+/// watermark.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Close {
+    /// The closed buckets of each task that has changed.
     pub tasks: Vec<(TaskKey, Closed)>,
     /// Control's watermark. It is given only when `tasks` leaves nothing out that is new to the group.
     pub watermark: Option<Time>,
 }
 
+/// Asks how far a group has followed control, so that the next [`Close`] need carry only what is new.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadRevisions;
 
 /// How far a group has followed control.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Revisions {
+    /// The [`Closed::revision`] that it holds for each task.
     pub tasks: BTreeMap<TaskKey, u64>,
+    /// Its copy of control's watermark, or `None` before its first whole [`Close`].
     pub watermark: Option<Time>,
 }
 
+/// Asks for one group's part of a batch.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadSums {
+    /// The task whose reports are added up.
     pub task: TaskKey,
+    /// The buckets to add up.
     pub interval: Interval,
 }
 
 /// One group's part of a batch, or several parts added up.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Sums {
+    /// The aggregate share, with the count and checksum of its reports.
     pub aggregation: BatchAggregation,
     /// The smallest interval that holds every aggregated report.
     pub span: Option<Interval>,
-    /// The tally can still change: a bucket is open, or has unsettled reports.
+    /// The sum can still change, because a bucket is open or has pending reports.
     pub unsettled: bool,
 }
 
 impl Sums {
+    /// Adds another group's part of the same batch.
     pub fn add(&mut self, other: &Self) {
         self.include(&other.aggregation, other.span);
         self.unsettled |= other.unsettled;
@@ -84,24 +93,33 @@ impl Sums {
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gone;
 
+/// Asks for one group's counts, for each bucket in order.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadLedger {
+    /// The task whose reports are counted.
     pub task: TaskKey,
 }
 
 /// What became of one bucket's reports.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
+    /// Every copy of a report that was stored. It equals the sum of the other counts.
     pub stored: u64,
+    /// The reports that are in the bucket's sum.
     pub aggregated: u64,
+    /// The reports that failed a check, by reason.
     #[serde(with = "As::<BTreeMap<StoredLayout, Same>>")]
     pub rejected: BTreeMap<Reason, u64>,
+    /// The copies that lost their claim to another with the same ID.
     pub duplicate: u64,
+    /// The reports that were aggregated or pending when their bucket expired.
     pub expired: u64,
+    /// The reports that are queued or in an open job.
     pub pending: u64,
 }
 
 impl Counts {
+    /// Adds the counts of another group or bucket.
     pub fn add(&mut self, other: &Self) {
         self.stored += other.stored;
         self.aggregated += other.aggregated;
@@ -119,7 +137,7 @@ impl Counts {
     }
 }
 
-/// One bucket's counts. Every report enters as pending, and leaves that state once.
+/// One bucket's counts and sum. Every report enters as pending, and leaves that state once.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Account {
     pub counts: Counts,
@@ -127,46 +145,48 @@ pub(crate) struct Account {
 }
 
 impl Account {
-    pub fn store(&mut self, count: u64) {
+    pub(crate) fn store(&mut self, count: u64) {
         self.counts.stored += count;
         self.counts.pending += count;
     }
 
-    pub fn aggregate(&mut self, aggregation: &BatchAggregation) -> io::Result<()> {
+    pub(crate) fn aggregate(&mut self, aggregation: &BatchAggregation) -> io::Result<()> {
         self.take_pending(aggregation.count)?;
         self.counts.aggregated += aggregation.count;
         self.aggregation.add(aggregation);
         Ok(())
     }
 
-    pub fn reject(&mut self, reason: Reason) -> io::Result<()> {
+    pub(crate) fn reject(&mut self, reason: Reason) -> io::Result<()> {
         self.take_pending(1)?;
         *self.counts.rejected.entry(reason).or_default() += 1;
         Ok(())
     }
 
-    pub fn drop_duplicate(&mut self) -> io::Result<()> {
+    pub(crate) fn drop_duplicate(&mut self) -> io::Result<()> {
         self.take_pending(1)?;
         self.counts.duplicate += 1;
         Ok(())
     }
 
-    /// To settle more reports than are pending would count one twice, so the replica stops instead.
+    /// To finish more reports than are pending would count one twice, so the replica stops instead.
     fn take_pending(&mut self, count: u64) -> io::Result<()> {
         let pending = self.counts.pending;
         self.counts.pending = pending.checked_sub(count).ok_or_else(|| {
-            broken_invariant(format_args!("{count} reports settle in a bucket that has {pending} pending"))
+            broken_invariant(format_args!("{count} reports finish in a bucket that has {pending} pending"))
         })?;
         Ok(())
     }
 }
 
+/// One task's accounts, with the group's copy of which buckets are closed.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct TaskAggregates {
     pub closed: Closed,
     pub accounts: BTreeMap<Bucket, Account>,
 }
 
+/// The part of a group's state that lanes and shards have in common.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Aggregates {
     /// The version that the group has switched to.
@@ -179,52 +199,53 @@ pub(crate) struct Aggregates {
 
 impl Aggregates {
     /// Notes the version of a command that is about to be applied. The first of a new version switches the group.
-    pub fn meet(&mut self, format: Format) {
+    pub(crate) fn note_format(&mut self, format: Format) {
         self.format = self.format.max(format);
     }
 
     /// `None` until the group has had a whole copy of control's decisions.
-    pub fn watermark(&self) -> Option<Time> {
+    pub(crate) fn watermark(&self) -> Option<Time> {
         self.watermark
     }
 
-    pub fn state(&self, task: TaskKey, bucket: Bucket) -> BucketState {
-        self.tasks.get(&task).map_or(BucketState::Open, |book| book.closed.state(bucket))
+    pub(crate) fn state(&self, task: TaskKey, bucket: Bucket) -> BucketState {
+        self.tasks.get(&task).map_or(BucketState::Open, |of_task| of_task.closed.state(bucket))
     }
 
     /// Whether nothing in `buckets` can count any more. Of several, some may have been collected before they expired.
-    pub fn has_expired(&self, task: TaskKey, buckets: Interval) -> bool {
+    pub(crate) fn has_expired(&self, task: TaskKey, buckets: Interval) -> bool {
         if buckets == Interval::of(buckets.start) {
             return self.state(task, buckets.start) == BucketState::Expired;
         }
-        self.tasks.get(&task).is_some_and(|book| buckets.end <= book.closed.expired_before())
+        self.tasks.get(&task).is_some_and(|of_task| buckets.end <= of_task.closed.expired_before())
     }
 
     /// How many reports of a bucket are pending.
-    pub fn pending(&self, task: TaskKey, bucket: Bucket) -> u64 {
-        let account = self.tasks.get(&task).and_then(|book| book.accounts.get(&bucket));
+    pub(crate) fn pending(&self, task: TaskKey, bucket: Bucket) -> u64 {
+        let account = self.tasks.get(&task).and_then(|of_task| of_task.accounts.get(&bucket));
         account.map_or(0, |account| account.counts.pending)
     }
 
     /// Each bucket that has pending reports, with their number, in order.
-    pub fn pending_by_bucket(&self, task: TaskKey) -> impl Iterator<Item = (Bucket, u64)> {
-        let live = self.tasks.get(&task).map(|book| book.accounts.range(book.closed.expired_before()..));
+    pub(crate) fn pending_by_bucket(&self, task: TaskKey) -> impl Iterator<Item = (Bucket, u64)> {
+        let live =
+            self.tasks.get(&task).map(|of_task| of_task.accounts.range(of_task.closed.expired_before()..));
         let counts = live.into_iter().flatten().map(|(&bucket, account)| (bucket, account.counts.pending));
         counts.filter(|&(_, pending)| pending > 0)
     }
 
-    pub fn account(&mut self, task: TaskKey, bucket: Bucket) -> &mut Account {
+    pub(crate) fn account(&mut self, task: TaskKey, bucket: Bucket) -> &mut Account {
         self.tasks.entry(task).or_default().accounts.entry(bucket).or_default()
     }
 
-    pub fn close(&mut self, command: Close) {
+    pub(crate) fn close(&mut self, command: Close) {
         self.watermark = self.watermark.max(command.watermark);
         for (task, closed) in command.tasks {
-            let book = self.tasks.entry(task).or_default();
-            if closed.revision() <= book.closed.revision() {
+            let of_task = self.tasks.entry(task).or_default();
+            if closed.revision() <= of_task.closed.revision() {
                 continue;
             }
-            for (&bucket, account) in book.accounts.range_mut(book.closed.expired_before()..) {
+            for (&bucket, account) in of_task.accounts.range_mut(of_task.closed.expired_before()..) {
                 match closed.state(bucket) {
                     BucketState::Open | BucketState::Sealed => continue,
                     BucketState::Collected => {}
@@ -232,37 +253,37 @@ impl Aggregates {
                 }
                 account.aggregation = BatchAggregation::default();
             }
-            book.closed = closed;
+            of_task.closed = closed;
         }
     }
 
     /// Adds a node's counts of refused uploads, unless they have been added before.
-    pub fn count_refusals(&mut self, batch: CountRefusals) -> bool {
-        self.refusals.count(batch, self.watermark.unwrap_or_default())
+    pub(crate) fn count_refusals(&mut self, update: CountRefusals) -> bool {
+        self.refusals.count(update, self.watermark.unwrap_or_default())
     }
 
-    pub fn revisions(&self, _: ReadRevisions) -> Revisions {
-        let tasks = self.tasks.iter().map(|(&task, book)| (task, book.closed.revision())).collect();
+    pub(crate) fn revisions(&self, _: ReadRevisions) -> Revisions {
+        let tasks = self.tasks.iter().map(|(&task, of_task)| (task, of_task.closed.revision())).collect();
         Revisions { tasks, watermark: self.watermark }
     }
 
-    pub fn sums(&self, ReadSums { task, interval }: ReadSums) -> Result<Sums, Gone> {
-        let Some(book) = self.tasks.get(&task) else {
+    pub(crate) fn sums(&self, ReadSums { task, interval }: ReadSums) -> Result<Sums, Gone> {
+        let Some(of_task) = self.tasks.get(&task) else {
             return Ok(Sums { unsettled: true, ..Sums::default() });
         };
-        if book.closed.any_final(interval) {
+        if of_task.closed.any_final(interval) {
             return Err(Gone);
         }
-        let mut sums = Sums { unsettled: !book.closed.all_sealed(interval), ..Sums::default() };
-        for (&bucket, account) in book.accounts.range(interval.range()) {
+        let mut sums = Sums { unsettled: !of_task.closed.all_sealed(interval), ..Sums::default() };
+        for (&bucket, account) in of_task.accounts.range(interval.range()) {
             sums.include(&account.aggregation, (account.aggregation.count > 0).then(|| Interval::of(bucket)));
             sums.unsettled |= account.counts.pending > 0;
         }
         Ok(sums)
     }
 
-    pub fn ledger(&self, ReadLedger { task }: ReadLedger) -> Vec<(Bucket, Counts)> {
-        let accounts = self.tasks.get(&task).into_iter().flat_map(|book| &book.accounts);
+    pub(crate) fn ledger(&self, ReadLedger { task }: ReadLedger) -> Vec<(Bucket, Counts)> {
+        let accounts = self.tasks.get(&task).into_iter().flat_map(|of_task| &of_task.accounts);
         accounts.map(|(&bucket, account)| (bucket, account.counts.clone())).collect()
     }
 }
@@ -272,7 +293,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn settling_a_report_that_is_not_pending_is_a_broken_invariant_and_changes_no_count() {
+    fn finishing_a_report_that_is_not_pending_is_a_broken_invariant_and_changes_no_count() {
         let mut account = Account::default();
         account.store(1);
         let mut two = BatchAggregation::default();

@@ -1,62 +1,71 @@
 //! Which of a task's buckets take no more reports. Control decides, and lanes and shards hold copies.
 
-use std::collections::BTreeMap;
-
 use dap::{Bucket, Interval};
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+/// How far a time bucket has come on its way to being collected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum BucketState {
+    /// It takes reports.
     Open,
+    /// It belongs to a batch and takes no more reports, but the batch has no result yet.
     Sealed,
+    /// Its batch has a result, and its sums are deleted.
     Collected,
+    /// It grew too old without a result, and its sums are deleted.
     Expired,
 }
 
-/// A bucket only ever moves forward: open to sealed to collected, or from either of the first two to expired.
+/// The buckets of one task that take no more reports.
+///
+/// A bucket only ever moves forward: from open to sealed to collected, or from either of the first two to
+/// expired.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Closed {
     revision: u64,
-    sealed: Intervals,
-    collected: Intervals,
+    sealed: RangeSet<Bucket>,
+    collected: RangeSet<Bucket>,
     expired_before: Bucket,
 }
 
 impl Closed {
+    /// The state of one bucket. One that was collected stays so, however old it grows.
     pub fn state(&self, bucket: Bucket) -> BucketState {
-        if self.collected.overlaps(Interval::of(bucket)) {
+        if self.collected.overlaps(&Interval::of(bucket).range()) {
             BucketState::Collected
         } else if bucket < self.expired_before {
             BucketState::Expired
-        } else if self.sealed.overlaps(Interval::of(bucket)) {
+        } else if self.sealed.overlaps(&Interval::of(bucket).range()) {
             BucketState::Sealed
         } else {
             BucketState::Open
         }
     }
 
+    /// Whether `bucket` takes reports.
     pub fn is_open(&self, bucket: Bucket) -> bool {
         self.state(bucket) == BucketState::Open
     }
 
-    /// Grows with every change, so that a copy is only ever replaced by a later one.
+    /// A number that grows with every change, so that a copy is only ever replaced by a later one.
     pub fn revision(&self) -> u64 {
         self.revision
     }
 
     /// Whether any bucket of `interval` belongs to a batch, collected or not.
     pub(crate) fn any_sealed(&self, interval: Interval) -> bool {
-        self.sealed.overlaps(interval)
+        self.sealed.overlaps(&interval.range())
     }
 
     pub(crate) fn all_sealed(&self, interval: Interval) -> bool {
-        self.sealed.covers(interval)
+        self.sealed.get(&interval.start).is_some_and(|sealed| sealed.end >= interval.end)
     }
 
     /// Whether any bucket of `interval` is collected or expired.
     pub(crate) fn any_final(&self, interval: Interval) -> bool {
-        interval.start < self.expired_before || self.collected.overlaps(interval)
+        interval.start < self.expired_before || self.collected.overlaps(&interval.range())
     }
 
     pub(crate) fn expired_before(&self) -> Bucket {
@@ -64,13 +73,13 @@ impl Closed {
     }
 
     pub(crate) fn seal(&mut self, interval: Interval) {
-        self.sealed.insert(interval);
+        self.sealed.insert(interval.range());
         self.revision += 1;
     }
 
     pub(crate) fn collect(&mut self, interval: Interval) {
         self.seal(interval);
-        self.collected.insert(interval);
+        self.collected.insert(interval.range());
     }
 
     pub(crate) fn expire_before(&mut self, bucket: Bucket) {
@@ -81,26 +90,21 @@ impl Closed {
     }
 }
 
-/// A set of buckets, as the starts and ends of intervals that neither overlap nor touch.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Intervals(BTreeMap<Bucket, Bucket>);
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
 
-impl Intervals {
-    fn overlaps(&self, interval: Interval) -> bool {
-        self.0.range(..interval.end).next_back().is_some_and(|(_, &end)| end > interval.start)
-    }
+    use super::*;
+    use crate::format::{append, decode};
 
-    fn covers(&self, interval: Interval) -> bool {
-        self.0.range(..=interval.start).next_back().is_some_and(|(_, &end)| end >= interval.end)
-    }
-
-    fn insert(&mut self, mut interval: Interval) {
-        while let Some((&start, &end)) = self.0.range(..=interval.end).next_back()
-            && end >= interval.start
-        {
-            self.0.remove(&start);
-            interval = interval.spanning(Interval { start, end });
+    #[test]
+    fn sealed_buckets_are_stored_as_the_start_and_end_of_each_unbroken_interval() {
+        let mut closed = Closed::default();
+        for (start, end) in [(9, 10), (1, 3), (4, 6), (3, 4)] {
+            closed.seal(Interval { start: Bucket(start), end: Bucket(end) });
         }
-        self.0.insert(interval.start, interval.end);
+        let released = append(&BTreeMap::from([(Bucket(1), Bucket(6)), (Bucket(9), Bucket(10))]), Vec::new());
+        assert_eq!(append(&closed.sealed, Vec::new()), released);
+        assert_eq!(decode::<RangeSet<Bucket>>(&released).unwrap(), closed.sealed);
     }
 }

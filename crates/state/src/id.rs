@@ -16,15 +16,20 @@ pub struct TaskKey(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId(pub u64);
 
+/// Which state machine a group runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum GroupKind {
+    /// The one group that holds the cluster's metadata and its batches.
     Control,
+    /// One of the Leader's report logs.
     Lane,
+    /// One hash range of report IDs.
     Shard,
 }
 
 impl GroupId {
+    /// The control group, which has this number in every cluster.
     pub const CONTROL: Self = Self(0);
 
     pub(crate) fn new(kind: GroupKind, serial: u64) -> Self {
@@ -35,6 +40,7 @@ impl GroupId {
         }
     }
 
+    /// The kind that the number encodes: odd for a lane, and even for a shard.
     pub fn kind(self) -> GroupKind {
         match self.0 {
             0 => GroupKind::Control,

@@ -3,6 +3,8 @@
 //! Each is pure. Commands go in, and state and replies come out; time and randomness arrive inside
 //! the commands. Nothing here knows how a command is replicated, or which draft a task speaks.
 
+#![warn(missing_docs, unreachable_pub)]
+
 pub mod aggregates;
 mod closed;
 pub mod control;

@@ -12,7 +12,9 @@ use crate::format::{Format, append, damaged, decode, unsupported};
 
 /// A state machine, as replication sees it. An error means that this replica cannot go on.
 pub trait Machine {
+    /// Applies the committed [`Command`] at log index `index`, and returns its encoded reply.
     fn apply(&mut self, index: u64, command: &[u8]) -> io::Result<Vec<u8>>;
+    /// Answers an encoded [`Query`] from the present state.
     fn query(&self, query: &[u8]) -> io::Result<Vec<u8>>;
 }
 
@@ -20,9 +22,12 @@ pub trait Machine {
 pub trait Request: Serialize + DeserializeOwned + Send + Sync {
     /// The version that introduced it. It may be sent once the cluster has reached that.
     const FORMAT: Format;
+    /// The number that tells this request from all others.
     const TAG: u8;
+    /// What the state machine answers.
     type Reply: Serialize + DeserializeOwned + Send;
 
+    /// The bytes that are sent to a group and, for a command, stored in its log.
     fn encode(&self) -> Vec<u8> {
         append(self, vec![Self::FORMAT.into(), Self::TAG])
     }
@@ -37,6 +42,7 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync {
         Message::parse(request)?.decode()
     }
 
+    /// Decodes what the state machine answered to one of these.
     fn decode_reply(bytes: &[u8]) -> io::Result<Self::Reply> {
         decode(bytes)
     }
@@ -85,7 +91,7 @@ impl Several {
     }
 }
 
-/// An encoded request.
+/// An encoded request whose version and tag have been read, but not yet its fields.
 pub(crate) struct Message<'a> {
     pub format: Format,
     pub tag: u8,
@@ -93,28 +99,28 @@ pub(crate) struct Message<'a> {
 }
 
 impl<'a> Message<'a> {
-    pub fn parse(bytes: &'a [u8]) -> io::Result<Self> {
+    pub(crate) fn parse(bytes: &'a [u8]) -> io::Result<Self> {
         let (format, rest) = Format::split(bytes)?;
         let (&tag, fields) = rest.split_first().ok_or_else(|| damaged("a request has no tag"))?;
         Ok(Self { format, tag, fields })
     }
 
-    pub fn decode<R: Request>(&self) -> io::Result<R> {
+    pub(crate) fn decode<R: Request>(&self) -> io::Result<R> {
         if (self.format, self.tag) == (R::FORMAT, R::TAG) { decode(self.fields) } else { self.unknown() }
     }
 
-    pub fn answer<R: Request>(&self, handle: impl FnOnce(R) -> R::Reply) -> io::Result<Vec<u8>> {
+    pub(crate) fn answer<R: Request>(&self, handle: impl FnOnce(R) -> R::Reply) -> io::Result<Vec<u8>> {
         self.try_answer(|request| Ok(handle(request)))
     }
 
-    pub fn try_answer<R: Request>(
+    pub(crate) fn try_answer<R: Request>(
         &self,
         handle: impl FnOnce(R) -> io::Result<R::Reply>,
     ) -> io::Result<Vec<u8>> {
         Ok(append(&handle(self.decode()?)?, Vec::new()))
     }
 
-    pub fn unknown<T>(&self) -> io::Result<T> {
+    pub(crate) fn unknown<T>(&self) -> io::Result<T> {
         let Self { format, tag, .. } = self;
         Err(unsupported(format!("request {tag} of format {format} is unknown to this version of splitsum")))
     }

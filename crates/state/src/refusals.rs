@@ -1,9 +1,9 @@
 //! Counts of the uploads that the Leader turned away, as a lane keeps them.
 //!
 //! A refused upload is in no log entry, so each node counts its own and hands the counts to a lane in numbered
-//! batches. A node that does not hear the outcome sends the same batch to the same lane again. Invariants:
-//! - A batch is added at most once, however often and however late it arrives.
-//! - A sender is forgotten only once every batch that it has made is too old to be added.
+//! updates. A node that does not hear the outcome sends the same update to the same lane again. Invariants:
+//! - An update is added at most once, however often and however late it arrives.
+//! - A sender is forgotten only once every update that it has made is too old to be added.
 
 use std::collections::BTreeMap;
 
@@ -19,8 +19,8 @@ requests! {
     171: Query ReadRefusals => Vec<(Bucket, RefusalReason, u64)>;
 }
 
-/// How far the watermark may move on before a batch is too old to be added, and its sender can be forgotten.
-const BATCH_LIFETIME_SECS: u64 = 7 * 86_400;
+/// How far the watermark may move on before an update is too old to be added, and its sender can be forgotten.
+const UPDATE_LIFETIME_SECS: u64 = 7 * 86_400;
 
 /// Why an upload was turned away. Stored data numbers these by position, so new reasons go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,15 +59,17 @@ impl RefusalReason {
 /// How many uploads were refused, for each task, reason and bucket.
 pub type RefusalCounts = BTreeMap<(TaskKey, RefusalReason, Bucket), u64>;
 
-/// One batch of a node's counts. The reply is false if it came too late to tell whether it is a repeat.
+/// Adds one update of a node's counts. The reply is false if it came too late to tell whether it is a repeat.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CountRefusals {
-    /// A random name for one run of a node's process.
+    /// A random name for one life of a node's process.
     pub sender: [u8; 16],
-    /// It rises with each batch. A sender gives a lane a new one only once the lane has answered the last.
+    /// The update's sequence number. A sender gives a lane a new update only once the lane has answered the
+    /// last.
     pub number: u64,
-    /// Control's watermark when the batch was made.
+    /// Control's watermark when the update was made.
     pub made_at: Time,
+    /// The refusals since the sender's last update.
     pub counts: RefusalCounts,
 }
 
@@ -79,23 +81,23 @@ pub struct ReadRefusals(pub TaskKey);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Refusals {
     tasks: BTreeMap<TaskKey, BTreeMap<(Bucket, RefusalReason), u64>>,
-    /// The number of each sender's last batch, and the latest time at which it made any.
+    /// The number of each sender's last update, and the latest time at which it made any.
     senders: BTreeMap<[u8; 16], (u64, Time)>,
 }
 
 impl Refusals {
-    /// Adds a batch unless it has been added before. `watermark` is the lane's, and never goes back.
-    pub fn count(&mut self, batch: CountRefusals, watermark: Time) -> bool {
-        let is_recent = |made_at: Time| watermark < made_at.plus(BATCH_LIFETIME_SECS);
+    /// Adds an update unless it has been added before. `watermark` is the lane's, and never goes back.
+    pub(crate) fn count(&mut self, update: CountRefusals, watermark: Time) -> bool {
+        let is_recent = |made_at: Time| watermark < made_at.plus(UPDATE_LIFETIME_SECS);
         self.senders.retain(|_, (_, made_at)| is_recent(*made_at));
-        if !is_recent(batch.made_at) {
+        if !is_recent(update.made_at) {
             return false;
         }
-        let last = self.senders.get(&batch.sender).copied();
-        if last.is_none_or(|(number, _)| number < batch.number) {
-            let latest = last.map_or(batch.made_at, |(_, made_at)| made_at.max(batch.made_at));
-            self.senders.insert(batch.sender, (batch.number, latest));
-            for ((task, reason, bucket), count) in batch.counts {
+        let last = self.senders.get(&update.sender).copied();
+        if last.is_none_or(|(number, _)| number < update.number) {
+            let latest = last.map_or(update.made_at, |(_, made_at)| made_at.max(update.made_at));
+            self.senders.insert(update.sender, (update.number, latest));
+            for ((task, reason, bucket), count) in update.counts {
                 let total = self.tasks.entry(task).or_default().entry((bucket, reason)).or_default();
                 *total = total.saturating_add(count);
             }
@@ -104,7 +106,7 @@ impl Refusals {
     }
 
     /// One task's counts, in the order of their buckets.
-    pub fn read(&self, ReadRefusals(task): ReadRefusals) -> Vec<(Bucket, RefusalReason, u64)> {
+    pub(crate) fn read(&self, ReadRefusals(task): ReadRefusals) -> Vec<(Bucket, RefusalReason, u64)> {
         let counts = self.tasks.get(&task).into_iter().flatten();
         counts.map(|(&(bucket, reason), &count)| (bucket, reason, count)).collect()
     }
@@ -114,7 +116,7 @@ impl Refusals {
 mod tests {
     use super::*;
 
-    fn batch(sender: u8, number: u64, made_at: u64) -> CountRefusals {
+    fn update(sender: u8, number: u64, made_at: u64) -> CountRefusals {
         let counts = [((TaskKey(1), RefusalReason::TooLarge, Bucket(7)), 1)].into();
         CountRefusals { sender: [sender; 16], number, made_at: Time(made_at), counts }
     }
@@ -124,21 +126,21 @@ mod tests {
     }
 
     #[test]
-    fn a_batch_that_arrives_again_after_later_ones_is_added_once() {
+    fn an_update_that_arrives_again_after_later_ones_is_added_once() {
         let mut refusals = Refusals::default();
         for (sender, number) in [(1, 0), (1, 0), (1, 1), (2, 0), (1, 0), (1, 1)] {
-            assert!(refusals.count(batch(sender, number, 0), Time(0)));
+            assert!(refusals.count(update(sender, number, 0), Time(0)));
         }
         assert_eq!(total(&refusals), 3);
     }
 
     #[test]
-    fn a_forgotten_senders_batch_is_not_added_again() {
-        let (mut refusals, later) = (Refusals::default(), BATCH_LIFETIME_SECS);
-        assert!(refusals.count(batch(1, 0, 0), Time(0)));
-        assert!(refusals.count(batch(2, 0, later), Time(later)));
+    fn a_forgotten_senders_update_is_not_added_again() {
+        let (mut refusals, later) = (Refusals::default(), UPDATE_LIFETIME_SECS);
+        assert!(refusals.count(update(1, 0, 0), Time(0)));
+        assert!(refusals.count(update(2, 0, later), Time(later)));
         assert_eq!(refusals.senders.len(), 1);
-        assert!(!refusals.count(batch(1, 0, 0), Time(later)));
+        assert!(!refusals.count(update(1, 0, 0), Time(later)));
         assert_eq!(total(&refusals), 2);
     }
 }

@@ -4,7 +4,7 @@
 //! - A task's batches never overlap, and none is made from an expired bucket or below the minimum size.
 //! - A request closes nothing. A sealed batch is driven on whether or not anybody still asks.
 //! - The first result stored for a batch is its result for good.
-//! - A job waits exactly while its interval is on the agenda.
+//! - A job waits exactly while its interval is among the [`PendingCollections`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -41,141 +41,184 @@ requests! {
 /// same interval, or a wider one, can be asked for again. An interval that has been sealed is left alone.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GiveUp {
+    /// The task that the jobs collect from.
     pub task: TaskKey,
+    /// The intervals that are too small for good.
     pub intervals: Vec<Interval>,
 }
 
 /// Makes a waiting job the last in line for eviction.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RenewJob {
+    /// The task that the job collects from.
     pub task: TaskKey,
+    /// The collection job's ID.
     pub job: JobId,
 }
 
 /// Asks whether a job needs [`RenewJob`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct IsJobAging {
+    /// The task that the job collects from.
     pub task: TaskKey,
+    /// The collection job's ID.
     pub job: JobId,
 }
 
-/// A collector's request.
+/// Records a collector's request for a batch. It closes no bucket, and is safe to repeat.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CreateCollectionJob {
+    /// The task to collect from.
     pub task: TaskKey,
+    /// The collection job's ID.
     pub job: JobId,
+    /// The buckets that the collector asks for.
     pub interval: Interval,
 }
 
 /// Deletes a collector's request, and nothing else.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct DeleteCollectionJob {
+    /// The task that the job collects from.
     pub task: TaskKey,
+    /// The collection job's ID.
     pub job: JobId,
 }
 
-/// Makes a batch on the Leader. The reply says whether it did.
+/// Makes a batch on the Leader, and closes its buckets. The reply says whether it did.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Seal {
+    /// The batch's task.
     pub task: TaskKey,
+    /// The batch's buckets. A collector must be waiting for exactly these.
     pub interval: Interval,
     /// Reports that the lanes have already aggregated.
     pub aggregated: u64,
+    /// Cluster time when the request was made.
     pub now: Time,
 }
 
 /// Records why the Helper refuses a sealed batch, for collectors to see.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Fail {
+    /// The batch's task.
     pub task: TaskKey,
+    /// The batch's buckets.
     pub interval: Interval,
+    /// What collectors are told.
     pub cause: BatchError,
 }
 
 /// Stores a batch's result. The reply is the result that won. On the Helper this also makes the batch.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Finish {
+    /// The batch's task.
     pub task: TaskKey,
+    /// The result, which also names the batch's interval.
     pub result: Finished,
 }
 
+/// Asks for a collection job's interval, and how far it has got. The reply is `None` if there is no such job.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadProgress {
+    /// The task that the job collects from.
     pub task: TaskKey,
+    /// The collection job's ID.
     pub job: JobId,
 }
 
 /// Asks for the batch with exactly this interval, or whether there could still be one.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadBatch {
+    /// The batch's task.
     pub task: TaskKey,
+    /// The batch's buckets.
     pub interval: Interval,
 }
 
+/// Asks which intervals need the Leader's collection driver, in every task.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadPendingCollections;
 
 /// The intervals that need the Leader's collection driver: asked for, or sealed without a result.
 pub type PendingCollections = BTreeSet<(TaskKey, Interval)>;
 
+/// A batch's result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Finished {
+    /// The Leader's request for the Helper's share: the interval, the count and the checksum.
     #[serde(with = "As::<StoredLayout>")]
     pub request: ShareRequest,
     /// The body of every reply. Its shares are encrypted to the collector.
     pub body: Bytes,
 }
 
+/// A batch of reports that has been closed for collection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Batch {
+    /// Its buckets take no more reports, and it has no result yet.
     Sealed {
         /// The lanes that served at the seal. A later lane knows of the seal before it takes a report.
         lanes: Vec<GroupId>,
+        /// Why the Helper refuses it, if it does.
         failure: Option<BatchError>,
     },
+    /// It has its result, for good.
     Finished(Finished),
 }
 
+/// How far a collection job has got.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Progress {
+    /// Its interval is not sealed yet.
     Waiting,
+    /// Its batch is sealed, and has no result yet.
     Sealed,
+    /// Its batch has a result, and this is the body of the reply.
     Finished(Bytes),
 }
 
+/// Why a batch cannot be collected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum BatchError {
+    /// Some of its buckets belong to a batch with another interval.
     #[error("the interval overlaps another batch")]
     Overlap,
+    /// One of its buckets has expired, or the task is unknown.
     #[error("the interval holds a bucket that has expired or cannot be collected")]
     Expired,
+    /// It has too few reports to be released.
     #[error("the batch holds fewer valid reports than the task's minimum")]
     TooSmall,
+    /// The Leader's count or checksum is not the Helper's.
     #[error("the aggregators disagree on the reports in the batch")]
     Mismatch,
+    /// The job's ID is already in use for another interval.
     #[error("this collection job was made for another interval")]
     OtherInterval,
+    /// The task has as many collection jobs as format version 1 can hold.
     #[error("the task has too many collection jobs: delete some, or upgrade every node of the Leader")]
     TooManyRequests,
 }
 
+/// Every task's batches and collection jobs.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Batches {
     pub batches: BTreeMap<(TaskKey, Interval), Batch>,
     pub jobs: BTreeMap<TaskKey, CollectionJobs>,
-    pub agenda: PendingCollections,
+    pub pending: PendingCollections,
 }
 
 impl Batches {
     /// Each job's interval, which is all that version 1 stores of it.
-    pub fn job_intervals(&self) -> BTreeMap<TaskKey, BTreeMap<JobId, Interval>> {
+    pub(crate) fn job_intervals(&self) -> BTreeMap<TaskKey, BTreeMap<JobId, Interval>> {
         self.jobs.iter().map(|(&task, jobs)| (task, jobs.intervals())).collect()
     }
 
     /// Replaces the jobs with those that version 1 stored.
-    pub fn set_job_intervals(&mut self, intervals: BTreeMap<TaskKey, BTreeMap<JobId, Interval>>) {
+    pub(crate) fn set_job_intervals(&mut self, intervals: BTreeMap<TaskKey, BTreeMap<JobId, Interval>>) {
         let table = |(task, jobs)| {
-            (task, CollectionJobs::from_intervals(jobs, |interval| self.agenda.contains(&(task, interval))))
+            (task, CollectionJobs::from_intervals(jobs, |interval| self.pending.contains(&(task, interval))))
         };
         self.jobs = intervals.into_iter().map(table).collect();
     }
@@ -186,23 +229,23 @@ impl Batches {
         self.set_job_intervals(self.job_intervals());
     }
 
-    pub fn expire(&mut self, task: TaskKey, before: Bucket) {
+    pub(crate) fn expire(&mut self, task: TaskKey, before: Bucket) {
         self.dismiss_where(task, |interval| interval.start < before);
         let is_gone =
             |interval: Interval| interval.start < before && !self.batches.contains_key(&(task, interval));
         self.jobs.entry(task).or_default().remove_intervals(is_gone);
     }
 
-    /// Takes an interval off the agenda, and moves the jobs that wait for it to `state`.
+    /// Removes an interval from the pending collections, and moves the jobs that wait for it to `state`.
     fn dismiss(&mut self, task: TaskKey, interval: Interval, state: JobState) {
-        self.agenda.remove(&(task, interval));
+        self.pending.remove(&(task, interval));
         self.jobs.get_mut(&task).into_iter().for_each(|jobs| jobs.answer(interval, state));
     }
 
     fn dismiss_where(&mut self, task: TaskKey, is_answered: impl Fn(Interval) -> bool) {
         let first = (task, Interval { start: Bucket(0), end: Bucket(0) });
         let asked =
-            self.agenda.range(first..).map_while(|&(key, interval)| (key == task).then_some(interval));
+            self.pending.range(first..).map_while(|&(key, interval)| (key == task).then_some(interval));
         for interval in Vec::from_iter(asked.filter(|&interval| is_answered(interval))) {
             self.dismiss(task, interval, JobState::Answered);
         }
@@ -214,7 +257,7 @@ impl Batches {
             && !self.batches.contains_key(&(task, interval))
             && !self.jobs[&task].awaits(interval)
         {
-            self.agenda.remove(&(task, interval));
+            self.pending.remove(&(task, interval));
         }
     }
 }
@@ -239,8 +282,8 @@ impl Founded {
         }
     }
 
-    pub(super) fn agenda(&self) -> PendingCollections {
-        self.batches.agenda.clone()
+    pub(super) fn pending_collections(&self) -> PendingCollections {
+        self.batches.pending.clone()
     }
 
     pub(super) fn progress(
@@ -259,7 +302,7 @@ impl Founded {
         Some((interval, progress))
     }
 
-    pub(super) fn ask(
+    pub(super) fn create_collection_job(
         &mut self,
         CreateCollectionJob { task, job, interval }: CreateCollectionJob,
     ) -> Result<(), BatchError> {
@@ -275,7 +318,7 @@ impl Founded {
         let state = match batch? {
             Some(Batch::Finished(_)) => JobState::Answered,
             _ => {
-                self.batches.agenda.insert((task, interval));
+                self.batches.pending.insert((task, interval));
                 JobState::Waiting
             }
         };
@@ -284,7 +327,7 @@ impl Founded {
         Ok(())
     }
 
-    pub(super) fn forget(&mut self, DeleteCollectionJob { task, job }: DeleteCollectionJob) {
+    pub(super) fn delete_collection_job(&mut self, DeleteCollectionJob { task, job }: DeleteCollectionJob) {
         let deleted = self.batches.jobs.get_mut(&task).and_then(|jobs| jobs.remove(job));
         self.batches.note_removed(task, deleted);
     }
@@ -310,7 +353,7 @@ impl Founded {
     }
 
     pub(super) fn seal(&mut self, Seal { task, interval, aggregated, now }: Seal) -> bool {
-        if !self.batches.agenda.contains(&(task, interval))
+        if !self.batches.pending.contains(&(task, interval))
             || self.batch(ReadBatch { task, interval }) != Ok(None)
         {
             return false;

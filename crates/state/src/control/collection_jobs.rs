@@ -36,7 +36,7 @@ pub(super) struct Job {
 /// How far a collection job has got.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum JobState {
-    /// Its interval is on the agenda.
+    /// Its interval is among the pending collections.
     Waiting,
     /// Its interval has a result, overlaps a batch or has expired.
     Answered,
@@ -87,23 +87,23 @@ impl Pool {
 
 impl CollectionJobs {
     /// The table that version 1 stores as a plain map. That has no order of use, so the IDs' order stands for it.
-    pub fn from_intervals(
+    pub(crate) fn from_intervals(
         intervals: BTreeMap<JobId, Interval>,
-        is_on_agenda: impl Fn(Interval) -> bool,
+        is_pending: impl Fn(Interval) -> bool,
     ) -> Self {
         let mut table = Self::default();
         for (id, interval) in intervals {
             table.insert(
                 id,
                 interval,
-                if is_on_agenda(interval) { JobState::Waiting } else { JobState::Answered },
+                if is_pending(interval) { JobState::Waiting } else { JobState::Answered },
             );
         }
         table
     }
 
     /// Each job's interval.
-    pub fn intervals(&self) -> BTreeMap<JobId, Interval> {
+    pub(crate) fn intervals(&self) -> BTreeMap<JobId, Interval> {
         self.jobs.iter().map(|(&id, job)| (id, job.interval)).collect()
     }
 

@@ -8,9 +8,12 @@
 //! - A retired key goes on admitting uploads, because some clients ship with their keys and never fetch others.
 //!   A command closes it. Only when the keys grow too many does one that has been idle for over a year close by itself.
 //! - A closed key is deleted once every job and bucket that could hold one of its reports has expired, so keys
-//!   outlive unsettled reports (R4) whatever the backlog is, on either side.
+//!   outlive pending reports (R4) whatever the backlog is, on either side.
 //!
 //! In format version 1 a key closes two days after it is retired. Raising the version reopens it.
+
+#[cfg(test)]
+mod tests;
 
 use dap::{Secret, Time};
 use serde::{Deserialize, Serialize};
@@ -19,12 +22,14 @@ use super::{ClusterMetadata, Declined, Founded, TaskSettings};
 use crate::{Format, NodeId, message::requests};
 
 const DAY_SECS: u64 = 86_400;
+/// How long a pending key waits for members that have not said that they hold it.
 const WAIT_FOR_SILENT_SECS: u64 = 60;
-/// Leaves some of the 256 IDs unused, so that a deleted key's ID is not given out again at once.
+/// The most keys that a cluster holds. It leaves some of the 256 IDs unused, so that a deleted key's ID is
+/// not given out again at once.
 const MAX_KEYS: usize = 200;
 /// With more retired keys than this, abandoned ones close by themselves. The other half of [`MAX_KEYS`] is room for
 /// closed keys to await their deletion.
-const CROWD_OF_RETIRED_KEYS: usize = MAX_KEYS / 2;
+const MANY_RETIRED_KEYS: usize = MAX_KEYS / 2;
 /// A key that has opened no report for this long counts as abandoned. It outlasts a measurement that is made once a year.
 const ABANDONED_AFTER_SECS: u64 = 400 * DAY_SECS;
 /// A key that has been advertised or used within this long is closed only by force.
@@ -49,63 +54,84 @@ requests! {
 /// A node says that it has just decrypted reports with these keys.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NoteKeyUse {
+    /// The keys' HPKE config IDs.
     pub ids: Vec<u8>,
 }
 
 /// Closes a retired key, unless it may still be in use and `force` is not set.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CloseKey {
+    /// The key's HPKE config ID.
     pub id: u8,
+    /// Closes it even if it was advertised or used lately.
     pub force: bool,
+    /// Cluster time when the request was made.
     pub now: Time,
 }
 
 /// Makes a closed key a retired one again.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReopenKey {
+    /// The key's HPKE config ID.
     pub id: u8,
+    /// Cluster time when the request was made.
     pub now: Time,
 }
 
 /// Adds another server's key as a retired one. Adding the very same key again only reopens it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ImportKey {
+    /// The HPKE config ID that clients know it by.
     pub id: u8,
+    /// Its private key.
     pub secret: Secret,
     /// Lets it take the place of another key with its ID, if the cluster has no task yet.
     pub replace: bool,
+    /// Cluster time when the request was made.
     pub now: Time,
 }
 
 /// Adds a pending key. It does nothing if `after` is no longer the newest key, so it can be repeated.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RotateKey {
+    /// The ID of the newest key that the proposer knows.
     pub after: u8,
+    /// The new private key.
     pub secret: Secret,
+    /// Cluster time when the request was made.
     pub now: Time,
 }
 
 /// A node says that it can decrypt with the pending key.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct HoldKey {
+    /// The member that holds the key.
     pub node: NodeId,
+    /// The pending key's HPKE config ID.
     pub id: u8,
+    /// Cluster time when the request was made.
     pub now: Time,
 }
 
 /// Sets how long a key is advertised before the next is made. With `None`, only a command rotates keys.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ScheduleKeys {
+    /// The new period, which is at least [`Key::CACHE_SECS`].
     pub every_secs: Option<u64>,
 }
 
+/// One of the HPKE keys to which clients encrypt this aggregator's input shares.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Key {
+    /// Its HPKE config ID, which each ciphertext names.
     pub id: u8,
+    /// Its private key.
     pub secret: Secret,
+    /// How far it has come in its life.
     pub state: KeyState,
     /// When it entered that state. The first key learns this with the first watermark.
     pub since: Option<Time>,
+    /// What is known of who still needs it.
     pub usage: KeyUsage,
 }
 
@@ -120,9 +146,11 @@ pub struct KeyUsage {
     pub is_forced_shut: bool,
 }
 
+/// The stages of a key's life, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum KeyState {
+    /// It is on its way to every node, and clients are not told of it yet.
     Pending,
     /// Clients are told to use it.
     Advertised,
@@ -135,6 +163,7 @@ pub enum KeyState {
 impl Key {
     /// How long clients may cache the advertised key.
     pub const CACHE_SECS: u64 = DAY_SECS;
+    /// How long a key is advertised, until an operator sets another schedule.
     pub const DEFAULT_ROTATION_SECS: u64 = 30 * DAY_SECS;
 
     fn has_lasted(&self, secs: u64, now: Time) -> bool {
@@ -159,6 +188,7 @@ impl Key {
 }
 
 impl ClusterMetadata {
+    /// The pending key if there is one, and otherwise the advertised key.
     pub fn newest_key(&self) -> &Key {
         self.keys.last().expect("the advertised key is never deleted")
     }
@@ -192,7 +222,8 @@ impl ClusterMetadata {
 
 impl Founded {
     pub(super) fn rotate_key(&mut self, RotateKey { after, secret, now }: RotateKey) -> Result<(), Declined> {
-        let (keys, newest) = (&self.metadata.keys, self.metadata.newest_key());
+        let keys = &self.metadata.keys;
+        let newest = self.metadata.newest_key();
         if newest.id != after || newest.state == KeyState::Pending {
             return Ok(());
         }
@@ -325,7 +356,8 @@ impl Founded {
         if newest.state == KeyState::Pending && newest.has_lasted(WAIT_FOR_SILENT_SECS, now) {
             self.advertise_newest_key(now);
         }
-        let (format, needed_secs) = (self.metadata.format, self.closed_key_life_secs());
+        let format = self.metadata.format;
+        let needed_secs = self.closed_key_life_secs();
         let keys = &mut self.change_metadata().keys;
         // Reports that reach the Helper under a closed key show that the Leader still takes such reports.
         let is_spent = |key: &Key| match key.usage.is_forced_shut {
@@ -339,7 +371,7 @@ impl Founded {
             let is_due = match format {
                 Format::V1 => key.has_lasted(2 * Key::CACHE_SECS, watermark),
                 Format::V2 => {
-                    retired > CROWD_OF_RETIRED_KEYS
+                    retired > MANY_RETIRED_KEYS
                         && !key.usage.is_imported
                         && key.has_idled(ABANDONED_AFTER_SECS, watermark)
                 }

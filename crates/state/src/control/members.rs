@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::{ClusterMetadata, Declined, Founded, Group, Stage, TokenHash};
 use crate::{Format, GroupId, NodeId, message::requests};
 
+/// Why a [`Remove`] is declined while groups are changing their voters. Waiting is enough.
 pub const STILL_MOVING: &str = "some groups are still moving, and may need it";
+/// Why a [`Remove`] is declined while the node is in a triple.
 pub const STILL_PLACED: &str = "groups are placed on it: drain it first";
 const TOO_FEW: &str = "fewer than three nodes would be left: join others first";
 
@@ -28,7 +30,9 @@ requests! {
 /// The operator's certificate authority, which signs each node's certificates.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Authority {
+    /// Its certificate, which every node trusts.
     pub cert_pem: String,
+    /// Its private key.
     pub key_pem: Secret,
 }
 
@@ -36,37 +40,47 @@ pub struct Authority {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyPin(pub [u8; 32]);
 
+/// A node, as it described itself when it joined.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
+    /// The operator's name for it, which no other member has.
     pub name: String,
-    /// Nodes that may fail together.
+    /// Its failure domain. Nodes in one zone may fail together.
     pub zone: String,
     /// Where other nodes reach it, as `host:port`.
     pub address: String,
     /// Where it serves DAP.
     pub url: String,
+    /// Where it serves the admin API.
     pub admin_url: String,
 }
 
 /// Lets nodes join with a token, until a time.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Invite {
+    /// The token that a joining node must present.
     pub token: TokenHash,
+    /// When the invitation runs out.
     pub until: Time,
 }
 
 /// Asks whether a token lets a node join.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct IsInvited {
+    /// The token that the node presented.
     pub token: TokenHash,
+    /// Cluster time when the request was made.
     pub now: Time,
 }
 
 /// Adds a node. Asking again for the very same member gives the same ID.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Join {
+    /// The token of an [`Invite`].
     pub token: TokenHash,
+    /// Cluster time when the request was made.
     pub now: Time,
+    /// The node that joins.
     pub member: Member,
 }
 
@@ -81,7 +95,9 @@ pub struct Remove(pub NodeId);
 /// Moves every group off some nodes, or with `undo` lets them hold groups again.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Drain {
+    /// The members to empty.
     pub nodes: BTreeSet<NodeId>,
+    /// Ends their draining instead.
     pub undo: bool,
 }
 
@@ -94,7 +110,8 @@ impl ClusterMetadata {
 
 impl Founded {
     pub(super) fn drain(&mut self, Drain { nodes, undo }: Drain) -> Result<(), Declined> {
-        let (members, before) = (&self.metadata.members, &self.metadata.placement.draining);
+        let members = &self.metadata.members;
+        let before = &self.metadata.placement.draining;
         if let Some(stranger) = nodes.iter().find(|node| !members.contains_key(node)) {
             return Err(Declined(format!("node {} is not a member", stranger.0)));
         }
@@ -107,7 +124,7 @@ impl Founded {
     }
 
     pub(super) fn remove(&mut self, Remove(node): Remove) -> Result<(), Declined> {
-        let (members, placement) = (&self.metadata.members, &self.metadata.placement);
+        let ClusterMetadata { members, placement, .. } = &self.metadata;
         let stays = |other: &&NodeId| **other != node && !placement.draining.contains(other);
         // Control may be waiting for this very removal before it moves on.
         let is_done =

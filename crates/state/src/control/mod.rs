@@ -9,10 +9,6 @@ mod keys;
 mod members;
 mod placement;
 mod policy;
-mod raise;
-mod repair;
-#[cfg(test)]
-mod rotation_tests;
 mod tasks;
 mod tokens;
 
@@ -41,21 +37,23 @@ pub use self::{
     },
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
     policy::{ChangePolicy, Policy},
-    raise::Raise,
-    repair::RepairTask,
-    tasks::{AddTask, Advance, EndTask, HelperLink, SetHelperLink, TaskRecord, TaskSettings},
+    tasks::{AddTask, Advance, EndTask, HelperLink, RepairTask, SetHelperLink, TaskRecord, TaskSettings},
     tokens::{AsAdmin, Bearer, RotateToken},
 };
 use crate::{
     Format, Machine, NodeId, Request, TaskKey,
-    format::StoredLayout,
-    format::{damaged, unsupported},
+    format::{StoredLayout, damaged, unsupported},
     message::{Message, requests},
 };
 
 requests! {
     50: Command Found => bool;
     51: Query ReadMetadata => Option<ClusterMetadata>;
+}
+
+requests! {
+    since V2;
+    181: Command Raise => bool;
 }
 
 /// The SHA-256 hash of a bearer token. Only the party that presents a token holds the token itself.
@@ -67,39 +65,57 @@ pub struct TokenHash(pub [u8; 32]);
 #[error("{0}")]
 pub struct Declined(pub String);
 
-/// The cluster's first command, from the set-up command. The reply is false if it was already founded.
+/// Founds the cluster. It is control's first command. The reply is false if the cluster was already founded.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Found {
+    /// What will never change about the cluster.
     pub identity: Identity,
+    /// The first administrator's token.
     pub admin_token: TokenHash,
+    /// The authority that will sign every node's certificates.
     pub authority: Authority,
-    /// Becomes node 1.
+    /// The founder, which becomes node 1.
     pub member: Member,
+    /// The secret of the first HPKE key, which gets the ID 1.
     pub hpke_key: Secret,
+}
+
+/// Raises the cluster to version 2. The reply is false if the members are no longer exactly these.
+///
+/// This is the first entry that release 0.1.0 cannot read, so it is proposed only when every node that it names has
+/// marked its data directory.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Raise {
+    /// Each member, with the key that it holds.
+    pub marked: BTreeMap<NodeId, KeyPin>,
 }
 
 /// What never changes about a cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Identity {
+    /// Whether the cluster is a DAP Leader or a Helper.
     #[serde(with = "As::<StoredLayout>")]
     pub role: Role,
     /// The URL that tasks name, ending in a slash and without a draft's path.
     pub url: String,
     /// Keys the hashes of report and job IDs: 32 bytes.
     pub secret: Secret,
+    /// How many hash ranges the report IDs are divided into.
     pub shards: u16,
 }
 
 impl Identity {
-    /// The shard whose range holds `hash`, by its place in the view.
+    /// The shard whose range holds `hash`, by its place in [`Placement::shards`].
     pub fn shard_number(&self, hash: u128) -> usize {
         (usize::from(hash as u16) * usize::from(self.shards)) >> 16
     }
 }
 
-/// Asks for the view, unless its version is this one.
+/// Asks for the cluster's metadata. The reply is `None` if the asker has it already, or the cluster is not
+/// founded.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadMetadata {
+    /// The [`ClusterMetadata::version`] that the asker has, or zero.
     pub known: u64,
 }
 
@@ -108,22 +124,29 @@ pub struct ReadMetadata {
 // `format::metadata` chooses between this layout and the released one.
 #[serde(remote = "Self")]
 pub struct ClusterMetadata {
-    /// The index of the last entry that changed the view.
+    /// The index of the last entry that changed the metadata.
     pub version: u64,
     /// The cluster's format version. No node sends a request of a later one.
     pub format: Format,
+    /// What never changes about the cluster.
     pub identity: Identity,
+    /// The tokens that the admin API accepts.
     pub admin_tokens: Vec<TokenHash>,
+    /// The authority that signs every node's certificates.
     pub authority: Authority,
+    /// The nodes that have joined, and have not been removed.
     pub members: BTreeMap<NodeId, Member>,
     /// Each member's public key, from version 2 on.
     pub pins: BTreeMap<NodeId, KeyPin>,
-    /// IDs count up from 1, and none is used twice.
+    /// The latest ID that a node was given. IDs count up from 1, and none is used twice.
     pub(crate) last_node: NodeId,
+    /// Which nodes hold which groups.
     pub placement: Placement,
+    /// Every task, with its closed buckets.
     pub tasks: BTreeMap<TaskKey, TaskRecord>,
-    /// The oldest first.
+    /// The HPKE keys, the oldest first.
     pub keys: Vec<Key>,
+    /// How long a key is advertised before the next is made. With `None`, only a command rotates keys.
     pub rotate_keys_every_secs: Option<u64>,
     /// The limits within which a Helper takes new tasks.
     pub policy: Policy,
@@ -131,9 +154,11 @@ pub struct ClusterMetadata {
     pub watermark: Option<Time>,
 }
 
+/// Control's state machine. It is empty until the cluster is founded.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Control(pub(crate) Option<Founded>);
 
+/// Control's state in a cluster that has been founded.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Founded {
     pub metadata: ClusterMetadata,
@@ -188,8 +213,8 @@ impl Machine for Control {
             ScheduleKeys::TAG => message.answer(|command| state.schedule_keys(command)),
             RotateToken::TAG => message.answer(|command| state.rotate_token(command)),
             Advance::TAG => message.answer(|command| state.advance(command)),
-            CreateCollectionJob::TAG => message.answer(|command| state.ask(command)),
-            DeleteCollectionJob::TAG => message.answer(|command| state.forget(command)),
+            CreateCollectionJob::TAG => message.answer(|command| state.create_collection_job(command)),
+            DeleteCollectionJob::TAG => message.answer(|command| state.delete_collection_job(command)),
             RenewJob::TAG => message.answer(|command| state.renew_job(command)),
             GiveUp::TAG => message.answer(|command| state.give_up(command)),
             Seal::TAG => message.answer(|command| state.seal(command)),
@@ -210,9 +235,8 @@ impl Machine for Control {
             ReadProgress::TAG => message.answer(|query| state.and_then(|state| state.progress(query))),
             IsJobAging::TAG => message.answer(|query| state.is_some_and(|state| state.is_job_aging(query))),
             ReadBatch::TAG => message.answer(|query| state.map_or(Ok(None), |state| state.batch(query))),
-            ReadPendingCollections::TAG => {
-                message.answer(|ReadPendingCollections| state.map(Founded::agenda).unwrap_or_default())
-            }
+            ReadPendingCollections::TAG => message
+                .answer(|ReadPendingCollections| state.map(Founded::pending_collections).unwrap_or_default()),
             _ => message.unknown(),
         }
     }
@@ -263,7 +287,22 @@ impl Control {
 }
 
 impl Founded {
-    /// The view, for a change that nodes must hear of.
+    fn raise(&mut self, Raise { marked }: Raise) -> bool {
+        if self.metadata.format == Format::V1 && marked.keys().eq(self.metadata.members.keys()) {
+            self.change_metadata().pins = marked;
+            self.enter_v2();
+        }
+        self.metadata.format >= Format::V2
+    }
+
+    /// Makes the one-time changes that version 2 brings.
+    fn enter_v2(&mut self) {
+        self.change_metadata().format = Format::V2;
+        self.batches.enter_v2();
+        self.reopen_all_keys();
+    }
+
+    /// The metadata, for a change that nodes must hear of.
     fn change_metadata(&mut self) -> &mut ClusterMetadata {
         self.metadata.version = self.index;
         &mut self.metadata

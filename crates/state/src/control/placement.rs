@@ -31,6 +31,7 @@ requests! {
 /// Makes triples and groups, replaces lost nodes, empties draining ones and spreads shards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Arrange {
+    /// Cluster time when the request was made.
     pub now: Time,
     /// Members that do not answer, and so get nothing new.
     pub silent: BTreeSet<NodeId>,
@@ -41,20 +42,27 @@ pub struct Arrange {
 /// Asks for the order to found a group. The reply is true once, ever.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct TakeOrder {
+    /// The group to found.
     pub group: GroupId,
+    /// The node that asks. Only the one that should lead the group gets the order.
     pub node: NodeId,
 }
 
-/// A group's leader reports its committed voters.
+/// Reports a group's committed voters. If they are its triple, its stage becomes [`Stage::Settled`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Settled {
+    /// The group whose leader reports.
     pub group: GroupId,
+    /// The voters in its last committed membership.
     pub voters: BTreeSet<NodeId>,
 }
 
+/// How far a group has come toward having the voters that it should.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
+    /// Control decided at this time that it should exist, and no node has taken the order yet.
     Ordered(Time),
+    /// A node has taken the order of this time, and the group does not have three voters yet.
     Founding(Time),
     /// It serves, and its voters are those of its triple.
     Settled,
@@ -62,39 +70,45 @@ pub enum Stage {
     Moving,
 }
 
+/// Where one group belongs, and whether it has got there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Group {
     triple: usize,
     /// Which node of the triple should lead.
-    turn: usize,
+    seat: usize,
+    /// How far it has come toward its triple.
     pub stage: Stage,
-    /// A lane whose triple was dissolved. It is offered no uploads, but still settles its reports, applies
+    /// A lane whose triple was dissolved. It is offered no uploads, but still finishes its reports, applies
     /// seals and answers for its sums. The next new triple takes it over.
     pub dormant: bool,
 }
 
 impl Group {
+    /// Whether it has had three voters, and so takes requests.
     pub fn serves(&self) -> bool {
         matches!(self.stage, Stage::Settled | Stage::Moving)
     }
 }
 
+/// The cluster's triples, and the groups on each.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     /// The first is the founder alone until there are three members. A dissolved one is empty.
     triples: Vec<Vec<NodeId>>,
     /// The members that are to hold nothing.
     pub draining: BTreeSet<NodeId>,
+    /// Every group that exists or has been ordered.
     pub groups: BTreeMap<GroupId, Group>,
     /// The group of each hash range.
     pub shards: Vec<GroupId>,
+    /// The groups that were given up before they served. Their IDs are never used again.
     pub scrapped: BTreeSet<GroupId>,
     serial: u64,
 }
 
 impl Placement {
     pub(super) fn new(founder: NodeId) -> Self {
-        let control = Group { triple: 0, turn: 0, stage: Stage::Founding(Time(0)), dormant: false };
+        let control = Group { triple: 0, seat: 0, stage: Stage::Founding(Time(0)), dormant: false };
         let groups = [(GroupId::CONTROL, control)].into();
         Self {
             triples: vec![vec![founder]],
@@ -110,11 +124,12 @@ impl Placement {
     pub fn nodes(&self, group: GroupId) -> Vec<NodeId> {
         self.groups.get(&group).map_or_else(Vec::new, |group| {
             let mut nodes = self.triples[group.triple].clone();
-            nodes.rotate_left(group.turn);
+            nodes.rotate_left(group.seat);
             nodes
         })
     }
 
+    /// Whether `node` is in a triple.
     pub fn is_placed(&self, node: NodeId) -> bool {
         self.triples.iter().any(|triple| triple.contains(&node))
     }
@@ -130,6 +145,7 @@ impl Placement {
         changing.any(|group| self.triples[group.triple].contains(&node))
     }
 
+    /// Whether `group` exists and takes requests.
     pub fn serves(&self, group: GroupId) -> bool {
         self.groups.get(&group).is_some_and(Group::serves)
     }
@@ -162,7 +178,7 @@ impl Placement {
         let part = own.unwrap_or(node.0 as usize) % parts;
         let near: Vec<_> = triples.into_iter().skip(part).step_by(parts).collect();
         let mut lanes: Vec<_> = open().filter(|(_, lane)| near.contains(&lane.triple)).collect();
-        lanes.sort_by_key(|(_, lane)| (lane.turn, lane.triple));
+        lanes.sort_by_key(|(_, lane)| (lane.seat, lane.triple));
         lanes.into_iter().map(|(id, _)| id).collect()
     }
 }

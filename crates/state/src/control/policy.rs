@@ -50,10 +50,15 @@ impl Default for Policy {
 /// Sets the limits of [`Policy`] that are given, and leaves the others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangePolicy {
+    /// Sets [`Policy::min_batch_size`].
     pub min_batch_size: Option<u64>,
+    /// Sets [`Policy::max_report_age_secs`].
     pub max_report_age_secs: Option<u64>,
+    /// Sets [`Policy::max_expire_after_secs`].
     pub max_expire_after_secs: Option<u64>,
+    /// Sets [`Policy::min_time_precision_secs`].
     pub min_time_precision_secs: Option<u64>,
+    /// Sets [`Policy::max_time_precision_secs`].
     pub max_time_precision_secs: Option<u64>,
 }
 

@@ -1,10 +1,10 @@
-//! Tasks, and the watermark by which a task's IDs and buckets expire.
+//! Tasks: adding, repairing and ending them, and the watermark by which their IDs and buckets expire.
 
-use dap::{Bucket, HpkeConfig, Interval, Role, Secret, Task, Time};
+use dap::{Bucket, HpkeConfig, Interval, Role, Secret, Task, Time, Vdaf};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
-use super::{Declined, Founded, TokenHash};
+use super::{Bearer, Declined, Founded, TokenHash};
 use crate::{Closed, TaskKey, format::StoredLayout, message::requests};
 
 requests! {
@@ -14,6 +14,11 @@ requests! {
     77: Command EndTask => Result<(), Declined>;
 }
 
+requests! {
+    since V2;
+    120: Command RepairTask => Result<(), Declined>;
+}
+
 /// Adds a task. Asking again for the very same one succeeds and changes nothing.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AddTask(pub TaskSettings);
@@ -21,37 +26,54 @@ pub struct AddTask(pub TaskSettings);
 /// Changes how the Leader reaches a task's Helper.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SetHelperLink {
+    /// The task to change.
     pub task: TaskKey,
+    /// The link that replaces its present one.
     pub link: HelperLink,
 }
+
+/// Replaces the parameters and the Helper link of the task that has this ID. Its tokens stay.
+///
+/// The proposer must have seen that the task has aggregated nothing, and that no job of it may have been counted.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RepairTask(pub TaskSettings);
 
 /// Makes a task take no reports from a time on. An end is only ever brought forward.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct EndTask {
+    /// The task to end.
     pub task: TaskKey,
+    /// See [`TaskRecord::ends_at`].
     pub at: Time,
 }
 
 /// Moves the watermark toward cluster time, by at most [`Advance::MAX_STEP_SECS`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Advance {
+    /// Cluster time when the request was made.
     pub now: Time,
 }
 
 impl Advance {
     /// The driver waits this long between steps, on its monotonic clock.
     pub const EVERY_SECS: u64 = 60;
+    /// The longest step. It holds the watermark to ten times real time, so a clock that leaps ahead expires
+    /// little.
     pub const MAX_STEP_SECS: u64 = 10 * Self::EVERY_SECS;
 }
 
 /// A task as one operator holds it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TaskSettings {
+    /// The public parameters, which both operators and the clients share.
     #[serde(with = "As::<StoredLayout>")]
     pub task: Task,
+    /// The VDAF verify key, which only the two aggregators know.
     pub verify_key: Secret,
+    /// The collector's public key, to which aggregate shares are encrypted.
     #[serde(with = "As::<StoredLayout>")]
     pub collector: HpkeConfig,
+    /// How long after its end a bucket takes uploads.
     pub max_report_age_secs: u64,
     /// How long after its end a bucket with no result expires.
     pub expire_after_secs: u64,
@@ -75,7 +97,9 @@ pub struct HelperLink {
 }
 
 impl TaskSettings {
+    /// The `max_report_age_secs` of a task that names none: a week.
     pub const DEFAULT_MAX_REPORT_AGE_SECS: u64 = 7 * 86_400;
+    /// The `expire_after_secs` of a task that names none: 90 days.
     pub const DEFAULT_EXPIRE_AFTER_SECS: u64 = 90 * 86_400;
     /// IDs outlive the age limit by this, so that a report that was admitted outlives an outage.
     pub const ID_GRACE_SECS: u64 = 86_400;
@@ -107,11 +131,11 @@ impl TaskSettings {
         if self.collect_early { Time(0) } else { end.plus(self.task.time_precision_secs / 60) }
     }
 
-    pub(super) fn expired_before(&self, watermark: Time) -> Bucket {
+    fn expired_before(&self, watermark: Time) -> Bucket {
         self.task.bucket_of(watermark.minus(self.expire_after_secs))
     }
 
-    pub(super) fn check(&self, role: Role) -> Result<(), &'static str> {
+    fn check(&self, role: Role) -> Result<(), &'static str> {
         self.task.check()?;
         if self.expire_after_secs < self.max_report_age_secs.saturating_add(Self::ID_GRACE_SECS) {
             Err("expire_after must be at least a day longer than max_report_age")
@@ -121,13 +145,54 @@ impl TaskSettings {
             Ok(())
         }
     }
+
+    /// Whether both would decrypt, verify, bucket and release reports alike.
+    pub fn has_same_parameters(&self, other: &Self) -> bool {
+        self.task == other.task
+            && self.collector == other.collector
+            && self.verify_key.expose() == other.verify_key.expose()
+    }
+
+    /// Whether buckets and sums that were made under one can be used under the other.
+    fn has_same_aggregates(&self, other: &Self) -> bool {
+        let is_same_sum = match (self.task.vdaf, other.task.vdaf) {
+            (Vdaf::Count, Vdaf::Count) | (Vdaf::Sum { .. }, Vdaf::Sum { .. }) => true,
+            (Vdaf::SumVec { length, .. }, Vdaf::SumVec { length: other, .. })
+            | (Vdaf::Histogram { length, .. }, Vdaf::Histogram { length: other, .. })
+            | (Vdaf::Multihot { length, .. }, Vdaf::Multihot { length: other, .. }) => length == other,
+            _ => false,
+        };
+        is_same_sum && self.task.time_precision_secs == other.task.time_precision_secs
+    }
+
+    fn check_repair(&self, new: &Self, role: Role) -> Result<(), &'static str> {
+        new.check(role)?;
+        new.task.check_id()?;
+        let ages = |settings: &Self| [settings.max_report_age_secs, settings.expire_after_secs];
+        if new.task.draft != self.task.draft || ages(new) != ages(self) {
+            Err("dap, max_report_age and expire_after cannot be repaired")
+        } else if role == Role::Helper && new.verify_key.expose() != self.verify_key.expose() {
+            // Prio3 is private only if the key was fixed before its chooser saw the reports.
+            Err("a Helper's verify_key never changes, since the Leader has seen reports: repair the Leader's")
+        } else if role == Role::Leader && !self.has_same_aggregates(new) {
+            Err(
+                "the Leader has filed its reports by time_precision and by the vdaf's type and length, so those \
+                 cannot be repaired here: repair the Helper's, or add a new task",
+            )
+        } else {
+            Ok(())
+        }
+    }
 }
 
+/// A task's settings, with what has happened to it since it was added.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TaskRecord {
+    /// What the operator gave.
     pub settings: TaskSettings,
+    /// The buckets that take no more reports.
     pub closed: Closed,
-    /// From then the Leader refuses uploads, and the Helper rejects later timestamps.
+    /// When the task ends. From then the Leader refuses uploads, and the Helper rejects later timestamps.
     pub ends_at: Option<Time>,
 }
 
@@ -156,7 +221,7 @@ impl Founded {
         Ok(key)
     }
 
-    pub(super) fn next_task_key(&self) -> TaskKey {
+    fn next_task_key(&self) -> TaskKey {
         TaskKey(self.metadata.tasks.last_key_value().map_or(1, |(key, _)| key.0 + 1))
     }
 
@@ -175,6 +240,41 @@ impl Founded {
         let ends_at = &mut record.ok_or_else(|| Declined("there is no such task".into()))?.ends_at;
         *ends_at = Some(ends_at.map_or(at, |earlier| earlier.min(at)));
         Ok(())
+    }
+
+    pub(super) fn repair_task(&mut self, RepairTask(new): RepairTask) -> Result<(), Declined> {
+        let tasks = &self.metadata.tasks;
+        let found = tasks.iter().find(|(_, record)| record.settings.task.id == new.task.id);
+        let (&key, old) = found.ok_or_else(|| Declined("no task has that ID".into()))?;
+        old.settings
+            .check_repair(&new, self.metadata.identity.role)
+            .map_err(|cause| Declined(cause.into()))?;
+        if tasks.iter().any(|(&other, record)| other != key && record.settings.task.name == new.task.name) {
+            return Err(Declined("another task has that name".into()));
+        }
+        let settings = TaskSettings { tokens: old.settings.tokens.clone(), ..new };
+        let keeps_aggregates = old.settings.has_same_aggregates(&settings);
+        let record = TaskRecord { settings, ..old.clone() };
+        if keeps_aggregates {
+            self.change_metadata().tasks.insert(key, record);
+        } else {
+            self.start_afresh(key, record);
+        }
+        Ok(())
+    }
+
+    /// Moves a Helper's task to a new key, so that nothing that its shards hold under the old one is used again.
+    fn start_afresh(&mut self, old_key: TaskKey, record: TaskRecord) {
+        let key = self.next_task_key();
+        let mut closed = Closed::default();
+        closed.expire_before(record.settings.expired_before(self.metadata.watermark.unwrap_or_default()));
+        let tasks = &mut self.change_metadata().tasks;
+        tasks.remove(&old_key);
+        tasks.insert(key, TaskRecord { closed, ..record });
+        let lapsing =
+            Vec::from_iter(self.lapsing.extract_if(.., |(bearer, _), _| *bearer == Bearer::Task(old_key)));
+        self.lapsing
+            .extend(lapsing.into_iter().map(|((_, token), until)| ((Bearer::Task(key), token), until)));
     }
 
     pub(super) fn advance(&mut self, Advance { now }: Advance) {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Declined, Founded, TokenHash};
 use crate::{Format, TaskKey, message::requests};
 
+/// The most tokens of one bearer that may overlap.
 const MAX_TOKENS: usize = 16;
 
 requests! {
@@ -17,6 +18,7 @@ requests! {
 /// Whose token it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Bearer {
+    /// The operator, at the admin API.
     Admin,
     /// On the Leader a task's collector, and on the Helper its Leader.
     Task(TaskKey),
@@ -25,9 +27,13 @@ pub enum Bearer {
 /// Adds a token, and lets the older ones lapse. Adding one that is already there changes nothing.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RotateToken {
+    /// Whose token is replaced.
     pub bearer: Bearer,
+    /// The new token.
     pub token: TokenHash,
+    /// Cluster time when the request was made.
     pub now: Time,
+    /// How long the older tokens go on working.
     pub overlap_secs: u64,
 }
 
@@ -35,7 +41,9 @@ pub struct RotateToken {
 /// was reset cannot undo the reset.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AsAdmin {
+    /// The token that the caller presented.
     pub token: TokenHash,
+    /// The encoded command. The reply is its reply, or `None` if the token has lapsed.
     pub command: Bytes,
 }
 
@@ -51,7 +59,8 @@ impl Founded {
                 "{MAX_TOKENS} tokens overlap already: wait, or rotate with no overlap"
             )));
         }
-        let (older, until) = (tokens.clone(), now.plus(overlap_secs));
+        let older = tokens.clone();
+        let until = now.plus(overlap_secs);
         tokens.push(token);
         for old in older {
             self.lapsing.entry((bearer, old)).and_modify(|at| *at = until.min(*at)).or_insert(until);

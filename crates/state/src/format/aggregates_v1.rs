@@ -29,23 +29,23 @@ impl From<&Aggregates> for AggregatesV1 {
     fn from(aggregates: &Aggregates) -> Self {
         let account =
             |(&bucket, one): (&Bucket, &Account)| (bucket, (one.counts.clone(), one.aggregation.clone()));
-        let book = |(&task, book): (&TaskKey, &TaskAggregates)| {
-            let accounts = book.accounts.iter().map(account).collect();
-            (task, TaskAggregatesV1 { closed: book.closed.clone(), accounts })
+        let of_task = |(&task, of_task): (&TaskKey, &TaskAggregates)| {
+            let accounts = of_task.accounts.iter().map(account).collect();
+            (task, TaskAggregatesV1 { closed: of_task.closed.clone(), accounts })
         };
-        Self { tasks: aggregates.tasks.iter().map(book).collect(), watermark: aggregates.watermark }
+        Self { tasks: aggregates.tasks.iter().map(of_task).collect(), watermark: aggregates.watermark }
     }
 }
 
 impl From<AggregatesV1> for Aggregates {
     fn from(AggregatesV1 { tasks, watermark }: AggregatesV1) -> Self {
         let account = |(bucket, (counts, aggregation))| (bucket, Account { counts, aggregation });
-        let book = |(task, TaskAggregatesV1 { closed, accounts })| {
+        let of_task = |(task, TaskAggregatesV1 { closed, accounts })| {
             (task, TaskAggregates { closed, accounts: accounts.into_iter().map(account).collect() })
         };
         Self {
             format: Format::V1,
-            tasks: tasks.into_iter().map(book).collect(),
+            tasks: tasks.into_iter().map(of_task).collect(),
             watermark,
             ..Self::default()
         }

@@ -26,7 +26,7 @@ pub struct ControlV1 {
 struct BatchesV1 {
     batches: BTreeMap<(TaskKey, Interval), Batch>,
     requests: BTreeMap<TaskKey, BTreeMap<JobId, Interval>>,
-    agenda: PendingCollections,
+    pending: PendingCollections,
 }
 
 impl Checkpoint for Control {
@@ -57,13 +57,13 @@ impl Checkpoint for Control {
 
 impl From<Batches> for BatchesV1 {
     fn from(live: Batches) -> Self {
-        Self { requests: live.job_intervals(), batches: live.batches, agenda: live.agenda }
+        Self { requests: live.job_intervals(), batches: live.batches, pending: live.pending }
     }
 }
 
 impl From<BatchesV1> for Batches {
-    fn from(BatchesV1 { batches, requests, agenda }: BatchesV1) -> Self {
-        let mut live = Self { batches, jobs: BTreeMap::new(), agenda };
+    fn from(BatchesV1 { batches, requests, pending }: BatchesV1) -> Self {
+        let mut live = Self { batches, jobs: BTreeMap::new(), pending };
         live.set_job_intervals(requests);
         live
     }

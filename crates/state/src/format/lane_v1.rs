@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Checkpoint, Format, aggregates_v1::AggregatesV1};
 use crate::{
     TaskKey,
-    lane::{Lane, QueueKey, QueueName, Run, Stretch, Unsettled, v1},
+    lane::{Lane, PendingReports, QueueKey, QueueName, Run, Stretch, v1},
 };
 
 #[derive(Serialize, Deserialize)]
@@ -35,7 +35,7 @@ impl Checkpoint for Lane {
 
     fn to_v1(&self) -> LaneV1 {
         let mut queues = BTreeMap::new();
-        for (&task, of_task) in self.unsettled.tasks() {
+        for (&task, of_task) in self.pending.tasks() {
             for (&name, queue) in of_task {
                 let QueueName::Bucket { bucket, due } = name else {
                     unreachable!("a lane has no late queue until it switches");
@@ -48,21 +48,21 @@ impl Checkpoint for Lane {
         LaneV1 {
             aggregates: (&self.aggregates).into(),
             queues,
-            jobs: self.unsettled.jobs().iter().map(|(&id, job)| (id, released(job))).collect(),
+            jobs: self.pending.jobs().iter().map(|(&id, job)| (id, released(job))).collect(),
             accepted: self.accepted.clone(),
             written: self.written,
         }
     }
 
     fn from_v1(LaneV1 { aggregates, queues, jobs, accepted, written }: LaneV1) -> Self {
-        let mut unsettled = Unsettled::default();
+        let mut pending = PendingReports::default();
         for (key @ QueueKey { task, bucket, due }, QueueV1 { runs, tail }) in queues {
-            unsettled.change_queue(task, QueueName::Bucket { bucket, due }, |queue| {
+            pending.change_queue(task, QueueName::Bucket { bucket, due }, |queue| {
                 queue.runs = runs.into_iter().map(|(name, run)| (name, Stretch::of(key, run))).collect();
                 queue.tail = tail;
             });
         }
-        jobs.into_iter().for_each(|(id, job)| unsettled.insert_job(id, job.into()));
-        Self { aggregates: aggregates.into(), unsettled, accepted, written, ..Self::default() }
+        jobs.into_iter().for_each(|(id, job)| pending.insert_job(id, job.into()));
+        Self { aggregates: aggregates.into(), pending, accepted, written, ..Self::default() }
     }
 }

@@ -1,7 +1,7 @@
-//! How control's view is encoded: always in the layout of the format that it names.
+//! How control's metadata is encoded: always in the layout of the format that it names.
 //!
-//! That is how a node hears of a raise, since it asks for the view in the same way before and after. Version 1's
-//! layout begins with the view's own version number, which is never zero. Later layouts begin with a zero.
+//! That is how a node hears of a raise, since it asks for the metadata in the same way before and after. Version 1's
+//! layout begins with the metadata's own version number, which is never zero. Later layouts begin with a zero.
 
 use std::{collections::BTreeMap, fmt};
 
@@ -97,7 +97,7 @@ impl MetadataV1 {
     }
 }
 
-/// What follows the zero: the view's fields as they are declared.
+/// What follows the zero: the metadata's fields as they are declared.
 #[derive(Serialize)]
 struct LatestRef<'a>(#[serde(with = "ClusterMetadata")] &'a ClusterMetadata);
 
@@ -125,7 +125,7 @@ impl<'de> Visitor<'de> for EitherLayout {
     type Value = ClusterMetadata;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("a number, and then a view")
+        f.write_str("a number, and then the metadata")
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<ClusterMetadata, A::Error> {
@@ -136,6 +136,6 @@ impl<'de> Visitor<'de> for EitherLayout {
             }
             None => None,
         };
-        metadata.ok_or_else(|| A::Error::custom("a view is cut short"))
+        metadata.ok_or_else(|| A::Error::custom("the metadata is cut short"))
     }
 }

@@ -1,3 +1,5 @@
+//! An open aggregation job, as a lane stores it, and the jobs that can be made from one.
+
 use std::ops::Range;
 
 use dap::{Interval, Time};
@@ -6,17 +8,19 @@ use serde::{Deserialize, Serialize};
 use super::Stretch;
 use crate::TaskKey;
 
-/// A fixed aggregation job. With its ID, the task and the keys, this determines every byte that is sent.
+/// An open aggregation job. With its ID, the task and the keys, this determines every byte that is sent.
 ///
 /// Its reports may be of many buckets. It stays as it is when some of them expire, and ends when all have.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Job {
+    /// The task of all its reports.
     pub task: TaskKey,
-    /// At least one. A *position* counts reports through them, in order.
+    /// Where its reports lie in the log. There is at least one. A *position* counts reports through them, in
+    /// order.
     pub stretches: Vec<Stretch>,
-    /// All positions at first, and fewer in a half or a successor.
+    /// The positions that it covers: all of them at first, and fewer in a half or a successor.
     pub positions: Range<u32>,
-    /// The positions of reports that did not win their claim, or that an earlier job settled, in order.
+    /// The positions of reports that did not win their claim, or that an earlier job finished, in order.
     pub skipped: Vec<u32>,
     /// The version of the code that turns the reports into a request.
     pub encoding: u8,
@@ -42,6 +46,7 @@ impl Job {
         self.positions.contains(&position) && self.skipped.binary_search(&position).is_err()
     }
 
+    /// How many reports it sends.
     pub fn count(&self) -> u64 {
         (self.positions.len() - self.skipped.len()) as u64
     }

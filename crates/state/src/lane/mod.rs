@@ -1,18 +1,18 @@
 //! A lane: one of the Leader's report logs, with its jobs and its sums.
 //!
 //! The reports stay in the log's entries, and this state says where. Invariants:
-//! - A stored report is in exactly one place: a queue's run, an open job, or a count in the books. Only an
+//! - A stored report is in exactly one place: a queue's run, an open job, or a count in the ledger. Only an
 //!   expired report may be in two, since runs and jobs stay as they are until all their buckets have expired.
 //! - Only an open bucket takes reports, and none does until the lane has heard of every earlier seal.
-//! - An open job's reports never change. It ends by settling, by halving or with the last of its buckets.
+//! - An open job's reports never change. It ends when it is finished or split, or its last bucket expires.
 //!
 //! A command that finds an invariant broken stops the replica.
 
 mod job;
+mod pending;
 mod queue;
 mod section;
 mod store;
-mod unsettled;
 pub mod v1;
 mod work;
 
@@ -23,7 +23,7 @@ use dap::{Bucket, JobId, Reason, Time};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
-pub(crate) use self::unsettled::Unsettled;
+pub(crate) use self::pending::PendingReports;
 pub use self::{
     job::Job,
     queue::{Filter, QueueKey, QueueName, Run, Stamp, Stretch},
@@ -34,8 +34,7 @@ pub use self::{
 use crate::{
     BucketState, Format, Machine, Request, Several, Switch, TaskKey,
     aggregates::{Account, Aggregates, Close, ReadFormat, ReadLedger, ReadRevisions, ReadSums},
-    format::StoredLayout,
-    format::broken_invariant,
+    format::{StoredLayout, broken_invariant},
     message::{Message, requests},
     refusals::{CountRefusals, ReadRefusals},
     shard::Claimed,
@@ -69,21 +68,26 @@ requests! {
 /// reports were already taken or none won its claim.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CreateJob {
+    /// The new job's ID.
     pub id: JobId,
+    /// The task whose queues hold the runs.
     pub task: TaskKey,
-    /// From any of the task's queues.
+    /// The runs to take, from any of the task's queues.
     pub stretches: Vec<Stretch>,
     /// Each claim that did not win, with its report's position and bucket, in order.
     pub lost: Vec<(u32, Bucket, Claimed)>,
+    /// See [`Job::encoding`].
     pub encoding: u8,
 }
 
-/// A job's outcome. The reply says whether the job was still open.
+/// Closes a job, and adds its outcome to the sums and counts. The reply says whether the job was still open.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FinishJob {
+    /// The job to close.
     pub id: JobId,
-    /// With `retry`, this accounts for each of the job's reports.
+    /// The outcome in each bucket. With `retry`, this accounts for each of the job's reports.
     pub buckets: BTreeMap<Bucket, BucketOutcome>,
+    /// The reports that are to be sent again, if any.
     pub retry: Option<Retry>,
     /// The job was sent, and the Helper answered it.
     pub answered: bool,
@@ -104,8 +108,9 @@ impl FinishJob {
 /// What became of a job's reports in one bucket.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct BucketOutcome {
+    /// The sum of the reports that both aggregators accepted.
     pub aggregation: BatchAggregation,
-    /// One for each report that is rejected for good.
+    /// The reason for each report that is rejected for good.
     #[serde(with = "As::<Vec<StoredLayout>>")]
     pub rejected: Vec<Reason>,
 }
@@ -113,9 +118,9 @@ pub struct BucketOutcome {
 /// The reports of a job that the Helper called too early. They stay pending, and keep their claims, in a successor job.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Retry {
-    /// The successor's.
+    /// The successor's ID.
     pub id: JobId,
-    /// At least one, in order.
+    /// The positions of the reports, in order. There is at least one.
     pub positions: Vec<u32>,
     /// When to send the successor.
     pub at: Time,
@@ -124,16 +129,19 @@ pub struct Retry {
 /// Closes a job and opens its two halves. The reply says whether that happened.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SplitJob {
+    /// The job to close.
     pub id: JobId,
+    /// The IDs of the two new jobs.
     pub halves: [JobId; 2],
     /// Do so even if a send is in doubt. If the Helper counted the job, its batch is then withheld.
     pub even_in_doubt: bool,
 }
 
-/// The Helper called a job invalid. The reply says whether it has accepted another job of the task
-/// since it first did so, which shows that the fault lies with the job.
+/// Records that the Helper called a job invalid. The reply says whether it has accepted another job of the
+/// task since it first did so, which shows that the fault lies with the job.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NoteInvalid {
+    /// The job that was called invalid.
     pub id: JobId,
     /// [`ReadAccepted`], added up over every lane. This one may never get another job of the task.
     pub accepted: u64,
@@ -143,15 +151,17 @@ pub struct NoteInvalid {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadAccepted(pub TaskKey);
 
-/// The Helper refused a job for a reason that is not about its bytes.
+/// Records that the Helper refused a job, for a reason that is not about its bytes.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NoteRefusal {
+    /// The job that was refused.
     pub id: JobId,
     /// Before that, the same send made a request that was not refused.
     pub may_have_acted: bool,
 }
 
-/// Comes before every send but the one that follows [`CreateJob`]. The reply says whether the job is still open.
+/// Records that a job is about to be sent again. It comes before every send but the one that follows
+/// [`CreateJob`]. The reply says whether the job is still open.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Resend(pub JobId);
 
@@ -159,21 +169,26 @@ pub struct Resend(pub JobId);
 /// upload: origins, positions and counts stay as they were. The reply says whether they were still there.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Move {
+    /// The run or job whose reports are copied.
     pub source: Source,
+    /// The sections in this entry's body, each with the place where it was first stored.
     pub sections: Vec<(Origin, Section)>,
 }
 
 /// A queued run or an open job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Source {
+    /// A run in one of this task's queues.
     Run(TaskKey, Stretch),
+    /// The open job with this ID.
     Job(JobId),
 }
 
+/// A lane's state machine.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Lane {
     pub(crate) aggregates: Aggregates,
-    pub(crate) unsettled: Unsettled,
+    pub(crate) pending: PendingReports,
     /// How many jobs the Helper has answered, by task.
     pub(crate) accepted: BTreeMap<TaskKey, u64>,
     /// The bytes of reports that the log has taken.
@@ -187,23 +202,23 @@ pub struct Lane {
 impl Machine for Lane {
     fn apply(&mut self, index: u64, command: &[u8]) -> io::Result<Vec<u8>> {
         let message = Message::parse(command)?;
-        self.aggregates.meet(message.format);
+        self.aggregates.note_format(message.format);
         match message.tag {
             Switch::TAG => message.answer(|Switch| ()),
             Store::TAG => message.answer(|command| self.store(index, command)),
-            CreateJob::TAG => message.try_answer(|command| self.fix(command)),
-            FinishJob::TAG => message.try_answer(|command| self.settle(command)),
-            SplitJob::TAG => message.answer(|command| self.halve(command)),
+            CreateJob::TAG => message.try_answer(|command| self.create_job(command)),
+            FinishJob::TAG => message.try_answer(|command| self.finish_job(command)),
+            SplitJob::TAG => message.answer(|command| self.split_job(command)),
             NoteInvalid::TAG => message.answer(|command| self.note_invalid(command)),
             NoteRefusal::TAG => message.answer(|command| self.note_refusal(command)),
             Resend::TAG => message
-                .answer(|Resend(id)| self.unsettled.job_mut(id).map(|job| job.sends_in_doubt += 1).is_some()),
+                .answer(|Resend(id)| self.pending.job_mut(id).map(|job| job.sends_in_doubt += 1).is_some()),
             Move::TAG => message.try_answer(|command| self.move_forward(index, command)),
             Several::TAG => message.try_answer(|several: Several| several.each(|one| self.apply(index, one))),
             CountRefusals::TAG => message.answer(|command| self.aggregates.count_refusals(command)),
             Close::TAG => message.try_answer(|command| self.close(command)),
-            v1::CreateJob::TAG => message.try_answer(|command| self.fix_v1(command)),
-            v1::FinishJob::TAG => message.try_answer(|command| self.settle_v1(command)),
+            v1::CreateJob::TAG => message.try_answer(|command| self.create_job_v1(command)),
+            v1::FinishJob::TAG => message.try_answer(|command| self.finish_job_v1(command)),
             v1::Move::TAG => message.try_answer(|command: v1::Move| self.move_forward(index, command.into())),
             _ => message.unknown(),
         }
@@ -213,7 +228,7 @@ impl Machine for Lane {
         let message = Message::parse(query)?;
         match message.tag {
             ReadWork::TAG => message.answer(|query| self.work(&query)),
-            ReadJob::TAG => message.answer(|ReadJob(id)| self.unsettled.jobs().get(&id).cloned()),
+            ReadJob::TAG => message.answer(|ReadJob(id)| self.pending.jobs().get(&id).cloned()),
             ReadOldest::TAG => message.answer(|ReadOldest| self.oldest().map(|(_, source)| source)),
             ReadAccepted::TAG => {
                 message.answer(|ReadAccepted(task)| self.accepted.get(&task).map_or(0, |&n| n))
@@ -243,11 +258,11 @@ impl Lane {
             .then(|| self.aggregates.account(task, bucket))
     }
 
-    fn fix(
+    fn create_job(
         &mut self,
         CreateJob { id, task, stretches, lost, encoding }: CreateJob,
     ) -> io::Result<Option<Job>> {
-        if self.unsettled.jobs().contains_key(&id) || !self.unsettled.take(task, &stretches)? {
+        if self.pending.jobs().contains_key(&id) || !self.pending.take(task, &stretches)? {
             return Ok(None);
         }
         let positions = 0..stretches.iter().map(|stretch| stretch.run.count).sum();
@@ -275,14 +290,14 @@ impl Lane {
         if job.count() == 0 {
             return Ok(None);
         }
-        self.unsettled.insert_job(id, job.clone());
+        self.pending.insert_job(id, job.clone());
         Ok(Some(job))
     }
 
     /// Whether the job is open, and `outcome` accounts for each of its reports. Any other outcome would unbalance the
     /// ledger for good.
-    fn is_settled_by(&self, outcome: &FinishJob) -> bool {
-        let jobs = self.unsettled.jobs();
+    fn is_finished_by(&self, outcome: &FinishJob) -> bool {
+        let jobs = self.pending.jobs();
         let Some(job) = jobs.get(&outcome.id) else { return false };
         let is_sound = |Retry { id, positions, .. }: &Retry| {
             !jobs.contains_key(id)
@@ -296,8 +311,8 @@ impl Lane {
             && outcome.retry.as_ref().is_none_or(is_sound)
     }
 
-    fn settle(&mut self, outcome: FinishJob) -> io::Result<bool> {
-        let job = self.is_settled_by(&outcome).then(|| self.unsettled.remove_job(outcome.id));
+    fn finish_job(&mut self, outcome: FinishJob) -> io::Result<bool> {
+        let job = self.is_finished_by(&outcome).then(|| self.pending.remove_job(outcome.id));
         let Some(job) = job.flatten() else { return Ok(false) };
         for (bucket, BucketOutcome { aggregation, rejected }) in outcome.buckets {
             if let Some(account) = self.live_account(job.task, bucket) {
@@ -309,28 +324,28 @@ impl Lane {
         if let Some(Retry { id, positions, at }) = outcome.retry
             && let Some(successor) = job.successor(&positions, at)
         {
-            self.unsettled.insert_job(id, successor);
+            self.pending.insert_job(id, successor);
         }
         Ok(true)
     }
 
-    fn halve(&mut self, SplitJob { id, halves: ids, even_in_doubt }: SplitJob) -> bool {
-        let job = self.unsettled.jobs().get(&id).filter(|job| even_in_doubt || job.sends_in_doubt == 0);
+    fn split_job(&mut self, SplitJob { id, halves: ids, even_in_doubt }: SplitJob) -> bool {
+        let job = self.pending.jobs().get(&id).filter(|job| even_in_doubt || job.sends_in_doubt == 0);
         let Some(halves) = job.and_then(Job::halves) else { return false };
-        self.unsettled.remove_job(id);
-        ids.into_iter().zip(halves).for_each(|(id, half)| self.unsettled.insert_job(id, half));
+        self.pending.remove_job(id);
+        ids.into_iter().zip(halves).for_each(|(id, half)| self.pending.insert_job(id, half));
         true
     }
 
     fn note_refusal(&mut self, NoteRefusal { id, may_have_acted }: NoteRefusal) {
-        if let Some(job) = self.unsettled.job_mut(id) {
+        if let Some(job) = self.pending.job_mut(id) {
             job.is_refused = true;
             job.sends_in_doubt = job.sends_in_doubt.saturating_sub((!may_have_acted).into());
         }
     }
 
     fn note_invalid(&mut self, NoteInvalid { id, accepted }: NoteInvalid) -> bool {
-        self.unsettled
+        self.pending
             .job_mut(id)
             .is_some_and(|job| accepted > *job.accepted_when_invalid.get_or_insert(accepted))
     }
@@ -339,16 +354,16 @@ impl Lane {
         match source {
             Source::Run(task, stretch) => {
                 let stretches = [stretch];
-                if !self.unsettled.take(task, &stretches)? {
+                if !self.pending.take(task, &stretches)? {
                     return Ok(false);
                 }
                 let moved = self.append_moved(index, &stretches, &sections)?;
-                self.unsettled.push(task, moved, 0);
+                self.pending.push(task, moved, 0);
             }
             Source::Job(id) => {
-                let Some(job) = self.unsettled.remove_job(id) else { return Ok(false) };
+                let Some(job) = self.pending.remove_job(id) else { return Ok(false) };
                 let stretches = vec![self.append_moved(index, &job.stretches, &sections)?];
-                self.unsettled.insert_job(id, Job { stretches, ..job });
+                self.pending.insert_job(id, Job { stretches, ..job });
             }
         }
         Ok(true)
@@ -382,7 +397,7 @@ impl Lane {
         self.aggregates.close(command);
         let aggregates = &self.aggregates;
         for (task, listed) in
-            self.unsettled.drop_expired(&tasks, |task, buckets| aggregates.has_expired(task, buckets))
+            self.pending.drop_expired(&tasks, |task, buckets| aggregates.has_expired(task, buckets))
         {
             let pending: u64 = aggregates.pending_by_bucket(task).map(|(_, count)| count).sum();
             require(pending <= listed, "reports are pending that are in no queue and no job")?;

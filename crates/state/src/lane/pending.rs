@@ -16,8 +16,9 @@ use crate::TaskKey;
 /// One task's queues. None of them is empty.
 pub(crate) type TaskQueues = BTreeMap<QueueName, Queue>;
 
+/// Where a lane's pending reports are: in queues, or in open jobs.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Unsettled {
+pub(crate) struct PendingReports {
     tasks: BTreeMap<TaskKey, TaskQueues>,
     jobs: BTreeMap<JobId, Job>,
     needed: Needed,
@@ -48,8 +49,8 @@ impl Needed {
     }
 }
 
-impl Unsettled {
-    /// The lowest log index that holds an unsettled report.
+impl PendingReports {
+    /// The lowest log index that holds a pending report.
     pub(super) fn oldest_needed(&self) -> Option<u64> {
         self.needed.0.keys().next().copied()
     }

@@ -1,4 +1,4 @@
-//! Where in the log the reports that are in no job lie.
+//! A lane's queues, which say where in the log the reports that are in no job yet lie.
 //!
 //! The state holds no row for a report, or even for an entry. It holds *runs*: ranges of the log with up to
 //! half a job's worth of one queue's reports. The runs of one queue never overlap.
@@ -21,7 +21,9 @@ const MAX_GAP: u64 = 16;
 /// What the reports of one section of an entry have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct QueueKey {
+    /// The task that they were uploaded to.
     pub task: TaskKey,
+    /// The bucket of their timestamps.
     pub bucket: Bucket,
     /// Reports from the near future are held until this time. It is zero for all others.
     pub due: Time,
@@ -36,6 +38,7 @@ impl QueueKey {
 /// A moment in a lane's life.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
+    /// Cluster time, as the entry gave it.
     pub time: Time,
     /// The bytes of reports that the log had taken by then.
     pub written: u64,
@@ -44,13 +47,19 @@ pub struct Stamp {
 /// One queue's reports in the entries from `first` to `last`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
+    /// The log index of its first entry.
     pub first: u64,
+    /// The log index of its last entry.
     pub last: u64,
     /// The reports are in one entry that moved them forward, not in uploads.
     pub moved: bool,
+    /// How many reports it has.
     pub count: u32,
+    /// The size of those reports.
     pub bytes: u64,
+    /// The moment just before its first report was written.
     pub since: Stamp,
+    /// The moment just after its last report was written.
     pub until: Stamp,
 }
 
@@ -65,10 +74,20 @@ impl Run {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Filter {
     /// Those of one bucket that fall due at one time.
-    Bucket { bucket: Bucket, due: Time },
+    Bucket {
+        /// The sections' bucket.
+        bucket: Bucket,
+        /// See [`QueueKey::due`].
+        due: Time,
+    },
     /// Those of any bucket before `before`, unless they are held or their bucket is one of `refused`. A section is
     /// refused if its bucket had closed when the entry was applied.
-    Late { before: Bucket, refused: Vec<Bucket> },
+    Late {
+        /// The task's newest bucket when the run was made.
+        before: Bucket,
+        /// The buckets whose sections these entries hold, but did not store.
+        refused: Vec<Bucket>,
+    },
 }
 
 impl Filter {
@@ -85,14 +104,23 @@ impl Filter {
 /// Names one of a task's queues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum QueueName {
-    Bucket { bucket: Bucket, due: Time },
+    /// The queue of one bucket's reports that fall due at one time.
+    Bucket {
+        /// The reports' bucket.
+        bucket: Bucket,
+        /// See [`QueueKey::due`].
+        due: Time,
+    },
+    /// The queue of reports whose bucket was no longer the newest when they arrived.
     Late,
 }
 
 /// A run, with all that is needed to find its reports in the log and to judge how urgent they are.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stretch {
+    /// The entries that hold the reports.
     pub run: Run,
+    /// Which sections of those entries are the run's.
     pub filter: Filter,
     /// No report lies outside these buckets.
     pub buckets: Interval,
@@ -121,6 +149,7 @@ impl Stretch {
     }
 }
 
+/// The runs of one queue, by [`Run::name`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Queue {
     pub(crate) runs: BTreeMap<(u64, bool), Stretch>,

@@ -11,24 +11,33 @@ use crate::{Request, TaskKey, format::damaged, message::Message};
 /// Reports of one task and bucket, one after another, as their clients encoded them.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Section {
+    /// Their task, bucket and due time.
     pub queue: QueueKey,
+    /// How many reports there are.
     pub count: u32,
+    /// Their length in the entry's body.
     pub bytes: u32,
 }
 
 /// Where a section was first stored. With a report's position in it, this names one stored copy for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
+    /// The log index of the entry that stored it.
     pub index: u64,
+    /// Its place among that entry's sections.
     pub section: u32,
 }
 
 /// A section read back from the log.
 #[derive(Clone)]
 pub struct Stored {
+    /// Where it was first stored, even if it has been moved since.
     pub origin: Origin,
+    /// Its reports' task, bucket and due time.
     pub key: QueueKey,
+    /// How many reports it has.
     pub count: u32,
+    /// The reports, one after another.
     pub reports: Bytes,
 }
 
@@ -40,6 +49,7 @@ pub struct Contents {
 }
 
 impl Contents {
+    /// Lists the sections of the entry at `index`. A command that stores no reports has none.
     pub fn of(index: u64, command: &[u8]) -> io::Result<Self> {
         let message = Message::parse(command)?;
         let sections = match message.tag {
@@ -54,6 +64,7 @@ impl Contents {
         Ok(Self { index, moved: message.tag != Store::TAG, sections })
     }
 
+    /// How many sections the entry has, of all tasks.
     pub fn section_count(&self) -> usize {
         self.sections.len()
     }
@@ -64,14 +75,15 @@ impl Contents {
         key.task == task && self.moved == stretch.run.moved && (self.moved || stretch.filter.admits(key))
     }
 
-    /// Whether any of them belongs to `stretch`, a stretch of `task` that covers this entry.
+    /// Whether any section belongs to `stretch`, a stretch of `task` that covers this entry.
     pub fn holds(&self, task: TaskKey, stretch: &Stretch) -> bool {
         self.sections.iter().any(|(_, section)| self.belongs(section, task, stretch))
     }
 
-    /// Those that do.
+    /// The sections that belong to `stretch`, cut from the entry's `body`.
     pub fn read(&self, task: TaskKey, stretch: &Stretch, body: &Bytes) -> io::Result<Vec<Stored>> {
-        let (mut found, mut start) = (Vec::new(), 0);
+        let mut found = Vec::new();
+        let mut start = 0;
         for &(origin, section) in &self.sections {
             let end = start + section.bytes as usize;
             if end > body.len() {

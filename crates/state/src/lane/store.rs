@@ -8,13 +8,15 @@ use serde::{Deserialize, Serialize};
 use super::{Filter, Lane, MAX_MIXED_JOB_BYTES, QueueKey, QueueName, Run, Section, Stamp, Stretch};
 use crate::{BucketState, Format, TaskKey};
 
-/// Uploaded reports. The reply is the state of each section's bucket; only open ones took the reports.
+/// Stores the uploaded reports in the entry's body. The reply is the state of each section's bucket; only
+/// open ones took the reports.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Store {
+    /// Cluster time when the request was made.
     pub now: Time,
     /// The size up to which runs grow.
     pub run_bytes: u64,
-    /// At most one for each key.
+    /// The sections of the body, in order, with at most one for each key.
     pub sections: Vec<Section>,
 }
 
@@ -62,7 +64,7 @@ impl Lane {
             match (self.is_late(key), is_open) {
                 (true, true) => late.entry(key.task).or_default().take(run, key.bucket),
                 (true, false) => late.entry(key.task).or_default().refused.push(key.bucket),
-                (false, true) => self.unsettled.push(key.task, Stretch::of(key, run), command.run_bytes),
+                (false, true) => self.pending.push(key.task, Stretch::of(key, run), command.run_bytes),
                 // A closed bucket never opens again, so its runs will not grow across this entry.
                 (false, false) => {}
             }
@@ -73,10 +75,10 @@ impl Lane {
             match taken {
                 Some((run, buckets)) => {
                     let run_bytes = command.run_bytes.min(MAX_MIXED_JOB_BYTES);
-                    self.unsettled.push(task, Stretch { run, filter, buckets }, run_bytes);
+                    self.pending.push(task, Stretch { run, filter, buckets }, run_bytes);
                 }
                 // No run may grow across the refused sections, since its filter would admit them.
-                None => self.unsettled.change_queue(task, QueueName::Late, |queue| queue.tail = index),
+                None => self.pending.change_queue(task, QueueName::Late, |queue| queue.tail = index),
             }
         }
         Ok(states)

@@ -13,7 +13,7 @@ use serde_with::As;
 
 use super::{
     self as current, BucketOutcome, Lane, Origin, QueueKey, QueueName, Ready, Run, Section, Stretch, Urgency,
-    work::Batches,
+    work::AwaitedBuckets,
 };
 use crate::{TaskKey, control::PendingCollections, format::StoredLayout, message::requests, shard::Claimed};
 
@@ -50,12 +50,19 @@ fn stretches(key: QueueKey, runs: Vec<Run>) -> Vec<Stretch> {
 /// A [`current::Job`] of one queue's runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Job {
+    /// The task, bucket and due time of all its reports.
     pub queue: QueueKey,
+    /// Where its reports lie in the log.
     pub runs: Vec<Run>,
+    /// See [`current::Job::positions`].
     pub positions: Range<u32>,
+    /// See [`current::Job::skipped`].
     pub skipped: Vec<u32>,
+    /// See [`current::Job::encoding`].
     pub encoding: u8,
+    /// See [`current::Job::is_refused`].
     pub is_refused: bool,
+    /// See [`current::Job::sends_in_doubt`].
     pub sends_in_doubt: u64,
     accepted_when_invalid: Option<u64>,
 }
@@ -98,10 +105,15 @@ impl TryFrom<&current::Job> for Job {
 /// A [`current::CreateJob`] of one queue's runs.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CreateJob {
+    /// The new job's ID.
     pub id: JobId,
+    /// The queue that holds the runs.
     pub queue: QueueKey,
+    /// The runs to take.
     pub runs: Vec<Run>,
+    /// Each claim that did not win, with its report's position, in order.
     pub lost: Vec<(u32, Claimed)>,
+    /// See [`current::Job::encoding`].
     pub encoding: u8,
 }
 
@@ -115,41 +127,47 @@ impl From<CreateJob> for current::CreateJob {
 impl TryFrom<&current::CreateJob> for CreateJob {
     type Error = NeedsLaterFormat;
 
-    fn try_from(fix: &current::CreateJob) -> Result<Self, Self::Error> {
-        let (queue, runs) = of_one_key(fix.task, &fix.stretches)?;
-        let lost = fix.lost.iter().map(|&(position, _, claimed)| (position, claimed)).collect();
-        Ok(Self { id: fix.id, queue, runs, lost, encoding: fix.encoding })
+    fn try_from(command: &current::CreateJob) -> Result<Self, Self::Error> {
+        let (queue, runs) = of_one_key(command.task, &command.stretches)?;
+        let lost = command.lost.iter().map(|&(position, _, claimed)| (position, claimed)).collect();
+        Ok(Self { id: command.id, queue, runs, lost, encoding: command.encoding })
     }
 }
 
 /// A [`current::FinishJob`] of one bucket, with no successor.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FinishJob {
+    /// The job to close.
     pub id: JobId,
+    /// See [`BucketOutcome::aggregation`].
     pub aggregation: BatchAggregation,
+    /// See [`BucketOutcome::rejected`].
     #[serde(with = "As::<Vec<StoredLayout>>")]
     pub rejected: Vec<Reason>,
+    /// See [`current::FinishJob::answered`].
     pub answered: bool,
 }
 
 impl TryFrom<&current::FinishJob> for FinishJob {
     type Error = NeedsLaterFormat;
 
-    fn try_from(settle: &current::FinishJob) -> Result<Self, Self::Error> {
+    fn try_from(command: &current::FinishJob) -> Result<Self, Self::Error> {
         let (Some((_, outcome)), 1, None) =
-            (settle.buckets.first_key_value(), settle.buckets.len(), &settle.retry)
+            (command.buckets.first_key_value(), command.buckets.len(), &command.retry)
         else {
             return Err(NeedsLaterFormat);
         };
         let BucketOutcome { aggregation, rejected } = outcome.clone();
-        Ok(Self { id: settle.id, aggregation, rejected, answered: settle.answered })
+        Ok(Self { id: command.id, aggregation, rejected, answered: command.answered })
     }
 }
 
 /// A [`current::Move`] of one queue's reports.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Move {
+    /// See [`current::Move::source`].
     pub source: Source,
+    /// See [`current::Move::sections`].
     pub sections: Vec<(Origin, Section)>,
 }
 
@@ -162,7 +180,9 @@ impl From<Move> for current::Move {
 /// A [`current::Source`] that is not in a late queue.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Source {
+    /// A run in this queue.
     Run(QueueKey, Run),
+    /// The open job with this ID.
     Job(JobId),
 }
 
@@ -195,15 +215,18 @@ pub struct ReadJob(pub JobId);
 /// A [`current::ReadWork`] whose reply keeps each queue apart.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadWork {
+    /// See [`current::ReadWork::now`].
     pub now: Time,
     /// The most runs to list for each task, in order of urgency.
     pub runs_per_task: usize,
+    /// See [`current::ReadWork::asked`].
     pub asked: PendingCollections,
 }
 
 /// What there is to do for one task.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct TaskWork {
+    /// Its open jobs that format 1 can describe.
     pub jobs: Vec<OpenJob>,
     /// The queues that are due: those of sealed buckets, then those asked for, then the rest, oldest first.
     /// Those that lie furthest back in the log are listed even if the others leave no room.
@@ -213,17 +236,24 @@ pub struct TaskWork {
 /// The summary of an open job.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct OpenJob {
+    /// The job's ID.
     pub id: JobId,
+    /// See [`current::Job::count`].
     pub count: u64,
+    /// See [`current::Job::bytes`].
     pub bytes: u64,
+    /// See [`current::Job::first`].
     pub first: u64,
 }
 
 /// The first runs of one queue.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct QueueWork {
+    /// Names the queue.
     pub key: QueueKey,
+    /// Whether a sealed batch waits for its reports.
     pub sealed: bool,
+    /// The runs, in the order of the log.
     pub runs: Vec<Run>,
 }
 
@@ -248,20 +278,20 @@ impl From<TaskWork> for current::TaskWork {
 impl Lane {
     /// The job, if format 1 can describe it.
     pub(super) fn job_v1(&self, id: JobId) -> Option<Job> {
-        self.unsettled.jobs().get(&id)?.try_into().ok()
+        self.pending.jobs().get(&id)?.try_into().ok()
     }
 
-    pub(super) fn fix_v1(&mut self, command: CreateJob) -> io::Result<Option<Job>> {
-        Ok(self.fix(command.into())?.and_then(|job| Job::try_from(&job).ok()))
+    pub(super) fn create_job_v1(&mut self, command: CreateJob) -> io::Result<Option<Job>> {
+        Ok(self.create_job(command.into())?.and_then(|job| Job::try_from(&job).ok()))
     }
 
-    pub(super) fn settle_v1(
+    pub(super) fn finish_job_v1(
         &mut self,
         FinishJob { id, aggregation, rejected, answered }: FinishJob,
     ) -> io::Result<bool> {
         let Some(job) = self.job_v1(id) else { return Ok(false) };
         let buckets = [(job.queue.bucket, BucketOutcome { aggregation, rejected })].into();
-        self.settle(current::FinishJob { id, buckets, retry: None, answered })
+        self.finish_job(current::FinishJob { id, buckets, retry: None, answered })
     }
 
     pub(super) fn work_v1(
@@ -269,12 +299,12 @@ impl Lane {
         ReadWork { now, runs_per_task, asked }: ReadWork,
     ) -> BTreeMap<TaskKey, TaskWork> {
         let mut work = BTreeMap::<TaskKey, TaskWork>::new();
-        for (&id, job) in self.unsettled.jobs().iter().filter(|(_, job)| Job::try_from(*job).is_ok()) {
+        for (&id, job) in self.pending.jobs().iter().filter(|(_, job)| Job::try_from(*job).is_ok()) {
             let open = OpenJob { id, count: job.count(), bytes: job.bytes(), first: job.first() };
             work.entry(job.task).or_default().jobs.push(open);
         }
-        for (&task, of_task) in self.unsettled.tasks() {
-            let asked = Batches::asked(task, &asked);
+        for (&task, of_task) in self.pending.tasks() {
+            let asked = AwaitedBuckets::asked(task, &asked);
             let due = of_task.iter().filter_map(|(name, queue)| match *name {
                 QueueName::Bucket { bucket, due } if due <= now => {
                     Some((self.urgency(task, bucket, &asked), QueueKey { task, bucket, due }, queue))

@@ -1,5 +1,5 @@
-//! What a lane's driver asks in order to choose its next step. Answers may be stale, since every
-//! command checks again when it is applied.
+//! The queries by which a lane's driver chooses its next step. Answers may be stale, since every command
+//! checks again when it is applied.
 
 use std::collections::BTreeMap;
 
@@ -7,12 +7,13 @@ use dap::{Bucket, Interval, JobId, Time};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{Job, Lane, QueueName, Source, Stretch, queue::Queue, unsettled::TaskQueues, v1};
+use super::{Job, Lane, QueueName, Source, Stretch, pending::TaskQueues, queue::Queue, v1};
 use crate::{BucketState, TaskKey, control::PendingCollections};
 
 /// Asks for each task's open jobs, and for the runs that could make new ones.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadWork {
+    /// Cluster time. Reports that fall due later are left out.
     pub now: Time,
     /// The most runs to list for each task and [`Urgency`].
     pub runs_per_task: usize,
@@ -23,6 +24,7 @@ pub struct ReadWork {
 /// What there is to do for one task.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct TaskWork {
+    /// Its open jobs.
     pub jobs: Vec<OpenJob>,
     /// The queued reports that are not held, the most urgent first. No list is empty.
     pub ready: Vec<Ready>,
@@ -31,8 +33,11 @@ pub struct TaskWork {
 /// The summary of an open job.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct OpenJob {
+    /// The job's ID.
     pub id: JobId,
+    /// See [`Job::count`].
     pub count: u64,
+    /// See [`Job::bytes`].
     pub bytes: u64,
     /// The first entry that it needs.
     pub first: u64,
@@ -49,7 +54,9 @@ impl OpenJob {
 /// Runs that may share jobs, in the order of the log.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Ready {
+    /// How soon all of them are needed.
     pub urgency: Urgency,
+    /// The runs, with where to find their reports.
     pub stretches: Vec<Stretch>,
 }
 
@@ -60,6 +67,7 @@ pub enum Urgency {
     Sealed,
     /// A collector has asked for a batch that may need them to reach its minimum.
     Asked,
+    /// Nobody is waiting for them yet.
     Usual,
 }
 
@@ -71,37 +79,40 @@ pub struct ReadJob(pub JobId);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadOldest;
 
+/// Asks how much the lane has pending, and how much disk that keeps in use.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadBacklog;
 
-/// The reports that a lane has not settled.
+/// The reports that a lane has not finished.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Backlog {
+    /// How many are queued or in open jobs.
     pub reports: u64,
+    /// The size of their runs.
     pub bytes: u64,
     /// When the report that has waited longest arrived or, if it was held, fell due.
     pub waiting_since: Option<Time>,
     /// What lies furthest back in the log, if format 1 can name it. [`ReadOldest`] always can.
     pub oldest: Option<v1::Source>,
-    /// The bytes of reports, settled or not, that the oldest run or job keeps on disk.
+    /// The bytes of reports, finished or not, that the oldest run or job keeps on disk.
     pub pinned_bytes: u64,
 }
 
 /// Joins each task's intervals that touch, so that a month of batches costs the lane no more than one.
-pub fn merged(agenda: PendingCollections) -> PendingCollections {
-    let joined = agenda.into_iter().coalesce(|(task, before), (next_task, next)| {
+pub fn merged(asked: PendingCollections) -> PendingCollections {
+    let joined = asked.into_iter().coalesce(|(task, before), (next_task, next)| {
         let touches = task == next_task && next.start <= before.end;
         if touches { Ok((task, before.spanning(next))) } else { Err(((task, before), (next_task, next))) }
     });
     joined.collect()
 }
 
-/// Some batches of one task, as intervals that are in order and do not overlap.
-pub(super) struct Batches(Vec<Interval>);
+/// Buckets of one task that somebody waits for, as intervals that are in order and do not overlap.
+pub(super) struct AwaitedBuckets(Vec<Interval>);
 
-impl Batches {
-    pub(super) fn asked(task: TaskKey, agenda: &PendingCollections) -> Self {
-        let from_start = agenda.range((task, Interval { start: Bucket(0), end: Bucket(0) })..);
+impl AwaitedBuckets {
+    pub(super) fn asked(task: TaskKey, asked: &PendingCollections) -> Self {
+        let from_start = asked.range((task, Interval { start: Bucket(0), end: Bucket(0) })..);
         let of_task = from_start.take_while(|(of, _)| *of == task).copied().collect();
         Self(merged(of_task).into_iter().map(|(_, interval)| interval).collect())
     }
@@ -115,10 +126,10 @@ impl Batches {
 impl Lane {
     pub(super) fn work(&self, query: &ReadWork) -> BTreeMap<TaskKey, TaskWork> {
         let mut work = BTreeMap::<TaskKey, TaskWork>::new();
-        for (&id, job) in self.unsettled.jobs() {
+        for (&id, job) in self.pending.jobs() {
             work.entry(job.task).or_default().jobs.push(OpenJob::of(id, job));
         }
-        for (&task, queues) in self.unsettled.tasks() {
+        for (&task, queues) in self.pending.tasks() {
             let ready = self.ready(task, queues, query);
             if !ready.is_empty() {
                 work.entry(task).or_default().ready = ready;
@@ -129,7 +140,7 @@ impl Lane {
 
     /// The first runs of each urgency. So whatever lies furthest back in the log is always among them.
     fn ready(&self, task: TaskKey, queues: &TaskQueues, query: &ReadWork) -> Vec<Ready> {
-        let asked = Batches::asked(task, &query.asked);
+        let asked = AwaitedBuckets::asked(task, &query.asked);
         let mut by_urgency = BTreeMap::<Urgency, Vec<&Queue>>::new();
         for (name, queue) in queues {
             if let &QueueName::Bucket { bucket, due } = name
@@ -140,7 +151,7 @@ impl Lane {
         }
         let is_draining = |bucket: &&Bucket| self.aggregates.pending(task, **bucket) > 0;
         let sealed = self.sealed.get(&task).into_iter().flatten().filter(is_draining);
-        let sealed = Batches(sealed.map(|&bucket| Interval::of(bucket)).collect());
+        let sealed = AwaitedBuckets(sealed.map(|&bucket| Interval::of(bucket)).collect());
         let late_urgency = |stretch: &Stretch| match stretch.buckets {
             buckets if sealed.overlaps(buckets) => Urgency::Sealed,
             buckets if asked.overlaps(buckets) => Urgency::Asked,
@@ -167,7 +178,7 @@ impl Lane {
         urgencies.into_iter().filter_map(list).collect()
     }
 
-    pub(super) fn urgency(&self, task: TaskKey, bucket: Bucket, asked: &Batches) -> Urgency {
+    pub(super) fn urgency(&self, task: TaskKey, bucket: Bucket, asked: &AwaitedBuckets) -> Urgency {
         if self.aggregates.state(task, bucket) == BucketState::Sealed {
             Urgency::Sealed
         } else if asked.overlaps(Interval::of(bucket)) {
@@ -179,12 +190,12 @@ impl Lane {
 
     /// Each task's queues.
     fn queues(&self) -> impl Iterator<Item = (TaskKey, &Queue)> {
-        let tasks = self.unsettled.tasks().iter();
+        let tasks = self.pending.tasks().iter();
         tasks.flat_map(|(&task, of_task)| of_task.values().map(move |queue| (task, queue)))
     }
 
     pub(super) fn backlog(&self, _: ReadBacklog) -> Backlog {
-        let jobs = self.unsettled.jobs().values();
+        let jobs = self.pending.jobs().values();
         let mut backlog = Backlog { reports: jobs.clone().map(Job::count).sum(), ..Backlog::default() };
         let queued = self.queues().flat_map(|(_, queue)| queue.stretches());
         let queued = queued.inspect(|stretch| backlog.reports += u64::from(stretch.run.count));
@@ -199,9 +210,9 @@ impl Lane {
         backlog
     }
 
-    /// The lowest log index that holds an unsettled report. Everything before it may be deleted.
+    /// The lowest log index that holds a pending report. Everything before it may be deleted.
     pub fn oldest_needed(&self) -> Option<u64> {
-        self.unsettled.oldest_needed()
+        self.pending.oldest_needed()
     }
 
     pub(super) fn oldest(&self) -> Option<(&Stretch, Source)> {
@@ -211,8 +222,8 @@ impl Lane {
                 let stretch = queue.stretches().next()?;
                 Some((stretch, Source::Run(task, stretch.clone())))
             });
-        let fixed = self.unsettled.jobs().iter().filter(|(_, job)| job.first() == index);
-        queued.chain(fixed.map(|(&id, job)| (job.oldest(), Source::Job(id)))).next()
+        let in_jobs = self.pending.jobs().iter().filter(|(_, job)| job.first() == index);
+        queued.chain(in_jobs.map(|(&id, job)| (job.oldest(), Source::Job(id)))).next()
     }
 }
 
@@ -222,12 +233,12 @@ mod tests {
 
     #[test]
     fn only_intervals_of_one_task_that_touch_are_joined() {
-        let agenda = |rows: &[(u32, u64, u64)]| {
+        let collections = |rows: &[(u32, u64, u64)]| {
             let row =
                 |&(task, start, end)| (TaskKey(task), Interval { start: Bucket(start), end: Bucket(end) });
             rows.iter().map(row).collect::<PendingCollections>()
         };
-        let asked = agenda(&[(1, 1, 2), (1, 2, 6), (1, 3, 4), (1, 7, 8), (2, 8, 9)]);
-        assert_eq!(merged(asked), agenda(&[(1, 1, 6), (1, 7, 8), (2, 8, 9)]));
+        let asked = collections(&[(1, 1, 2), (1, 2, 6), (1, 3, 4), (1, 7, 8), (2, 8, 9)]);
+        assert_eq!(merged(asked), collections(&[(1, 1, 6), (1, 7, 8), (2, 8, 9)]));
     }
 }

@@ -40,6 +40,7 @@ requests! {
 pub struct Expiry(Minute);
 
 impl Expiry {
+    /// The expiry of a record that must be kept until the watermark reaches `time`.
     pub fn at(time: Time) -> Self {
         Self(Minute::ceil(Duration::from_secs(time.0)))
     }
@@ -50,13 +51,14 @@ impl Expiry {
     }
 }
 
-/// A request for one report ID.
+/// A request to own one report ID.
 #[derive(Clone, Copy, Debug)]
 pub struct Claim {
     /// A secret-keyed hash of the task and the ID.
     pub key: u128,
+    /// Who asks: a hash of the stored copy on the Leader, and of the job's ID and body on the Helper.
     pub owner: u64,
-    /// Follows from the report's timestamp alone.
+    /// When the ID may be forgotten. It follows from the report's timestamp alone.
     pub expiry: Expiry,
 }
 
@@ -99,8 +101,10 @@ impl Claims {
     }
 }
 
+/// The outcome of a [`Claim`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Claimed {
+    /// The ID is this owner's, whether from now or from an earlier claim.
     Won,
     /// Another owner has the ID.
     Lost,
@@ -112,36 +116,46 @@ pub enum Claimed {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadOwners(pub Vec<u128>);
 
-/// The Helper's findings on one job. The reply is `None` if the expiry has already passed, which only a
-/// sender with a wrong time can cause.
+/// Stores the Helper's verdicts on one job and adds its sums, unless the job was decided before.
+///
+/// The reply is `None` if the expiry has already passed, which only a sender with a wrong time can cause.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Commit {
+    /// Names the job and its body.
     pub key: JobKey,
+    /// The job's task.
     pub task: TaskKey,
-    /// Not before every bucket in `parts` has expired.
+    /// When the verdicts may be forgotten, which is not before every bucket in `parts` has expired.
     pub expiry: Expiry,
+    /// Why each rejected report was rejected, by its position in the job.
     #[serde(with = "As::<BTreeMap<Same, StoredLayout>>")]
     pub rejected: BTreeMap<u32, Reason>,
-    /// Every accepted report is in one part. A rejected one is in none if its timestamp is wild.
+    /// The job's reports by bucket. Every accepted report is in one part. A rejected one is in none if its
+    /// timestamp is wild.
     pub parts: Vec<Part>,
 }
 
+/// The reply to a [`Commit`].
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Committed {
-    /// By the job's first entry.
+    /// What the job's first entry decided, which may differ from this one's findings.
     pub decided: Decided,
+    /// Whether this entry was the one that decided.
     pub is_first: bool,
 }
 
 /// A job's reports in one bucket.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Part {
+    /// The bucket of their timestamps.
     pub bucket: Bucket,
+    /// Their positions in the job, whether they were accepted or rejected.
     pub positions: Vec<u32>,
-    /// Of those that are not rejected.
+    /// The sum of those that were accepted.
     pub aggregation: BatchAggregation,
 }
 
+/// Asks a job's home shard for the job's verdicts, if it has any yet.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadDecided(pub JobKey);
 
@@ -149,18 +163,21 @@ pub struct ReadDecided(pub JobKey);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Accounts(pub(crate) Aggregates);
 
+/// A shard's state machine, over any kind of index.
 #[derive(Clone)]
 pub struct Shard<S> {
+    /// The Helper's sums and counts, and on both sides the watermark.
     pub accounts: Accounts,
+    /// The owner of each report ID in this shard's range.
     pub ids: S,
-    /// Apart from the IDs, because its records live much longer.
+    /// The Helper's verdicts on each job. They are apart from the IDs, because they live much longer.
     pub jobs: S,
 }
 
 impl<S: Store> Machine for Shard<S> {
     fn apply(&mut self, _: u64, command: &[u8]) -> io::Result<Vec<u8>> {
         let message = Message::parse(command)?;
-        self.accounts.0.meet(message.format);
+        self.accounts.0.note_format(message.format);
         match message.tag {
             Switch::TAG => message.answer(|Switch| ()),
             Claims::TAG => message.try_answer(|command| self.claim(command)),
@@ -174,7 +191,8 @@ impl<S: Store> Machine for Shard<S> {
     }
 
     fn query(&self, query: &[u8]) -> io::Result<Vec<u8>> {
-        let (message, aggregates) = (Message::parse(query)?, &self.accounts.0);
+        let message = Message::parse(query)?;
+        let aggregates = &self.accounts.0;
         match message.tag {
             ReadDecided::TAG => message.try_answer(|ReadDecided(key)| key.read(&self.jobs)),
             ReadOwners::TAG => {

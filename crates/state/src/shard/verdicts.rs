@@ -16,9 +16,9 @@ use crate::format::{StoredLayout, append, damaged, decode};
 /// Secret-keyed hashes of one request to the Helper.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct JobKey {
-    /// Of the task and the job's ID.
+    /// The hash of the task and the job's ID. It picks the job's home shard.
     pub id: u128,
-    /// Of those and the body.
+    /// The hash of those and the body. The job claims report IDs with this as their owner.
     pub body: u64,
 }
 
@@ -68,7 +68,8 @@ impl JobKey {
         }
         let word =
             |number| store.get(self.word(number))?.ok_or_else(|| damaged("a job's record is incomplete"));
-        let (mut bytes, length) = (Vec::new(), word(1)?);
+        let length = word(1)?;
+        let mut bytes = Vec::new();
         for number in 0..length.div_ceil(8) {
             bytes.extend(word(2 + number)?.to_le_bytes());
         }

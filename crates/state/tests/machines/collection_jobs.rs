@@ -97,8 +97,8 @@ fn a_waiting_job_that_is_polled_outlives_any_flood_and_an_evicted_one_leaves_the
     for number in 0..LIMIT + 10 {
         ask(&mut control, number..number + 1, Interval::of(Bucket(LATER.start.0 + number as u64))).unwrap();
     }
-    let agenda = control.ask(&ReadPendingCollections);
-    assert!(agenda.len() == LIMIT as usize && !agenda.contains(&(TASK, LATER)));
+    let pending = control.ask(&ReadPendingCollections);
+    assert!(pending.len() == LIMIT as usize && !pending.contains(&(TASK, LATER)));
 }
 
 #[test]

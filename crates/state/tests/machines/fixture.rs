@@ -115,7 +115,7 @@ pub fn one_report() -> Store {
     Store { now: NOW, run_bytes: 0, sections: vec![Section { queue: QUEUE, count: 1, bytes: 1 }] }
 }
 
-/// The tally of one report. Reports are single bits, so a checksum lists them.
+/// The aggregation of one report. Reports are single bits, so a checksum lists them.
 pub fn aggregation(report: u8) -> BatchAggregation {
     let mut aggregation = BatchAggregation::default();
     (aggregation.count, aggregation.checksum[0]) = (1, report);

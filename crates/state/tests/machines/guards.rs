@@ -48,7 +48,7 @@ fn lane_with_job(control: &Control) -> Lane {
     lane
 }
 
-fn settle(aggregation: BatchAggregation) -> FinishJob {
+fn finish_job(aggregation: BatchAggregation) -> FinishJob {
     FinishJob { id: JOB, aggregation, rejected: Vec::new(), answered: true }
 }
 
@@ -102,7 +102,7 @@ fn sums_that_are_gone_are_an_error_and_never_zero() {
     for end in ends {
         let mut control = asked(1);
         let mut lane = lane_with_job(&control);
-        lane.run(&settle(aggregation(1)));
+        lane.run(&finish_job(aggregation(1)));
         control.run(&seal(1, NOW));
         lane.run(&decisions(&control));
         assert_eq!(lane.ask(&SUMS).unwrap().aggregation, aggregation(1));
@@ -128,10 +128,10 @@ fn sums_are_unsettled_until_the_lane_has_applied_the_seal() {
 fn an_outcome_applies_only_if_it_accounts_for_each_report_of_a_live_job() {
     let mut control = asked(1);
     let mut lane = lane_with_job(&control);
-    assert!(!lane.run(&settle(BatchAggregation::default())));
+    assert!(!lane.run(&finish_job(BatchAggregation::default())));
     let_batch_expire(&mut control);
     lane.run(&decisions(&control));
-    assert!(!lane.run(&settle(aggregation(1))));
+    assert!(!lane.run(&finish_job(aggregation(1))));
     let (_, counts) = &lane.ask(&ReadLedger { task: TASK })[0];
     assert_eq!((counts.stored, counts.expired, lane.oldest_needed()), (1, 1, None));
 }

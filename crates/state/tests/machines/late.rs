@@ -260,12 +260,12 @@ fn reports_that_were_too_early_stay_pending_in_a_successor_job() {
     logged.store(&[3, 2, 1, 0]);
     let job = logged.fix_all(Vec::new());
     assert_eq!(logged.reports(&job.stretches), [0, 3, 2, 1]);
-    let settle = |positions| FinishJob {
+    let finish_job = |positions| FinishJob {
         retry: Some(Retry { id: SUCCESSOR, positions, at: NOW }),
         ..accepting(JOB, &[3, 2])
     };
-    assert!(!logged.lane.run(&settle(vec![0, 4])), "the job has no such position");
-    assert!(logged.lane.run(&settle(vec![0, 3])) && !logged.lane.run(&settle(vec![0, 3])));
+    assert!(!logged.lane.run(&finish_job(vec![0, 4])), "the job has no such position");
+    assert!(logged.lane.run(&finish_job(vec![0, 3])) && !logged.lane.run(&finish_job(vec![0, 3])));
     let successor = logged.lane.ask(&ReadJob(SUCCESSOR)).unwrap();
     assert_eq!((Vec::from_iter(successor.members()), successor.retry_at), (vec![0, 3], Some(NOW)));
     assert_eq!((logged.counts(1).pending, logged.lane.oldest_needed()), (1, Some(0)));
@@ -277,13 +277,14 @@ fn reports_that_were_too_early_stay_pending_in_a_successor_job() {
 fn a_command_that_contradicts_the_lane_stops_the_replica() {
     let mut logged = Logged::switched();
     logged.store(&[1, 0]);
-    let fix = |stretches, lost| CreateJob { id: JOB, task: TASK, stretches, lost, encoding: 1 }.encode();
+    let create_job =
+        |stretches, lost| CreateJob { id: JOB, task: TASK, stretches, lost, encoding: 1 }.encode();
     let (all, mut miscounted) = (logged.stretches(), logged.stretches());
     miscounted[0].run.count += 1;
     let commands = [
-        fix(miscounted, Vec::new()),
-        fix(vec![all[0].clone(); 2], Vec::new()),
-        fix(all.clone(), vec![(2, ago(0), Claimed::Lost)]),
+        create_job(miscounted, Vec::new()),
+        create_job(vec![all[0].clone(); 2], Vec::new()),
+        create_job(all.clone(), vec![(2, ago(0), Claimed::Lost)]),
         Move { source: Source::Run(TASK, all[0].clone()), sections: Vec::new() }.encode(),
     ];
     for command in commands {
@@ -298,7 +299,7 @@ fn a_pending_report_that_is_in_no_queue_and_no_job_stops_the_replica() {
     logged.store(&[2, 1, 0]);
     logged.fix_all(Vec::new());
     logged.expire(2);
-    // This outcome books a live report in the expired bucket, so that it is never settled.
+    // This outcome counts a live report in the expired bucket, so that it is never finished.
     let mut outcome = accepting(JOB, &[2, 0]);
     outcome.buckets.get_mut(&ago(2)).unwrap().rejected.push(Reason::ReportDropped);
     assert!(logged.lane.run(&outcome));

@@ -2,7 +2,7 @@
 //!
 //! The model's drivers take the steps that a node's do, one entry or read at a time. Two reports
 //! arrive as three copies, in two lanes, one of which starts to serve at any moment. Jobs are resent
-//! and settled again at any time. Each [`Flaw`] leaves one rule out of the drivers, and must be caught.
+//! and finished again at any time. Each [`Flaw`] leaves one rule out of the drivers, and must be caught.
 
 use std::{
     collections::BTreeMap,
@@ -36,9 +36,9 @@ enum Flaw {
     BlindSuccess,
     /// A lane with no report of the batch is not asked to apply the seal.
     EmptyLaneSkipped,
-    /// Sums are read while reports are unsettled.
+    /// Sums are read while reports are pending.
     NoDrain,
-    /// A new lane starts from a view that is older than its own creation.
+    /// A new lane starts from metadata that is older than its own creation.
     LaneStartsFromOldView,
     /// A resent job looks like a new one to the Helper.
     ResendDiffers,

@@ -2,7 +2,7 @@
 
 use dap::{Draft, HpkeConfig, Task, TaskId, Vdaf};
 
-use super::{
+use crate::control::{
     KeyState::{Advertised, Closed, Pending, Retired},
     *,
 };

@@ -1,4 +1,4 @@
-//! One round of placement. It keeps no memory of its own: each step follows from the view alone.
+//! One round of placement. It keeps no memory of its own: each step follows from the metadata alone.
 //!
 //! A lost node is replaced at once, since its groups are one fault from stopping. Every other move waits
 //! until few groups are moving.
@@ -10,13 +10,14 @@ use dap::Role;
 use super::{Arrange, Group, Placement, Stage};
 use crate::{Format, GroupId, GroupKind, NodeId, control::ClusterMetadata};
 
-/// A group that does not have three voters by then is scrapped.
+/// How long a new group has to reach three voters, before it is scrapped.
 const FOUNDING_SECS: u64 = 120;
 /// A move begins only while fewer groups than this are changing their voters, and one more for every
-/// `TRIPLES_A_MOVE` triples.
+/// `TRIPLES_PER_MOVE` triples.
 pub(super) const MAX_MOVING: usize = 4;
-const TRIPLES_A_MOVE: usize = 16;
+const TRIPLES_PER_MOVE: usize = 16;
 
+/// The next placement, while it is being worked out.
 struct Round<'a> {
     next: Placement,
     metadata: &'a ClusterMetadata,
@@ -83,7 +84,7 @@ impl Round<'_> {
     fn may_move(&self) -> bool {
         let groups = self.next.groups.values();
         let moving = groups.filter(|group| group.stage == Stage::Moving && self.is_whole(group.triple));
-        moving.count() < MAX_MOVING + self.next.triples.len() / TRIPLES_A_MOVE
+        moving.count() < MAX_MOVING + self.next.triples.len() / TRIPLES_PER_MOVE
     }
 
     fn shares_zone(&self, node: NodeId, others: impl IntoIterator<Item = NodeId>) -> bool {
@@ -169,17 +170,17 @@ impl Round<'_> {
         }
     }
 
-    fn order(&mut self, kind: GroupKind, (triple, turn): (usize, usize)) -> GroupId {
+    fn order(&mut self, kind: GroupKind, (triple, seat): (usize, usize)) -> GroupId {
         let id = GroupId::new(kind, self.next.serial);
         self.next.serial += 1;
         self.next
             .groups
-            .insert(id, Group { triple, turn, stage: Stage::Ordered(self.command.now), dormant: false });
+            .insert(id, Group { triple, seat, stage: Stage::Ordered(self.command.now), dormant: false });
         id
     }
 
-    fn send(&mut self, id: GroupId, (triple, turn): (usize, usize), dormant: bool) {
-        self.next.groups.insert(id, Group { triple, turn, stage: Stage::Moving, dormant });
+    fn send(&mut self, id: GroupId, (triple, seat): (usize, usize), dormant: bool) {
+        self.next.groups.insert(id, Group { triple, seat, stage: Stage::Moving, dormant });
     }
 
     fn of_kind(&self, kind: GroupKind) -> impl Iterator<Item = (GroupId, Group)> {
@@ -194,8 +195,8 @@ impl Round<'_> {
         }
         let (mut dormant, open): (Vec<_>, Vec<_>) =
             self.of_kind(GroupKind::Lane).partition(|(_, lane)| lane.dormant);
-        let taken: BTreeSet<_> = open.iter().map(|(_, lane)| (lane.triple, lane.turn)).collect();
-        let places = self.staying().flat_map(|triple| (0..3).map(move |turn| (triple, turn)));
+        let taken: BTreeSet<_> = open.iter().map(|(_, lane)| (lane.triple, lane.seat)).collect();
+        let places = self.staying().flat_map(|triple| (0..3).map(move |seat| (triple, seat)));
         for place in places.filter(|place| !taken.contains(place)).collect::<Vec<_>>() {
             match dormant.pop() {
                 None => _ = self.order(GroupKind::Lane, place),
@@ -210,16 +211,16 @@ impl Round<'_> {
     /// How many groups of a kind each node of each triple should lead.
     fn counts(&self, kind: GroupKind) -> Vec<[usize; 3]> {
         let mut counts = vec![[0; 3]; self.next.triples.len()];
-        self.of_kind(kind).for_each(|(_, group)| counts[group.triple][group.turn] += 1);
+        self.of_kind(kind).for_each(|(_, group)| counts[group.triple][group.seat] += 1);
         counts
     }
 
-    /// The triple, and the turn in it, with the fewest groups of a kind.
+    /// The triple, and the seat in it, with the fewest groups of a kind.
     fn place_for(&self, kind: GroupKind) -> Option<(usize, usize)> {
         let counts = self.counts(kind);
         let triples = self.staying().filter(|&triple| self.is_whole(triple));
-        let places = triples.flat_map(|triple| (0..3).map(move |turn| (triple, turn)));
-        places.min_by_key(|&(triple, turn)| (counts[triple].iter().sum::<usize>(), counts[triple][turn]))
+        let places = triples.flat_map(|triple| (0..3).map(move |seat| (triple, seat)));
+        places.min_by_key(|&(triple, seat)| (counts[triple].iter().sum::<usize>(), counts[triple][seat]))
     }
 
     fn order_shards(&mut self) {
@@ -242,7 +243,7 @@ impl Round<'_> {
             if id != GroupId::CONTROL && self.is_whole(group.triple) && has_stalled {
                 self.next.groups.remove(&id);
                 self.next.scrapped.insert(id);
-                let new = self.order(id.kind(), (group.triple, group.turn));
+                let new = self.order(id.kind(), (group.triple, group.seat));
                 self.next.shards.iter_mut().filter(|shard| **shard == id).for_each(|shard| *shard = new);
             }
         }
@@ -274,7 +275,7 @@ impl Round<'_> {
     /// Evens out the shards between triples, and then their leaders within each.
     fn spread_shards(&mut self) {
         while self.may_move()
-            && let Some((triple, turn)) = self.place_for(GroupKind::Shard)
+            && let Some((triple, seat)) = self.place_for(GroupKind::Shard)
         {
             let counts = self.counts(GroupKind::Shard);
             let total = |triple: usize| counts[triple].iter().sum::<usize>();
@@ -284,18 +285,18 @@ impl Round<'_> {
                     && self.is_whole(from.triple)
             });
             let busiest =
-                movable.max_by_key(|(_, from)| (total(from.triple), counts[from.triple][from.turn]));
+                movable.max_by_key(|(_, from)| (total(from.triple), counts[from.triple][from.seat]));
             let Some((id, _)) = busiest else { break };
-            self.send(id, (triple, turn), false);
+            self.send(id, (triple, seat), false);
         }
         let mut counts = self.counts(GroupKind::Shard);
         let shards = self.next.groups.iter_mut().filter(|(id, _)| id.kind() == GroupKind::Shard);
         for (_, shard) in shards.filter(|(_, shard)| shard.stage == Stage::Settled) {
             let leads = &mut counts[shard.triple];
-            if let Some(turn) = (0..3).find(|&turn| leads[turn] + 1 < leads[shard.turn]) {
-                leads[shard.turn] -= 1;
-                leads[turn] += 1;
-                shard.turn = turn;
+            if let Some(seat) = (0..3).find(|&seat| leads[seat] + 1 < leads[shard.seat]) {
+                leads[shard.seat] -= 1;
+                leads[seat] += 1;
+                shard.seat = seat;
             }
         }
     }
