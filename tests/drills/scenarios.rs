@@ -127,3 +127,21 @@ async fn a_drill_fails_when_every_disk_goes_back_in_time() {
         "{output:?}"
     );
 }
+
+#[tokio::test]
+#[ignore = "it needs libfaketime, and runs a drill for half a minute"]
+async fn nodes_run_with_wrong_clocks_and_no_promise_is_broken() {
+    let dir = tempfile::tempdir().unwrap();
+    let faults = [
+        ("1s", "fast-clock", "400d", "leader-1"),
+        ("1s", "slow-clock", "10m", "helper-1"),
+        ("8s", "slow-clock", "400d", "leader-2"),
+        ("8s", "fast-clock", "3h", "helper-2"),
+    ];
+    let faults = faults.map(|(at, kind, by, node)| {
+        format!("[[fault]]\nat = '{at}'\nfor = '6s'\nkind = '{kind}'\nby = '{by}'\nnodes = ['{node}']\n")
+    });
+    std::fs::write(dir.path().join("drill.toml"), format!("{FLEET}{}", faults.concat())).unwrap();
+    let output = run(dir.path(), "drill drill.toml --dir out").await;
+    assert!(output.status.success(), "{output:?}");
+}

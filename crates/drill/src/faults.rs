@@ -4,6 +4,7 @@
 //! wrong clock also waits until the last in its cluster has been recovered from, so that a drill stays within
 //! what the promises cover.
 
+mod clock;
 mod disk;
 mod draw;
 mod net;
@@ -14,7 +15,6 @@ mod tap;
 
 use std::{
     collections::BTreeMap,
-    path::PathBuf,
     time::{Duration, Instant},
 };
 
@@ -196,13 +196,10 @@ impl<'a> Injector<'a> {
             }
             Kind::FastClock | Kind::SlowClock => {
                 kill().await?;
-                let pid = node.start_with(&rig.binary, &wrong_clock(fault)?).await?;
+                let pid = clock::start_skewed(node, &rig.binary, fault).await?;
                 sleep(fault.lasts).await;
                 kill().await?;
-                // The library leaves these behind when its process is killed.
-                for name in ["faketime_shm", "sem.faketime_sem"] {
-                    _ = std::fs::remove_file(format!("/dev/shm/{name}_{pid}"));
-                }
+                clock::clean_up(pid);
             }
             Kind::Stop => {
                 node.stop().await?;
@@ -250,23 +247,4 @@ async fn run(command: &mut tokio::process::Command) -> Result<()> {
         complaint.trim()
     );
     Ok(())
-}
-
-/// The environment under which a process sees a wrong wall clock.
-fn wrong_clock(fault: &Fault) -> Result<Vec<(&'static str, String)>> {
-    let sign = if fault.kind == Kind::FastClock { '+' } else { '-' };
-    Ok(vec![
-        ("LD_PRELOAD", faketime()?.display().to_string()),
-        ("FAKETIME", format!("{sign}{}", fault.by.as_secs())),
-        ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
-    ])
-}
-
-fn faketime() -> Result<PathBuf> {
-    let path = format!("/usr/lib/{}-linux-gnu/faketime/libfaketime.so.1", std::env::consts::ARCH);
-    ensure!(
-        std::fs::exists(&path)?,
-        "a wrong clock needs {path}, from the package libfaketime. Or list other `kinds`"
-    );
-    Ok(path.into())
 }

@@ -85,7 +85,7 @@ impl Names {
             "nodes: only those in clusters.own_disks can be filled"
         );
         if matches!(kind, Kind::FastClock | Kind::SlowClock) {
-            super::faketime()?;
+            super::clock::library()?;
         }
         let whole = |name: &&String| kind == Kind::PowerCut && shares_cluster(name) || nodes.contains(name);
         (fault.nodes, fault.others) = (self.0.iter().filter(whole).cloned().collect(), others);
