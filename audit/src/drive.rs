@@ -19,6 +19,8 @@ use crate::upload::Uploader;
 
 /// How long anything may take once the load and its faults have ended.
 pub const PATIENCE: Micros = 180 * SECOND;
+/// How long a node may take to write a refusal to the ledger.
+pub const REFUSAL_DELAY: Micros = 10 * SECOND;
 /// How long a batch that must not be released is waited for.
 const WATCH: Micros = 3 * SECOND;
 /// Hours before the present one. The first is within the default age limit of a week.
@@ -66,6 +68,7 @@ impl Driver {
             min_batch_size: parameters.min_batch_size,
             precision_secs: parameters.time_precision_secs,
             load: (0, 0),
+            steady_since: Vec::new(),
             reports: Vec::new(),
             asks: Vec::new(),
             probes: Vec::new(),
@@ -84,7 +87,8 @@ impl Driver {
         let plant = (reports / 500).max(1) as u32;
         let busy = BUSY_HOURS.rev().take(buckets as usize).map(|hours| {
             let bucket = self.present - hours;
-            Ok((bucket, self.maker.traffic(bucket, reports / buckets, plant)?))
+            let others = self.present + 1 - BUSY_HOURS.end..self.present + 1 - BUSY_HOURS.start;
+            Ok((bucket, self.maker.traffic(bucket, others, reports / buckets, plant)?))
         });
         let mut background = self.maker.exactly(self.present - SHORT_HOUR, min - 1, min / 20)?;
         background.extend(self.maker.exactly(self.present, min + 1, 0)?);
@@ -163,6 +167,7 @@ impl Driver {
         let revisits = join_all(released.iter().map(|bucket| self.revisit(*bucket, deadline))).await;
         revisits.into_iter().collect::<Result<()>>()?;
 
+        until(now() + REFUSAL_DELAY).await;
         let leader_ledger = self.drained(&clusters.leader, splitsum, deadline).await?;
         let helper_ledger = self.drained(&clusters.helper, splitsum, deadline).await?;
         let mut record = self.record();

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -52,6 +52,14 @@ pub fn inflict(site: &Site, role: Role, seed: u64, start: Micros, end: Micros) -
             return Ok(());
         }
         nodes.shuffle(&mut rng);
+        // A node whose upgrade is due comes back from this fault with the binary under test.
+        if let Crash | Stop | EmptyDisk | OldDisk | PowerCut = fault
+            && let Some(due) = due_for_upgrade(site, role, start, end)
+        {
+            nodes.sort_by_key(|node| node.name != due.name);
+            site.upgrade(due);
+            eprintln!("        {} is upgraded in the next fault", due.name);
+        }
         let (node, length, reboot) =
             (nodes[0], Duration::from_millis(rng.random_range(500..6000)), rng.random());
         let target =
@@ -77,6 +85,23 @@ pub fn inflict(site: &Site, role: Role, seed: u64, start: Micros, end: Micros) -
             CutOperators => cut(nodes.iter().flat_map(|from| others.iter().map(|to| (*from, to))), hold)?,
         }
     }
+}
+
+/// The next outdated node, once its turn has come. The turns are spread over the first half of the load.
+fn due_for_upgrade(site: &Site, role: Role, start: Micros, end: Micros) -> Option<&Node> {
+    let nodes = site.nodes(role);
+    let place = nodes.iter().position(|node| site.is_outdated(node))?;
+    (now() >= start + (end - start) / 2 * place as u64 / nodes.len() as u64).then(|| &nodes[place])
+}
+
+/// Waits for the cluster's format version to rise above `first`, which must happen before the load's `end`.
+pub fn await_raise(site: &Site, role: Role, first: u64, start: Micros, end: Micros) -> Result<()> {
+    while site.status(role)?["format"].as_u64().is_none_or(|format| format <= first) {
+        ensure!(now() < end, "the {role:?} did not raise its format version during the load");
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    eprintln!("{:4} s  The {role:?} has raised its format version", (now() - start) / SECOND);
+    Ok(())
 }
 
 /// Every node of both operators crashes and reboots at once.

@@ -47,6 +47,8 @@ pub struct Success {
 pub struct Route {
     client: Client,
     base: Url,
+    /// The node's place among its operator's.
+    pub node: u16,
 }
 
 pub fn routes(operator: &Operator) -> Result<Vec<Route>> {
@@ -58,10 +60,10 @@ pub fn routes(operator: &Operator) -> Result<Vec<Route>> {
         once.no_proxy().tls_certs_only([authority.clone()]).timeout(TIMEOUT)
     };
     let mut routes = Vec::new();
-    for node in &operator.nodes {
+    for (node, address) in (0..).zip(&operator.nodes) {
         let http2 = || builder().http2_prior_knowledge().http2_keep_alive_interval(TIMEOUT);
         for client in [builder().http1_only(), http2(), http2()] {
-            routes.push(Route { client: client.build()?, base: node.url.parse()? });
+            routes.push(Route { client: client.build()?, base: address.url.parse()?, node });
         }
     }
     Ok(routes)

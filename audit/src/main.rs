@@ -51,6 +51,9 @@ enum Cli {
         nodes: usize,
         #[arg(long, default_value_t = 10_000)]
         min_batch_size: u64,
+        /// Start with this binary, of an earlier format version, and upgrade one node at a time during the faults
+        #[arg(long)]
+        upgrade_from: Option<PathBuf>,
     },
     /// Load clusters that are running, whose faults come from elsewhere, and check all but P4
     Drive {
@@ -123,15 +126,12 @@ fn check(cli: Cli) -> Result<Vec<Finding>> {
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     match cli {
-        Cli::Run { load, seed, nodes, min_batch_size } => {
+        Cli::Run { load, seed, nodes, min_batch_size, upgrade_from } => {
             site::enter()?;
+            let newest = load.splitsum.canonicalize()?;
+            let first = upgrade_from.as_ref().unwrap_or(&newest).canonicalize()?;
             load.in_folder(|dir| {
-                run(
-                    &Site::found(&load.splitsum.canonicalize()?, dir, nodes, min_batch_size)?,
-                    &load,
-                    dir,
-                    seed,
-                )
+                run(&Site::found(&first, &newest, dir, nodes, min_batch_size)?, &load, dir, seed)
             })
         }
         Cli::Drive { load, clusters, task, start } => load.in_folder(|dir| {
@@ -139,7 +139,7 @@ fn check(cli: Cli) -> Result<Vec<Finding>> {
             clusters.tasks.retain(|files| task.is_empty() || task.contains(&files.name));
             let (fleet, plans) = Fleet::prepare(&clusters, &load, dir)?;
             fleet.load(plans, now().max(start * SECOND))?;
-            fleet.settle(&clusters, &load.splitsum, dir)
+            fleet.settle(&clusters, &load.splitsum, dir, &[])
         }),
         Cli::Tasks { min_batch_size } => {
             print!("{}", clusters::task_file(min_batch_size));
@@ -184,6 +184,7 @@ impl Load {
 fn run(site: &Site, load: &Load, dir: &Path, seed: u64) -> Result<Vec<Finding>> {
     let (fleet, plans) = Fleet::prepare(&site.clusters, load, dir)?;
     let (index, loaded) = (Index::new(fleet.needles()), AtomicBool::new(false));
+    let first_format = site.status(Role::Leader)?["format"].as_u64().context("status has no format")?;
     let (roles, start) = ([Role::Leader, Role::Helper], now());
     let end = start + load.seconds * SECOND;
     let mut searches = roles.map(|role| (role, Search::new(&index, role)));
@@ -197,7 +198,13 @@ fn run(site: &Site, load: &Load, dir: &Path, seed: u64) -> Result<Vec<Finding>> 
         }
     };
     let mut troubles = std::thread::scope(|scope| {
-        let faults = roles.map(|role| scope.spawn(move || faults::inflict(site, role, seed, start, end)));
+        let mut faults = Vec::new();
+        for role in roles {
+            if site.is_outdated(&site.nodes(role)[0]) {
+                faults.push(scope.spawn(move || faults::await_raise(site, role, first_format, start, end)));
+            }
+            faults.push(scope.spawn(move || faults::inflict(site, role, seed, start, end)));
+        }
         // Reports are deleted once settled, so the search cannot wait for the end.
         scope.spawn(|| {
             while !loaded.load(Ordering::Relaxed) {
@@ -207,14 +214,20 @@ fn run(site: &Site, load: &Load, dir: &Path, seed: u64) -> Result<Vec<Finding>> 
         });
         let sent = fleet.load(plans, start);
         loaded.store(true, Ordering::Relaxed);
-        sent.map(|()| Vec::from(faults.map(|thread| thread.join().expect("no thread panics"))))
+        sent.map(|()| {
+            Vec::from_iter(faults.into_iter().map(|thread| thread.join().expect("no thread panics")))
+        })
     })?;
+    // Whatever a node has refused since its last start must reach the ledger now, and survive the blackout.
+    troubles.push(site.recovered(Role::Leader));
+    std::thread::sleep(Duration::from_micros(drive::REFUSAL_DELAY));
+    let steady_since = Vec::from_iter(site.leaders.iter().map(site::Node::started));
     eprintln!("{:4} s  Every batch is in or overdue. All nodes reboot.", (now() - start) / SECOND);
     troubles.push(faults::blackout(site));
     let troubles = troubles.into_iter().filter_map(Result::err).inspect(|error| eprintln!("{error:#}"));
     let mut findings: Vec<Finding> =
         troubles.map(|error| Finding { promise: 5, detail: format!("{error:#}") }).collect();
-    findings.extend(fleet.settle(&site.clusters, &load.splitsum, dir)?);
+    findings.extend(fleet.settle(&site.clusters, &load.splitsum, dir, &steady_since)?);
     sweep();
     for (_, search) in searches {
         println!("{}", search.summary());
@@ -258,12 +271,19 @@ impl Fleet {
         self.runtime.block_on(try_join_all(loads))?.into_iter().collect()
     }
 
-    fn settle(&self, clusters: &Clusters, splitsum: &Path, dir: &Path) -> Result<Vec<Finding>> {
+    fn settle(
+        &self,
+        clusters: &Clusters,
+        splitsum: &Path,
+        dir: &Path,
+        steady_since: &[Micros],
+    ) -> Result<Vec<Finding>> {
         let mut findings = Vec::new();
         for record in self
             .runtime
             .block_on(try_join_all(self.drivers.iter().map(|driver| driver.settle(clusters, splitsum))))?
         {
+            let record = Record { steady_since: steady_since.into(), ..record };
             fs::write(dir.join(format!("{}.record", record.task)), postcard::to_stdvec(&record)?)?;
             findings.extend(verdict(&record));
         }

@@ -28,6 +28,9 @@ pub struct Record {
     pub precision_secs: u64,
     /// When the load was due to start and end.
     pub load: (Micros, Micros),
+    /// For each Leader node, the time from which it had the chance to write every refusal to the ledger. Empty if
+    /// the faults came from elsewhere.
+    pub steady_since: Vec<Micros>,
     pub reports: Vec<Report>,
     pub asks: Vec<Ask>,
     pub probes: Vec<Probe>,
@@ -72,6 +75,8 @@ pub enum Flaw {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Try {
+    /// Which of the Leader's nodes it went to.
+    pub node: u16,
     pub sent: Micros,
     pub ended: Micros,
     pub answer: Answer,
@@ -138,4 +143,6 @@ pub struct Row {
     pub duplicate: u64,
     pub expired: u64,
     pub pending: u64,
+    #[serde(default)]
+    pub refused: BTreeMap<String, u64>,
 }

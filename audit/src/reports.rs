@@ -1,5 +1,6 @@
 //! Makes a task's reports, sound and unsound, and notes the secrets of a sample for the leak search.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
@@ -26,6 +27,9 @@ const FLAWS: [Flaw; 7] = [
     Flaw::UnknownHelperKey,
     Flaw::FalseJointRandomness,
 ];
+
+/// One report in so many strays into another bucket, so that requests, entries and jobs mix open and closed ones.
+const STRAY: u32 = 10;
 
 /// One request's reports, and its body.
 pub struct Upload {
@@ -57,9 +61,17 @@ impl Maker {
     }
 
     /// `size` reports, of which 2% are invalid and a few untimely. On top, 1% are sent again later, and 0.5% race a
-    /// twin with the same ID and other shares. One in `plant` is searched for.
-    pub fn traffic(&self, bucket: Bucket, size: u64, plant: u32) -> Result<Vec<Upload>> {
+    /// twin with the same ID and other shares. One in `plant` is searched for. One in [`STRAY`] is dated in any of
+    /// `others` instead of `bucket`.
+    pub fn traffic(
+        &self,
+        bucket: Bucket,
+        others: Range<Bucket>,
+        size: u64,
+        plant: u32,
+    ) -> Result<Vec<Upload>> {
         let make = |_| {
+            let bucket = if random_ratio(1, STRAY) { random_range(others.clone()) } else { bucket };
             let (id, measurement) = (random(), self.task.shape.draw());
             let valid = |planted| self.make(id, bucket, Kind::Valid, measurement, planted);
             Ok(match random_range(0..1000) {

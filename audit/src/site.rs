@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use serde_json::Value;
 
 use crate::clusters::{Address, Clusters, Operator, Role, TASKS, TaskFiles, output, task_file};
 use crate::drive::PATIENCE;
-use crate::record::now;
+use crate::record::{Micros, now};
 
 const INSIDE: &str = "SPLITSUM_AUDIT_INSIDE";
 const NETWORK: &str = "mount -t tmpfs run /run; ip link set lo up; ip link add switch up type bridge; \
@@ -49,12 +50,21 @@ pub struct Node {
     address: String,
     /// Holds the node's keys, data and log, and any old copy of its data.
     pub dir: PathBuf,
-    splitsum: PathBuf,
+    /// What the node runs at its next start.
+    splitsum: Mutex<PathBuf>,
     process: Mutex<Option<Child>>,
+    started: AtomicU64,
 }
 
 impl Site {
-    pub fn found(splitsum: &Path, dir: &Path, nodes: usize, min_batch_size: u64) -> Result<Self> {
+    /// Sets everything up with the binary `splitsum`. `newest` is the one under test, and may be the same.
+    pub fn found(
+        splitsum: &Path,
+        newest: &Path,
+        dir: &Path,
+        nodes: usize,
+        min_batch_size: u64,
+    ) -> Result<Self> {
         let (leader, leaders) = found(splitsum, &dir.join("leader"), "leader", 1, nodes)?;
         let (helper, helpers) = found(splitsum, &dir.join("helper"), "helper", 2, nodes)?;
         fs::write(dir.join("tasks.toml"), task_file(min_batch_size))?;
@@ -73,7 +83,7 @@ impl Site {
             collector_credential: file(name, "collector"),
         });
         let clusters = Clusters { leader, helper, tasks: tasks.into() };
-        let site = Self { clusters, leaders, helpers, splitsum: splitsum.into() };
+        let site = Self { clusters, leaders, helpers, splitsum: newest.into() };
         site.recovered(Role::Leader)?;
         site.recovered(Role::Helper)?;
         Ok(site)
@@ -83,13 +93,28 @@ impl Site {
         if role == Role::Leader { &self.leaders } else { &self.helpers }
     }
 
+    /// Whether the node still runs an earlier binary than the one under test.
+    pub fn is_outdated(&self, node: &Node) -> bool {
+        *node.splitsum() != self.splitsum
+    }
+
+    /// Has the node run the binary under test from its next start.
+    pub fn upgrade(&self, node: &Node) {
+        *node.splitsum() = self.splitsum.clone();
+    }
+
+    /// What `status --json` prints, or null if it fails.
+    pub fn status(&self, role: Role) -> Result<Value> {
+        let operator = if role == Role::Leader { &self.clusters.leader } else { &self.clusters.helper };
+        let printed = operator.command(&self.splitsum, &["status", "--json"]).output()?.stdout;
+        Ok(serde_json::from_slice(&printed).unwrap_or_default())
+    }
+
     /// Waits until `status` shows every node answering, and every group with three replicas in service.
     pub fn recovered(&self, role: Role) -> Result<()> {
-        let operator = if role == Role::Leader { &self.clusters.leader } else { &self.clusters.helper };
         let deadline = now() + PATIENCE;
         loop {
-            let printed = operator.command(&self.splitsum, &["status", "--json"]).output()?.stdout;
-            let status: Value = serde_json::from_slice(&printed).unwrap_or_default();
+            let status = self.status(role)?;
             let all = |list: &str, sound: fn(&Value) -> bool| {
                 status[list].as_array().is_some_and(|l| l.iter().all(sound))
             };
@@ -116,8 +141,14 @@ fn found(splitsum: &Path, dir: &Path, role: &str, subnet: u8, count: usize) -> R
         for setting in ["link set lo up", "link set eth0 up", &format!("address add {address}/16 dev eth0")] {
             ip(&format!("-n {name} {setting}"))?;
         }
-        let node =
-            Node { dir: dir.join(&name), name, address, splitsum: splitsum.into(), process: None.into() };
+        let node = Node {
+            dir: dir.join(&name),
+            name,
+            address,
+            splitsum: Mutex::new(splitsum.into()),
+            process: None.into(),
+            started: 0.into(),
+        };
         let mut set_up = node.command();
         if number == 1 {
             set_up.args(["init", "--role", role]);
@@ -144,8 +175,14 @@ impl Node {
             .arg(self.dir.join("node.toml"))
             .stdout(log.try_clone()?)
             .stderr(log);
+        self.started.store(now(), Ordering::Relaxed);
         *self.process() = Some(command.spawn()?);
         Ok(())
+    }
+
+    /// When the node last started.
+    pub fn started(&self) -> Micros {
+        self.started.load(Ordering::Relaxed)
     }
 
     pub fn signal(&self, signal: Signal) -> Result<()> {
@@ -190,8 +227,12 @@ impl Node {
 
     fn command(&self) -> Command {
         let mut command = Command::new("nsenter");
-        command.arg(format!("--net=/run/netns/{}", self.name)).arg(&self.splitsum);
+        command.arg(format!("--net=/run/netns/{}", self.name)).arg(&*self.splitsum());
         command
+    }
+
+    fn splitsum(&self) -> MutexGuard<'_, PathBuf> {
+        self.splitsum.lock().expect("no thread panics")
     }
 
     fn process(&self) -> MutexGuard<'_, Option<Child>> {

@@ -58,7 +58,7 @@ async fn work(
                 Ok(Some((_, reason))) => Answer::Refused(reason.clone()),
                 Err(answer) => answer.clone(),
             };
-            report.tries.push(Try { sent, ended, answer });
+            report.tries.push(Try { node: route.node, sent, ended, answer });
         }
         if let Ok(_) | Err(Answer::Refused(_)) = refusals {
             _ = job.done.send(job.upload.reports);

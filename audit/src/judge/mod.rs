@@ -3,6 +3,7 @@
 //! A report that was accepted must count. One that was only ever refused must not. One whose try went unanswered, and
 //! whose batch closed before it could be sent again, may count either way, and only then is a total held to bounds.
 
+mod refusals;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -40,13 +41,15 @@ struct Expected {
 }
 
 impl Expected {
-    fn of(reports: &[&Report], draft: u8) -> Self {
+    /// A try that was sent after the bucket's result had been `released` cannot be in it.
+    fn of(reports: &[&Report], draft: u8, released: Option<Micros>) -> Self {
         let mut distinct: HashMap<ReportId, (&Report, u64, bool)> = HashMap::new();
         for report in reports {
             let (_, accepted, unanswered) = distinct.entry(report.id).or_insert((report, 0, false));
             for one in &report.tries {
                 *accepted += u64::from(one.answer == Answer::Accepted);
-                *unanswered |= matches!(one.answer, Answer::Unknown | Answer::Improper(_));
+                *unanswered |= matches!(one.answer, Answer::Unknown | Answer::Improper(_))
+                    && released.is_none_or(|released| one.sent <= released);
             }
         }
         let mut expected = Self::default();
@@ -102,6 +105,7 @@ pub fn judge(record: &Record) -> Vec<Finding> {
         case.ledgers();
         findings.append(&mut case.findings);
     }
+    findings.extend(refusals::judge(record));
     for Probe { what, expected, got } in record.probes.iter().filter(|probe| probe.got != probe.expected) {
         findings.push(Finding {
             promise: 3,
@@ -126,8 +130,8 @@ fn cases(record: &Record) -> impl Iterator<Item = Case<'_>> {
             Outcome::Released(batch) => Some((ask.ended, batch)),
             _ => None,
         });
-        let (result, expected) =
-            (results.min_by_key(|(ended, _)| *ended), Expected::of(&reports, record.draft));
+        let result = results.min_by_key(|(ended, _)| *ended);
+        let expected = Expected::of(&reports, record.draft, result.map(|(released, _)| released));
         Case { record, bucket, reports, expected, asks, result, findings: Vec::new() }
     })
 }
@@ -153,7 +157,7 @@ impl Case<'_> {
         for report in &self.reports {
             let mut note =
                 |promise, what: String| faults.entry((promise, what)).or_insert((0, report.id)).0 += 1;
-            for Try { sent, ended, answer } in &report.tries {
+            for Try { sent, ended, answer, .. } in &report.tries {
                 match answer {
                     Answer::Accepted if report.kind == Kind::Untimely => {
                         note(1, "accepted out of time".into())

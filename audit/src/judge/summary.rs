@@ -1,6 +1,6 @@
 //! What a record covers, so that a clean verdict can be weighed.
 
-use super::cases;
+use super::{cases, refusals};
 use crate::record::{Answer, Flaw, Kind, Outcome, Record, Report, SECOND};
 
 pub fn summary(record: &Record) -> String {
@@ -25,7 +25,7 @@ pub fn summary(record: &Record) -> String {
          accepted: {} invalid ({} with false joint randomness), {repeats} repeats and reused IDs\n  \
          refused: {} late, {} untimely; sent again after no answer: {}\n  \
          {counted} reports in {exact} batches held to equality, and {bounded} held to bounds by {unsure} unanswered \
-         reports; {} results read, the slowest in {} s",
+         reports; {} results read, the slowest in {} s\n  {}",
         record.task,
         record.reports.len(),
         rate(count(&in_time)),
@@ -37,5 +37,6 @@ pub fn summary(record: &Record) -> String {
         count(&|report| report.tries.iter().any(|one| one.answer == Answer::Unknown)),
         released.clone().count(),
         released.map(|ask| ask.ended - ask.asked).max().unwrap_or(0) / SECOND,
+        refusals::summary(record),
     )
 }

@@ -8,8 +8,12 @@ use crate::record::*;
 const BUCKET: Bucket = 1;
 
 fn report(value: u8, kind: Kind, at_secs: u64, answers: &[Answer]) -> Report {
-    let one =
-        |answer: &Answer| Try { sent: at_secs * SECOND, ended: at_secs * SECOND, answer: answer.clone() };
+    let one = |answer: &Answer| Try {
+        node: 0,
+        sent: at_secs * SECOND,
+        ended: at_secs * SECOND,
+        answer: answer.clone(),
+    };
     Report {
         id: [value; 16],
         bucket: BUCKET,
@@ -51,6 +55,7 @@ fn released(count: u64, total: u128) -> Record {
         min_batch_size: 2,
         precision_secs: 1,
         load: (0, 20 * SECOND),
+        steady_since: Vec::new(),
         reports: vec![
             report(1, Kind::Valid, 5, &[Answer::Accepted]),
             report(2, Kind::Valid, 5, &[Answer::Unknown, Answer::Accepted]),
@@ -162,4 +167,27 @@ fn a_needless_refusal_a_server_error_and_a_stall_are_caught() {
         broken_by(|record| record.asks.iter_mut().for_each(|ask| ask.outcome = Outcome::Waiting)),
         [5]
     );
+}
+
+#[test]
+fn an_unanswered_try_that_was_sent_after_the_result_must_not_count() {
+    let mut record = released(4, 7 + 32);
+    record.reports.push(report(32, Kind::Valid, 12, &[Answer::Unknown, closed()]));
+    assert_eq!(broken(&record), [1]);
+}
+
+#[test]
+fn a_refusal_is_counted_once_at_most_and_is_lost_only_in_a_crash() {
+    let with = |reason: &str, count, restarted_secs| {
+        broken_by(|record| {
+            record.leader_ledger[0].refused.insert(reason.into(), count);
+            record.steady_since = vec![restarted_secs * SECOND];
+        })
+    };
+    assert!(with("batch_collected", 1, 0).is_empty() && with("batch_collected", 0, 13).is_empty());
+    assert_eq!(with("batch_collected", 0, 0), [1]);
+    // One try went unanswered, and may have been refused too.
+    assert_eq!(with("batch_collected", 3, 0), [1]);
+    assert_eq!(with("unavailable", 3, 13), [1]);
+    assert_eq!(with("invalid_message", 1, 13), [1]);
 }
