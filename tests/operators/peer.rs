@@ -1,4 +1,4 @@
-//! Mistakes between the two operators: other parameters, and a proxy with a limit.
+//! Mistakes between the two operators: other parameters, a proxy with a limit, and wrong clocks.
 
 use std::{fs, net::TcpListener, path::Path};
 
@@ -7,7 +7,7 @@ use client::{Client, Collector, CollectorCredential, Measurement};
 use dap::{HpkeConfig, Interval, Task, TaskId, Time};
 use drill::local::Operator;
 
-use crate::{Clusters, PATIENCE, SPLITSUM, common, eventually, fails, serving, sum_task};
+use crate::{Clusters, PATIENCE, SPLITSUM, common, eventually, fails, serving, succeeds, sum_task};
 
 impl Clusters {
     async fn has_problem(&self, operator: &Operator, part: &str) -> bool {
@@ -106,4 +106,44 @@ async fn a_backlog_drains_by_itself_behind_nginx() {
         local.helper.nodes[0].start(SPLITSUM.as_ref()).await.unwrap();
         assert_eq!(clusters.collect().await, (REPORTS as u64, REPORTS as u128), "with {directives:?}");
     }
+}
+
+#[tokio::test]
+#[ignore = "needs libfaketime"]
+async fn wrong_clocks_at_the_helper_are_reported_and_cost_no_report() {
+    let clusters = Clusters::up_with(serving(&sum_task("sums", 9))).await;
+    let (local, dir) = (&clusters.local, clusters.dir());
+    let set_clocks = |offset| fs::write(dir.join("offset"), offset).unwrap();
+    set_clocks("+0");
+    let environment = [
+        ("LD_PRELOAD", format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH)),
+        ("FAKETIME_TIMESTAMP_FILE", dir.join("offset").display().to_string()),
+        ("FAKETIME_CACHE_DURATION", "1".into()),
+        ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
+    ];
+    // The first node keeps the true time, so its `Date` headers are right while its cluster's time is not.
+    for node in &local.helper.nodes[1..] {
+        node.kill().await.unwrap();
+        node.start_with(SPLITSUM.as_ref(), &environment).await.unwrap();
+        node.ready(&common::http(local)).await.unwrap();
+    }
+    let link =
+        format!("task link sums --helper-address {} --profile leader/admin.toml", local.helper.nodes[0].url);
+    succeeds(dir, &link).await;
+
+    set_clocks("-600");
+    let check = "task check sums --profile leader/admin.toml";
+    eventually("the check fails", async || !common::run(dir, check).await.status.success()).await;
+    fails(dir, check, &["s behind ours"]).await;
+    eventually("the Helper is told", async || clusters.has_problem(&local.helper, "clocks_disagree").await)
+        .await;
+    upload(&clusters.client_of(&local.task("sums").unwrap()), Measurement::Sum(1), 10, client::now()).await;
+    eventually("the Leader is told", async || clusters.has_problem(&local.leader, "helper_clock").await)
+        .await;
+
+    set_clocks("+0");
+    let ledger = async || clusters.json(&local.leader, "ledger sums").await[0].take();
+    eventually("the reports settle", async || ledger().await["pending"] == 0).await;
+    assert_eq!(ledger().await["aggregated"], 10);
+    eventually("the alarm ends", async || !clusters.has_problem(&local.leader, "helper_clock").await).await;
 }
