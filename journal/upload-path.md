@@ -44,3 +44,8 @@ included. Each task and lane made a job every half second, and a job costs about
 wait up to 2 s when a lane has many queues, the Helper skips its look-up for small DAP-18 jobs, and applying an upload no
 longer searches every queue: 209 µs without the collections, on a busy machine. The next step is to carry the commands of
 many jobs in one entry.
+
+**The C libraries keep the system's allocator.** Exporting `jemalloc` as `malloc` was tried, and made a node hang before `main`
+under libfaketime: that library allocates while it starts, and `jemalloc` reads the clock while it does. Without the export, the
+allocators' share of the serving threads went from 3.8% to 4.5% (`perf`, browsers at 1,500/s, one run of each debug build on a busy
+machine). CPU a report differed by less than its noise, which was 15% or more. Drills with real wrong clocks are worth that.
