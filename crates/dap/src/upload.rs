@@ -24,13 +24,3 @@ pub fn decode_failures(draft: Draft, body: &[u8]) -> Result<Vec<(ReportId, Reaso
         Ok((id, reason))
     })
 }
-
-/// [`encode_failures`] under DAP-18.
-pub fn encode_errors(errors: impl IntoIterator<Item = (ReportId, Reason)>) -> Vec<u8> {
-    encode_failures(Draft::V18, errors)
-}
-
-/// [`decode_failures`] under DAP-18.
-pub fn decode_errors(body: &[u8]) -> Result<Vec<(ReportId, Reason)>, Malformed> {
-    decode_failures(Draft::V18, body)
-}

@@ -20,7 +20,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             collect::decode_request(task, bytes).ok().map(|query| collect::encode_request(task, query)),
             collect::ShareRequest::decode(task, bytes).ok().map(|request| request.encode(task)),
             collect::Collection::decode(task, bytes).ok().map(|collection| collection.encode(task)),
-            upload::decode_errors(bytes).ok().map(upload::encode_errors),
+            upload::decode_failures(task.draft, bytes)
+                .ok()
+                .map(|failures| upload::encode_failures(task.draft, failures)),
             HpkeConfig::decode_list(bytes).ok().map(|configs| HpkeConfig::encode_list(&configs)),
         ];
         again.into_iter().flatten().for_each(|again| assert_eq!(again, bytes));

@@ -169,7 +169,7 @@ fn a_report_for_an_unknown_key_is_told_to_fetch_the_keys_again() {
             Draft::V09 => assert!(problem(&reply).is(ProblemType::OutdatedConfig)),
             Draft::V18 => {
                 assert_eq!(
-                    dap::upload::decode_errors(reply.body()),
+                    dap::upload::decode_failures(task.dap.draft, reply.body()),
                     Ok(vec![(report[0].id, Reason::OutdatedConfig)])
                 );
             }
@@ -192,7 +192,7 @@ fn a_report_that_is_far_too_short_for_its_type_is_not_stored() {
         match task.dap.draft {
             Draft::V09 => assert!(problem(&reply).is(ProblemType::InvalidMessage)),
             Draft::V18 => assert_eq!(
-                dap::upload::decode_errors(reply.body()),
+                dap::upload::decode_failures(task.dap.draft, reply.body()),
                 Ok(vec![(report[0].id, Reason::InvalidMessage)])
             ),
         }

@@ -123,7 +123,7 @@ impl Sim {
             },
             Draft::V18 => {
                 assert_eq!(reply.status(), StatusCode::OK, "R8: a sound upload gets {reply:?}");
-                dap::upload::decode_errors(reply.body()).unwrap()
+                dap::upload::decode_failures(task.dap.draft, reply.body()).unwrap()
             }
         };
         if !errors.is_empty() {
