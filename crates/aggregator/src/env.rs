@@ -14,7 +14,7 @@ use dap::Role;
 use futures::future::BoxFuture;
 use http::{Request, Response};
 use state::{
-    Format, GroupId, GroupKind, NodeId, Request as _, Several,
+    Format, GroupId, GroupKind, NodeId, Several,
     control::{ClusterMetadata, KeyPin},
     lane::Store,
     shard::{Claims, Commit},

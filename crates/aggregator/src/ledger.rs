@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use dap::{Bucket, Interval, Role, Time};
+use dap::{Bucket, Role, Time};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use state::{
-    BucketState, GroupId, Request, TaskKey,
-    aggregates::{Close, Counts, Gone, ReadLedger, ReadSums, Sums},
+    BucketState, Request, TaskKey,
+    aggregates::{Counts, ReadLedger},
     refusals::ReadRefusals,
 };
 
@@ -31,7 +31,8 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
         Role::Leader => cache.metadata.placement.lanes().collect(),
         Role::Helper => cache.shards()?.to_vec(),
     };
-    let (query, mut buckets) = (ReadLedger { task }, BTreeMap::<Bucket, Counts>::new());
+    let query = ReadLedger { task };
+    let mut buckets = BTreeMap::<Bucket, Counts>::new();
     for part in try_join_all(groups.iter().map(|&group| core.read(group, &query))).await? {
         part.iter().for_each(|(bucket, counts)| buckets.entry(*bucket).or_default().add(counts));
     }
@@ -55,30 +56,4 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
         LedgerRow { start: task.dap().start_of(bucket), state, counts, refused }
     };
     Ok(buckets.into_iter().map(row).collect())
-}
-
-/// The sums of an interval over all of `groups`.
-pub(crate) async fn read_sums(
-    core: &Core,
-    groups: &[GroupId],
-    task: TaskKey,
-    interval: Interval,
-) -> Result<Result<Sums, Gone>, TransientError> {
-    let (query, mut total) = (ReadSums { task, interval }, Sums::default());
-    for part in try_join_all(groups.iter().map(|&group| core.read(group, &query))).await? {
-        let Ok(part) = part else { return Ok(part) };
-        total.add(&part);
-    }
-    Ok(Ok(total))
-}
-
-/// Returns once each of `groups` has closed every bucket of `task` that control had closed before the call.
-pub(crate) async fn spread_seals(
-    core: &Core,
-    groups: &[GroupId],
-    task: TaskKey,
-) -> Result<(), TransientError> {
-    core.refresh().await?;
-    let close = Close { tasks: vec![(task, core.task(task).await?.closed.clone())], watermark: None };
-    try_join_all(groups.iter().map(|&group| core.propose_idempotent(group, &close))).await.map(drop)
 }

@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 /// How often background loops run until the cluster is ready, so that it starts quickly.
 pub(crate) const STARTUP_POLL: Duration = Duration::from_millis(100);
 
+/// How many members may each poll control or the lanes at the usual rate. A larger cluster's members poll less
+/// often: see [`Core::spaced`](crate::Core::spaced).
+pub(crate) const FULL_RATE_POLLERS: u32 = 48;
+
 /// A node's local tuning. No value here affects a result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

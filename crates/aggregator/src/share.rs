@@ -2,8 +2,16 @@
 
 use crypto::BatchAggregation;
 use dap::{Interval, JobId, Role};
+use futures::future::try_join_all;
+use state::{
+    GroupId, TaskKey,
+    aggregates::{Close, Gone, ReadSums, Sums},
+};
 
-use crate::{core::metadata::KnownTask, error::TransientError};
+use crate::{
+    core::{Core, metadata::KnownTask},
+    error::TransientError,
+};
 
 /// Encrypts a share to the collector. This is the only way that a sum leaves the cluster.
 pub(crate) fn encrypt_share(
@@ -12,8 +20,8 @@ pub(crate) fn encrypt_share(
     query: Interval,
     aggregation: &BatchAggregation,
 ) -> Result<Vec<u8>, TransientError> {
-    let (info, aad) =
-        (task.dap().draft.aggregate_share_info(role), dap::collect::share_aad(task.dap(), query));
+    let info = task.dap().draft.aggregate_share_info(role);
+    let aad = dap::collect::share_aad(task.dap(), query);
     crypto::hpke::seal(&task.settings.collector, &info, &aad, aggregation.expose_share())
         .map_err(TransientError::local)
 }
@@ -21,4 +29,31 @@ pub(crate) fn encrypt_share(
 /// Under DAP-18 the server names a collection job or a share, and the same request must get the same name.
 pub(crate) fn interval_name(interval: Interval) -> JobId {
     JobId((u128::from(interval.start.0) << 64 | u128::from(interval.end.0)).to_be_bytes())
+}
+
+/// The sums of an interval over all of `groups`.
+pub(crate) async fn read_sums(
+    core: &Core,
+    groups: &[GroupId],
+    task: TaskKey,
+    interval: Interval,
+) -> Result<Result<Sums, Gone>, TransientError> {
+    let query = ReadSums { task, interval };
+    let mut total = Sums::default();
+    for part in try_join_all(groups.iter().map(|&group| core.read(group, &query))).await? {
+        let Ok(part) = part else { return Ok(part) };
+        total.add(&part);
+    }
+    Ok(Ok(total))
+}
+
+/// Returns once each of `groups` has closed every bucket of `task` that control had closed before the call.
+pub(crate) async fn spread_seals(
+    core: &Core,
+    groups: &[GroupId],
+    task: TaskKey,
+) -> Result<(), TransientError> {
+    core.refresh().await?;
+    let close = Close { tasks: vec![(task, core.task(task).await?.closed.clone())], watermark: None };
+    try_join_all(groups.iter().map(|&group| core.propose_idempotent(group, &close))).await.map(drop)
 }

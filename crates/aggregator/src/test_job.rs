@@ -76,6 +76,7 @@ pub fn helper_time(reply: &HeaderMap) -> Option<Time> {
 
 /// How the Helper's time differs from the Leader's, if that is by too much.
 pub fn skew(Time(helper): Time, Time(leader): Time) -> Option<String> {
-    let (skew, side) = (helper.abs_diff(leader), if helper < leader { "behind" } else { "ahead of" });
+    let skew = helper.abs_diff(leader);
+    let side = if helper < leader { "behind" } else { "ahead of" };
     (skew > MAX_SKEW_SECS).then(|| format!("{skew} s {side} ours"))
 }

@@ -11,6 +11,11 @@ use tokio::time::sleep;
 
 use crate::{core::Core, error::TransientError, failure_watch::FailureWatch};
 
+/// How often a node looks for something to tell control about its keys.
+const REPORT_EVERY: Duration = Duration::from_millis(500);
+/// How often control's leader looks whether a rotation is due.
+const CHECK_SCHEDULE_EVERY: Duration = Duration::from_secs(60);
+
 /// Tells control of each pending key that this node holds, and of the keys that reports still arrive under.
 pub(super) async fn hold_keys(core: Arc<Core>) {
     let mut told = None;
@@ -29,7 +34,7 @@ pub(super) async fn hold_keys(core: Arc<Core>) {
             holding.reset();
         }
         watch.note(note_use(&core, &mut used).await);
-        sleep(core.settings.paced(Duration::from_millis(500))).await;
+        sleep(core.settings.paced(REPORT_EVERY)).await;
     }
 }
 
@@ -49,7 +54,7 @@ async fn note_use(core: &Core, used: &mut BTreeSet<u8>) -> Result<(), TransientE
 pub(super) async fn rotate_on_schedule(core: Arc<Core>) {
     let mut watch = FailureWatch::new(&core, "rotate the HPKE key on schedule");
     loop {
-        sleep(Duration::from_secs(60)).await;
+        sleep(CHECK_SCHEDULE_EVERY).await;
         if let Ok((cache, now)) = core.metadata_and_time()
             && cache.metadata.is_rotation_due(now)
         {

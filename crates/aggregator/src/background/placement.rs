@@ -15,6 +15,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::{core::Core, error::TransientError, failure_watch::FailureWatch, settings::STARTUP_POLL};
 
+/// The time between two rounds while groups are being founded or moved.
+const BUSY_ROUND: Duration = Duration::from_secs(1);
+/// The time between two rounds otherwise.
+const IDLE_ROUND: Duration = Duration::from_secs(3);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// How many of the members that last answered are asked again in a round, in turn.
 const ASKED_A_ROUND: usize = 12;
@@ -56,7 +60,7 @@ pub(super) async fn arrange(core: Arc<Core>) {
     let mut watch = FailureWatch::new(&core, "place groups");
     loop {
         let is_busy = watch.note(arrange_once(&core, &mut detector).await).unwrap_or(false);
-        let usual = Duration::from_secs(if is_busy { 1 } else { 3 });
+        let usual = if is_busy { BUSY_ROUND } else { IDLE_ROUND };
         sleep(if core.is_ready() { usual } else { core.settings.tick() }).await;
     }
 }

@@ -58,8 +58,10 @@ pub(super) async fn listen(core: Arc<Core>) {
 pub(crate) fn pass_on(core: &Core, call: &[u8]) -> Option<Bytes> {
     let known: u64 = decode(call)?;
     // The age is taken first, so the view is at least that recent.
-    let (metadata_age, cache) = (core.cache_age()?, core.cache()?);
-    let ((reading, reading_age), version) = (core.clock.reading()?, cache.metadata.version);
+    let metadata_age = core.cache_age()?;
+    let cache = core.cache()?;
+    let (reading, reading_age) = core.clock.reading()?;
+    let version = cache.metadata.version;
     let metadata = (version > known).then_some(&cache.metadata);
     Some(encode(&News { version, metadata, metadata_age, reading, reading_age }))
 }
@@ -81,7 +83,8 @@ pub(super) fn news_gap(core: &Core) -> Duration {
 }
 
 async fn ask_for_news(core: &Core, parent: NodeId) -> Option<()> {
-    let (call, asked) = (encode(&core.cache()?.metadata.version), Instant::now());
+    let call = encode(&core.cache()?.metadata.version);
+    let asked = Instant::now();
     let timeout = ANSWER_WITHIN.max(news_gap(core));
     let news: News<ClusterMetadata> = decode(&core.env.groups.call(parent, call, timeout).await?)?;
     // The reading is dated from the answer and the view from the call, so neither is overstated.

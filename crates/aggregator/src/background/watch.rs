@@ -11,9 +11,15 @@ use super::{
 use crate::{
     core::{Core, alarms::AlarmKind},
     failure_watch::FailureWatch,
-    settings::STARTUP_POLL,
+    settings::{FULL_RATE_POLLERS, STARTUP_POLL},
 };
 
+/// Like [`FULL_RATE_POLLERS`], for reading control while the cluster starts.
+const STARTUP_POLLERS: u32 = 32;
+/// The same while groups move to or from this node, which few members do at once.
+const MOVING_POLLERS: u32 = 256;
+/// The same for reading the voters' clocks, which takes three requests.
+const CLOCK_POLLERS: u32 = 24;
 const READ_CONTROL_EVERY: Duration = Duration::from_secs(1);
 
 const READ_CLOCKS_EVERY: Duration = Duration::from_secs(5);
@@ -32,7 +38,7 @@ pub(super) async fn watch_control(core: Arc<Core>) {
     let mut watch = FailureWatch::raising(AlarmKind::ControlUnreadable, &core, "read control");
     loop {
         let mut has_failed = false;
-        if is_changing() || !is_recent(&core, core.cache_age(), READ_CONTROL_EVERY, 48) {
+        if is_changing() || !is_recent(&core, core.cache_age(), READ_CONTROL_EVERY, FULL_RATE_POLLERS) {
             match watch.note(core.refresh().await) {
                 Some(cache) => found_ordered(&core, &cache).await,
                 None => has_failed = true,
@@ -46,9 +52,11 @@ pub(super) async fn watch_control(core: Arc<Core>) {
             core.alarms.raise(AlarmKind::DiskLow, None, "the disk is down to its reserve");
         }
         let wait = match (core.is_ready(), is_changing()) {
-            (false, _) => core.spaced(STARTUP_POLL, 32).max(core.settings.tick()),
-            (true, true) => core.spaced(READ_CONTROL_EVERY, 256),
-            (true, false) if has_failed && has_parent(&core) => core.spaced(READ_CONTROL_EVERY, 48),
+            (false, _) => core.spaced(STARTUP_POLL, STARTUP_POLLERS).max(core.settings.tick()),
+            (true, true) => core.spaced(READ_CONTROL_EVERY, MOVING_POLLERS),
+            (true, false) if has_failed && has_parent(&core) => {
+                core.spaced(READ_CONTROL_EVERY, FULL_RATE_POLLERS)
+            }
             (true, false) => READ_CONTROL_EVERY.max(core.settings.tick()),
         };
         sleep(wait).await;
@@ -58,12 +66,12 @@ pub(super) async fn watch_control(core: Arc<Core>) {
 pub(super) async fn watch_clocks(core: Arc<Core>) {
     let mut watch = FailureWatch::new(&core, "read cluster time");
     loop {
-        if !is_recent(&core, core.clock.reading().map(|(_, age)| age), READ_CLOCKS_EVERY, 24) {
+        if !is_recent(&core, core.clock.reading().map(|(_, age)| age), READ_CLOCKS_EVERY, CLOCK_POLLERS) {
             watch.note(core.read_clocks().await.ok_or("most of control's voters do not answer"));
         } else {
             watch.reset();
         }
-        let hurried = core.spaced(STARTUP_POLL, 24).max(core.settings.tick());
+        let hurried = core.spaced(STARTUP_POLL, CLOCK_POLLERS).max(core.settings.tick());
         sleep(if core.is_ready() { READ_CLOCKS_EVERY } else { hurried }).await;
     }
 }

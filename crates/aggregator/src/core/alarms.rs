@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+/// An alarm's detail is cut off at this length.
+const MAX_DETAIL_CHARS: usize = 400;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AlarmKind {
@@ -93,7 +96,7 @@ impl Alarms {
     /// Raises an alarm that only [`Self::clear_for`] with the same `source` ends.
     pub fn raise_for(&self, kind: AlarmKind, task: Option<&str>, source: &str, detail: impl ToString) {
         // A peer wrote part of the detail, and may have written a great deal.
-        let detail: String = detail.to_string().chars().take(400).collect();
+        let detail: String = detail.to_string().chars().take(MAX_DETAIL_CHARS).collect();
         if self.0.lock().insert((kind, task.map(Into::into), source.into()), detail.clone()).is_none() {
             tracing::warn!(?kind, task, detail, "alarm");
         }

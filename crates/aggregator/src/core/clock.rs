@@ -96,7 +96,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn another_node_renews_a_reading_but_neither_sets_nor_moves_the_time() {
-        let (clock, secs) = (ClusterClock::default(), Duration::from_secs);
+        let clock = ClusterClock::default();
+        let secs = Duration::from_secs;
         clock.hear(secs(1000), Instant::now());
         assert_eq!(clock.reading(), None);
         clock.set(vec![Some(secs(1000)); 3]);

@@ -48,7 +48,8 @@ impl Hasher {
     /// A job's ID and key. Under DAP-18 the request has no ID, and its body alone names it.
     pub fn job(&self, task: TaskKey, id: Option<JobId>, body: &[u8]) -> (JobId, JobKey) {
         let digest = blake3::keyed_hash(&self.0, body);
-        let (task, digest) = (&task.0.to_le_bytes(), digest.as_bytes());
+        let task = &task.0.to_le_bytes();
+        let digest = digest.as_bytes();
         let id = id.unwrap_or_else(|| JobId(self.short(Purpose::Body, &[task, digest]).to_le_bytes()));
         let body = self.short(Purpose::JobWithBody, &[task, &id.0, digest]) as u64;
         (id, JobKey { id: self.short(Purpose::Job, &[task, &id.0]), body })
@@ -72,7 +73,8 @@ impl Hasher {
 
     /// Hashes parts of fixed lengths that fit in one block.
     fn short(&self, purpose: Purpose, parts: &[&[u8]]) -> u128 {
-        let (mut block, mut len) = ([0; 64], 1);
+        let mut block = [0; 64];
+        let mut len = 1;
         block[0] = purpose as u8;
         for part in parts {
             block[len..len + part.len()].copy_from_slice(part);

@@ -76,7 +76,8 @@ impl MetadataCache {
                 }),
             );
         }
-        let (mut keys, mut advertised) = (Vec::new(), Vec::new());
+        let mut keys = Vec::new();
+        let mut advertised = Vec::new();
         for key in &metadata.keys {
             let private = PrivateKey::from_secret(&key.secret).map_err(TransientError::local)?;
             advertised.extend((key.state == KeyState::Advertised).then(|| private.config(key.id)));

@@ -43,6 +43,8 @@ use crate::{
     settings::Settings,
 };
 
+/// With a long tick, a request to a group gets this many instead of [`GROUP_TIMEOUT`].
+const GROUP_TIMEOUT_TICKS: u32 = 15;
 const GROUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// However many requests name unknown tasks or keys, control is read no more often than this.
@@ -224,7 +226,7 @@ impl Core {
 
     /// Long enough for a group to elect a new leader, whatever the tick.
     fn group_timeout(&self) -> Duration {
-        GROUP_TIMEOUT.max(15 * self.settings.tick())
+        GROUP_TIMEOUT.max(GROUP_TIMEOUT_TICKS * self.settings.tick())
     }
 }
 
@@ -258,7 +260,8 @@ impl Core {
             Some(last) => tokio::time::sleep_until(last.at + REFRESH_GAP).await,
             None => {}
         }
-        let (number, at) = (self.refresher.started.fetch_add(1, Ordering::SeqCst) + 1, Instant::now());
+        let number = self.refresher.started.fetch_add(1, Ordering::SeqCst) + 1;
+        let at = Instant::now();
         let outcome = self.read_cache().await;
         if outcome.is_ok() {
             *self.refresher.current_at.lock() = Some(at);
@@ -327,6 +330,12 @@ impl Core {
         self.cache_with(|cache| ids.all(|id| cache.keys.contains(id))).await
     }
 
+    /// Whether control now holds `task` with other parameters, because an operator has repaired it.
+    pub(crate) async fn is_repaired(&self, task: &KnownTask) -> Result<bool, TransientError> {
+        let current = self.refresh().await?;
+        Ok(!current.task(&task.dap().id).is_some_and(|now| now.settings.has_same_parameters(&task.settings)))
+    }
+
     /// A task that a group has named, and that therefore exists.
     pub async fn task(&self, key: TaskKey) -> Result<Arc<KnownTask>, TransientError> {
         let cache = self.cache_with(|cache| cache.task_by_key(key).is_some()).await?;
@@ -349,7 +358,8 @@ impl Core {
         let cache = self.cache()?;
         let voters = cache.metadata.placement.nodes(GroupId::CONTROL);
         let readings = join_all(voters.iter().map(|&voter| self.wall_clock(voter)));
-        let (asked, readings) = (Instant::now(), readings.await);
+        let asked = Instant::now();
+        let readings = readings.await;
         // If this process was paused meanwhile, the readings are as old as the pause.
         if asked.elapsed() >= 2 * CLOCK_TIMEOUT {
             return None;

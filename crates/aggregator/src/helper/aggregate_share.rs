@@ -10,8 +10,7 @@ use state::{
 use crate::{
     core::{Core, metadata::KnownTask},
     error::{RequestError, TransientError},
-    ledger::{read_sums, spread_seals},
-    share::{encrypt_share, interval_name},
+    share::{encrypt_share, interval_name, read_sums, spread_seals},
 };
 
 /// The Helper's share of a batch's result.

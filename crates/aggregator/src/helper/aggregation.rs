@@ -183,20 +183,15 @@ impl AggregationJobs {
         let permit = self.verify_limiter.acquire(task.key).await;
         let memory = self.memory.take(work_bytes as u64).await?;
         let now = self.core.now().ok_or(TransientError::Starting)?;
-        let (known, body) = (task.clone(), body.clone());
+        let known = task.clone();
+        let body = body.clone();
         let (mut findings, claims) =
             permit.run(&self.core, move || Findings::new(&cache, &known, key, now, &body, memory)).await;
         let passed: Vec<_> =
             (0..inits.len() as u32).filter(|at| !findings.rejected.contains_key(at)).collect();
         // Other parameters fail every report, and the task may have been repaired since this node last read control.
-        if passed.is_empty() {
-            let current = self.core.refresh().await?;
-            if !current
-                .task(&task.dap().id)
-                .is_some_and(|now| now.settings.has_same_parameters(&task.settings))
-            {
-                return Err(TransientError::Busy("the task has just been repaired"));
-            }
+        if passed.is_empty() && self.core.is_repaired(task).await? {
+            return Err(TransientError::Busy("the task has just been repaired"));
         }
         let mut outcomes = self.claims.claim(task, claims).await?;
         claim_released(&self.core, &self.claims, task, key, inits, &passed, &mut outcomes).await?;
@@ -210,7 +205,8 @@ impl AggregationJobs {
         // "Too early" is final too, so the record outlives even the buckets that have not begun.
         let latest =
             task.dap().bucket_of(inits.iter().map(|init| init.share.metadata.time).fold(now, Time::max));
-        let (task, expiry) = (task.key, Expiry::at(task.settings.expires_at(latest)));
+        let expiry = Expiry::at(task.settings.expires_at(latest));
+        let task = task.key;
         Ok(self.core.add_up(work_bytes, move || findings.into_commit(key, task, expiry)).await)
     }
 }
@@ -250,10 +246,12 @@ impl Findings {
     ) -> (Self, Vec<Claim>) {
         let inits = dap::job::decode_request(task.dap(), body).expect("the handler has decoded this body");
         let verified = task.verifier.help(&cache.keys, &inits);
-        let (mut rejected, mut buckets, mut claims) =
-            (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let mut rejected = BTreeMap::new();
+        let mut buckets = BTreeMap::<_, Vec<_>>::new();
+        let mut claims = Vec::new();
         for (at, init) in (0..).zip(&inits) {
-            let (id, time) = (init.share.metadata.id, init.share.metadata.time);
+            let id = init.share.metadata.id;
+            let time = init.share.metadata.time;
             let bucket = task.dap().bucket_of(time);
             let verdict = match task.closed.state(bucket) {
                 _ if time > now.plus(TaskSettings::MAX_LEAD_SECS) => Err(Reason::ReportTooEarly),

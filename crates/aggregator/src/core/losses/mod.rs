@@ -118,7 +118,8 @@ impl Losses {
                     } else {
                         "reports were rejected"
                     };
-                    let (why, advice) = (reason.name(), advice(reason));
+                    let why = reason.name();
+                    let advice = advice(reason);
                     let name =
                         raised.entry((task, kind)).or_insert_with(|| record.settings.task.name.clone());
                     let detail = format!("{failed} of the last {total} {what}, mostly as {why}: {advice}");

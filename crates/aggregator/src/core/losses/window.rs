@@ -89,7 +89,8 @@ impl<R: Copy + Ord> Window<R> {
             sum.successes += step.successes;
             step.failures.iter().for_each(|(&reason, &count)| sum.fail(reason, count));
         }
-        let (failed, total) = (sum.failed(), sum.total());
+        let failed = sum.failed();
+        let total = sum.total();
         if failed < MIN_FAILURES || failed * 100 <= total * rule.tolerated_percent {
             return None;
         }

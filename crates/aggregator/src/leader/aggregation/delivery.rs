@@ -12,11 +12,9 @@ use http::Response;
 use tokio::time::sleep;
 
 use super::{
-    attempt::Attempt,
-    failure::Failure,
+    attempt::{Attempt, Failure},
     preflight::{Fit, fit_to_body_limit},
-    prepare::Prepared,
-    response::{Verdicts, read_verdicts},
+    prepare::{Prepared, Verdicts, read_verdicts},
 };
 use crate::{
     core::{alarms::AlarmKind, metadata::KnownTask},
@@ -101,7 +99,8 @@ impl Delivery<'_> {
     }
 
     async fn judge(self, response: Response<Bytes>) -> Result<(), Failure> {
-        let (core, Prepared { leading, sent, filler, .. }) = (&self.attempt.core, &self.prepared);
+        let core = &self.attempt.core;
+        let Prepared { leading, sent, filler, .. } = &self.prepared;
         let (verdicts, faults) =
             read_verdicts(self.task.dap().draft, leading, sent, *filler, response.body())?;
         self.contact.compare_clocks(test_job::helper_time(response.headers()));
@@ -242,7 +241,8 @@ impl Delivery<'_> {
 
     async fn finish(self, verdicts: Verdicts, answered: bool) -> Result<(), Failure> {
         let Self { attempt, prepared, task, .. } = self;
-        let (id, bytes) = (attempt.id, verdicts.accepted.len() * task.verifier.work());
+        let id = attempt.id;
+        let bytes = verdicts.accepted.len() * task.verifier.work();
         let outcome = attempt.core.add_up(bytes, move || prepared.outcome(id, verdicts, answered)).await;
         attempt.finish(outcome).await
     }

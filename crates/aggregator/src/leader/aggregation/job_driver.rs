@@ -12,13 +12,11 @@ use state::{
 };
 
 use super::{
-    attempt::Attempt,
+    attempt::{Attempt, Failure},
     delivery::deliver,
-    failure::Failure,
     log_reader::LogReader,
     preflight::Preflight,
-    prepare::{LoadedJob, Prepared},
-    response::Verdicts,
+    prepare::{LoadedJob, Prepared, Verdicts},
     retry::RetryPolicy,
 };
 use crate::{
@@ -41,7 +39,8 @@ pub(super) struct JobDriver {
 impl JobDriver {
     /// Makes the job of `stretches` if they are given, and otherwise takes up the open job.
     pub async fn run(&self, stretches: Option<Vec<Stretch>>) -> Result<(), Failure> {
-        let task = self.attempt.core.task(self.attempt.task).await?;
+        let Attempt { ref core, ref context, lane, id, .. } = self.attempt;
+        let task = core.task(self.attempt.task).await?;
         let preflight = Preflight::test_helper(&self.attempt, &task).await?;
         // Whether the lane has counted the send that this attempt may make.
         let (loaded, is_counted) = match stretches {
@@ -56,22 +55,22 @@ impl JobDriver {
             return Ok(());
         }
         let was_invalid = loaded.job.was_called_invalid();
-        let retries = RetryPolicy::new(&self.attempt.core, &loaded.cache, &task, &loaded.job)?;
+        let retries = RetryPolicy::new(core, &loaded.cache, &task, &loaded.job)?;
         let prepare = {
             let task = task.clone();
-            let id = self.attempt.id;
+
             let memory = self.memory.clone();
             move || Prepared::new(&task, id, &loaded, retries, memory)
         };
-        let permit = self.attempt.context.verify_limiter.acquire(self.attempt.task).await;
-        let prepared = permit.run(&self.attempt.core, prepare).await;
+        let permit = context.verify_limiter.acquire(self.attempt.task).await;
+        let prepared = permit.run(core, prepare).await;
         if prepared.sent.is_empty() {
             if let Some(urls) = prepared.urls_of_clients.clone() {
                 self.hold_for_repair(&task, urls, is_counted).await?;
             }
-            return self.attempt.finish(prepared.outcome(self.attempt.id, Verdicts::default(), false)).await;
+            return self.attempt.finish(prepared.outcome(id, Verdicts::default(), false)).await;
         }
-        if !is_counted && !self.attempt.core.propose(self.attempt.lane, &Resend(self.attempt.id)).await? {
+        if !is_counted && !core.propose(lane, &Resend(id)).await? {
             return Ok(());
         }
         deliver(&self.attempt, &task, prepared, was_invalid).await
@@ -83,23 +82,23 @@ impl JobDriver {
         stretches: Vec<Stretch>,
         expects_send: bool,
     ) -> Result<Option<LoadedJob>, TransientError> {
-        let reports = self.reader.load(&self.attempt.core, task.key, &stretches).await?;
+        let Attempt { ref core, ref context, lane, id, .. } = self.attempt;
+        let reports = self.reader.load(core, task.key, &stretches).await?;
         let decoded = reports.decode(task.dap());
         let cache = self.cache_for(&decoded).await?;
         let copies = reports.0.iter().flat_map(|section| {
-            let first = cache.hasher.copy(self.attempt.lane, section.origin);
+            let first = cache.hasher.copy(lane, section.origin);
             let expiry = Expiry::at(task.settings.remembers_until(section.key.bucket));
             (0..section.count).map(move |position| (first.wrapping_add(position.into()), expiry))
         });
         let keys = decoded.iter().map(|report| cache.hasher.report(task.key, report.metadata.id));
         let claims = keys.zip(copies).map(|(key, (owner, expiry))| Claim { key, owner, expiry }).collect();
         drop(decoded);
-        let outcomes =
-            (0..).zip(reports.buckets()).zip(self.attempt.context.claims.claim(task, claims).await?);
+        let outcomes = (0..).zip(reports.buckets()).zip(context.claims.claim(task, claims).await?);
         let lost = outcomes.filter(|(_, claimed)| *claimed != Claimed::Won);
         let lost = lost.map(|((position, bucket), claimed)| (position, bucket, claimed)).collect();
-        let command = CreateJob { id: self.attempt.id, task: task.key, stretches, lost, encoding: ENCODING };
-        let job = self.attempt.context.lanes.create_job(self.attempt.lane, &command, expects_send).await?;
+        let command = CreateJob { id, task: task.key, stretches, lost, encoding: ENCODING };
+        let job = context.lanes.create_job(lane, &command, expects_send).await?;
         Ok(job.map(|job| LoadedJob { job, reports, cache }))
     }
 
@@ -118,10 +117,7 @@ impl JobDriver {
     async fn hold_for_repair(&self, task: &KnownTask, urls: String, is_counted: bool) -> Result<(), Failure> {
         let is_in_use = self.attempt.jobs_answered().await? > 0;
         // The job that was answered may have followed a repair, which this attempt began too early to know of.
-        let is_repaired = is_in_use && {
-            let current = self.attempt.core.refresh().await?;
-            !current.task(&task.dap().id).is_some_and(|now| now.settings.has_same_parameters(&task.settings))
-        };
+        let is_repaired = is_in_use && self.attempt.core.is_repaired(task).await?;
         if is_in_use && !is_repaired {
             return Ok(());
         }

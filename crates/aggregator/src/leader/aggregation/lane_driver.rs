@@ -14,7 +14,7 @@ use std::{
 use state::{
     GroupId, TaskKey,
     control::{PendingCollections, ReadPendingCollections},
-    lane::{ReadWork, merged},
+    lane::{ReadWork, TaskWork, merged},
 };
 use tokio::{
     task::JoinSet,
@@ -22,12 +22,10 @@ use tokio::{
 };
 
 use super::{
-    alarms::WorkAlarms,
-    attempt::{Attempt, JobContext},
-    failure::Failure,
+    attempt::{Attempt, Failure, JobContext},
     job_driver::JobDriver,
     lane_client::Replica,
-    log_reader::LogReader,
+    log_reader::{LogReader, Unreadable},
     planner::{Plan, Planner},
     scheduler::{FairScheduler, Full},
 };
@@ -36,8 +34,11 @@ use crate::{
     error::TransientError,
     failure_watch::FailureWatch,
     limits::aimd::AimdWindow,
+    settings::FULL_RATE_POLLERS,
 };
 
+/// How many runs of each task the lane lists at a time. It is more than the memory for jobs can take.
+const RUNS_PER_TASK: usize = 512;
 const BUSY_TICK: Duration = Duration::from_millis(25);
 const IDLE_TICK: Duration = Duration::from_millis(200);
 
@@ -80,8 +81,8 @@ pub(crate) async fn drive_lane(context: Arc<JobContext>, lane: GroupId) {
             driver.note(plan, outcome);
         }
         watch.note(driver.schedule(&mut scheduler).await);
-        let (idle_tick, busy_tick) =
-            (driver.core.settings.paced(IDLE_TICK), BUSY_TICK * driver.planner.slowdown());
+        let idle_tick = driver.core.settings.paced(IDLE_TICK);
+        let busy_tick = BUSY_TICK * driver.planner.slowdown();
         sleep(if driver.attempts.is_empty() { idle_tick } else { busy_tick }).await;
     }
 }
@@ -89,7 +90,7 @@ pub(crate) async fn drive_lane(context: Arc<JobContext>, lane: GroupId) {
 impl LaneDriver {
     async fn schedule(&mut self, scheduler: &mut FairScheduler) -> Result<(), TransientError> {
         let (_, now) = self.core.metadata_and_time()?;
-        let query = ReadWork { now, runs_per_task: 512, asked: self.asked.current() };
+        let query = ReadWork { now, runs_per_task: RUNS_PER_TASK, asked: self.asked.current() };
         let failed_reads = self.reader.failures();
         let work = self.context.lanes.work(Replica::Local, self.lane, query).await?;
         self.alarms.update(&work, &self.reader.still_needed(failed_reads, &work));
@@ -205,11 +206,70 @@ impl CollectorDemand {
     /// Reads control in the background, so that jobs go on while it has no leader.
     fn update(&mut self, core: &Arc<Core>) {
         if self.reads.is_empty() && self.next_read.is_none_or(|due| due <= Instant::now()) {
-            self.next_read = Some(Instant::now() + core.spaced(READ_EVERY, 48));
+            self.next_read = Some(Instant::now() + core.spaced(READ_EVERY, FULL_RATE_POLLERS));
             let core = core.clone();
             self.reads.spawn(async move {
                 core.read(GroupId::CONTROL, &ReadPendingCollections).await.ok().map(merged)
             });
         }
+    }
+}
+
+/// The alarms that one lane's driver has raised. They end with it, and its successor raises them again if need be.
+struct WorkAlarms {
+    core: Arc<Core>,
+    lane: GroupId,
+    /// Each with its task's name.
+    raised: BTreeSet<(AlarmKind, String)>,
+}
+
+impl WorkAlarms {
+    fn new(core: &Arc<Core>, lane: GroupId) -> Self {
+        Self { core: core.clone(), lane, raised: BTreeSet::new() }
+    }
+
+    /// Raises the alarms that have cause, and ends the others.
+    fn update(&mut self, work: &BTreeMap<TaskKey, TaskWork>, unreadable: &Unreadable) {
+        let lane = self.lane;
+        let mut causes = Vec::new();
+        for (&task, work) in work {
+            let retried: u64 =
+                work.jobs.iter().filter(|job| job.retry_at.is_some()).map(|job| job.count).sum();
+            if retried > 0 {
+                let detail = format!(
+                    "the Helper called {retried} reports of {lane} too early, so they will be sent again: check \
+                     both operators' clocks"
+                );
+                causes.push((AlarmKind::ReportsRetried, task, detail));
+            }
+        }
+        for (&(task, _), cause) in unreadable {
+            let detail = format!("this node's log of {lane} lacks reports that its state lists: {cause}");
+            causes.push((AlarmKind::LogIncomplete, task, detail));
+        }
+        let mut raised = BTreeSet::new();
+        for (kind, task, detail) in causes {
+            let Some(name) = self.name_of(task) else { continue };
+            self.core.alarms.raise_for(kind, Some(&name), &lane.to_string(), detail);
+            raised.insert((kind, name));
+        }
+        self.keep_only(raised);
+    }
+
+    fn name_of(&self, task: TaskKey) -> Option<String> {
+        Some(self.core.cache()?.metadata.tasks.get(&task)?.settings.task.name.clone())
+    }
+
+    fn keep_only(&mut self, raised: BTreeSet<(AlarmKind, String)>) {
+        for (kind, name) in self.raised.difference(&raised) {
+            self.core.alarms.clear_for(*kind, Some(name), &self.lane.to_string());
+        }
+        self.raised = raised;
+    }
+}
+
+impl Drop for WorkAlarms {
+    fn drop(&mut self) {
+        self.keep_only(BTreeSet::new());
     }
 }

@@ -105,7 +105,10 @@ impl LogReader {
         for (Stretch { run, .. }, sections) in stretches.iter().zip(&found) {
             let count: u32 = sections.iter().map(|section| section.count).sum();
             if count != run.count {
-                let (lane, first, last, listed) = (self.lane, run.first, run.last, run.count);
+                let lane = self.lane;
+                let first = run.first;
+                let last = run.last;
+                let listed = run.count;
                 let cause = format!("entries {first} to {last} of {lane} hold {count} reports, not {listed}");
                 return Err(io::Error::other(cause));
             }

@@ -1,9 +1,8 @@
 //! x
 
-mod alarms;
 pub(crate) mod attempt;
 mod delivery;
-mod failure;
+
 mod job_driver;
 pub(crate) mod lane_client;
 pub(crate) mod lane_driver;
@@ -12,7 +11,6 @@ mod planner;
 mod preflight;
 mod prepare;
 pub(crate) mod relocate;
-mod response;
+
 mod retry;
 mod scheduler;
-mod size;

@@ -8,11 +8,11 @@ use std::{
 use dap::{JobId, Time};
 use state::{
     TaskKey,
-    lane::{OpenJob, QueueName, Ready, Stretch, TaskWork, Urgency},
+    lane::{MAX_MIXED_JOB_BYTES, OpenJob, QueueName, Ready, Run, Stretch, TaskWork, Urgency},
 };
 use tokio::time::Instant;
 
-use super::{failure::Failure, retry::MAX_WAIT_SECS, size::JobSize};
+use super::{attempt::Failure, retry::MAX_WAIT_SECS};
 use crate::{
     core::Core,
     limits::{aimd::Backoff, verify::weight},
@@ -182,8 +182,8 @@ impl Planner {
             stretches.iter().filter(|stretch| !self.busy_runs.contains(&name_of(task, stretch))).peekable();
         let mut plans = Vec::new();
         while let Some(first) = free.next() {
-            let (mut taken, mut size) =
-                (vec![first.clone()], JobSize::of(&first.run, core.settings.job_bytes()));
+            let mut taken = vec![first.clone()];
+            let mut size = JobSize::of(&first.run, core.settings.job_bytes());
             while let Some(next) = free.next_if(|next| size.try_add(&next.run)) {
                 taken.push(next.clone());
             }
@@ -195,7 +195,8 @@ impl Planner {
             let surely_waited = Duration::from_secs(now.minus(first.waiting_since().0).minus(1).0);
             let has_lingered = listed.elapsed().max(surely_waited) >= linger;
             if *urgency == Urgency::Sealed || size.is_enough() || free.peek().is_some() || has_lingered {
-                let (id, JobSize { count, bytes, .. }) = (JobId(core.env.platform.random()), size);
+                let id = JobId(core.env.platform.random());
+                let JobSize { count, bytes, .. } = size;
                 plans.push(Plan { task, id, stretches: Some(taken), count, bytes, first: first.run.first });
             }
         }
@@ -211,4 +212,89 @@ fn has_too_many_retries(work: &TaskWork, now: Time) -> bool {
     let retries = work.jobs.iter().filter(is_backing_off);
     retries.clone().count() >= MAX_RETRIED_JOBS
         || retries.map(|job| job.count).sum::<u64>() >= MAX_RETRIED_REPORTS
+}
+
+/// Reports are verified this many at a time, and fewer cost nearly as much.
+const GROUP: u64 = 8;
+/// A job of the usual size holds too few reports of this length.
+const LONG_REPORT_BYTES: u64 = 32 << 10;
+/// A job's sum can be as long as a report, and both operators store it. This many reports make that a small part.
+const WANTED_LONG_REPORTS: u64 = 48;
+/// A job of long reports may be this many times the usual size. Its request is still short, since the Leader's
+/// shares stay behind.
+const MAX_OVERSIZE: u64 = 8;
+/// No job grows past this, whatever the settings say. Its sums must fit one entry, and so must its reports if it is moved.
+const MAX_JOB_BYTES: u64 = MAX_MIXED_JOB_BYTES;
+
+/// A job that is being put together.
+struct JobSize {
+    bytes: u64,
+    count: u64,
+    usual_bytes: u64,
+}
+
+impl JobSize {
+    fn of(first: &Run, usual_bytes: u64) -> Self {
+        Self { bytes: first.bytes, count: first.count.into(), usual_bytes: usual_bytes.min(MAX_JOB_BYTES) }
+    }
+
+    /// Whether it need not wait for more.
+    fn is_enough(&self) -> bool {
+        self.bytes > self.usual_bytes / 2 && !self.wants_more()
+    }
+
+    fn try_add(&mut self, run: &Run) -> bool {
+        let fits =
+            self.bytes + run.bytes <= if self.wants_more() { self.oversize() } else { self.usual_bytes };
+        if fits {
+            self.bytes += run.bytes;
+            self.count += u64::from(run.count);
+        }
+        fits
+    }
+
+    fn oversize(&self) -> u64 {
+        (MAX_OVERSIZE * self.usual_bytes).min(MAX_JOB_BYTES)
+    }
+
+    /// Whether the reports are long, and either few or so many that over an eighth of the work is for empty places.
+    fn wants_more(&self) -> bool {
+        let report_bytes = self.bytes / self.count.max(1);
+        if report_bytes < LONG_REPORT_BYTES {
+            return false;
+        }
+        let wanted = WANTED_LONG_REPORTS.min(self.oversize() / report_bytes / GROUP * GROUP);
+        let places = self.count.next_multiple_of(GROUP);
+        self.count < wanted || 8 * (places - self.count) > places
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The reports in a job that is cut from a long queue of like runs.
+    fn job_of(count: u32, report_bytes: u64, usual_bytes: u64) -> u64 {
+        let since = Default::default();
+        let until = Default::default();
+        let bytes = report_bytes * u64::from(count);
+        let run = Run { first: 0, last: 0, moved: false, count, bytes, since, until };
+        let mut size = JobSize::of(&run, usual_bytes);
+        while size.try_add(&run) {}
+        size.count
+    }
+
+    #[test]
+    fn only_long_reports_stretch_a_job_and_it_ends_on_a_whole_group() {
+        assert_eq!(job_of(1, 1000, 3000), 3);
+        assert_eq!(job_of(6, 160_000, 2 << 20), 48);
+        assert_eq!(job_of(1, 1_300_000, 2 << 20), 8);
+        assert_eq!(job_of(1, 5 << 20, 2 << 20), 3);
+        assert_eq!(job_of(1, 1_300_000, 0), 1);
+    }
+
+    #[test]
+    fn no_setting_makes_a_job_whose_sums_could_overflow_an_entry() {
+        assert_eq!(job_of(1, 1 << 20, 1 << 30), 16);
+    }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use state::lane::{Job, Stretch};
 
-use super::{attempt::Attempt, failure::Failure};
+use super::attempt::{Attempt, Failure};
 use crate::{
     core::metadata::KnownTask,
     error::TransientError,
@@ -35,7 +35,8 @@ impl<'a> Preflight<'a> {
     pub(super) async fn expects_send(&self, stretches: &[Stretch]) -> Result<bool, TransientError> {
         let Ok(finding) = &self.tested else { return Ok(false) };
         let count: usize = stretches.iter().map(|stretch| stretch.run.count as usize).sum();
-        let (contact, bytes) = (self.attempt.context.contacts.of(self.task), count * finding.report_bytes);
+        let contact = self.attempt.context.contacts.of(self.task);
+        let bytes = count * finding.report_bytes;
         Ok(count < 2
             || matches!(contact.body_limit.admits(self.attempt.prober(self.task)?, bytes).await, Ok(true)))
     }

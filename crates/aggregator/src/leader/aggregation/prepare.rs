@@ -1,19 +1,25 @@
 //! x
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use crypto::{Leading, Verifier, hpke::Keyring};
-use dap::{Bucket, JobId, Reason, Report, ReportId, Role, Task, Time, job::Init};
+use dap::{
+    Bucket, Draft, JobId, Reason, Report, ReportId, Role, Task, Time,
+    job::{Answer, Init},
+};
 use state::lane::{BucketOutcome, FinishJob, Job, Retry};
 
 use super::{
     log_reader::Reports,
-    response::Verdicts,
     retry::{Filler, RetryPolicy},
 };
 use crate::{
     core::metadata::{KnownTask, MetadataCache},
+    leader::peer::client::PeerError,
     limits::memory::Permit,
 };
 
@@ -58,9 +64,11 @@ impl Prepared {
         _memory: Arc<Permit>,
     ) -> Self {
         let LoadedJob { job, reports, cache } = loaded;
-        let (all, buckets) = (reports.decode(task.dap()), Vec::from_iter(reports.buckets()));
+        let all = reports.decode(task.dap());
+        let buckets = Vec::from_iter(reports.buckets());
         let member = |position| {
-            let (bucket, time) = (buckets[position as usize], all[position as usize].metadata.time);
+            let bucket = buckets[position as usize];
+            let time = all[position as usize].metadata.time;
             Member { position, bucket, time }
         };
         let members: Vec<_> = job.members().map(member).collect();
@@ -68,7 +76,9 @@ impl Prepared {
         let shares: Vec<_> = reports.clone().map(|report| report.share(Role::Leader)).collect();
         let leading = task.verifier.lead(&cache.keys, &shares);
         let filler = Filler::of(task.dap(), id, job);
-        let (mut sent, mut inits, mut rejected) = (Vec::new(), Vec::new(), Vec::new());
+        let mut sent = Vec::new();
+        let mut inits = Vec::new();
+        let mut rejected = Vec::new();
         for (at, report) in reports.enumerate() {
             match leading.message(at) {
                 Ok(message) => {
@@ -97,7 +107,8 @@ impl Prepared {
         };
         let mut buckets =
             BTreeMap::from_iter(accepted.into_iter().map(|(bucket, places)| (bucket, sum(places))));
-        let (mut positions, mut latest) = (Vec::new(), Time(0));
+        let mut positions = Vec::new();
+        let mut latest = Time(0);
         for (at, reason) in verdicts.rejected.into_iter().chain(self.rejected) {
             let Member { position, bucket, time } = self.members[at];
             if self.retries.retries(reason, bucket) {
@@ -150,4 +161,50 @@ fn spelled(url: &str, otherwise: bool) -> String {
         Some(bare) => bare.into(),
         None => format!("{url}/"),
     }
+}
+
+/// What became of each report that was sent. A report is named by its place in the job's [`Leading`].
+#[derive(Default)]
+pub(super) struct Verdicts {
+    pub accepted: Vec<usize>,
+    pub rejected: Vec<(usize, Reason)>,
+}
+
+/// The verdicts in `response`, and how many of its answers are missing, extra or impossible. A report without a
+/// possible answer is listed as rejected. Answers that come in another order than the request's are as good.
+pub(super) fn read_verdicts(
+    draft: Draft,
+    leading: &Leading,
+    sent: &[(usize, ReportId)],
+    filler: Option<ReportId>,
+    response: &[u8],
+) -> Result<(Verdicts, usize), PeerError> {
+    let mut answers = dap::job::decode_response(draft, response).map_err(PeerError::unavailable)?;
+    if let Some(filler) = filler {
+        // Its rejection is expected. Any other answer for it counts as an extra one.
+        answers.retain(|(id, answer)| {
+            *id != filler || !matches!(answer, Answer::Reject(_) | Answer::RejectOther(_))
+        });
+    }
+    let is_in_order = answers.iter().map(|(id, _)| id).eq(sent.iter().map(|(_, id)| id));
+    let by_id: Option<HashMap<_, _>> = (!is_in_order).then(|| answers.iter().copied().collect());
+    if by_id.as_ref().is_some_and(|by_id| !sent.iter().any(|(_, id)| by_id.contains_key(id))) {
+        return Err(PeerError::unavailable("its reply names none of the job's reports"));
+    }
+    let mut verdicts = Verdicts::default();
+    let mut faults = answers.len().saturating_sub(sent.len());
+    for (place, &(at, id)) in sent.iter().enumerate() {
+        let answer = by_id.as_ref().map_or_else(|| Some(answers[place].1), |by_id| by_id.get(&id).copied());
+        match answer {
+            Some(Answer::Continue(message)) if leading.confirms(at, message) => verdicts.accepted.push(at),
+            Some(Answer::Reject(reason)) => verdicts.rejected.push((at, reason)),
+            Some(Answer::RejectOther(_)) => verdicts.rejected.push((at, Reason::ReportDropped)),
+            other => {
+                let reason = if other.is_some() { Reason::VdafVerifyError } else { Reason::ReportDropped };
+                verdicts.rejected.push((at, reason));
+                faults += 1;
+            }
+        }
+    }
+    Ok((verdicts, faults))
 }

@@ -14,6 +14,8 @@ use super::{
 };
 use crate::{core::Core, error::TransientError, failure_watch::FailureWatch};
 
+/// How often the log is looked at while nothing needs moving.
+const CHECK_EVERY: Duration = Duration::from_secs(2);
 /// A move is worth it once the log holds this many times its unsettled reports, and this many jobs'
 /// worth besides. So moving adds at most a fraction to the writes, and a plain backlog never moves.
 const PINNED_RATIO: u64 = 4;
@@ -25,7 +27,7 @@ pub(crate) async fn relocate_stuck_reports(context: Arc<JobContext>, lane: Group
     loop {
         let moved = watch.note(move_oldest(core, lanes, lane).await).unwrap_or(false);
         if !moved {
-            tokio::time::sleep(core.settings.paced(Duration::from_secs(2))).await;
+            tokio::time::sleep(core.settings.paced(CHECK_EVERY)).await;
         }
     }
 }
@@ -44,7 +46,8 @@ async fn move_oldest(core: &Core, lanes: &LaneClient, lane: GroupId) -> Result<b
             None => return Ok(false),
         },
     };
-    let (mut sections, mut body) = (Vec::new(), Vec::new());
+    let mut sections = Vec::new();
+    let mut body = Vec::new();
     for stored in LogReader::new(lane).load(core, task, &stretches).await?.0 {
         let section = Section { queue: stored.key, count: stored.count, bytes: stored.reports.len() as u32 };
         sections.push((stored.origin, section));

@@ -85,7 +85,8 @@ impl Filler {
     /// The filler of a job that needs one. A DAP-09 job is named by its ID.
     pub fn of(task: &Task, id: JobId, job: &Job) -> Option<Self> {
         (task.draft.rules().job_naming == JobNaming::ByServer && job.retry_at.is_some()).then(|| {
-            let (id, mut metadata) = (ReportId(id.0), Vec::new());
+            let id = ReportId(id.0);
+            let mut metadata = Vec::new();
             Metadata::encode(task, id, Time(0), &mut metadata);
             Self { id, metadata }
         })

@@ -43,7 +43,9 @@ impl FairScheduler {
         let mut round_robin: VecDeque<_> = tasks.map(|(_, plans)| plans.iter()).collect();
         let mut by_age: Vec<_> = plans.values().flatten().collect();
         by_age.sort_by_key(|plan| plan.first);
-        let (mut by_age, mut started, mut full) = (by_age.into_iter(), BTreeSet::new(), BTreeSet::new());
+        let mut by_age = by_age.into_iter();
+        let mut started = BTreeSet::new();
+        let mut full = BTreeSet::new();
         while let Some(of_task) = round_robin.front_mut() {
             let may_start = |plan: &&Plan| !started.contains(&plan.id) && !full.contains(&plan.task);
             let oldest = if self.owed_bytes > 0 { by_age.find(may_start) } else { None };

@@ -27,8 +27,8 @@ use crate::{
     error::TransientError,
     failure_watch::FailureWatch,
     leader::peer::client::{Call, HelperClient, PeerError},
-    ledger::{read_sums, spread_seals},
-    share::encrypt_share,
+    settings::FULL_RATE_POLLERS,
+    share::{encrypt_share, read_sums, spread_seals},
 };
 
 /// How many of one task's batches may be on their way to the Helper's share at once.
@@ -48,7 +48,7 @@ const ASK_REFUSED_AFTER: Duration = Duration::from_secs(10);
 pub(super) fn wait_since(core: &Core, since: Instant) -> Duration {
     let wait = (since.elapsed() / 8).clamp(Duration::from_millis(50), Duration::from_secs(2));
     // A look reads every lane.
-    core.spaced(wait, 48)
+    core.spaced(wait, FULL_RATE_POLLERS)
 }
 
 /// What one task's drivers share. A batch that waits for the Helper holds nothing that another task needs, and one
@@ -181,7 +181,9 @@ impl BatchDriver {
 
     /// Seals the batch in control and in its lanes.
     async fn seal(&mut self) -> Result<Option<Vec<GroupId>>, TransientError> {
-        let (core, task, interval) = (&self.context.core, self.task, self.interval);
+        let core = &self.context.core;
+        let task = self.task;
+        let interval = self.interval;
         let mut batch = core.read(GroupId::CONTROL, &ReadBatch { task, interval }).await?;
         if let (Ok(None), Some(aggregated)) = (&batch, self.aggregated) {
             let (_, now) = core.metadata_and_time()?;
@@ -195,7 +197,9 @@ impl BatchDriver {
     }
 
     async fn finish(&mut self, task: &KnownTask, sums: Sums) -> Result<Step, TransientError> {
-        let (core, interval, name) = (&self.context.core, self.interval, Some(task.dap().name.as_str()));
+        let core = &self.context.core;
+        let interval = self.interval;
+        let name = Some(task.dap().name.as_str());
         let request = ShareRequest {
             query: interval,
             batch: interval,
@@ -237,7 +241,8 @@ impl BatchDriver {
     }
 
     async fn fetch_share(&self, task: &KnownTask, request: &ShareRequest) -> Result<Bytes, PeerError> {
-        let (resource, body) = ("aggregate_shares".into(), request.encode(task.dap()).into());
+        let resource = "aggregate_shares".into();
+        let body = request.encode(task.dap()).into();
         let call = Call {
             task,
             method: Method::POST,

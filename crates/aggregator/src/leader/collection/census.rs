@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     core::{Core, metadata::KnownTask},
     error::TransientError,
+    settings::FULL_RATE_POLLERS,
 };
 
 /// While callers keep coming, a node counts one task no more often than this.
@@ -55,7 +56,8 @@ impl Census {
     pub fn fill(&self, interval: Interval) -> Fill {
         let before =
             |edge| self.running_totals.range(..edge).next_back().map_or(Fill::default(), |(_, &fill)| fill);
-        let (start, end) = (before(interval.start), before(interval.end));
+        let start = before(interval.start);
+        let end = before(interval.end);
         Fill { aggregated: end.aggregated - start.aggregated, pending: end.pending - start.pending }
     }
 
@@ -85,11 +87,14 @@ impl Censuses {
 
     /// A census that began after this call did, so each lane in it has counted every report acknowledged before.
     pub(crate) async fn take(&self, task: TaskKey) -> Result<Arc<Census>, TransientError> {
-        let (called_at, slot) = (Instant::now(), self.slot(task));
+        let called_at = Instant::now();
+        let slot = self.slot(task);
         let mut latest = slot.lock().await;
         match &*latest {
             Some((began_at, census)) if *began_at > called_at => return Ok(census.clone()),
-            Some((began_at, _)) => sleep_until(*began_at + self.core.spaced(CENSUS_GAP, 48)).await,
+            Some((began_at, _)) => {
+                sleep_until(*began_at + self.core.spaced(CENSUS_GAP, FULL_RATE_POLLERS)).await
+            }
             None => {}
         }
         let began_at = Instant::now();
@@ -109,10 +114,11 @@ impl Censuses {
 }
 
 async fn count(core: &Core, task: TaskKey) -> Result<Census, TransientError> {
-    let (asked, query) =
-        (Vec::from_iter(core.metadata_and_time()?.0.metadata.placement.lanes()), ReadLedger { task });
+    let asked = Vec::from_iter(core.metadata_and_time()?.0.metadata.placement.lanes());
+    let query = ReadLedger { task };
     let ledgers = join_all(asked.iter().map(|&lane| core.read(lane, &query))).await;
-    let (mut lanes, mut fills) = (Vec::new(), BTreeMap::<Bucket, Fill>::new());
+    let mut lanes = Vec::new();
+    let mut fills = BTreeMap::<Bucket, Fill>::new();
     for (lane, ledger) in asked.into_iter().zip(ledgers) {
         let Ok(ledger) = ledger else { continue };
         lanes.push(lane);

@@ -89,7 +89,8 @@ impl CollectionJobs {
     }
 
     async fn look(&self, task: &KnownTask, job: JobId) -> Result<Option<CollectionState>, RequestError> {
-        let (began, mut judged) = (Instant::now(), None);
+        let began = Instant::now();
+        let mut judged = None;
         let (interval, stage) = loop {
             let progress = self.core.read(GroupId::CONTROL, &ReadProgress { task: task.key, job }).await?;
             let Some((interval, progress)) = progress else { return Ok(None) };

@@ -37,7 +37,8 @@ const LANE_STEPS_AT_ONCE: usize = 32;
 
 pub(crate) async fn drive_batches(context: Arc<BatchContext>) {
     let core = &context.core;
-    let (mut watchers, lane_steps) = (BTreeMap::new(), Arc::new(Semaphore::new(LANE_STEPS_AT_ONCE)));
+    let mut watchers = BTreeMap::new();
+    let lane_steps = Arc::new(Semaphore::new(LANE_STEPS_AT_ONCE));
     let mut failures = FailureWatch::new(core, "read what collectors wait for");
     loop {
         let pending = failures.note(core.read_stale(GroupId::CONTROL, &ReadPendingCollections).await);
@@ -134,7 +135,8 @@ impl Watcher {
             return Ok(());
         }
 
-        let (census, mut hopeless) = (self.context.censuses.take(self.task).await?, Vec::new());
+        let census = self.context.censuses.take(self.task).await?;
+        let mut hopeless = Vec::new();
         for interval in due {
             let fill = census.fill(interval);
             if fill.aggregated >= task.dap().min_batch_size && has_ended(interval) {

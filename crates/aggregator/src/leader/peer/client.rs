@@ -18,6 +18,8 @@ use crate::{
     test_job::TEST_HEADER,
 };
 
+/// How many addresses one call tries before it fails.
+const MAX_ADDRESSES_TRIED: usize = 3;
 /// An address that failed is used only as a last resort for this long.
 const SHUN: Duration = Duration::from_secs(5);
 /// A node keeps to this many of the Helper's addresses while they work, so its connections are few.
@@ -68,7 +70,8 @@ impl HelperClient {
         call: impl Fn(&'a str) -> F,
     ) -> (Called<T>, &'a str) {
         let urls = addresses_of(task);
-        let (mut tries_left, mut may_have_acted) = (urls.len().min(3), false);
+        let mut tries_left = urls.len().min(MAX_ADDRESSES_TRIED);
+        let mut may_have_acted = false;
         loop {
             let address = self.addresses.pick(self.core.id, urls);
             let called = call(address.url).await;
@@ -104,7 +107,8 @@ struct InUse<'a> {
 impl Addresses {
     /// The least busy of the addresses near `node`, so one that hangs soon gets no more requests.
     fn pick<'a>(&'a self, node: NodeId, urls: &'a [String]) -> InUse<'a> {
-        let (mut known, now) = (self.0.lock(), Instant::now());
+        let mut known = self.0.lock();
+        let now = Instant::now();
         let load = |&(place, url): &(usize, &String)| {
             let at = known.get(url).copied().unwrap_or_default();
             // A far address is worth a connection once each near one has two requests.

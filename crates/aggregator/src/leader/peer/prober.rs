@@ -152,8 +152,10 @@ impl Prober<'_> {
 
     /// A job of one forged report, at least `bytes` long. Without `helper_key`, the Helper cannot decrypt it.
     async fn make(self, helper_key: Option<HpkeConfig>, bytes: usize) -> TestJob {
-        let (task, verifier) = (self.task.dap().clone(), self.task.verifier.clone());
-        let (id, now) = (ReportId(self.client.core.env.platform.random()), self.now);
+        let task = self.task.dap().clone();
+        let verifier = self.task.verifier.clone();
+        let id = ReportId(self.client.core.env.platform.random());
+        let now = self.now;
         let make = move || {
             let own_key = PrivateKey::generate();
             let helper_key = helper_key.unwrap_or_else(|| own_key.config(0));

@@ -93,7 +93,8 @@ impl RefusalCounter {
         if self.unwritten.lock().is_empty() || self.core.format() < CountRefusals::FORMAT {
             return;
         }
-        let (Some(cache), leading) = (self.core.cache(), self.core.env.groups.leading()) else { return };
+        let Some(cache) = self.core.cache() else { return };
+        let leading = self.core.env.groups.leading();
         let free = cache.lanes.iter().filter(|lane| !outbox.unanswered.contains_key(lane));
         let lane = free.min_by_key(|lane| !leading.contains(lane));
         let Some((&lane, made_at)) = lane.zip(cache.metadata.watermark) else { return };

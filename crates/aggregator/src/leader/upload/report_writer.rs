@@ -28,6 +28,10 @@ use crate::{
     limits::memory::{Budget, Permit},
 };
 
+/// The most lanes that one entry is on its way to at once.
+const MAX_CONCURRENT_WRITES: usize = 3;
+/// Each this many bytes of entries earn one byte of hedged writes.
+const BYTES_PER_HEDGED_BYTE: usize = 10;
 /// Many clients never retry, so an upload waits out an election or two before it is refused.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 /// So the period between entries is at its longest from 4,000 reports a second.
@@ -81,7 +85,8 @@ impl Routing {
     /// Notes an entry that took `wait`. The usual wait rises slowly, so that one stall leaves it nearly where it was.
     fn note_stored(&mut self, wait: Duration) {
         self.last_stored = Some(Instant::now());
-        let (usual, weight) = (self.usual_wait, if wait < self.usual_wait { 8 } else { 32 });
+        let usual = self.usual_wait;
+        let weight = if wait < self.usual_wait { 8 } else { 32 };
         self.usual_wait = usual - usual / weight + wait.min(2 * usual + MIN_HEDGE_DELAY) / weight;
     }
 
@@ -180,7 +185,8 @@ impl ReportWriteBatcher {
 impl LaneRouter {
     /// Lanes that may have room, in the order to try them. A busy node's differ from its neighbours', so that detours spread.
     fn lanes(&self, core: &Core, cache: &MetadataCache, now: Time, bytes: usize) -> Vec<GroupId> {
-        let (mut lanes, leading) = (cache.lanes.clone(), core.env.groups.leading());
+        let mut lanes = cache.lanes.clone();
+        let leading = core.env.groups.leading();
         let mut routing = self.routing.lock();
         routing.full_lanes.retain(|_, refused| refused.elapsed() < FULL_LANE_SKIPPED_FOR);
         lanes.retain(|lane| !routing.full_lanes.contains_key(lane));
@@ -195,7 +201,8 @@ impl LaneRouter {
         };
         let first = first.checked_rem(lanes.len()).unwrap_or(0);
         lanes.rotate_left(first);
-        routing.hedge_budget_bytes = (routing.hedge_budget_bytes + bytes / 10).min(HEDGE_BURST_BYTES);
+        routing.hedge_budget_bytes =
+            (routing.hedge_budget_bytes + bytes / BYTES_PER_HEDGED_BYTE).min(HEDGE_BURST_BYTES);
         routing.detour.take_if(|(_, until)| *until <= Instant::now());
         if let Some(at) = routing.detour.and_then(|(detour, _)| lanes.iter().position(|&lane| lane == detour))
         {
@@ -221,7 +228,8 @@ impl LaneRouter {
         let hedge_delay = core.settings.paced(MIN_HEDGE_DELAY).max(usual);
         let mut candidates = VecDeque::from_iter(lanes.iter().copied());
         let offer = |lane| {
-            let (body, offered) = (body.clone(), Instant::now());
+            let body = body.clone();
+            let offered = Instant::now();
             async move { (lane, offered, core.propose_with(lane, command, body).await) }
         };
         let mut attempts: FuturesUnordered<_> = round_robin(&mut candidates).map(offer).into_iter().collect();
@@ -262,7 +270,7 @@ impl LaneRouter {
                         return Err(last_error);
                     }
                     let is_hedge = !attempts.is_empty();
-                    if !is_hedge || (attempts.len() < candidates.len().min(3) && self.may_hedge(body.len())) {
+                    if !is_hedge || (attempts.len() < candidates.len().min(MAX_CONCURRENT_WRITES) && self.may_hedge(body.len())) {
                         core.metrics.second_offers.inc_by(is_hedge.into());
                         attempts.extend(round_robin(&mut candidates).map(offer));
                     }
@@ -297,7 +305,8 @@ impl Flush for ReportBuffer {
 
     async fn flush(self, core: &Arc<Core>, router: &LaneRouter) -> Self::Outcome {
         let (cache, now) = core.metadata_and_time()?;
-        let (mut sections, mut body) = (Vec::new(), Vec::with_capacity(self.bytes));
+        let mut sections = Vec::new();
+        let mut body = Vec::with_capacity(self.bytes);
         for (queue, reports) in self.sections {
             let start = body.len();
             reports.iter().for_each(|report| body.extend_from_slice(report));

@@ -2,9 +2,6 @@
 //!
 //! A body that finds no memory waits for it, and while any waits, every stalled body gives its memory up.
 
-#[cfg(test)]
-mod tests;
-
 use std::{
     pin::{Pin, pin},
     time::Duration,
@@ -90,7 +87,8 @@ impl BodyBudget {
     /// Makes `permit` cover at least `bytes` of a body that needs `whole` at most, and returns how many it covers.
     /// A body that already holds a part never waits for another part, only for the whole.
     async fn grow(&self, permit: &mut BodyPermit, bytes: usize, whole: usize) -> usize {
-        let (part, is_first) = (bytes as u64, permit.all.is_none());
+        let part = bytes as u64;
+        let is_first = permit.all.is_none();
         if bytes < whole && part <= self.growing.size() {
             let mut growth = pin!(async {
                 self.growing.grow(&mut permit.growing, part).await;
@@ -181,7 +179,9 @@ async fn collect<B: Body<Data = Bytes> + Unpin>(
     let declared =
         usize::try_from(body.size_hint().lower()).ok().filter(|&len| len <= limit).ok_or_else(too_large)?;
     let whole = if declared > 0 { declared } else { limit };
-    let (mut bytes, mut permit, mut covered) = (Vec::new(), BodyPermit::default(), SMALL_BYTES);
+    let mut bytes = Vec::new();
+    let mut permit = BodyPermit::default();
+    let mut covered = SMALL_BYTES;
     let mut progress = Progress::start();
     loop {
         // The waits are boxed, so that a small upload's future stays small.
@@ -214,5 +214,81 @@ async fn collect<B: Body<Data = Bytes> + Unpin>(
         let capacity = if len > SMALL_BYTES { covered } else { len.next_power_of_two().min(whole) };
         bytes.reserve_exact(capacity.saturating_sub(bytes.len()));
         bytes.extend_from_slice(&data);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use futures::{StreamExt, future::join_all, stream};
+    use http_body_util::StreamBody;
+    use hyper::body::Frame;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const MB: usize = 1 << 20;
+    const CHUNK: usize = 16 << 10;
+
+    /// Reads an upload whose sender sends `bytes`, with `pause` before every `burst` bytes, and then runs `end`.
+    async fn upload(
+        budget: &BodyBudget,
+        (bytes, burst, pause): (usize, usize, Duration),
+        end: impl futures::Stream<Item = Bytes>,
+    ) -> Option<usize> {
+        let chunks = stream::iter((0..bytes).step_by(CHUNK)).then(async |at| {
+            if at % burst == 0 {
+                sleep(pause).await;
+            }
+            Bytes::from_static(&[0; CHUNK])
+        });
+        let frames = chunks.chain(end).map(|chunk| Ok::<_, Infallible>(Frame::data(chunk)));
+        let body = read(budget, StreamBody::new(Box::pin(frames)), 4 * MB, Sender::Anyone).await;
+        body.ok().map(|(bytes, _)| bytes.len())
+    }
+
+    const NEARBY: (usize, usize, Duration) = (3 * MB, MB, Duration::from_millis(1));
+    const DISTANT: (usize, usize, Duration) = (3 * MB, MB / 4, Duration::from_millis(300));
+
+    #[tokio::test(start_paused = true)]
+    async fn bodies_that_stall_or_trickle_give_way_however_often_they_come_back() {
+        for gap in [Duration::from_secs(3600), Duration::from_millis(10)] {
+            let budget = BodyBudget::megabytes(64);
+            let stall_for_ever = async |_| {
+                loop {
+                    let trickle = stream::repeat(gap).then(sleep).map(|()| Bytes::from_static(b"x"));
+                    assert_eq!(upload(&budget, NEARBY, trickle).await, None);
+                }
+            };
+            let good = async {
+                for sender in [NEARBY, DISTANT].repeat(5) {
+                    assert_eq!(upload(&budget, sender, stream::empty()).await, Some(3 * MB));
+                }
+            };
+            tokio::select! {
+                _ = join_all((0..200).map(stall_for_ever)) => unreachable!(),
+                () = good => {}
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn distant_senders_that_outnumber_the_memory_take_turns_and_do_not_evict_each_other() {
+        let budget = BodyBudget::megabytes(64);
+        let outcomes = join_all((0..32).map(|_| upload(&budget, DISTANT, stream::empty()))).await;
+        assert_eq!(outcomes, [Some(3 * MB); 32]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_body_keeps_its_memory_while_no_other_needs_it() {
+        let budget = BodyBudget::megabytes(64);
+        let slow = (3 * MB, MB, Duration::from_secs(8));
+        assert_eq!(upload(&budget, slow, stream::empty()).await, Some(3 * MB));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_larger_than_the_whole_budget_is_read_alone() {
+        assert_eq!(upload(&BodyBudget::megabytes(1), NEARBY, stream::empty()).await, Some(3 * MB));
     }
 }
