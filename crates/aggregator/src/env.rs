@@ -1,6 +1,8 @@
-//! The seams through which a node reaches everything outside itself.
+//! The traits through which a node reaches everything outside itself: its cluster, the other operator and its
+//! machine.
 //!
-//! The drivers use nothing else but Tokio's timers, so a simulator can run them under virtual time.
+//! The server implements them with Raft, HTTPS and threads. Nothing else is used but Tokio's timers, so the
+//! simulator can implement them in memory, and run whole clusters under virtual time.
 
 use std::{
     collections::BTreeSet,
@@ -14,26 +16,33 @@ use dap::Role;
 use futures::future::BoxFuture;
 use http::{Request, Response};
 use state::{
-    Format, GroupId, GroupKind, NodeId, Several,
+    Format, GroupId, GroupKind, NodeId, Request as _, Several,
     control::{ClusterMetadata, KeyPin},
     lane::Store,
     shard::{Claims, Commit},
 };
 
+/// One implementation of each of the three traits.
 #[derive(Clone)]
 pub struct Env {
+    /// This operator's cluster.
     pub groups: Arc<dyn Groups>,
+    /// The other operator.
     pub peer: Arc<dyn Peer>,
+    /// This node's machine.
     pub platform: Arc<dyn Platform>,
 }
 
 /// A log entry: a command, and the reports that it describes.
 #[derive(Clone, Default)]
 pub struct Entry {
+    /// The encoded command for the group's state machine.
     pub command: Bytes,
+    /// Reports, which are stored in the log but never given to the state machine.
     pub body: Bytes,
 }
 
+/// Why a request to a group failed. The two cases differ in whether it can still take effect.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum GroupError {
     /// The entry is not in the log, and never will be.
@@ -56,6 +65,7 @@ pub enum Need {
     AboveReserve,
 }
 
+/// The state machine's encoded reply, when it comes.
 pub type GroupReply<'a> = BoxFuture<'a, Result<Bytes, GroupError>>;
 
 /// The cluster's replicated groups, as one node sees them.
@@ -95,7 +105,7 @@ pub trait Groups: Send + Sync {
     fn call(&self, node: NodeId, call: Bytes, timeout: Duration) -> BoxFuture<'_, Option<Bytes>>;
 }
 
-/// The other operator.
+/// An HTTP client for the other operator.
 pub trait Peer: Send + Sync {
     /// Sends a request once, trusting the authority in `ca_pem` or else the system's.
     fn send<'a>(
@@ -110,12 +120,14 @@ pub trait Peer: Send + Sync {
 pub trait Platform: Send + Sync {
     /// Runs work that would hold up an async thread.
     fn compute(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()>;
+    /// Sixteen bytes from a cryptographically secure generator.
     fn random(&self) -> [u8; 16];
     /// Whether this node's own disk is above its reserve.
     fn has_room(&self) -> bool;
 }
 
-/// What an entry for `group` demands of that group's disks. Entries that drain a backlog demand nothing.
+/// What an entry for `group` demands of that group's disks. Entries that drain a backlog demand nothing, so that a
+/// full disk can always be emptied.
 pub fn need_of(role: Role, group: GroupId, entry: &Entry) -> Option<Need> {
     let command = &entry.command;
     match group.kind() {

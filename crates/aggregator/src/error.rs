@@ -1,20 +1,31 @@
-//! x
+//! The errors of the protocol code. One that is the node's own is kept apart from one that is the request's fault.
 
 use state::{Format, GroupId, control::BatchError};
 
 use crate::env::{GroupError, NO_ROOM};
 
-/// A node's own trouble. It fails the attempt and never the report, so a client sees 503.
+/// A failure of the node or its cluster, which may pass. It fails the attempt and never the report, so a client
+/// sees 503 and may send the same request again.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum TransientError {
+    /// The node does not yet have the cluster's metadata or time.
     #[error("this node has not yet reached its cluster")]
     Starting,
+    /// The node cannot take this work now. The cause is safe to show to a client.
     #[error("{0}")]
     Busy(&'static str),
+    /// A Raft group refused a request, or did not answer it.
     #[error("{group}: {error}")]
-    Group { group: GroupId, error: GroupError },
+    Group {
+        /// The group that was asked.
+        group: GroupId,
+        /// Whether the request may still take effect.
+        error: GroupError,
+    },
+    /// The request needs this format version, which some member may be unable to read.
     #[error("this needs format version {0}, and the cluster has not been raised to it: upgrade every node")]
     NotRaised(Format),
+    /// Any other fault of this node, such as a log entry that it cannot read.
     #[error("{0}")]
     Local(String),
 }
@@ -24,7 +35,7 @@ impl TransientError {
         Self::Local(cause.to_string())
     }
 
-    /// Whether a command that met this may still have been applied.
+    /// Whether a command that failed with this error may still have been applied.
     pub(crate) fn is_unknown(&self) -> bool {
         !matches!(self, Self::Group { error: GroupError::Refused(_), .. } | Self::NotRaised(_))
     }

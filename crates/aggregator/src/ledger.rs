@@ -1,4 +1,6 @@
-//! Adds up the books that are spread over the Leader's lanes or the Helper's shards.
+//! The ledger: what has become of a task's reports, bucket by bucket.
+//!
+//! The counts are spread over the Leader's lanes or the Helper's shards, and are added up when they are read.
 
 use std::collections::BTreeMap;
 
@@ -16,8 +18,11 @@ use crate::{core::Core, error::TransientError};
 /// What became of one bucket's reports.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LedgerRow {
+    /// When the bucket begins.
     pub start: Time,
+    /// Whether it still takes reports.
     pub state: BucketState,
+    /// Its stored reports, by their fate.
     #[serde(flatten)]
     pub counts: Counts,
     /// The uploads that the Leader turned away, by reason. They are no part of `stored`.
@@ -25,6 +30,7 @@ pub struct LedgerRow {
     pub refused: BTreeMap<String, u64>,
 }
 
+/// The task's ledger, in the order of its buckets.
 pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, TransientError> {
     let cache = core.refresh().await?;
     let groups = match cache.role() {

@@ -1,4 +1,7 @@
-//! Which entries must leave a disk's reserve alone, and whether this node can get its work into the groups.
+//! Readiness probes: whether this node could now get its work into the groups.
+//!
+//! A probe is a read that the group's leader answers only if it would take an entry. A Leader node needs any one
+//! lane near it, and a Helper node needs every shard.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -17,10 +20,10 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 pub(crate) const VERDICT_LASTS: Duration = Duration::from_millis(250);
 /// How long a lane has to answer before the next is asked too. So a healthy cluster is asked once.
 const NEXT_LANE_AFTER: Duration = Duration::from_millis(15);
-/// How many shards a Helper node asks in turn each time, besides those that failed last time.
+/// How many shards a Helper node asks each time, round robin, besides those that failed last time.
 const SHARDS_A_PROBE: usize = 3;
 
-/// What the last probes found.
+/// What a Helper node's last probes of its shards found.
 #[derive(Default)]
 pub(crate) struct ShardProbes {
     /// The position of the next shard to ask.
@@ -44,14 +47,16 @@ pub(crate) async fn lane_with_room(core: &Core, cache: &MetadataCache) -> Option
     None
 }
 
-/// `spent` is the part of the timeout that has already passed.
+/// Whether `group` would take an entry with this `need`. `spent` is the part of the timeout that has already
+/// passed.
 async fn probe(core: &Core, group: GroupId, need: Need, spent: Duration) -> bool {
     let timeout = PROBE_TIMEOUT.saturating_sub(spent);
     core.env.groups.probe(group, need, ReadRevisions.encode().into(), timeout).await.is_ok()
 }
 
 impl ShardProbes {
-    /// A job needs every shard. A large cluster has too many to ask each time, so they take turns.
+    /// Whether every shard is believed to take entries. A large cluster has too many to ask each time, so each call
+    /// asks a few, and all that failed before.
     pub(crate) async fn all_have_room(&mut self, core: &Core, cache: &MetadataCache) -> bool {
         let shards = &cache.metadata.placement.shards;
         let in_turn = shards.iter().cycle().skip(self.next_shard).take(SHARDS_A_PROBE);

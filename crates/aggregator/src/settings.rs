@@ -1,3 +1,5 @@
+//! A node's local tuning, as its configuration file gives it.
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -54,6 +56,7 @@ impl Default for Settings {
     }
 }
 
+/// The heartbeat interval, in milliseconds. It is checked to be within bounds when it is read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "u32")]
 pub struct Tick(u32);
@@ -71,15 +74,17 @@ impl TryFrom<u32> for Tick {
 }
 
 impl Settings {
+    /// The heartbeat interval.
     pub fn tick(&self) -> Duration {
         Duration::from_millis(self.tick_ms.0.into())
     }
 
-    /// A wait that was chosen for the usual tick, at this node's.
+    /// Scales a wait that was chosen for the default tick to this node's tick.
     pub fn paced(&self, usual: Duration) -> Duration {
         usual * self.tick_ms.0 / Tick::USUAL.0
     }
 
+    /// The number of threads of each kind, with zero resolved to the machine's cores.
     pub fn cores(&self) -> usize {
         match self.cores {
             0 => std::thread::available_parallelism().map_or(1, usize::from),

@@ -1,4 +1,5 @@
-//! What both roles do with a batch's aggregate share.
+//! The steps towards a batch's aggregate share that both roles take: sealing its buckets in every group, adding up
+//! their sums, and encrypting the total to the collector.
 
 use crypto::BatchAggregation;
 use dap::{Interval, JobId, Role};
@@ -26,7 +27,8 @@ pub(crate) fn encrypt_share(
         .map_err(TransientError::local)
 }
 
-/// Under DAP-18 the server names a collection job or a share, and the same request must get the same name.
+/// The ID of a collection job or aggregate share that the server names. It follows from the interval, so that a
+/// repeated request gets the same ID.
 pub(crate) fn interval_name(interval: Interval) -> JobId {
     JobId((u128::from(interval.start.0) << 64 | u128::from(interval.end.0)).to_be_bytes())
 }

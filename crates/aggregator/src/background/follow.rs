@@ -1,4 +1,7 @@
-//! Carries control's decisions to the other groups, and their progress back.
+//! Brings control's decisions to the other groups, and reports their placement back.
+//!
+//! No group reads another, so each group's leader copies in what its state machine must know: the format version,
+//! the closed buckets and the watermark.
 
 use std::{sync::Arc, time::Duration};
 
@@ -36,9 +39,9 @@ pub(super) async fn found_ordered(core: &Core, cache: &MetadataCache) {
     .await;
 }
 
-/// Runs on a group's leader.
+/// Keeps `group` up to date with the metadata. It runs on the group's leader.
 pub(super) async fn follow(core: Arc<Core>, group: GroupId) {
-    // A leader whose view is older than the group's move would move it back.
+    // A leader whose metadata is older than the group's move would move it back.
     if core.cache().is_some_and(|cache| !cache.metadata.placement.nodes(group).contains(&core.id)) {
         _ = core.refresh().await;
     }
@@ -55,7 +58,7 @@ pub(super) async fn follow(core: Arc<Core>, group: GroupId) {
     }
 }
 
-/// Returns whether nothing is left to do for this version of the view.
+/// Returns whether nothing is left to do for this version of the metadata.
 async fn step(core: &Core, cache: &MetadataCache, group: GroupId) -> Result<bool, TransientError> {
     let placement = &cache.metadata.placement;
     let Some(placed) = placement.groups.get(&group) else { return Ok(true) };
@@ -72,8 +75,10 @@ async fn step(core: &Core, cache: &MetadataCache, group: GroupId) -> Result<bool
     Ok(false)
 }
 
-/// A lane takes reports after its first whole copy. That comes from a view in which the lane serves,
-/// so it holds every seal that does not wait for the lane.
+/// Proposes the format version, closed buckets and watermark that `group` lacks.
+///
+/// A new lane takes reports only after the first of these entries. That comes from metadata in which the lane
+/// already serves, so it holds every seal that control made without waiting for this lane.
 async fn close(core: &Core, cache: &MetadataCache, group: GroupId) -> Result<(), TransientError> {
     if cache.metadata.format > Format::V1
         && core.read_stale(group, &ReadFormat).await? < cache.metadata.format

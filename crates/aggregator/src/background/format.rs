@@ -11,8 +11,9 @@ use tokio::time::sleep;
 
 use crate::{core::Core, env::Entry, error::TransientError};
 
+/// How often the members are asked, until all of them agree.
 const ASK_EVERY: Duration = Duration::from_secs(1);
-/// Long enough for a node to sync its mark.
+/// How long a member has to answer. It must sync a file first.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// A round ends at the first node that does not agree, so a large cluster that waits asks only about this many.
 const ASKED_AT_ONCE: usize = 16;
@@ -29,7 +30,8 @@ pub(super) async fn raise_format(core: Arc<Core>) {
     }
 }
 
-/// A node that has marked its data directory cannot go back, so none does until all have agreed.
+/// One round of a two-phase commit, which returns whether the version was raised. A node that has marked its data
+/// directory cannot go back to an older release, so none does until all have agreed.
 async fn try_to_raise(core: &Core) -> Result<bool, TransientError> {
     let members =
         Vec::from_iter(core.cache().ok_or(TransientError::Starting)?.metadata.members.keys().copied());

@@ -38,7 +38,8 @@ pub(super) async fn hold_keys(core: Arc<Core>) {
     }
 }
 
-/// `used` keeps the IDs that control has yet to hear of, so that a rare key's one report is not forgotten in an election.
+/// Tells control which keys have decrypted reports. `used` keeps the IDs that it has yet to hear of, so that a rare
+/// key's one report is not forgotten in an election.
 async fn note_use(core: &Core, used: &mut BTreeSet<u8>) -> Result<(), TransientError> {
     let Some(cache) = core.cache() else { return Ok(()) };
     used.extend(cache.keys.take_used());
@@ -50,7 +51,7 @@ async fn note_use(core: &Core, used: &mut BTreeSet<u8>) -> Result<(), TransientE
     Ok(())
 }
 
-/// Runs on control's leader.
+/// Rotates the HPKE key whenever that is due. It runs on control's leader.
 pub(super) async fn rotate_on_schedule(core: Arc<Core>) {
     let mut watch = FailureWatch::new(&core, "rotate the HPKE key on schedule");
     loop {

@@ -1,4 +1,13 @@
-//! The work that no request prompts: following control, and driving the groups that this node leads.
+//! The work that no request prompts, and that is the same in both roles.
+//!
+//! | Module | Runs on | Job |
+//! |---|---|---|
+//! | [`watch`] | every node | keeps the metadata cache and cluster time recent, and judges losses |
+//! | [`tree`] | every node | passes both down a tree of members, to spare control |
+//! | [`keys`] | every node, and control's leader | rotates the HPKE keys |
+//! | [`follow`] | each group's leader | brings control's decisions to the group |
+//! | [`placement`] | control's leader | places groups, replaces lost members, and moves the watermark |
+//! | [`format`](mod@format) | control's leader | raises the cluster's format version |
 
 mod follow;
 mod format;

@@ -1,4 +1,5 @@
-//! What control's leader does for the whole cluster: it places groups, and moves the watermark.
+//! What control's leader does for the whole cluster: it detects lost members, places groups on the others, and
+//! moves the watermark.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,11 +20,12 @@ use crate::{core::Core, error::TransientError, failure_watch::FailureWatch, sett
 const BUSY_ROUND: Duration = Duration::from_secs(1);
 /// The time between two rounds otherwise.
 const IDLE_ROUND: Duration = Duration::from_secs(3);
+/// A member that has not answered by then is silent.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
-/// How many of the members that last answered are asked again in a round, in turn.
+/// How many of the members that last answered are asked again in a round.
 const ASKED_A_ROUND: usize = 12;
 
-/// What control's leader last heard from each member.
+/// A polling failure detector: what control's leader last heard from each member.
 #[derive(Default)]
 struct FailureDetector {
     answered: BTreeMap<NodeId, Instant>,
@@ -55,6 +57,7 @@ impl FailureDetector {
     }
 }
 
+/// Proposes a new placement whenever the members or their health call for one.
 pub(super) async fn arrange(core: Arc<Core>) {
     let mut detector = FailureDetector::default();
     let mut watch = FailureWatch::new(&core, "place groups");
@@ -83,7 +86,8 @@ async fn arrange_once(core: &Core, detector: &mut FailureDetector) -> Result<boo
     Ok(!next.is_steady())
 }
 
-/// Each step is bounded and each wait is on the monotonic clock, which bounds how fast anything expires.
+/// Moves control's watermark towards cluster time. Each step is bounded and each wait is on the monotonic clock, so
+/// a jump of the wall clocks cannot make anything expire at once.
 pub(super) async fn advance_watermark(core: Arc<Core>) {
     let mut watch = FailureWatch::new(&core, "move the watermark");
     loop {

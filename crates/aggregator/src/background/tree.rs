@@ -1,8 +1,8 @@
-//! Passes control's view and cluster time down a tree of members, so that only its top keeps asking control.
+//! Passes the cluster's metadata and time down a tree of members, so that only its top keeps asking control.
 //!
 //! Invariants:
 //! - What comes down the tree only keeps a cache recent. A read that decides anything goes to control.
-//! - News carries its age. A node whose own has grown old asks control, whatever the nodes above it do.
+//! - Each update carries its age. A node whose own has grown old asks control, whatever the nodes above it do.
 
 use std::{sync::Arc, time::Duration};
 
@@ -17,11 +17,12 @@ use crate::core::Core;
 const FAN_OUT: usize = 16;
 /// A node whose parent fails tries that one's neighbours, which are in other zones if they joined together.
 const PARENTS: usize = 3;
+/// A clock reading that took longer than this to arrive is not used.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
-/// The answer to a call, which names the version of the caller's view.
+/// A parent's answer to a call, which names the version of the caller's metadata.
 #[derive(Serialize, Deserialize)]
-struct News<V> {
+struct Update<V> {
     version: u64,
     /// If it is newer than the caller's.
     metadata: Option<V>,
@@ -30,7 +31,7 @@ struct News<V> {
     reading_age: Duration,
 }
 
-/// Calls and news have had one layout since version 1. The view inside has that of its own version.
+/// Calls and answers have had one layout since version 1. The metadata inside has that of its own version.
 fn encode(message: &impl Serialize) -> Bytes {
     format::append(message, vec![Format::V1.into()]).into()
 }
@@ -44,28 +45,30 @@ fn parent_place(place: usize, misses: usize) -> Option<usize> {
     Some(place.checked_sub(FAN_OUT)? / FAN_OUT + misses % PARENTS)
 }
 
+/// Polls this node's parent, and moves on to another when it fails.
 pub(super) async fn listen(core: Arc<Core>) {
     let mut misses = 0;
     loop {
         if let Some(parent) = parent(&core, misses) {
-            misses += usize::from(ask_for_news(&core, parent).await.is_none());
+            misses += usize::from(poll_parent(&core, parent).await.is_none());
         }
-        sleep(news_gap(&core)).await;
+        sleep(poll_gap(&core)).await;
     }
 }
 
 /// Answers the call of a node below this one.
 pub(crate) fn pass_on(core: &Core, call: &[u8]) -> Option<Bytes> {
     let known: u64 = decode(call)?;
-    // The age is taken first, so the view is at least that recent.
+    // The age is taken first, so the metadata is at least that recent.
     let metadata_age = core.cache_age()?;
     let cache = core.cache()?;
     let (reading, reading_age) = core.clock.reading()?;
     let version = cache.metadata.version;
     let metadata = (version > known).then_some(&cache.metadata);
-    Some(encode(&News { version, metadata, metadata_age, reading, reading_age }))
+    Some(encode(&Update { version, metadata, metadata_age, reading, reading_age }))
 }
 
+/// The member to ask after this many `misses`, or `None` at the top of the tree.
 fn parent(core: &Core, misses: usize) -> Option<NodeId> {
     let cache = core.cache()?;
     let members = &cache.metadata.members;
@@ -78,21 +81,22 @@ pub(super) fn has_parent(core: &Core) -> bool {
 }
 
 /// How long a node waits between two calls to its parent.
-pub(super) fn news_gap(core: &Core) -> Duration {
+pub(super) fn poll_gap(core: &Core) -> Duration {
     Duration::from_secs(1).max(2 * core.settings.tick())
 }
 
-async fn ask_for_news(core: &Core, parent: NodeId) -> Option<()> {
+/// Takes an update from `parent`. It is `None` if none came, or if the parent is itself out of date.
+async fn poll_parent(core: &Core, parent: NodeId) -> Option<()> {
     let call = encode(&core.cache()?.metadata.version);
     let asked = Instant::now();
-    let timeout = ANSWER_WITHIN.max(news_gap(core));
-    let news: News<ClusterMetadata> = decode(&core.env.groups.call(parent, call, timeout).await?)?;
-    // The reading is dated from the answer and the view from the call, so neither is overstated.
+    let timeout = ANSWER_WITHIN.max(poll_gap(core));
+    let update: Update<ClusterMetadata> = decode(&core.env.groups.call(parent, call, timeout).await?)?;
+    // The reading is dated from the answer and the metadata from the call, so neither is overstated.
     if asked.elapsed() < ANSWER_WITHIN {
-        core.clock.hear(news.reading, Instant::now().checked_sub(news.reading_age)?);
+        core.clock.hear(update.reading, Instant::now().checked_sub(update.reading_age)?);
     }
-    core.hear_of_metadata(news.version, news.metadata, asked.checked_sub(news.metadata_age)?).await;
-    (news.metadata_age < 3 * news_gap(core)).then_some(())
+    core.hear_of_metadata(update.version, update.metadata, asked.checked_sub(update.metadata_age)?).await;
+    (update.metadata_age < 3 * poll_gap(core)).then_some(())
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! x
+//! The loops by which every node keeps its metadata and time recent, and its alarms up to date.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -6,7 +6,7 @@ use tokio::time::sleep;
 
 use super::{
     follow::found_ordered,
-    tree::{has_parent, news_gap},
+    tree::{has_parent, poll_gap},
 };
 use crate::{
     core::{Core, alarms::AlarmKind},
@@ -20,19 +20,25 @@ const STARTUP_POLLERS: u32 = 32;
 const MOVING_POLLERS: u32 = 256;
 /// The same for reading the voters' clocks, which takes three requests.
 const CLOCK_POLLERS: u32 = 24;
+/// How often a node at the top of the tree reads the metadata.
 const READ_CONTROL_EVERY: Duration = Duration::from_secs(1);
 
+/// How often it reads the clocks of control's voters.
 const READ_CLOCKS_EVERY: Duration = Duration::from_secs(5);
 
+/// How often the alarms about lost reports are brought up to date.
 const JUDGE_EVERY: Duration = Duration::from_secs(1);
 
-/// Whether a node can do without asking control, since what it has from the tree is only of this `age`.
-/// A node at the top renews that every `usual`. If the tree fails, the rest ask no more than `members` would.
+/// Whether the node can skip a poll of control, because what it has from the [tree](super::tree) is only of this
+/// `age`.
+///
+/// A node at the top polls every `usual`. If the tree fails, the others together poll no more than `members` would.
 fn is_recent(core: &Core, age: Option<Duration>, usual: Duration, members: u32) -> bool {
-    let limit = core.spaced(usual, members).max(usual + 4 * news_gap(core));
+    let limit = core.spaced(usual, members).max(usual + 4 * poll_gap(core));
     core.is_ready() && has_parent(core) && age.is_some_and(|age| age < limit)
 }
 
+/// Keeps the metadata cache recent, founds the groups that control orders, and watches the disk's reserve.
 pub(super) async fn watch_control(core: Arc<Core>) {
     let is_changing = || core.cache().is_some_and(|cache| cache.metadata.placement.is_changing(core.id));
     let mut watch = FailureWatch::raising(AlarmKind::ControlUnreadable, &core, "read control");
@@ -63,6 +69,7 @@ pub(super) async fn watch_control(core: Arc<Core>) {
     }
 }
 
+/// Keeps cluster time recent.
 pub(super) async fn watch_clocks(core: Arc<Core>) {
     let mut watch = FailureWatch::new(&core, "read cluster time");
     loop {

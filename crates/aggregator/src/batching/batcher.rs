@@ -61,17 +61,17 @@ impl<B: Flush> State<B> {
 }
 
 impl<B: Flush> Batcher<B> {
-    pub fn new(core: &Arc<Core>, context: B::Context) -> Self {
+    pub(crate) fn new(core: &Arc<Core>, context: B::Context) -> Self {
         let state = Mutex::new(State { open: None, next: Instant::now() });
         Self(Arc::new(Shared { core: core.clone(), context, state }))
     }
 
-    pub fn context(&self) -> &B::Context {
+    pub(crate) fn context(&self) -> &B::Context {
         &self.0.context
     }
 
     /// Lets `put` add to the open buffer. The buffer is flushed even if nobody waits for the receipt.
-    pub fn add<T>(&self, put: impl FnOnce(&mut B) -> T) -> (T, Receipt<B>) {
+    pub(crate) fn add<T>(&self, put: impl FnOnce(&mut B) -> T) -> (T, Receipt<B>) {
         let mut state = self.0.state.lock();
         let due = state.open.is_none().then_some(state.next);
         let (buffer, receipt) = state.open.get_or_insert_with(Default::default);

@@ -1,4 +1,7 @@
-//! Claims report IDs. The claims of every job and task on a node travel together, one entry a shard.
+//! Claims on report IDs, which is how each report comes to count only once.
+//!
+//! An ID belongs to the shard that its keyed hash names, and the first claim that the shard applies wins. The
+//! claims of every job and task on a node travel together, in one entry for each shard.
 
 use crate::limits::verify::weight;
 use std::{sync::Arc, time::Duration};
@@ -22,11 +25,13 @@ use crate::{
 /// A buffer is full at this many claims.
 const FULL_CLAIMS: usize = 100_000;
 
+/// A buffer of claims, and of other requests that are piggybacked on their entries.
 #[derive(Default)]
 struct PendingClaims {
     claims: Vec<Claim>,
+    /// The [`weight`] of the claimed reports.
     weight: u64,
-    /// The reports hold a quarter of the memory that the Leader has for jobs, and so wait no longer.
+    /// The reports hold a quarter of the node's memory for jobs, and so wait no longer.
     is_heavy: bool,
     piggybacked: Proposals,
 }
@@ -78,7 +83,7 @@ pub(crate) struct ClaimBatcher {
 }
 
 impl ClaimBatcher {
-    pub fn new(core: &Arc<Core>, job_memory: &Budget) -> Self {
+    pub(crate) fn new(core: &Arc<Core>, job_memory: &Budget) -> Self {
         Self { batcher: Batcher::new(core, ()), heavy_weight: job_memory.size() / 4 }
     }
 

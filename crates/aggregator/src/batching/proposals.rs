@@ -1,4 +1,4 @@
-//! Carries the commands of many jobs in one entry a group. An entry costs the same whatever it holds.
+//! Batches the commands of many jobs into one log entry for each group.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -16,28 +16,28 @@ const FULL_BYTES: usize = 1 << 20;
 /// The reply to each request in one group's entry.
 type Replies = Arc<SetOnce<Result<Vec<Bytes>, TransientError>>>;
 
-/// Requests that are safe to repeat.
+/// A buffer of encoded requests that are safe to repeat, by their group.
 #[derive(Default)]
 pub(crate) struct Proposals {
     by_group: BTreeMap<GroupId, (Vec<Bytes>, Replies)>,
     bytes: usize,
 }
 
-/// Where one request's reply will be. It waits for no other group.
+/// Where one request's reply will be. It waits for its own group alone.
 pub(crate) struct Ticket {
     replies: Replies,
     place: usize,
 }
 
 impl Ticket {
-    pub async fn reply<R: Request>(self) -> Result<R::Reply, TransientError> {
+    pub(crate) async fn reply<R: Request>(self) -> Result<R::Reply, TransientError> {
         let replies = self.replies.wait().await.as_ref().map_err(Clone::clone)?;
         R::decode_reply(&replies[self.place]).map_err(TransientError::local)
     }
 }
 
 impl Proposals {
-    pub fn add(&mut self, group: GroupId, request: Vec<u8>) -> Ticket {
+    pub(crate) fn add(&mut self, group: GroupId, request: Vec<u8>) -> Ticket {
         let (requests, replies) = self.by_group.entry(group).or_default();
         self.bytes += request.len();
         requests.push(request.into());
@@ -69,12 +69,16 @@ pub(crate) struct ProposalBatcher {
 }
 
 impl ProposalBatcher {
-    pub fn new(core: &Arc<Core>) -> Self {
+    pub(crate) fn new(core: &Arc<Core>) -> Self {
         Self { core: core.clone(), batcher: Batcher::new(core, ()) }
     }
 
     /// Like [`Core::propose_idempotent`], in an entry with whatever else goes to `group` soon.
-    pub async fn propose<C: Command>(&self, group: GroupId, command: &C) -> Result<C::Reply, TransientError> {
+    pub(crate) async fn propose<C: Command>(
+        &self,
+        group: GroupId,
+        command: &C,
+    ) -> Result<C::Reply, TransientError> {
         let command = self.core.encode(command)?;
         let (ticket, _) = self.batcher.add(|proposals| proposals.add(group, command));
         ticket.reply::<C>().await

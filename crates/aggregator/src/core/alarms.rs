@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 /// An alarm's detail is cut off at this length.
 const MAX_DETAIL_CHARS: usize = 400;
 
+/// What an alarm is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AlarmKind {
@@ -69,26 +70,32 @@ impl AlarmKind {
         Self::ClocksDisagree,
     ];
 
+    /// The kind as metrics and JSON spell it, such as `disk_low`.
     pub fn name(self) -> String {
         serde_json::json!(self).as_str().expect("a kind is written as its name").into()
     }
 }
 
+/// An alarm that is raised, as the admin API lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alarm {
+    /// What it is about.
     pub kind: AlarmKind,
     /// The name of the task that it concerns, if any.
     pub task: Option<String>,
+    /// The cause and its remedy, for a person to read.
     pub detail: String,
 }
 
 /// An alarm's kind, its task, and the source that tells it from others of that kind and task.
 type Key = (AlarmKind, Option<String>, String);
 
+/// The alarms that are raised on one node.
 #[derive(Default)]
 pub struct Alarms(Mutex<BTreeMap<Key, String>>);
 
 impl Alarms {
+    /// Raises an alarm, or updates its detail if it is raised already.
     pub fn raise(&self, kind: AlarmKind, task: Option<&str>, detail: impl ToString) {
         self.raise_for(kind, task, "", detail);
     }
@@ -102,6 +109,7 @@ impl Alarms {
         }
     }
 
+    /// Ends the alarm that [`Self::raise`] raised, if it did.
     pub fn clear(&self, kind: AlarmKind, task: Option<&str>) {
         self.clear_for(kind, task, "");
     }
@@ -113,6 +121,7 @@ impl Alarms {
         }
     }
 
+    /// The alarms that are raised, by kind and then by task.
     pub fn list(&self) -> Vec<Alarm> {
         let alarms = self.0.lock().clone();
         alarms.into_iter().map(|((kind, task, _), detail)| Alarm { kind, task, detail }).collect()

@@ -11,11 +11,12 @@ use dap::Time;
 use state::NodeId;
 use tokio::time::Instant;
 
-/// Clocks this close to each other bear each other out.
+/// Clocks this close to each other count as agreeing.
 const AGREE_WITHIN: Duration = Duration::from_secs(30);
-/// How far another node's reading may move this node's time.
+/// How far a reading that another node passes on may move this node's time.
 const HEARSAY_WITHIN: Duration = Duration::from_secs(2);
 
+/// This node's estimate of cluster time.
 #[derive(Default)]
 pub(crate) struct ClusterClock {
     /// The last reading, and when it was taken.
@@ -23,7 +24,8 @@ pub(crate) struct ClusterClock {
 }
 
 impl ClusterClock {
-    pub fn now(&self) -> Option<Time> {
+    /// Cluster time, once there has been a reading.
+    pub(crate) fn now(&self) -> Option<Time> {
         self.since_epoch().map(|time| Time(time.as_secs()))
     }
 
@@ -32,13 +34,13 @@ impl ClusterClock {
     }
 
     /// The last reading of the voters' clocks, and its age.
-    pub fn reading(&self) -> Option<(Duration, Duration)> {
+    pub(crate) fn reading(&self) -> Option<(Duration, Duration)> {
         self.last.load().as_deref().map(|(time, at)| (*time, at.elapsed()))
     }
 
     /// Takes a later reading that another node made, if it bears out this node's own time. Otherwise the
     /// reading here grows old, and this node asks the voters itself.
-    pub fn hear(&self, time: Duration, at: Instant) {
+    pub(crate) fn hear(&self, time: Duration, at: Instant) {
         self.last.rcu(|own| match own.as_deref() {
             Some(&(before, then)) if then < at && time.abs_diff(before + (at - then)) <= HEARSAY_WITHIN => {
                 Some((time, at).into())

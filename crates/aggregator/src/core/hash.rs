@@ -11,10 +11,12 @@ use state::{
     shard::{Claim, JobKey},
 };
 
+/// The SHA-256 of a bearer token. Control stores only this, never the token.
 pub fn token_hash(token: &[u8]) -> TokenHash {
     TokenHash(digest(&SHA256, token).as_ref().try_into().expect("SHA-256 gives 32 bytes"))
 }
 
+/// Separates the uses of the one key, so that no two can give the same hash.
 #[derive(Clone, Copy)]
 enum Purpose {
     Report = 1,
@@ -26,10 +28,12 @@ enum Purpose {
     Successor = 7,
 }
 
+/// Keyed BLAKE3 under the cluster's secret.
 #[derive(Clone)]
 pub struct Hasher([u8; 32]);
 
 impl Hasher {
+    /// Derives the key from the cluster's secret.
     pub fn new(secret: &Secret) -> Self {
         Self(blake3::derive_key("splitsum identifiers, format 1", secret.expose()))
     }

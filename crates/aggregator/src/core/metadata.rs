@@ -1,4 +1,6 @@
-//! A node's cache of control, with the verifiers and keys made ready for use.
+//! A node's copy of the metadata that control holds, with each task's verifier and the HPKE keys ready for use.
+//!
+//! A copy never changes. [`Core`](super::Core) replaces it as a whole, so a request sees one consistent version.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -19,31 +21,41 @@ use state::{
 use super::hash::Hasher;
 use crate::error::TransientError;
 
-/// One version of control's view.
+/// One version of the cluster's metadata, and what is derived from it.
 pub struct MetadataCache {
+    /// The members, placement, tasks and keys, as control gave them.
     pub metadata: ClusterMetadata,
+    /// Whether every group that the cluster's role needs has begun to serve.
     pub(crate) is_ready: bool,
     /// The lanes that this node offers uploads to.
     pub(crate) lanes: Vec<GroupId>,
+    /// The private HPKE keys.
     pub(crate) keys: Keyring,
-    /// The body of `hpke_config`.
+    /// The encoded list of advertised public keys, which is the body of `hpke_config`.
     pub configs: Bytes,
     pub(crate) hasher: Hasher,
     by_key: BTreeMap<TaskKey, Arc<KnownTask>>,
     by_id: HashMap<TaskId, Arc<KnownTask>>,
 }
 
+/// A task, ready for use.
 #[derive(Clone)]
 pub struct KnownTask {
+    /// The short number by which the groups know the task.
     pub key: TaskKey,
+    /// Its parameters, secrets and time limits.
     pub settings: TaskSettings,
-    /// As of the view. Buckets never reopen, so "closed" is certain and "open" is only a hint.
+    /// Its closed buckets, as of this version. Buckets never reopen, so "closed" is certain and "open" is only a
+    /// hint.
     pub closed: Closed,
+    /// When it stops taking reports, if an operator has ended it.
     pub ends_at: Option<Time>,
+    /// Decrypts and verifies its reports.
     pub verifier: Arc<Verifier>,
 }
 
 impl KnownTask {
+    /// The parameters that DAP defines.
     pub fn dap(&self) -> &Task {
         &self.settings.task
     }
@@ -95,10 +107,12 @@ impl MetadataCache {
         })
     }
 
+    /// Whether this cluster is a Leader or a Helper.
     pub fn role(&self) -> Role {
         self.metadata.identity.role
     }
 
+    /// The task with this ID, if this version has it.
     pub fn task(&self, id: &TaskId) -> Option<&Arc<KnownTask>> {
         self.by_id.get(id)
     }
@@ -107,6 +121,7 @@ impl MetadataCache {
         self.by_key.get(&key)
     }
 
+    /// The position in [`Self::shards`] of the shard that owns a hashed ID.
     pub(crate) fn shard_number(&self, hash: u128) -> usize {
         self.metadata.identity.shard_number(hash)
     }

@@ -1,4 +1,8 @@
-//! A running node's shared state, and its typed access to the groups.
+//! What both roles stand on: typed requests to the Raft groups, a cache of the cluster's metadata, cluster time,
+//! alarms and metrics.
+//!
+//! Nothing here knows the Leader or the Helper. [`Core`] does the reading and waiting, and the submodules hold the
+//! data that it keeps.
 
 pub(crate) mod alarms;
 pub(crate) mod clock;
@@ -45,12 +49,13 @@ use crate::{
 
 /// With a long tick, a request to a group gets this many instead of [`GROUP_TIMEOUT`].
 const GROUP_TIMEOUT_TICKS: u32 = 15;
+/// How long a group has to answer a request. It outlasts an election.
 const GROUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// However many requests name unknown tasks or keys, control is read no more often than this.
 const REFRESH_GAP: Duration = Duration::from_millis(100);
 
-/// A later answer is too old to count as a reading.
+/// How long a node has to say what its clock shows. A later answer would be too old to count.
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// However many timestamps call for it, the voters' clocks are read no more often than this.
@@ -83,16 +88,18 @@ pub struct Core {
     stopped: CancellationToken,
 }
 
-/// Lets everybody who wants a fresh view at about the same time share one read.
+/// Lets callers that want fresh metadata at about the same time share one read of control (single flight).
 #[derive(Default)]
 struct Refresher {
+    /// How many reads have begun.
     started: AtomicU64,
-    /// Held while the catalog is replaced.
+    /// The latest read. It is locked during the next, and whenever the cache is replaced.
     last: Mutex<Option<Refreshed>>,
     /// The catalog holds everything that control had committed by then.
     current_at: parking_lot::Mutex<Option<Instant>>,
 }
 
+/// One read of control, with its number and the time at which it began.
 struct Refreshed {
     number: u64,
     at: Instant,
@@ -119,7 +126,7 @@ impl Core {
         }
     }
 
-    /// Ends every driver wherever it stands, as a crash would.
+    /// Ends every background task wherever it stands, as a crash would.
     pub fn stop(&self) {
         self.stopped.cancel();
     }
@@ -130,22 +137,24 @@ impl Core {
         self.now().is_some() && self.cache().is_some_and(serves)
     }
 
+    /// The alarms that are raised now.
     pub fn alarms(&self) -> Vec<Alarm> {
         self.alarms.list()
     }
 
-    /// Since the node started, as its metrics give it.
+    /// How many reports were accepted in the jobs that this node has finished since it started.
     pub fn reports_aggregated(&self) -> u64 {
         self.metrics.reports_aggregated.get()
     }
 
+    /// Runs `work` on a compute thread, so that it holds up no async thread.
     pub(crate) async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (sender, receiver) = oneshot::channel();
         self.env.platform.compute(Box::new(move || drop(sender.send(work())))).await;
         receiver.await.expect("the platform runs the work before it returns")
     }
 
-    /// Adds up this many bytes of shares. A few cost less than a hand-over to another thread.
+    /// Runs `work` on this many bytes of shares: in place if they are few, and otherwise on a compute thread.
     pub(crate) async fn add_up<T: Send + 'static>(
         &self,
         bytes: usize,
@@ -154,8 +163,8 @@ impl Core {
         if bytes <= MAX_INLINE_BYTES { work() } else { self.compute(work).await }
     }
 
-    /// The wait between two rounds of work that every member brings to control, or control to every member.
-    /// Past `members` it grows with the cluster, so that control's work does not.
+    /// The wait between two polls that every member makes. It is `usual` in a cluster of up to `members`, and grows
+    /// in step with a larger one, so that the total rate of polls stays the same.
     pub fn spaced(&self, usual: Duration, members: u32) -> Duration {
         let size = self.cache().map_or(0, |cache| cache.metadata.members.len() as u32);
         usual * size.max(members) / members
@@ -174,10 +183,13 @@ impl Core {
         (R::FORMAT <= self.format()).then(|| request.encode()).ok_or(TransientError::NotRaised(R::FORMAT))
     }
 
+    /// Commits a command to a group, and returns the state machine's reply. After some errors the command may still
+    /// be applied: see [`GroupError`].
     pub async fn propose<C: Command>(&self, group: GroupId, command: &C) -> Result<C::Reply, TransientError> {
         self.propose_with(group, command, Bytes::new()).await
     }
 
+    /// A linearizable read: the answer reflects every entry that was committed before the call.
     pub async fn read<Q: Query>(&self, group: GroupId, query: &Q) -> Result<Q::Reply, TransientError> {
         decode::<Q>(
             group,
@@ -194,6 +206,7 @@ impl Core {
         decode::<Q>(group, self.env.groups.read_stale(group, self.encode(query)?.into()).await)
     }
 
+    /// Proposes a command with a `body` of reports.
     pub(crate) async fn propose_with<C: Command>(
         &self,
         group: GroupId,
@@ -224,7 +237,7 @@ impl Core {
         }
     }
 
-    /// Long enough for a group to elect a new leader, whatever the tick.
+    /// How long a group has to answer. It is long enough for an election, whatever the tick.
     fn group_timeout(&self) -> Duration {
         GROUP_TIMEOUT.max(GROUP_TIMEOUT_TICKS * self.settings.tick())
     }
@@ -237,6 +250,7 @@ fn decode<R: Request>(group: GroupId, reply: Result<Bytes, GroupError>) -> Resul
 
 /// The cache of the metadata that control holds.
 impl Core {
+    /// The cached metadata, which may be stale. It is `None` until control has been read once.
     pub fn cache(&self) -> Option<Arc<MetadataCache>> {
         self.cache.load_full()
     }
@@ -246,12 +260,12 @@ impl Core {
         self.cache.load().as_ref().map_or(Format::V1, |cache| cache.metadata.format)
     }
 
-    /// The catalog and cluster time, once the node has both.
+    /// The cached metadata and cluster time, once the node has both.
     pub fn metadata_and_time(&self) -> Result<(Arc<MetadataCache>, Time), TransientError> {
         self.cache().zip(self.now()).ok_or(TransientError::Starting)
     }
 
-    /// A catalog that holds everything that control had committed before this call.
+    /// Reads control, and returns metadata that holds everything committed there before this call.
     pub async fn refresh(&self) -> Result<Arc<MetadataCache>, TransientError> {
         let too_early = self.refresher.started.load(Ordering::SeqCst);
         let mut last = self.refresher.last.lock().await;
@@ -279,6 +293,7 @@ impl Core {
         self.install(metadata)
     }
 
+    /// Replaces the cache, and tells replication where control now wants each group.
     fn install(&self, metadata: ClusterMetadata) -> Result<Arc<MetadataCache>, TransientError> {
         let cache = Arc::new(MetadataCache::new(self.id, metadata, self.cache().as_deref())?);
         self.env.groups.place(&cache.metadata);
@@ -286,13 +301,13 @@ impl Core {
         Ok(cache)
     }
 
-    /// How long ago the catalog was known to hold everything that control had committed.
+    /// How long ago the cache was known to hold everything that control had committed.
     pub(crate) fn cache_age(&self) -> Option<Duration> {
         self.refresher.current_at.lock().map(|at| at.elapsed())
     }
 
-    /// Takes another node's word that the view with this `version` was `current_at` some time. This never
-    /// stands in for [`Self::refresh`], nor takes the catalog back.
+    /// Takes another node's word that `version` of the metadata was the latest at `current_at`, and installs
+    /// `metadata` if it is newer than the cache. This never stands in for [`Self::refresh`].
     pub(crate) async fn hear_of_metadata(
         &self,
         version: u64,
@@ -310,7 +325,8 @@ impl Core {
         }
     }
 
-    /// The cached catalog if it `suffices`, or else a fresh one. Only what a fresh one lacks is really unknown.
+    /// The cached metadata if it `suffices`, or else a fresh read. A caller may call a task, key or token unknown
+    /// only if the result lacks it, since the cache may just be behind.
     pub async fn cache_with(
         &self,
         suffices: impl FnOnce(&MetadataCache) -> bool,
@@ -322,7 +338,7 @@ impl Core {
         }
     }
 
-    /// A catalog to judge these key IDs by.
+    /// Metadata that holds the HPKE keys with these IDs, if they exist.
     pub(crate) async fn cache_for_keys(
         &self,
         mut ids: impl Iterator<Item = u8>,
@@ -394,7 +410,7 @@ impl Core {
     }
 
     /// Reads the voters' clocks again if one of `timestamps` is too early by cluster time, but not by this node's
-    /// wall clock. If they cannot be read, nobody knows whether it is too early, and that is the node's own trouble.
+    /// wall clock. If they cannot be read, nobody knows whether it is too early, so the request must be sent again.
     pub(crate) async fn catch_up_with(
         &self,
         timestamps: impl Iterator<Item = Time>,

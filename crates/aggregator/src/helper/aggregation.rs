@@ -35,15 +35,17 @@ use crate::{
     },
 };
 
-/// A short request can stand for long vectors, so a job is also limited by the memory that it needs.
+/// The most memory that one job may need. A short request can stand for long vectors.
 const MAX_WORK_BYTES: usize = 256 << 20;
-/// A job has a sum for each of its buckets, and they must all fit one entry.
+/// The most that a job's sums may take. It has one for each of its buckets, and they must all fit one entry.
 const MAX_SUMS_BYTES: usize = 30 << 20;
-/// A smaller job is cheaper to verify again than to look up.
+/// Above this size, a job is looked up before it is verified. A smaller one is cheaper to verify again.
 const WORTH_ASKING_BYTES: usize = 32 << 10;
-/// A job with this much of reports, as uploaded, can wait for an entry without holding much of the Leader's memory.
+/// A job with up to this much of reports, as uploaded, can wait for the next entry of claims without holding much
+/// of the Leader's memory.
 const SMALL_JOB_BYTES: usize = 256 << 10;
-/// With this many jobs under way, an entry for each would cost more than their reports do.
+/// With this many jobs under way, an entry for each would cost more than their reports do. So small jobs then
+/// piggyback their requests on the entries of claims.
 const MANY_JOBS: usize = 32;
 
 /// Counts the jobs that a node is answering. A Leader that sends few at a time is never made to wait for more.
@@ -105,7 +107,7 @@ impl AggregationJobs {
         Ok(dap::job::encode_response(task.dap().draft, answers))
     }
 
-    /// Answers the job with this ID, or under DAP-18 with this body.
+    /// Answers an aggregation job. It is named by `id` if the Leader gave one, and otherwise by its body.
     pub async fn initialize(
         &self,
         task: &Arc<KnownTask>,
@@ -157,7 +159,7 @@ impl AggregationJobs {
         Ok(JobResponse { id: name, body: respond(task, &inits, rejected) })
     }
 
-    /// Prio3 finishes in its first step, so a request to continue names no report that is waiting for one.
+    /// Refuses a request to continue a job. Prio3 finishes in its first step, so no report is waiting for another.
     pub async fn continue_job(&self, task: &KnownTask, id: JobId) -> Result<Infallible, RequestError> {
         let cache = self.core.cache_with(|cache| cache.is_ready).await?;
         let (_, key) = cache.hasher.job(task.key, Some(id), &[]);
@@ -168,6 +170,7 @@ impl AggregationJobs {
         }
     }
 
+    /// Verifies the reports and claims the IDs of those that pass. Returns what the job's home shard is to commit.
     async fn examine(
         &self,
         task: &Arc<KnownTask>,
@@ -225,6 +228,7 @@ fn home_of(cache: &MetadataCache, key: JobKey) -> Result<GroupId, TransientError
     Ok(cache.shards()?[cache.shard_number(key.id)])
 }
 
+/// The verdicts and verified shares of one job, before they are committed.
 struct Findings {
     verified: Verified,
     rejected: BTreeMap<u32, Reason>,
@@ -235,7 +239,7 @@ struct Findings {
 }
 
 impl Findings {
-    /// Also returns a claim for each report that passed, in order.
+    /// Verifies the reports in `body`. Also returns a claim for each report that passed, in order.
     fn new(
         cache: &MetadataCache,
         task: &KnownTask,
@@ -287,6 +291,7 @@ impl Findings {
     }
 }
 
+/// Encodes the answer for each report, given the stored verdicts.
 fn respond(task: &KnownTask, inits: &[Init<'_>], rejected: Vec<(u32, Reason)>) -> Vec<u8> {
     let mut verdicts = vec![None; inits.len()];
     rejected.into_iter().for_each(|(at, reason)| verdicts[at as usize] = Some(reason));

@@ -1,4 +1,10 @@
-//! x
+//! The Helper: the operator that verifies and adds up its shares when the Leader asks.
+//!
+//! It has no drivers. Every step is the answer to a request, and any node can answer any request:
+//!
+//! 1. `aggregation` verifies a job's reports, claims their IDs, and commits verdicts and sums together.
+//! 2. `release` frees the IDs of reports that were too early, for a later job.
+//! 3. `aggregate_share` checks a batch, seals it, and encrypts its sum to the collector.
 
 mod aggregate_share;
 mod aggregation;

@@ -1,4 +1,14 @@
-//! x
+//! The Leader: the operator that takes uploads, and drives aggregation and collection with the Helper.
+//!
+//! A report meets its modules in this order:
+//!
+//! 1. `upload` checks it and stores it in a lane's log. Any node does this, and then answers the client.
+//! 2. `aggregation` puts it in a job, verifies it together with the Helper, and adds it to its bucket's sum. This
+//!    runs on the lane's leader.
+//! 3. `collection` seals the batch that a collector asks for, and stores both operators' shares of its sum. This
+//!    runs on control's leader.
+//!
+//! The last two reach the Helper through `peer`.
 
 pub(crate) mod aggregation;
 pub(crate) mod collection;

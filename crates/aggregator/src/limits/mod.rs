@@ -1,4 +1,9 @@
-//! x
+//! Backpressure: the limits that keep a node within its memory and cores under any load.
+//!
+//! - [`memory`] bounds the bytes that bodies, uploads and jobs hold.
+//! - [`verify`] shares the compute threads fairly among tasks.
+//! - [`aimd`] adapts the jobs in flight to what a Helper can take.
+//! - [`throttle`] slows bulk uploads to the rate of aggregation.
 
 pub(crate) mod aimd;
 pub mod memory;

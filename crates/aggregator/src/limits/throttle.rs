@@ -1,8 +1,9 @@
-//! Slows bulk uploads to the pace of aggregation while a lane is working and still falling behind.
+//! A token bucket that slows bulk uploads to the rate of aggregation, while a lane is working and still falling
+//! behind.
 //!
-//! Storing a report is much cheaper than verifying it, so unchecked bulk uploads would take the machine from
-//! the jobs. Their senders retry. A browser does not, so its lone report is never held back here. Nor is
-//! anything while the Helper is away, or while a backlog shrinks.
+//! Storing a report is much cheaper than verifying it, so unchecked bulk uploads would take the machine from the
+//! jobs. Each finished job earns credit for as many bytes as it held. Bulk senders retry. A browser does not, so
+//! its lone report is never held back here. Nor is anything while the Helper is away, or while a backlog shrinks.
 
 use std::{pin::Pin, time::Duration};
 
@@ -17,14 +18,16 @@ use crate::error::TransientError;
 
 /// A job whose reports have waited this long shows that its lane is behind.
 const BEHIND_SECS: u64 = 4;
-/// How long one such job counts as news.
+/// How long a lane counts as behind after one such job.
 const BEHIND_FOR: Duration = Duration::from_secs(2);
+/// The most credit that can be saved up.
 const BURST_BYTES: usize = 64 << 20;
 /// How long credit stays set aside for a body that has not yet arrived.
 const CREDIT_HELD_FOR: Duration = Duration::from_millis(250);
 
+/// The credit for bulk uploads to one node.
 pub(crate) struct Throttle {
-    /// Bytes that were settled, and so may be uploaded.
+    /// The bytes of finished jobs, which may now be uploaded.
     credit: Semaphore,
     behind_until: Mutex<Option<Instant>>,
 }
@@ -34,7 +37,7 @@ pub(crate) struct Throttle {
 pub struct UploadCredit<'a>(Option<SemaphorePermit<'a>>);
 
 impl UploadCredit<'_> {
-    /// Waits for a body. A slow one loses its turn, so that stalled uploads cannot hold all the credit.
+    /// Waits for a body. A slow one loses its credit, so that stalled uploads cannot hold all of it.
     pub async fn hold_during<T>(self, mut read: Pin<&mut impl Future<Output = T>>) -> (T, Option<Self>) {
         if self.0.is_none() {
             return (read.await, Some(self));
@@ -48,6 +51,7 @@ impl UploadCredit<'_> {
         }
     }
 
+    /// Uses the credit up, now that the body has arrived.
     pub fn spend(self) {
         self.0.into_iter().for_each(SemaphorePermit::forget);
     }
@@ -60,7 +64,8 @@ impl Default for Throttle {
 }
 
 impl Throttle {
-    pub fn note_finished(&self, bytes: u64, waited_secs: u64) {
+    /// Earns credit for a finished job of `bytes`, whose oldest report had waited this long.
+    pub(crate) fn note_finished(&self, bytes: u64, waited_secs: u64) {
         self.credit
             .add_permits((bytes as usize).min(BURST_BYTES.saturating_sub(self.credit.available_permits())));
         if waited_secs >= BEHIND_SECS {
@@ -69,7 +74,7 @@ impl Throttle {
     }
 
     /// Waits until a bulk upload of this size may be read.
-    pub async fn admit(&self, bytes: u32) -> Result<UploadCredit<'_>, TransientError> {
+    pub(crate) async fn admit(&self, bytes: u32) -> Result<UploadCredit<'_>, TransientError> {
         if self.is_behind() {
             match tokio::time::timeout(MAX_WAIT, self.credit.acquire_many(bytes)).await {
                 Ok(credit) => return Ok(UploadCredit(Some(credit.expect("the semaphore is never closed")))),
@@ -132,7 +137,7 @@ mod tests {
         throttle.note_finished((3 * MB).into(), BEHIND_SECS);
         assert_eq!(admitted(&throttle), 3);
 
-        // No job settles any more, as when the Helper is away.
+        // No job finishes any more, as when the Helper is away.
         tokio::time::sleep(BEHIND_FOR).await;
         assert_eq!(admitted(&throttle), 1000);
     }

@@ -1,5 +1,7 @@
-//! Shares the verifying threads among tasks. Their queue is first come, first served, so each task may have only a
-//! little work in it, and a cheap task's job never waits behind a costly task's whole backlog.
+//! Shares the compute threads fairly among tasks.
+//!
+//! The threads' queue is first come, first served. So each task may have only a little work in it, and a cheap
+//! task's job never waits behind a costly task's whole backlog.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -17,6 +19,7 @@ pub(crate) fn weight(reports: u64, bytes: u64) -> u64 {
     bytes.max(reports * MIN_REPORT_WEIGHT)
 }
 
+/// A semaphore for each task, which bounds its jobs in the compute threads' queue.
 pub(crate) struct VerifyLimiter {
     per_task: usize,
     free: Mutex<BTreeMap<TaskKey, Arc<Semaphore>>>,
@@ -27,7 +30,11 @@ pub(crate) struct VerifyPermit(OwnedSemaphorePermit);
 
 impl VerifyPermit {
     /// Runs `work` on a compute thread, and then frees the place.
-    pub async fn run<T: Send + 'static>(self, core: &Core, work: impl FnOnce() -> T + Send + 'static) -> T {
+    pub(crate) async fn run<T: Send + 'static>(
+        self,
+        core: &Core,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let Self(place) = self;
         let work = move || {
             let output = work();
@@ -39,12 +46,13 @@ impl VerifyPermit {
 }
 
 impl VerifyLimiter {
-    pub fn new(settings: &Settings) -> Self {
+    pub(crate) fn new(settings: &Settings) -> Self {
         // A thread that ends one job finds the next already waiting.
         Self { per_task: 2 * settings.cores(), free: Mutex::default() }
     }
 
-    pub async fn acquire(&self, task: TaskKey) -> VerifyPermit {
+    /// Waits for a place for one job of `task`.
+    pub(crate) async fn acquire(&self, task: TaskKey) -> VerifyPermit {
         let free =
             self.free.lock().entry(task).or_insert_with(|| Semaphore::new(self.per_task).into()).clone();
         VerifyPermit(free.acquire_owned().await.expect("the semaphore is never closed"))

@@ -20,18 +20,19 @@ use super::{
 };
 use crate::error::TransientError;
 
-/// Many clients never retry, so even a small share of 503s is lost data. The alarm ends soon after they stop,
-/// since a rolling restart waits for it.
+/// When 503s raise an alarm. Many clients never retry, so even a small share is lost data. The alarm ends soon
+/// after they stop, since a rolling restart waits for it.
 const DEFERRAL_RULE: Rule =
     Rule { tolerated_percent: 1, min_silence: Duration::from_secs(10), max_silence: Duration::from_secs(10) };
-/// Some junk is normal, and most is a mistake. A quiet task's next report may be hours away.
+/// When a task's refused or rejected reports raise an alarm. Some junk is normal, but a majority is a mistake. A
+/// quiet task's next report may be hours away, so the silence that ends the alarm may be long.
 const TASK_RULE: Rule = Rule {
     tolerated_percent: 50,
     min_silence: Duration::from_secs(30),
     max_silence: Duration::from_secs(6 * 3600),
 };
 
-/// A node's recent successes and losses.
+/// A node's recent successes and losses, in sliding windows.
 pub struct Losses {
     metrics: Arc<Metrics>,
     /// Its failures are 503s, by their cause.
@@ -91,6 +92,7 @@ impl Losses {
         }
     }
 
+    /// Raises or ends the alarm about 503s, given how many requests were served since the last call.
     pub(crate) fn judge_requests(&self, alarms: &Alarms, newly_served: u64) {
         let mut window = self.requests.lock();
         window.current.successes += newly_served;
@@ -103,7 +105,8 @@ impl Losses {
         alarms.raise(AlarmKind::RequestsDeferred, None, detail);
     }
 
-    /// `raised` has the task's name for each alarm that is raised, so that it can be ended whatever becomes of the task.
+    /// Raises or ends each task's alarms. `raised` keeps the task's name for each alarm that is raised, so that it
+    /// can be ended whatever becomes of the task.
     pub(crate) fn judge_tasks(
         &self,
         alarms: &Alarms,

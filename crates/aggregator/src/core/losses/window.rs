@@ -44,7 +44,7 @@ impl<R> Default for Outcomes<R> {
 
 impl<R: Copy + Ord> Outcomes<R> {
     /// Adds `count` failures.
-    pub fn fail(&mut self, reason: R, count: u64) {
+    pub(super) fn fail(&mut self, reason: R, count: u64) {
         *self.failures.entry(reason).or_default() += count;
     }
 
@@ -82,7 +82,7 @@ impl<R> Default for Window<R> {
 
 impl<R: Copy + Ord> Window<R> {
     /// Moves the window on to the present, and says whether its failures break `rule`.
-    pub fn judge(&mut self, rule: &Rule) -> Option<Excess<R>> {
+    pub(super) fn judge(&mut self, rule: &Rule) -> Option<Excess<R>> {
         self.slide(rule);
         let mut sum = Outcomes::default();
         for (_, step) in &self.steps {
@@ -107,7 +107,7 @@ impl<R: Copy + Ord> Window<R> {
     }
 
     /// Whether it holds nothing.
-    pub fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.steps.is_empty()
     }
 

@@ -1,4 +1,5 @@
-//! x
+//! What every step of an attempt at a job shares: the node's resources, the job's commands to its lane, and the
+//! ways in which the attempt can fail.
 
 use std::{sync::Arc, time::Duration};
 
@@ -40,7 +41,7 @@ pub(crate) struct JobContext {
 }
 
 impl JobContext {
-    pub fn new(core: &Arc<Core>, helper: &Arc<HelperClient>, throttle: &Arc<Throttle>) -> Self {
+    pub(crate) fn new(core: &Arc<Core>, helper: &Arc<HelperClient>, throttle: &Arc<Throttle>) -> Self {
         let memory = Budget::megabytes(core.settings.jobs_memory_mb);
         Self {
             core: core.clone(),
@@ -68,11 +69,12 @@ pub(super) struct Attempt {
 
 impl Attempt {
     /// The job as the lane has it now, unless it is no longer open.
-    pub async fn open_job(&self) -> Result<Option<Job>, TransientError> {
+    pub(super) async fn open_job(&self) -> Result<Option<Job>, TransientError> {
         self.context.lanes.open_job(Replica::Current, self.lane, self.id).await
     }
 
-    pub async fn finish(&self, outcome: FinishJob) -> Result<(), Failure> {
+    /// Records the job's outcome in the lane, and counts it if this attempt was the first to do so.
+    pub(super) async fn finish(&self, outcome: FinishJob) -> Result<(), Failure> {
         if self.context.lanes.finish_job(self.lane, &outcome).await? {
             self.core.metrics.jobs_finished.inc();
             self.core.losses.note_verdicts(self.task, outcome.aggregated(), outcome.rejected());
@@ -80,7 +82,8 @@ impl Attempt {
         Ok(())
     }
 
-    pub fn raise_alarm(&self, task: &KnownTask, failure: &Failure) {
+    /// Raises the alarm that `failure` calls for, if any.
+    pub(super) fn raise_alarm(&self, task: &KnownTask, failure: &Failure) {
         let (kind, cause) = match failure {
             Failure::Own(_) | Failure::Paused(_) => return,
             Failure::Peer(error @ PeerError::Unavailable { .. }) => {
@@ -97,39 +100,42 @@ impl Attempt {
         );
     }
 
-    pub fn timeout(&self) -> Duration {
+    pub(super) fn timeout(&self) -> Duration {
         FIRST_TIMEOUT * (1 << self.failures.min(4))
     }
 
-    pub fn prober<'a>(&'a self, task: &'a KnownTask) -> Result<Prober<'a>, TransientError> {
+    pub(super) fn prober<'a>(&'a self, task: &'a KnownTask) -> Result<Prober<'a>, TransientError> {
         let now = self.core.now().ok_or(TransientError::Starting)?;
         Ok(Prober { client: &self.context.helper, task, now, timeout: self.timeout() })
     }
 
     /// Marks the job as refused and, unless the Helper `may_have_acted`, takes this attempt's send out of its count.
     /// Applied twice it would take another's, so it is proposed once, and never after an unknown outcome.
-    pub async fn note_refusal(&self, may_have_acted: bool) -> Result<(), TransientError> {
+    pub(super) async fn note_refusal(&self, may_have_acted: bool) -> Result<(), TransientError> {
         self.core.propose(self.lane, &NoteRefusal { id: self.id, may_have_acted }).await
     }
 
     /// Whether the job is open, and the Helper cannot have counted it.
-    pub async fn is_surely_uncounted(&self) -> Result<bool, TransientError> {
+    pub(super) async fn is_surely_uncounted(&self) -> Result<bool, TransientError> {
         Ok(self.open_job().await?.is_some_and(|job| job.sends_in_doubt == 0))
     }
 
-    pub async fn split(&self, even_in_doubt: bool) -> Result<bool, TransientError> {
+    /// Replaces the job with two halves. Returns whether the lane agreed, which for a job in doubt takes
+    /// `even_in_doubt`.
+    pub(super) async fn split(&self, even_in_doubt: bool) -> Result<bool, TransientError> {
         let halves = [(); 2].map(|()| JobId(self.core.env.platform.random()));
         self.core.propose(self.lane, &SplitJob { id: self.id, halves, even_in_doubt }).await
     }
 
-    /// Returns whether the Helper has accepted a job of the task, in any lane, since this one's first refusal.
-    pub async fn note_invalid(&self) -> Result<bool, TransientError> {
+    /// Notes that the Helper called the job invalid. Returns whether it has accepted a job of the task, in any
+    /// lane, since this one's first refusal.
+    pub(super) async fn note_invalid(&self) -> Result<bool, TransientError> {
         let accepted = self.jobs_answered().await?;
         self.core.propose(self.lane, &NoteInvalid { id: self.id, accepted }).await
     }
 
     /// How many jobs of the task the Helper has answered, over all lanes.
-    pub async fn jobs_answered(&self) -> Result<u64, TransientError> {
+    pub(super) async fn jobs_answered(&self) -> Result<u64, TransientError> {
         let lanes = Vec::from_iter(self.core.refresh().await?.metadata.placement.lanes());
         let query = ReadAccepted(self.task);
         let counts = try_join_all(lanes.into_iter().map(|lane| self.core.read(lane, &query))).await?;
@@ -137,6 +143,7 @@ impl Attempt {
     }
 }
 
+/// The wait before a job that the Helper refused is sent again.
 const RESEND_REFUSED_AFTER: Duration = Duration::from_secs(10);
 
 /// Why an attempt ended with its reports still pending.
@@ -160,7 +167,7 @@ pub(super) enum Failure {
 
 impl Failure {
     /// The least time before any job of the task is sent.
-    pub fn task_wait(&self) -> Duration {
+    pub(super) fn task_wait(&self) -> Duration {
         match self {
             Self::Peer(PeerError::Unavailable { retry_after: Some(wait), .. }) => *wait,
             _ => Duration::ZERO,
@@ -168,12 +175,12 @@ impl Failure {
     }
 
     /// The least time before this job is sent again.
-    pub fn job_wait(&self) -> Duration {
+    pub(super) fn job_wait(&self) -> Duration {
         if self.is_refusal() { RESEND_REFUSED_AFTER } else { Duration::ZERO }
     }
 
     /// Whether the same is likely to happen to this job again, while others pass.
-    pub fn is_refusal(&self) -> bool {
+    pub(super) fn is_refusal(&self) -> bool {
         matches!(
             self,
             Self::Peer(PeerError::Refused(_))

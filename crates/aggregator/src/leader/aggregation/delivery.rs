@@ -1,4 +1,4 @@
-//! Sending a fixed job to the Helper, and acting on its answer or its refusal.
+//! Sends a job to the Helper, and acts on its answer or its refusal.
 //!
 //! The Helper may have counted any send that it is not known to have refused. Such a job is *in doubt*. If it were
 //! split or rejected, the operators' sums could differ and its batch would be lost. So the lane counts each send
@@ -32,7 +32,7 @@ const CONFIRMING_WAITS_SECS: [u64; 6] = [0, 1, 2, 4, 8, 15];
 /// A reply with impossible answers fails this many attempts, which take three minutes, before it is confirmed.
 const FAILURES_BEFORE_BELIEF: u32 = 18;
 
-/// Sends the job, and settles it, splits it or fails, as the Helper's answer demands.
+/// Sends the job, and finishes it, splits it or fails, as the Helper's answer demands.
 pub(super) async fn deliver(
     attempt: &Attempt,
     task: &Arc<KnownTask>,
@@ -73,6 +73,7 @@ struct Delivery<'a> {
 }
 
 impl Delivery<'_> {
+    /// Acts on the outcome of the first send.
     async fn conclude(self, called: Called, was_invalid: bool) -> Result<(), Failure> {
         let Called { outcome, may_have_acted, connection_failed } = called;
         let error = match outcome {
@@ -98,6 +99,7 @@ impl Delivery<'_> {
         Err(error.into())
     }
 
+    /// Finishes the job by the Helper's response, unless that holds answers which cannot be right.
     async fn judge(self, response: Response<Bytes>) -> Result<(), Failure> {
         let core = &self.attempt.core;
         let Prepared { leading, sent, filler, .. } = &self.prepared;
@@ -123,6 +125,7 @@ impl Delivery<'_> {
         self.finish(verdicts, true).await
     }
 
+    /// Whether the job gets this very response again after each of the [`CONFIRMING_WAITS_SECS`].
     async fn is_always_answered(&self, body: &Bytes) -> bool {
         for wait in CONFIRMING_WAITS_SECS {
             sleep(Duration::from_secs(wait)).await;
@@ -133,8 +136,11 @@ impl Delivery<'_> {
         true
     }
 
-    /// The Helper calls the body invalid. That is final if it is about the job's own bytes, but a proxy that damages
-    /// bodies causes the same answer. So only a split of a job that is not in doubt, which risks nothing, is immediate.
+    /// Acts on a Helper that calls the body invalid, by bisecting the job until the report at fault is alone.
+    ///
+    /// The refusal is final if it is about the job's own bytes, but a proxy that damages bodies causes the same
+    /// answer. So only a split of a job that is not in doubt, which risks nothing, is immediate. Anything else is
+    /// confirmed first.
     async fn narrow_down(
         self,
         refusal: PeerError,
@@ -181,7 +187,7 @@ impl Delivery<'_> {
         Ok(())
     }
 
-    /// The job got a 413. It is halved, if smaller requests pass and the Helper cannot have counted it.
+    /// The job got a 413. It is split, if smaller requests pass and the Helper cannot have counted it.
     async fn shrink(self, refusal: PeerError) -> Result<(), Failure> {
         let attempt = self.attempt;
         if !self.test_passes(0).await? {

@@ -1,7 +1,8 @@
-//! One attempt at one aggregation job: claim, fix, verify, send and settle.
+//! The aggregation job driver: one attempt at one job, from claiming its reports to finishing it.
 //!
-//! An attempt can stop anywhere, and another can follow on any node. Nothing is sent before the job
-//! is fixed in the lane, and from then on the request follows from the fixed job alone.
+//! An attempt can stop anywhere, and another can follow on any node. Nothing is sent before the job is created in
+//! the lane, and from then on its request follows from the stored job alone. So the Helper sees the same bytes
+//! however often the job is sent.
 
 use std::sync::Arc;
 
@@ -25,7 +26,7 @@ use crate::{
     limits::memory::Permit,
 };
 
-/// The version of [`Prepared::new`]. A job must be resent by the version that it was fixed for.
+/// The version of [`Prepared::new`]. A job must be resent by the version that it was created for.
 const ENCODING: u8 = 1;
 
 /// Takes one [`Attempt`] through its steps.
@@ -38,7 +39,7 @@ pub(super) struct JobDriver {
 
 impl JobDriver {
     /// Makes the job of `stretches` if they are given, and otherwise takes up the open job.
-    pub async fn run(&self, stretches: Option<Vec<Stretch>>) -> Result<(), Failure> {
+    pub(super) async fn run(&self, stretches: Option<Vec<Stretch>>) -> Result<(), Failure> {
         let Attempt { ref core, ref context, lane, id, .. } = self.attempt;
         let task = core.task(self.attempt.task).await?;
         let preflight = Preflight::test_helper(&self.attempt, &task).await?;
@@ -76,6 +77,8 @@ impl JobDriver {
         deliver(&self.attempt, &task, prepared, was_invalid).await
     }
 
+    /// Claims the IDs of the reports in `stretches`, and creates the job in the lane. It is `None` if the lane
+    /// declines, as when another driver has taken the reports.
     async fn create(
         &self,
         task: &KnownTask,
@@ -102,8 +105,9 @@ impl JobDriver {
         Ok(job.map(|job| LoadedJob { job, reports, cache }))
     }
 
+    /// Loads a job that an earlier attempt created, unless it is no longer open.
     async fn reopen(&self, task: &KnownTask) -> Result<Option<LoadedJob>, TransientError> {
-        // A job that was halved or settled elsewhere must not be sent from a replica that is behind.
+        // A job that was split or finished elsewhere must not be sent from a replica that is behind.
         let Some(job) = self.attempt.open_job().await? else { return Ok(None) };
         if job.encoding != ENCODING {
             return Err(TransientError::local("a newer version of splitsum fixed this job"));

@@ -56,6 +56,7 @@ impl LaneClient {
         }
     }
 
+    /// The lane's open jobs and waiting runs, by task.
     pub async fn work(
         &self,
         replica: Replica,
@@ -70,6 +71,7 @@ impl LaneClient {
         Ok(work.into_iter().map(|(task, work)| (task, work.into())).collect())
     }
 
+    /// The job with this ID, unless it is not open in `lane`.
     pub async fn open_job(
         &self,
         replica: Replica,
@@ -121,6 +123,7 @@ impl LaneClient {
         C::decode_reply(&self.core.propose(lane, &both).await?[0]).map_err(TransientError::local)
     }
 
+    /// Records a job's outcome. Returns whether the job was still open.
     pub(super) async fn finish_job(
         &self,
         lane: GroupId,
@@ -132,6 +135,7 @@ impl LaneClient {
         self.proposals.propose(lane, &v1::FinishJob::try_from(outcome)?).await
     }
 
+    /// Copies pending reports to the end of the log. Returns whether the lane took the copy.
     pub(super) async fn move_reports(
         &self,
         lane: GroupId,

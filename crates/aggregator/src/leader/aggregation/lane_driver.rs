@@ -1,8 +1,7 @@
-//! Drives a lane's reports through aggregation jobs. It runs on the lane's leader, and keeps nothing
-//! that a successor would need.
+//! The loop that turns one lane's pending reports into running jobs, and raises the alarms about them.
 //!
-//! Tasks take turns at the node's memory for jobs. Each has its own window and back-off, so a task
-//! whose Helper is slow or down holds up no other.
+//! It runs on the lane's leader, and keeps nothing that a successor would need. Tasks share the node's memory for
+//! jobs. Each has its own window and back-off, so a task whose Helper is slow or down holds up no other.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -39,9 +38,12 @@ use crate::{
 
 /// How many runs of each task the lane lists at a time. It is more than the memory for jobs can take.
 const RUNS_PER_TASK: usize = 512;
+/// How often the lane's work is read while jobs are running.
 const BUSY_TICK: Duration = Duration::from_millis(25);
+/// How often it is read while none is.
 const IDLE_TICK: Duration = Duration::from_millis(200);
 
+/// The jobs that are running for one lane, and what their predecessors have shown.
 struct LaneDriver {
     core: Arc<Core>,
     context: Arc<JobContext>,
@@ -58,6 +60,7 @@ struct LaneDriver {
     own_failures: FailureWatch,
 }
 
+/// Runs the lane's jobs until it is dropped, which cancels them.
 pub(crate) async fn drive_lane(context: Arc<JobContext>, lane: GroupId) {
     let core = context.core.clone();
     let mut watch = FailureWatch::new(&core, format!("read the work of {lane}"));
@@ -88,6 +91,7 @@ pub(crate) async fn drive_lane(context: Arc<JobContext>, lane: GroupId) {
 }
 
 impl LaneDriver {
+    /// Reads the lane's work, and starts as much of it as there is room for.
     async fn schedule(&mut self, scheduler: &mut FairScheduler) -> Result<(), TransientError> {
         let (_, now) = self.core.metadata_and_time()?;
         let query = ReadWork { now, runs_per_task: RUNS_PER_TASK, asked: self.asked.current() };
@@ -100,7 +104,7 @@ impl LaneDriver {
                 .flat_map(|work| &work.jobs)
                 .any(|job| self.planner.failures(job.id) > 0)
         };
-        // Alarms are the node's, so a lane that has had no trouble must not end another's.
+        // Alarms are the node's, so a lane whose jobs have not failed must not end another's.
         self.failing_tasks
             .extract_if(.., |task| !is_failing(task))
             .for_each(|task| clear_alarms(&self.core, task));
@@ -114,6 +118,7 @@ impl LaneDriver {
         Ok(())
     }
 
+    /// Starts an attempt, if the task's window and the node's memory have room for it.
     fn start(&mut self, plan: &Plan) -> ControlFlow<Full> {
         // One task leaves a quarter of the memory to the others.
         let window = self
@@ -145,6 +150,7 @@ impl LaneDriver {
         ControlFlow::Continue(())
     }
 
+    /// Takes the outcome of an attempt that has ended.
     fn note(&mut self, plan: Plan, outcome: Result<(), Failure>) {
         self.planner.end(&plan, outcome.as_ref().err());
         self.own_failures.note(if let Err(Failure::Own(error)) = &outcome { Err(error) } else { Ok(()) });
@@ -181,10 +187,15 @@ fn clear_alarms(core: &Core, task: TaskKey) {
     }
 }
 
+/// How often a lane that is behind reads what collectors wait for.
 const READ_EVERY: Duration = Duration::from_secs(2);
 /// A lane that has not needed to ask for this long has caught up, and forgets what it heard.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 
+/// The intervals that collectors wait for, as last read from control.
+///
+/// A batch is sealed only once enough of it is aggregated, so a lane that is behind must take those buckets before
+/// older ones. A lane that keeps up never asks.
 #[derive(Default)]
 struct CollectorDemand {
     pending: PendingCollections,

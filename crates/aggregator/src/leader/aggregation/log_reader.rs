@@ -12,12 +12,13 @@ use state::{
 
 use crate::{core::Core, error::TransientError};
 
-/// About 4 MB of them. That covers the entries which a lane has taken while its smallest jobs linger.
+/// How many sections of entries are cached, which is about 4 MB. That covers the entries which a lane takes while
+/// its smallest jobs linger.
 const KNOWN_SECTIONS: usize = 64_000;
 /// What remembering an entry costs besides its sections, in sections.
 const ENTRY_COST: usize = 4;
 
-/// One lane's log. Many queues share its entries, so it remembers what the latest of them hold.
+/// Reads one lane's log. Many queues share its entries, so it caches what the latest of them hold.
 pub(super) struct LogReader {
     lane: GroupId,
     known: Mutex<Known>,
@@ -27,6 +28,7 @@ pub(super) struct LogReader {
 /// Why the last reading of some stretches failed, by their task and the first entry that they need.
 pub(super) type Unreadable = BTreeMap<(TaskKey, u64), String>;
 
+/// The cached tables of contents, by the entry's index, and their total cost in sections.
 #[derive(Default)]
 struct Known {
     entries: BTreeMap<u64, Arc<Contents>>,
@@ -47,12 +49,12 @@ impl Known {
 }
 
 impl LogReader {
-    pub fn new(lane: GroupId) -> Self {
+    pub(super) fn new(lane: GroupId) -> Self {
         Self { lane, known: Mutex::default(), unreadable: Mutex::default() }
     }
 
     /// The reports of `stretches`. A failure is remembered until they have been read, or are no longer needed.
-    pub async fn load(
+    pub(super) async fn load(
         &self,
         core: &Core,
         task: TaskKey,
@@ -68,13 +70,17 @@ impl LogReader {
     }
 
     /// The failures so far.
-    pub fn failures(&self) -> Unreadable {
+    pub(super) fn failures(&self) -> Unreadable {
         self.unreadable.lock().clone()
     }
 
-    /// Those of `failures` whose reports the lane still needs. The others are forgotten: another driver had settled
+    /// Those of `failures` whose reports the lane still needs. The others are forgotten: another driver had finished
     /// or moved the reports, so their entries were rightly deleted. `work` must have been read after `failures`.
-    pub fn still_needed(&self, mut failures: Unreadable, work: &BTreeMap<TaskKey, TaskWork>) -> Unreadable {
+    pub(super) fn still_needed(
+        &self,
+        mut failures: Unreadable,
+        work: &BTreeMap<TaskKey, TaskWork>,
+    ) -> Unreadable {
         let needs = |work: &TaskWork, first| {
             let mut queued = work.ready.iter().flat_map(|ready| &ready.stretches);
             work.jobs.iter().any(|job| job.first == first) || queued.any(|stretch| stretch.run.first == first)
@@ -145,12 +151,12 @@ pub(super) struct Reports(pub Vec<Stored>);
 
 impl Reports {
     /// The bucket of the report at each position.
-    pub fn buckets(&self) -> impl Iterator<Item = Bucket> {
+    pub(super) fn buckets(&self) -> impl Iterator<Item = Bucket> {
         self.0.iter().flat_map(|section| std::iter::repeat_n(section.key.bucket, section.count as usize))
     }
 
     /// The report at each position.
-    pub fn decode(&self, task: &Task) -> Vec<Report<'_>> {
+    pub(super) fn decode(&self, task: &Task) -> Vec<Report<'_>> {
         let mut reports = Vec::with_capacity(self.0.iter().map(|section| section.count as usize).sum());
         for section in &self.0 {
             reports

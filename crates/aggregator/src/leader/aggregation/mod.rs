@@ -1,4 +1,15 @@
-//! x
+//! Aggregation: from reports in a lane's log to sums in the lane's state. It runs on the lane's leader.
+//!
+//! The [`lane_driver`] has the [`planner`] cut the lane's queues into jobs, and the [`scheduler`] choose which to
+//! start. A [`job_driver`] then makes one [`attempt`] at each:
+//!
+//! 1. [`preflight`] checks that the Helper agrees on the task, and would take a request of this size.
+//! 2. The reports are read back by the [`log_reader`], their IDs are claimed, and the job is created in the lane.
+//! 3. [`prepare`] decrypts the Leader's shares, begins to verify them, and encodes the request.
+//! 4. [`delivery`] sends it, and finishes the job in the lane with its sums, or splits it, or fails.
+//!
+//! Reports that the Helper calls too early go into a later job ([`retry`]). Reports that are stuck are moved to the
+//! end of the log ([`relocate`]). All of these talk to the lane through the [`lane_client`].
 
 pub(crate) mod attempt;
 mod delivery;

@@ -1,4 +1,5 @@
-//! Which jobs could start now: open ones that are due, and new ones cut from the queues.
+//! Plans the jobs that could start now: open ones that are due to be sent again, and new ones cut from the lane's
+//! queues.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,20 +21,24 @@ use crate::{
 
 /// How long a few reports wait for more to share their job.
 const LINGER: Duration = Duration::from_secs(1);
-/// With many lists of runs, waits and ticks grow by their usual length for each this many, so that small jobs stay few.
+/// For each this many lists of runs that the lane gives, the driver's waits grow by their usual length. So a lane
+/// with many tasks or buckets does not make many tiny jobs.
 const LISTS_PER_SLOWDOWN: usize = 16;
+/// The most that those waits are multiplied by.
 const MAX_SLOWDOWN: usize = 4;
 /// While this many of a task's jobs wait to be resent, the only new ones are probes.
 const MAX_WAITING_JOBS: usize = 256;
 /// A task makes no new job while this many of its reports, or of its jobs, wait to be retried. The new reports would be
 /// too early as well, and in their queues they cost nothing until they are old enough for the Helper.
 const MAX_RETRIED_REPORTS: u64 = 250_000;
+/// See [`MAX_RETRIED_REPORTS`].
 const MAX_RETRIED_JOBS: usize = 4096;
 /// The wait between probes doubles from the first to the second.
 const PROBE_GAPS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(600)];
-/// Even a tiny job costs a request and a connection.
+/// The least that a job is charged to the memory for jobs. Even a tiny one costs a request and a connection.
 const MIN_JOB_CHARGE_BYTES: u64 = 128 << 10;
 
+/// Identifies a run from one listing of the lane's work to the next.
 type RunName = (TaskKey, QueueName, (u64, bool));
 
 fn name_of(task: TaskKey, stretch: &Stretch) -> RunName {
@@ -53,7 +58,8 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    pub fn charge(&self) -> u64 {
+    /// What the job counts for in its task's window and the node's memory.
+    pub(super) fn charge(&self) -> u64 {
         weight(self.count, self.bytes).max(MIN_JOB_CHARGE_BYTES)
     }
 
@@ -62,19 +68,21 @@ impl Plan {
     }
 }
 
+/// What earlier attempts at an open job have come to.
 #[derive(Default)]
 struct Failed {
     backoff: Backoff,
     is_refused: bool,
 }
 
-/// A report that is refused alone leaves only once the Helper accepts another job. So a task that has too many
-/// refused jobs still makes a new one now and then.
+/// When a task that has too many refused jobs may next make a new one. It must do so now and then, because a report
+/// that is refused alone is rejected only once the Helper has accepted another job.
 struct Probe {
     due: Instant,
     gap: Duration,
 }
 
+/// What a lane's driver remembers between two plans: the jobs and runs in use, failures, and lingering runs.
 #[derive(Default)]
 pub(super) struct Planner {
     busy_jobs: BTreeSet<JobId>,
@@ -88,7 +96,7 @@ pub(super) struct Planner {
 
 impl Planner {
     /// Each task's plans, most urgent first.
-    pub fn plan(
+    pub(super) fn plan(
         &mut self,
         core: &Core,
         now: Time,
@@ -102,15 +110,16 @@ impl Planner {
         work.iter().map(|(&task, work)| (task, self.plan_task(core, now, task, work, &lingered))).collect()
     }
 
-    pub fn slowdown(&self) -> u32 {
+    /// The factor by which the driver's waits grow. See [`LISTS_PER_SLOWDOWN`].
+    pub(super) fn slowdown(&self) -> u32 {
         (self.lists / LISTS_PER_SLOWDOWN).clamp(1, MAX_SLOWDOWN) as u32
     }
 
-    pub fn failures(&self, id: JobId) -> u32 {
+    pub(super) fn failures(&self, id: JobId) -> u32 {
         self.failed.get(&id).map_or(0, |failed| failed.backoff.failures())
     }
 
-    pub fn begin(&mut self, plan: &Plan) {
+    pub(super) fn begin(&mut self, plan: &Plan) {
         self.busy_jobs.insert(plan.id);
         self.busy_runs.extend(plan.run_names());
         if let Some(probe) = self.probes.get_mut(&plan.task).filter(|_| plan.stretches.is_some()) {
@@ -118,7 +127,7 @@ impl Planner {
         }
     }
 
-    pub fn end(&mut self, plan: &Plan, failure: Option<&Failure>) {
+    pub(super) fn end(&mut self, plan: &Plan, failure: Option<&Failure>) {
         self.busy_jobs.remove(&plan.id);
         plan.run_names().for_each(|name| _ = self.busy_runs.remove(&name));
         if let Some(failure) = failure {
@@ -128,7 +137,8 @@ impl Planner {
         }
     }
 
-    /// Open jobs come before new ones. Refused jobs come last, or a few would take all of a slowed task's turns.
+    /// One task's plans. Open jobs come before new ones. Refused jobs come last, or a few of them would fill the
+    /// narrow window of a slowed task.
     fn plan_task(
         &mut self,
         core: &Core,
@@ -214,11 +224,12 @@ fn has_too_many_retries(work: &TaskWork, now: Time) -> bool {
         || retries.map(|job| job.count).sum::<u64>() >= MAX_RETRIED_REPORTS
 }
 
-/// Reports are verified this many at a time, and fewer cost nearly as much.
+/// How many reports are verified at a time. Fewer cost nearly as much.
 const GROUP: u64 = 8;
-/// A job of the usual size holds too few reports of this length.
+/// Reports of this length are long: a job of the usual size would hold too few of them.
 const LONG_REPORT_BYTES: u64 = 32 << 10;
-/// A job's sum can be as long as a report, and both operators store it. This many reports make that a small part.
+/// How many long reports a job should hold. Its sum can be as long as a report, and both operators store it, so
+/// this makes the sum a small part of the cost.
 const WANTED_LONG_REPORTS: u64 = 48;
 /// A job of long reports may be this many times the usual size. Its request is still short, since the Leader's
 /// shares stay behind.
@@ -226,7 +237,7 @@ const MAX_OVERSIZE: u64 = 8;
 /// No job grows past this, whatever the settings say. Its sums must fit one entry, and so must its reports if it is moved.
 const MAX_JOB_BYTES: u64 = MAX_MIXED_JOB_BYTES;
 
-/// A job that is being put together.
+/// The size of a job that is being put together, which decides whether it takes another run.
 struct JobSize {
     bytes: u64,
     count: u64,

@@ -1,4 +1,8 @@
-//! x
+//! The checks before a job is sent: that the Helper holds the task as we do, and that a request of this size
+//! reaches it.
+//!
+//! Once a job may have reached the Helper it is [in doubt](super::delivery), and can no longer be changed safely.
+//! So whatever a test job can show is found out first.
 
 use std::sync::Arc;
 
@@ -23,15 +27,15 @@ pub(super) struct Preflight<'a> {
 
 impl<'a> Preflight<'a> {
     /// Tests the Helper, unless an earlier test stands. It fails if the task is paused, so that no job is made.
-    pub async fn test_helper(attempt: &'a Attempt, task: &'a Arc<KnownTask>) -> Result<Self, Failure> {
+    pub(super) async fn test_helper(attempt: &'a Attempt, task: &'a Arc<KnownTask>) -> Result<Self, Failure> {
         match attempt.context.contacts.of(task).finding(attempt.prober(task)?).await {
             Ok(Finding { agreement: Agreement::Differs(what), .. }) => Err(Failure::Paused(what)),
             tested => Ok(Self { attempt, task, tested }),
         }
     }
 
-    /// Whether a job of `stretches` could be sent as it is. If not, it is fixed with no send counted. Otherwise a
-    /// crash could leave it in doubt, too large to send and unsafe to halve.
+    /// Whether a job of `stretches` could be sent as it is. If not, it is created with no send counted. Otherwise a
+    /// crash could leave it in doubt, too large to send and unsafe to split.
     pub(super) async fn expects_send(&self, stretches: &[Stretch]) -> Result<bool, TransientError> {
         let Ok(finding) = &self.tested else { return Ok(false) };
         let count: usize = stretches.iter().map(|stretch| stretch.run.count as usize).sum();
@@ -41,7 +45,7 @@ impl<'a> Preflight<'a> {
             || matches!(contact.body_limit.admits(self.attempt.prober(self.task)?, bytes).await, Ok(true)))
     }
 
-    /// Whether to verify and send a job. One that is too large is halved here, before any work is spent on it.
+    /// Whether to verify and send a job. One that is too large is split here, before any work is spent on it.
     ///
     /// If the test failed, the job fails as it would have, but unsent. So an outage puts no further job in doubt.
     pub(super) async fn may_send(self, job: &Job, is_counted: bool) -> Result<bool, Failure> {
@@ -71,12 +75,12 @@ impl<'a> Preflight<'a> {
 /// What to do with a job, given its size.
 pub(super) enum Fit {
     Send,
-    /// It has been halved, or is no longer open.
+    /// It has been split, or is no longer open.
     Closed,
 }
 
-/// Halves a job that is too large, unless it is in doubt: then it can only be sent as it is.
-/// `is_counted` says that the lane has counted a send that this attempt has not made yet.
+/// Splits a job that is too large, unless it is in doubt: then it can only be sent as it is. `is_counted` says that
+/// the lane has counted a send that this attempt has not made yet.
 pub(super) async fn fit_to_body_limit(
     attempt: &Attempt,
     task: &Arc<KnownTask>,

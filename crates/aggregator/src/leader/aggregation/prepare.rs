@@ -1,4 +1,6 @@
-//! x
+//! The Leader's computation for one job: the request for the Helper, and the sums that follow from its response.
+//!
+//! This code is pure, and runs on compute threads. The same job always gives the same request.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -23,7 +25,7 @@ use crate::{
     limits::memory::Permit,
 };
 
-/// All that a job's request follows from, besides its task.
+/// An open job with its reports and keys: all that its request follows from, besides its task.
 pub(super) struct LoadedJob {
     pub job: Job,
     pub reports: Reports,
@@ -56,7 +58,8 @@ pub(super) struct Prepared {
 }
 
 impl Prepared {
-    pub fn new(
+    /// Decrypts the Leader's share of each report, begins its verification, and encodes the request.
+    pub(super) fn new(
         task: &KnownTask,
         id: JobId,
         loaded: &LoadedJob,
@@ -96,7 +99,7 @@ impl Prepared {
     }
 
     /// The job's outcome, given a verdict on each report that was sent.
-    pub fn outcome(self, id: JobId, verdicts: Verdicts, answered: bool) -> FinishJob {
+    pub(super) fn outcome(self, id: JobId, verdicts: Verdicts, answered: bool) -> FinishJob {
         let mut accepted = BTreeMap::<Bucket, Vec<usize>>::new();
         for at in verdicts.accepted {
             accepted.entry(self.members[at].bucket).or_default().push(at);

@@ -1,4 +1,7 @@
-//! Moves stuck reports to the end of the log, so that they do not keep settled ones on disk.
+//! Log compaction for a lane: copies stuck reports to the end of the log.
+//!
+//! The log is deleted only from its start, so a few pending reports there would keep all the finished ones after
+//! them on disk.
 
 use std::{sync::Arc, time::Duration};
 
@@ -16,11 +19,13 @@ use crate::{core::Core, error::TransientError, failure_watch::FailureWatch};
 
 /// How often the log is looked at while nothing needs moving.
 const CHECK_EVERY: Duration = Duration::from_secs(2);
-/// A move is worth it once the log holds this many times its unsettled reports, and this many jobs'
-/// worth besides. So moving adds at most a fraction to the writes, and a plain backlog never moves.
+/// A move is worth it once the log holds this many times the bytes of its pending reports, and [`PINNED_JOBS`]
+/// besides. So moving adds at most a fraction to the writes, and a plain backlog never moves.
 const PINNED_RATIO: u64 = 4;
+/// The slack that the log may always have, in jobs of the usual size.
 const PINNED_JOBS: u64 = 128;
 
+/// Keeps the lane's log compact. It runs on the lane's leader.
 pub(crate) async fn relocate_stuck_reports(context: Arc<JobContext>, lane: GroupId) {
     let JobContext { core, lanes, .. } = &*context;
     let mut watch = FailureWatch::new(core, format!("move the stuck reports of {lane}"));
@@ -32,6 +37,7 @@ pub(crate) async fn relocate_stuck_reports(context: Arc<JobContext>, lane: Group
     }
 }
 
+/// Moves the run or job that lies furthest back, if that is worth it. Returns whether it did.
 async fn move_oldest(core: &Core, lanes: &LaneClient, lane: GroupId) -> Result<bool, TransientError> {
     let backlog = core.read_stale(lane, &ReadBacklog).await?;
     let allowed = PINNED_RATIO * backlog.bytes + PINNED_JOBS * core.settings.job_bytes();

@@ -36,7 +36,7 @@ pub(super) struct RetryPolicy {
 }
 
 impl RetryPolicy {
-    pub fn new(
+    pub(super) fn new(
         core: &Core,
         cache: &MetadataCache,
         task: &Arc<KnownTask>,
@@ -54,13 +54,13 @@ impl RetryPolicy {
 
     /// Whether a report of `bucket` that the Helper rejected for `reason` is sent again. Retries end when
     /// the bucket's IDs are forgotten, since no Helper could then tell the report from a replay.
-    pub fn retries(&self, reason: Reason, bucket: Bucket) -> bool {
+    pub(super) fn retries(&self, reason: Reason, bucket: Bucket) -> bool {
         let is_remembered = |watermark| watermark < self.task.settings.remembers_until(bucket);
         reason == Reason::ReportTooEarly && self.watermark.is_some_and(is_remembered)
     }
 
     /// When to send a successor whose latest timestamp is `latest`. That lies ahead only if cluster time went back.
-    pub fn send_at(&self, latest: Time) -> Time {
+    pub(super) fn send_at(&self, latest: Time) -> Time {
         self.not_before.max(latest)
     }
 }
@@ -83,7 +83,7 @@ impl Filler {
     const PAYLOAD: [u8; 16] = [0; 16];
 
     /// The filler of a job that needs one. A DAP-09 job is named by its ID.
-    pub fn of(task: &Task, id: JobId, job: &Job) -> Option<Self> {
+    pub(super) fn of(task: &Task, id: JobId, job: &Job) -> Option<Self> {
         (task.draft.rules().job_naming == JobNaming::ByServer && job.retry_at.is_some()).then(|| {
             let id = ReportId(id.0);
             let mut metadata = Vec::new();
@@ -93,7 +93,7 @@ impl Filler {
     }
 
     /// The filler as it is sent, addressed to the same key as `model`, one of the job's reports.
-    pub fn init<'a>(&'a self, model: Init<'a>) -> Init<'a> {
+    pub(super) fn init<'a>(&'a self, model: Init<'a>) -> Init<'a> {
         let metadata = Metadata { id: self.id, time: Time(0), has_extensions: false, bytes: &self.metadata };
         let ciphertext = Ciphertext { payload: &Self::PAYLOAD, ..model.share.ciphertext };
         Init { share: ReportShare { metadata, public_share: &[], ciphertext }, message: &Self::MESSAGE }

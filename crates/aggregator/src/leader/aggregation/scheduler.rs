@@ -1,8 +1,8 @@
-//! Whose job starts next, when there is not room for all.
+//! Fair scheduling of planned jobs, when there is not room for all.
 //!
-//! Tasks take turns, each with its most urgent job. But the log is deleted only from its start, and urgent reports
-//! may lie anywhere in it. So a fixed part of the work goes to whatever lies furthest back, and a drain frees disk
-//! at no less than that part of its pace.
+//! Tasks go round robin, each with its most urgent job. But the log is deleted only from its start, and urgent
+//! reports may lie anywhere in it. So a third of the work goes to whatever lies furthest back, and a drain frees
+//! disk at no less than a third of its rate.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -13,28 +13,29 @@ use state::TaskKey;
 
 use super::planner::Plan;
 
-/// The bytes that tasks start in turn, for each byte that is started from the back of the log.
+/// The bytes that are started round robin, for each byte that is started from the back of the log.
 const ROUND_ROBIN_PER_OLDEST: i64 = 2;
 
 /// Why a job cannot start.
 pub(super) enum Full {
-    /// None of its task's can.
+    /// Its task's window is full, or the task is backing off.
     Task,
-    /// None can.
+    /// The node's memory for jobs is full.
     Node,
 }
 
+/// Where the round robin stands, from one call to the next.
 #[derive(Default)]
 pub(super) struct FairScheduler {
-    /// The first task to take its turn next time.
+    /// The task that goes first next time.
     next: TaskKey,
-    /// While this is positive, the turn is the oldest job's.
+    /// A deficit counter. While it is positive, the oldest job starts next.
     owed_bytes: i64,
 }
 
 impl FairScheduler {
     /// Offers the plans to `start`, which breaks if it has no room. Returns whether it took them all.
-    pub fn start_all(
+    pub(super) fn start_all(
         &mut self,
         plans: &BTreeMap<TaskKey, Vec<Plan>>,
         mut start: impl FnMut(&Plan) -> ControlFlow<Full>,

@@ -39,9 +39,13 @@ const FIRST_TRY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRIES_AT_ONCE: usize = 8;
 /// A retry that fails keeps its place for this long, which limits a task to 32 failed retries a second.
 const RETRY_SPACING: Duration = Duration::from_millis(250);
+/// The wait before a Helper that was unavailable is asked for its share again.
 const ASK_UNAVAILABLE_AFTER: Duration = Duration::from_secs(1);
+/// How much longer than its plaintext the Helper's encrypted share may be.
 const SHARE_SLACK_BYTES: usize = 4096;
+/// How long each of the Helper's addresses has to give its share.
 const SHARE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The wait before a Helper that has refused the batch is asked again.
 const ASK_REFUSED_AFTER: Duration = Duration::from_secs(10);
 
 /// The time until the next look at something that has been awaited `since`. The longer the wait, the rarer the looks.
@@ -61,7 +65,7 @@ pub(super) struct Limits {
 }
 
 impl Limits {
-    pub fn new(lane_steps: Arc<Semaphore>) -> Self {
+    pub(super) fn new(lane_steps: Arc<Semaphore>) -> Self {
         Self {
             batches: Semaphore::new(BATCHES_AT_ONCE),
             retries: Semaphore::new(RETRIES_AT_ONCE),
@@ -75,7 +79,7 @@ impl Limits {
 enum Step {
     /// Control or a lane is not ready, so the next step starts over.
     Stalled,
-    /// The batch is sealed, and some of its reports are not yet settled.
+    /// The batch is sealed, and some of its reports are still pending.
     Draining,
     /// The Helper gave no share, and is asked again after this long.
     HelperFailed(Duration),
@@ -114,7 +118,7 @@ impl Drop for BatchDriver {
 }
 
 impl BatchDriver {
-    pub fn new(
+    pub(super) fn new(
         context: Arc<BatchContext>,
         task: TaskKey,
         interval: Interval,
@@ -123,7 +127,7 @@ impl BatchDriver {
         Self { context, task, interval, aggregated, lanes: None, since: Instant::now(), alarm: None }
     }
 
-    pub async fn run(mut self, limits: Arc<Limits>) {
+    pub(super) async fn run(mut self, limits: Arc<Limits>) {
         let mut failures =
             FailureWatch::new(&self.context.core, format!("collect a batch of task {}", self.task.0));
         let mut last = Step::Stalled;
@@ -138,7 +142,7 @@ impl BatchDriver {
         }
     }
 
-    /// Goes as far as it can.
+    /// Takes the batch as far as it can go now, given how far the `last` step got.
     async fn step(&mut self, last: Step, limits: &Limits) -> Result<Step, TransientError> {
         // All of a task's draining batches share one census, where each would read sums of its own.
         if last == Step::Draining
@@ -196,6 +200,7 @@ impl BatchDriver {
         Ok(Some(lanes))
     }
 
+    /// Gets the Helper's share of the drained batch, and stores the result in control.
     async fn finish(&mut self, task: &KnownTask, sums: Sums) -> Result<Step, TransientError> {
         let core = &self.context.core;
         let interval = self.interval;

@@ -34,7 +34,7 @@ pub(crate) struct Fill {
 
 impl Fill {
     /// Whether only reports that are not yet stored could bring it to the task's minimum.
-    pub fn is_short(&self, task: &KnownTask) -> bool {
+    pub(crate) fn is_short(&self, task: &KnownTask) -> bool {
         self.aggregated + self.pending < task.dap().min_batch_size
     }
 }
@@ -53,7 +53,7 @@ pub(crate) struct Census {
 }
 
 impl Census {
-    pub fn fill(&self, interval: Interval) -> Fill {
+    pub(crate) fn fill(&self, interval: Interval) -> Fill {
         let before =
             |edge| self.running_totals.range(..edge).next_back().map_or(Fill::default(), |(_, &fill)| fill);
         let start = before(interval.start);
@@ -63,7 +63,7 @@ impl Census {
 
     /// Checks that no lane is missing, not even one that this node had not heard of. Only then can it show that an
     /// interval is short.
-    pub async fn check_complete(&self, core: &Core) -> Result<(), TransientError> {
+    pub(crate) async fn check_complete(&self, core: &Core) -> Result<(), TransientError> {
         match core.refresh().await?.metadata.placement.lanes().find(|lane| !self.lanes.contains(lane)) {
             Some(lane) => Err(TransientError::local(format!("{lane} has not given its counts"))),
             None => Ok(()),
@@ -81,7 +81,7 @@ pub(crate) struct Censuses {
 }
 
 impl Censuses {
-    pub fn new(core: &Arc<Core>) -> Self {
+    pub(crate) fn new(core: &Arc<Core>) -> Self {
         Self { core: core.clone(), slots: Default::default() }
     }
 

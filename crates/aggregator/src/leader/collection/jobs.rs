@@ -1,4 +1,7 @@
-//! The collector's side of a collection job: make it, poll it, delete it.
+//! Collection jobs, as a collector sees them: created, polled and deleted.
+//!
+//! A job is only a record in control that somebody waits for an interval. The work is done elsewhere, so any node
+//! can answer for any job.
 
 use std::{sync::Arc, time::Duration};
 
@@ -88,6 +91,7 @@ impl CollectionJobs {
         Ok(self.core.propose_idempotent(GroupId::CONTROL, &command).await??)
     }
 
+    /// Polls control for up to [`HOLD`]. It is `None` if there is no such job.
     async fn look(&self, task: &KnownTask, job: JobId) -> Result<Option<CollectionState>, RequestError> {
         let began = Instant::now();
         let mut judged = None;

@@ -1,4 +1,8 @@
-//! x
+//! Collection: from a collector's request to a stored result.
+//!
+//! [`jobs`] answers collectors on any node, and records their requests in control. On control's leader, a
+//! [`watcher`] waits until a requested interval has enough reports, going by a [`census`] of the lanes. A
+//! [`batch_driver`] then seals the batch and stores its result, which the collector's next poll finds.
 
 pub(crate) mod batch_driver;
 pub(crate) mod census;

@@ -1,7 +1,8 @@
 //! Watches the intervals that collectors wait for. It runs on control's leader.
 //!
-//! Each task has one watcher, which judges all of its intervals by one [`census`]. An interval with enough reports
-//! gets a [`BatchDriver`]. One that can never have enough is given up. The others cost a comparison each.
+//! Each task has one watcher, which judges all of its intervals by one [census](super::census). An interval with
+//! enough reports gets a [`BatchDriver`]. One that can never have enough is given up. The others cost a comparison
+//! each.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,15 +27,16 @@ use super::{
 };
 use crate::{error::TransientError, failure_watch::FailureWatch};
 
-/// How often a short agenda is read.
+/// How often the list of pending collections is read, while it is short.
 const PENDING_TICK: Duration = Duration::from_millis(100);
-/// A long agenda is read less often, by this for each interval, which keeps the reads below a hundredth of a core.
+/// What each pending interval adds to that wait. It keeps the reads below a hundredth of a core.
 const TICK_PER_INTERVAL: Duration = Duration::from_micros(50);
 /// How often a watcher looks at the time while none of its intervals has ended.
 const CLOCK_TICK: Duration = Duration::from_millis(500);
 /// How many batches, of all tasks, may be sealing or reading their lanes at once.
 const LANE_STEPS_AT_ONCE: usize = 32;
 
+/// Keeps one [`Watcher`] running for each task that has pending collections.
 pub(crate) async fn drive_batches(context: Arc<BatchContext>) {
     let core = &context.core;
     let mut watchers = BTreeMap::new();
@@ -60,7 +62,7 @@ pub(crate) async fn drive_batches(context: Arc<BatchContext>) {
     }
 }
 
-/// One task's intervals on the agenda, in order.
+/// One task's pending intervals, in order.
 type Intervals = Arc<[Interval]>;
 
 /// Watches one task's intervals, and owns their drivers.
@@ -151,7 +153,7 @@ impl Watcher {
                 .core
                 .propose(GroupId::CONTROL, &GiveUp { task: self.task, intervals: hopeless })
                 .await?;
-            // One of them may be asked for again before the agenda is next read, and is then as new.
+            // One of them may be asked for again before the list is next read, and is then as new.
             self.since = Instant::now();
         }
         Ok(())

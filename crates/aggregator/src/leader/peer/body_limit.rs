@@ -56,7 +56,7 @@ impl Known {
     }
 
     fn fail(&mut self, error: PeerError) {
-        // Jobs that were in flight together fail together, and that is one piece of news.
+        // Jobs that were in flight together fail together, so they count as one failure.
         if self.obstacle.as_ref().is_none_or(|(_, until)| *until <= Instant::now()) {
             self.failures += 1;
             self.failures_in_a_row += 1;
@@ -68,7 +68,7 @@ impl Known {
 
 impl BodyLimit {
     /// Whether a request of `bytes` gets through. Larger sizes are tested, a doubling at a time, as far as needed.
-    pub async fn admits(&self, prober: Prober<'_>, bytes: usize) -> Result<bool, PeerError> {
+    pub(crate) async fn admits(&self, prober: Prober<'_>, bytes: usize) -> Result<bool, PeerError> {
         if let Some(verdict) = self.known.lock().judge(bytes) {
             return verdict;
         }
@@ -96,26 +96,26 @@ impl BodyLimit {
     }
 
     /// Whether a request of `bytes` is known to get through.
-    pub fn has_passed(&self, bytes: usize) -> bool {
+    pub(crate) fn has_passed(&self, bytes: usize) -> bool {
         bytes <= self.known.lock().passes
     }
 
     /// Notes that the Helper has answered a real job of `bytes`.
-    pub fn note_answered(&self, bytes: usize) {
+    pub(crate) fn note_answered(&self, bytes: usize) {
         let mut known = self.known.lock();
         known.passes = known.passes.max(bytes);
     }
 
     /// Notes that a real job of `bytes` got a 413. A Helper may also limit what padding does not show, such as the
     /// number of reports.
-    pub fn note_too_large(&self, bytes: usize, refusal: PeerError) {
+    pub(crate) fn note_too_large(&self, bytes: usize, refusal: PeerError) {
         let mut known = self.known.lock();
         known.passes = known.passes.min(step_at_most(bytes - 1));
         known.fail(refusal);
     }
 
     /// Starts again from the size that needs no test.
-    pub fn forget(&self) {
+    pub(crate) fn forget(&self) {
         *self.known.lock() = Known::default();
     }
 }

@@ -1,4 +1,7 @@
-//! Requests to the Helper: which address to use, how to poll, and what an answer means.
+//! The HTTP client for a task's Helper: which address to use, how to poll, and what an answer means.
+//!
+//! Requests go to the least loaded address, and fail over to others. Each outcome says whether the Helper may have
+//! acted on the request, since a job that it may have counted must never change.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -20,22 +23,31 @@ use crate::{
 
 /// How many addresses one call tries before it fails.
 const MAX_ADDRESSES_TRIED: usize = 3;
-/// An address that failed is used only as a last resort for this long.
+/// How long an address that failed is used only as a last resort.
 const SHUN: Duration = Duration::from_secs(5);
 /// A node keeps to this many of the Helper's addresses while they work, so its connections are few.
 const NEAR_ADDRESSES: usize = 4;
+/// The shortest wait between two polls of a Helper that answers asynchronously.
 const POLL_GAP: Duration = Duration::from_millis(250);
 
+/// Why the Helper gave no answer to a request.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum PeerError {
-    /// Nothing is known to be wrong with the request.
+    /// It cannot be reached, or is overloaded or faulty. Nothing is known to be wrong with the request.
     #[error("{cause}")]
-    Unavailable { cause: String, retry_after: Option<Duration> },
+    Unavailable {
+        /// What went wrong, for a person to read.
+        cause: String,
+        /// How long the Helper has asked the Leader to wait.
+        retry_after: Option<Duration>,
+    },
+    /// It refused the request with a 4xx status, which repeating it will hardly change.
     #[error("{0}")]
     Refused(Problem),
 }
 
 impl PeerError {
+    /// [`Self::Unavailable`], with no wait asked for.
     pub fn unavailable(cause: impl ToString) -> Self {
         Self::Unavailable { cause: cause.to_string(), retry_after: None }
     }
@@ -99,6 +111,7 @@ struct Address {
     shunned_until: Option<Instant>,
 }
 
+/// Counts one request as in flight to an address, until it is dropped.
 struct InUse<'a> {
     addresses: &'a Addresses,
     url: &'a str,
@@ -138,18 +151,23 @@ impl Drop for InUse<'_> {
 
 /// A request that is safe to repeat.
 pub struct Call<'a> {
+    /// The task whose Helper is asked.
     pub task: &'a KnownTask,
+    /// The method of the first request. Polls use GET.
     pub method: Method,
-    /// Below `tasks/{task-id}/`.
+    /// The path below `tasks/{task-id}/`.
     pub resource: String,
+    /// The type of the body.
     pub media: Media,
+    /// The encoded request.
     pub body: Bytes,
-    /// For each address.
+    /// How long each address has, polls included.
     pub timeout: Duration,
 }
 
 /// What came of a call.
 pub struct Called<T = Response<Bytes>> {
+    /// The Helper's answer, or why there is none.
     pub outcome: Result<T, PeerError>,
     /// False only if each of the call's requests was refused, or found no connection.
     pub may_have_acted: bool,
@@ -160,7 +178,9 @@ pub struct Called<T = Response<Bytes>> {
 /// Whether a request is a real one, or is marked as a [test job](crate::test_job).
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
+    /// The Helper is to act on it.
     Real,
+    /// It only shows what the Helper would do.
     Test,
 }
 

@@ -1,7 +1,7 @@
 //! What this node has learned about each task's Helper: whether it holds the task as we do, whether its clock is
 //! right, and how large a job gets through to it.
 //!
-//! All of it comes from [test jobs](super::probe) and from the Helper's replies, so nothing that a client sends can
+//! All of it comes from [test jobs](super::prober) and from the Helper's replies, so nothing that a client sends can
 //! pause a task. None of it is stored: a node that restarts asks again.
 
 use std::{
@@ -65,12 +65,12 @@ impl Knowledge {
 }
 
 impl Contacts {
-    pub fn new(client: &Arc<HelperClient>) -> Self {
+    pub(crate) fn new(client: &Arc<HelperClient>) -> Self {
         Self { client: client.clone(), by_task: Mutex::default() }
     }
 
     /// What is known of the task's Helper. Nothing is, after a change to the task or its link.
-    pub fn of(self: &Arc<Self>, task: &Arc<KnownTask>) -> Arc<Contact> {
+    pub(crate) fn of(self: &Arc<Self>, task: &Arc<KnownTask>) -> Arc<Contact> {
         let mut contacts = self.by_task.lock();
         match contacts.get(&task.key) {
             Some(contact) if contact.holds_for(task) => return contact.clone(),
@@ -106,7 +106,7 @@ impl Contact {
     }
 
     /// What a test shows of the Helper. It is tested only if no earlier test still stands.
-    pub async fn finding(self: &Arc<Self>, prober: Prober<'_>) -> Result<Finding, PeerError> {
+    pub(crate) async fn finding(self: &Arc<Self>, prober: Prober<'_>) -> Result<Finding, PeerError> {
         let asked = Instant::now();
         if let Some(outcome) = self.standing(asked) {
             return outcome;
@@ -149,7 +149,7 @@ impl Contact {
     }
 
     /// Raises or ends the alarm about the Helper's clock, given the time in a reply that has just come.
-    pub fn compare_clocks(self: &Arc<Self>, helper_time: Option<Time>) {
+    pub(crate) fn compare_clocks(self: &Arc<Self>, helper_time: Option<Time>) {
         let skew =
             helper_time.zip(self.client.core.now()).and_then(|(theirs, ours)| test_job::skew(theirs, ours));
         let mut knowledge = self.knowledge.lock();
@@ -196,12 +196,12 @@ impl Contact {
     }
 
     /// Has the Helper tested again soon, because most reports of a job were rejected.
-    pub fn doubt(&self) {
+    pub(crate) fn doubt(&self) {
         self.knowledge.lock().is_doubted = true;
     }
 
     /// Has everything tested again before the next job. Whatever answers next may be another Helper, or a new proxy.
-    pub fn forget(&self) {
+    pub(crate) fn forget(&self) {
         self.knowledge.lock().tested = None;
         self.body_limit.forget();
     }

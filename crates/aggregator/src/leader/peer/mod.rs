@@ -1,4 +1,7 @@
-//! x
+//! The Leader's dealings with the other operator.
+//!
+//! [`client`] sends requests to a task's Helper. [`prober`] sends it test jobs, which risk no report, and
+//! [`contact`] and [`body_limit`] remember what those have shown.
 
 pub(crate) mod body_limit;
 pub(crate) mod client;

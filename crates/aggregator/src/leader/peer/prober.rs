@@ -35,7 +35,9 @@ pub enum Agreement {
 /// What a test job has shown.
 #[derive(Clone, Debug)]
 pub struct Finding {
+    /// Whether the Helper's copy of the task equals ours.
     pub agreement: Agreement,
+    /// The Helper's time, if its reply gave one.
     pub helper_time: Option<Time>,
     /// What each well-formed report adds to a job's request.
     pub report_bytes: usize,
@@ -44,11 +46,13 @@ pub struct Finding {
 /// Sends test jobs of one task.
 #[derive(Clone, Copy)]
 pub struct Prober<'a> {
+    /// Sends the requests.
     pub client: &'a HelperClient,
+    /// The task whose Helper is tested.
     pub task: &'a KnownTask,
     /// The test report's timestamp.
     pub now: Time,
-    /// For each request.
+    /// How long each request may take.
     pub timeout: Duration,
 }
 
@@ -180,6 +184,7 @@ impl Prober<'_> {
     }
 }
 
+/// Why a test shows nothing when the Helper's keys cannot be used.
 const NO_KEY: &str = "it offers no key that a test report can be encrypted to";
 
 /// The first key in a reply from `hpke_config` that this build can encrypt to.

@@ -1,4 +1,7 @@
-//! Answers an upload. The checks here need no public-key work, and success means that the report is durable.
+//! Admits or refuses each uploaded report, and waits until those that it admits are durable.
+//!
+//! The checks need no public-key work: a report is first decrypted in its aggregation job. Success means that a
+//! majority of a lane has synced the report, and that its bucket was open when the lane applied the entry.
 
 use std::sync::Arc;
 
@@ -215,7 +218,8 @@ impl Uploads {
     }
 }
 
-/// The Leader cannot see what a Helper's share holds, so it allows for any cipher suite and for extensions.
+/// The longest that one report may be. The Leader cannot see what the Helper's share holds, so it allows for any
+/// cipher suite and for extensions.
 fn max_report_bytes(task: &KnownTask) -> usize {
     task.verifier.report_len() + MAX_ENCAPSULATED_KEY_BYTES + HELPER_EXTENSIONS_BYTES
 }

@@ -1,4 +1,6 @@
-//! x
+//! Uploads: from a request's body to a durable entry in a lane's log.
+//!
+//! [`handler`] checks each report, [`report_writer`] stores those that pass, and [`refusals`] counts the rest.
 
 pub(crate) mod handler;
 pub(crate) mod refusals;

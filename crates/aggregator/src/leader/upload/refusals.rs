@@ -22,12 +22,13 @@ use crate::{
 /// Clients choose their timestamps, so a refusal gets a ledger row of its own only this many buckets before the
 /// oldest that the task admits, and [`BUCKETS_AHEAD`] after the newest.
 const BUCKETS_BEHIND: u64 = 1000;
+/// See [`BUCKETS_BEHIND`].
 const BUCKETS_AHEAD: u64 = 24;
 /// With this many counts unwritten, a refusal joins another bucket's count for its task and reason. That bounds
 /// the node's memory and the size of an entry.
 const MAX_UNWRITTEN: usize = 16_384;
 
-/// The counts that no lane is known to hold yet.
+/// This node's counts of refused uploads that no lane is known to hold yet.
 pub struct RefusalCounter {
     core: Arc<Core>,
     unwritten: Mutex<RefusalCounts>,
@@ -35,6 +36,7 @@ pub struct RefusalCounter {
     outbox: tokio::sync::Mutex<Outbox>,
 }
 
+/// Counts on their way to lanes. Each lot has a sender and a number, so a lane can ignore a repeat.
 #[derive(Default)]
 struct Outbox {
     sender: Option<[u8; 16]>,

@@ -1,9 +1,11 @@
-//! Gathers uploads into log entries, and finds a lane that will take each.
+//! The report write batcher: group commit of uploads into log entries, with hedged writes.
 //!
-//! An entry goes to a lane that this node leads or, while its traffic is light, to one that it shares
-//! with its neighbours. If that fails or is slow it goes to another too, and claims later remove the
-//! copy. A lane whose disks are down to their reserve refuses the entry, and is passed over for a
-//! moment. A report is refused for good only if no attempt can have stored it.
+//! An entry goes to a lane that this node leads or, while its traffic is light, to one that it shares with its
+//! neighbours. If that lane fails or is slow, the write is *hedged*: the entry goes to another lane too, and the
+//! first success answers the clients. Both copies may be stored, and the claims on their IDs later let only one
+//! count. A lane whose disks are down to their reserve refuses the entry, and is passed over for a moment.
+//!
+//! A report is refused for good only if no write can have stored it.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -32,25 +34,30 @@ use crate::{
 const MAX_CONCURRENT_WRITES: usize = 3;
 /// Each this many bytes of entries earn one byte of hedged writes.
 const BYTES_PER_HEDGED_BYTE: usize = 10;
-/// Many clients never retry, so an upload waits out an election or two before it is refused.
+/// How long an entry keeps trying lanes. Many clients never retry, so it waits out an election or two.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
-/// So the period between entries is at its longest from 4,000 reports a second.
+/// How much each report of an entry lengthens the period until the next entry. The period reaches
+/// [`LONGEST_PERIOD`] at 4,000 reports a second.
 const PERIOD_PER_REPORT: Duration = Duration::from_micros(250);
+/// The longest that a report waits for others to share its entry.
 const LONGEST_PERIOD: Duration = Duration::from_millis(10);
+/// An entry of this size is written at once.
 const FULL_BYTES: usize = 512 << 10;
-/// A lane that has not answered by then is slow.
+/// The least time that a lane has to answer before the write is hedged.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(60);
-/// While every lane is slow, a second offer only adds to the load. So a lane also gets this many times what
-/// entries have lately taken, up to the limit.
+/// A lane also gets this many times what entries have lately taken, since hedging only adds to the load while every
+/// lane is slow.
 const USUAL_WAITS: u32 = 4;
+/// The most that it gets in that way.
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The pause between a failed write and the next.
 const RETRY_GAP: Duration = Duration::from_millis(10);
 /// How long new entries go first to the lane that stood in for a slow one.
 const DETOUR: Duration = Duration::from_secs(1);
-/// Second offers may add a tenth to the bytes stored, in bursts of this. Under overload they add little.
+/// The most bytes of hedged writes that can be saved up. Under overload they add little.
 const HEDGE_BURST_BYTES: usize = 16 << 20;
-/// A job costs an entry on every shard however few its reports are. So nodes that take less than this in a
-/// second share one lane, and fill its jobs together.
+/// Nodes that take fewer bytes a second than this share one lane, and fill its jobs together. A job costs an entry
+/// on every shard, however few its reports are.
 const LIGHT_BYTES: f64 = 256_000.0;
 /// The shared lane changes this often, so that every node comes to store its part.
 const SHARED_LANE_SECS: u64 = 10;
@@ -58,8 +65,10 @@ const SHARED_LANE_SECS: u64 = 10;
 const FULL_LANE_SKIPPED_FOR: Duration = Duration::from_millis(250);
 const ALL_LANES_FULL: TransientError = TransientError::Busy("the backlog has filled the disks");
 
+/// Buffers admitted reports, and writes each buffer to a lane as one entry.
 pub(super) struct ReportWriteBatcher {
     batcher: Batcher<ReportBuffer>,
+    /// The memory for reports that are not yet durable.
     waiting: Budget,
 }
 
@@ -68,12 +77,15 @@ pub(crate) struct LaneRouter {
     routing: Mutex<Routing>,
 }
 
+/// What recent writes have shown about the lanes.
 struct Routing {
+    /// The lane that lately stood in for a slow one, and until when it is preferred.
     detour: Option<(GroupId, Instant)>,
+    /// A token bucket of bytes that may be spent on hedged writes.
     hedge_budget_bytes: usize,
-    /// How long the lanes that took recent entries needed for them.
+    /// A moving average of how long lanes took to store recent entries.
     usual_wait: Duration,
-    /// About a second's worth of the bytes stored, and when that was so.
+    /// The bytes stored, decaying exponentially over a second, and when that was last updated.
     recent_bytes: (f64, Instant),
     /// When each lane that lately had no room said so.
     full_lanes: BTreeMap<GroupId, Instant>,
@@ -90,6 +102,7 @@ impl Routing {
         self.usual_wait = usual - usual / weight + wait.min(2 * usual + MIN_HEDGE_DELAY) / weight;
     }
 
+    /// Counts `bytes` as stored, and returns whether this node's traffic is still light.
     fn is_light_after(&mut self, bytes: usize) -> bool {
         let (before, at) = self.recent_bytes;
         self.recent_bytes = (before * (-at.elapsed().as_secs_f64()).exp() + bytes as f64, Instant::now());
@@ -97,8 +110,9 @@ impl Routing {
     }
 }
 
+/// The reports for one entry.
 #[derive(Default)]
-pub struct ReportBuffer {
+pub(crate) struct ReportBuffer {
     /// Each queue's reports, still in the buffers that they arrived in.
     sections: BTreeMap<QueueKey, Vec<Bytes>>,
     bytes: usize,
@@ -109,7 +123,7 @@ pub struct ReportBuffer {
     opened: Option<Instant>,
 }
 
-/// What applying an entry found.
+/// What a lane found when it applied an entry of uploads: the state of each report's bucket.
 pub struct Applied {
     states: BTreeMap<QueueKey, BucketState>,
     /// No other attempt can have stored the reports.
@@ -127,7 +141,7 @@ impl Applied {
 }
 
 impl ReportWriteBatcher {
-    pub fn new(core: &Arc<Core>) -> Self {
+    pub(super) fn new(core: &Arc<Core>) -> Self {
         let routing = Mutex::new(Routing {
             detour: None,
             hedge_budget_bytes: HEDGE_BURST_BYTES,
@@ -143,7 +157,7 @@ impl ReportWriteBatcher {
     }
 
     /// Puts all of `reports`, which are parts of `buffer`, in one entry. Returns `None` if there are none.
-    pub fn submit<'a>(
+    pub(super) fn submit<'a>(
         &self,
         buffer: &Bytes,
         reports: impl Iterator<Item = (QueueKey, &'a [u8])> + Clone,
@@ -172,18 +186,19 @@ impl ReportWriteBatcher {
     }
 
     /// Whether a lane has taken an entry from this node within `span`.
-    pub fn has_stored_within(&self, span: Duration) -> bool {
+    pub(super) fn has_stored_within(&self, span: Duration) -> bool {
         self.batcher.context().routing.lock().last_stored.is_some_and(|stored| stored.elapsed() < span)
     }
 
     /// Stops passing over a lane that was found to have room again.
-    pub fn note_room_in(&self, lane: GroupId) {
+    pub(super) fn note_room_in(&self, lane: GroupId) {
         self.batcher.context().routing.lock().full_lanes.remove(&lane);
     }
 }
 
 impl LaneRouter {
-    /// Lanes that may have room, in the order to try them. A busy node's differ from its neighbours', so that detours spread.
+    /// The lanes that may have room, in the order to try them. A busy node's order differs from its neighbours', so
+    /// that detours spread.
     fn lanes(&self, core: &Core, cache: &MetadataCache, now: Time, bytes: usize) -> Vec<GroupId> {
         let mut lanes = cache.lanes.clone();
         let leading = core.env.groups.leading();
@@ -211,11 +226,13 @@ impl LaneRouter {
         lanes
     }
 
+    /// Takes `bytes` from the budget for hedged writes, if it has them.
     fn may_hedge(&self, bytes: usize) -> bool {
         let mut routing = self.routing.lock();
         routing.hedge_budget_bytes.checked_sub(bytes).map(|left| routing.hedge_budget_bytes = left).is_some()
     }
 
+    /// Writes an entry to the first of `lanes`, and to further ones while those before fail or are slow.
     async fn store(
         &self,
         core: &Core,

@@ -36,9 +36,11 @@ const UPLOAD_WAIT: Duration = Duration::from_secs(10);
 /// How far a stranger's body may fall behind the minimum rate before it is stalled. A distant sender pauses for
 /// round trips, so within these bounds it is allowed twice the longest pause that it has come back from.
 const MIN_UPLOAD_LAG: Duration = Duration::from_millis(200);
+/// See [`MIN_UPLOAD_LAG`].
 const MAX_UPLOAD_LAG: Duration = Duration::from_secs(1);
 /// The same for the peer and the collector, who stall only when their machine or link has failed.
 const AUTHORIZED_LAG: Duration = Duration::from_secs(5);
+/// What a stalled body is told when it must give its memory up.
 const STALLED: TransientError =
     TransientError::Busy("the body arrives too slowly, and other requests need its memory");
 
@@ -158,7 +160,7 @@ impl Progress {
     }
 }
 
-/// The body, and the permit for its memory.
+/// Reads a whole body of up to `limit` bytes, and returns it with the permit for its memory.
 pub(super) async fn read<B: Body<Data = Bytes> + Unpin>(
     budget: &BodyBudget,
     body: B,

@@ -1,4 +1,4 @@
-//! Replies, and the three ways to refuse a request.
+//! Building replies, and the problem document for each way in which a request can be refused.
 
 use bytes::Bytes;
 use dap::{Draft, Malformed, Media, Problem, ProblemType, Role, Task, TaskId};
@@ -13,8 +13,10 @@ use state::control::BatchError;
 
 use aggregator::{Core, RequestError, TransientError};
 
+/// A whole HTTP response.
 pub(crate) type Reply = Response<Bytes>;
 
+/// Why a request is answered with a problem document.
 pub(crate) enum Refusal {
     /// The request is at fault, and changed nothing.
     Problem(Problem),
@@ -99,12 +101,14 @@ impl Refusal {
     }
 }
 
+/// A reply with no body.
 pub(crate) fn empty(status: StatusCode) -> Reply {
     let mut reply = Reply::default();
     *reply.status_mut() = status;
     reply
 }
 
+/// A reply that holds one of DAP's messages.
 pub(crate) fn message(status: StatusCode, draft: Draft, media: Media, body: impl Into<Bytes>) -> Reply {
     let mut reply = empty(status).map(|_| body.into());
     reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(media.name(draft)));

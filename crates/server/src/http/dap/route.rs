@@ -1,4 +1,4 @@
-//! The resources of both drafts, and what each method does to them.
+//! DAP's resources, and what each method does to them under each draft.
 
 use std::sync::Arc;
 
@@ -8,6 +8,7 @@ use http::Method;
 
 use super::reply::Refusal;
 
+/// What a request's URL names.
 pub(super) struct Route {
     pub(super) draft: Draft,
     /// Only `hpke_config` can be without one.
@@ -15,6 +16,7 @@ pub(super) struct Route {
     pub(super) resource: Resource,
 }
 
+/// A resource of DAP. One with an ID is a single job or share, and one without is their collection.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Resource {
     HpkeConfig,
@@ -24,6 +26,7 @@ pub(super) enum Resource {
     Shares(Option<JobId>),
 }
 
+/// What a request asks for. A job that is created has an ID only if the draft has the requester choose it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Action {
     Upload,
@@ -38,6 +41,7 @@ pub(super) enum Action {
 }
 
 impl Route {
+    /// Finds the resource at `path`. Only `hpke_config` reads the `query`.
     pub(super) fn parse(path: &str, query: Option<&str>) -> Result<Self, Problem> {
         let unknown =
             || Problem::plain(404, "DAP resources are under /v09/ and /v18/, and this is none of them");
@@ -69,6 +73,7 @@ impl Route {
         Ok(Self { draft, task, resource })
     }
 
+    /// What `method` does to this resource, or why it is not allowed.
     pub(super) fn action(&self, method: &Method) -> Result<Action, Refusal> {
         use {JobNaming::*, Resource::*};
         let pick = |actions: &[(&str, Action)], allowed| {
