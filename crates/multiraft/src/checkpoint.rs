@@ -1,6 +1,6 @@
 //! A replica's checkpoints on disk.
 //!
-//! Each is a directory named for its last index, holding a `manifest`, the machine's sealed `state`, and its
+//! Each is a directory named for its last index, holding a `manifest`, the machine's encrypted `state`, and its
 //! `files`. The newest is for restart. An older one, before everything that the machine still needs from the
 //! log, is the Raft snapshot. Those between are there to take its place as the machine catches up.
 
@@ -35,7 +35,7 @@ pub struct Checkpoint {
 }
 
 /// A checkpoint being written or received.
-pub struct Draft(Scratch);
+pub struct StagedCheckpoint(Scratch);
 
 impl Manifest {
     pub fn meta(&self) -> SnapshotMeta {
@@ -87,11 +87,11 @@ impl Checkpoint {
     }
 }
 
-impl Draft {
+impl StagedCheckpoint {
     pub fn new(disk: &Disk) -> io::Result<Self> {
-        let draft = Self(disk.scratch()?);
-        fs::create_dir(draft.files_dir())?;
-        Ok(draft)
+        let staged = Self(disk.scratch()?);
+        fs::create_dir(staged.files_dir())?;
+        Ok(staged)
     }
 
     pub fn files_dir(&self) -> PathBuf {

@@ -17,7 +17,7 @@ use crate::disk::{Disk, files};
 use crate::message::{self, Refusal, Request};
 use crate::node::Node;
 use crate::raft::{ReplicaId, is_quorum};
-use crate::route::{self, Errand};
+use crate::route::{self, Operation};
 use crate::{
     Config, Directory, Entry, Error, GroupId, KeyPin, MAX_ENTRY_BYTES, Machines, Need, NodeId, ReplicaStatus,
 };
@@ -95,13 +95,13 @@ impl Host {
     /// proposes again after an attempt whose outcome is unknown. Dropping the future leaves the outcome unknown.
     pub async fn propose(&self, group: GroupId, entry: Entry, timeout: Duration) -> Result<Bytes, Error> {
         check_size(entry.size_bytes())?;
-        route::run(&self.node, group, Errand::Propose(entry), timeout).await
+        route::run(&self.node, group, Operation::Propose(entry), timeout).await
     }
 
     /// Queries the leader's machine, from any node. The answer reflects every entry committed before the call.
     pub async fn read(&self, group: GroupId, query: Bytes, timeout: Duration) -> Result<Bytes, Error> {
         check_size(query.len())?;
-        route::run(&self.node, group, Errand::Read(query, None), timeout).await
+        route::run(&self.node, group, Operation::Read(query, None), timeout).await
     }
 
     /// As [`Self::read`], but the leader answers only if it would take an entry that has this need.
@@ -113,7 +113,7 @@ impl Host {
         timeout: Duration,
     ) -> Result<Bytes, Error> {
         check_size(query.len())?;
-        route::run(&self.node, group, Errand::Read(query, Some(need)), timeout).await
+        route::run(&self.node, group, Operation::Read(query, Some(need)), timeout).await
     }
 
     /// Sets, once, the disk's reserve and what says which entries must leave it alone. That must not block.
@@ -158,10 +158,11 @@ impl Host {
     /// Whether a quorum of the group's voters is in service on other nodes than `node`, by the newest membership that
     /// its wanted nodes tell of. It asks in two rounds, each of at most `timeout`.
     pub async fn has_quorum_without(&self, group: GroupId, node: NodeId, timeout: Duration) -> bool {
-        let ask =
-            async |other| tokio::time::timeout(timeout, self.node.standing_of(other, group)).await.ok()?.ok();
+        let ask = async |other| {
+            tokio::time::timeout(timeout, self.node.recovery_status_of(other, group)).await.ok()?.ok()
+        };
         let wanted = join_all(self.directory().wanted(group).iter().copied().map(&ask)).await;
-        let memberships = wanted.into_iter().flatten().map(|standing| standing.membership);
+        let memberships = wanted.into_iter().flatten().map(|status| status.membership);
         let Some(newest) = memberships.max_by_key(|stored| *stored.log_id()) else { return false };
         let others = newest.voter_ids().map(|voter| voter.node).filter(|&other| other != node);
         let answers = join_all(others.map(&ask)).await;

@@ -19,16 +19,16 @@ pub enum Request {
     Clock,
     /// Answered with a `Directory`.
     Directory,
-    /// "I lead these groups." Answered with a `Result<Echo, Refusal>` for each. The reply's blob is the node's
+    /// "I lead these groups." Answered with a `Result<HeartbeatAck, Refusal>` for each. The reply's blob is the node's
     /// `Room`, which 0.1.0 neither sends nor reads.
-    Beat(Vec<Claim>),
-    /// Answered with the `Standing` of whichever replica of the group the node has.
-    Ask {
+    Heartbeats(Vec<Heartbeat>),
+    /// Answered with the `RecoveryStatus` of whichever replica of the group the node has.
+    RecoveryStatus {
         group: GroupId,
         asker: NodeId,
     },
     /// Makes an empty learner. Answered with its `ReplicaId`.
-    Enlist(GroupId, Roster),
+    AddLearner(GroupId, CommittedMembers),
     /// The blobs are the entry's head and body. The reply's blob is the machine's.
     Propose(Forward),
     /// The blob is the query. The reply's blob is the machine's. A second blob is a `Need` that the group's disks
@@ -42,7 +42,7 @@ pub enum Request {
     /// The blob is for the program that runs the node, and the reply's blob is from it.
     Call,
     /// Answered with whether the node keeps any files of the group, damaged ones included.
-    Keeps(GroupId),
+    HasFiles(GroupId),
     /// "Will you use this format version?" With `mark`, a node that will first marks its data directory. Answered with
     /// the node's `KeyPin`. Release 0.1.0 calls this a bad request, which is its no.
     Format {
@@ -97,14 +97,14 @@ pub enum Refusal {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Claim {
+pub struct Heartbeat {
     pub group: GroupId,
     pub to: ReplicaId,
     pub vote: Vote,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Echo {
+pub struct HeartbeatAck {
     /// Whether the replica's stored vote is the claimed one.
     pub follows: bool,
     /// Whether it could take over: it is recovered, and its disk works.
@@ -114,7 +114,7 @@ pub struct Echo {
 
 /// Where a replica stands, as a recovering one needs to know it.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Standing {
+pub struct RecoveryStatus {
     pub id: ReplicaId,
     pub term: u64,
     /// Its own log's last entry, synced or not.
@@ -124,12 +124,12 @@ pub struct Standing {
     pub counts: bool,
     /// Whether its own disk may be an old copy.
     pub recovering: bool,
-    pub roster: Roster,
+    pub committed: CommittedMembers,
 }
 
 /// A group's voters and learners as of a committed entry.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Roster {
+pub struct CommittedMembers {
     pub at: Option<LogId>,
     pub members: Vec<ReplicaId>,
 }
@@ -140,11 +140,11 @@ pub struct Append {
     pub vote: Vote,
     previous: Option<LogId>,
     committed: Option<LogId>,
-    entries: Vec<(LogId, Outline)>,
+    entries: Vec<(LogId, PayloadKind)>,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Outline {
+enum PayloadKind {
     Blank,
     Normal,
     Membership(Membership),
@@ -154,11 +154,11 @@ impl Append {
     pub fn split(request: AppendEntriesRequest<Types>) -> (Self, Vec<Bytes>) {
         let mut blobs = Vec::with_capacity(2 * request.entries.len());
         let outline = |entry: LogEntry| match entry.payload {
-            EntryPayload::Blank => (entry.log_id, Outline::Blank),
-            EntryPayload::Membership(membership) => (entry.log_id, Outline::Membership(membership)),
+            EntryPayload::Blank => (entry.log_id, PayloadKind::Blank),
+            EntryPayload::Membership(membership) => (entry.log_id, PayloadKind::Membership(membership)),
             EntryPayload::Normal(Entry { head, body }) => {
                 blobs.extend([head, body]);
-                (entry.log_id, Outline::Normal)
+                (entry.log_id, PayloadKind::Normal)
             }
         };
         let entries = request.entries.into_iter().map(outline).collect();
@@ -177,9 +177,9 @@ impl Append {
         let mut blobs = blobs.into_iter();
         let fill = |(log_id, outline)| {
             let payload = match outline {
-                Outline::Blank => EntryPayload::Blank,
-                Outline::Membership(membership) => EntryPayload::Membership(membership),
-                Outline::Normal => {
+                PayloadKind::Blank => EntryPayload::Blank,
+                PayloadKind::Membership(membership) => EntryPayload::Membership(membership),
+                PayloadKind::Normal => {
                     EntryPayload::Normal(Entry { head: blob(&mut blobs)?, body: blob(&mut blobs)? })
                 }
             };

@@ -10,9 +10,9 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
-use crate::disk::{Alarm, Disk, Fault, files};
+use crate::disk::{Disk, Fault, FaultLatch, files};
 use crate::log::Store;
-use crate::message::{self, Refusal, Request, Roster, Standing};
+use crate::message::{self, CommittedMembers, RecoveryStatus, Refusal, Request};
 use crate::net::Net;
 use crate::raft::ReplicaId;
 use crate::replica::{Exit, Replica, awaited};
@@ -114,7 +114,7 @@ impl Node {
         {
             self.net.set_address(*node, address.clone());
         }
-        self.net.shun(&new.removed);
+        self.net.exclude(&new.removed);
         self.net.pin(&new.pins);
         *current = Arc::new(new);
         drop(current);
@@ -203,8 +203,8 @@ impl Node {
     ) -> bool {
         let mut opened = Some(opened);
         while !stop.is_cancelled() {
-            let alarm = Alarm::new(group, self.disk.clone());
-            let replica = alarm.check(Box::pin(Replica::open(self, group, alarm.clone())).await);
+            let latch = FaultLatch::new(group, self.disk.clone());
+            let replica = latch.check(Box::pin(Replica::open(self, group, latch.clone())).await);
             if let Ok(replica) = &replica {
                 self.set_state(group, State::Open(replica.clone()));
             }
@@ -222,7 +222,7 @@ impl Node {
                     }
                     exit
                 }
-                None => Some(Exit::Fault(alarm.silence())),
+                None => Some(Exit::Fault(latch.silence())),
             };
             match exit {
                 None | Some(Exit::Restart) => {}
@@ -270,11 +270,13 @@ impl Node {
             let directory = self.directory();
             let wanted = directory.wanted(group);
             for &other in wanted.iter().filter(|_| !wanted.contains(&self.id)) {
-                let Ok(Standing { roster, membership, .. }) = self.standing_of(other, group).await else {
+                let Ok(RecoveryStatus { committed, membership, .. }) =
+                    self.recovery_status_of(other, group).await
+                else {
                     continue;
                 };
-                let is_settled = roster.members.len() >= wanted.len()
-                    && roster.members.iter().all(|member| wanted.contains(&member.node));
+                let is_settled = committed.members.len() >= wanted.len()
+                    && committed.members.iter().all(|member| wanted.contains(&member.node));
                 // The group does not settle while it waits for these very files to go.
                 let is_awaited = matches!(self.state(group), Some(State::Damaged | State::Stranded))
                     && awaited(&membership).contains(&self.id)
@@ -286,11 +288,11 @@ impl Node {
         }
     }
 
-    pub async fn standing_of(&self, node: NodeId, group: GroupId) -> Result<Standing, Refusal> {
+    pub async fn recovery_status_of(&self, node: NodeId, group: GroupId) -> Result<RecoveryStatus, Refusal> {
         if node == self.id {
             return Ok(self.replica(group)?.answer_inquiry(self.id));
         }
-        message::call(&self.net, node, &Request::Ask { group, asker: self.id }).await
+        message::call(&self.net, node, &Request::RecoveryStatus { group, asker: self.id }).await
     }
 
     /// Answers whether this node will use a format version, and with `mark` commits its data directory to it.
@@ -306,7 +308,7 @@ impl Node {
 
     pub async fn mark_format(&self, version: u8) -> io::Result<()> {
         let (disk, id) = (self.disk.clone(), self.id);
-        self.disk.chores.run(move || disk.mark_format(id, version)).await
+        self.disk.background.run(move || disk.mark_format(id, version)).await
     }
 
     /// Whether files of the group may be on disk, where the next start would find them.
@@ -315,11 +317,15 @@ impl Node {
     }
 
     /// Makes an empty learner on a leader's order, in place of a replica that is damaged or no longer a member.
-    pub async fn enlist(self: &Arc<Self>, group: GroupId, roster: Roster) -> Result<ReplicaId, Refusal> {
+    pub async fn add_learner(
+        self: &Arc<Self>,
+        group: GroupId,
+        committed: CommittedMembers,
+    ) -> Result<ReplicaId, Refusal> {
         let _lifecycle = self.lifecycle.lock().await;
         let may_replace = match self.state(group) {
             None | Some(State::Damaged | State::Stranded) => true,
-            Some(State::Open(replica)) => replica.is_removed_by(&roster),
+            Some(State::Open(replica)) => replica.is_removed_by(&committed),
             Some(State::Closed | State::Halted(_)) => false,
         };
         if !may_replace

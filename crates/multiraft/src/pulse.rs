@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use tokio::time::MissedTickBehavior;
 
 use crate::disk::{Room, files};
-use crate::message::{Claim, Echo, Refusal, Request, decode_reply};
+use crate::message::{Heartbeat, HeartbeatAck, Refusal, Request, decode_reply};
 use crate::net::{Class, Packet};
 use crate::node::Node;
 use crate::{Directory, NodeId};
@@ -36,8 +36,8 @@ async fn tick(node: &Node) {
             Some(peer) = beats.next() => drop(awaited.take(&peer)),
             _ = ticks.tick() => {
                 node.net.tick();
-                let due = collect_claims(node).into_iter().filter(|(peer, _)| awaited.insert(*peer));
-                beats.extend(due.map(|(peer, claims)| beat(node, peer, claims)));
+                let due = collect_heartbeats(node).into_iter().filter(|(peer, _)| awaited.insert(*peer));
+                beats.extend(due.map(|(peer, heartbeats)| beat(node, peer, heartbeats)));
                 node.publish_leading();
             }
             () = node.new_term.notified() => {
@@ -48,30 +48,30 @@ async fn tick(node: &Node) {
     }
 }
 
-fn collect_claims(node: &Node) -> BTreeMap<NodeId, Vec<Claim>> {
+fn collect_heartbeats(node: &Node) -> BTreeMap<NodeId, Vec<Heartbeat>> {
     let directory = node.directory();
-    let mut claims = BTreeMap::<_, Vec<_>>::new();
+    let mut heartbeats = BTreeMap::<_, Vec<_>>::new();
     for replica in node.open_replicas() {
-        for claim in replica.tick(directory.wanted(replica.group), &node.disk) {
-            claims.entry(claim.to.node).or_default().push(claim);
+        for heartbeat in replica.tick(directory.wanted(replica.group), &node.disk) {
+            heartbeats.entry(heartbeat.to.node).or_default().push(heartbeat);
         }
     }
-    claims
+    heartbeats
 }
 
-async fn beat(node: &Node, peer: NodeId, claims: Vec<Claim>) -> NodeId {
+async fn beat(node: &Node, peer: NodeId, heartbeats: Vec<Heartbeat>) -> NodeId {
     if !node.net.knows(peer) {
         node.seek_directory();
     }
-    let request = Packet::new(&Request::Beat(claims.clone()), Vec::new());
+    let request = Packet::new(&Request::Heartbeats(heartbeats.clone()), Vec::new());
     let reply = node.net.call(peer, Class::Urgent, request).await.ok();
     let room = reply.as_ref().and_then(|reply| postcard::from_bytes::<Room>(reply.blobs.first()?).ok());
-    let echoes = reply.and_then(|reply| decode_reply::<Vec<Result<Echo, Refusal>>>(&reply).ok());
-    let mut echoes = echoes.unwrap_or_default().into_iter();
-    for claim in &claims {
-        let echo = echoes.next().unwrap_or(Err(Refusal::NotSent));
-        if let Ok(replica) = node.replica(claim.group) {
-            replica.hear_echo(claim, echo, room);
+    let acks = reply.and_then(|reply| decode_reply::<Vec<Result<HeartbeatAck, Refusal>>>(&reply).ok());
+    let mut acks = acks.unwrap_or_default().into_iter();
+    for heartbeat in &heartbeats {
+        let ack = acks.next().unwrap_or(Err(Refusal::NotSent));
+        if let Ok(replica) = node.replica(heartbeat.group) {
+            replica.hear_ack(heartbeat, ack, room);
         }
     }
     peer

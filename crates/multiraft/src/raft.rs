@@ -16,7 +16,7 @@ openraft::declare_raft_types!(
         D = Entry,
         R = Bytes,
         NodeId = ReplicaId,
-        Node = Seat,
+        Node = MemberInfo,
         LeaderId = openraft::impls::leader_id_std::LeaderId<u64, ReplicaId>,
 );
 
@@ -26,7 +26,7 @@ pub type LogEntry = alias::EntryOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
 pub type Membership = alias::MembershipOf<Types>;
 pub type StoredMembership = alias::StoredMembershipOf<Types>;
-pub type Change = ChangeMembers<ReplicaId, Seat>;
+pub type Change = ChangeMembers<ReplicaId, MemberInfo>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 
 /// A replica's identity. A node whose disk comes back empty or damaged gets a new one, so it can never be
@@ -54,7 +54,7 @@ impl fmt::Display for ReplicaId {
 
 /// What a membership holds beside each identity.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct MemberInfo {
     /// The nodes that have yet to confirm the group's last move.
     pub awaited: BTreeSet<NodeId>,
 }

@@ -17,13 +17,18 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(40);
 /// Keeps a deadline within what `Instant` can hold.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
-pub enum Errand {
+pub enum Operation {
     Propose(Entry),
     /// With a need, the leader answers only if it would admit an entry that has it.
     Read(Bytes, Option<Need>),
 }
 
-pub async fn run(node: &Node, group: GroupId, errand: Errand, timeout: Duration) -> Result<Bytes, Error> {
+pub async fn run(
+    node: &Node,
+    group: GroupId,
+    operation: Operation,
+    timeout: Duration,
+) -> Result<Bytes, Error> {
     let deadline = Instant::now() + timeout.min(LONGEST_TIMEOUT);
     let local_leader = || node.replica(group).ok().and_then(|replica| replica.leader());
     let (mut tried, mut hint, mut pause) = (Vec::new(), node.routes.lock().get(&group).copied(), FIRST_PAUSE);
@@ -46,19 +51,19 @@ pub async fn run(node: &Node, group: GroupId, errand: Errand, timeout: Duration)
             tried.clear();
             continue;
         };
-        match attempt(node, target, group, &errand, deadline, &unreachable).await {
+        match attempt(node, target, group, &operation, deadline, &unreachable).await {
             Ok(reply) => {
                 node.routes.lock().insert(group, target);
                 return Ok(reply);
             }
             Err(Refusal::Failed(cause)) => return Err(Error::Refused(cause)),
-            Err(Refusal::Unknown(cause)) if matches!(errand, Errand::Propose(_)) => {
+            Err(Refusal::Unknown(cause)) if matches!(operation, Operation::Propose(_)) => {
                 node.routes.lock().remove(&group);
                 return Err(Error::Unknown(cause));
             }
             Err(Refusal::NotLeader(leader)) => (hint, last) = (leader, Refusal::NotLeader(leader)),
             Err(Refusal::NotSent) if !unreachable.contains(&target) => {
-                // Those who named it as the leader can now be asked to pass the errand on.
+                // Those who named it as the leader can now be asked to pass the operation on.
                 tried.clone_from(&unreachable);
                 unreachable.push(target);
                 last = Refusal::NotSent;
@@ -74,12 +79,12 @@ pub async fn run(node: &Node, group: GroupId, errand: Errand, timeout: Duration)
     Err(Error::Refused(format!("group {group}: {last}")))
 }
 
-/// Does another node's errand. It goes one hop further if that node cannot reach the leader and this one can.
-pub async fn receive(node: &Node, forward: Forward, errand: Errand) -> Result<Bytes, Refusal> {
+/// Does another node's operation. It goes one hop further if that node cannot reach the leader and this one can.
+pub async fn receive(node: &Node, forward: Forward, operation: Operation) -> Result<Bytes, Refusal> {
     let deadline = Instant::now() + forward.timeout;
-    match attempt(node, node.id, forward.group, &errand, deadline, &[]).await {
+    match attempt(node, node.id, forward.group, &operation, deadline, &[]).await {
         Err(Refusal::NotLeader(Some(leader))) if forward.unreachable.contains(&leader) => {
-            match attempt(node, leader, forward.group, &errand, deadline, &[]).await {
+            match attempt(node, leader, forward.group, &operation, deadline, &[]).await {
                 // The sender would take this to be about its own link.
                 Err(Refusal::NotSent) => Err(Refusal::NotLeader(None)),
                 outcome => outcome,
@@ -93,19 +98,19 @@ async fn attempt(
     node: &Node,
     target: NodeId,
     group: GroupId,
-    errand: &Errand,
+    operation: &Operation,
     deadline: Instant,
     unreachable: &[NodeId],
 ) -> Result<Bytes, Refusal> {
     if target == node.id {
         let replica = node.replica(group)?;
-        return match errand {
-            Errand::Propose(entry) => {
+        return match operation {
+            Operation::Propose(entry) => {
                 let need = node.need_of.get().and_then(|need_of| need_of(group, entry));
                 need.map_or(Ok(()), |need| replica.admit(need))?;
                 replica.propose(entry.clone(), deadline).await
             }
-            Errand::Read(query, need) => {
+            Operation::Read(query, need) => {
                 need.map_or(Ok(()), |need| replica.admit(need))?;
                 replica.read(query.clone(), deadline).await
             }
@@ -117,11 +122,11 @@ async fn attempt(
     // The other node gives up a little sooner, so that a definite refusal arrives in time.
     let timeout = deadline.saturating_duration_since(Instant::now()).mul_f64(0.9);
     let forward = Forward { group, timeout, unreachable: unreachable.to_vec() };
-    let request = match errand {
-        Errand::Propose(Entry { head, body }) => {
+    let request = match operation {
+        Operation::Propose(Entry { head, body }) => {
             Packet::new(&Request::Propose(forward), vec![head.clone(), body.clone()])
         }
-        Errand::Read(query, need) => {
+        Operation::Read(query, need) => {
             let blobs = [query.clone()].into_iter().chain(need.as_ref().map(to_blob));
             Packet::new(&Request::Read(forward), blobs.collect())
         }

@@ -6,10 +6,10 @@ use std::time::SystemTime;
 use bytes::Bytes;
 
 use crate::Entry;
-use crate::message::{Claim, Refusal, Request, blob, reply, to_blob};
+use crate::message::{Heartbeat, Refusal, Request, blob, reply, to_blob};
 use crate::net::{Credential, Packet};
 use crate::node::Node;
-use crate::route::{self, Errand};
+use crate::route::{self, Operation};
 
 pub async fn answer(node: Arc<Node>, peer: Credential, request: Packet) -> Packet {
     dispatch(&node, peer, request).await.unwrap_or_else(|refusal| reply::<()>(Err(refusal)))
@@ -33,22 +33,25 @@ async fn dispatch(
         Request::Raft { group, to, message } => node.replica_named(group, to)?.receive(message, blobs).await,
         Request::Clock => Ok(reply(Ok(SystemTime::now()))),
         Request::Directory => Ok(reply(Ok(node.directory()))),
-        Request::Beat(claims) => {
+        Request::Heartbeats(heartbeats) => {
             let room = node.disk.room();
-            let echo = |claim: &Claim| {
-                node.replica_named(claim.group, claim.to)?.answer_claim(claim, room.is_healthy)
+            let ack = |heartbeat: &Heartbeat| {
+                node.replica_named(heartbeat.group, heartbeat.to)?
+                    .answer_heartbeat(heartbeat, room.is_healthy)
             };
-            let echoes: Vec<_> = claims.iter().map(echo).collect();
-            Ok(Packet::new(&Ok::<_, Refusal>(echoes), vec![to_blob(&room)]))
+            let acks: Vec<_> = heartbeats.iter().map(ack).collect();
+            Ok(Packet::new(&Ok::<_, Refusal>(acks), vec![to_blob(&room)]))
         }
-        Request::Ask { group, asker } => Ok(reply(Ok(node.replica(group)?.answer_inquiry(asker)))),
-        Request::Keeps(group) => Ok(reply(Ok(node.keeps(group)))),
+        Request::RecoveryStatus { group, asker } => Ok(reply(Ok(node.replica(group)?.answer_inquiry(asker)))),
+        Request::HasFiles(group) => Ok(reply(Ok(node.keeps(group)))),
         Request::Format { version, mark } => Ok(reply(node.agree_to(version, mark).await)),
-        Request::Enlist(group, roster) => Ok(reply(Box::pin(node.enlist(group, roster)).await)),
+        Request::AddLearner(group, committed) => {
+            Ok(reply(Box::pin(node.add_learner(group, committed)).await))
+        }
         Request::Propose(forward) => {
             let mut blobs = blobs.into_iter();
             let entry = Entry { head: blob(&mut blobs)?, body: blob(&mut blobs)? };
-            route::receive(node, forward, Errand::Propose(entry)).await.map(with_blob)
+            route::receive(node, forward, Operation::Propose(entry)).await.map(with_blob)
         }
         Request::Call => {
             let call = blob(&mut blobs.into_iter())?;
@@ -58,7 +61,7 @@ async fn dispatch(
             let mut blobs = blobs.into_iter();
             let query = blob(&mut blobs)?;
             let need = blobs.next().and_then(|need| postcard::from_bytes(&need).ok());
-            route::receive(node, forward, Errand::Read(query, need)).await.map(with_blob)
+            route::receive(node, forward, Operation::Read(query, need)).await.map(with_blob)
         }
     }
 }

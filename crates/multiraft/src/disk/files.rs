@@ -1,6 +1,6 @@
 //! Small encrypted files that are replaced whole, and directory operations that last through a power cut.
 //!
-//! Such a file is a format version, the sealed value, and a checksum of both.
+//! Such a file is a format version, the encrypted value, and a checksum of both.
 
 use std::fmt::Display;
 use std::fs::{self, File};
@@ -66,8 +66,8 @@ pub fn read_with_version<T: DeserializeOwned>(cipher: &Cipher, path: &Path) -> i
         let bytes = fs::read(path)?;
         let intact = bytes.split_last_chunk().filter(|(rest, sum)| checksum(rest).to_le_bytes() == **sum);
         match intact.and_then(|(rest, _)| rest.split_first()) {
-            Some((&version @ FIRST_FORMAT..=LATEST_FORMAT, sealed)) => {
-                Ok((version, decode(&cipher.open(&[version], sealed)?)?))
+            Some((&version @ FIRST_FORMAT..=LATEST_FORMAT, encrypted)) => {
+                Ok((version, decode(&cipher.decrypt(&[version], encrypted)?)?))
             }
             Some((version, _)) => Err(io::Error::new(
                 ErrorKind::Unsupported,
@@ -86,7 +86,7 @@ pub fn write(cipher: &Cipher, path: &Path, value: &impl Serialize) -> io::Result
 
 fn write_as(version: u8, cipher: &Cipher, path: &Path, value: &impl Serialize) -> io::Result<()> {
     let mut bytes = vec![version];
-    bytes.extend(cipher.seal(&[version], &encode(value)));
+    bytes.extend(cipher.encrypt(&[version], &encode(value)));
     bytes.extend(checksum(&bytes).to_le_bytes());
     write_synced(path, &bytes)
 }

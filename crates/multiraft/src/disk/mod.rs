@@ -1,8 +1,8 @@
 //! A node's disk: its directories, the threads that wait for it, and whether it works.
 
+mod cipher;
 pub mod files;
 mod pool;
-mod seal;
 mod space;
 
 use std::fs::{self, File};
@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+pub use cipher::Cipher;
 pub use pool::Pool;
-pub use seal::Cipher;
 pub use space::{NO_ROOM, Need, Room, Space};
 use tokio::sync::watch;
 
@@ -31,7 +31,7 @@ pub struct Disk {
     /// Reads of the log, and machines that read the disk.
     pub reads: Pool,
     /// Checkpoints, snapshots and deletions.
-    pub chores: Pool,
+    pub background: Pool,
     /// Bytes of entries that all logs together hold in memory.
     pub cached_bytes: AtomicUsize,
     failing: AtomicBool,
@@ -57,20 +57,20 @@ impl Disk {
             cipher: Cipher::new(&config.storage_key),
             syncs: Pool::new("disk-sync", 3)?,
             reads: Pool::new("disk-read", 2)?,
-            chores: Pool::new("disk-chore", 2)?,
+            background: Pool::new("disk-chore", 2)?,
             cached_bytes: AtomicUsize::new(0),
             failing: AtomicBool::new(false),
             space: Space::default(),
             timeout: config.timing.disk_timeout,
             root,
         };
-        disk.claim(config.node)?;
+        disk.check_owner(config.node)?;
         files::empty_dir(&disk.root.join("scratch"))?;
         disk.space.measure(&disk.root)?;
         Ok(Arc::new(disk))
     }
 
-    fn claim(&self, node: NodeId) -> io::Result<()> {
+    fn check_owner(&self, node: NodeId) -> io::Result<()> {
         let path = self.root.join("node");
         match files::read_with_version::<NodeId>(&self.cipher, &path) {
             Ok((version, owner)) if owner == node => {
@@ -141,7 +141,7 @@ impl Disk {
 
     fn scratch_name(&self) -> Scratch {
         let path = self.root.join("scratch").join(format!("{:016x}", rand::random::<u64>()));
-        Scratch { path, chores: self.chores.clone() }
+        Scratch { path, background: self.background.clone() }
     }
 
     /// Whether the disk takes small entries, such as those that settle a backlog. A full one still does.
@@ -196,7 +196,7 @@ impl Disk {
 /// A path that is deleted when dropped, unless it was renamed away.
 pub struct Scratch {
     pub path: PathBuf,
-    chores: Pool,
+    background: Pool,
 }
 
 impl Scratch {
@@ -210,7 +210,7 @@ impl Drop for Scratch {
     fn drop(&mut self) {
         let path = std::mem::take(&mut self.path);
         // Whatever this leaves behind goes at the next start.
-        self.chores.spawn(move || drop(fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path))));
+        self.background.spawn(move || drop(fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path))));
     }
 }
 
@@ -236,18 +236,18 @@ pub struct Stranded;
 
 /// Where the parts of one replica report the first error that stops it.
 #[derive(Clone)]
-pub struct Alarm {
+pub struct FaultLatch {
     group: GroupId,
     disk: Arc<Disk>,
     fault: watch::Sender<Option<Fault>>,
 }
 
-impl Alarm {
+impl FaultLatch {
     pub fn new(group: GroupId, disk: Arc<Disk>) -> Self {
         Self { group, disk, fault: watch::Sender::new(None) }
     }
 
-    pub fn raise(&self, error: &io::Error) {
+    pub fn report(&self, error: &io::Error) {
         let fault = match error.get_ref() {
             Some(cause) if cause.is::<Stranded>() => Fault::Stranded,
             _ if files::is_damage(error) => Fault::Damage,
@@ -264,7 +264,7 @@ impl Alarm {
     }
 
     pub fn check<T>(&self, result: io::Result<T>) -> io::Result<T> {
-        result.inspect_err(|error| self.raise(error))
+        result.inspect_err(|error| self.report(error))
     }
 
     /// Ignores the errors that closing a replica causes, and returns the fault that came before.
@@ -274,7 +274,7 @@ impl Alarm {
         fault
     }
 
-    pub async fn raised(&self) {
+    pub async fn tripped(&self) {
         _ = self.fault.subscribe().wait_for(Option::is_some).await;
     }
 }

@@ -29,7 +29,7 @@ pub use store::{Continuity, Meta, Store};
 use tail::Tail;
 use tokio::sync::oneshot;
 
-use crate::disk::{Alarm, Disk};
+use crate::disk::{Disk, FaultLatch};
 use crate::raft::{LogEntry, LogId, StoredMembership, Types, Vote, weight};
 
 /// An append waits for the disk while more than this is queued.
@@ -37,7 +37,7 @@ const QUEUE_BYTES: usize = 64 << 20;
 
 pub struct Log {
     disk: Arc<Disk>,
-    alarm: Alarm,
+    latch: FaultLatch,
     salt: u64,
     segments: Arc<Segments>,
     state: Mutex<State>,
@@ -72,7 +72,7 @@ enum Write {
 }
 
 impl Log {
-    pub fn new(store: Store, disk: Arc<Disk>, alarm: Alarm) -> Arc<Self> {
+    pub fn new(store: Store, disk: Arc<Disk>, latch: FaultLatch) -> Arc<Self> {
         let Meta { vote, purged, salt, .. } = store.meta;
         let state = State {
             position: Position { vote, purged, synced: store.synced, last: store.synced },
@@ -85,7 +85,7 @@ impl Log {
         let segments = store.segments.clone();
         Arc::new(Self {
             disk,
-            alarm,
+            latch,
             salt,
             segments,
             state: Mutex::new(state),
@@ -98,9 +98,14 @@ impl Log {
     }
 
     /// The position together with the newest membership, committed or not.
-    pub fn standing(&self) -> (Position, StoredMembership) {
+    pub fn position_and_membership(&self) -> (Position, StoredMembership) {
         let state = self.state.lock();
         (state.position, state.memberships.last().cloned().unwrap_or_default())
+    }
+
+    /// The newest membership, committed or not.
+    pub fn membership(&self) -> StoredMembership {
+        self.position_and_membership().1
     }
 
     /// Notes a membership that was in the log or a checkpoint before it was opened.
@@ -237,7 +242,7 @@ impl Log {
     fn with_store<T>(&self, action: impl FnOnce(&mut Store) -> io::Result<T>) -> io::Result<T> {
         let mut slot = self.store.lock();
         let mut store = slot.take().ok_or_else(|| io::Error::other("the log is closed"))?;
-        let value = self.alarm.check(action(&mut store))?;
+        let value = self.latch.check(action(&mut store))?;
         let mut state = self.state.lock();
         state.position.vote = store.meta.vote;
         state.position.synced = store.synced;
@@ -274,7 +279,7 @@ impl Log {
         let is_gone = |at: Position| !(at.purged.next_index()..at.synced.next_index()).contains(&start);
         match result {
             Err(_) if is_gone(self.write(|_| Ok(())).await.map(|()| self.position())?) => Ok(Vec::new()),
-            result => self.alarm.check(result),
+            result => self.latch.check(result),
         }
     }
 

@@ -5,7 +5,7 @@
 //! earlier batch. A batch starts only once the one before it is synced, so a bad batch with another after it is
 //! damage, not a torn tail.
 //!
-//! A record is a header, the entry's sealed head, and its body.
+//! A record is a header, the entry's encrypted head, and its body.
 
 use std::fs::File;
 use std::io;
@@ -57,11 +57,11 @@ pub struct Codec<'a> {
 impl Codec<'_> {
     /// The record's three parts, in order.
     pub fn encode<'e>(&self, entry: &'e LogEntry, opens: bool, closes: bool) -> (Vec<u8>, Vec<u8>, &'e [u8]) {
-        let seal = |plain: &[u8]| self.cipher.seal(&self.context(entry.log_id), plain);
+        let encrypt = |plain: &[u8]| self.cipher.encrypt(&self.context(entry.log_id), plain);
         let (kind, head, body) = match &entry.payload {
             EntryPayload::Blank => (BLANK, Vec::new(), &[][..]),
-            EntryPayload::Normal(entry) => (NORMAL, seal(&entry.head), &entry.body[..]),
-            EntryPayload::Membership(membership) => (MEMBERSHIP, seal(&encode(membership)), &[][..]),
+            EntryPayload::Normal(entry) => (NORMAL, encrypt(&entry.head), &entry.body[..]),
+            EntryPayload::Membership(membership) => (MEMBERSHIP, encrypt(&encode(membership)), &[][..]),
         };
         let mut header = Vec::with_capacity(HEADER_BYTES);
         header.put_u64_le(term_of(&entry.log_id));
@@ -98,7 +98,7 @@ impl Codec<'_> {
         }))
     }
 
-    /// The sealed head and the body, or `None` if they are not intact.
+    /// The encrypted head and the body, or `None` if they are not intact.
     pub fn contents(&self, file: &File, offset: u64, header: &Header) -> io::Result<Option<(Bytes, Bytes)>> {
         let mut bytes = vec![0; header.head_len as usize + header.body_len as usize];
         let whole = read_at(file, &mut bytes, offset + HEADER_BYTES as u64)?;
@@ -114,7 +114,7 @@ impl Codec<'_> {
         let header =
             self.header(file, offset)?.filter(|header| header.id.index == index).ok_or_else(damaged)?;
         let (head, body) = self.contents(file, offset, &header)?.ok_or_else(damaged)?;
-        let open = || self.cipher.open(&self.context(header.id), &head).map_err(|_| damaged());
+        let open = || self.cipher.decrypt(&self.context(header.id), &head).map_err(|_| damaged());
         let payload = match header.kind {
             BLANK => EntryPayload::Blank,
             NORMAL => EntryPayload::Normal(Entry { head: open()?.into(), body }),

@@ -154,7 +154,7 @@ impl Store {
 
     /// If no segment has filled up within `quiet`, deletes the spares and ends the newest segment, so that it
     /// can be deleted once a checkpoint covers it.
-    pub fn tidy(&mut self, quiet: Duration) -> io::Result<()> {
+    pub fn roll_if_quiet(&mut self, quiet: Duration) -> io::Result<()> {
         if !self.spares.is_quiet_for(quiet) {
             // A steady load uses each spare within about one interval.
             self.spares.delete_older_than(2 * quiet);

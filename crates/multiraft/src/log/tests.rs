@@ -138,7 +138,7 @@ proptest! {
                     bench.store.purge(upto).unwrap();
                     bench.entries.retain(|entry| entry.log_id.index > index);
                 }
-                Step::Roll => bench.store.tidy(std::time::Duration::ZERO).unwrap(),
+                Step::Roll => bench.store.roll_if_quiet(std::time::Duration::ZERO).unwrap(),
                 Step::Reopen => {
                     prop_assert_eq!(bench.reopen().unwrap(), Continuity::Proven);
                     bench.store.start_marking().unwrap();
@@ -184,7 +184,7 @@ proptest! {
         let end = batches.iter().map(|batch| bench.append(batch)).last().unwrap();
         let path = bench.newest_segment();
         if in_older_segment {
-            bench.store.tidy(std::time::Duration::ZERO).unwrap();
+            bench.store.roll_if_quiet(std::time::Duration::ZERO).unwrap();
         }
         bench.append(&[10]);
         let mut may_be_padding = false;
@@ -226,7 +226,7 @@ fn a_missing_segment_is_damage() {
     for missing in 0..2 {
         let mut bench = Bench::new();
         for _ in 0..3 {
-            bench.store.tidy(std::time::Duration::ZERO).unwrap();
+            bench.store.roll_if_quiet(std::time::Duration::ZERO).unwrap();
             bench.append(&[10]);
         }
         fs::remove_file(bench.store.segments.path(missing)).unwrap();
@@ -322,7 +322,7 @@ fn a_busy_log_deletes_a_spare_that_has_waited_too_long() {
 fn a_quiet_log_keeps_nothing_that_was_purged() {
     let (mut bench, _) = written_over();
     bench.store.purge(bench.store.synced.unwrap()).unwrap();
-    bench.store.tidy(std::time::Duration::ZERO).unwrap();
+    bench.store.roll_if_quiet(std::time::Duration::ZERO).unwrap();
     assert_eq!(bench.store.segments.size_bytes(), 0);
     let (scratch, began) = (bench.root.path().join("data/scratch"), std::time::Instant::now());
     while fs::read_dir(&scratch).unwrap().next().is_some() {
@@ -334,12 +334,12 @@ fn a_quiet_log_keeps_nothing_that_was_purged() {
 #[tokio::test]
 async fn a_snapshot_past_the_end_replaces_a_membership_that_was_never_committed() {
     let Bench { disk, store, root: _root, .. } = Bench::new();
-    let log = Log::new(store, disk.clone(), Alarm::new(GROUP, disk));
+    let log = Log::new(store, disk.clone(), FaultLatch::new(GROUP, disk));
     let [committed, abandoned] =
         [0, 3].map(|index| StoredMembership::new(Some(log_id(1, index)), Default::default()));
     [&committed, &abandoned].into_iter().for_each(|membership| log.note_membership(membership.clone()));
     log.skip_to(log_id(2, 9), committed.clone()).await.unwrap();
-    assert_eq!(log.standing().1, committed);
+    assert_eq!(log.membership(), committed);
 }
 
 #[test]
@@ -348,7 +348,7 @@ fn running_out_of_files_is_not_blamed_on_the_disk() {
     for (errno, disk_works) in [(Errno::MFILE, true), (Errno::NFILE, true), (Errno::IO, false)] {
         let bench = Bench::new();
         let error = crate::disk::files::at(&bench.newest_segment(), errno.into());
-        Alarm::new(GROUP, bench.disk.clone()).raise(&error);
+        FaultLatch::new(GROUP, bench.disk.clone()).report(&error);
         assert_eq!(bench.disk.works(), disk_works, "{error}");
     }
 }

@@ -45,7 +45,7 @@ struct Calls {
 }
 
 /// Room for one frame on a working connection. Until it is used, nothing has been sent.
-pub struct Slot {
+pub struct SendPermit {
     link: Arc<Link>,
     permit: mpsc::OwnedPermit<(u64, Packet)>,
 }
@@ -105,7 +105,7 @@ impl Link {
             && self.silent_ticks.load(Relaxed) >= SUSPECT_TICKS
     }
 
-    pub async fn reserve(self: Arc<Self>) -> Result<Slot, CallError> {
+    pub async fn reserve(self: Arc<Self>) -> Result<SendPermit, CallError> {
         let permit = async {
             if !self.has_connected() {
                 _ = self.connected.subscribe().wait_for(|connected| *connected).await;
@@ -113,7 +113,7 @@ impl Link {
             self.queue.clone().reserve_owned().await.ok()
         };
         let permit = self.closed.run_until_cancelled(permit).await.flatten().ok_or(CallError::NotSent)?;
-        Ok(Slot { link: self, permit })
+        Ok(SendPermit { link: self, permit })
     }
 
     pub fn tick(&self, idle_limit: u32) {
@@ -129,7 +129,7 @@ impl Link {
     }
 }
 
-impl Slot {
+impl SendPermit {
     /// Frames leave in the order of these calls, whenever their futures are polled.
     pub fn send(self, packet: Packet) -> impl Future<Output = Result<Packet, CallError>> + use<> {
         let mut calls = self.link.calls.lock();

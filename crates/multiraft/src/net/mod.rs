@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 pub use frame::Packet;
 use link::Link;
-pub use link::{CallError, Slot};
+pub use link::{CallError, SendPermit};
 use parking_lot::Mutex;
 use server::Inbound;
 pub use server::listen;
@@ -73,7 +73,7 @@ impl Net {
     }
 
     /// Makes no more calls to these nodes. Those under way may finish, or a proposal would lose its outcome.
-    pub fn shun(&self, nodes: &BTreeSet<NodeId>) {
+    pub fn exclude(&self, nodes: &BTreeSet<NodeId>) {
         self.tls.trust.lock().removed.clone_from(nodes);
         self.addresses.lock().retain(|node, _| !nodes.contains(node));
         self.hang_up(nodes);
@@ -120,7 +120,7 @@ impl Net {
     }
 
     /// Fails at once if the node is known to be down or silent.
-    pub async fn reserve(&self, node: NodeId, class: Class) -> Result<Slot, CallError> {
+    pub async fn reserve(&self, node: NodeId, class: Class) -> Result<SendPermit, CallError> {
         self.link(node, class).ok_or(CallError::NotSent)?.reserve().await
     }
 

@@ -18,8 +18,8 @@ impl Replica {
     pub fn admit(&self, need: Need) -> Result<(), Refusal> {
         let leads = |_: &_| self.leader() == Some(self.id.node);
         let raft = self.raft.get().filter(leads).ok_or_else(|| self.redirect())?;
-        let (position, membership) = self.log.standing();
-        let (own, followers) = (self.applier.setting.disk.room(), self.followers(raft));
+        let (position, membership) = self.log.position_and_membership();
+        let (own, followers) = (self.applier.resources.disk.room(), self.followers(raft));
         // `None` for a follower that has yet to answer a beat of this leader.
         let has_room = |follower: &Follower| {
             let stored = follower.matched.index().max(Some(follower.applied?)).map_or(0, |index| index + 1);
@@ -58,7 +58,8 @@ impl Replica {
                     |one: &Follower| one.alive && one.room.is_some_and(|room| room.refuses_bodies);
                 followers.iter().any(|one| one.id == *id && is_too_full(one))
             };
-            let ((position, membership), applied) = (self.log.standing(), self.applier.applied());
+            let ((position, membership), applied) =
+                (self.log.position_and_membership(), self.applier.applied());
             let is_stuck = applied < position.last && is_quorum(membership.membership(), refuses);
             if is_stuck && stuck_at == Some(applied) {
                 tracing::warn!(group = %self.group, "stepping aside, since the followers have no room for the log's end");

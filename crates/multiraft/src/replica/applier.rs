@@ -11,14 +11,14 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::checkpoint::{Checkpoint, Draft, Manifest};
-use crate::disk::{Alarm, Disk, files};
+use crate::checkpoint::{Checkpoint, Manifest, StagedCheckpoint};
+use crate::disk::{Disk, FaultLatch, files};
 use crate::log::Log;
 use crate::raft::{LogId, SnapshotMeta, StoredMembership, Types, weight};
 use crate::{GroupId, Machine, Machines};
 
 pub struct Applier {
-    pub(super) setting: Setting,
+    pub(super) resources: Resources,
     /// Locked before `progress`. `None` once closed.
     machine: Mutex<Option<Box<dyn Machine>>>,
     pub(super) progress: Mutex<Progress>,
@@ -27,11 +27,11 @@ pub struct Applier {
     pub(super) checkpoint_due: Notify,
 }
 
-pub struct Setting {
+pub struct Resources {
     pub group: GroupId,
     pub disk: Arc<Disk>,
     pub log: Arc<Log>,
-    pub alarm: Alarm,
+    pub latch: FaultLatch,
     pub machines: Arc<dyn Machines>,
     pub checkpoint_bytes: u64,
     /// Notified when a leader's first entry is applied.
@@ -54,11 +54,11 @@ pub struct Progress {
 
 impl Applier {
     /// Opens the machine from the newest checkpoint. Blocks.
-    pub fn open(setting: Setting, checkpoints: Vec<Checkpoint>) -> io::Result<Arc<Self>> {
-        let (purged, newest) = (setting.log.position().purged, checkpoints.last().cloned());
+    pub fn open(resources: Resources, checkpoints: Vec<Checkpoint>) -> io::Result<Arc<Self>> {
+        let (purged, newest) = (resources.log.position().purged, checkpoints.last().cloned());
         let snapshot = checkpoints.first().filter(|_| purged.is_some()).cloned();
         let applier = Self {
-            setting,
+            resources,
             machine: Mutex::new(None),
             progress: Mutex::new(Progress { checkpoints, snapshot, ..Progress::default() }),
             exclusive: Arc::default(),
@@ -69,7 +69,7 @@ impl Applier {
     }
 
     fn restore(&self, checkpoint: Option<&Checkpoint>) -> io::Result<()> {
-        let Setting { group, disk, machines, .. } = &self.setting;
+        let Resources { group, disk, machines, .. } = &self.resources;
         let mut slot = self.machine.lock();
         *slot = None;
         let work_dir = disk.group_dir(*group).join("work");
@@ -106,7 +106,7 @@ impl Applier {
             return action(self, machine.as_deref_mut().ok_or_else(closed)?);
         }
         let this = self.clone();
-        self.setting
+        self.resources
             .disk
             .reads
             .run(move || action(&this, this.machine.lock().as_deref_mut().ok_or_else(closed)?))
@@ -116,17 +116,17 @@ impl Applier {
     fn apply(&self, machine: &mut dyn Machine, (entry, responder): EntryResponder<Types>) -> io::Result<()> {
         let reply = match &entry.payload {
             EntryPayload::Normal(command) => {
-                self.setting.alarm.check(machine.apply(entry.log_id.index, command))?
+                self.resources.latch.check(machine.apply(entry.log_id.index, command))?
             }
             _ => Bytes::new(),
         };
         let (oldest_needed, wants_checkpoint) = (machine.oldest_needed(), machine.wants_checkpoint());
-        self.setting.log.note_applied(entry.log_id.index, oldest_needed);
+        self.resources.log.note_applied(entry.log_id.index, oldest_needed);
         let mut progress = self.progress.lock();
         progress.applied = Some(entry.log_id);
         progress.oldest_needed = oldest_needed;
         progress.bytes_since_checkpoint += weight(&entry) as u64;
-        if wants_checkpoint || progress.bytes_since_checkpoint >= self.setting.checkpoint_bytes {
+        if wants_checkpoint || progress.bytes_since_checkpoint >= self.resources.checkpoint_bytes {
             progress.wants_checkpoint = true;
             self.checkpoint_due.notify_one();
         }
@@ -134,7 +134,7 @@ impl Applier {
             EntryPayload::Membership(new) => {
                 progress.membership = StoredMembership::new(Some(entry.log_id), new)
             }
-            EntryPayload::Blank => self.setting.new_term.notify_one(),
+            EntryPayload::Blank => self.resources.new_term.notify_one(),
             EntryPayload::Normal(_) => {}
         }
         drop(progress);
@@ -145,15 +145,16 @@ impl Applier {
     }
 
     /// The snapshot counts as stored once the log's start has moved to it. Before that, a crash discards it.
-    async fn install(self: &Arc<Self>, draft: Draft, manifest: Manifest) -> io::Result<()> {
-        let Setting { disk, log, .. } = &self.setting;
+    async fn install(self: &Arc<Self>, staged: StagedCheckpoint, manifest: Manifest) -> io::Result<()> {
+        let Resources { disk, log, .. } = &self.resources;
         let (this, exclusive) = (self.clone(), self.exclusive.clone().lock_owned().await);
         let restore = move || {
-            let checkpoint = draft.publish(&this.setting.disk.group_dir(this.setting.group), manifest)?;
+            let checkpoint =
+                staged.publish(&this.resources.disk.group_dir(this.resources.group), manifest)?;
             this.restore(Some(&checkpoint))?;
             Ok((checkpoint, exclusive))
         };
-        let (checkpoint, _exclusive) = disk.chores.run(restore).await?;
+        let (checkpoint, _exclusive) = disk.background.run(restore).await?;
         log.skip_to(checkpoint.manifest.last, checkpoint.manifest.membership.clone()).await?;
         let mut progress = self.progress.lock();
         progress.checkpoints.push(checkpoint.clone());
@@ -168,7 +169,7 @@ impl Applier {
             *this.machine.lock() = None;
             Ok(())
         };
-        _ = self.setting.disk.reads.run(close).await;
+        _ = self.resources.disk.reads.run(close).await;
     }
 }
 
@@ -178,7 +179,7 @@ pub struct StateMachine(pub Arc<Applier>);
 
 pub enum Snapshot {
     Stored(Checkpoint),
-    Received(Draft, Manifest),
+    Received(StagedCheckpoint, Manifest),
 }
 
 impl RaftStateMachine<Types> for StateMachine {
@@ -210,10 +211,10 @@ impl RaftStateMachine<Types> for StateMachine {
     }
 
     async fn install_snapshot(&mut self, _: &SnapshotMeta, snapshot: Snapshot) -> io::Result<()> {
-        let Snapshot::Received(draft, manifest) = snapshot else {
+        let Snapshot::Received(staged, manifest) = snapshot else {
             unreachable!("the machine starts from its newest checkpoint, so it is never behind its snapshot");
         };
-        self.0.setting.alarm.check(self.0.install(draft, manifest).await)
+        self.0.resources.latch.check(self.0.install(staged, manifest).await)
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Snapshot>>> {

@@ -12,7 +12,7 @@ use openraft::async_runtime::WatchReceiver;
 
 use super::liveness::Follower;
 use super::{Applier, Replica};
-use crate::checkpoint::{Checkpoint, Draft};
+use crate::checkpoint::{Checkpoint, StagedCheckpoint};
 use crate::raft::Raft;
 
 /// During a backlog, the log is freed in about this many steps.
@@ -35,7 +35,7 @@ pub async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
     loop {
         _ = tokio::time::timeout(10 * timing.tick, applier.checkpoint_due.notified()).await;
         let is_wanted = applier.progress.lock().wants_checkpoint;
-        let is_short = applier.setting.disk.space.room_bytes() < SHORT_BYTES;
+        let is_short = applier.resources.disk.space.room_bytes() < SHORT_BYTES;
         let may_free_room = is_short
             && replica.log.size_bytes() > timing.checkpoint_bytes / HELD_RATIO
             && last_taken.elapsed() >= timing.checkpoint_interval / SHORT_SPEED_UP;
@@ -90,19 +90,19 @@ pub async fn take_checkpoint(applier: &Arc<Applier>, quiet: Duration) -> io::Res
     });
     let frozen = frozen.await?;
     // This also waits until the log is synced as far as the checkpoint reaches.
-    applier.setting.log.write(move |store| store.tidy(quiet)).await?;
+    applier.resources.log.write(move |store| store.roll_if_quiet(quiet)).await?;
     let Some((last, membership, checkpointer)) = frozen else { return Ok(()) };
     let this = applier.clone();
     let write = move || {
-        let (disk, _exclusive) = (&this.setting.disk, exclusive);
-        let draft = Draft::new(disk)?;
-        let state = checkpointer(&draft.files_dir())?;
-        let manifest = draft.complete(disk, last, membership, state.into())?;
-        let checkpoint = draft.publish(&disk.group_dir(this.setting.group), manifest)?;
+        let (disk, _exclusive) = (&this.resources.disk, exclusive);
+        let staged = StagedCheckpoint::new(disk)?;
+        let state = checkpointer(&staged.files_dir())?;
+        let manifest = staged.complete(disk, last, membership, state.into())?;
+        let checkpoint = staged.publish(&disk.group_dir(this.resources.group), manifest)?;
         this.progress.lock().checkpoints.push(checkpoint);
         Ok(())
     };
-    applier.setting.disk.chores.run(write).await
+    applier.resources.disk.background.run(write).await
 }
 
 /// Makes the newest checkpoint that everyone is past the Raft snapshot, and purges the log up to it.
@@ -110,11 +110,11 @@ async fn advance_snapshot(replica: &Replica, raft: &Raft) -> io::Result<()> {
     let (followers, interval) = (replica.followers(raft), replica.timing.checkpoint_interval);
     let is_held = |checkpoint: &Checkpoint| {
         followers.iter().any(|one| {
-            let patience = if one.alive { LAGGING_INTERVALS * interval } else { interval / 2 };
+            let timeout = if one.alive { LAGGING_INTERVALS * interval } else { interval / 2 };
             // A follower whose disk is full cannot take what it lacks. Only a snapshot frees that disk.
             one.matched < Some(checkpoint.manifest.last)
                 && one.room.is_none_or(|room| room.is_healthy)
-                && checkpoint.seen_at.elapsed() < patience
+                && checkpoint.seen_at.elapsed() < timeout
                 && lacking_bytes(replica, one, checkpoint.index() + 1)
                     <= worth_bytes(replica, checkpoint.bytes)
         })
@@ -148,7 +148,7 @@ async fn advance_snapshot(replica: &Replica, raft: &Raft) -> io::Result<()> {
 }
 
 async fn drop_spare_checkpoints(applier: &Arc<Applier>) -> io::Result<()> {
-    let (log, disk) = (&applier.setting.log, &applier.setting.disk);
+    let (log, disk) = (&applier.resources.log, &applier.resources.disk);
     let purged = log.position().purged.index();
     let spare = {
         let mut progress = applier.progress.lock();
@@ -170,5 +170,5 @@ async fn drop_spare_checkpoints(applier: &Arc<Applier>) -> io::Result<()> {
     // The log's new start must be on disk before the checkpoint of its old start goes.
     log.write(|_| Ok(())).await?;
     let owner = disk.clone();
-    disk.chores.run(move || spare.iter().try_for_each(|checkpoint| owner.discard(&checkpoint.dir))).await
+    disk.background.run(move || spare.iter().try_for_each(|checkpoint| owner.discard(&checkpoint.dir))).await
 }

@@ -13,18 +13,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::message::Standing;
+use crate::message::RecoveryStatus;
 use crate::raft::{LogId, ReplicaId, is_quorum, members};
 use crate::{Directory, GroupId, NodeId};
 
-/// Each answering node's standing, or `None` for "empty".
-pub type Round = BTreeMap<NodeId, Option<Standing>>;
+/// Each answering node's status, or `None` for "empty".
+pub type Round = BTreeMap<NodeId, Option<RecoveryStatus>>;
 
 pub struct Inquiry {
     group: GroupId,
     me: ReplicaId,
     /// The furthest log heard of. Its membership says who must answer.
-    best: Standing,
+    best: RecoveryStatus,
     previous: Round,
 }
 
@@ -32,17 +32,17 @@ pub struct Inquiry {
 pub enum Verdict {
     Incomplete,
     AskAgain,
-    Learnt(Learnt),
+    Target(Target),
 }
 
 #[derive(Debug, PartialEq)]
-pub struct Learnt {
+pub struct Target {
     pub term: u64,
     pub position: Option<LogId>,
 }
 
 impl Inquiry {
-    pub fn new(group: GroupId, own: Standing) -> Self {
+    pub fn new(group: GroupId, own: RecoveryStatus) -> Self {
         Self { group, me: own.id, best: own, previous: Round::new() }
     }
 
@@ -72,7 +72,7 @@ impl Inquiry {
             Verdict::AskAgain
         } else {
             let answers = self.previous.values().chain(round.values()).flatten();
-            Verdict::Learnt(Learnt {
+            Verdict::Target(Target {
                 term: answers.clone().map(|answer| answer.term).max().unwrap_or(0),
                 position: answers.filter(|answer| answer.counts).filter_map(|answer| answer.last).max(),
             })
@@ -118,29 +118,29 @@ impl Inquiry {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::message::Roster;
+    use crate::message::CommittedMembers;
     use crate::raft::{Membership, StoredMembership, log_id};
 
     fn id(node: u32) -> ReplicaId {
         ReplicaId { node: NodeId(node), nonce: 1 }
     }
 
-    fn standing(node: u32, last: u64, voters: &[u32], learners: &[u32]) -> Standing {
+    fn status(node: u32, last: u64, voters: &[u32], learners: &[u32]) -> RecoveryStatus {
         let ids = |nodes: &[u32]| nodes.iter().copied().map(id).collect::<BTreeSet<_>>();
         let membership = Membership::new_with_defaults(vec![ids(voters)], ids(learners));
-        Standing {
+        RecoveryStatus {
             id: id(node),
             term: last,
             last: Some(log_id(1, last)),
             membership: StoredMembership::new(Some(log_id(1, 0)), membership),
             counts: voters.contains(&node),
             recovering: false,
-            roster: Roster { at: None, members: Vec::new() },
+            committed: CommittedMembers { at: None, members: Vec::new() },
         }
     }
 
-    fn voter(node: u32, last: u64) -> Standing {
-        standing(node, last, &[1, 2, 3], &[])
+    fn voter(node: u32, last: u64) -> RecoveryStatus {
+        status(node, last, &[1, 2, 3], &[])
     }
 
     const GROUP: GroupId = GroupId(1);
@@ -155,17 +155,17 @@ mod tests {
         }
     }
 
-    fn round(answers: &[Standing], empty: &[u32]) -> Round {
+    fn round(answers: &[RecoveryStatus], empty: &[u32]) -> Round {
         let answers = answers.iter().map(|answer| (answer.id.node, Some(answer.clone())));
         answers.chain(empty.iter().map(|&node| (NodeId(node), None))).collect()
     }
 
-    fn take(inquiry: &mut Inquiry, answers: &[Standing], empty: &[u32]) -> Verdict {
+    fn take(inquiry: &mut Inquiry, answers: &[RecoveryStatus], empty: &[u32]) -> Verdict {
         inquiry.take(round(answers, empty), Some(&directory([1, 2, 3], true)))
     }
 
-    fn learnt(term: u64, index: u64) -> Verdict {
-        Verdict::Learnt(Learnt { term, position: Some(log_id(1, index)) })
+    fn target(term: u64, index: u64) -> Verdict {
+        Verdict::Target(Target { term, position: Some(log_id(1, index)) })
     }
 
     #[test]
@@ -174,39 +174,39 @@ mod tests {
             let mut inquiry = Inquiry::new(GROUP, voter(1, 1));
             assert_eq!(take(&mut inquiry, &[voter(2, 5)], &[]), Verdict::Incomplete);
             assert_eq!(take(&mut inquiry, &[voter(2, first), voter(3, 5)], &[]), Verdict::AskAgain);
-            assert_eq!(take(&mut inquiry, &[voter(2, second), voter(3, 5)], &[]), learnt(9, 9));
+            assert_eq!(take(&mut inquiry, &[voter(2, second), voter(3, 5)], &[]), target(9, 9));
         }
     }
 
     #[test]
     fn empty_is_an_answer_but_no_part_of_a_quorum() {
         let mut inquiry = Inquiry::new(GROUP, voter(1, 1));
-        let reborn = Standing { id: ReplicaId { nonce: 2, ..id(2) }, ..voter(2, 1) };
+        let reborn = RecoveryStatus { id: ReplicaId { nonce: 2, ..id(2) }, ..voter(2, 1) };
         assert_eq!(take(&mut inquiry, &[reborn], &[3]), Verdict::Incomplete);
         assert_eq!(take(&mut inquiry, &[voter(2, 5)], &[3]), Verdict::AskAgain);
-        assert_eq!(take(&mut inquiry, &[voter(2, 5)], &[3]), learnt(5, 5));
+        assert_eq!(take(&mut inquiry, &[voter(2, 5)], &[3]), target(5, 5));
     }
 
     #[test]
     fn the_furthest_logs_learners_must_answer_but_their_positions_do_not_count() {
         let mut inquiry = Inquiry::new(GROUP, voter(1, 1));
-        let answers = [voter(2, 4), standing(3, 5, &[1, 2, 3], &[4]), standing(4, 8, &[1, 2, 3], &[4])];
+        let answers = [voter(2, 4), status(3, 5, &[1, 2, 3], &[4]), status(4, 8, &[1, 2, 3], &[4])];
         assert_eq!(take(&mut inquiry, &answers[..2], &[]), Verdict::Incomplete);
         assert!(inquiry.members().any(|node| node == NodeId(4)));
         assert_eq!(take(&mut inquiry, &answers, &[]), Verdict::AskAgain);
-        assert_eq!(take(&mut inquiry, &answers, &[]), learnt(8, 5));
+        assert_eq!(take(&mut inquiry, &answers, &[]), target(8, 5));
     }
 
     #[test]
     fn voters_that_are_all_there_and_recovered_need_no_directory() {
         let mut inquiry = Inquiry::new(GROUP, voter(1, 1));
         let mut take = || inquiry.take(round(&[voter(2, 5), voter(3, 5)], &[]), None);
-        assert_eq!([take(), take()], [Verdict::AskAgain, learnt(5, 5)]);
+        assert_eq!([take(), take()], [Verdict::AskAgain, target(5, 5)]);
     }
 
     #[test]
     fn beside_an_empty_or_recovering_voter_the_directory_must_agree_or_every_node_answer() {
-        let recovering = Standing { recovering: true, ..voter(3, 5) };
+        let recovering = RecoveryStatus { recovering: true, ..voter(3, 5) };
         for doubtful in [round(&[voter(2, 5)], &[3]), round(&[voter(2, 5), recovering], &[])] {
             for directory in [directory([1, 4, 5], true), directory([1, 2, 3], false)] {
                 let mut inquiry = Inquiry::new(GROUP, voter(1, 1));
@@ -215,7 +215,7 @@ mod tests {
                 assert_eq!(inquiry.take(doubtful.clone(), Some(&directory)), Verdict::Incomplete);
                 assert_eq!(inquiry.to_ask(Some(&directory)).len(), 5);
                 assert_eq!(inquiry.take(everyone.clone(), Some(&directory)), Verdict::AskAgain);
-                assert_eq!(inquiry.take(everyone, Some(&directory)), learnt(5, 5));
+                assert_eq!(inquiry.take(everyone, Some(&directory)), target(5, 5));
             }
         }
     }

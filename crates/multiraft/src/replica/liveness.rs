@@ -13,7 +13,7 @@ use openraft::{LogIdOptionExt, ServerState};
 use super::Replica;
 use crate::NodeId;
 use crate::disk::{Disk, Room};
-use crate::message::{Claim, Echo, Refusal};
+use crate::message::{Heartbeat, HeartbeatAck, Refusal};
 use crate::node::Node;
 use crate::raft::{LogId, Raft, ReplicaId, Vote, is_alone, is_quorum, members, term_of};
 
@@ -24,7 +24,7 @@ const ELECTION_TICKS: u32 = 6;
 const STAGGER_TICKS: u32 = 2;
 /// A replica whose disk is full stands this many places later, so it leads only if no other can.
 const FULL_DISK_PLACES: u32 = 4;
-/// A leader counts a follower as alive for this long after its last echo.
+/// A leader counts a follower as alive for this long after its last ack.
 const ALIVE_TICKS: u32 = 10;
 
 /// Time is counted in ticks, so a pause of this process is not held against the others.
@@ -37,10 +37,10 @@ pub struct Liveness {
     wait_until: u32,
     /// The term in which the leader was last heard.
     heard_term: u64,
-    reign: Option<Reign>,
+    leader_state: Option<LeaderState>,
 }
 
-struct Reign {
+struct LeaderState {
     vote: Vote,
     followers: BTreeMap<ReplicaId, Contact>,
     has_quorum: bool,
@@ -50,7 +50,7 @@ struct Reign {
 #[derive(Clone, Copy, Default)]
 struct Contact {
     silent_ticks: u32,
-    fit_echoes: u32,
+    fit_acks: u32,
     applied: Option<u64>,
     empty: bool,
     room: Option<Room>,
@@ -62,8 +62,8 @@ pub struct Follower {
     pub matched: Option<LogId>,
     pub applied: Option<u64>,
     pub alive: bool,
-    /// How many echoes in a row have said that it could take over.
-    pub fit_echoes: u32,
+    /// How many acks in a row have said that it could take over.
+    pub fit_acks: u32,
     /// Its node says that it no longer has this replica.
     pub empty: bool,
     /// What its node last said of its disk.
@@ -71,13 +71,13 @@ pub struct Follower {
 }
 
 impl Replica {
-    /// Returns the claims to send, if this replica leads.
-    pub fn tick(&self, wanted: &[NodeId], disk: &Disk) -> Vec<Claim> {
+    /// Returns the heartbeats to send, if this replica leads.
+    pub fn tick(&self, wanted: &[NodeId], disk: &Disk) -> Vec<Heartbeat> {
         let Some(raft) = self.raft.get() else {
             self.liveness.lock().silent_ticks += 1;
             return Vec::new();
         };
-        let Some(vote) = self.update_reign(raft) else {
+        let Some(vote) = self.update_leader_state(raft) else {
             self.log.note_followers(None);
             self.tick_follower(raft, wanted, disk);
             return Vec::new();
@@ -89,34 +89,38 @@ impl Replica {
             self.nudge.notify_one();
         }
         let mut liveness = self.liveness.lock();
-        let Some(reign) = liveness.reign.as_mut().filter(|reign| !reign.resigned) else { return Vec::new() };
-        reign.followers.values_mut().for_each(|contact| contact.silent_ticks += 1);
-        reign.followers.keys().map(|&to| Claim { group: self.group, to, vote }).collect()
+        let Some(state) = liveness.leader_state.as_mut().filter(|state| !state.resigned) else {
+            return Vec::new();
+        };
+        state.followers.values_mut().for_each(|contact| contact.silent_ticks += 1);
+        state.followers.keys().map(|&to| Heartbeat { group: self.group, to, vote }).collect()
     }
 
     /// Follows Raft's view of whether this replica leads, and whom.
-    pub fn update_reign(&self, raft: &Raft) -> Option<Vote> {
+    pub fn update_leader_state(&self, raft: &Raft) -> Option<Vote> {
         let server = raft.server_metrics().borrow_watched().clone();
         let mut liveness = self.liveness.lock();
         let is_leader = server.state == ServerState::Leader && server.vote.committed;
         let vote = (is_leader && server.vote.leader_id.voted_for == self.id).then_some(server.vote);
-        if liveness.reign.take_if(|reign| Some(reign.vote) != vote).is_some_and(|reign| reign.resigned) {
+        if liveness.leader_state.take_if(|state| Some(state.vote) != vote).is_some_and(|state| state.resigned)
+        {
             raft.runtime_config().elect(false);
         }
         let vote = vote?;
-        if liveness.reign.is_none() {
+        if liveness.leader_state.is_none() {
             tracing::info!(group = %self.group, term = vote.leader_id.term, "this node leads");
             self.nudge.notify_one();
         }
-        let reign = Reign { vote, followers: BTreeMap::new(), has_quorum: true, resigned: false };
-        let mut reign = liveness.reign.take().unwrap_or(reign);
+        let state = LeaderState { vote, followers: BTreeMap::new(), has_quorum: true, resigned: false };
+        let mut state = liveness.leader_state.take().unwrap_or(state);
         let membership = server.membership_config.membership();
-        reign.followers.retain(|id, _| membership.get_node(id).is_some());
+        state.followers.retain(|id, _| membership.get_node(id).is_some());
         for id in members(membership).filter(|id| *id != self.id) {
-            reign.followers.entry(id).or_default();
+            state.followers.entry(id).or_default();
         }
-        reign.has_quorum = is_quorum(membership, |id| reign.followers.get(id).is_none_or(Contact::is_alive));
-        *liveness = Liveness { heard_term: vote.leader_id.term, reign: Some(reign), ..Liveness::default() };
+        state.has_quorum = is_quorum(membership, |id| state.followers.get(id).is_none_or(Contact::is_alive));
+        *liveness =
+            Liveness { heard_term: vote.leader_id.term, leader_state: Some(state), ..Liveness::default() };
         Some(vote)
     }
 
@@ -126,21 +130,21 @@ impl Replica {
         let line = wanted.iter().filter(|node| Some(**node) != liveness.leader);
         let place = line.take_while(|node| **node != self.id.node).count() as u32;
         let place = place + if disk.space.is_full() { FULL_DISK_PLACES } else { 0 };
-        let patience = liveness.wait_until.max(ELECTION_TICKS + place * STAGGER_TICKS);
-        if liveness.silent_ticks < patience || !disk.works() || self.is_recovering() {
+        let timeout = liveness.wait_until.max(ELECTION_TICKS + place * STAGGER_TICKS);
+        if liveness.silent_ticks < timeout || !disk.works() || self.is_recovering() {
             return;
         }
         // Each real election that fails doubles the wait, since a slow disk can make one outlast it.
         let failed = self.term().saturating_sub(liveness.heard_term).min(3);
         liveness.wait_until = liveness.silent_ticks + (rand::random_range(3..=ELECTION_TICKS) << failed);
-        prod(raft.trigger().elect(true));
+        try_trigger(raft.trigger().elect(true));
     }
 
     /// Starts the clock for the first election. A sole voter has nobody to wait for.
     pub(super) fn begin_following(&self, raft: &Raft) {
         *self.liveness.lock() = Liveness { heard_term: self.term(), ..Liveness::default() };
-        if is_alone(&self.log.standing().1, self.id) {
-            prod(raft.trigger().elect(false));
+        if is_alone(&self.log.membership(), self.id) {
+            try_trigger(raft.trigger().elect(false));
         }
     }
 
@@ -173,8 +177,8 @@ impl Replica {
 
     fn leader_within(&self, ticks: u32) -> Option<NodeId> {
         let liveness = self.liveness.lock();
-        match &liveness.reign {
-            Some(reign) => (reign.has_quorum && !reign.resigned).then_some(self.id.node),
+        match &liveness.leader_state {
+            Some(state) => (state.has_quorum && !state.resigned).then_some(self.id.node),
             None => liveness.leader.filter(|_| liveness.silent_ticks < ticks),
         }
     }
@@ -188,49 +192,53 @@ impl Replica {
     pub fn is_leading(&self) -> bool {
         let applied_term = self.applier.applied().as_ref().map(term_of);
         let liveness = self.liveness.lock();
-        let reign = liveness.reign.as_ref().filter(|reign| reign.has_quorum && !reign.resigned);
-        reign.is_some_and(|reign| Some(reign.vote.leader_id.term) == applied_term)
+        let state = liveness.leader_state.as_ref().filter(|state| state.has_quorum && !state.resigned);
+        state.is_some_and(|state| Some(state.vote.leader_id.term) == applied_term)
     }
 
-    /// Hands the lead to `heir`. If that fails, the beats have stopped, so an ordinary election follows.
-    pub(super) fn resign(&self, node: &Node, raft: &Raft, heir: ReplicaId) {
+    /// Hands the lead to `transferee`. If that fails, the beats have stopped, so an ordinary election follows.
+    pub(super) fn resign(&self, node: &Node, raft: &Raft, transferee: ReplicaId) {
         {
-            let Some(reign) = &mut self.liveness.lock().reign else { return };
-            reign.resigned = true;
+            let Some(state) = &mut self.liveness.lock().leader_state else { return };
+            state.resigned = true;
             // Raft lets a leader whose transfer timed out stand again only by its own timer.
             raft.runtime_config().elect(true);
         }
         node.publish_leading();
-        tracing::info!(group = %self.group, %heir, "handing over the lead");
-        prod(raft.trigger().transfer_leader(heir));
+        tracing::info!(group = %self.group, %transferee, "handing over the lead");
+        try_trigger(raft.trigger().transfer_leader(transferee));
     }
 
-    pub fn answer_claim(&self, claim: &Claim, healthy: bool) -> Result<Echo, Refusal> {
-        self.hear_leader(&claim.vote)?;
-        let follows = self.log.position().vote == Some(claim.vote);
-        Ok(Echo { follows, fit: healthy && !self.is_recovering(), applied: self.applier.applied().index() })
+    pub fn answer_heartbeat(&self, heartbeat: &Heartbeat, healthy: bool) -> Result<HeartbeatAck, Refusal> {
+        self.hear_leader(&heartbeat.vote)?;
+        let follows = self.log.position().vote == Some(heartbeat.vote);
+        Ok(HeartbeatAck {
+            follows,
+            fit: healthy && !self.is_recovering(),
+            applied: self.applier.applied().index(),
+        })
     }
 
-    pub fn hear_echo(&self, claim: &Claim, echo: Result<Echo, Refusal>, room: Option<Room>) {
+    pub fn hear_ack(&self, heartbeat: &Heartbeat, ack: Result<HeartbeatAck, Refusal>, room: Option<Room>) {
         let applied = self.applier.applied().index();
         let mut liveness = self.liveness.lock();
-        let reign = liveness.reign.as_mut().filter(|reign| reign.vote == claim.vote);
-        let Some(contact) = reign.and_then(|reign| reign.followers.get_mut(&claim.to)) else { return };
+        let state = liveness.leader_state.as_mut().filter(|state| state.vote == heartbeat.vote);
+        let Some(contact) = state.and_then(|state| state.followers.get_mut(&heartbeat.to)) else { return };
         let before = *contact;
-        (contact.fit_echoes, contact.empty) = (0, matches!(echo, Err(Refusal::Empty)));
+        (contact.fit_acks, contact.empty) = (0, matches!(ack, Err(Refusal::Empty)));
         if contact.empty && !before.empty {
             self.nudge.notify_one();
         }
-        let (Ok(echo), Some(raft)) = (echo, self.raft.get()) else { return };
-        (contact.applied, contact.room) = (echo.applied, room);
-        if echo.follows {
+        let (Ok(ack), Some(raft)) = (ack, self.raft.get()) else { return };
+        (contact.applied, contact.room) = (ack.applied, room);
+        if ack.follows {
             contact.silent_ticks = 0;
-            contact.fit_echoes = if echo.fit { before.fit_echoes.saturating_add(1) } else { 0 };
+            contact.fit_acks = if ack.fit { before.fit_acks.saturating_add(1) } else { 0 };
         }
         // A follower that restarted, or is in another term, needs to hear from Raft itself.
-        let is_stuck = echo.applied < applied && echo.applied <= before.applied;
-        if !echo.follows || is_stuck {
-            prod(raft.trigger().heartbeat());
+        let is_stuck = ack.applied < applied && ack.applied <= before.applied;
+        if !ack.follows || is_stuck {
+            try_trigger(raft.trigger().heartbeat());
         }
     }
 
@@ -238,13 +246,13 @@ impl Replica {
     pub(super) fn followers(&self, raft: &Raft) -> Vec<Follower> {
         let matched = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
         let liveness = self.liveness.lock();
-        let contacts = liveness.reign.iter().flat_map(|reign| &reign.followers);
+        let contacts = liveness.leader_state.iter().flat_map(|state| &state.followers);
         let follower = |(&id, contact): (&ReplicaId, &Contact)| Follower {
             id,
             matched: matched.get(&id).copied().flatten(),
             applied: contact.applied,
             alive: contact.is_alive(),
-            fit_echoes: if contact.silent_ticks <= LOYAL_TICKS { contact.fit_echoes } else { 0 },
+            fit_acks: if contact.silent_ticks <= LOYAL_TICKS { contact.fit_acks } else { 0 },
             empty: contact.empty,
             room: contact.room,
         };
@@ -259,6 +267,6 @@ impl Contact {
 }
 
 /// Gives Raft a command unless its queue is full. Whatever prompted the command will prompt it again.
-fn prod(command: impl Future) {
+fn try_trigger(command: impl Future) {
     tokio::task::unconstrained(command).now_or_never();
 }

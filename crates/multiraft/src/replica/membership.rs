@@ -20,14 +20,14 @@ use super::{Replica, succession};
 use crate::NodeId;
 use crate::message::{self, Request};
 use crate::node::Node;
-use crate::raft::{Change, LogId, Raft, ReplicaId, Seat, StoredMembership, is_majority, members};
+use crate::raft::{Change, LogId, MemberInfo, Raft, ReplicaId, StoredMembership, is_majority, members};
 
-/// The preferred node gets the lead back once it has been fit for this many echoes.
-const SETTLED_ECHOES: u32 = 15;
+/// The preferred node gets the lead back once it has been fit for this many acks.
+const STABLE_ACKS: u32 = 15;
 /// In entries.
 const FAR_BEHIND: u64 = 50;
 
-struct Leader<'a> {
+struct Reconciler<'a> {
     node: &'a Node,
     replica: &'a Replica,
     raft: &'a Raft,
@@ -38,7 +38,7 @@ struct Leader<'a> {
 }
 
 /// The group as the leader sees it at one step.
-struct View {
+struct Observation {
     stored: StoredMembership,
     voters: BTreeSet<ReplicaId>,
     wanted: Vec<NodeId>,
@@ -46,10 +46,10 @@ struct View {
 }
 
 pub async fn run(node: &Node, replica: &Replica, raft: &Raft) {
-    let mut leader = Leader { node, replica, raft, recent: None, repeated: None };
+    let mut reconciler = Reconciler { node, replica, raft, recent: None, repeated: None };
     loop {
-        let is_busy = replica.leader() == Some(node.id) && leader.step().await;
-        leader.recent = replica.applier.applied();
+        let is_busy = replica.leader() == Some(node.id) && reconciler.step().await;
+        reconciler.recent = replica.applier.applied();
         if is_busy {
             tokio::time::sleep(replica.timing.tick / 2).await;
         } else {
@@ -58,13 +58,13 @@ pub async fn run(node: &Node, replica: &Replica, raft: &Raft) {
     }
 }
 
-impl Leader<'_> {
+impl Reconciler<'_> {
     /// Returns whether there is more to do.
     async fn step(&mut self) -> bool {
         if !self.replica.is_leading() {
             return true;
         }
-        let stored = self.replica.log.standing().1;
+        let stored = self.replica.log.membership();
         let followers = self.replica.followers(self.raft);
         // The pulse has yet to see a new member.
         if members(stored.membership())
@@ -80,45 +80,45 @@ impl Leader<'_> {
         }
         let directory = self.node.directory();
         let wanted = directory.wanted(self.replica.group).to_vec();
-        let view = View { stored, voters, wanted, followers };
-        if let Some(heir) = self.heir(&view) {
-            self.replica.resign(self.node, self.raft, heir);
-        } else if view.wanted.is_empty() {
+        let group = Observation { stored, voters, wanted, followers };
+        if let Some(transferee) = self.transferee(&group) {
+            self.replica.resign(self.node, self.raft, transferee);
+        } else if group.wanted.is_empty() {
             return false;
         } else if let Some(change) =
-            succession::strike_off(self.node, self.replica, &view.stored, &view.followers).await
+            succession::record_confirmations(self.node, self.replica, &group.stored, &group.followers).await
         {
-            self.change(&view.stored, change).await;
+            self.change(&group.stored, change).await;
             return true;
-        } else if let Some(voters) = self.next_voters(&view) {
+        } else if let Some(voters) = self.next_voters(&group) {
             tracing::info!(group = %self.replica.group, ?voters, "changing voters");
             let nodes = |voters: &BTreeSet<ReplicaId>| BTreeSet::from_iter(voters.iter().map(|id| id.node));
             let is_paced = directory.source == Some(self.replica.group)
-                && !nodes(&view.voters).is_subset(&nodes(&voters));
-            let record = is_paced.then(|| succession::record(&view.stored, nodes(&view.voters)));
+                && !nodes(&group.voters).is_subset(&nodes(&voters));
+            let record = is_paced.then(|| succession::record(&group.stored, nodes(&group.voters)));
             let changes = record.into_iter().chain([ChangeMembers::ReplaceAllVoters(voters)]);
-            self.change(&view.stored, ChangeMembers::Batch(changes.collect())).await;
-        } else if !self.enlist(&view).await {
-            self.drop_learners(&view).await;
+            self.change(&group.stored, ChangeMembers::Batch(changes.collect())).await;
+        } else if !self.add_learner(&group).await {
+            self.drop_learners(&group).await;
         }
-        !view.is_as_wanted(self.node.id)
+        !group.is_as_wanted(self.node.id)
     }
 
-    fn heir(&self, view: &View) -> Option<ReplicaId> {
+    fn transferee(&self, group: &Observation) -> Option<ReplicaId> {
         let is_ready = |one: &&Follower| {
             let has_caught_up = one.matched >= self.recent && one.applied >= self.recent.index();
-            view.voters.contains(&one.id) && one.fit_echoes > 0 && has_caught_up
+            group.voters.contains(&one.id) && one.fit_acks > 0 && has_caught_up
         };
-        let mut ready = view.followers.iter().filter(is_ready).filter(|_| self.recent.is_some());
-        let must_go = !self.node.disk.healthy() || !view.voters.contains(&self.replica.id);
-        let heir = if must_go {
-            ready.max_by_key(|one| (view.is_wanted(one.id), one.matched))
+        let mut ready = group.followers.iter().filter(is_ready).filter(|_| self.recent.is_some());
+        let must_go = !self.node.disk.healthy() || !group.voters.contains(&self.replica.id);
+        let transferee = if must_go {
+            ready.max_by_key(|one| (group.is_wanted(one.id), one.matched))
         } else {
-            let preferred = ready
-                .find(|one| Some(&one.id.node) == view.wanted.first() && one.fit_echoes >= SETTLED_ECHOES);
+            let preferred =
+                ready.find(|one| Some(&one.id.node) == group.wanted.first() && one.fit_acks >= STABLE_ACKS);
             preferred.filter(|one| !self.is_catching_up(one.id.node))
         };
-        heir.map(|heir| heir.id)
+        transferee.map(|transferee| transferee.id)
     }
 
     /// Whether `node` is far behind in any group that this node leads. Its links and its disk are then so busy
@@ -133,26 +133,26 @@ impl Leader<'_> {
         })
     }
 
-    fn next_voters(&self, view: &View) -> Option<BTreeSet<ReplicaId>> {
+    fn next_voters(&self, group: &Observation) -> Option<BTreeSet<ReplicaId>> {
         let has_caught_up = |id: &ReplicaId| {
-            let needed = self.recent.max(*view.stored.log_id());
-            view.follower(*id).is_none_or(|learner| learner.fit_echoes > 0 && learner.matched >= needed)
+            let needed = self.recent.max(*group.stored.log_id());
+            group.follower(*id).is_none_or(|learner| learner.fit_acks > 0 && learner.matched >= needed)
         };
-        let learners = || view.stored.membership().non_write_voter_ids().filter(|id| view.is_wanted(*id));
-        let mut voters = view.voters.clone();
-        let vacancies = view.wanted.len().saturating_sub(voters.len());
+        let learners = || group.stored.membership().non_write_voter_ids().filter(|id| group.is_wanted(*id));
+        let mut voters = group.voters.clone();
+        let vacancies = group.wanted.len().saturating_sub(voters.len());
         if vacancies > 0 {
             // With two voters, the loss of either stops the group. So a founder waits for all its learners.
             let ready: Vec<_> = learners().filter(has_caught_up).take(vacancies).collect();
             voters.extend(&ready);
             return (ready.len() == vacancies).then_some(voters);
         }
-        let is_alive = |id: ReplicaId| view.follower(id).is_none_or(|follower| follower.alive);
-        let unwanted = || view.voters.iter().copied().filter(|id| !view.is_wanted(*id));
+        let is_alive = |id: ReplicaId| group.follower(id).is_none_or(|follower| follower.alive);
+        let unwanted = || group.voters.iter().copied().filter(|id| !group.is_wanted(*id));
         let least_useful = unwanted().min_by_key(|id| (is_alive(*id), *id == self.replica.id))?;
         let leaving = |learner: ReplicaId| {
             let rebuilt = unwanted().find(|id| id.node == learner.node);
-            rebuilt.or(succession::awaited(&view.stored).is_empty().then_some(least_useful))
+            rebuilt.or(succession::awaited(&group.stored).is_empty().then_some(least_useful))
         };
         let (learner, old) = learners().filter(has_caught_up).find_map(|new| Some((new, leaving(new)?)))?;
         voters.remove(&old);
@@ -161,39 +161,43 @@ impl Leader<'_> {
     }
 
     /// Returns whether a learner was added.
-    async fn enlist(&self, view: &View) -> bool {
+    async fn add_learner(&self, group: &Observation) -> bool {
         let has_member =
-            |node| members(view.stored.membership()).any(|id| id.node == node && view.is_wanted(id));
-        for &node in view.wanted.iter().filter(|&&node| !has_member(node)) {
+            |node| members(group.stored.membership()).any(|id| id.node == node && group.is_wanted(id));
+        for &node in group.wanted.iter().filter(|&&node| !has_member(node)) {
             // The node may wipe an old replica on this order, which only a real leader may give.
             if self.replica.confirm_lead(self.raft).await.is_err() {
                 return false;
             }
-            let request = Request::Enlist(self.replica.group, self.replica.roster());
+            let request = Request::AddLearner(self.replica.group, self.replica.committed_members());
             if let Ok(learner) = message::call::<ReplicaId>(&self.node.net, node, &request).await {
                 tracing::info!(group = %self.replica.group, %learner, "adding a learner");
-                self.change(&view.stored, ChangeMembers::AddNodes([(learner, Seat::default())].into())).await;
+                self.change(
+                    &group.stored,
+                    ChangeMembers::AddNodes([(learner, MemberInfo::default())].into()),
+                )
+                .await;
                 return true;
             }
         }
         false
     }
 
-    async fn drop_learners(&mut self, view: &View) {
+    async fn drop_learners(&mut self, group: &Observation) {
         let spare: BTreeSet<_> =
-            view.stored.membership().non_write_voter_ids().filter(|id| !view.is_wanted(*id)).collect();
-        if spare.is_empty() || !view.voters.contains(&self.replica.id) {
+            group.stored.membership().non_write_voter_ids().filter(|id| !group.is_wanted(*id)).collect();
+        if spare.is_empty() || !group.voters.contains(&self.replica.id) {
             return;
         }
-        let holds_it = |id: &ReplicaId| match view.follower(*id) {
+        let holds_it = |id: &ReplicaId| match group.follower(*id) {
             Some(follower) => !follower.empty && follower.matched >= self.repeated,
             None => self.replica.log.position().synced >= self.repeated,
         };
-        if self.repeated != *view.stored.log_id() {
+        if self.repeated != *group.stored.log_id() {
             self.repeated =
-                self.change(&view.stored, ChangeMembers::ReplaceAllVoters(view.voters.clone())).await;
-        } else if view.voters.iter().all(holds_it) {
-            self.change(&view.stored, ChangeMembers::RemoveNodes(spare)).await;
+                self.change(&group.stored, ChangeMembers::ReplaceAllVoters(group.voters.clone())).await;
+        } else if group.voters.iter().all(holds_it) {
+            self.change(&group.stored, ChangeMembers::RemoveNodes(spare)).await;
         }
     }
 
@@ -209,7 +213,7 @@ impl Leader<'_> {
     }
 }
 
-impl View {
+impl Observation {
     /// `None` for the leader itself.
     fn follower(&self, id: ReplicaId) -> Option<&Follower> {
         self.followers.iter().find(|follower| follower.id == id)

@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
-use applier::{Applier, Setting};
+use applier::{Applier, Resources};
 pub use applier::{Snapshot, StateMachine};
 use liveness::Liveness;
 use network::Network;
@@ -29,9 +29,9 @@ use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::checkpoint::Checkpoint;
 use crate::disk::files::damage;
-use crate::disk::{Alarm, Fault, Stranded};
+use crate::disk::{Fault, FaultLatch, Stranded};
 use crate::log::{Continuity, Log, RaftLog, Store};
-use crate::message::{self, Request, Roster, Standing};
+use crate::message::{self, CommittedMembers, RecoveryStatus, Request};
 use crate::node::Node;
 use crate::raft::{self, Raft, ReplicaId, Types, Vote, is_alone, is_voter, members};
 use crate::{GroupId, NodeId, ReplicaStatus, Timing};
@@ -74,25 +74,25 @@ pub enum Exit {
 }
 
 impl Replica {
-    pub async fn open(node: &Arc<Node>, group: GroupId, alarm: Alarm) -> io::Result<Arc<Self>> {
-        let (owner, log_alarm) = (node.clone(), alarm.clone());
+    pub async fn open(node: &Arc<Node>, group: GroupId, latch: FaultLatch) -> io::Result<Arc<Self>> {
+        let (owner, log_latch) = (node.clone(), latch.clone());
         let open = move || {
             let Node { disk, machines, timing, new_term, .. } = &*owner;
             let (store, continuity) = Store::open(disk.clone(), group)?;
             let (id, checkpoints) = (store.meta.id, Checkpoint::list(disk, &store)?);
-            let setting = Setting {
+            let resources = Resources {
                 group,
                 disk: disk.clone(),
-                log: Log::new(store, disk.clone(), log_alarm.clone()),
-                alarm: log_alarm,
+                log: Log::new(store, disk.clone(), log_latch.clone()),
+                latch: log_latch,
                 machines: machines.clone(),
                 checkpoint_bytes: timing.checkpoint_bytes,
                 new_term: new_term.clone(),
             };
-            Ok((id, continuity, Applier::open(setting, checkpoints)?))
+            Ok((id, continuity, Applier::open(resources, checkpoints)?))
         };
         let (id, continuity, applier) = node.disk.reads.run(open).await?;
-        let log = applier.setting.log.clone();
+        let log = applier.resources.log.clone();
         let (mut raft_log, mut machine) = (RaftLog(log.clone()), StateMachine(applier.clone()));
         let stored = StorageHelper::<Types, _, _>::new(&mut raft_log, &mut machine).get_membership().await;
         let stored = stored.map_err(io::Error::other)?;
@@ -125,15 +125,15 @@ impl Replica {
     }
 
     pub async fn run(&self, node: &Node) -> Exit {
-        let alarm = &self.applier.setting.alarm;
+        let latch = &self.applier.resources.latch;
         tokio::select! {
             biased;
-            () = alarm.raised() => {}
+            () = latch.tripped() => {}
             () = self.wait_for_removal(node) => return Exit::Removed,
             () = self.wait_until_stuck() => return Exit::StepAside,
-            result = self.take_part(node) => if alarm.check(result).is_ok() { return Exit::Restart },
+            result = self.take_part(node) => if latch.check(result).is_ok() { return Exit::Restart },
         }
-        Exit::Fault(alarm.silence())
+        Exit::Fault(latch.silence())
     }
 
     async fn take_part(&self, node: &Node) -> io::Result<()> {
@@ -141,9 +141,9 @@ impl Replica {
         if is_recovering {
             recovery::begin(node, self).await?;
         }
-        let (alarm, purging) = (self.applier.setting.alarm.clone(), self.purging.subscribe());
+        let (latch, purging) = (self.applier.resources.latch.clone(), self.purging.subscribe());
         let network =
-            Network { net: node.net.clone(), disk: node.disk.clone(), alarm, group: self.group, purging };
+            Network { net: node.net.clone(), disk: node.disk.clone(), latch, group: self.group, purging };
         let (log, machine) = (RaftLog(self.log.clone()), StateMachine(self.applier.clone()));
         let raft =
             Box::pin(Raft::new(self.id, Arc::new(raft::config(&self.timing)), network, log, machine)).await;
@@ -186,10 +186,10 @@ impl Replica {
                 node.seek_directory();
                 continue;
             }
-            let ask = Request::Ask { group: self.group, asker: node.id };
+            let ask = Request::RecoveryStatus { group: self.group, asker: node.id };
             for other in wanted {
-                let answer = message::call::<Standing>(&node.net, other, &ask).await;
-                if answer.is_ok_and(|standing| self.is_removed_by(&standing.roster)) {
+                let answer = message::call::<RecoveryStatus>(&node.net, other, &ask).await;
+                if answer.is_ok_and(|status| self.is_removed_by(&status.committed)) {
                     return;
                 }
             }
@@ -197,32 +197,32 @@ impl Replica {
     }
 
     /// Whether the group went on without this replica. A replica is promoted only once it holds the entry that
-    /// added it, so an old roster can condemn a learner at worst.
-    pub fn is_removed_by(&self, roster: &Roster) -> bool {
-        let own = self.log.standing().1;
-        let is_newer = roster.at.is_some() && roster.at >= *own.log_id();
-        is_newer && !roster.members.contains(&self.id) && self.leader().is_none()
+    /// added it, so an old committed can condemn a learner at worst.
+    pub fn is_removed_by(&self, committed: &CommittedMembers) -> bool {
+        let own = self.log.membership();
+        let is_newer = committed.at.is_some() && committed.at >= *own.log_id();
+        is_newer && !committed.members.contains(&self.id) && self.leader().is_none()
     }
 
     /// Hands over the lead, if this replica has it and another can take it.
     pub async fn step_down(&self, node: &Node) {
         let Some(raft) = self.raft.get() else { return };
-        let membership = self.log.standing().1;
-        let fit = self.followers(raft).into_iter().filter(|one| one.fit_echoes > 0);
-        let Some(heir) =
+        let membership = self.log.membership();
+        let fit = self.followers(raft).into_iter().filter(|one| one.fit_acks > 0);
+        let Some(transferee) =
             fit.filter(|one| is_voter(membership.membership(), one.id)).max_by_key(|one| one.matched)
         else {
             return;
         };
-        self.resign(node, raft, heir.id);
+        self.resign(node, raft, transferee.id);
         let wait = raft.wait(Some(10 * self.timing.tick));
         _ = wait
-            .metrics(|metrics| metrics.current_leader.is_some_and(|leader| leader != self.id), "heir")
+            .metrics(|metrics| metrics.current_leader.is_some_and(|leader| leader != self.id), "transferee")
             .await;
     }
 
     pub async fn close(&self) {
-        self.applier.setting.alarm.silence();
+        self.applier.resources.latch.silence();
         if let Some(raft) = self.raft.get() {
             _ = raft.shutdown().await;
         }
@@ -233,7 +233,7 @@ impl Replica {
     /// Brings what the pulse knows up to date, without counting a tick.
     pub fn refresh(&self) {
         if let Some(raft) = self.raft.get() {
-            self.update_reign(raft);
+            self.update_leader_state(raft);
         }
     }
 
@@ -241,26 +241,26 @@ impl Replica {
         self.log.position().vote.map_or(0, |vote| vote.leader_id.term)
     }
 
-    fn roster(&self) -> Roster {
+    fn committed_members(&self) -> CommittedMembers {
         let progress = self.applier.progress.lock();
         let membership = progress.membership.membership();
-        Roster { at: progress.applied, members: members(membership).collect() }
+        CommittedMembers { at: progress.applied, members: members(membership).collect() }
     }
 
-    fn standing(&self) -> Standing {
+    fn recovery_status(&self) -> RecoveryStatus {
         // Read first, so that a replica that says it has recovered also gives the position that it recovered to.
         let recovering = self.is_recovering();
-        let (position, membership) = self.log.standing();
+        let (position, membership) = self.log.position_and_membership();
         let leads = |vote: Vote| vote.committed && vote.leader_id.voted_for == self.id;
         let has_led = position.vote != self.vote_at_start && position.vote.is_some_and(leads);
-        Standing {
+        RecoveryStatus {
             id: self.id,
             term: position.vote.map_or(0, |vote| vote.leader_id.term),
             last: position.last,
             counts: has_led || is_voter(membership.membership(), self.id),
             recovering,
             membership,
-            roster: self.roster(),
+            committed: self.committed_members(),
         }
     }
 

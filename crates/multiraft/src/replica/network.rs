@@ -22,10 +22,10 @@ use tokio::time::Instant;
 
 use super::{Snapshot, snapshot};
 use crate::GroupId;
-use crate::disk::{Alarm, Disk};
+use crate::disk::{Disk, FaultLatch};
 use crate::message::{Append, RaftMessage, Refusal, Request, decode_reply};
 use crate::net::{Class, Net, Packet};
-use crate::raft::{ReplicaId, Seat, Types, Vote, weight};
+use crate::raft::{MemberInfo, ReplicaId, Types, Vote, weight};
 
 /// Appends to one follower that may be unanswered at a time.
 const WINDOW: usize = 16;
@@ -38,7 +38,7 @@ const COMMIT_LINGER: Duration = Duration::from_millis(50);
 pub struct Network {
     pub net: Arc<Net>,
     pub disk: Arc<Disk>,
-    pub alarm: Alarm,
+    pub latch: FaultLatch,
     pub group: GroupId,
     /// Raft has been asked to purge the entries before this index.
     pub purging: watch::Receiver<u64>,
@@ -54,11 +54,11 @@ pub struct Client {
 impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
-    async fn new_client(&mut self, target: ReplicaId, _: &Seat) -> Client {
+    async fn new_client(&mut self, target: ReplicaId, _: &MemberInfo) -> Client {
         Client { network: self.clone(), target, class: Class::Entries }
     }
 
-    async fn new_heartbeat_client(&mut self, target: ReplicaId, _: &Seat) -> Client {
+    async fn new_heartbeat_client(&mut self, target: ReplicaId, _: &MemberInfo) -> Client {
         Client { network: self.clone(), target, class: Class::Urgent }
     }
 }

@@ -12,9 +12,9 @@ use futures::future::join_all;
 use openraft::Vote;
 
 use super::Replica;
-use super::inquiry::{Inquiry, Learnt, Round, Verdict};
+use super::inquiry::{Inquiry, Round, Target, Verdict};
 use crate::log::Store;
-use crate::message::{self, Refusal, Request, Standing};
+use crate::message::{self, RecoveryStatus, Refusal, Request};
 use crate::node::Node;
 use crate::raft::{LogId, ReplicaId};
 use crate::{Directory, GroupId, NodeId};
@@ -34,11 +34,11 @@ pub enum Phase {
 pub async fn begin(node: &Node, replica: &Replica) -> io::Result<()> {
     tracing::info!(group = %replica.group, "no mark vouches for this disk: asking the other members");
     node.seek_directory();
-    let learnt = inquire(node, replica).await;
-    if learnt.term > replica.term() {
-        replica.log.save_vote(Vote::new(learnt.term, ReplicaId::NOBODY)).await?;
+    let target = inquire(node, replica).await;
+    if target.term > replica.term() {
+        replica.log.save_vote(Vote::new(target.term, ReplicaId::NOBODY)).await?;
     }
-    *replica.phase.lock() = Phase::CatchingUp(learnt.position);
+    *replica.phase.lock() = Phase::CatchingUp(target.position);
     Ok(())
 }
 
@@ -48,11 +48,11 @@ pub async fn finish(node: &Node, replica: &Replica) -> io::Result<bool> {
     loop {
         tokio::select! {
             () = catch_up(replica) => break,
-            learnt = inquire_when_leaderless(node, replica, ask_at) => {
-                if learnt.term > replica.term() {
+            target = inquire_when_leaderless(node, replica, ask_at) => {
+                if target.term > replica.term() {
                     return Ok(false);
                 }
-                *replica.phase.lock() = Phase::CatchingUp(learnt.position);
+                *replica.phase.lock() = Phase::CatchingUp(target.position);
                 ask_at = replica.silent_ticks() + LEADERLESS_TICKS;
             }
         }
@@ -64,12 +64,12 @@ pub async fn finish(node: &Node, replica: &Replica) -> io::Result<bool> {
 }
 
 async fn catch_up(replica: &Replica) {
-    while replica.is_behind_learnt(replica.log.position().synced) {
+    while replica.is_behind_target(replica.log.position().synced) {
         tokio::time::sleep(replica.timing.tick / 2).await;
     }
 }
 
-async fn inquire_when_leaderless(node: &Node, replica: &Replica, mut ask_at: u32) -> Learnt {
+async fn inquire_when_leaderless(node: &Node, replica: &Replica, mut ask_at: u32) -> Target {
     while replica.silent_ticks() < ask_at {
         if replica.leader().is_some() {
             ask_at = LEADERLESS_TICKS;
@@ -79,8 +79,8 @@ async fn inquire_when_leaderless(node: &Node, replica: &Replica, mut ask_at: u32
     inquire(node, replica).await
 }
 
-async fn inquire(node: &Node, replica: &Replica) -> Learnt {
-    let (group, mut inquiry) = (replica.group, Inquiry::new(replica.group, replica.standing()));
+async fn inquire(node: &Node, replica: &Replica) -> Target {
+    let (group, mut inquiry) = (replica.group, Inquiry::new(replica.group, replica.recovery_status()));
     let mut failed_rounds = 0_u32;
     loop {
         let mut asked = inquiry.to_ask(usable_directory(node, group).as_deref());
@@ -92,7 +92,7 @@ async fn inquire(node: &Node, replica: &Replica) -> Learnt {
         asked.retain(|other| !round.contains_key(other));
         let directory = usable_directory(node, group);
         match inquiry.take(round, directory.as_deref()) {
-            Verdict::Learnt(learnt) => return learnt,
+            Verdict::Target(target) => return target,
             Verdict::AskAgain => {}
             Verdict::Incomplete => {
                 failed_rounds += 1;
@@ -113,23 +113,24 @@ fn usable_directory(node: &Node, group: GroupId) -> Option<Arc<Directory>> {
     Some(node.directory()).filter(|directory| is_fresh || directory.source == Some(group))
 }
 
-async fn ask(node: &Node, group: GroupId, other: NodeId) -> Option<(NodeId, Option<Standing>)> {
-    let standing = match message::call(&node.net, other, &Request::Ask { group, asker: node.id }).await {
-        Ok(standing) => Some(standing),
-        Err(Refusal::Empty) => None,
-        Err(_) => return None,
-    };
+async fn ask(node: &Node, group: GroupId, other: NodeId) -> Option<(NodeId, Option<RecoveryStatus>)> {
+    let status =
+        match message::call(&node.net, other, &Request::RecoveryStatus { group, asker: node.id }).await {
+            Ok(status) => Some(status),
+            Err(Refusal::Empty) => None,
+            Err(_) => return None,
+        };
     if node.directory().source == Some(group) {
         // A node deletes its replica only under a directory that says where the group went.
         node.set_directory(message::call(&node.net, other, &Request::Directory).await.ok()?);
     }
-    Some((other, standing))
+    Some((other, status))
 }
 
 impl Replica {
-    pub fn answer_inquiry(&self, asker: NodeId) -> Standing {
+    pub fn answer_inquiry(&self, asker: NodeId) -> RecoveryStatus {
         _ = self.running(asker);
-        self.standing()
+        self.recovery_status()
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -137,10 +138,10 @@ impl Replica {
     }
 
     /// Whether a log that ends at `last` may lack what this replica acknowledged in an earlier life.
-    pub(super) fn is_behind_learnt(&self, last: Option<LogId>) -> bool {
+    pub(super) fn is_behind_target(&self, last: Option<LogId>) -> bool {
         match *self.phase.lock() {
             Phase::Inquiring => true,
-            Phase::CatchingUp(learnt) => last < learnt,
+            Phase::CatchingUp(target) => last < target,
             Phase::Recovered => false,
         }
     }

@@ -20,7 +20,7 @@ const PROPOSAL_BYTES: usize = 16 << 10;
 impl Replica {
     /// Any refusal but `Unknown` means that the entry was not appended.
     pub async fn propose(&self, entry: Entry, deadline: Instant) -> Result<Bytes, Refusal> {
-        let disk = &self.applier.setting.disk;
+        let disk = &self.applier.resources.disk;
         let can_store = if entry.body.is_empty() { disk.works() } else { disk.healthy() };
         let raft = self.raft.get().filter(|_| can_store).ok_or_else(|| self.redirect())?;
         let room = self.admission.acquire_many(entry.size_bytes().max(PROPOSAL_BYTES) as u32);
@@ -87,7 +87,7 @@ impl Replica {
         match message {
             RaftMessage::Append(append) => {
                 let raft = self.hear_leader(&append.vote)?;
-                let (disk, has_entries) = (&self.applier.setting.disk, !blobs.is_empty());
+                let (disk, has_entries) = (&self.applier.resources.disk, !blobs.is_empty());
                 let has_bodies = blobs.iter().skip(1).step_by(2).any(|body| !body.is_empty());
                 if (has_entries && !disk.works()) || (has_bodies && !disk.space.takes_bodies()) {
                     return Err(Refusal::Unavailable);
@@ -130,7 +130,7 @@ impl Replica {
 
     fn admit_candidate(&self, request: &VoteRequest<Types>) -> Result<&Raft, Refusal> {
         let raft = self.running(request.vote.leader_id.voted_for.node)?;
-        if self.is_behind_learnt(request.last_log_id) { Err(Refusal::Unavailable) } else { Ok(raft) }
+        if self.is_behind_target(request.last_log_id) { Err(Refusal::Unavailable) } else { Ok(raft) }
     }
 }
 

@@ -14,7 +14,7 @@ use openraft::raft::SnapshotResponse;
 
 use super::network::Client;
 use super::{Replica, Snapshot};
-use crate::checkpoint::{Checkpoint, Draft, Manifest};
+use crate::checkpoint::{Checkpoint, Manifest, StagedCheckpoint};
 use crate::disk::{Disk, files};
 use crate::message::{RaftMessage, Refusal, SnapshotStep, blob, reply};
 use crate::net::{Class, Packet};
@@ -37,7 +37,7 @@ pub async fn send(
     // A checkpoint that was deleted meanwhile is not damaged. Raft tries again, with the next.
     let unreadable = |error: io::Error| {
         if dir.exists() {
-            client.network.alarm.raise(&error);
+            client.network.latch.report(&error);
         }
         Refusal::Failed(error.to_string())
     };
@@ -89,7 +89,7 @@ impl Sender<'_> {
 pub struct Incoming {
     transfer: u64,
     manifest: Manifest,
-    draft: Draft,
+    staged: StagedCheckpoint,
     state: Vec<u8>,
 }
 
@@ -102,12 +102,14 @@ pub async fn receive(
 ) -> Result<Packet, Refusal> {
     // The lock is fair, so steps take effect in the order in which they arrived.
     let mut slot = replica.incoming.lock().await;
-    let disk = replica.applier.setting.disk.clone();
+    let disk = replica.applier.resources.disk.clone();
     let failed = |error: io::Error| Refusal::Failed(format!("cannot store a snapshot: {error}"));
     let mut current = || slot.take_if(|incoming| incoming.transfer == transfer).ok_or(Refusal::Unavailable);
-    let chores = disk.chores.clone();
+    let background = disk.background.clone();
     let next = match step {
-        SnapshotStep::Begin(manifest) => chores.run(move || Incoming::new(&disk, transfer, manifest)).await,
+        SnapshotStep::Begin(manifest) => {
+            background.run(move || Incoming::new(&disk, transfer, manifest)).await
+        }
         SnapshotStep::State => {
             let mut incoming = current()?;
             incoming.state.extend_from_slice(&blob(&mut blobs.into_iter())?);
@@ -115,13 +117,14 @@ pub async fn receive(
         }
         SnapshotStep::File(position) => {
             let (incoming, chunk) = (current()?, blob(&mut blobs.into_iter())?);
-            chores.run(move || incoming.append(&disk, position, &chunk).map(|()| incoming)).await
+            background.run(move || incoming.append(&disk, position, &chunk).map(|()| incoming)).await
         }
         SnapshotStep::Install(vote) => {
             let incoming = current()?;
-            let (draft, manifest) = chores.run(move || incoming.complete(&disk)).await.map_err(failed)?;
+            let (staged, manifest) =
+                background.run(move || incoming.complete(&disk)).await.map_err(failed)?;
             let snapshot =
-                openraft::Snapshot { meta: manifest.meta(), snapshot: Snapshot::Received(draft, manifest) };
+                openraft::Snapshot { meta: manifest.meta(), snapshot: Snapshot::Received(staged, manifest) };
             return Ok(reply(
                 raft.install_full_snapshot(vote, snapshot).await.map_err(|_| Refusal::Unavailable),
             ));
@@ -143,14 +146,14 @@ fn check_fits(disk: &Disk, file_bytes: u64) -> io::Result<()> {
 impl Incoming {
     fn new(disk: &Disk, transfer: u64, manifest: Manifest) -> io::Result<Self> {
         check_fits(disk, manifest.files.iter().map(|(_, length)| length).sum())?;
-        let draft = Draft::new(disk)?;
+        let staged = StagedCheckpoint::new(disk)?;
         for (name, _) in &manifest.files {
             if Path::new(name).file_name() != Some(name.as_ref()) {
                 return Err(io::Error::other("a file's name is a path"));
             }
-            File::create(draft.files_dir().join(name))?;
+            File::create(staged.files_dir().join(name))?;
         }
-        Ok(Self { transfer, manifest, draft, state: Vec::new() })
+        Ok(Self { transfer, manifest, staged, state: Vec::new() })
     }
 
     fn append(&self, disk: &Disk, position: usize, chunk: &[u8]) -> io::Result<()> {
@@ -158,21 +161,21 @@ impl Incoming {
         check_fits(disk, chunk.len() as u64)?;
         disk.space.note_written(chunk.len() as u64);
         let (name, _) = self.manifest.files.get(position).ok_or_else(|| io::Error::other("no such file"))?;
-        let mut file = File::options().append(true).open(self.draft.files_dir().join(name))?;
+        let mut file = File::options().append(true).open(self.staged.files_dir().join(name))?;
         file.write_all(chunk)?;
         // One sync of gigabytes at the end would stall every log on this disk.
         file.sync_data()
     }
 
-    fn complete(self, disk: &Disk) -> io::Result<(Draft, Manifest)> {
-        for file in fs::read_dir(self.draft.files_dir())? {
+    fn complete(self, disk: &Disk) -> io::Result<(StagedCheckpoint, Manifest)> {
+        for file in fs::read_dir(self.staged.files_dir())? {
             File::open(file?.path())?.sync_all()?;
         }
         let Manifest { last, membership, files } = self.manifest;
-        let manifest = self.draft.complete(disk, last, membership, self.state.into())?;
+        let manifest = self.staged.complete(disk, last, membership, self.state.into())?;
         if manifest.files != files {
             return Err(files::damage("its files are incomplete"));
         }
-        Ok((self.draft, manifest))
+        Ok((self.staged, manifest))
     }
 }

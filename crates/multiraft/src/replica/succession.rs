@@ -4,7 +4,7 @@
 //! heard of its replacement trusts its two old peers. If both had been replaced too, they could be wiped or
 //! restored without counting as faults, and one of them would elect a leader with it.
 //!
-//! The entry that moves a vote to another node names the earlier voters' nodes in each member's [`Seat`]. The leader
+//! The entry that moves a vote to another node names the earlier voters' nodes in each member's [`MemberInfo`]. The leader
 //! strikes them off as they confirm.
 
 use std::collections::BTreeSet;
@@ -17,24 +17,24 @@ use super::liveness::Follower;
 use crate::NodeId;
 use crate::message::{self, Request};
 use crate::node::Node;
-use crate::raft::{Change, Seat, StoredMembership, members};
+use crate::raft::{Change, MemberInfo, StoredMembership, members};
 
 /// A node that takes longer to answer is asked again at a later step.
 const ANSWER_TICKS: u32 = 2;
 
 /// The nodes that have yet to confirm the last move.
 pub fn awaited(stored: &StoredMembership) -> BTreeSet<NodeId> {
-    stored.membership().nodes().flat_map(|(_, seat)| &seat.awaited).copied().collect()
+    stored.membership().nodes().flat_map(|(_, info)| &info.awaited).copied().collect()
 }
 
 pub fn record(stored: &StoredMembership, awaited: BTreeSet<NodeId>) -> Change {
-    let seat = Seat { awaited };
-    ChangeMembers::SetNodes(members(stored.membership()).map(|id| (id, seat.clone())).collect())
+    let info = MemberInfo { awaited };
+    ChangeMembers::SetNodes(members(stored.membership()).map(|id| (id, info.clone())).collect())
 }
 
 /// The change that strikes off those who have confirmed, if any has. A node confirms by syncing the present
 /// membership, or by having deleted its replica. The operator does it for one that is gone, by removing it from the cluster.
-pub async fn strike_off(
+pub async fn record_confirmations(
     node: &Node,
     leader: &Replica,
     stored: &StoredMembership,
@@ -48,7 +48,7 @@ pub async fn strike_off(
     let is_removed = |other| node.directory().removed.contains(&other);
     // A damaged replica answers "empty" too, but its files may open again at the next start.
     let is_empty = async |other| {
-        let ask = Request::Keeps(leader.group);
+        let ask = Request::HasFiles(leader.group);
         let keeps = message::call::<bool>(&node.net, other, &ask);
         matches!(tokio::time::timeout(ANSWER_TICKS * node.timing.tick, keeps).await, Ok(Ok(false)))
     };

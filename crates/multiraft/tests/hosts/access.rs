@@ -12,7 +12,7 @@ use crate::rig::*;
 fn heads_and_checkpoints_are_never_on_disk_in_the_clear() {
     let rig = Rig::grown(3, timing());
     rig.propose(1, "hold");
-    rig.try_propose(1, "a-planted-secret", b"a-planted-body".into(), PATIENCE).unwrap();
+    rig.try_propose(1, "a-planted-secret", b"a-planted-body".into(), TIMEOUT).unwrap();
     let index = rig.propose(1, "checkpoint");
     (1..=3).for_each(|node| rig.await_checkpoint(node, index));
     let files: Vec<_> = files_under(rig.root.path()).iter().flat_map(std::fs::read).collect();
@@ -135,7 +135,7 @@ fn pin(rig: &mut Rig, members: &[u32]) {
 }
 
 fn reaches(rig: &Rig, from: u32, to: u32) -> bool {
-    rig.on(from, |host| async move { host.clock_of(NodeId(to), PATIENCE).await }).is_ok()
+    rig.on(from, |host| async move { host.clock_of(NodeId(to), TIMEOUT).await }).is_ok()
 }
 
 /// Restarts a node with a new key, under a certificate that the authority has signed.
@@ -192,7 +192,7 @@ fn a_node_with_an_empty_disk_trusts_only_the_keys_that_it_was_given() {
 #[test]
 fn a_format_that_a_machine_cannot_read_halts_its_replica_and_is_no_fault_of_the_disk() {
     let rig = Rig::grown(3, timing());
-    _ = rig.try_propose(1, "unknown", Vec::new(), PATIENCE / 10);
+    _ = rig.try_propose(1, "unknown", Vec::new(), TIMEOUT / 10);
     until("the replica halts", || rig.status(1).is_some_and(|status| status.halted.is_some()));
     assert_eq!(rig.status(1).unwrap().halted.unwrap(), "a newer format");
     assert!(rig.host(1).healthy() && rig.group_dir(1).exists());

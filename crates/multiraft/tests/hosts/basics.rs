@@ -14,7 +14,7 @@ fn any_node_proposes_and_reads() {
     (1..=3).for_each(|node| rig.await_state(node, "from-1 from-2 from-3 from-4"));
     assert_eq!(rig.read_stale(4), None);
     let before = SystemTime::now();
-    let clock = rig.on(4, |host| async move { host.clock_of(NodeId(2), PATIENCE).await }).unwrap();
+    let clock = rig.on(4, |host| async move { host.clock_of(NodeId(2), TIMEOUT).await }).unwrap();
     assert!(before <= clock && clock <= SystemTime::now());
 }
 
@@ -113,7 +113,7 @@ fn everything_survives_a_restart_of_every_node() {
     let mut rig = Rig::grown(3, timing());
     let body: Vec<u8> = (0..3_000_000).map(|at| (at % 253) as u8).collect();
     rig.propose(2, "hold");
-    let index = rig.try_propose(2, "large", body.clone(), PATIENCE).unwrap();
+    let index = rig.try_propose(2, "large", body.clone(), TIMEOUT).unwrap();
     rig.propose(2, "checkpoint");
     rig.propose(2, "last");
     (1..=3).for_each(|node| rig.kill(node));
@@ -138,7 +138,7 @@ fn a_node_that_shuts_down_hands_over_first() {
 #[test]
 fn an_oversized_entry_is_refused() {
     let rig = Rig::grown(3, timing());
-    let outcome = rig.try_propose(2, "huge", vec![0; multiraft::MAX_ENTRY_BYTES], PATIENCE);
+    let outcome = rig.try_propose(2, "huge", vec![0; multiraft::MAX_ENTRY_BYTES], TIMEOUT);
     assert!(matches!(outcome, Err(Error::Refused(cause)) if cause.contains("limit")));
 }
 

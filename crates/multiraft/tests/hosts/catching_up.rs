@@ -6,10 +6,10 @@ use crate::rig::*;
 
 /// Only size brings on a checkpoint, and a hung write does not put a node out of service.
 fn patient(checkpoint_bytes: u64) -> Timing {
-    Timing { checkpoint_bytes, checkpoint_interval: 10 * PATIENCE, disk_timeout: 10 * PATIENCE, ..timing() }
+    Timing { checkpoint_bytes, checkpoint_interval: 10 * TIMEOUT, disk_timeout: 10 * TIMEOUT, ..timing() }
 }
 
-/// The follower goes on answering beats, and syncs no more entries until the closure is called.
+/// The follower goes on answering heartbeats, and syncs no more entries until the closure is called.
 fn stall(rig: &Rig, follower: u32) -> impl FnOnce() + use<> {
     let release = rig.hang_log(follower);
     let index = rig.propose(follower, "checkpoint");
@@ -23,7 +23,7 @@ fn stall(rig: &Rig, follower: u32) -> impl FnOnce() + use<> {
 fn a_follower_that_is_stuck_in_an_append_does_not_hold_a_large_log() {
     let rig = Rig::grown(3, patient(10_000));
     let _release = stall(&rig, 3);
-    let missed = rig.try_propose(1, "large", vec![1; 100_000], PATIENCE).unwrap();
+    let missed = rig.try_propose(1, "large", vec![1; 100_000], TIMEOUT).unwrap();
     until("the log is purged", || rig.entry(1, missed).is_err());
 }
 
@@ -31,7 +31,7 @@ fn a_follower_that_is_stuck_in_an_append_does_not_hold_a_large_log() {
 fn a_node_that_returns_skips_the_entries_that_nothing_needs() {
     let mut rig = Rig::grown(3, patient(8_000_000));
     rig.kill(3);
-    let propose = |_| rig.try_propose(1, "settled", vec![1; 100_000], PATIENCE).unwrap();
+    let propose = |_| rig.try_propose(1, "settled", vec![1; 100_000], TIMEOUT).unwrap();
     let missed: Vec<u64> = (0..30).map(propose).collect();
     until("the leader drops them early", || rig.entry(1, missed[0]).is_err());
     rig.start(3);
@@ -47,7 +47,7 @@ fn a_node_that_returns_reads_the_log_if_the_snapshot_is_larger() {
     let index = rig.propose(1, "checkpoint");
     until("the log is purged", || rig.entry(1, index).is_err());
     rig.kill(3);
-    let missed = rig.try_propose(1, "large", vec![1; 1_500_000], PATIENCE).unwrap();
+    let missed = rig.try_propose(1, "large", vec![1; 1_500_000], TIMEOUT).unwrap();
     rig.propose(1, "checkpoint");
     until("a replica without followers drops it", || {
         rig.read_stale(2).unwrap().ends_with("large checkpoint") && rig.entry(2, missed).is_err()
@@ -91,7 +91,7 @@ fn a_second_failure_just_as_the_first_node_returns() {
             loop {
                 ticks.tick().await;
                 let (host, entry) = (host.clone(), entry.clone());
-                tokio::spawn(async move { host.propose(GROUP, entry, PATIENCE).await });
+                tokio::spawn(async move { host.propose(GROUP, entry, TIMEOUT).await });
             }
         };
         rig.on(1, |host| async { _ = tokio::spawn(load(host)) });

@@ -16,9 +16,9 @@ fn stores(rig: &Rig, node: u32, body: &[u8]) -> bool {
 #[test]
 fn needed_entries_stay_and_the_rest_leave_the_disk_after_traffic_stops() {
     let rig = Rig::grown(3, eager());
-    rig.try_propose(1, "early", b"settled body".into(), PATIENCE).unwrap();
+    rig.try_propose(1, "early", b"settled body".into(), TIMEOUT).unwrap();
     until("the settled entry is deleted", || (1..=3).all(|node| !stores(&rig, node, b"settled body")));
-    let held = rig.try_propose(1, "hold", b"queued body".into(), PATIENCE).unwrap();
+    let held = rig.try_propose(1, "hold", b"queued body".into(), TIMEOUT).unwrap();
     for _ in 0..3 {
         let index = rig.propose(1, "checkpoint");
         rig.await_checkpoint(2, index);
@@ -38,7 +38,7 @@ fn a_dead_follower_does_not_pin_the_log_and_returns_by_snapshot() {
     rig.kill(3);
     let missed = rig.propose(1, "attach");
     until("the log is purged", || (1..=2).all(|node| rig.entry(node, missed).is_err()));
-    let held = rig.try_propose(1, "hold", b"queued body".into(), PATIENCE).unwrap();
+    let held = rig.try_propose(1, "hold", b"queued body".into(), TIMEOUT).unwrap();
     rig.propose(1, "checkpoint");
     rig.start(3);
     rig.await_state(3, "attach hold checkpoint");
@@ -68,9 +68,9 @@ fn checkpoints_are_thinned_during_a_backlog() {
 #[test]
 fn a_lagging_follower_does_not_hold_a_large_log() {
     let mut rig =
-        Rig::grown(3, Timing { checkpoint_bytes: 10_000, checkpoint_interval: 10 * PATIENCE, ..timing() });
+        Rig::grown(3, Timing { checkpoint_bytes: 10_000, checkpoint_interval: 10 * TIMEOUT, ..timing() });
     rig.kill(3);
-    let missed = rig.try_propose(1, "large", vec![1; 100_000], PATIENCE).unwrap();
+    let missed = rig.try_propose(1, "large", vec![1; 100_000], TIMEOUT).unwrap();
     until("the log is purged", || rig.entry(1, missed).is_err());
 }
 
@@ -83,7 +83,7 @@ fn a_backlog_is_restarted_read_back_and_copied_to_a_new_replica() {
     let mut rig = Rig::grown(3, Timing::default());
     rig.kill(3);
     rig.propose(1, "hold");
-    let propose = |number: u64| rig.try_propose(1, "bulk", vec![number as u8; BODY_BYTES], PATIENCE).unwrap();
+    let propose = |number: u64| rig.try_propose(1, "bulk", vec![number as u8; BODY_BYTES], TIMEOUT).unwrap();
     let indexes: Vec<u64> = (0..ENTRIES).map(propose).collect();
     rig.kill(1);
     let started = Instant::now();

@@ -60,7 +60,7 @@ fn an_empty_disk_is_filled_under_a_new_identity() {
 #[test]
 fn damage_in_an_old_segment_is_found_when_it_is_read() {
     let mut rig = Rig::grown(3, timing());
-    let held = rig.try_propose(1, "hold", b"queued body".into(), PATIENCE).unwrap();
+    let held = rig.try_propose(1, "hold", b"queued body".into(), TIMEOUT).unwrap();
     let index = rig.propose(1, "checkpoint");
     rig.await_checkpoint(3, index);
     rig.propose(1, "last");
@@ -176,7 +176,7 @@ fn a_disk_that_the_log_fills_frees_itself_once_the_log_is_settled() {
         rig_with_a_small_disk(Timing { checkpoint_bytes: 1 << 20, ..crate::compaction::eager() });
     rig.propose(1, "hold");
     for _ in 0..80 {
-        _ = rig.try_propose(2, "bulk", vec![1; 1 << 20], PATIENCE);
+        _ = rig.try_propose(2, "bulk", vec![1; 1 << 20], TIMEOUT);
         std::thread::sleep(timing().tick);
     }
     assert!(!rig.host(1).healthy());

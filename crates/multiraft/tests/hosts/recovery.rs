@@ -51,7 +51,7 @@ fn an_old_disk_takes_no_part_until_every_other_member_has_answered() {
 fn an_old_disk_neither_stands_nor_backs_a_candidate_who_is_behind_what_it_learnt() {
     let mut rig = rig_with_an_old_disk();
     rig.kill(1);
-    rig.configs.get_mut(&1).unwrap().timing.tick = PATIENCE;
+    rig.configs.get_mut(&1).unwrap().timing.tick = TIMEOUT;
     rig.start(1);
     rig.start(3);
     assert_no_quorum(&rig, 2);
@@ -96,7 +96,7 @@ fn an_old_disk_adopts_the_learnt_term() {
     (1..=3).for_each(|node| rig.kill(node));
     rig.restore(3);
     for node in 1..=2 {
-        rig.configs.get_mut(&node).unwrap().timing.tick = PATIENCE;
+        rig.configs.get_mut(&node).unwrap().timing.tick = TIMEOUT;
         rig.start(node);
     }
     rig.start(3);
@@ -156,7 +156,7 @@ fn a_replica_asks_afresh_when_the_position_it_learnt_is_gone() {
         matches!(outcome, Err(Error::Unknown(_)))
     });
     rig.kill(1);
-    rig.configs.get_mut(&1).unwrap().timing.tick = PATIENCE;
+    rig.configs.get_mut(&1).unwrap().timing.tick = TIMEOUT;
     rig.clear_marks(3);
     (1..=3).for_each(|node| rig.start(node));
     assert_no_quorum(&rig, 2);

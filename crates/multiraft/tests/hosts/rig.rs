@@ -22,7 +22,7 @@ use tokio::sync::watch;
 use crate::machine::Diaries;
 
 pub const GROUP: GroupId = GroupId(7);
-pub const PATIENCE: Duration = Duration::from_secs(30);
+pub const TIMEOUT: Duration = Duration::from_secs(30);
 /// Time for several elections, when a test shows that none succeeds.
 pub const A_WHILE: Duration = Duration::from_millis(1500);
 
@@ -183,7 +183,7 @@ impl Rig {
     }
 
     pub fn propose(&self, node: u32, head: &str) -> u64 {
-        self.try_propose(node, head, Vec::new(), PATIENCE).unwrap()
+        self.try_propose(node, head, Vec::new(), TIMEOUT).unwrap()
     }
 
     pub fn try_read(&self, node: u32, timeout: Duration) -> Result<String, Error> {
@@ -191,7 +191,7 @@ impl Rig {
     }
 
     pub fn read(&self, node: u32) -> String {
-        self.try_read(node, PATIENCE).unwrap()
+        self.try_read(node, TIMEOUT).unwrap()
     }
 
     pub fn read_stale(&self, node: u32) -> Option<String> {
@@ -282,7 +282,7 @@ fn text(bytes: Bytes) -> String {
 
 #[track_caller]
 pub fn until(what: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while !condition() {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(5));

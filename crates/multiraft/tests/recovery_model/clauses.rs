@@ -5,7 +5,7 @@ use crate::members::Change::{AddLearner, DropLearners, LeaveJoint, Repeat, Swap}
 use crate::rules::{Clause, Rules};
 use crate::script::Script;
 use crate::search::{Budget, Promise, Search};
-use crate::world::Step::{self, Change, Delete, PowerCut, Stand, Sync, Wipe, Write};
+use crate::system::Step::{self, Change, Delete, PowerCut, Stand, Sync, Wipe, Write};
 
 const NOTHING: Budget = Budget::NOTHING;
 const ONE_ELECTION: Budget = Budget { elections: 1, ..NOTHING };
@@ -64,7 +64,7 @@ macro_rules! cases {
 
 cases! {
     an_old_disk_that_is_trusted_loses_a_commit
-    standing_while_recovering_loses_a_commit
+    campaigning_while_recovering_loses_a_commit
     backing_a_candidate_behind_the_learnt_position_loses_a_commit
     a_mark_kept_while_recovering_loses_a_commit
     one_round_loses_a_commit
@@ -112,7 +112,7 @@ fn an_old_disk_that_is_trusted_loses_a_commit() -> Case {
     Case::new(Clause::Recover, Promise::KeepsCommits, ONE_ELECTION, commit_forgotten)
 }
 
-fn standing_while_recovering_loses_a_commit() -> Case {
+fn campaigning_while_recovering_loses_a_commit() -> Case {
     Case::new(Clause::NeverStand, Promise::KeepsCommits, ONE_ELECTION, commit_forgotten)
 }
 
@@ -201,7 +201,7 @@ fn deleting_a_replaced_voter_while_another_lags_loses_a_commit() -> Case {
         let mut script = [AddLearner, Swap { old: 1, new: 3 }, LeaveJoint, Repeat]
             .into_iter()
             .fold(Script::new(rules, 3), |script, change| script.change(0, change, &[1, 3]));
-        if script.world.try_take(rules, Change(0, DropLearners)) {
+        if script.system.try_take(rules, Change(0, DropLearners)) {
             script = script.commit(0, &[3]).then(Step::Record).then(Delete(1));
         }
         script.restore(0)
@@ -348,7 +348,7 @@ fn a_voter_lost_during_another_voters_swap_can_need_the_operator() {
     let script = with_learner(Rules::DATA).then(Stand(2)).then(Step::RequestVote { from: 2, to: 1 });
     let script =
         script.then(Step::Lead(2)).send(2, &[3]).then(Change(0, Swap { old: 1, new: 3 })).then(Sync(0));
-    assert!(script.world.heals(Rules::DATA));
-    let world = script.then(Wipe(2)).world;
-    assert!(world.needs_operator() && !world.heals(Rules::DATA));
+    assert!(script.system.heals(Rules::DATA));
+    let system = script.then(Wipe(2)).system;
+    assert!(system.needs_operator() && !system.heals(Rules::DATA));
 }

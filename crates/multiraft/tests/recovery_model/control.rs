@@ -6,7 +6,7 @@ use crate::members::Change::{AddLearner, DropLearners, LeaveJoint, Repeat, Swap}
 use crate::rules::{Clause, Rules};
 use crate::script::Script;
 use crate::search::{Budget, Promise, Search};
-use crate::world::Step::{self, Change, Delete, PowerCut, Record, Wipe};
+use crate::system::Step::{self, Change, Delete, PowerCut, Record, Wipe};
 
 const ONE_ELECTION: Budget = Budget { elections: 1, ..Budget::NOTHING };
 /// An election takes four.
@@ -21,7 +21,7 @@ fn one_swap(rules: Rules, told: &[Id]) -> Script {
 
 /// Replica 4 takes the place of replica 1, which hears nothing of it. `None` if the rules forbid that.
 fn second_swap(mut script: Script) -> Option<Script> {
-    script.world.try_take(script.rules, Change(0, Swap { old: 1, new: 4 })).then(|| {
+    script.system.try_take(script.rules, Change(0, Swap { old: 1, new: 4 })).then(|| {
         let script = script.commit(0, &[3, 4]);
         let rest = [LeaveJoint, Repeat, DropLearners];
         rest.into_iter().fold(script, |script, change| script.change(0, change, &[3, 4])).then(Record)
@@ -77,14 +77,14 @@ fn one_of_three_former_voters_that_remembers_prevents_a_fork() {
 fn three_former_voters_that_all_forget_are_just_as_after_a_power_cut() {
     let rules = Rules::CONTROL.without(Clause::OneOfThreeRemembers);
     let known = |script: &Script| {
-        let three = script.world.replicas[..3].iter();
+        let three = script.system.replicas[..3].iter();
         three.map(|it| (it.disk.clone(), it.status, it.inquiry, it.mark, it.directory)).collect::<Vec<_>>()
     };
     for third in [restore(2), Wipe(2)] {
         let forgetful = all_told(rules).then(third).restore(1).restore(0);
         let power_cut = Script::new(rules, 3).then(PowerCut).then(third);
         assert_eq!(known(&forgetful), known(&power_cut));
-        assert!(power_cut.world.heals(rules) && forks(forgetful));
+        assert!(power_cut.system.heals(rules) && forks(forgetful));
     }
 }
 

@@ -3,9 +3,9 @@
 
 use crate::log::{Id, Set};
 use crate::rules::{Clause, Rules};
-use crate::world::{Replica, Status, Step, World};
+use crate::system::{Replica, Status, Step, System};
 
-impl World {
+impl System {
     pub fn fault_steps(&self, rules: Rules, id: Id, steps: &mut Vec<Step>) {
         let replica = &self[id];
         let is_minority = self.retired.has(id) || self.faulty.without(id) == Set::NONE;

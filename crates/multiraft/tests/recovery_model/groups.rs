@@ -3,7 +3,7 @@
 use crate::rules::{Clause, Rules};
 use crate::script::Script;
 use crate::search::{Budget, Promise, Search};
-use crate::world::Step;
+use crate::system::Step;
 
 const NOTHING: Budget = Budget::NOTHING;
 const FIXED_MEMBERS: Budget = Budget { changes: 0, ..Budget::AMPLE };
@@ -40,9 +40,9 @@ fn every_schedule_of_a_power_cut_and_an_empty_disk_heals() {
 fn a_founder_that_keeps_its_mark_carries_on_and_one_that_reboots_is_scrapped() {
     let restart = |reboot| Script::new(Rules::DATA, 1).then(Step::Restart { id: 0, reboot, restore: false });
     assert!(
-        restart(false).then(Step::Stand(0)).then(Step::Lead(0)).commit(0, &[]).grow().world.is_recorded()
+        restart(false).then(Step::Stand(0)).then(Step::Lead(0)).commit(0, &[]).grow().system.is_recorded()
     );
-    assert!(restart(true).world.is_scrapped());
+    assert!(restart(true).system.is_scrapped());
 }
 
 #[test]

@@ -2,21 +2,21 @@
 
 use crate::log::{Id, Set};
 use crate::rules::{Clause, Rules};
-use crate::world::{Role, Status, Step, World};
+use crate::system::{Role, Status, Step, System};
 
 /// Each pass lets everyone ask and stand. News of a membership can take one pass, and a vote another.
 const PASSES: usize = 4;
 
-impl World {
+impl System {
     /// Whether a fair schedule leads to a new commit, with every member recovered that still has a disk.
     pub fn heals(&self, rules: Rules) -> bool {
         if self.is_scrapped() {
             return true;
         }
-        let mut world = self.clone();
+        let mut system = self.clone();
         (0..PASSES).any(|_| {
-            world.ids().for_each(|id| world.inquire(rules, id));
-            world.ids().any(|id| world.elect(rules, id) && world.replicate(rules, id))
+            system.ids().for_each(|id| system.inquire(rules, id));
+            system.ids().any(|id| system.elect(rules, id) && system.replicate(rules, id))
         })
     }
 

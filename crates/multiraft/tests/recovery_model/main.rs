@@ -16,4 +16,4 @@ mod recovery;
 mod rules;
 mod script;
 mod search;
-mod world;
+mod system;

@@ -7,7 +7,7 @@
 use crate::log::{Id, Membership, Set};
 use crate::recovery::Mark;
 use crate::rules::{Clause, Rules};
-use crate::world::{MAX_REPLICAS, Replica, Status, Step, World};
+use crate::system::{MAX_REPLICAS, Replica, Status, Step, System};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -23,7 +23,7 @@ pub enum Change {
     DropLearners,
 }
 
-impl World {
+impl System {
     pub fn change_steps(&self, rules: Rules, id: Id, steps: &mut Vec<Step>) {
         if self.retired.has(id) || rules.has(Clause::HeedDirectory) && self.dropped().has(id) {
             steps.push(Step::Delete(id));

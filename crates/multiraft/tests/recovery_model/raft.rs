@@ -9,9 +9,9 @@
 
 use crate::log::{Choice, Entry, Id, Log, Membership, Position, Set, Vote};
 use crate::rules::{Clause, Rules};
-use crate::world::{MAX_REPLICAS, Role, Status, Step, Stray, World};
+use crate::system::{MAX_REPLICAS, Role, Status, Step, Stray, System};
 
-impl World {
+impl System {
     pub fn raft_steps(&self, rules: Rules, id: Id, steps: &mut Vec<Step>) {
         let replica = &self[id];
         if !replica.takes_part() {

@@ -7,7 +7,7 @@
 
 use crate::log::{Choice, Disk, Id, Membership, Position, Set, Vote};
 use crate::rules::{Clause, Rules};
-use crate::world::{Replica, Status, Step, World};
+use crate::system::{Replica, Status, Step, System};
 
 /// What a replica has promised, kept where a restore does not reach and a reboot clears it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -129,7 +129,7 @@ impl Replica {
     }
 }
 
-impl World {
+impl System {
     /// A replica may ask anyone, since it asks whoever has sent it something.
     pub fn recovery_steps(&self, rules: Rules, id: Id, steps: &mut Vec<Step>) {
         if let Some(inquiry) = self[id].inquiry {

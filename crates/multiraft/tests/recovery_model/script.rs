@@ -3,26 +3,26 @@
 use crate::log::Id;
 use crate::members::Change;
 use crate::rules::Rules;
-use crate::world::{Step, World};
+use crate::system::{Step, System};
 
 pub struct Script {
     pub rules: Rules,
-    pub world: World,
+    pub system: System,
 }
 
 impl Script {
     pub fn new(rules: Rules, voters: u8) -> Self {
-        Self { rules, world: World::new(voters) }
+        Self { rules, system: System::new(voters) }
     }
 
     pub fn then(mut self, step: Step) -> Self {
-        assert!(self.world.try_take(self.rules, step), "{step:?} is not allowed in {:#?}", self.world);
+        assert!(self.system.try_take(self.rules, step), "{step:?} is not allowed in {:#?}", self.system);
         self
     }
 
     /// Followers sync and acknowledge the leader's whole log. The leader itself does not sync.
     pub fn send(self, from: Id, followers: &[Id]) -> Self {
-        let len = self.world[from].disk.log.len();
+        let len = self.system[from].disk.log.len();
         followers.iter().fold(self, |script, &to| script.then(Step::Append { from, to, len, ack: true }))
     }
 
@@ -41,7 +41,7 @@ impl Script {
 
     /// The same, short of control's record.
     pub fn swap(self, leader: Id, old: Id, staying: Id) -> Self {
-        let new = self.world.ids().end;
+        let new = self.system.ids().end;
         [
             Change::AddLearner,
             Change::Swap { old, new },
@@ -70,7 +70,7 @@ impl Script {
     /// Two rounds of questions to these peers, or one if the rules wait for somebody else.
     pub fn ask(mut self, from: Id, peers: &[Id]) -> Self {
         for &to in peers.iter().chain(peers) {
-            self.world.try_take(self.rules, Step::Ask { from, to });
+            self.system.try_take(self.rules, Step::Ask { from, to });
         }
         self
     }

@@ -8,7 +8,7 @@ use crate::log::Id;
 use crate::members::Change;
 use crate::rules::Rules;
 use crate::script::Script;
-use crate::world::{Step, World};
+use crate::system::{Step, System};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Promise {
@@ -20,11 +20,11 @@ pub enum Promise {
 impl Promise {
     pub const ALL: &[Self] = &[Self::OneLeader, Self::KeepsCommits, Self::Heals];
 
-    pub fn holds(self, rules: Rules, world: &World) -> bool {
+    pub fn holds(self, rules: Rules, system: &System) -> bool {
         match self {
-            Self::KeepsCommits => world.keeps_committed_entries(),
-            Self::OneLeader => !world.term_led_twice,
-            Self::Heals => world.heals(rules) || world.needs_operator(),
+            Self::KeepsCommits => system.keeps_committed_entries(),
+            Self::OneLeader => !system.term_led_twice,
+            Self::Heals => system.heals(rules) || system.needs_operator(),
         }
     }
 }
@@ -90,7 +90,7 @@ impl Budget {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct State {
-    pub world: World,
+    pub system: System,
     budget: Budget,
     /// Counts a random walk's steps, since `stateright` ends a walk at the first state that repeats.
     clock: Option<u16>,
@@ -120,7 +120,7 @@ impl Outcome {
 
 impl Search {
     pub fn new(opening: Script, promises: &[Promise], budget: Budget) -> Self {
-        let start = State { world: opening.world, budget, clock: None };
+        let start = State { system: opening.system, budget, clock: None };
         Self { rules: opening.rules, promises: promises.to_vec(), start }
     }
 
@@ -164,16 +164,16 @@ impl Search {
         self.promises
             .iter()
             .copied()
-            .find(|&promise| is_due(promise) && !promise.holds(self.rules, &state.world))
+            .find(|&promise| is_due(promise) && !promise.holds(self.rules, &state.system))
     }
 
     /// Drops steps for as long as the rest still break the promise.
     fn shrink(&self, promise: Promise, mut steps: Vec<Step>) -> Vec<Step> {
         let without = |steps: &[Step], index: usize| {
-            let mut world = self.start.world.clone();
+            let mut system = self.start.system.clone();
             let mut rest = [&steps[..index], &steps[index + 1..]].concat();
-            rest.retain(|&step| world.try_take(self.rules, step));
-            (!promise.holds(self.rules, &world)).then_some(rest)
+            rest.retain(|&step| system.try_take(self.rules, step));
+            (!promise.holds(self.rules, &system)).then_some(rest)
         };
         while let Some(shorter) = (0..steps.len()).find_map(|index| without(&steps, index)) {
             steps = shorter;
@@ -198,20 +198,20 @@ impl Model for Search {
         if state.clock == Some(WALK_STEPS) {
             return;
         }
-        state.world.steps(self.rules, steps);
+        state.system.steps(self.rules, steps);
         let mut budget = state.budget;
         steps.retain(|&step| budget.allowance(step).is_none_or(|left| *left > 0));
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = state.clone();
-        next.world.take(self.rules, step);
+        next.system.take(self.rules, step);
         next.clock = next.clock.map(|clock| clock + 1);
         if let Some(left) = next.budget.allowance(step) {
             *left -= 1;
         }
         if next.budget.strays == 0 {
-            next.world.stray = None;
+            next.system.stray = None;
         }
         Some(next)
     }
@@ -241,10 +241,10 @@ impl Spell {
         mixed ^ mixed >> 31
     }
 
-    fn weight(&self, world: &World, step: Step) -> u64 {
-        let is_inquiring = || world.replicas.iter().any(|replica| replica.inquiry.is_some());
+    fn weight(&self, system: &System, step: Step) -> u64 {
+        let is_inquiring = || system.replicas.iter().any(|replica| replica.inquiry.is_some());
         let (kind, weight, replicas): (u8, u64, &[Id]) = match step {
-            Step::Stand(id) if world.ids().any(|id| world[id].leads()) => (0, 3, &[id]),
+            Step::Stand(id) if system.ids().any(|id| system[id].leads()) => (0, 3, &[id]),
             Step::Stand(id) => (0, 10, &[id]),
             Step::RequestVote { from, to } => (1, 100, &[from, to]),
             Step::Lead(id) => (2, 100, &[id]),
@@ -256,7 +256,7 @@ impl Spell {
             Step::DeliverStray(id) => (8, 5, &[id]),
             Step::Ask { from, .. } => (9, 100, &[from]),
             Step::AskAfresh(id) => (10, 15, &[id]),
-            Step::Change(id, Change::AddLearner) if world[id].membership().learners.len() > 0 => {
+            Step::Change(id, Change::AddLearner) if system[id].membership().learners.len() > 0 => {
                 (11, 5, &[id])
             }
             Step::Change(id, _) => (11, 100, &[id]),
@@ -264,7 +264,7 @@ impl Spell {
             Step::Delete(_) => (13, 30, &[]),
             Step::Backup(_) => (14, 1, &[]),
             // The subtle failures need a crash in the middle of another replica's inquiry.
-            Step::Restart { id, reboot: false, restore: false } if world[id].leads() && is_inquiring() => {
+            Step::Restart { id, reboot: false, restore: false } if system[id].leads() && is_inquiring() => {
                 (15, 60, &[])
             }
             Step::Restart { restore: false, .. } | Step::PowerCut => (15, 2, &[]),
@@ -299,7 +299,7 @@ impl Chooser<Search> for Weather {
         let running_totals: Vec<u64> = steps
             .iter()
             .map(|&step| {
-                total += spell.weight(&state.world, step);
+                total += spell.weight(&state.system, step);
                 total
             })
             .collect();

@@ -17,21 +17,22 @@ impl Cipher {
         Self(hmac::Key::new(hmac::HMAC_SHA256, key))
     }
 
-    /// `context` is authenticated, so a sealed message cannot be moved elsewhere.
-    pub fn seal(&self, context: &[u8], plain: &[u8]) -> Vec<u8> {
+    /// `context` is authenticated, so a encrypted message cannot be moved elsewhere.
+    pub fn encrypt(&self, context: &[u8], plain: &[u8]) -> Vec<u8> {
         let random: [u8; RANDOM_BYTES] = rand::random();
         let (key, nonce) = self.derive(&random);
-        let mut sealed = Vec::with_capacity(plain.len() + AES_256_GCM.tag_len() + RANDOM_BYTES);
-        sealed.extend_from_slice(plain);
-        key.seal_in_place_append_tag(nonce, Aad::from(context), &mut sealed).expect("far below GCM's limit");
-        sealed.extend_from_slice(&random);
-        sealed
+        let mut encrypted = Vec::with_capacity(plain.len() + AES_256_GCM.tag_len() + RANDOM_BYTES);
+        encrypted.extend_from_slice(plain);
+        key.seal_in_place_append_tag(nonce, Aad::from(context), &mut encrypted)
+            .expect("far below GCM's limit");
+        encrypted.extend_from_slice(&random);
+        encrypted
     }
 
     /// Callers verify a checksum first, so a failure here means the wrong key, not damage.
-    pub fn open(&self, context: &[u8], sealed: &[u8]) -> io::Result<Vec<u8>> {
+    pub fn decrypt(&self, context: &[u8], encrypted: &[u8]) -> io::Result<Vec<u8>> {
         let wrong = || io::Error::new(io::ErrorKind::InvalidInput, "was written under another storage key");
-        let (message, random) = sealed.split_last_chunk().ok_or_else(wrong)?;
+        let (message, random) = encrypted.split_last_chunk().ok_or_else(wrong)?;
         let (key, nonce) = self.derive(random);
         let mut plain = message.to_vec();
         let len = key.open_in_place(nonce, Aad::from(context), &mut plain).map_err(|_| wrong())?.len();
@@ -51,7 +52,7 @@ mod tests {
     #[test]
     fn no_two_messages_share_a_key_stream() {
         let cipher = super::Cipher::new(&[1; 32]);
-        let [first, second] = [(); 2].map(|()| cipher.seal(b"context", &[0; 32]));
+        let [first, second] = [(); 2].map(|()| cipher.encrypt(b"context", &[0; 32]));
         assert_ne!(first[..32], second[..32]);
     }
 }

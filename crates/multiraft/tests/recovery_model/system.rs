@@ -3,7 +3,7 @@
 //! There is no queue of messages. A request takes effect when it is delivered, and its reply is noted at
 //! once in the sender's memory. *Acting* on replies (`Lead`, `Commit`) is a later step, so a reply can be
 //! arbitrarily late, and can outlive the replica that gave it, but never the one that asked. A request can
-//! outlive its sender's role or life as `World::stray`.
+//! outlive its sender's role or life as `System::stray`.
 
 use std::ops::{Index, IndexMut};
 
@@ -66,7 +66,7 @@ pub struct Stray {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct World {
+pub struct System {
     pub replicas: Vec<Replica>,
     pub stray: Option<Stray>,
     /// The membership that control has recorded, with its position.
@@ -123,7 +123,7 @@ pub enum Step {
     Wipe(Id),
 }
 
-impl World {
+impl System {
     /// Replica 0 leads `voters` replicas in term 1. Every backup is of this moment.
     pub fn new(voters: u8) -> Self {
         let membership = Membership::uniform(Set::of(0..voters), Set::NONE);
@@ -131,13 +131,14 @@ impl World {
         let disk = Disk { vote: Vote { term: 1, choice: Choice::For(0) }, log: log.clone(), synced: 1 };
         let mark = Some(Mark::of(&disk));
         let replica = Replica { backup: disk.clone(), disk, mark, ..Replica::default() };
-        let mut world = Self { replicas: vec![replica; voters.into()], terms_led: 1 << 1, ..Self::default() };
-        world[0].role = Role::Leader { matched: [0; MAX_REPLICAS] };
+        let mut system =
+            Self { replicas: vec![replica; voters.into()], terms_led: 1 << 1, ..Self::default() };
+        system[0].role = Role::Leader { matched: [0; MAX_REPLICAS] };
         if voters > 1 {
-            world.record = (log.position(), membership);
+            system.record = (log.position(), membership);
         }
-        world.committed = log;
-        world
+        system.committed = log;
+        system
     }
 
     pub fn ids(&self) -> std::ops::Range<Id> {
@@ -217,7 +218,7 @@ impl Replica {
     }
 }
 
-impl Index<Id> for World {
+impl Index<Id> for System {
     type Output = Replica;
 
     fn index(&self, id: Id) -> &Replica {
@@ -225,7 +226,7 @@ impl Index<Id> for World {
     }
 }
 
-impl IndexMut<Id> for World {
+impl IndexMut<Id> for System {
     fn index_mut(&mut self, id: Id) -> &mut Replica {
         &mut self.replicas[usize::from(id)]
     }
