@@ -208,3 +208,15 @@ pub struct ReplicaStatus {
     #[serde(default)]
     pub halted: Option<String>,
 }
+
+/// The cause in the [`Error::Refused`] of an entry whose [`Need`] is not met.
+pub const NO_ROOM: &str = "too few of its disks have room";
+
+/// What an entry demands of a quorum of its group's disks before the leader appends it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    /// For an entry that takes space, but may be needed while the disk is down to its reserve.
+    NotFull,
+    /// For an entry that adds to a backlog.
+    AboveReserve,
+}

@@ -4,9 +4,10 @@
 //! `files`. The newest is for restart. An older one, before everything that the machine still needs from the
 //! log, is the Raft snapshot. Those between are there to take its place as the machine catches up.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -18,7 +19,7 @@ use crate::log::Store;
 use crate::raft::{LogId, SnapshotMeta, StoredMembership};
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Manifest {
+pub(crate) struct Manifest {
     pub last: LogId,
     pub membership: StoredMembership,
     /// Each file's name and length.
@@ -26,7 +27,7 @@ pub struct Manifest {
 }
 
 #[derive(Clone)]
-pub struct Checkpoint {
+pub(crate) struct Checkpoint {
     pub manifest: Manifest,
     pub dir: PathBuf,
     pub seen_at: Instant,
@@ -35,17 +36,17 @@ pub struct Checkpoint {
 }
 
 /// A checkpoint being written or received.
-pub struct StagedCheckpoint(Scratch);
+pub(crate) struct StagedCheckpoint(Scratch);
 
 impl Manifest {
-    pub fn meta(&self) -> SnapshotMeta {
+    pub(crate) fn meta(&self) -> SnapshotMeta {
         SnapshotMeta { last_log_id: Some(self.last), last_membership: self.membership.clone() }
     }
 }
 
 impl Checkpoint {
     /// The checkpoints that agree with the log, oldest first. Others, which a crash left behind, are deleted.
-    pub fn list(disk: &Disk, store: &Store) -> io::Result<Vec<Self>> {
+    pub(crate) fn list(disk: &Disk, store: &Store) -> io::Result<Vec<Self>> {
         let parent = store.dir().join("checkpoints");
         let mut checkpoints = Vec::new();
         for index in files::numbered(&parent)? {
@@ -70,36 +71,42 @@ impl Checkpoint {
         Ok(Self { manifest, dir, seen_at: Instant::now(), bytes })
     }
 
-    pub fn index(&self) -> u64 {
+    pub(crate) fn index(&self) -> u64 {
         self.manifest.last.index
     }
 
-    pub fn files_dir(&self) -> PathBuf {
+    pub(crate) fn files_dir(&self) -> PathBuf {
         self.dir.join("files")
     }
 
     /// Returns the machine's state, after checking that its files are all there.
-    pub fn load(&self, disk: &Disk) -> io::Result<Bytes> {
+    pub(crate) fn load(&self, disk: &Disk) -> io::Result<Bytes> {
         if list_files(&self.files_dir())? != self.manifest.files {
             return Err(files::at(&self.dir, damage("files are missing or cut short")));
         }
         files::read(&disk.cipher, &self.dir.join("state"))
     }
+
+    /// Returns the machine's state and its files, in the manifest's order. They stay readable if the checkpoint is deleted.
+    pub(crate) fn open(&self, disk: &Disk) -> io::Result<(Bytes, Vec<Arc<File>>)> {
+        let files = self.manifest.files.iter().map(|(name, _)| File::open(self.files_dir().join(name)));
+        Ok((self.load(disk)?, files.map(|file| file.map(Arc::new)).collect::<io::Result<_>>()?))
+    }
 }
 
 impl StagedCheckpoint {
-    pub fn new(disk: &Disk) -> io::Result<Self> {
+    pub(crate) fn new(disk: &Disk) -> io::Result<Self> {
         let staged = Self(disk.scratch()?);
         fs::create_dir(staged.files_dir())?;
         Ok(staged)
     }
 
-    pub fn files_dir(&self) -> PathBuf {
+    pub(crate) fn files_dir(&self) -> PathBuf {
         self.0.path.join("files")
     }
 
     /// Writes everything but the machine's own files, which are already synced.
-    pub fn complete(
+    pub(crate) fn complete(
         &self,
         disk: &Disk,
         last: LogId,
@@ -113,7 +120,7 @@ impl StagedCheckpoint {
         Ok(manifest)
     }
 
-    pub fn publish(self, group_dir: &Path, manifest: Manifest) -> io::Result<Checkpoint> {
+    pub(crate) fn publish(self, group_dir: &Path, manifest: Manifest) -> io::Result<Checkpoint> {
         let dir = group_dir.join("checkpoints").join(manifest.last.index.to_string());
         self.0.publish(&dir)?;
         Checkpoint::new(manifest, dir)

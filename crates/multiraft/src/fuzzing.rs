@@ -8,6 +8,7 @@ use openraft::raft::{SnapshotResponse, StreamAppendResult, TransferLeaderRespons
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::api::{Directory, Entry};
 use crate::disk::Cipher;
 use crate::disk::files::{self, decode, encode};
 use crate::log::Codec;
@@ -16,7 +17,6 @@ use crate::log::store::write_batch;
 use crate::message::{Append, HeartbeatAck, RaftMessage, RecoveryStatus, Refusal, Request};
 use crate::net::{Packet, frame};
 use crate::raft::{LogEntry, ReplicaId, Types, log_id};
-use crate::{Directory, Entry};
 
 /// Whatever frames start `bytes` are written back as they were.
 pub fn frames(bytes: &[u8]) {

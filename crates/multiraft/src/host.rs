@@ -3,25 +3,25 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
-use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
+use crate::api::{
+    Config, Directory, Entry, Error, GroupId, KeyPin, MAX_ENTRY_BYTES, Machines, Need, NodeId, ReplicaStatus,
+};
 use crate::disk::{Disk, files};
 use crate::message::{self, Refusal, Request};
 use crate::node::Node;
 use crate::raft::{ReplicaId, is_quorum};
-use crate::route::{self, Operation};
-use crate::{
-    Config, Directory, Entry, Error, GroupId, KeyPin, MAX_ENTRY_BYTES, Machines, Need, NodeId, ReplicaStatus,
-};
-use crate::{net, pulse, rescue, serve};
+use crate::replica::{Context, SlotState};
+use crate::router::Operation;
+use crate::{background, net, recovery};
 
 /// One node of a cluster. Clones are cheap, and share it. It runs until [`Host::shutdown`].
 #[derive(Clone)]
@@ -37,19 +37,18 @@ impl Host {
     pub async fn start(config: Config, machines: Arc<dyn Machines>) -> io::Result<Host> {
         let (address, disk) = (config.listen, Disk::open(&config)?);
         let node = Node::new(config, machines, disk.clone())?;
-        let unbound =
-            |error: io::Error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"));
-        let listener = TcpListener::bind(address).await.map_err(unbound)?;
+        let context = &node.context;
+        let listener = net::bind(address).await?;
         if let Ok(directory) = files::read(&disk.cipher, &disk.directory_path()) {
-            node.set_directory(directory);
+            context.set_directory(directory);
         }
         // Every replica has its slot before the first request is taken, so none is mistaken for empty.
-        let opened = join_all(disk.groups()?.into_iter().map(|group| node.launch(group)));
+        let opened = join_all(disk.groups()?.into_iter().map(|group| node.supervisor.launch(group)));
         let server = node.clone();
-        let handler = Arc::new(move |peer, request| serve::answer(server.clone(), peer, request).boxed());
+        let handler = Arc::new(move |peer, request| server.clone().answer(peer, request).boxed());
         let listen =
-            node.stop.clone().run_until_cancelled_owned(net::listen(node.net.clone(), listener, handler));
-        let tasks = vec![tokio::spawn(listen.map(drop)), tokio::spawn(pulse::run(node.clone()))];
+            node.stop.clone().run_until_cancelled_owned(net::listen(context.net.clone(), listener, handler));
+        let tasks = vec![tokio::spawn(listen.map(drop)), tokio::spawn(background::run(node.clone()))];
         let host = Host { node, tasks: Arc::new(tasks.into()) };
         if let Some(misuse) = opened.await.into_iter().filter_map(Result::err).find(files::is_misuse) {
             host.shutdown().await;
@@ -61,32 +60,19 @@ impl Host {
     /// Makes this node the sole voter of a new group. Call it only on a one-time order: founding a group twice
     /// gives it two histories. Fails with `AlreadyExists` if this node has a replica of it.
     pub async fn found(&self, group: GroupId) -> io::Result<()> {
-        let node = self.node.clone();
-        let found = async move {
-            let _lifecycle = node.lifecycle.lock().await;
-            if node.groups().contains(&group) {
-                return Err(io::Error::new(
-                    io::ErrorKind::AlreadyExists,
-                    format!("group {group} exists already"),
-                ));
-            }
-            let (disk, id) = (node.disk.clone(), node.id);
-            node.disk.reads.run(move || rescue::found(disk, group, id)).await?;
-            node.launch(group).await
-        };
         // A caller who gives up must not leave a replica on disk that is not running.
-        tokio::spawn(found).await?
+        tokio::spawn(self.node.supervisor.clone().found(group)).await?
     }
 
     /// Takes a directory that was read from its source since this host started. After a power cut, other groups
     /// wait for the first one. A version older than the one that this node has is ignored.
     pub fn set_directory(&self, directory: Directory) {
-        self.node.set_directory(directory);
-        self.node.directory_is_fresh.store(true, Release);
+        self.context().set_directory(directory);
+        self.context().directory.set_fresh();
     }
 
     pub fn directory(&self) -> Arc<Directory> {
-        self.node.directory()
+        self.context().directory.get()
     }
 
     /// Appends an entry, from any node, and returns the machine's reply once a majority has synced it.
@@ -95,13 +81,13 @@ impl Host {
     /// proposes again after an attempt whose outcome is unknown. Dropping the future leaves the outcome unknown.
     pub async fn propose(&self, group: GroupId, entry: Entry, timeout: Duration) -> Result<Bytes, Error> {
         check_size(entry.size_bytes())?;
-        route::run(&self.node, group, Operation::Propose(entry), timeout).await
+        self.node.router.send(group, Operation::Propose(entry), timeout).await
     }
 
     /// Queries the leader's machine, from any node. The answer reflects every entry committed before the call.
     pub async fn read(&self, group: GroupId, query: Bytes, timeout: Duration) -> Result<Bytes, Error> {
         check_size(query.len())?;
-        route::run(&self.node, group, Operation::Read(query, None), timeout).await
+        self.node.router.send(group, Operation::Read(query, None), timeout).await
     }
 
     /// As [`Self::read`], but the leader answers only if it would take an entry that has this need.
@@ -113,7 +99,7 @@ impl Host {
         timeout: Duration,
     ) -> Result<Bytes, Error> {
         check_size(query.len())?;
-        route::run(&self.node, group, Operation::Read(query, Some(need)), timeout).await
+        self.node.router.send(group, Operation::Read(query, Some(need)), timeout).await
     }
 
     /// Sets, once, the disk's reserve and what says which entries must leave it alone. That must not block.
@@ -124,42 +110,47 @@ impl Host {
         reserve_bytes: u64,
         need_of: impl Fn(GroupId, &Entry) -> Option<Need> + Send + Sync + 'static,
     ) {
-        self.node.disk.space.configure_reserve(reserve_bytes);
-        _ = self.node.need_of.set(Box::new(need_of));
+        self.context().disk.space.configure_reserve(reserve_bytes);
+        _ = self.node.router.need_of.set(Box::new(need_of));
     }
 
     /// Queries this node's replica. Its state may be stale, and after a restart may be older than it was.
     pub async fn read_stale(&self, group: GroupId, query: Bytes) -> Result<Bytes, Error> {
-        let replica = self.node.replica(group).map_err(refused)?;
+        let replica = self.context().replicas.get(group).map_err(refused)?;
         replica.applier.query(query).await.map_err(refused)
     }
 
     /// An applied entry of this node's replica, or `None` if Raft itself wrote that one.
     pub async fn entry(&self, group: GroupId, index: u64) -> io::Result<Option<Entry>> {
-        self.node.replica(group).map_err(io::Error::other)?.entry(index).await
+        self.context().replicas.get(group).map_err(io::Error::other)?.entry(index).await
     }
 
     /// The groups that this node leads with a quorum, having applied its term's first entry.
     pub fn leading(&self) -> watch::Receiver<BTreeSet<GroupId>> {
-        self.node.leading.subscribe()
+        self.context().replicas.watch_leading()
     }
 
     pub fn replicas(&self) -> Vec<ReplicaStatus> {
-        self.node.groups().into_iter().map(|group| self.node.status(group)).collect()
+        self.context()
+            .replicas
+            .groups()
+            .into_iter()
+            .map(|group| self.context().replicas.status(group))
+            .collect()
     }
 
     /// Whether this node's replica is a sole voter that started without its mark. It never resumes by itself. If
     /// the group has in fact grown, its leader rebuilds the replica. If not, only
     /// [`force_sole_voter`](crate::force_sole_voter) revives it.
     pub fn is_stranded(&self, group: GroupId) -> bool {
-        self.node.is_stranded(group)
+        matches!(self.context().replicas.state(group), Some(SlotState::Stranded))
     }
 
     /// Whether a quorum of the group's voters is in service on other nodes than `node`, by the newest membership that
     /// its wanted nodes tell of. It asks in two rounds, each of at most `timeout`.
     pub async fn has_quorum_without(&self, group: GroupId, node: NodeId, timeout: Duration) -> bool {
         let ask = async |other| {
-            tokio::time::timeout(timeout, self.node.recovery_status_of(other, group)).await.ok()?.ok()
+            tokio::time::timeout(timeout, recovery::status_of(self.context(), other, group)).await.ok()?.ok()
         };
         let wanted = join_all(self.directory().wanted(group).iter().copied().map(&ask)).await;
         let memberships = wanted.into_iter().flatten().map(|status| status.membership);
@@ -172,10 +163,11 @@ impl Host {
 
     /// A node's wall clock.
     pub async fn clock_of(&self, node: NodeId, timeout: Duration) -> Result<SystemTime, Error> {
-        if node == self.node.id {
+        if node == self.context().node {
             return Ok(SystemTime::now());
         }
-        let clock = tokio::time::timeout(timeout, message::call(&self.node.net, node, &Request::Clock)).await;
+        let clock =
+            tokio::time::timeout(timeout, message::call(&self.context().net, node, &Request::Clock)).await;
         clock.unwrap_or(Err(Refusal::NotSent)).map_err(refused)
     }
 
@@ -191,7 +183,7 @@ impl Host {
 
     /// Marks the data directory, so that no build that lacks this format version starts on it. Returns this node's key.
     pub async fn mark_format(&self, version: u8) -> io::Result<KeyPin> {
-        self.node.mark_format(version).await.map(|()| self.node.net.own_key())
+        self.node.mark_format(version).await.map(|()| self.context().net.own_key())
     }
 
     /// A node's key, if it answers in time that it offers this format version. With `mark`, it has then marked its
@@ -203,67 +195,77 @@ impl Host {
         mark: bool,
         timeout: Duration,
     ) -> Option<KeyPin> {
-        if node == self.node.id {
+        if node == self.context().node {
             return self.node.agree_to(version, mark).await.ok();
         }
         let question = Request::Format { version, mark };
-        tokio::time::timeout(timeout, message::call(&self.node.net, node, &question)).await.ok()?.ok()
+        tokio::time::timeout(timeout, message::call(&self.context().net, node, &question)).await.ok()?.ok()
     }
 
     /// Sets, once, what answers other nodes' [`Host::call`]s. It must not block.
     pub fn answer_calls(&self, answer: impl Fn(Bytes) -> Option<Bytes> + Send + Sync + 'static) {
-        _ = self.node.answerer.set(Box::new(answer));
+        _ = self.node.call_handler.set(Box::new(answer));
     }
 
     /// Another node's answer, if it has one in time. No group is involved.
     pub async fn call(&self, node: NodeId, call: Bytes, timeout: Duration) -> Option<Bytes> {
-        let reply =
-            self.node.net.call(node, net::Class::Entries, net::Packet::new(&Request::Call, vec![call]));
+        let reply = self.context().net.call(
+            node,
+            net::ConnectionClass::Entries,
+            net::Packet::new(&Request::Call, vec![call]),
+        );
         tokio::time::timeout(timeout, reply).await.ok()?.ok()?.blobs.pop()
     }
 
     /// False while the disk is failing, full or hung.
     pub fn healthy(&self) -> bool {
-        self.node.disk.healthy()
+        self.context().disk.healthy()
     }
 
     /// Whether this node keeps replicas, and hears of a leader in none of their groups.
     pub fn is_cut_off(&self) -> bool {
-        let groups = self.node.groups();
-        let is_led =
-            |&group: &GroupId| self.node.replica(group).is_ok_and(|replica| replica.leader().is_some());
+        let groups = self.context().replicas.groups();
+        let is_led = |&group: &GroupId| {
+            self.context().replicas.get(group).is_ok_and(|replica| replica.leader().is_some())
+        };
         !groups.is_empty() && !groups.iter().any(is_led)
     }
 
     /// The free space at which the disk is down to its reserve. It includes the level at which the disk is full,
     /// and grows with the logs.
     pub fn reserve_bytes(&self) -> u64 {
-        self.node.disk.space.reserve_bytes()
+        self.context().disk.space.reserve_bytes()
     }
 
     /// The disk's free space above [`Self::reserve_bytes`].
     pub fn room_bytes(&self) -> u64 {
-        self.node.disk.space.room_bytes()
+        self.context().disk.space.room_bytes()
     }
 
     /// Hands over leaderships, stops, and unlocks the data directory. It does not outwait a hung disk.
     pub async fn shutdown(&self) {
-        let (node, mut tasks) = (&self.node, self.tasks.lock().await);
+        let node = &self.node;
+        let context = self.context();
+        let mut tasks = self.tasks.lock().await;
         if tasks.is_empty() {
             return;
         }
-        join_all(node.open_replicas().iter().map(|replica| replica.step_down(node))).await;
+        join_all(context.replicas.all_open().iter().map(|replica| replica.step_down(context))).await;
         node.stop.cancel();
         join_all(tasks.drain(..)).await;
         let close = async {
-            let _lifecycle = node.lifecycle.lock().await;
-            join_all(node.groups().into_iter().map(|group| node.halt(group))).await;
-            pulse::save_directory(node).await;
-            node.disk.unlock()
+            let _lifecycle = node.supervisor.lifecycle.lock().await;
+            join_all(context.replicas.groups().into_iter().map(|group| context.replicas.stop(group))).await;
+            context.directory.save(&context.disk).await;
+            context.disk.unlock()
         };
-        if !matches!(tokio::time::timeout(2 * node.timing.disk_timeout, close).await, Ok(Ok(()))) {
+        if !matches!(tokio::time::timeout(2 * context.timing.disk_timeout, close).await, Ok(Ok(()))) {
             tracing::warn!("stopped without waiting for the disk");
         }
+    }
+
+    fn context(&self) -> &Context {
+        &self.node.context
     }
 }
 

@@ -1,31 +1,60 @@
-//! Many small Raft groups in one process, over log segments and mutual TLS. Knows nothing of DAP.
+//! Multi-Raft: many small Raft groups in one process, on `openraft`, over this crate's own log and mutual TLS. It
+//! knows nothing of DAP.
 //!
 //! A [`Host`] is one node. It keeps a replica of each group that the [`Directory`] places on it, and routes
-//! proposals and reads for any group to that group's leader. `docs/replication.md` describes the whole.
+//! proposals and reads for any group to that group's leader. The user supplies each group's state machine, as a
+//! [`Machine`]. `docs/replication.md` describes the behaviour.
+//!
+//! # Layers
+//!
+//! A module imports only from the rows above its own.
+//!
+//! | Module | What it is |
+//! |---|---|
+//! | `api` | The types and traits that a user sees. |
+//! | `raft`, `disk` | The types that `openraft` is instantiated with. The data directory, its threads and its health. |
+//! | `log`, `net` | One replica's write-ahead log and vote. Calls between nodes. |
+//! | `checkpoint` | A machine's saved states. |
+//! | `message` | The requests and replies that nodes exchange. |
+//! | `directory` | This node's copy of the directory. |
+//! | `replica` | One running member of one group, and the `Context` that a node's replicas share. |
+//! | `recovery`, `heartbeat`, `router` | Rejoining with a disk that may be old. The ticker. Finding a group's leader. |
+//! | `supervisor` | Creates, runs, reopens and deletes replicas. |
+//! | `node` | Puts those together, and answers other nodes. |
+//! | `background` | Watches the disk, and keeps the directory current. |
+//! | `host` | The public handle, which starts and stops it all. |
+//!
+//! `inspect` and `fuzzing` read the same formats from outside a running node.
+//!
+//! Sockets are opened only in `net`. Files are touched only in `disk`, `log`, `checkpoint`, `inspect` and
+//! `replica::snapshot`.
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod api;
+mod background;
 mod checkpoint;
+mod directory;
 mod disk;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod heartbeat;
 mod host;
 mod inspect;
 mod log;
 mod message;
 mod net;
 mod node;
-mod pulse;
 mod raft;
+mod recovery;
 mod replica;
-mod rescue;
-mod route;
-mod serve;
+mod router;
+mod supervisor;
 
 pub use api::{
     Checkpointer, Config, Directory, Entry, Error, GroupId, KeyPin, MAX_ENTRY_BYTES, Machine, Machines,
-    NodeId, Pins, ReplicaStatus, Timing, node_name,
+    NO_ROOM, Need, NodeId, Pins, ReplicaStatus, Timing, node_name,
 };
-pub use disk::{NO_ROOM, Need};
 pub use host::Host;
 pub use inspect::decrypt_file;
-pub use rescue::{Forced, force_sole_voter, stored_groups};
+pub use recovery::sole_voter::{Forced, force_sole_voter, stored_groups};

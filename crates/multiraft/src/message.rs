@@ -8,13 +8,13 @@ use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::api::{Entry, GroupId, NodeId};
 use crate::checkpoint::Manifest;
-use crate::net::{CallError, Class, Net, Packet};
+use crate::net::{CallError, ConnectionClass, Net, Packet};
 use crate::raft::{LogEntry, LogId, Membership, ReplicaId, StoredMembership, Types, Vote};
-use crate::{Entry, GroupId, NodeId};
 
 #[derive(Serialize, Deserialize)]
-pub enum Request {
+pub(crate) enum Request {
     /// Answered with a `SystemTime`.
     Clock,
     /// Answered with a `Directory`.
@@ -52,7 +52,7 @@ pub enum Request {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Forward {
+pub(crate) struct Forward {
     pub group: GroupId,
     pub timeout: Duration,
     /// Nodes that the sender cannot reach. If one of them leads, the receiver passes the request on.
@@ -60,7 +60,7 @@ pub struct Forward {
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum RaftMessage {
+pub(crate) enum RaftMessage {
     Append(Append),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
@@ -69,7 +69,7 @@ pub enum RaftMessage {
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum SnapshotStep {
+pub(crate) enum SnapshotStep {
     Begin(Manifest),
     /// The blob continues the machine's state.
     State,
@@ -79,7 +79,7 @@ pub enum SnapshotStep {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Refusal {
+pub(crate) enum Refusal {
     #[error("the node has no such replica")]
     Empty,
     #[error("the replica cannot take part just now")]
@@ -97,14 +97,14 @@ pub enum Refusal {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Heartbeat {
+pub(crate) struct Heartbeat {
     pub group: GroupId,
     pub to: ReplicaId,
     pub vote: Vote,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct HeartbeatAck {
+pub(crate) struct HeartbeatAck {
     /// Whether the replica's stored vote is the claimed one.
     pub follows: bool,
     /// Whether it could take over: it is recovered, and its disk works.
@@ -114,7 +114,7 @@ pub struct HeartbeatAck {
 
 /// Where a replica stands, as a recovering one needs to know it.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct RecoveryStatus {
+pub(crate) struct RecoveryStatus {
     pub id: ReplicaId,
     pub term: u64,
     /// Its own log's last entry, synced or not.
@@ -129,14 +129,14 @@ pub struct RecoveryStatus {
 
 /// A group's voters and learners as of a committed entry.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct CommittedMembers {
+pub(crate) struct CommittedMembers {
     pub at: Option<LogId>,
     pub members: Vec<ReplicaId>,
 }
 
 /// An append without its entries' heads and bodies, which travel as blobs.
 #[derive(Serialize, Deserialize)]
-pub struct Append {
+pub(crate) struct Append {
     pub vote: Vote,
     previous: Option<LogId>,
     committed: Option<LogId>,
@@ -151,7 +151,7 @@ enum PayloadKind {
 }
 
 impl Append {
-    pub fn split(request: AppendEntriesRequest<Types>) -> (Self, Vec<Bytes>) {
+    pub(crate) fn split(request: AppendEntriesRequest<Types>) -> (Self, Vec<Bytes>) {
         let mut blobs = Vec::with_capacity(2 * request.entries.len());
         let outline = |entry: LogEntry| match entry.payload {
             EntryPayload::Blank => (entry.log_id, PayloadKind::Blank),
@@ -173,14 +173,14 @@ impl Append {
         )
     }
 
-    pub fn join(self, blobs: Vec<Bytes>) -> Result<AppendEntriesRequest<Types>, Refusal> {
+    pub(crate) fn join(self, blobs: Vec<Bytes>) -> Result<AppendEntriesRequest<Types>, Refusal> {
         let mut blobs = blobs.into_iter();
         let fill = |(log_id, outline)| {
             let payload = match outline {
                 PayloadKind::Blank => EntryPayload::Blank,
                 PayloadKind::Membership(membership) => EntryPayload::Membership(membership),
                 PayloadKind::Normal => {
-                    EntryPayload::Normal(Entry { head: blob(&mut blobs)?, body: blob(&mut blobs)? })
+                    EntryPayload::Normal(Entry { head: next_blob(&mut blobs)?, body: next_blob(&mut blobs)? })
                 }
             };
             Ok(LogEntry { log_id, payload })
@@ -195,25 +195,29 @@ impl Append {
     }
 }
 
-pub fn blob(blobs: &mut impl Iterator<Item = Bytes>) -> Result<Bytes, Refusal> {
+pub(crate) fn next_blob(blobs: &mut impl Iterator<Item = Bytes>) -> Result<Bytes, Refusal> {
     blobs.next().ok_or_else(|| Refusal::Failed("a message lacks a part".into()))
 }
 
-pub fn to_blob(value: &impl Serialize) -> Bytes {
+pub(crate) fn to_blob(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("a plain value can be encoded").into()
 }
 
-pub fn reply<T: Serialize>(result: Result<T, Refusal>) -> Packet {
+pub(crate) fn reply<T: Serialize>(result: Result<T, Refusal>) -> Packet {
     Packet::new(&result, Vec::new())
 }
 
-pub fn decode_reply<T: DeserializeOwned>(reply: &Packet) -> Result<T, Refusal> {
+pub(crate) fn decode_reply<T: DeserializeOwned>(reply: &Packet) -> Result<T, Refusal> {
     postcard::from_bytes(&reply.message).map_err(|error| Refusal::Unknown(format!("a bad reply: {error}")))?
 }
 
 /// A small call on the urgent connection.
-pub async fn call<T: DeserializeOwned>(net: &Net, node: NodeId, request: &Request) -> Result<T, Refusal> {
-    decode_reply(&net.call(node, Class::Urgent, Packet::new(request, Vec::new())).await?)
+pub(crate) async fn call<T: DeserializeOwned>(
+    net: &Net,
+    node: NodeId,
+    request: &Request,
+) -> Result<T, Refusal> {
+    decode_reply(&net.call(node, ConnectionClass::Urgent, Packet::new(request, Vec::new())).await?)
 }
 
 impl From<CallError> for Refusal {

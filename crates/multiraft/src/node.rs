@@ -1,67 +1,124 @@
-//! Answers the requests of other nodes.
+//! One node's parts, put together, and its answers to the requests of other nodes.
 
-use std::sync::Arc;
+use std::io;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use tokio_util::sync::CancellationToken;
 
-use crate::Entry;
-use crate::message::{Heartbeat, Refusal, Request, blob, reply, to_blob};
-use crate::net::{Credential, Packet};
-use crate::node::Node;
-use crate::route::{self, Operation};
+use crate::api::{Config, Entry, KeyPin, Machines};
+use crate::disk::{Disk, files};
+use crate::heartbeat;
+use crate::message::{Refusal, Request, next_blob, reply};
+use crate::net::{Credential, Net, Packet};
+use crate::replica::Context;
+use crate::router::{Operation, Router};
+use crate::supervisor::Supervisor;
 
-pub async fn answer(node: Arc<Node>, peer: Credential, request: Packet) -> Packet {
-    dispatch(&node, peer, request).await.unwrap_or_else(|refusal| reply::<()>(Err(refusal)))
+type CallHandler = Box<dyn Fn(Bytes) -> Option<Bytes> + Send + Sync>;
+
+/// What a [`Host`](crate::Host) shares with its listener and its background tasks.
+pub(crate) struct Node {
+    pub context: Arc<Context>,
+    pub supervisor: Arc<Supervisor>,
+    pub router: Router,
+    /// Addresses to ask for a directory.
+    pub seeds: Vec<String>,
+    /// The user's answer to [`Request::Call`].
+    pub call_handler: OnceLock<CallHandler>,
+    /// The newest format version that this node agrees to.
+    pub offered_format: AtomicU8,
+    /// Cancelled when the node shuts down. Every task, connection and replica stops with it.
+    pub stop: CancellationToken,
 }
 
-async fn dispatch(
-    node: &Arc<Node>,
-    peer: Credential,
-    Packet { message, blobs }: Packet,
-) -> Result<Packet, Refusal> {
-    let with_blob = |blob: Bytes| Packet::new(&Ok::<(), Refusal>(()), vec![blob]);
-    let request =
-        postcard::from_bytes(&message).map_err(|error| Refusal::Failed(format!("a bad request: {error}")))?;
-    // The directory holds no secret, and tells such a node why it is refused.
-    if !matches!(request, Request::Directory) && !node.net.trusts(peer) {
-        // It may have joined since this node's directory was made.
-        node.seek_directory();
-        return Err(Refusal::Unavailable);
+impl Node {
+    /// Starts no task, and opens no replica.
+    pub(crate) fn new(config: Config, machines: Arc<dyn Machines>, disk: Arc<Disk>) -> io::Result<Arc<Self>> {
+        let stop = CancellationToken::new();
+        let net = Net::new(&config, stop.clone())?;
+        let context = Arc::new(Context::new(config.node, config.timing, disk, net, machines));
+        Ok(Arc::new(Self {
+            supervisor: Arc::new(Supervisor::new(context.clone(), stop.clone())),
+            router: Router::new(context.clone(), stop.clone()),
+            context,
+            seeds: config.seeds,
+            call_handler: OnceLock::new(),
+            offered_format: AtomicU8::new(files::FIRST_FORMAT),
+            stop,
+        }))
     }
-    match request {
-        Request::Raft { group, to, message } => node.replica_named(group, to)?.receive(message, blobs).await,
-        Request::Clock => Ok(reply(Ok(SystemTime::now()))),
-        Request::Directory => Ok(reply(Ok(node.directory()))),
-        Request::Heartbeats(heartbeats) => {
-            let room = node.disk.room();
-            let ack = |heartbeat: &Heartbeat| {
-                node.replica_named(heartbeat.group, heartbeat.to)?
-                    .answer_heartbeat(heartbeat, room.is_healthy)
-            };
-            let acks: Vec<_> = heartbeats.iter().map(ack).collect();
-            Ok(Packet::new(&Ok::<_, Refusal>(acks), vec![to_blob(&room)]))
+
+    /// The reply to one request from `peer`.
+    pub(crate) async fn answer(self: Arc<Self>, peer: Credential, request: Packet) -> Packet {
+        self.dispatch(peer, request).await.unwrap_or_else(|refusal| reply::<()>(Err(refusal)))
+    }
+
+    async fn dispatch(&self, peer: Credential, Packet { message, blobs }: Packet) -> Result<Packet, Refusal> {
+        let context = &*self.context;
+        let with_blob = |blob: Bytes| Packet::new(&Ok::<(), Refusal>(()), vec![blob]);
+        let request = postcard::from_bytes(&message)
+            .map_err(|error| Refusal::Failed(format!("a bad request: {error}")))?;
+        // A node that is not a member gets only the directory, which holds no secret and tells it why it is refused.
+        if !matches!(request, Request::Directory) && !context.net.trusts(peer) {
+            // It may have joined since this node's directory was made.
+            context.directory.request_refresh();
+            return Err(Refusal::Unavailable);
         }
-        Request::RecoveryStatus { group, asker } => Ok(reply(Ok(node.replica(group)?.answer_inquiry(asker)))),
-        Request::HasFiles(group) => Ok(reply(Ok(node.keeps(group)))),
-        Request::Format { version, mark } => Ok(reply(node.agree_to(version, mark).await)),
-        Request::AddLearner(group, committed) => {
-            Ok(reply(Box::pin(node.add_learner(group, committed)).await))
+        match request {
+            Request::Raft { group, to, message } => {
+                context.replicas.get_by_id(group, to)?.receive(message, blobs).await
+            }
+            Request::Clock => Ok(reply(Ok(SystemTime::now()))),
+            Request::Directory => Ok(reply(Ok(context.directory.get()))),
+            Request::Heartbeats(heartbeats) => Ok(heartbeat::answer(context, &heartbeats)),
+            Request::RecoveryStatus { group, asker } => {
+                Ok(reply(Ok(context.replicas.get(group)?.answer_inquiry(asker))))
+            }
+            Request::HasFiles(group) => Ok(reply(Ok(self.supervisor.has_files(group)))),
+            Request::Format { version, mark } => Ok(reply(self.agree_to(version, mark).await)),
+            Request::AddLearner(group, committed) => {
+                Ok(reply(Box::pin(self.supervisor.add_learner(group, committed)).await))
+            }
+            Request::Propose(forward) => {
+                let mut blobs = blobs.into_iter();
+                let entry = Entry { head: next_blob(&mut blobs)?, body: next_blob(&mut blobs)? };
+                self.router.receive(forward, Operation::Propose(entry)).await.map(with_blob)
+            }
+            Request::Call => {
+                let call = next_blob(&mut blobs.into_iter())?;
+                self.call_handler
+                    .get()
+                    .and_then(|answer| answer(call))
+                    .map(with_blob)
+                    .ok_or(Refusal::Unavailable)
+            }
+            Request::Read(forward) => {
+                let mut blobs = blobs.into_iter();
+                let query = next_blob(&mut blobs)?;
+                let need = blobs.next().and_then(|need| postcard::from_bytes(&need).ok());
+                self.router.receive(forward, Operation::Read(query, need)).await.map(with_blob)
+            }
         }
-        Request::Propose(forward) => {
-            let mut blobs = blobs.into_iter();
-            let entry = Entry { head: blob(&mut blobs)?, body: blob(&mut blobs)? };
-            route::receive(node, forward, Operation::Propose(entry)).await.map(with_blob)
+    }
+
+    /// Answers whether this node will use a format version, and with `mark` commits its data directory to it.
+    pub(crate) async fn agree_to(&self, version: u8, mark: bool) -> Result<KeyPin, Refusal> {
+        if version > self.offered_format.load(Relaxed) {
+            return Err(Refusal::Failed(format!("the node does not offer format {version}")));
         }
-        Request::Call => {
-            let call = blob(&mut blobs.into_iter())?;
-            node.answerer.get().and_then(|answer| answer(call)).map(with_blob).ok_or(Refusal::Unavailable)
+        if mark {
+            self.mark_format(version).await.map_err(|error| Refusal::Failed(error.to_string()))?;
         }
-        Request::Read(forward) => {
-            let mut blobs = blobs.into_iter();
-            let query = blob(&mut blobs)?;
-            let need = blobs.next().and_then(|need| postcard::from_bytes(&need).ok());
-            route::receive(node, forward, Operation::Read(query, need)).await.map(with_blob)
-        }
+        Ok(self.context.net.own_key())
+    }
+
+    /// Runs [`Disk::mark_format`] on one of the disk's threads.
+    pub(crate) async fn mark_format(&self, version: u8) -> io::Result<()> {
+        let disk = self.context.disk.clone();
+        let node = self.context.node;
+        self.context.disk.background.run(move || disk.mark_format(node, version)).await
     }
 }

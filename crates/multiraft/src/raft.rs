@@ -8,11 +8,10 @@ use openraft::type_config::alias;
 use openraft::{ChangeMembers, EntryPayload, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
 
-use crate::replica::StateMachine;
-use crate::{Entry, NodeId, Timing};
+use crate::api::{Entry, NodeId, Timing};
 
 openraft::declare_raft_types!(
-    pub Types:
+    pub(crate) Types:
         D = Entry,
         R = Bytes,
         NodeId = ReplicaId,
@@ -20,28 +19,27 @@ openraft::declare_raft_types!(
         LeaderId = openraft::impls::leader_id_std::LeaderId<u64, ReplicaId>,
 );
 
-pub type Raft = openraft::Raft<Types, StateMachine>;
-pub type LogId = alias::LogIdOf<Types>;
-pub type LogEntry = alias::EntryOf<Types>;
-pub type Vote = alias::VoteOf<Types>;
-pub type Membership = alias::MembershipOf<Types>;
-pub type StoredMembership = alias::StoredMembershipOf<Types>;
-pub type Change = ChangeMembers<ReplicaId, MemberInfo>;
-pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type LogEntry = alias::EntryOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+pub(crate) type Membership = alias::MembershipOf<Types>;
+pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
+pub(crate) type Change = ChangeMembers<ReplicaId, MemberInfo>;
+pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 
 /// A replica's identity. A node whose disk comes back empty or damaged gets a new one, so it can never be
 /// mistaken for the voter that it was.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ReplicaId {
+pub(crate) struct ReplicaId {
     pub node: NodeId,
     pub nonce: u64,
 }
 
 impl ReplicaId {
     /// Never a replica: a vote for it spends a term's vote without backing anyone.
-    pub const NOBODY: Self = Self { node: NodeId(0), nonce: 0 };
+    pub(crate) const NOBODY: Self = Self { node: NodeId(0), nonce: 0 };
 
-    pub fn fresh(node: NodeId) -> Self {
+    pub(crate) fn fresh(node: NodeId) -> Self {
         Self { node, nonce: rand::random_range(1..=u64::MAX) }
     }
 }
@@ -54,44 +52,49 @@ impl fmt::Display for ReplicaId {
 
 /// What a membership holds beside each identity.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MemberInfo {
+pub(crate) struct MemberInfo {
     /// The nodes that have yet to confirm the group's last move.
     pub awaited: BTreeSet<NodeId>,
 }
 
-pub fn log_id(term: u64, index: u64) -> LogId {
+pub(crate) fn log_id(term: u64, index: u64) -> LogId {
     LogId::new(term.into(), index)
 }
 
-pub fn term_of(id: &LogId) -> u64 {
+pub(crate) fn term_of(id: &LogId) -> u64 {
     id.leader_id.term
 }
 
 /// Whether those who `agree` are a majority, of both halves if the membership is joint.
-pub fn is_quorum(membership: &Membership, agree: impl Fn(&ReplicaId) -> bool) -> bool {
+pub(crate) fn is_quorum(membership: &Membership, agree: impl Fn(&ReplicaId) -> bool) -> bool {
     let halves = membership.get_joint_config();
     !halves.is_empty() && halves.iter().all(|half| is_majority(half, &agree))
 }
 
-pub fn is_majority(voters: &BTreeSet<ReplicaId>, agree: impl Fn(&ReplicaId) -> bool) -> bool {
+pub(crate) fn is_majority(voters: &BTreeSet<ReplicaId>, agree: impl Fn(&ReplicaId) -> bool) -> bool {
     2 * voters.iter().filter(|id| agree(id)).count() > voters.len()
 }
 
-pub fn is_alone(stored: &StoredMembership, id: ReplicaId) -> bool {
+pub(crate) fn is_alone(stored: &StoredMembership, id: ReplicaId) -> bool {
     is_quorum(stored.membership(), |voter| *voter == id)
 }
 
-pub fn is_voter(membership: &Membership, id: ReplicaId) -> bool {
+pub(crate) fn is_voter(membership: &Membership, id: ReplicaId) -> bool {
     membership.get_joint_config().iter().any(|half| half.contains(&id))
 }
 
 /// Voters and learners.
-pub fn members(membership: &Membership) -> impl Iterator<Item = ReplicaId> {
+pub(crate) fn members(membership: &Membership) -> impl Iterator<Item = ReplicaId> {
     membership.nodes().map(|(id, _)| *id)
 }
 
+/// The nodes that have yet to confirm the last move.
+pub(crate) fn awaited(stored: &StoredMembership) -> BTreeSet<NodeId> {
+    stored.membership().nodes().flat_map(|(_, info)| &info.awaited).copied().collect()
+}
+
 /// Roughly what an entry costs in memory or on the wire.
-pub fn weight(entry: &LogEntry) -> usize {
+pub(crate) fn weight(entry: &LogEntry) -> usize {
     const OVERHEAD_BYTES: usize = 256;
     match &entry.payload {
         EntryPayload::Normal(entry) => OVERHEAD_BYTES + entry.size_bytes(),
@@ -101,7 +104,7 @@ pub fn weight(entry: &LogEntry) -> usize {
 
 /// Raft's own timers are off: the node's pulse decides when to stand and when to send a heartbeat. What is
 /// left of the timeouts is the lease, within which a follower backs no other candidate.
-pub fn config(timing: &Timing) -> openraft::Config {
+pub(crate) fn config(timing: &Timing) -> openraft::Config {
     let lease_ms = (3 * timing.tick.as_millis() as u64).max(3);
     openraft::Config {
         election_timeout_max: lease_ms,

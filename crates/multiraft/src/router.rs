@@ -2,137 +2,163 @@
 //!
 //! A proposal is tried again only while every earlier attempt is known to have appended nothing.
 
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
 
-use crate::message::{Forward, Refusal, Request, blob, decode_reply, to_blob};
-use crate::net::{Class, Packet};
-use crate::node::Node;
-use crate::{Entry, Error, GroupId, Need, NodeId};
+use crate::api::{Entry, Error, GroupId, Need, NodeId};
+use crate::message::{Forward, Refusal, Request, decode_reply, next_blob, to_blob};
+use crate::net::{ConnectionClass, Packet};
+use crate::replica::Context;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(40);
 /// Keeps a deadline within what `Instant` can hold.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
-pub enum Operation {
+pub(crate) enum Operation {
     Propose(Entry),
     /// With a need, the leader answers only if it would admit an entry that has it.
     Read(Bytes, Option<Need>),
 }
 
-pub async fn run(
-    node: &Node,
-    group: GroupId,
-    operation: Operation,
-    timeout: Duration,
-) -> Result<Bytes, Error> {
-    let deadline = Instant::now() + timeout.min(LONGEST_TIMEOUT);
-    let local_leader = || node.replica(group).ok().and_then(|replica| replica.leader());
-    let (mut tried, mut hint, mut pause) = (Vec::new(), node.routes.lock().get(&group).copied(), FIRST_PAUSE);
-    let (mut last, mut unreachable) = (Refusal::NotLeader(None), Vec::new());
-    while !node.stop.is_cancelled() {
-        let untried = |other: &NodeId| !tried.contains(other);
-        let likely = local_leader().filter(untried).or(hint.take().filter(untried));
-        let any = || node.directory().wanted(group).iter().copied().chain([node.id]).find(untried);
-        let Some(target) = likely.or_else(any) else {
-            // Elections take a while, and the directory is seldom to blame unless it is silent or this goes on.
-            if pause == LONGEST_PAUSE || node.directory().wanted(group).is_empty() {
-                node.seek_directory();
+type NeedOf = Box<dyn Fn(GroupId, &Entry) -> Option<Need> + Send + Sync>;
+
+pub(crate) struct Router {
+    context: Arc<Context>,
+    stop: CancellationToken,
+    /// Where each group's leader was last found.
+    leaders: Mutex<HashMap<GroupId, NodeId>>,
+    /// The user's rule for how much room on disk an entry needs.
+    pub need_of: OnceLock<NeedOf>,
+}
+
+impl Router {
+    /// Once `stop` is cancelled, no further attempt is made.
+    pub(crate) fn new(context: Arc<Context>, stop: CancellationToken) -> Self {
+        Self { context, stop, leaders: Mutex::default(), need_of: OnceLock::new() }
+    }
+
+    pub(crate) async fn send(
+        &self,
+        group: GroupId,
+        operation: Operation,
+        timeout: Duration,
+    ) -> Result<Bytes, Error> {
+        let context = &*self.context;
+        let deadline = Instant::now() + timeout.min(LONGEST_TIMEOUT);
+        let local_leader = || context.replicas.get(group).ok().and_then(|replica| replica.leader());
+        let (mut tried, mut hint, mut pause) =
+            (Vec::new(), self.leaders.lock().get(&group).copied(), FIRST_PAUSE);
+        let (mut last, mut unreachable) = (Refusal::NotLeader(None), Vec::new());
+        while !self.stop.is_cancelled() {
+            let untried = |other: &NodeId| !tried.contains(other);
+            let likely = local_leader().filter(untried).or(hint.take().filter(untried));
+            let any =
+                || context.directory.get().wanted(group).iter().copied().chain([context.node]).find(untried);
+            let Some(target) = likely.or_else(any) else {
+                // Elections take a while, and the directory is seldom to blame unless it is silent or this goes on.
+                if pause == LONGEST_PAUSE || context.directory.get().wanted(group).is_empty() {
+                    context.directory.request_refresh();
+                }
+                // An attempt with no time left could only end as unknown.
+                if Instant::now() + 2 * pause >= deadline {
+                    break;
+                }
+                tokio::time::sleep(pause).await;
+                pause = LONGEST_PAUSE.min(2 * pause);
+                tried.clear();
+                continue;
+            };
+            match self.attempt(target, group, &operation, deadline, &unreachable).await {
+                Ok(reply) => {
+                    self.leaders.lock().insert(group, target);
+                    return Ok(reply);
+                }
+                Err(Refusal::Failed(cause)) => return Err(Error::Refused(cause)),
+                Err(Refusal::Unknown(cause)) if matches!(operation, Operation::Propose(_)) => {
+                    self.leaders.lock().remove(&group);
+                    return Err(Error::Unknown(cause));
+                }
+                Err(Refusal::NotLeader(leader)) => (hint, last) = (leader, Refusal::NotLeader(leader)),
+                Err(Refusal::NotSent) if !unreachable.contains(&target) => {
+                    // Those who named it as the leader can now be asked to pass the operation on.
+                    tried.clone_from(&unreachable);
+                    unreachable.push(target);
+                    last = Refusal::NotSent;
+                }
+                Err(Refusal::Empty) => {}
+                Err(other) => last = other,
             }
-            // An attempt with no time left could only end as unknown.
-            if Instant::now() + 2 * pause >= deadline {
+            tried.push(target);
+            if Instant::now() >= deadline {
                 break;
             }
-            tokio::time::sleep(pause).await;
-            pause = LONGEST_PAUSE.min(2 * pause);
-            tried.clear();
-            continue;
-        };
-        match attempt(node, target, group, &operation, deadline, &unreachable).await {
-            Ok(reply) => {
-                node.routes.lock().insert(group, target);
-                return Ok(reply);
-            }
-            Err(Refusal::Failed(cause)) => return Err(Error::Refused(cause)),
-            Err(Refusal::Unknown(cause)) if matches!(operation, Operation::Propose(_)) => {
-                node.routes.lock().remove(&group);
-                return Err(Error::Unknown(cause));
-            }
-            Err(Refusal::NotLeader(leader)) => (hint, last) = (leader, Refusal::NotLeader(leader)),
-            Err(Refusal::NotSent) if !unreachable.contains(&target) => {
-                // Those who named it as the leader can now be asked to pass the operation on.
-                tried.clone_from(&unreachable);
-                unreachable.push(target);
-                last = Refusal::NotSent;
-            }
-            Err(Refusal::Empty) => {}
-            Err(other) => last = other,
         }
-        tried.push(target);
-        if Instant::now() >= deadline {
-            break;
+        Err(Error::Refused(format!("group {group}: {last}")))
+    }
+
+    /// Does another node's operation. It goes one hop further if that node cannot reach the leader and this one can.
+    pub(crate) async fn receive(&self, forward: Forward, operation: Operation) -> Result<Bytes, Refusal> {
+        let deadline = Instant::now() + forward.timeout;
+        match self.attempt(self.context.node, forward.group, &operation, deadline, &[]).await {
+            Err(Refusal::NotLeader(Some(leader))) if forward.unreachable.contains(&leader) => {
+                match self.attempt(leader, forward.group, &operation, deadline, &[]).await {
+                    // The sender would take this to be about its own link.
+                    Err(Refusal::NotSent) => Err(Refusal::NotLeader(None)),
+                    outcome => outcome,
+                }
+            }
+            outcome => outcome,
         }
     }
-    Err(Error::Refused(format!("group {group}: {last}")))
-}
 
-/// Does another node's operation. It goes one hop further if that node cannot reach the leader and this one can.
-pub async fn receive(node: &Node, forward: Forward, operation: Operation) -> Result<Bytes, Refusal> {
-    let deadline = Instant::now() + forward.timeout;
-    match attempt(node, node.id, forward.group, &operation, deadline, &[]).await {
-        Err(Refusal::NotLeader(Some(leader))) if forward.unreachable.contains(&leader) => {
-            match attempt(node, leader, forward.group, &operation, deadline, &[]).await {
-                // The sender would take this to be about its own link.
-                Err(Refusal::NotSent) => Err(Refusal::NotLeader(None)),
-                outcome => outcome,
-            }
+    async fn attempt(
+        &self,
+        target: NodeId,
+        group: GroupId,
+        operation: &Operation,
+        deadline: Instant,
+        unreachable: &[NodeId],
+    ) -> Result<Bytes, Refusal> {
+        let context = &*self.context;
+        if target == context.node {
+            let replica = context.replicas.get(group)?;
+            return match operation {
+                Operation::Propose(entry) => {
+                    let need = self.need_of.get().and_then(|need_of| need_of(group, entry));
+                    need.map_or(Ok(()), |need| replica.admit(need))?;
+                    replica.propose(entry.clone(), deadline).await
+                }
+                Operation::Read(query, need) => {
+                    need.map_or(Ok(()), |need| replica.admit(need))?;
+                    replica.read(query.clone(), deadline).await
+                }
+            };
         }
-        outcome => outcome,
-    }
-}
-
-async fn attempt(
-    node: &Node,
-    target: NodeId,
-    group: GroupId,
-    operation: &Operation,
-    deadline: Instant,
-    unreachable: &[NodeId],
-) -> Result<Bytes, Refusal> {
-    if target == node.id {
-        let replica = node.replica(group)?;
-        return match operation {
-            Operation::Propose(entry) => {
-                let need = node.need_of.get().and_then(|need_of| need_of(group, entry));
-                need.map_or(Ok(()), |need| replica.admit(need))?;
-                replica.propose(entry.clone(), deadline).await
+        let slot = timeout_at(deadline, context.net.reserve(target, ConnectionClass::Entries))
+            .await
+            .map_err(|_| Refusal::NotSent)??;
+        // The other node gives up a little sooner, so that a definite refusal arrives in time.
+        let timeout = deadline.saturating_duration_since(Instant::now()).mul_f64(0.9);
+        let forward = Forward { group, timeout, unreachable: unreachable.to_vec() };
+        let request = match operation {
+            Operation::Propose(Entry { head, body }) => {
+                Packet::new(&Request::Propose(forward), vec![head.clone(), body.clone()])
             }
             Operation::Read(query, need) => {
-                need.map_or(Ok(()), |need| replica.admit(need))?;
-                replica.read(query.clone(), deadline).await
+                let blobs = [query.clone()].into_iter().chain(need.as_ref().map(to_blob));
+                Packet::new(&Request::Read(forward), blobs.collect())
             }
         };
+        let late = |_| Refusal::Unknown(format!("node {target} did not answer in time"));
+        let reply = timeout_at(deadline, slot.send(request)).await.map_err(late)??;
+        decode_reply::<()>(&reply)?;
+        next_blob(&mut reply.blobs.into_iter()).map_err(|lack| Refusal::Unknown(lack.to_string()))
     }
-    let slot = timeout_at(deadline, node.net.reserve(target, Class::Entries))
-        .await
-        .map_err(|_| Refusal::NotSent)??;
-    // The other node gives up a little sooner, so that a definite refusal arrives in time.
-    let timeout = deadline.saturating_duration_since(Instant::now()).mul_f64(0.9);
-    let forward = Forward { group, timeout, unreachable: unreachable.to_vec() };
-    let request = match operation {
-        Operation::Propose(Entry { head, body }) => {
-            Packet::new(&Request::Propose(forward), vec![head.clone(), body.clone()])
-        }
-        Operation::Read(query, need) => {
-            let blobs = [query.clone()].into_iter().chain(need.as_ref().map(to_blob));
-            Packet::new(&Request::Read(forward), blobs.collect())
-        }
-    };
-    let late = |_| Refusal::Unknown(format!("node {target} did not answer in time"));
-    let reply = timeout_at(deadline, slot.send(request)).await.map_err(late)??;
-    decode_reply::<()>(&reply)?;
-    blob(&mut reply.blobs.into_iter()).map_err(|lack| Refusal::Unknown(lack.to_string()))
 }

@@ -1,369 +1,299 @@
-//! What a node's tasks share, and the life of its replicas: made, opened, reopened after a fault, deleted.
+//! The life cycle of a node's replicas: created, opened, run, opened again after a fault, and deleted.
+//!
+//! Each replica on disk has one task, which opens it, runs it until it stops, and then acts on why it stopped.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
-use std::{fs, io};
+use std::io;
+use std::sync::Arc;
 
-use bytes::Bytes;
-use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, oneshot, watch};
+use openraft::async_runtime::WatchReceiver;
+use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
-use crate::disk::{Disk, Fault, FaultLatch, files};
+use crate::api::GroupId;
+use crate::disk::{Fault, FaultLatch};
 use crate::log::Store;
-use crate::message::{self, CommittedMembers, RecoveryStatus, Refusal, Request};
-use crate::net::Net;
-use crate::raft::ReplicaId;
-use crate::replica::{Exit, Replica, awaited};
-use crate::{Config, Directory, Entry, GroupId, KeyPin, Machines, Need, NodeId, ReplicaStatus, Timing};
+use crate::message::{CommittedMembers, RecoveryStatus, Refusal};
+use crate::raft::{ReplicaId, awaited};
+use crate::recovery::{self, sole_voter};
+use crate::replica::{Context, Raft, Replica, SlotState, compaction, membership};
 
-/// Long enough for replicas whose disks are full, which stand late, to hold two elections.
+/// How long a leader that steps aside stays closed: long enough for replicas whose disks are full, which stand late,
+/// to hold two elections.
 const STEP_ASIDE_TICKS: u32 = 50;
 /// How long a replica that an error has stopped waits before it is opened again.
 const REOPEN_TICKS: u32 = 10;
+/// How often the group of a stopped replica is asked whether it has gone on without it.
+const REPLACED_CHECK_TICKS: u32 = 20;
+/// A replica that the directory does not want asks whether it was removed after this long without a leader.
+const ORPHAN_TICKS: u32 = 20;
+/// How often a running replica looks whether Raft has stopped with a fatal error.
+const RAFT_CHECK_TICKS: u32 = 20;
 
-type Answerer = Box<dyn Fn(Bytes) -> Option<Bytes> + Send + Sync>;
-type NeedOf = Box<dyn Fn(GroupId, &Entry) -> Option<Need> + Send + Sync>;
-
-pub struct Node {
-    pub id: NodeId,
-    pub seeds: Vec<String>,
-    pub timing: Timing,
-    pub disk: Arc<Disk>,
-    pub net: Arc<Net>,
-    pub machines: Arc<dyn Machines>,
-    pub answerer: OnceLock<Answerer>,
-    pub need_of: OnceLock<NeedOf>,
-    /// The newest format version that this node agrees to.
-    pub offered_format: AtomicU8,
-    pub leading: watch::Sender<BTreeSet<GroupId>>,
-    /// Where each group's leader was last found.
-    pub routes: Mutex<HashMap<GroupId, NodeId>>,
-    pub new_term: Arc<Notify>,
-    pub directory_changed: Notify,
-    pub directory_wanted: Notify,
-    /// Whether the directory is at least as new as this process. The one on disk may be part of an old copy.
-    pub directory_is_fresh: AtomicBool,
-    pub saving_directory: Arc<tokio::sync::Mutex<()>>,
-    pub stop: CancellationToken,
-    directory: RwLock<Arc<Directory>>,
-    slots: RwLock<BTreeMap<GroupId, Slot>>,
-    /// Held while a replica is made or deleted.
+/// Owns the task of each of a node's replicas.
+pub(crate) struct Supervisor {
+    context: Arc<Context>,
+    stop: CancellationToken,
+    /// Held while a replica is created or deleted.
     pub lifecycle: tokio::sync::Mutex<()>,
 }
 
-/// A group that has a directory on this node's disk.
-struct Slot {
-    state: State,
-    stop: CancellationToken,
-    stopped: CancellationToken,
+/// Why a replica stopped by itself.
+enum Exit {
+    Fault(Fault),
+    /// It is to be opened again at once.
+    Restart,
+    /// It is to stay closed until the others have had time to elect a leader without it.
+    StepAside,
+    /// It is no longer a member, and is to be deleted.
+    Removed,
 }
 
-#[derive(Clone)]
-enum State {
-    Open(Arc<Replica>),
-    /// Opening, or waiting for the disk. It must not be taken for empty.
-    Closed,
-    /// It answers "empty". Its files stay until a leader orders it rebuilt, as they may be the last copy.
-    Damaged,
-    /// The same, but its files are whole: it is a sole voter without a mark.
-    Stranded,
-    /// This process cannot go on with it, for the reason given. It must not be taken for empty.
-    Halted(String),
-}
-
-impl Node {
-    pub fn new(config: Config, machines: Arc<dyn Machines>, disk: Arc<Disk>) -> io::Result<Arc<Self>> {
-        let stop = CancellationToken::new();
-        Ok(Arc::new(Self {
-            net: Net::new(&config, stop.clone())?,
-            id: config.node,
-            seeds: config.seeds,
-            timing: config.timing,
-            disk,
-            machines,
-            answerer: OnceLock::new(),
-            need_of: OnceLock::new(),
-            offered_format: AtomicU8::new(files::FIRST_FORMAT),
-            leading: watch::Sender::default(),
-            routes: Mutex::default(),
-            new_term: Arc::default(),
-            directory_changed: Notify::new(),
-            directory_wanted: Notify::new(),
-            directory_is_fresh: AtomicBool::new(false),
-            saving_directory: Arc::default(),
-            stop,
-            directory: RwLock::default(),
-            slots: RwLock::default(),
-            lifecycle: tokio::sync::Mutex::default(),
-        }))
+impl Supervisor {
+    /// Cancelling `stop` stops every replica.
+    pub(crate) fn new(context: Arc<Context>, stop: CancellationToken) -> Self {
+        Self { context, stop, lifecycle: tokio::sync::Mutex::default() }
     }
 
-    pub fn directory(&self) -> Arc<Directory> {
-        self.directory.read().clone()
-    }
-
-    pub fn set_directory(&self, new: Directory) {
-        let mut current = self.directory.write();
-        if new.version < current.version || new == **current {
-            return;
+    /// Creates and launches the sole voter of a new group.
+    pub(crate) async fn found(self: Arc<Self>, group: GroupId) -> io::Result<()> {
+        let _lifecycle = self.lifecycle.lock().await;
+        if self.context.replicas.groups().contains(&group) {
+            return Err(io::Error::new(
+                io::ErrorKind::AlreadyExists,
+                format!("group {group} exists already"),
+            ));
         }
-        for (node, address) in
-            new.nodes.iter().filter(|(node, address)| current.nodes.get(node) != Some(address))
-        {
-            self.net.set_address(*node, address.clone());
-        }
-        self.net.exclude(&new.removed);
-        self.net.pin(&new.pins);
-        *current = Arc::new(new);
-        drop(current);
-        self.directory_changed.notify_one();
-        self.open_replicas().iter().for_each(|replica| replica.nudge.notify_one());
+        let disk = self.context.disk.clone();
+        let node = self.context.node;
+        self.context.disk.reads.run(move || sole_voter::found(disk, group, node)).await?;
+        self.launch(group).await
     }
 
-    /// Asks other nodes for their directories, in the background.
-    pub fn seek_directory(&self) {
-        self.directory_wanted.notify_one();
-    }
-
-    pub fn replica(&self, group: GroupId) -> Result<Arc<Replica>, Refusal> {
-        match self.state(group) {
-            Some(State::Open(replica)) => Ok(replica),
-            Some(State::Closed | State::Halted(_)) => Err(Refusal::Unavailable),
-            Some(State::Damaged | State::Stranded) | None => Err(Refusal::Empty),
-        }
-    }
-
-    pub fn replica_named(&self, group: GroupId, id: ReplicaId) -> Result<Arc<Replica>, Refusal> {
-        Some(self.replica(group)?).filter(|replica| replica.id == id).ok_or(Refusal::Empty)
-    }
-
-    pub fn groups(&self) -> Vec<GroupId> {
-        self.slots.read().keys().copied().collect()
-    }
-
-    pub fn open_replicas(&self) -> Vec<Arc<Replica>> {
-        let open =
-            |slot: &Slot| if let State::Open(replica) = &slot.state { Some(replica.clone()) } else { None };
-        self.slots.read().values().filter_map(open).collect()
-    }
-
-    pub fn publish_leading(&self) {
-        self.leading.send_if_modified(|before| {
-            let leaders = self.open_replicas().into_iter().filter(|replica| replica.is_leading());
-            std::mem::replace(before, leaders.map(|replica| replica.group).collect()) != *before
-        });
-    }
-
-    pub fn status(&self, group: GroupId) -> ReplicaStatus {
-        let halted = if let Some(State::Halted(cause)) = self.state(group) { Some(cause) } else { None };
-        let closed = ReplicaStatus { group, recovering: true, halted, ..ReplicaStatus::default() };
-        self.replica(group).map_or(closed, |replica| replica.status())
-    }
-
-    pub fn is_stranded(&self, group: GroupId) -> bool {
-        matches!(self.state(group), Some(State::Stranded))
-    }
-
-    fn state(&self, group: GroupId) -> Option<State> {
-        self.slots.read().get(&group).map(|slot| slot.state.clone())
-    }
-
-    fn set_state(&self, group: GroupId, state: State) {
-        self.slots.write().get_mut(&group).expect("a slot outlives its task").state = state;
-        self.publish_leading();
-    }
-
-    /// Runs the replica that is on disk. The future resolves to how the first attempt to open it went.
-    pub fn launch(self: &Arc<Self>, group: GroupId) -> impl Future<Output = io::Result<()>> + use<> {
-        let (stop, stopped) = (self.stop.child_token(), CancellationToken::new());
-        let finished = stopped.clone().drop_guard();
-        self.slots.write().insert(group, Slot { state: State::Closed, stop: stop.clone(), stopped });
-        let (node, (opened, first_attempt)) = (self.clone(), oneshot::channel());
-        tokio::spawn(async move {
-            let is_removed = node.supervise(group, &stop, opened).await;
-            drop(finished);
-            if is_removed {
-                let _lifecycle = node.lifecycle.lock().await;
-                if !stop.is_cancelled() {
-                    _ = node.delete(group).await;
-                }
-            }
-        });
-        async { first_attempt.await.map_err(io::Error::other)? }
-    }
-
-    /// Returns whether the replica is to be deleted.
-    async fn supervise(
-        self: &Arc<Self>,
-        group: GroupId,
-        stop: &CancellationToken,
-        opened: oneshot::Sender<io::Result<()>>,
-    ) -> bool {
-        let mut opened = Some(opened);
-        while !stop.is_cancelled() {
-            let latch = FaultLatch::new(group, self.disk.clone());
-            let replica = latch.check(Box::pin(Replica::open(self, group, latch.clone())).await);
-            if let Ok(replica) = &replica {
-                self.set_state(group, State::Open(replica.clone()));
-            }
-            let (replica, result) =
-                replica.map_or_else(|error| (None, Err(error)), |open| (Some(open), Ok(())));
-            opened.take().map(|opened| opened.send(result));
-            let exit = match replica {
-                Some(replica) => {
-                    let exit = stop.run_until_cancelled(Box::pin(replica.run(self))).await;
-                    self.set_state(group, State::Closed);
-                    replica.close().await;
-                    if matches!(exit, Some(Exit::Fault(Fault::Damage))) {
-                        // It is about to answer "empty", so it may never again start without a recovery.
-                        _ = fs::remove_file(self.disk.mark_path(group));
-                    }
-                    exit
-                }
-                None => Some(Exit::Fault(latch.silence())),
-            };
-            match exit {
-                None | Some(Exit::Restart) => {}
-                Some(Exit::StepAside) => {
-                    stop.run_until_cancelled(tokio::time::sleep(STEP_ASIDE_TICKS * self.timing.tick)).await;
-                }
-                Some(Exit::Removed) => return true,
-                Some(Exit::Fault(Fault::Failure)) => tokio::select! {
-                    () = stop.cancelled() => {}
-                    () = self.wait_for_disk() => {}
-                    () = self.wait_until_replaced(group) => return true,
-                },
-                Some(Exit::Fault(Fault::OutOfFiles)) => {
-                    let cause = "the process has run out of open files (raise ulimit -n); it keeps trying";
-                    self.set_state(group, State::Halted(cause.into()));
-                    stop.run_until_cancelled(tokio::time::sleep(REOPEN_TICKS * self.timing.tick)).await;
-                }
-                Some(Exit::Fault(fault)) => {
-                    let state = match fault {
-                        Fault::Halted(cause) => State::Halted(cause),
-                        Fault::Stranded => State::Stranded,
-                        Fault::Damage | Fault::Failure | Fault::OutOfFiles => State::Damaged,
-                    };
-                    self.set_state(group, state);
-                    return stop.run_until_cancelled(self.wait_until_replaced(group)).await.is_some();
-                }
-            }
-        }
-        false
-    }
-
-    async fn wait_for_disk(&self) {
-        loop {
-            tokio::time::sleep(REOPEN_TICKS * self.timing.tick).await;
-            if self.disk.works() {
-                return;
-            }
-        }
-    }
-
-    /// Returns once the group has gone on without any replica on this node.
-    async fn wait_until_replaced(&self, group: GroupId) {
-        loop {
-            tokio::time::sleep(20 * self.timing.tick).await;
-            let directory = self.directory();
-            let wanted = directory.wanted(group);
-            for &other in wanted.iter().filter(|_| !wanted.contains(&self.id)) {
-                let Ok(RecoveryStatus { committed, membership, .. }) =
-                    self.recovery_status_of(other, group).await
-                else {
-                    continue;
-                };
-                let is_settled = committed.members.len() >= wanted.len()
-                    && committed.members.iter().all(|member| wanted.contains(&member.node));
-                // The group does not settle while it waits for these very files to go.
-                let is_awaited = matches!(self.state(group), Some(State::Damaged | State::Stranded))
-                    && awaited(&membership).contains(&self.id)
-                    && membership.voter_ids().all(|voter| voter.node != self.id);
-                if is_settled || is_awaited {
-                    return;
-                }
-            }
-        }
-    }
-
-    pub async fn recovery_status_of(&self, node: NodeId, group: GroupId) -> Result<RecoveryStatus, Refusal> {
-        if node == self.id {
-            return Ok(self.replica(group)?.answer_inquiry(self.id));
-        }
-        message::call(&self.net, node, &Request::RecoveryStatus { group, asker: self.id }).await
-    }
-
-    /// Answers whether this node will use a format version, and with `mark` commits its data directory to it.
-    pub async fn agree_to(&self, version: u8, mark: bool) -> Result<KeyPin, Refusal> {
-        if version > self.offered_format.load(Relaxed) {
-            return Err(Refusal::Failed(format!("the node does not offer format {version}")));
-        }
-        if mark {
-            self.mark_format(version).await.map_err(|error| Refusal::Failed(error.to_string()))?;
-        }
-        Ok(self.net.own_key())
-    }
-
-    pub async fn mark_format(&self, version: u8) -> io::Result<()> {
-        let (disk, id) = (self.disk.clone(), self.id);
-        self.disk.background.run(move || disk.mark_format(id, version)).await
-    }
-
-    /// Whether files of the group may be on disk, where the next start would find them.
-    pub fn keeps(&self, group: GroupId) -> bool {
-        self.state(group).is_some() || self.disk.group_dir(group).try_exists().unwrap_or(true)
-    }
-
-    /// Makes an empty learner on a leader's order, in place of a replica that is damaged or no longer a member.
-    pub async fn add_learner(
+    /// Creates and launches an empty learner on a leader's order. It takes the place of any replica that is damaged or
+    /// no longer a member.
+    pub(crate) async fn add_learner(
         self: &Arc<Self>,
         group: GroupId,
         committed: CommittedMembers,
     ) -> Result<ReplicaId, Refusal> {
+        let context = &self.context;
         let _lifecycle = self.lifecycle.lock().await;
-        let may_replace = match self.state(group) {
-            None | Some(State::Damaged | State::Stranded) => true,
-            Some(State::Open(replica)) => replica.is_removed_by(&committed),
-            Some(State::Closed | State::Halted(_)) => false,
+        let may_replace = match context.replicas.state(group) {
+            None | Some(SlotState::Damaged | SlotState::Stranded) => true,
+            Some(SlotState::Open(replica)) => replica.is_removed_by(&committed),
+            Some(SlotState::Closed | SlotState::Halted(_)) => false,
         };
         if !may_replace
-            || !self.disk.healthy()
+            || !context.disk.healthy()
             || self.stop.is_cancelled()
-            || self.directory().retired.contains(&group)
+            || context.directory.get().retired.contains(&group)
         {
             return Err(Refusal::Unavailable);
         }
-        let (id, disk) = (ReplicaId::fresh(self.id), self.disk.clone());
+        let id = ReplicaId::fresh(context.node);
+        let disk = context.disk.clone();
         let create = async {
             self.delete(group).await?;
-            self.disk.reads.run(move || Store::create(&disk, group, id)).await?;
+            context.disk.reads.run(move || Store::create(&disk, group, id)).await?;
             self.launch(group).await
         };
         create.await.map(|()| id).map_err(|error| Refusal::Failed(error.to_string()))
     }
 
-    /// The caller holds `lifecycle`.
-    pub async fn delete(&self, group: GroupId) -> io::Result<()> {
-        self.halt(group).await;
-        let disk = self.disk.clone();
-        let discard = move || {
-            files::unless_missing(fs::remove_file(disk.mark_path(group)))?;
-            files::unless_missing(disk.discard(&disk.group_dir(group)))
-        };
-        let result = self.disk.reads.run(discard).await;
-        if self.slots.write().remove(&group).is_some() {
+    /// Whether files of the group may be on disk, where the next start would find them.
+    pub(crate) fn has_files(&self, group: GroupId) -> bool {
+        self.context.replicas.state(group).is_some() || self.context.disk.may_have_group(group)
+    }
+
+    /// Stops the group's replica, if there is one, and deletes its files. The caller holds `lifecycle`.
+    pub(crate) async fn delete(&self, group: GroupId) -> io::Result<()> {
+        self.context.replicas.stop(group).await;
+        let disk = self.context.disk.clone();
+        let result = self.context.disk.reads.run(move || disk.delete_group(group)).await;
+        if self.context.replicas.remove(group) {
             tracing::info!(%group, error = ?result.as_ref().err(), "deleted this node's replica");
         }
         result
     }
 
-    pub async fn halt(&self, group: GroupId) {
-        let tokens = self.slots.read().get(&group).map(|slot| (slot.stop.clone(), slot.stopped.clone()));
-        if let Some((stop, stopped)) = tokens {
-            stop.cancel();
-            stopped.cancelled().await;
+    /// Starts the task of a replica that is on disk. Its slot exists when this returns. The future resolves to how the
+    /// first attempt to open it went.
+    pub(crate) fn launch(self: &Arc<Self>, group: GroupId) -> impl Future<Output = io::Result<()>> + use<> {
+        let stop = self.stop.child_token();
+        let running = self.context.replicas.insert(group, stop.clone());
+        let this = self.clone();
+        let (opened, first_attempt) = oneshot::channel();
+        tokio::spawn(async move {
+            let is_removed = supervise(&this.context, group, &stop, opened).await;
+            drop(running);
+            if is_removed {
+                let _lifecycle = this.lifecycle.lock().await;
+                if !stop.is_cancelled() {
+                    _ = this.delete(group).await;
+                }
+            }
+        });
+        async { first_attempt.await.map_err(io::Error::other)? }
+    }
+}
+
+/// Opens and runs a replica, again and again, until `stop` or until it cannot go on. Returns whether it is to be deleted.
+async fn supervise(
+    context: &Arc<Context>,
+    group: GroupId,
+    stop: &CancellationToken,
+    opened: oneshot::Sender<io::Result<()>>,
+) -> bool {
+    let replicas = &context.replicas;
+    let pause = |ticks: u32| stop.run_until_cancelled(tokio::time::sleep(ticks * context.timing.tick));
+    let mut opened = Some(opened);
+    let mut report_first_attempt = |result| _ = opened.take().map(|opened| opened.send(result));
+    while !stop.is_cancelled() {
+        let latch = FaultLatch::new(group, context.disk.clone());
+        let attempt = latch.check(Box::pin(Replica::open(context, group, latch.clone())).await);
+        let exit = match attempt {
+            Ok(replica) => {
+                replicas.set_state(group, SlotState::Open(replica.clone()));
+                report_first_attempt(Ok(()));
+                let exit = stop.run_until_cancelled(Box::pin(run(context, &replica, &latch))).await;
+                replicas.set_state(group, SlotState::Closed);
+                replica.close().await;
+                if matches!(exit, Some(Exit::Fault(Fault::Damage))) {
+                    // It is about to answer "empty", so it may never again start without a recovery.
+                    _ = context.disk.remove_mark(group);
+                }
+                exit
+            }
+            Err(error) => {
+                report_first_attempt(Err(error));
+                Some(Exit::Fault(latch.silence()))
+            }
+        };
+        match exit {
+            None | Some(Exit::Restart) => {}
+            Some(Exit::StepAside) => _ = pause(STEP_ASIDE_TICKS).await,
+            Some(Exit::Removed) => return true,
+            Some(Exit::Fault(Fault::Failure)) => tokio::select! {
+                () = stop.cancelled() => {}
+                () = wait_for_disk(context) => {}
+                () = wait_until_replaced(context, group) => return true,
+            },
+            Some(Exit::Fault(Fault::OutOfFiles)) => {
+                let cause = "the process has run out of open files (raise ulimit -n); it keeps trying";
+                replicas.set_state(group, SlotState::Halted(cause.into()));
+                pause(REOPEN_TICKS).await;
+            }
+            Some(Exit::Fault(fault)) => {
+                let state = match fault {
+                    Fault::Halted(cause) => SlotState::Halted(cause),
+                    Fault::Stranded => SlotState::Stranded,
+                    Fault::Damage | Fault::Failure | Fault::OutOfFiles => SlotState::Damaged,
+                };
+                replicas.set_state(group, state);
+                return stop.run_until_cancelled(wait_until_replaced(context, group)).await.is_some();
+            }
+        }
+    }
+    false
+}
+
+/// Runs an open replica until it has a reason to stop.
+async fn run(context: &Context, replica: &Replica, latch: &FaultLatch) -> Exit {
+    tokio::select! {
+        biased;
+        () = latch.tripped() => {}
+        () = wait_for_removal(context, replica) => return Exit::Removed,
+        () = replica.wait_until_stuck() => return Exit::StepAside,
+        result = take_part(context, replica) => if latch.check(result).is_ok() { return Exit::Restart },
+    }
+    Exit::Fault(latch.silence())
+}
+
+/// Recovers if need be, and runs Raft with the tasks beside it. Returns `Ok` only if Raft must start again.
+async fn take_part(context: &Context, replica: &Replica) -> io::Result<()> {
+    let is_recovering = replica.is_recovering();
+    if is_recovering {
+        recovery::begin(context, replica).await?;
+    }
+    let raft = replica.start_raft(context).await?;
+    let lead = async {
+        if !is_recovering {
+            replica.begin_following(raft);
+        } else if !recovery::finish(context, replica).await? {
+            return Ok(());
+        }
+        membership::run(context, replica, raft).await;
+        Ok(())
+    };
+    tokio::select! {
+        result = Box::pin(lead) => result,
+        result = Box::pin(compaction::run(replica, raft)) => result,
+        error = wait_for_raft_failure(context, raft) => Err(error),
+    }
+}
+
+/// Raft's metrics change with every entry, so they are polled, not watched.
+async fn wait_for_raft_failure(context: &Context, raft: &Raft) -> io::Error {
+    loop {
+        tokio::time::sleep(RAFT_CHECK_TICKS * context.timing.tick).await;
+        if let Err(fatal) = &raft.metrics().borrow_watched().running_state {
+            return io::Error::other(fatal.to_string());
+        }
+    }
+}
+
+/// Returns once a running replica that hears no leader has learnt that it is no longer a member.
+async fn wait_for_removal(context: &Context, replica: &Replica) {
+    loop {
+        tokio::time::sleep(ORPHAN_TICKS * context.timing.tick).await;
+        if replica.silent_ticks() < ORPHAN_TICKS {
+            continue;
+        }
+        let wanted = context.directory.get().wanted(replica.group).to_vec();
+        if wanted.contains(&context.node) {
+            context.directory.request_refresh();
+            continue;
+        }
+        for other in wanted {
+            let answer = recovery::status_of(context, other, replica.group).await;
+            if answer.is_ok_and(|status| replica.is_removed_by(&status.committed)) {
+                return;
+            }
+        }
+    }
+}
+
+async fn wait_for_disk(context: &Context) {
+    loop {
+        tokio::time::sleep(REOPEN_TICKS * context.timing.tick).await;
+        if context.disk.works() {
+            return;
+        }
+    }
+}
+
+/// Returns once the group of a stopped replica has gone on without any replica on this node.
+async fn wait_until_replaced(context: &Context, group: GroupId) {
+    loop {
+        tokio::time::sleep(REPLACED_CHECK_TICKS * context.timing.tick).await;
+        let directory = context.directory.get();
+        let wanted = directory.wanted(group);
+        for &other in wanted.iter().filter(|_| !wanted.contains(&context.node)) {
+            let Ok(RecoveryStatus { committed, membership, .. }) =
+                recovery::status_of(context, other, group).await
+            else {
+                continue;
+            };
+            let is_settled = committed.members.len() >= wanted.len()
+                && committed.members.iter().all(|member| wanted.contains(&member.node));
+            // The group does not settle while it waits for these very files to go.
+            let is_awaited =
+                matches!(context.replicas.state(group), Some(SlotState::Damaged | SlotState::Stranded))
+                    && awaited(&membership).contains(&context.node)
+                    && membership.voter_ids().all(|voter| voter.node != context.node);
+            if is_settled || is_awaited {
+                return;
+            }
         }
     }
 }

@@ -10,15 +10,15 @@ use aws_lc_rs::hmac;
 
 const RANDOM_BYTES: usize = 2 * NONCE_LEN;
 
-pub struct Cipher(hmac::Key);
+pub(crate) struct Cipher(hmac::Key);
 
 impl Cipher {
-    pub fn new(key: &[u8; 32]) -> Self {
+    pub(crate) fn new(key: &[u8; 32]) -> Self {
         Self(hmac::Key::new(hmac::HMAC_SHA256, key))
     }
 
     /// `context` is authenticated, so a encrypted message cannot be moved elsewhere.
-    pub fn encrypt(&self, context: &[u8], plain: &[u8]) -> Vec<u8> {
+    pub(crate) fn encrypt(&self, context: &[u8], plain: &[u8]) -> Vec<u8> {
         let random: [u8; RANDOM_BYTES] = rand::random();
         let (key, nonce) = self.derive(&random);
         let mut encrypted = Vec::with_capacity(plain.len() + AES_256_GCM.tag_len() + RANDOM_BYTES);
@@ -30,7 +30,7 @@ impl Cipher {
     }
 
     /// Callers verify a checksum first, so a failure here means the wrong key, not damage.
-    pub fn decrypt(&self, context: &[u8], encrypted: &[u8]) -> io::Result<Vec<u8>> {
+    pub(crate) fn decrypt(&self, context: &[u8], encrypted: &[u8]) -> io::Result<Vec<u8>> {
         let wrong = || io::Error::new(io::ErrorKind::InvalidInput, "was written under another storage key");
         let (message, random) = encrypted.split_last_chunk().ok_or_else(wrong)?;
         let (key, nonce) = self.derive(random);

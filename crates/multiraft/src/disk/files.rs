@@ -14,34 +14,34 @@ use serde::de::DeserializeOwned;
 use super::Cipher;
 
 /// The version in which files are written. A replica's `meta` file speaks for its segments.
-pub const FIRST_FORMAT: u8 = 1;
+pub(crate) const FIRST_FORMAT: u8 = 1;
 /// The newest version that is read. Version 2 changes only what the machines store, so only the data directory's
 /// `node` file carries it, which keeps older builds from starting.
 const LATEST_FORMAT: u8 = 2;
 
-pub fn checksum(bytes: &[u8]) -> u32 {
+pub(crate) fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
-pub fn damage(what: impl Display) -> io::Error {
+pub(crate) fn damage(what: impl Display) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, what.to_string())
 }
 
-pub fn is_damage(error: &io::Error) -> bool {
+pub(crate) fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound)
 }
 
 /// Whether the process or the machine can open no more files, which says nothing about the disk.
-pub fn is_out_of_files(error: &io::Error) -> bool {
+pub(crate) fn is_out_of_files(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
 }
 
 /// Whether only the operator can put this right: a wrong key, or a newer format.
-pub fn is_misuse(error: &io::Error) -> bool {
+pub(crate) fn is_misuse(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported)
 }
 
-pub fn at(path: &Path, error: io::Error) -> io::Error {
+pub(crate) fn at(path: &Path, error: io::Error) -> io::Error {
     if is_out_of_files(&error) {
         // The path is not to blame, and naming it would lose the error's number.
         return error;
@@ -49,19 +49,19 @@ pub fn at(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
-pub fn encode(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our own types always encode")
 }
 
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     postcard::from_bytes(bytes).map_err(damage)
 }
 
-pub fn read<T: DeserializeOwned>(cipher: &Cipher, path: &Path) -> io::Result<T> {
+pub(crate) fn read<T: DeserializeOwned>(cipher: &Cipher, path: &Path) -> io::Result<T> {
     read_with_version(cipher, path).map(|(_, value)| value)
 }
 
-pub fn read_with_version<T: DeserializeOwned>(cipher: &Cipher, path: &Path) -> io::Result<(u8, T)> {
+pub(crate) fn read_with_version<T: DeserializeOwned>(cipher: &Cipher, path: &Path) -> io::Result<(u8, T)> {
     let read = || {
         let bytes = fs::read(path)?;
         let intact = bytes.split_last_chunk().filter(|(rest, sum)| checksum(rest).to_le_bytes() == **sum);
@@ -80,7 +80,7 @@ pub fn read_with_version<T: DeserializeOwned>(cipher: &Cipher, path: &Path) -> i
 }
 
 /// Writes a new file. Its directory is not synced.
-pub fn write(cipher: &Cipher, path: &Path, value: &impl Serialize) -> io::Result<()> {
+pub(crate) fn write(cipher: &Cipher, path: &Path, value: &impl Serialize) -> io::Result<()> {
     write_as(FIRST_FORMAT, cipher, path, value)
 }
 
@@ -91,42 +91,47 @@ fn write_as(version: u8, cipher: &Cipher, path: &Path, value: &impl Serialize) -
     write_synced(path, &bytes)
 }
 
-pub fn replace(cipher: &Cipher, path: &Path, value: &impl Serialize) -> io::Result<()> {
+pub(crate) fn replace(cipher: &Cipher, path: &Path, value: &impl Serialize) -> io::Result<()> {
     replace_as(FIRST_FORMAT, cipher, path, value)
 }
 
-pub fn replace_as(version: u8, cipher: &Cipher, path: &Path, value: &impl Serialize) -> io::Result<()> {
+pub(crate) fn replace_as(
+    version: u8,
+    cipher: &Cipher,
+    path: &Path,
+    value: &impl Serialize,
+) -> io::Result<()> {
     let next = path.with_extension("next");
     write_as(version, cipher, &next, value)?;
     rename(&next, path)
 }
 
-pub fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
+pub(crate) fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file = File::create(path).map_err(|error| at(path, error))?;
     file.write_all(bytes)?;
     file.sync_data()
 }
 
-pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+pub(crate) fn rename(from: &Path, to: &Path) -> io::Result<()> {
     fs::rename(from, to).map_err(|error| at(from, error))?;
     sync_dir(to.parent().expect("a path under the data directory"))
 }
 
-pub fn sync_dir(dir: &Path) -> io::Result<()> {
+pub(crate) fn sync_dir(dir: &Path) -> io::Result<()> {
     File::open(dir)?.sync_all()
 }
 
-pub fn empty_dir(dir: &Path) -> io::Result<()> {
+pub(crate) fn empty_dir(dir: &Path) -> io::Result<()> {
     unless_missing(fs::remove_dir_all(dir))?;
     fs::create_dir(dir)
 }
 
-pub fn unless_missing(result: io::Result<()>) -> io::Result<()> {
+pub(crate) fn unless_missing(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 /// The names in a directory that are numbers, in order.
-pub fn numbered(dir: &Path) -> io::Result<Vec<u64>> {
+pub(crate) fn numbered(dir: &Path) -> io::Result<Vec<u64>> {
     let mut numbers = Vec::new();
     for file in fs::read_dir(dir).map_err(|error| at(dir, error))? {
         numbers.extend(file?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));

@@ -1,7 +1,8 @@
 //! A node's disk: its directories, the threads that wait for it, and whether it works.
 
 mod cipher;
-pub mod files;
+mod fault;
+pub(crate) mod files;
 mod pool;
 mod space;
 
@@ -12,14 +13,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-pub use cipher::Cipher;
-pub use pool::Pool;
-pub use space::{NO_ROOM, Need, Room, Space};
-use tokio::sync::watch;
+pub(crate) use cipher::Cipher;
+pub(crate) use fault::{Fault, FaultLatch, Stranded};
+pub(crate) use pool::Pool;
+pub(crate) use space::{Room, Space};
 
-use crate::{Config, GroupId, NodeId};
+use crate::api::{Config, GroupId, NodeId};
 
-pub struct Disk {
+pub(crate) struct Disk {
     root: PathBuf,
     mark_dir: PathBuf,
     lock: File,
@@ -41,7 +42,7 @@ pub struct Disk {
 
 impl Disk {
     /// Locks the data directory, and checks that it belongs to this node and this key.
-    pub fn open(config: &Config) -> io::Result<Arc<Self>> {
+    pub(crate) fn open(config: &Config) -> io::Result<Arc<Self>> {
         let root = config.data_dir.clone();
         for dir in [&root.join("groups"), &config.mark_dir] {
             fs::create_dir_all(dir).map_err(|error| files::at(dir, error))?;
@@ -90,7 +91,7 @@ impl Disk {
     }
 
     /// Keeps builds that lack this format version from starting on the directory. A mark is never lowered.
-    pub fn mark_format(&self, node: NodeId, version: u8) -> io::Result<()> {
+    pub(crate) fn mark_format(&self, node: NodeId, version: u8) -> io::Result<()> {
         let mut marked = self.format.lock();
         if version > *marked {
             files::replace_as(version, &self.cipher, &self.root.join("node"), &node)?;
@@ -99,40 +100,56 @@ impl Disk {
         Ok(())
     }
 
-    pub fn unlock(&self) -> io::Result<()> {
+    pub(crate) fn unlock(&self) -> io::Result<()> {
         self.lock.unlock()
     }
 
-    pub fn directory_path(&self) -> PathBuf {
+    pub(crate) fn directory_path(&self) -> PathBuf {
         self.root.join("directory")
     }
 
-    pub fn group_dir(&self, group: GroupId) -> PathBuf {
+    pub(crate) fn group_dir(&self, group: GroupId) -> PathBuf {
         self.root.join("groups").join(group.to_string())
     }
 
-    pub fn mark_path(&self, group: GroupId) -> PathBuf {
+    pub(crate) fn mark_path(&self, group: GroupId) -> PathBuf {
         self.mark_dir.join(format!("group-{group}.mark"))
     }
 
-    pub fn groups(&self) -> io::Result<Vec<GroupId>> {
+    pub(crate) fn groups(&self) -> io::Result<Vec<GroupId>> {
         Ok(files::numbered(&self.root.join("groups"))?.into_iter().map(GroupId).collect())
     }
 
+    /// Whether the group's folder exists, or that cannot be told.
+    pub(crate) fn may_have_group(&self, group: GroupId) -> bool {
+        self.group_dir(group).try_exists().unwrap_or(true)
+    }
+
+    /// Removes a replica's mark, if it has one, so that its next start is a recovery.
+    pub(crate) fn remove_mark(&self, group: GroupId) -> io::Result<()> {
+        files::unless_missing(fs::remove_file(self.mark_path(group)))
+    }
+
+    /// Deletes whatever there is of a replica: first its mark, and then its folder.
+    pub(crate) fn delete_group(&self, group: GroupId) -> io::Result<()> {
+        self.remove_mark(group)?;
+        files::unless_missing(self.discard(&self.group_dir(group)))
+    }
+
     /// A new directory to build something in before it is renamed into place.
-    pub fn scratch(&self) -> io::Result<Scratch> {
+    pub(crate) fn scratch(&self) -> io::Result<Scratch> {
         let scratch = self.scratch_name();
         fs::create_dir(&scratch.path)?;
         Ok(scratch)
     }
 
     /// Makes a file or directory vanish at once, and frees its space in the background.
-    pub fn discard(&self, path: &Path) -> io::Result<()> {
+    pub(crate) fn discard(&self, path: &Path) -> io::Result<()> {
         self.set_aside(path).map(drop)
     }
 
     /// As [`Self::discard`], but the deletion waits until the result is dropped.
-    pub fn set_aside(&self, path: &Path) -> io::Result<Scratch> {
+    pub(crate) fn set_aside(&self, path: &Path) -> io::Result<Scratch> {
         let scratch = self.scratch_name();
         fs::rename(path, &scratch.path).map_err(|error| files::at(path, error))?;
         files::sync_dir(path.parent().expect("a path under the data directory"))?;
@@ -145,22 +162,22 @@ impl Disk {
     }
 
     /// Whether the disk takes small entries, such as those that settle a backlog. A full one still does.
-    pub fn works(&self) -> bool {
+    pub(crate) fn works(&self) -> bool {
         !self.failing.load(Relaxed) && self.syncs.longest_running() < self.timeout && self.space.fits(0)
     }
 
     /// Whether the disk works, and is not full.
-    pub fn healthy(&self) -> bool {
+    pub(crate) fn healthy(&self) -> bool {
         self.works() && !self.space.is_full()
     }
 
-    pub fn room(&self) -> Room {
+    pub(crate) fn room(&self) -> Room {
         let refuses_bodies = self.works() && !self.space.takes_bodies();
         Room { is_healthy: self.healthy(), refuses_bodies, bytes: self.space.room_bytes() }
     }
 
     /// Finds out whether the disk has room and, if it has failed, whether it takes writes again.
-    pub fn examine(&self) {
+    pub(crate) fn check_health(&self) {
         let was_failing = self.failing.load(Relaxed);
         let result = self.check_room().and_then(|()| if was_failing { self.probe() } else { Ok(()) });
         match (result, was_failing) {
@@ -186,7 +203,7 @@ impl Disk {
         files::write_synced(&scratch.path.join("probe"), &[1; 64 << 10])
     }
 
-    pub fn fail(&self, error: &io::Error) {
+    pub(crate) fn fail(&self, error: &io::Error) {
         if !self.failing.swap(true, Relaxed) {
             tracing::error!(%error, "the disk is failing: this node is out of service");
         }
@@ -194,13 +211,13 @@ impl Disk {
 }
 
 /// A path that is deleted when dropped, unless it was renamed away.
-pub struct Scratch {
+pub(crate) struct Scratch {
     pub path: PathBuf,
     background: Pool,
 }
 
 impl Scratch {
-    pub fn publish(self, to: &Path) -> io::Result<()> {
+    pub(crate) fn publish(self, to: &Path) -> io::Result<()> {
         files::sync_dir(&self.path)?;
         files::rename(&self.path, to)
     }
@@ -211,70 +228,5 @@ impl Drop for Scratch {
         let path = std::mem::take(&mut self.path);
         // Whatever this leaves behind goes at the next start.
         self.background.spawn(move || drop(fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path))));
-    }
-}
-
-/// Why a replica cannot go on.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Fault {
-    /// What it stored is gone or wrong. It is rebuilt from the others, under a new identity.
-    Damage,
-    /// An operation failed. It is opened again once the disk works.
-    Failure,
-    /// No more files could be opened. It is opened again shortly, and the disk is not to blame.
-    OutOfFiles,
-    /// See [`Stranded`].
-    Stranded,
-    /// Its data is sound, but this build cannot go on from it. The disk is not to blame.
-    Halted(String),
-}
-
-/// A sole voter may be an old copy of a founder whose group has since grown, and has nobody to ask.
-#[derive(Debug, thiserror::Error)]
-#[error("it is its group's only voter, and no mark vouches for its disk")]
-pub struct Stranded;
-
-/// Where the parts of one replica report the first error that stops it.
-#[derive(Clone)]
-pub struct FaultLatch {
-    group: GroupId,
-    disk: Arc<Disk>,
-    fault: watch::Sender<Option<Fault>>,
-}
-
-impl FaultLatch {
-    pub fn new(group: GroupId, disk: Arc<Disk>) -> Self {
-        Self { group, disk, fault: watch::Sender::new(None) }
-    }
-
-    pub fn report(&self, error: &io::Error) {
-        let fault = match error.get_ref() {
-            Some(cause) if cause.is::<Stranded>() => Fault::Stranded,
-            _ if files::is_damage(error) => Fault::Damage,
-            _ if files::is_out_of_files(error) => Fault::OutOfFiles,
-            _ if error.kind() == io::ErrorKind::Unsupported => Fault::Halted(error.to_string()),
-            _ => Fault::Failure,
-        };
-        if self.fault.send_if_modified(|first| first.is_none() && first.replace(fault.clone()).is_none()) {
-            tracing::error!(group = %self.group, %error, ?fault, "a replica stops");
-            if fault == Fault::Failure {
-                self.disk.fail(error);
-            }
-        }
-    }
-
-    pub fn check<T>(&self, result: io::Result<T>) -> io::Result<T> {
-        result.inspect_err(|error| self.report(error))
-    }
-
-    /// Ignores the errors that closing a replica causes, and returns the fault that came before.
-    pub fn silence(&self) -> Fault {
-        let mut fault = Fault::Failure;
-        self.fault.send_modify(|first| fault = first.get_or_insert(Fault::Failure).clone());
-        fault
-    }
-
-    pub async fn tripped(&self) {
-        _ = self.fault.subscribe().wait_for(Option::is_some).await;
     }
 }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 #[derive(Clone)]
-pub struct Pool {
+pub(crate) struct Pool {
     threads: Arc<Threads>,
     /// When each running job started.
     running: Arc<Mutex<Vec<Instant>>>,
@@ -21,26 +21,26 @@ struct Threads {
 }
 
 impl Pool {
-    pub fn new(name: &str, threads: usize) -> io::Result<Self> {
+    pub(crate) fn new(name: &str, threads: usize) -> io::Result<Self> {
         let runtime =
             Builder::new_current_thread().thread_name(name).max_blocking_threads(threads).build()?;
         let threads = Arc::new(Threads { handle: runtime.handle().clone(), runtime: Some(runtime) });
         Ok(Self { threads, running: Arc::default() })
     }
 
-    pub fn spawn(&self, job: impl FnOnce() + Send + 'static) {
+    pub(crate) fn spawn(&self, job: impl FnOnce() + Send + 'static) {
         self.threads.handle.spawn_blocking(self.timed(job));
     }
 
     /// The job runs to its end even if the future is dropped.
-    pub async fn run<T: Send + 'static>(
+    pub(crate) async fn run<T: Send + 'static>(
         &self,
         job: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         self.threads.handle.spawn_blocking(self.timed(job)).await?
     }
 
-    pub fn longest_running(&self) -> Duration {
+    pub(crate) fn longest_running(&self) -> Duration {
         self.running.lock().first().map_or(Duration::ZERO, Instant::elapsed)
     }
 

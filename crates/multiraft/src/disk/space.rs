@@ -16,6 +16,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 
+use crate::api::Need;
+
 /// A disk is full when less than a hundredth of it is free, within these bounds.
 const MIN_FULL_BYTES: u64 = 16 << 20;
 const MAX_FULL_BYTES: u64 = 1 << 30;
@@ -25,21 +27,9 @@ const MAX_FULL_BYTES: u64 = 1 << 30;
 /// settled before the first one is freed. What that settling stores is at most a quarter of the size of what it settles.
 const LOG_BYTES_PER_RESERVE_BYTE: u64 = 20;
 
-/// The cause in the [`Error::Refused`](crate::Error::Refused) of an entry whose [`Need`] is not met.
-pub const NO_ROOM: &str = "too few of its disks have room";
-
-/// What an entry demands of a quorum of its group's disks before the leader appends it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Need {
-    /// For an entry that takes space, but may be needed while the disk is down to its reserve.
-    NotFull,
-    /// For an entry that adds to a backlog.
-    AboveReserve,
-}
-
 /// The state of a node's disk, as the node tells the leaders that it follows.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Room {
+pub(crate) struct Room {
     /// The disk works, and is not full.
     pub is_healthy: bool,
     /// The disk works, but is too full for entries with bodies.
@@ -50,14 +40,14 @@ pub struct Room {
 
 impl Room {
     /// Whether the disk meets `need`, once it has also stored `lacking_bytes`.
-    pub fn meets(self, need: Need, lacking_bytes: u64) -> bool {
+    pub(crate) fn meets(self, need: Need, lacking_bytes: u64) -> bool {
         self.is_healthy && (need == Need::NotFull || self.bytes > lacking_bytes)
     }
 }
 
 /// A disk's free space and its levels. It is measured now and then, and counted down in between.
 #[derive(Default)]
-pub struct Space {
+pub(crate) struct Space {
     free_bytes: AtomicU64,
     full_bytes: AtomicU64,
     configured_reserve_bytes: AtomicU64,
@@ -66,7 +56,7 @@ pub struct Space {
 
 impl Space {
     /// Asks the file system that holds `dir`.
-    pub fn measure(&self, dir: &Path) -> io::Result<()> {
+    pub(crate) fn measure(&self, dir: &Path) -> io::Result<()> {
         let disk = rustix::fs::statvfs(dir)?;
         self.set(disk.f_blocks * disk.f_frsize, disk.f_bavail.saturating_mul(disk.f_frsize));
         Ok(())
@@ -78,17 +68,17 @@ impl Space {
     }
 
     /// Counts a write at once, since a busy log takes over 100 MB between two measurements.
-    pub fn note_written(&self, bytes: u64) {
+    pub(crate) fn note_written(&self, bytes: u64) {
         _ = self.free_bytes.fetch_update(Relaxed, Relaxed, |free| Some(free.saturating_sub(bytes)));
     }
 
     /// Sets the part of the reserve that the operator chooses.
-    pub fn configure_reserve(&self, bytes: u64) {
+    pub(crate) fn configure_reserve(&self, bytes: u64) {
         self.configured_reserve_bytes.store(bytes, Relaxed);
     }
 
     /// Sets the size of all logs on the disk, which the reserve follows.
-    pub fn note_log_size(&self, bytes: u64) {
+    pub(crate) fn note_log_size(&self, bytes: u64) {
         self.log_bytes.store(bytes, Relaxed);
     }
 
@@ -97,28 +87,28 @@ impl Space {
     }
 
     /// The free space at which the disk is down to its reserve.
-    pub fn reserve_bytes(&self) -> u64 {
+    pub(crate) fn reserve_bytes(&self) -> u64 {
         self.full_bytes.load(Relaxed)
             + self.configured_reserve_bytes.load(Relaxed)
             + self.log_bytes.load(Relaxed) / LOG_BYTES_PER_RESERVE_BYTE
     }
 
     /// The free space above the reserve.
-    pub fn room_bytes(&self) -> u64 {
+    pub(crate) fn room_bytes(&self) -> u64 {
         self.free_bytes().saturating_sub(self.reserve_bytes())
     }
 
-    pub fn is_full(&self) -> bool {
+    pub(crate) fn is_full(&self) -> bool {
         self.free_bytes() < self.full_bytes.load(Relaxed)
     }
 
     /// Whether a follower takes entries that have bodies.
-    pub fn takes_bodies(&self) -> bool {
+    pub(crate) fn takes_bodies(&self) -> bool {
         self.free_bytes() >= self.full_bytes.load(Relaxed) / 2
     }
 
     /// Whether this many more bytes leave the space that is kept for checkpoints.
-    pub fn fits(&self, bytes: u64) -> bool {
+    pub(crate) fn fits(&self, bytes: u64) -> bool {
         self.free_bytes() >= bytes.saturating_add(self.full_bytes.load(Relaxed) / 8)
     }
 }

@@ -18,7 +18,7 @@ use crate::raft::{LogEntry, LogId, Types, Vote};
 const READ_BYTES: usize = 2 << 20;
 
 #[derive(Clone)]
-pub struct RaftLog(pub Arc<Log>);
+pub(crate) struct RaftLog(pub Arc<Log>);
 
 impl RaftLog {
     fn clamp(&self, range: impl RangeBounds<u64>) -> Range<u64> {

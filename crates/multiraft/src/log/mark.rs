@@ -23,7 +23,7 @@ static BOOT: LazyLock<Vec<u8>> =
     LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Mark {
+pub(crate) struct Mark {
     pub id: ReplicaId,
     pub vote: Option<Vote>,
     pub synced: Option<LogId>,
@@ -31,12 +31,12 @@ pub struct Mark {
 
 impl Mark {
     /// A mark that cannot be read is as good as none.
-    pub fn read(path: &Path) -> Option<Self> {
+    pub(crate) fn read(path: &Path) -> Option<Self> {
         Self::decode(&fs::read(path).ok()?, &BOOT)
     }
 
     /// One small write in place, which a killed process makes wholly or not at all.
-    pub fn write(&self, file: &File) -> io::Result<()> {
+    pub(crate) fn write(&self, file: &File) -> io::Result<()> {
         let mut bytes = encode(&(MARK_VERSION, self));
         bytes.resize(MARK_BYTES, 0);
         bytes.extend(checksum_in(&BOOT, &bytes));
@@ -61,7 +61,7 @@ mod tests {
     #[test]
     fn a_mark_that_outlives_a_reboot_is_as_good_as_none() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        Mark { id: ReplicaId::fresh(crate::NodeId(1)), vote: None, synced: None }
+        Mark { id: ReplicaId::fresh(crate::api::NodeId(1)), vote: None, synced: None }
             .write(file.as_file())
             .unwrap();
         assert!(!BOOT.is_empty() && Mark::read(file.path()).is_some());

@@ -7,9 +7,8 @@
 mod adapter;
 mod mark;
 mod record;
-pub mod segments;
-mod spares;
-pub mod store;
+pub(crate) mod segments;
+pub(crate) mod store;
 mod tail;
 #[cfg(test)]
 mod tests;
@@ -19,13 +18,13 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-pub use adapter::RaftLog;
+pub(crate) use adapter::RaftLog;
 use openraft::storage::IOFlushed;
 use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
-pub use record::Codec;
+pub(crate) use record::Codec;
 use segments::Segments;
-pub use store::{Continuity, Meta, Store};
+pub(crate) use store::{Continuity, Meta, Store};
 use tail::Tail;
 use tokio::sync::oneshot;
 
@@ -35,7 +34,7 @@ use crate::raft::{LogEntry, LogId, StoredMembership, Types, Vote, weight};
 /// An append waits for the disk while more than this is queued.
 const QUEUE_BYTES: usize = 64 << 20;
 
-pub struct Log {
+pub(crate) struct Log {
     disk: Arc<Disk>,
     latch: FaultLatch,
     salt: u64,
@@ -57,7 +56,7 @@ struct State {
 }
 
 #[derive(Clone, Copy)]
-pub struct Position {
+pub(crate) struct Position {
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
     pub synced: Option<LogId>,
@@ -72,7 +71,7 @@ enum Write {
 }
 
 impl Log {
-    pub fn new(store: Store, disk: Arc<Disk>, latch: FaultLatch) -> Arc<Self> {
+    pub(crate) fn new(store: Store, disk: Arc<Disk>, latch: FaultLatch) -> Arc<Self> {
         let Meta { vote, purged, salt, .. } = store.meta;
         let state = State {
             position: Position { vote, purged, synced: store.synced, last: store.synced },
@@ -93,41 +92,41 @@ impl Log {
         })
     }
 
-    pub fn position(&self) -> Position {
+    pub(crate) fn position(&self) -> Position {
         self.state.lock().position
     }
 
     /// The position together with the newest membership, committed or not.
-    pub fn position_and_membership(&self) -> (Position, StoredMembership) {
+    pub(crate) fn position_and_membership(&self) -> (Position, StoredMembership) {
         let state = self.state.lock();
         (state.position, state.memberships.last().cloned().unwrap_or_default())
     }
 
     /// The newest membership, committed or not.
-    pub fn membership(&self) -> StoredMembership {
+    pub(crate) fn membership(&self) -> StoredMembership {
         self.position_and_membership().1
     }
 
     /// Notes a membership that was in the log or a checkpoint before it was opened.
-    pub fn note_membership(&self, membership: StoredMembership) {
+    pub(crate) fn note_membership(&self, membership: StoredMembership) {
         let memberships = &mut self.state.lock().memberships;
         let position =
             memberships.partition_point(|known| known.log_id().index() <= membership.log_id().index());
         memberships.insert(position, membership);
     }
 
-    pub fn size_bytes(&self) -> u64 {
+    pub(crate) fn size_bytes(&self) -> u64 {
         self.segments.size_bytes()
     }
 
     /// What a range of entries would take if all in the log were of one size.
-    pub fn estimate_bytes(&self, range: Range<u64>) -> u64 {
+    pub(crate) fn estimate_bytes(&self, range: Range<u64>) -> u64 {
         let (first, end) = (self.segments.first_index(), self.segments.newest().0.end);
         let entries = range.end.min(end).saturating_sub(range.start.max(first));
         self.size_bytes() / end.saturating_sub(first).max(1) * entries
     }
 
-    pub async fn append(
+    pub(crate) async fn append(
         self: &Arc<Self>,
         mut entries: Vec<LogEntry>,
         done: IOFlushed<Types>,
@@ -154,7 +153,7 @@ impl Log {
         if queued_bytes > QUEUE_BYTES { self.write(|_| Ok(())).await } else { Ok(()) }
     }
 
-    pub async fn truncate_after(self: &Arc<Self>, last: Option<LogId>) -> io::Result<()> {
+    pub(crate) async fn truncate_after(self: &Arc<Self>, last: Option<LogId>) -> io::Result<()> {
         self.write(move |store| store.truncate_after(last)).await?;
         let mut state = self.state.lock();
         state.position.last = last;
@@ -164,7 +163,7 @@ impl Log {
     }
 
     /// Takes effect in memory at once. The future resolves when it has on disk, and need not be awaited.
-    pub fn purge(self: &Arc<Self>, upto: LogId) -> impl Future<Output = io::Result<()>> + use<> {
+    pub(crate) fn purge(self: &Arc<Self>, upto: LogId) -> impl Future<Output = io::Result<()>> + use<> {
         let mut state = self.state.lock();
         state.position.purged = state.position.purged.max(Some(upto));
         if state.position.last.next_index() <= upto.index + 1 {
@@ -179,7 +178,11 @@ impl Log {
 
     /// Purges up to a snapshot. Raft does not first cut off a log that ends before it, so that log may still hold
     /// memberships that were never committed.
-    pub async fn skip_to(self: &Arc<Self>, last: LogId, membership: StoredMembership) -> io::Result<()> {
+    pub(crate) async fn skip_to(
+        self: &Arc<Self>,
+        last: LogId,
+        membership: StoredMembership,
+    ) -> io::Result<()> {
         {
             let memberships = &mut self.state.lock().memberships;
             memberships.retain(|known| known.log_id().index() > Some(last.index));
@@ -188,12 +191,12 @@ impl Log {
         self.purge(last).await
     }
 
-    pub async fn save_vote(self: &Arc<Self>, vote: Vote) -> io::Result<()> {
+    pub(crate) async fn save_vote(self: &Arc<Self>, vote: Vote) -> io::Result<()> {
         self.write(move |store| store.save(Meta { vote: Some(vote), ..store.meta })).await
     }
 
     /// Queues `action` behind every earlier write.
-    pub fn write<T, F>(self: &Arc<Self>, action: F) -> impl Future<Output = io::Result<T>> + use<T, F>
+    pub(crate) fn write<T, F>(self: &Arc<Self>, action: F) -> impl Future<Output = io::Result<T>> + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce(&mut Store) -> io::Result<T> + Send + 'static,
@@ -205,7 +208,7 @@ impl Log {
     }
 
     /// Finishes the queued writes, and refuses later ones.
-    pub async fn close(self: &Arc<Self>) {
+    pub(crate) async fn close(self: &Arc<Self>) {
         let (sender, receiver) = oneshot::channel();
         let job = move |log: &Log| _ = sender.send(log.store.lock().take());
         self.enqueue(&mut self.state.lock(), Write::Other(Box::new(job)));
@@ -254,7 +257,7 @@ impl Log {
 
     /// Reads from the start of `range`, stopping soon past `limit_bytes`. Empty only if the log does not hold
     /// the first entry.
-    pub async fn read(
+    pub(crate) async fn read(
         self: &Arc<Self>,
         mut range: Range<u64>,
         limit_bytes: usize,
@@ -283,7 +286,7 @@ impl Log {
         }
     }
 
-    pub fn note_applied(&self, index: u64, oldest_needed: Option<u64>) {
+    pub(crate) fn note_applied(&self, index: u64, oldest_needed: Option<u64>) {
         let tail = &mut self.state.lock().tail;
         tail.unapplied = index + 1;
         tail.wanted_by_machine = oldest_needed.unwrap_or(u64::MAX);
@@ -291,7 +294,7 @@ impl Log {
     }
 
     /// A leader passes the first index that a live follower lacks, and keeps entries in memory for it.
-    pub fn note_followers(&self, wanted: Option<u64>) {
+    pub(crate) fn note_followers(&self, wanted: Option<u64>) {
         let tail = &mut self.state.lock().tail;
         tail.wanted_by_follower = wanted;
         tail.trim();

@@ -14,12 +14,12 @@ use std::os::unix::fs::FileExt;
 use bytes::{Buf, BufMut, Bytes};
 use openraft::EntryPayload;
 
-use crate::Entry;
+use crate::api::Entry;
 use crate::disk::Cipher;
 use crate::disk::files::{checksum, damage, decode, encode};
 use crate::raft::{LogEntry, LogId, log_id, term_of};
 
-pub const BLOCK_BYTES: u64 = 4096;
+pub(crate) const BLOCK_BYTES: u64 = 4096;
 const HEADER_BYTES: usize = 40;
 
 const BLANK: u8 = 0;
@@ -27,7 +27,7 @@ const NORMAL: u8 = 1;
 const MEMBERSHIP: u8 = 2;
 
 #[derive(Clone, Copy)]
-pub struct Header {
+pub(crate) struct Header {
     pub id: LogId,
     kind: u8,
     pub opens_batch: bool,
@@ -40,7 +40,7 @@ pub struct Header {
 
 impl Header {
     /// Where the next record starts, if this one starts at `offset`.
-    pub fn next(&self, offset: u64) -> u64 {
+    pub(crate) fn next(&self, offset: u64) -> u64 {
         let end = offset + HEADER_BYTES as u64 + u64::from(self.head_len) + u64::from(self.body_len);
         if self.closes_batch { end.next_multiple_of(BLOCK_BYTES) } else { end }
     }
@@ -49,14 +49,19 @@ impl Header {
 /// Encodes one replica's records. The secret salt is part of each header's checksum and each head's seal, so
 /// neither a body's contents nor another replica's file can pass for a record.
 #[derive(Clone, Copy)]
-pub struct Codec<'a> {
+pub(crate) struct Codec<'a> {
     pub cipher: &'a Cipher,
     pub salt: u64,
 }
 
 impl Codec<'_> {
     /// The record's three parts, in order.
-    pub fn encode<'e>(&self, entry: &'e LogEntry, opens: bool, closes: bool) -> (Vec<u8>, Vec<u8>, &'e [u8]) {
+    pub(crate) fn encode<'e>(
+        &self,
+        entry: &'e LogEntry,
+        opens: bool,
+        closes: bool,
+    ) -> (Vec<u8>, Vec<u8>, &'e [u8]) {
         let encrypt = |plain: &[u8]| self.cipher.encrypt(&self.context(entry.log_id), plain);
         let (kind, head, body) = match &entry.payload {
             EntryPayload::Blank => (BLANK, Vec::new(), &[][..]),
@@ -75,7 +80,7 @@ impl Codec<'_> {
     }
 
     /// `None` if no intact header is there.
-    pub fn header(&self, file: &File, offset: u64) -> io::Result<Option<Header>> {
+    pub(crate) fn header(&self, file: &File, offset: u64) -> io::Result<Option<Header>> {
         let mut bytes = [0; HEADER_BYTES];
         if !read_at(file, &mut bytes, offset)? {
             return Ok(None);
@@ -99,7 +104,12 @@ impl Codec<'_> {
     }
 
     /// The encrypted head and the body, or `None` if they are not intact.
-    pub fn contents(&self, file: &File, offset: u64, header: &Header) -> io::Result<Option<(Bytes, Bytes)>> {
+    pub(crate) fn contents(
+        &self,
+        file: &File,
+        offset: u64,
+        header: &Header,
+    ) -> io::Result<Option<(Bytes, Bytes)>> {
         let mut bytes = vec![0; header.head_len as usize + header.body_len as usize];
         let whole = read_at(file, &mut bytes, offset + HEADER_BYTES as u64)?;
         let mut body = Bytes::from(bytes);
@@ -109,7 +119,7 @@ impl Codec<'_> {
     }
 
     /// Reads an entry that was synced, so any flaw is damage.
-    pub fn entry(&self, file: &File, offset: u64, index: u64) -> io::Result<LogEntry> {
+    pub(crate) fn entry(&self, file: &File, offset: u64, index: u64) -> io::Result<LogEntry> {
         let damaged = || damage(format!("entry {index} is damaged"));
         let header =
             self.header(file, offset)?.filter(|header| header.id.index == index).ok_or_else(damaged)?;

@@ -6,26 +6,32 @@
 //! Only the newest segment is read at start. The offsets in older ones are found when first needed, and few are
 //! kept, so neither restart time nor memory grows with a backlog.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
 use super::record::{BLOCK_BYTES, Codec};
 use crate::disk::files::{self, damage};
+use crate::disk::{Disk, Scratch};
 use crate::raft::{LogEntry, weight};
 
+pub(crate) const SEGMENT_BYTES: u64 = 16 << 20;
+const MAX_SPARES: usize = 24;
+/// What a file holds past its segment's end is zeroed at each use, so a much longer one is not worth keeping.
+const MAX_SPARE_BYTES: u64 = SEGMENT_BYTES * 5 / 4;
 /// Finding a segment's offsets takes a read for each entry, so there must be room for every segment that is being
 /// read at once: one for each job of a drain.
 const INDEXED_SEGMENTS: usize = 256;
 /// 4 MB of offsets.
 const INDEXED_ENTRIES: usize = 1 << 19;
 
-pub struct Segments {
+pub(crate) struct Segments {
     dir: PathBuf,
     table: Mutex<Table>,
 }
@@ -49,7 +55,7 @@ struct Scan {
 
 impl Segments {
     /// Lists the files, and cuts a torn tail off the newest.
-    pub fn open(dir: PathBuf, codec: Codec) -> io::Result<Self> {
+    pub(crate) fn open(dir: PathBuf, codec: Codec) -> io::Result<Self> {
         let segments = Self { dir, table: Mutex::default() };
         let mut table = Table::default();
         for first in files::numbered(&segments.dir)? {
@@ -82,26 +88,26 @@ impl Segments {
         Ok(segments)
     }
 
-    pub fn path(&self, first: u64) -> PathBuf {
+    pub(crate) fn path(&self, first: u64) -> PathBuf {
         path_in(&self.dir, first)
     }
 
-    pub fn first_index(&self) -> u64 {
+    pub(crate) fn first_index(&self) -> u64 {
         *self.table.lock().sizes.keys().next().expect("a log always has a segment")
     }
 
     /// The newest segment's indexes, and its size in bytes.
-    pub fn newest(&self) -> (Range<u64>, u64) {
+    pub(crate) fn newest(&self) -> (Range<u64>, u64) {
         let table = self.table.lock();
         let (&first, &size) = table.sizes.last_key_value().expect("a log always has a segment");
         (first..first + table.newest.len() as u64, size)
     }
 
-    pub fn size_bytes(&self) -> u64 {
+    pub(crate) fn size_bytes(&self) -> u64 {
         self.table.lock().sizes.values().sum()
     }
 
-    pub fn record_batch(&self, offsets: &[u64], end: u64) {
+    pub(crate) fn record_batch(&self, offsets: &[u64], end: u64) {
         let mut table = self.table.lock();
         table.newest.extend_from_slice(offsets);
         *table.sizes.values_mut().next_back().expect("a log always has a segment") = end;
@@ -109,7 +115,7 @@ impl Segments {
 
     /// Makes an empty segment the newest, dropping every entry from `first` on. A crash on the way leaves a
     /// log that this replica once had. Its file is `spare`, whose records must all be before `first`, or a new one.
-    pub fn start(&self, first: u64, spare: Option<&Path>) -> io::Result<()> {
+    pub(crate) fn start(&self, first: u64, spare: Option<&Path>) -> io::Result<()> {
         let later: Vec<u64> = self.table.lock().sizes.range(first + 1..).map(|(&first, _)| first).collect();
         for &later in later.iter().rev() {
             fs::remove_file(self.path(later))?;
@@ -131,7 +137,7 @@ impl Segments {
     }
 
     /// Forgets the segments that hold nothing from `index` on, and returns their first indexes.
-    pub fn release_before(&self, index: u64) -> Vec<u64> {
+    pub(crate) fn release_before(&self, index: u64) -> Vec<u64> {
         let mut table = self.table.lock();
         let Some((&keep, _)) = table.sizes.range(..=index).next_back() else { return Vec::new() };
         let kept = table.sizes.split_off(&keep);
@@ -140,7 +146,12 @@ impl Segments {
     }
 
     /// Reads at least one entry from the start of `range`, and stops at a segment's end or past `limit_bytes`.
-    pub fn read(&self, codec: Codec, range: Range<u64>, limit_bytes: usize) -> io::Result<Vec<LogEntry>> {
+    pub(crate) fn read(
+        &self,
+        codec: Codec,
+        range: Range<u64>,
+        limit_bytes: usize,
+    ) -> io::Result<Vec<LogEntry>> {
         let missing = || damage(format!("entry {} is damaged or missing", range.start));
         let (first, end, known) = self.table.lock().locate(&range).ok_or_else(missing)?;
         let path = self.path(first);
@@ -196,7 +207,45 @@ impl Table {
     }
 }
 
-pub fn path_in(dir: &Path, first: u64) -> PathBuf {
+#[derive(Default)]
+pub(crate) struct Spares {
+    /// The segments that were written to their end, by first index. Nothing older is left in them.
+    filled: BTreeSet<u64>,
+    last_filled: Option<Instant>,
+    /// Each with when it was purged, oldest first.
+    files: VecDeque<(Instant, Scratch)>,
+}
+
+impl Spares {
+    /// Notes that a segment is full, and returns a file for the next one if there is any.
+    pub(crate) fn after_filling(&mut self, first: u64) -> Option<Scratch> {
+        self.filled.insert(first);
+        self.last_filled = Some(Instant::now());
+        self.files.pop_front().map(|(_, file)| file)
+    }
+
+    /// Takes a purged segment out of the log's folder.
+    pub(crate) fn take_or_delete(&mut self, disk: &Disk, first: u64, path: &Path) -> io::Result<()> {
+        let file = disk.set_aside(path)?;
+        if self.filled.remove(&first)
+            && self.files.len() < MAX_SPARES
+            && fs::metadata(&file.path)?.len() <= MAX_SPARE_BYTES
+        {
+            self.files.push_back((Instant::now(), file));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn delete_older_than(&mut self, age: Duration) {
+        self.files.retain(|(purged_at, _)| purged_at.elapsed() < age);
+    }
+
+    pub(crate) fn is_quiet_for(&self, time: Duration) -> bool {
+        self.last_filled.is_none_or(|at| at.elapsed() >= time)
+    }
+}
+
+pub(crate) fn path_in(dir: &Path, first: u64) -> PathBuf {
     dir.join(format!("{first:020}"))
 }
 

@@ -13,18 +13,16 @@ use serde::{Deserialize, Serialize};
 
 use super::mark::Mark;
 use super::record::{BLOCK_BYTES, Codec};
-use super::segments::{self, Segments};
-use super::spares::Spares;
-use crate::GroupId;
+use super::segments::{self, SEGMENT_BYTES, Segments, Spares};
+use crate::api::GroupId;
 use crate::disk::Disk;
 use crate::disk::files::{self, damage};
 use crate::raft::{LogEntry, LogId, ReplicaId, Vote};
 
-pub(super) const SEGMENT_BYTES: u64 = 16 << 20;
 const WRITE_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Meta {
+pub(crate) struct Meta {
     pub id: ReplicaId,
     pub salt: u64,
     pub vote: Option<Vote>,
@@ -34,7 +32,7 @@ pub struct Meta {
 
 /// How the disk compared with the mark when it was opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Continuity {
+pub(crate) enum Continuity {
     Proven,
     /// There is no mark, so the disk may be an old copy.
     Unknown,
@@ -42,7 +40,7 @@ pub enum Continuity {
     Broken,
 }
 
-pub struct Store {
+pub(crate) struct Store {
     disk: Arc<Disk>,
     group: GroupId,
     pub meta: Meta,
@@ -56,7 +54,7 @@ pub struct Store {
 
 impl Store {
     /// Makes an empty replica. It appears whole or not at all, and with a mark, as it has no past.
-    pub fn create(disk: &Disk, group: GroupId, id: ReplicaId) -> io::Result<()> {
+    pub(crate) fn create(disk: &Disk, group: GroupId, id: ReplicaId) -> io::Result<()> {
         let scratch = disk.scratch()?;
         let log_dir = scratch.path.join("log");
         fs::create_dir(&log_dir)?;
@@ -69,7 +67,7 @@ impl Store {
         scratch.publish(&disk.group_dir(group))
     }
 
-    pub fn open(disk: Arc<Disk>, group: GroupId) -> io::Result<(Self, Continuity)> {
+    pub(crate) fn open(disk: Arc<Disk>, group: GroupId) -> io::Result<(Self, Continuity)> {
         let dir = disk.group_dir(group);
         let meta: Meta = files::read(&disk.cipher, &dir.join("meta"))?;
         // A process that was killed may have renamed what it never synced.
@@ -113,16 +111,16 @@ impl Store {
     }
 
     /// Whether this very entry is in the log.
-    pub fn holds(&self, id: LogId) -> io::Result<bool> {
+    pub(crate) fn holds(&self, id: LogId) -> io::Result<bool> {
         Ok(!self.is_purged(id) && id.index < self.synced.next_index() && self.read(id.index)?.log_id == id)
     }
 
-    pub fn read(&self, index: u64) -> io::Result<LogEntry> {
+    pub(crate) fn read(&self, index: u64) -> io::Result<LogEntry> {
         Ok(self.segments.read(self.codec(), index..index + 1, 0)?.remove(0))
     }
 
     /// Writes consecutive entries as one batch.
-    pub fn append(&mut self, entries: &[LogEntry]) -> io::Result<()> {
+    pub(crate) fn append(&mut self, entries: &[LogEntry]) -> io::Result<()> {
         let Some(last) = entries.last() else { return Ok(()) };
         assert_eq!(entries[0].log_id.index, self.synced.next_index(), "a log has no gaps");
         if let (indexes, SEGMENT_BYTES..) = self.segments.newest() {
@@ -144,7 +142,7 @@ impl Store {
         self.raise_mark()
     }
 
-    pub fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+    pub(crate) fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
         // The records that are cut off stay in their file, and the log will use their indexes again.
         self.spares = Spares::default();
         self.synced = last;
@@ -154,7 +152,7 @@ impl Store {
 
     /// If no segment has filled up within `quiet`, deletes the spares and ends the newest segment, so that it
     /// can be deleted once a checkpoint covers it.
-    pub fn roll_if_quiet(&mut self, quiet: Duration) -> io::Result<()> {
+    pub(crate) fn roll_if_quiet(&mut self, quiet: Duration) -> io::Result<()> {
         if !self.spares.is_quiet_for(quiet) {
             // A steady load uses each spare within about one interval.
             self.spares.delete_older_than(2 * quiet);
@@ -168,7 +166,7 @@ impl Store {
     }
 
     /// Frees the purged segments that were kept to be written over.
-    pub fn delete_spares(&mut self) {
+    pub(crate) fn delete_spares(&mut self) {
         self.spares.delete_older_than(Duration::ZERO);
     }
 
@@ -178,7 +176,7 @@ impl Store {
     }
 
     /// Drops every entry up to `upto`, which a checkpoint must cover. It may be past the log's end.
-    pub fn purge(&mut self, upto: LogId) -> io::Result<()> {
+    pub(crate) fn purge(&mut self, upto: LogId) -> io::Result<()> {
         if self.is_purged(upto) {
             return Ok(());
         }
@@ -201,21 +199,21 @@ impl Store {
         Ok(())
     }
 
-    pub fn save(&mut self, meta: Meta) -> io::Result<()> {
+    pub(crate) fn save(&mut self, meta: Meta) -> io::Result<()> {
         files::replace(&self.disk.cipher, &self.dir().join("meta"), &meta)?;
         self.meta = meta;
         self.raise_mark()
     }
 
     /// From now on the mark follows the disk.
-    pub fn start_marking(&mut self) -> io::Result<()> {
+    pub(crate) fn start_marking(&mut self) -> io::Result<()> {
         self.mark = Some(create_mark(&self.disk, self.group)?);
         self.raise_mark()
     }
 
-    pub fn remove_mark(&mut self) -> io::Result<()> {
+    pub(crate) fn remove_mark(&mut self) -> io::Result<()> {
         self.mark = None;
-        files::unless_missing(fs::remove_file(self.disk.mark_path(self.group)))
+        self.disk.remove_mark(self.group)
     }
 
     fn raise_mark(&self) -> io::Result<()> {
@@ -223,7 +221,7 @@ impl Store {
         self.mark.as_ref().map_or(Ok(()), |file| mark.write(file))
     }
 
-    pub fn dir(&self) -> PathBuf {
+    pub(crate) fn dir(&self) -> PathBuf {
         self.disk.group_dir(self.group)
     }
 
@@ -249,7 +247,7 @@ fn open_direct(path: &Path) -> io::Result<File> {
 }
 
 /// Returns each record's offset, and the batch's end.
-pub fn write_batch(
+pub(crate) fn write_batch(
     codec: Codec,
     file: &File,
     start: u64,

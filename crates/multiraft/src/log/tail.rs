@@ -15,7 +15,7 @@ const GUARANTEED_BYTES: usize = 1 << 20;
 /// Past this much in one log, synced entries are dropped even before they are applied.
 const LOG_BYTES: usize = 96 << 20;
 
-pub struct Tail {
+pub(crate) struct Tail {
     disk: Arc<Disk>,
     entries: VecDeque<LogEntry>,
     bytes: usize,
@@ -29,7 +29,7 @@ pub struct Tail {
 }
 
 impl Tail {
-    pub fn new(disk: Arc<Disk>, unsynced: u64) -> Self {
+    pub(crate) fn new(disk: Arc<Disk>, unsynced: u64) -> Self {
         let entries = VecDeque::new();
         Self {
             disk,
@@ -42,18 +42,18 @@ impl Tail {
         }
     }
 
-    pub fn push(&mut self, entry: LogEntry) {
+    pub(crate) fn push(&mut self, entry: LogEntry) {
         self.bytes += weight(&entry);
         self.disk.cached_bytes.fetch_add(weight(&entry), Relaxed);
         self.entries.push_back(entry);
     }
 
-    pub fn first_index(&self) -> Option<u64> {
+    pub(crate) fn first_index(&self) -> Option<u64> {
         self.entries.front().map(|entry| entry.log_id.index)
     }
 
     /// The entries at the start of `range`, up to the first past `limit_bytes`. Empty if that is not here.
-    pub fn get(&self, range: Range<u64>, limit_bytes: usize) -> Vec<LogEntry> {
+    pub(crate) fn get(&self, range: Range<u64>, limit_bytes: usize) -> Vec<LogEntry> {
         let Some(skip) = self.first_index().and_then(|first| range.start.checked_sub(first)) else {
             return Vec::new();
         };
@@ -69,7 +69,7 @@ impl Tail {
             .collect()
     }
 
-    pub fn keep_only(&mut self, range: Range<u64>) {
+    pub(crate) fn keep_only(&mut self, range: Range<u64>) {
         while let Some(entry) = self.entries.pop_back_if(|entry| entry.log_id.index >= range.end) {
             self.forget(&entry);
         }
@@ -78,7 +78,7 @@ impl Tail {
         }
     }
 
-    pub fn trim(&mut self) {
+    pub(crate) fn trim(&mut self) {
         while self.first_index().is_some_and(|index| self.may_drop(index)) {
             let entry = self.entries.pop_front().expect("it has a first index");
             self.forget(&entry);

@@ -7,9 +7,9 @@ use openraft::EntryPayload;
 use proptest::prelude::*;
 
 use super::*;
+use crate::api::{Config, Entry, GroupId, NodeId, Timing};
 use crate::disk::files::is_damage;
 use crate::raft::{ReplicaId, log_id};
-use crate::{Config, Entry, GroupId, NodeId, Timing};
 
 const GROUP: GroupId = GroupId(1);
 
@@ -237,7 +237,7 @@ fn a_missing_segment_is_damage() {
 /// A log whose newest segment lies over an old one, with two short batches. Returns where each ends.
 fn written_over() -> (Bench, [usize; 2]) {
     let mut bench = Bench::new();
-    let fill = |bench: &mut Bench| while bench.append(&[4000; 64]) < store::SEGMENT_BYTES as usize {};
+    let fill = |bench: &mut Bench| while bench.append(&[4000; 64]) < segments::SEGMENT_BYTES as usize {};
     fill(&mut bench);
     fill(&mut bench);
     let purged = bench.store.segments.newest().0.start as usize;
@@ -245,7 +245,7 @@ fn written_over() -> (Bench, [usize; 2]) {
     bench.entries.drain(..purged);
     let ends = [bench.append(&[5000]), bench.append(&[5000])];
     assert!(
-        fs::metadata(bench.newest_segment()).unwrap().len() >= store::SEGMENT_BYTES,
+        fs::metadata(bench.newest_segment()).unwrap().len() >= segments::SEGMENT_BYTES,
         "the file is not an old one"
     );
     (bench, ends)
@@ -274,7 +274,7 @@ fn a_reused_segment_still_tells_a_torn_tail_from_damage() {
 /// Appends and purges until the log has filled this many more segments.
 fn churn(bench: &mut Bench, segments: usize) {
     for _ in 0..segments {
-        while bench.append(&[100_000; 10]) < store::SEGMENT_BYTES as usize {}
+        while bench.append(&[100_000; 10]) < segments::SEGMENT_BYTES as usize {}
         bench.append(&[10]);
         bench.store.purge(bench.entries[bench.entries.len() - 2].log_id).unwrap();
         bench.entries.drain(..bench.entries.len() - 1);
@@ -287,7 +287,7 @@ fn a_busy_log_writes_over_all_that_was_purged() {
     let mut bench = Bench::new();
     // A burst leaves more spares than the later load needs, and each is longer than what is written over it.
     for index in 0..2 {
-        let body = vec![SETTLED[0]; store::SEGMENT_BYTES as usize * 9 / 8].into();
+        let body = vec![SETTLED[0]; segments::SEGMENT_BYTES as usize * 9 / 8].into();
         let payload = EntryPayload::Normal(Entry { head: "".into(), body });
         bench.store.append(&[LogEntry { log_id: log_id(1, index), payload }]).unwrap();
     }
@@ -305,7 +305,7 @@ fn a_busy_log_writes_over_all_that_was_purged() {
 
 #[test]
 fn a_busy_log_deletes_a_spare_that_has_waited_too_long() {
-    let (bench, mut spares) = (Bench::new(), spares::Spares::default());
+    let (bench, mut spares) = (Bench::new(), segments::Spares::default());
     let mut is_kept_by = |age| {
         let path = bench.store.dir().join("purged");
         fs::write(&path, "").unwrap();

@@ -15,16 +15,16 @@ const MAX_PARTS: usize = 4096;
 const GATHER_BYTES: usize = 16 << 10;
 
 /// The call number of a frame that only shows that its sender is alive.
-pub const KEEPALIVE: u64 = 0;
+pub(crate) const KEEPALIVE: u64 = 0;
 
 #[derive(Default)]
-pub struct Packet {
+pub(crate) struct Packet {
     pub message: Bytes,
     pub blobs: Vec<Bytes>,
 }
 
 impl Packet {
-    pub fn new(message: &impl Serialize, blobs: Vec<Bytes>) -> Self {
+    pub(crate) fn new(message: &impl Serialize, blobs: Vec<Bytes>) -> Self {
         Self { message: encode(message).into(), blobs }
     }
 
@@ -34,7 +34,10 @@ impl Packet {
 }
 
 /// Calls `progress` whenever bytes arrive, since a large frame on a slow network takes long.
-pub async fn read(stream: &mut (impl AsyncRead + Unpin), progress: impl Fn()) -> io::Result<(u64, Packet)> {
+pub(crate) async fn read(
+    stream: &mut (impl AsyncRead + Unpin),
+    progress: impl Fn(),
+) -> io::Result<(u64, Packet)> {
     let oversized = || io::Error::other("a frame is too large");
     let call = stream.read_u64_le().await?;
     progress();
@@ -64,7 +67,7 @@ pub async fn read(stream: &mut (impl AsyncRead + Unpin), progress: impl Fn()) ->
 }
 
 /// Writes queued frames until the queue closes, and flushes whenever it is empty.
-pub async fn write_all(
+pub(crate) async fn write_all(
     stream: &mut (impl AsyncWrite + Unpin),
     queue: &mut mpsc::Receiver<(u64, Packet)>,
 ) -> io::Result<()> {

@@ -21,14 +21,14 @@ const DEAD_TICKS: u32 = 15;
 const DIAL_TICKS: u32 = 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum CallError {
+pub(crate) enum CallError {
     #[error("the node cannot be reached")]
     NotSent,
     #[error("the node did not answer")]
     Unanswered,
 }
 
-pub struct Link {
+pub(crate) struct Link {
     queue: mpsc::Sender<(u64, Packet)>,
     calls: Mutex<Calls>,
     connected: watch::Sender<bool>,
@@ -45,13 +45,13 @@ struct Calls {
 }
 
 /// Room for one frame on a working connection. Until it is used, nothing has been sent.
-pub struct SendPermit {
+pub(crate) struct SendPermit {
     link: Arc<Link>,
     permit: mpsc::OwnedPermit<(u64, Packet)>,
 }
 
 impl Link {
-    pub fn open(
+    pub(crate) fn open(
         dial: impl Future<Output = io::Result<Stream>> + Send + 'static,
         closed: CancellationToken,
     ) -> Arc<Self> {
@@ -90,22 +90,22 @@ impl Link {
         }
     }
 
-    pub fn has_connected(&self) -> bool {
+    pub(crate) fn has_connected(&self) -> bool {
         *self.connected.borrow()
     }
 
     /// Whether a closed link never connected, or fell silent.
-    pub fn has_failed(&self) -> bool {
+    pub(crate) fn has_failed(&self) -> bool {
         !self.has_connected() || self.silent_ticks.load(Relaxed) >= SUSPECT_TICKS
     }
 
-    pub fn is_suspect(&self) -> bool {
+    pub(crate) fn is_suspect(&self) -> bool {
         self.has_connected()
             && !self.closed.is_cancelled()
             && self.silent_ticks.load(Relaxed) >= SUSPECT_TICKS
     }
 
-    pub async fn reserve(self: Arc<Self>) -> Result<SendPermit, CallError> {
+    pub(crate) async fn reserve(self: Arc<Self>) -> Result<SendPermit, CallError> {
         let permit = async {
             if !self.has_connected() {
                 _ = self.connected.subscribe().wait_for(|connected| *connected).await;
@@ -116,7 +116,7 @@ impl Link {
         Ok(SendPermit { link: self, permit })
     }
 
-    pub fn tick(&self, idle_limit: u32) {
+    pub(crate) fn tick(&self, idle_limit: u32) {
         let calls = self.calls.lock();
         let (ticks, limit) = match (self.has_connected(), calls.waiting.is_empty()) {
             (false, _) => (&self.silent_ticks, DIAL_TICKS),
@@ -131,7 +131,7 @@ impl Link {
 
 impl SendPermit {
     /// Frames leave in the order of these calls, whenever their futures are polled.
-    pub fn send(self, packet: Packet) -> impl Future<Output = Result<Packet, CallError>> + use<> {
+    pub(crate) fn send(self, packet: Packet) -> impl Future<Output = Result<Packet, CallError>> + use<> {
         let mut calls = self.link.calls.lock();
         let reply = (!self.link.closed.is_cancelled()).then(|| {
             let (sender, receiver) = oneshot::channel();

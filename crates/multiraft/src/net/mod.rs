@@ -2,37 +2,36 @@
 //!
 //! Connections open when first needed and close when idle. A failed call says whether it was sent.
 
-pub mod frame;
+pub(crate) mod frame;
 mod link;
 mod server;
 mod tls;
-mod trust;
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
 
-pub use frame::Packet;
+pub(crate) use frame::Packet;
 use link::Link;
-pub use link::{CallError, SendPermit};
+pub(crate) use link::{CallError, SendPermit};
 use parking_lot::Mutex;
 use server::Inbound;
-pub use server::listen;
+pub(crate) use server::{bind, listen};
+pub(crate) use tls::Credential;
 use tls::Tls;
 use tokio_util::sync::CancellationToken;
-pub use trust::Credential;
 
-use crate::{Config, KeyPin, NodeId, Pins};
+use crate::api::{Config, KeyPin, NodeId, Pins};
 
 /// Each class has its own connection, so bulk data never delays a vote.
 #[derive(Clone, Copy)]
-pub enum Class {
+pub(crate) enum ConnectionClass {
     Urgent,
     Entries,
     Snapshots,
 }
 
-pub struct Net {
+pub(crate) struct Net {
     tls: Arc<Tls>,
     peers: Mutex<HashMap<NodeId, Peer>>,
     addresses: Mutex<HashMap<NodeId, String>>,
@@ -52,7 +51,7 @@ struct Peer {
 }
 
 impl Net {
-    pub fn new(config: &Config, stop: CancellationToken) -> io::Result<Arc<Self>> {
+    pub(crate) fn new(config: &Config, stop: CancellationToken) -> io::Result<Arc<Self>> {
         Ok(Arc::new(Self {
             tls: Arc::new(Tls::new(config)?),
             peers: Mutex::default(),
@@ -64,23 +63,23 @@ impl Net {
         }))
     }
 
-    pub fn own_key(&self) -> KeyPin {
+    pub(crate) fn own_key(&self) -> KeyPin {
         self.tls.own_key
     }
 
-    pub fn set_address(&self, node: NodeId, address: String) {
+    pub(crate) fn set_address(&self, node: NodeId, address: String) {
         self.addresses.lock().insert(node, address);
     }
 
     /// Makes no more calls to these nodes. Those under way may finish, or a proposal would lose its outcome.
-    pub fn exclude(&self, nodes: &BTreeSet<NodeId>) {
+    pub(crate) fn exclude(&self, nodes: &BTreeSet<NodeId>) {
         self.tls.trust.lock().removed.clone_from(nodes);
         self.addresses.lock().retain(|node, _| !nodes.contains(node));
         self.hang_up(nodes);
     }
 
     /// Trusts only these keys from now on. A directory from before the first pins changes nothing.
-    pub fn pin(&self, pins: &Pins) {
+    pub(crate) fn pin(&self, pins: &Pins) {
         if pins.is_empty() {
             return;
         }
@@ -95,15 +94,15 @@ impl Net {
         }
     }
 
-    pub fn trusts(&self, peer: Credential) -> bool {
+    pub(crate) fn trusts(&self, peer: Credential) -> bool {
         self.tls.trust.lock().check(peer).is_ok()
     }
 
-    pub fn knows(&self, node: NodeId) -> bool {
+    pub(crate) fn knows(&self, node: NodeId) -> bool {
         self.addresses.lock().contains_key(&node)
     }
 
-    pub fn known_addresses(&self) -> Vec<String> {
+    pub(crate) fn known_addresses(&self) -> Vec<String> {
         self.addresses.lock().values().cloned().collect()
     }
 
@@ -115,16 +114,25 @@ impl Net {
         }
     }
 
-    pub async fn call(&self, node: NodeId, class: Class, packet: Packet) -> Result<Packet, CallError> {
+    pub(crate) async fn call(
+        &self,
+        node: NodeId,
+        class: ConnectionClass,
+        packet: Packet,
+    ) -> Result<Packet, CallError> {
         self.reserve(node, class).await?.send(packet).await
     }
 
     /// Fails at once if the node is known to be down or silent.
-    pub async fn reserve(&self, node: NodeId, class: Class) -> Result<SendPermit, CallError> {
+    pub(crate) async fn reserve(
+        &self,
+        node: NodeId,
+        class: ConnectionClass,
+    ) -> Result<SendPermit, CallError> {
         self.link(node, class).ok_or(CallError::NotSent)?.reserve().await
     }
 
-    fn link(&self, node: NodeId, class: Class) -> Option<Arc<Link>> {
+    fn link(&self, node: NodeId, class: ConnectionClass) -> Option<Arc<Link>> {
         let mut peers = self.peers.lock();
         let peer = peers.entry(node).or_default();
         let link = match &peer.links[class as usize] {
@@ -135,13 +143,13 @@ impl Net {
                 peer.links[class as usize].insert(link).clone()
             }
         };
-        let silent =
-            link.is_suspect() || peer.links[Class::Urgent as usize].as_deref().is_some_and(Link::is_suspect);
+        let silent = link.is_suspect()
+            || peer.links[ConnectionClass::Urgent as usize].as_deref().is_some_and(Link::is_suspect);
         (!silent && (link.has_connected() || !peer.down)).then_some(link)
     }
 
     /// One call to whichever node is at `address`.
-    pub async fn call_seed(&self, address: String, packet: Packet) -> Result<Packet, CallError> {
+    pub(crate) async fn call_seed(&self, address: String, packet: Packet) -> Result<Packet, CallError> {
         let link = self.dial(address, None);
         self.loose_links.lock().push(link.clone());
         let _close = link.closed.clone().drop_guard();
@@ -154,7 +162,7 @@ impl Net {
         Link::open(dial, self.stop.child_token())
     }
 
-    pub fn tick(&self) {
+    pub(crate) fn tick(&self) {
         self.peers.lock().retain(|_, peer| {
             let was_in_use = peer.links.iter().any(Option::is_some);
             peer.links.iter().flatten().for_each(|link| link.tick(self.idle_ticks));

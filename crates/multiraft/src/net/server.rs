@@ -1,6 +1,7 @@
 //! Incoming connections.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -12,8 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Net;
 use super::frame::{self, KEEPALIVE, Packet};
-use super::tls::Stream;
-use super::trust::Credential;
+use super::tls::{Credential, Stream};
 
 const HANDSHAKES: usize = 256;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -23,9 +23,9 @@ const REQUESTS: usize = 4096;
 const ABANDONED_TICKS: u32 = 3000;
 
 /// Answers a node's request. Each future is first polled in the order in which the requests arrived.
-pub type Handler = Arc<dyn Fn(Credential, Packet) -> BoxFuture<'static, Packet> + Send + Sync>;
+pub(crate) type Handler = Arc<dyn Fn(Credential, Packet) -> BoxFuture<'static, Packet> + Send + Sync>;
 
-pub struct Inbound {
+pub(crate) struct Inbound {
     replies: mpsc::Sender<(u64, Packet)>,
     pub closed: CancellationToken,
     /// Whether part of a request has arrived.
@@ -34,7 +34,14 @@ pub struct Inbound {
     idle_ticks: AtomicU32,
 }
 
-pub async fn listen(net: Arc<Net>, listener: TcpListener, handler: Handler) {
+/// Opens the socket on which other nodes call this one.
+pub(crate) async fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let explain =
+        |error: io::Error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"));
+    TcpListener::bind(address).await.map_err(explain)
+}
+
+pub(crate) async fn listen(net: Arc<Net>, listener: TcpListener, handler: Handler) {
     let handshakes = Arc::new(Semaphore::new(HANDSHAKES));
     loop {
         let permit = handshakes.clone().acquire_owned().await.expect("never closed");
@@ -113,7 +120,7 @@ impl Inbound {
     }
 
     /// Tells a caller who is waiting that this node is alive.
-    pub fn tick(&self) {
+    pub(crate) fn tick(&self) {
         let owes_reply = self.receiving.load(Relaxed) || self.replies.capacity() < REQUESTS;
         if !self.replied.swap(false, Relaxed) && owes_reply {
             _ = self.replies.try_send((KEEPALIVE, Packet::default()));

@@ -4,6 +4,7 @@
 //! certificate must come from the operator's authority and hold that node's name. Last, the caller sends the
 //! address at which it can be reached. Whether the other end is a member is for [`Trust`] to say.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -19,8 +20,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::trust::{Credential, Trust};
-use crate::{Config, KeyPin, NodeId, node_name};
+use crate::api::{Config, KeyPin, NodeId, Pins, node_name};
 
 const MAGIC: [u8; 8] = *b"splitsum";
 const PROTOCOL_VERSION: u32 = 1;
@@ -30,9 +30,9 @@ const UPGRADED: &[u8] = b"splitsum/2";
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
-pub type Stream = TlsStream<BufReader<TcpStream>>;
+pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
 
-pub struct Tls {
+pub(crate) struct Tls {
     node: NodeId,
     address: String,
     pub own_key: KeyPin,
@@ -42,7 +42,7 @@ pub struct Tls {
 }
 
 impl Tls {
-    pub fn new(config: &Config) -> io::Result<Self> {
+    pub(crate) fn new(config: &Config) -> io::Result<Self> {
         Self::build(config).map_err(|error| {
             let message = format!("the certificates or key of node {} are unusable: {error}", config.node);
             io::Error::new(io::ErrorKind::InvalidInput, message)
@@ -89,7 +89,7 @@ impl Tls {
     }
 
     /// `expected` is `None` for a seed, which may be any node.
-    pub async fn connect(&self, address: &str, expected: Option<NodeId>) -> io::Result<Stream> {
+    pub(crate) async fn connect(&self, address: &str, expected: Option<NodeId>) -> io::Result<Stream> {
         let (socket, peer) = self.introduce(TcpStream::connect(address).await?).await?;
         if expected.is_some_and(|expected| expected != peer) {
             return Err(io::Error::other(format!("{address} is node {peer}")));
@@ -107,7 +107,7 @@ impl Tls {
     }
 
     /// Also returns who the caller is, and its address.
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, Credential, String)> {
+    pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, Credential, String)> {
         let (socket, peer) = self.introduce(socket).await?;
         let mut stream = self.acceptor.accept(socket).await?;
         let peer = credential(stream.get_ref().1, peer)?;
@@ -135,6 +135,37 @@ impl Tls {
         }
         let peer = NodeId(socket.read_u32_le().await?);
         Ok((socket, peer))
+    }
+}
+
+/// What a handshake proved about the other end.
+#[derive(Clone, Copy)]
+pub(crate) struct Credential {
+    pub node: NodeId,
+    pub key: KeyPin,
+    /// Whether its build reads format version 2.
+    pub is_upgraded: bool,
+}
+
+/// Who is a member, as far as this node has heard.
+#[derive(Default)]
+pub(crate) struct Trust {
+    pub removed: BTreeSet<NodeId>,
+    pub pins: Pins,
+}
+
+impl Trust {
+    pub(crate) fn check(&self, Credential { node, key, is_upgraded }: Credential) -> io::Result<()> {
+        use io::ErrorKind::{Other, PermissionDenied, Unsupported};
+        let (kind, cause) = match self.pins.get(&node) {
+            _ if self.removed.contains(&node) => (PermissionDenied, "was removed"),
+            _ if self.pins.is_empty() => return Ok(()),
+            None => (Other, "is not among the members that this node has heard of"),
+            Some(pinned) if *pinned != key => (Other, "does not hold the key that is pinned for it"),
+            Some(_) if !is_upgraded => (Unsupported, "runs a build that is older than the cluster's format"),
+            Some(_) => return Ok(()),
+        };
+        Err(io::Error::new(kind, format!("node {node} {cause}")))
     }
 }
 

@@ -13,14 +13,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::api::{Directory, GroupId, NodeId};
 use crate::message::RecoveryStatus;
 use crate::raft::{LogId, ReplicaId, is_quorum, members};
-use crate::{Directory, GroupId, NodeId};
 
 /// Each answering node's status, or `None` for "empty".
-pub type Round = BTreeMap<NodeId, Option<RecoveryStatus>>;
+pub(crate) type Round = BTreeMap<NodeId, Option<RecoveryStatus>>;
 
-pub struct Inquiry {
+pub(crate) struct Inquiry {
     group: GroupId,
     me: ReplicaId,
     /// The furthest log heard of. Its membership says who must answer.
@@ -29,32 +29,32 @@ pub struct Inquiry {
 }
 
 #[derive(Debug, PartialEq)]
-pub enum Verdict {
+pub(crate) enum Verdict {
     Incomplete,
     AskAgain,
     Target(Target),
 }
 
 #[derive(Debug, PartialEq)]
-pub struct Target {
+pub(crate) struct Target {
     pub term: u64,
     pub position: Option<LogId>,
 }
 
 impl Inquiry {
-    pub fn new(group: GroupId, own: RecoveryStatus) -> Self {
+    pub(crate) fn new(group: GroupId, own: RecoveryStatus) -> Self {
         Self { group, me: own.id, best: own, previous: Round::new() }
     }
 
     /// The nodes that the next round should ask.
-    pub fn to_ask(&self, directory: Option<&Directory>) -> BTreeSet<NodeId> {
+    pub(crate) fn to_ask(&self, directory: Option<&Directory>) -> BTreeSet<NodeId> {
         let is_all_that_lacks = self.is_complete(&self.previous) && self.is_in_doubt(&self.previous);
         let witnesses = directory.filter(|_| is_all_that_lacks).map(|directory| self.witnesses(directory));
         self.members().chain(witnesses.into_iter().flatten()).collect()
     }
 
     /// Takes a round that was sent after the previous one ended. `directory` is `None` until one can be relied on.
-    pub fn take(&mut self, round: Round, directory: Option<&Directory>) -> Verdict {
+    pub(crate) fn take(&mut self, round: Round, directory: Option<&Directory>) -> Verdict {
         let informed = round.values().flatten().filter(|answer| answer.membership.log_id().is_some());
         if let Some(further) =
             informed.filter(|answer| answer.last > self.best.last).max_by_key(|answer| answer.last)

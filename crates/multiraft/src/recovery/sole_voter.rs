@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use openraft::{EntryPayload, LogIdOptionExt};
 
+use crate::api::{Config, GroupId, NodeId};
 use crate::checkpoint::Checkpoint;
 use crate::disk::Disk;
 use crate::log::{Meta, Store};
 use crate::raft::{LogEntry, Membership, ReplicaId, Vote, log_id, term_of};
-use crate::{Config, GroupId, NodeId};
 
 /// Far more elections than the lost members can have held unseen, so that the forced log outranks theirs.
 const TERM_LEAP: u64 = 1 << 20;
@@ -22,7 +22,7 @@ pub struct Forced {
     pub last_index: u64,
 }
 
-pub fn found(disk: Arc<Disk>, group: GroupId, node: NodeId) -> io::Result<()> {
+pub(crate) fn found(disk: Arc<Disk>, group: GroupId, node: NodeId) -> io::Result<()> {
     let id = ReplicaId::fresh(node);
     Store::create(&disk, group, id)?;
     appoint(&mut Store::open(disk, group)?.0, id, 0)

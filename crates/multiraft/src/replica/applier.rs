@@ -11,13 +11,15 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::api::{GroupId, Machine, Machines};
 use crate::checkpoint::{Checkpoint, Manifest, StagedCheckpoint};
 use crate::disk::{Disk, FaultLatch, files};
 use crate::log::Log;
 use crate::raft::{LogId, SnapshotMeta, StoredMembership, Types, weight};
-use crate::{GroupId, Machine, Machines};
 
-pub struct Applier {
+pub(crate) type Raft = openraft::Raft<Types, StateMachine>;
+
+pub(crate) struct Applier {
     pub(super) resources: Resources,
     /// Locked before `progress`. `None` once closed.
     machine: Mutex<Option<Box<dyn Machine>>>,
@@ -27,7 +29,7 @@ pub struct Applier {
     pub(super) checkpoint_due: Notify,
 }
 
-pub struct Resources {
+pub(crate) struct Resources {
     pub group: GroupId,
     pub disk: Arc<Disk>,
     pub log: Arc<Log>,
@@ -39,7 +41,7 @@ pub struct Resources {
 }
 
 #[derive(Default)]
-pub struct Progress {
+pub(crate) struct Progress {
     pub applied: Option<LogId>,
     pub membership: StoredMembership,
     pub oldest_needed: Option<u64>,
@@ -54,7 +56,7 @@ pub struct Progress {
 
 impl Applier {
     /// Opens the machine from the newest checkpoint. Blocks.
-    pub fn open(resources: Resources, checkpoints: Vec<Checkpoint>) -> io::Result<Arc<Self>> {
+    pub(crate) fn open(resources: Resources, checkpoints: Vec<Checkpoint>) -> io::Result<Arc<Self>> {
         let (purged, newest) = (resources.log.position().purged, checkpoints.last().cloned());
         let snapshot = checkpoints.first().filter(|_| purged.is_some()).cloned();
         let applier = Self {
@@ -87,11 +89,11 @@ impl Applier {
         Ok(())
     }
 
-    pub fn applied(&self) -> Option<LogId> {
+    pub(crate) fn applied(&self) -> Option<LogId> {
         self.progress.lock().applied
     }
 
-    pub async fn query(self: &Arc<Self>, query: Bytes) -> io::Result<Bytes> {
+    pub(crate) async fn query(self: &Arc<Self>, query: Bytes) -> io::Result<Bytes> {
         self.with_machine(move |_, machine| machine.query(&query)).await
     }
 
@@ -163,7 +165,7 @@ impl Applier {
     }
 
     /// Waits for a running checkpoint, then drops the machine.
-    pub async fn close(self: &Arc<Self>) {
+    pub(crate) async fn close(self: &Arc<Self>) {
         let (this, _exclusive) = (self.clone(), self.exclusive.lock().await);
         let close = move || {
             *this.machine.lock() = None;
@@ -175,9 +177,9 @@ impl Applier {
 
 /// The applier, as `openraft` wants it.
 #[derive(Clone)]
-pub struct StateMachine(pub Arc<Applier>);
+pub(crate) struct StateMachine(pub Arc<Applier>);
 
-pub enum Snapshot {
+pub(crate) enum Snapshot {
     Stored(Checkpoint),
     Received(StagedCheckpoint, Manifest),
 }

@@ -11,9 +11,8 @@ use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 
 use super::liveness::Follower;
-use super::{Applier, Replica};
+use super::{Applier, Raft, Replica};
 use crate::checkpoint::{Checkpoint, StagedCheckpoint};
-use crate::raft::Raft;
 
 /// During a backlog, the log is freed in about this many steps.
 const CHECKPOINTS: usize = 32;
@@ -27,7 +26,7 @@ const SHORT_BYTES: u64 = 384 << 20;
 /// While the disk is short of room, a long log takes its checkpoints this many times as often.
 const SHORT_SPEED_UP: u32 = 10;
 
-pub async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
+pub(crate) async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
     let (applier, timing) = (&replica.applier, &replica.timing);
     // Groups should not all take their checkpoints at once.
     let next = || Instant::now() + timing.checkpoint_interval.mul_f64(rand::random_range(0.75..1.0));
@@ -77,7 +76,7 @@ fn lacking_bytes(replica: &Replica, follower: &Follower, end: u64) -> u64 {
     replica.log.estimate_bytes(follower.matched.next_index()..end)
 }
 
-pub async fn take_checkpoint(applier: &Arc<Applier>, quiet: Duration) -> io::Result<()> {
+async fn take_checkpoint(applier: &Arc<Applier>, quiet: Duration) -> io::Result<()> {
     let exclusive = applier.exclusive.clone().lock_owned().await;
     let frozen = applier.with_machine(|applier, machine| {
         let mut progress = applier.progress.lock();

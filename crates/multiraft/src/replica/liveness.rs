@@ -10,12 +10,11 @@ use futures::FutureExt;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{LogIdOptionExt, ServerState};
 
-use super::Replica;
-use crate::NodeId;
+use super::{Context, Raft, Replica};
+use crate::api::NodeId;
 use crate::disk::{Disk, Room};
 use crate::message::{Heartbeat, HeartbeatAck, Refusal};
-use crate::node::Node;
-use crate::raft::{LogId, Raft, ReplicaId, Vote, is_alone, is_quorum, members, term_of};
+use crate::raft::{LogId, ReplicaId, Vote, is_alone, is_quorum, is_voter, members, term_of};
 
 /// A follower that has heard its leader within this many ticks backs no other candidate.
 const LOYAL_TICKS: u32 = 4;
@@ -29,7 +28,7 @@ const ALIVE_TICKS: u32 = 10;
 
 /// Time is counted in ticks, so a pause of this process is not held against the others.
 #[derive(Default)]
-pub struct Liveness {
+pub(crate) struct Liveness {
     leader: Option<NodeId>,
     /// Since the leader was last heard.
     silent_ticks: u32,
@@ -57,7 +56,7 @@ struct Contact {
 }
 
 /// What a leader knows of another member.
-pub struct Follower {
+pub(crate) struct Follower {
     pub id: ReplicaId,
     pub matched: Option<LogId>,
     pub applied: Option<u64>,
@@ -72,7 +71,7 @@ pub struct Follower {
 
 impl Replica {
     /// Returns the heartbeats to send, if this replica leads.
-    pub fn tick(&self, wanted: &[NodeId], disk: &Disk) -> Vec<Heartbeat> {
+    pub(crate) fn tick(&self, wanted: &[NodeId], disk: &Disk) -> Vec<Heartbeat> {
         let Some(raft) = self.raft.get() else {
             self.liveness.lock().silent_ticks += 1;
             return Vec::new();
@@ -86,7 +85,7 @@ impl Replica {
         let lacking = followers.iter().filter(|one| one.alive).map(|one| one.matched.next_index()).min();
         self.log.note_followers(Some(lacking.unwrap_or(u64::MAX)));
         if !disk.healthy() {
-            self.nudge.notify_one();
+            self.reconcile.notify_one();
         }
         let mut liveness = self.liveness.lock();
         let Some(state) = liveness.leader_state.as_mut().filter(|state| !state.resigned) else {
@@ -96,8 +95,15 @@ impl Replica {
         state.followers.keys().map(|&to| Heartbeat { group: self.group, to, vote }).collect()
     }
 
+    /// Brings what the pulse knows up to date, without counting a tick.
+    pub(crate) fn refresh(&self) {
+        if let Some(raft) = self.raft.get() {
+            self.update_leader_state(raft);
+        }
+    }
+
     /// Follows Raft's view of whether this replica leads, and whom.
-    pub fn update_leader_state(&self, raft: &Raft) -> Option<Vote> {
+    fn update_leader_state(&self, raft: &Raft) -> Option<Vote> {
         let server = raft.server_metrics().borrow_watched().clone();
         let mut liveness = self.liveness.lock();
         let is_leader = server.state == ServerState::Leader && server.vote.committed;
@@ -109,7 +115,7 @@ impl Replica {
         let vote = vote?;
         if liveness.leader_state.is_none() {
             tracing::info!(group = %self.group, term = vote.leader_id.term, "this node leads");
-            self.nudge.notify_one();
+            self.reconcile.notify_one();
         }
         let state = LeaderState { vote, followers: BTreeMap::new(), has_quorum: true, resigned: false };
         let mut state = liveness.leader_state.take().unwrap_or(state);
@@ -141,7 +147,7 @@ impl Replica {
     }
 
     /// Starts the clock for the first election. A sole voter has nobody to wait for.
-    pub(super) fn begin_following(&self, raft: &Raft) {
+    pub(crate) fn begin_following(&self, raft: &Raft) {
         *self.liveness.lock() = Liveness { heard_term: self.term(), ..Liveness::default() };
         if is_alone(&self.log.membership(), self.id) {
             try_trigger(raft.trigger().elect(false));
@@ -171,7 +177,7 @@ impl Replica {
         self.leader_within(LOYAL_TICKS).is_some_and(|leader| leader != candidate)
     }
 
-    pub fn leader(&self) -> Option<NodeId> {
+    pub(crate) fn leader(&self) -> Option<NodeId> {
         self.leader_within(ELECTION_TICKS)
     }
 
@@ -184,32 +190,53 @@ impl Replica {
     }
 
     /// For how many ticks no leader has been heard.
-    pub fn silent_ticks(&self) -> u32 {
+    pub(crate) fn silent_ticks(&self) -> u32 {
         self.liveness.lock().silent_ticks
     }
 
     /// Whether this replica leads, is in touch with a quorum, and has applied its term's first entry.
-    pub fn is_leading(&self) -> bool {
+    pub(crate) fn is_leading(&self) -> bool {
         let applied_term = self.applier.applied().as_ref().map(term_of);
         let liveness = self.liveness.lock();
         let state = liveness.leader_state.as_ref().filter(|state| state.has_quorum && !state.resigned);
         state.is_some_and(|state| Some(state.vote.leader_id.term) == applied_term)
     }
 
+    /// Hands over the lead, if this replica has it and another can take it.
+    pub(crate) async fn step_down(&self, context: &Context) {
+        let Some(raft) = self.raft.get() else { return };
+        let membership = self.log.membership();
+        let fit = self.followers(raft).into_iter().filter(|one| one.fit_acks > 0);
+        let Some(transferee) =
+            fit.filter(|one| is_voter(membership.membership(), one.id)).max_by_key(|one| one.matched)
+        else {
+            return;
+        };
+        self.resign(context, raft, transferee.id);
+        let wait = raft.wait(Some(10 * self.timing.tick));
+        _ = wait
+            .metrics(|metrics| metrics.current_leader.is_some_and(|leader| leader != self.id), "transferee")
+            .await;
+    }
+
     /// Hands the lead to `transferee`. If that fails, the beats have stopped, so an ordinary election follows.
-    pub(super) fn resign(&self, node: &Node, raft: &Raft, transferee: ReplicaId) {
+    pub(super) fn resign(&self, context: &Context, raft: &Raft, transferee: ReplicaId) {
         {
             let Some(state) = &mut self.liveness.lock().leader_state else { return };
             state.resigned = true;
             // Raft lets a leader whose transfer timed out stand again only by its own timer.
             raft.runtime_config().elect(true);
         }
-        node.publish_leading();
+        context.replicas.publish_leading();
         tracing::info!(group = %self.group, %transferee, "handing over the lead");
         try_trigger(raft.trigger().transfer_leader(transferee));
     }
 
-    pub fn answer_heartbeat(&self, heartbeat: &Heartbeat, healthy: bool) -> Result<HeartbeatAck, Refusal> {
+    pub(crate) fn answer_heartbeat(
+        &self,
+        heartbeat: &Heartbeat,
+        healthy: bool,
+    ) -> Result<HeartbeatAck, Refusal> {
         self.hear_leader(&heartbeat.vote)?;
         let follows = self.log.position().vote == Some(heartbeat.vote);
         Ok(HeartbeatAck {
@@ -219,7 +246,12 @@ impl Replica {
         })
     }
 
-    pub fn hear_ack(&self, heartbeat: &Heartbeat, ack: Result<HeartbeatAck, Refusal>, room: Option<Room>) {
+    pub(crate) fn hear_ack(
+        &self,
+        heartbeat: &Heartbeat,
+        ack: Result<HeartbeatAck, Refusal>,
+        room: Option<Room>,
+    ) {
         let applied = self.applier.applied().index();
         let mut liveness = self.liveness.lock();
         let state = liveness.leader_state.as_mut().filter(|state| state.vote == heartbeat.vote);
@@ -227,7 +259,7 @@ impl Replica {
         let before = *contact;
         (contact.fit_acks, contact.empty) = (0, matches!(ack, Err(Refusal::Empty)));
         if contact.empty && !before.empty {
-            self.nudge.notify_one();
+            self.reconcile.notify_one();
         }
         let (Ok(ack), Some(raft)) = (ack, self.raft.get()) else { return };
         (contact.applied, contact.room) = (ack.applied, room);

@@ -13,22 +13,24 @@
 
 use std::collections::BTreeSet;
 
+use futures::future::join_all;
 use openraft::{ChangeMembers, LogIdOptionExt};
 
 use super::liveness::Follower;
-use super::{Replica, succession};
-use crate::NodeId;
+use super::{Context, Raft, Replica};
+use crate::api::NodeId;
 use crate::message::{self, Request};
-use crate::node::Node;
-use crate::raft::{Change, LogId, MemberInfo, Raft, ReplicaId, StoredMembership, is_majority, members};
+use crate::raft::{Change, LogId, MemberInfo, ReplicaId, StoredMembership, awaited, is_majority, members};
 
 /// The preferred node gets the lead back once it has been fit for this many acks.
 const STABLE_ACKS: u32 = 15;
+/// A node that takes longer to answer is asked again at a later step.
+const ANSWER_TICKS: u32 = 2;
 /// In entries.
 const FAR_BEHIND: u64 = 50;
 
 struct Reconciler<'a> {
-    node: &'a Node,
+    context: &'a Context,
     replica: &'a Replica,
     raft: &'a Raft,
     /// What this replica had applied a step ago. A follower that is this far has caught up.
@@ -45,15 +47,15 @@ struct Observation {
     followers: Vec<Follower>,
 }
 
-pub async fn run(node: &Node, replica: &Replica, raft: &Raft) {
-    let mut reconciler = Reconciler { node, replica, raft, recent: None, repeated: None };
+pub(crate) async fn run(context: &Context, replica: &Replica, raft: &Raft) {
+    let mut reconciler = Reconciler { context, replica, raft, recent: None, repeated: None };
     loop {
-        let is_busy = replica.leader() == Some(node.id) && reconciler.step().await;
+        let is_busy = replica.leader() == Some(context.node) && reconciler.step().await;
         reconciler.recent = replica.applier.applied();
         if is_busy {
             tokio::time::sleep(replica.timing.tick / 2).await;
         } else {
-            _ = tokio::time::timeout(20 * replica.timing.tick, replica.nudge.notified()).await;
+            _ = tokio::time::timeout(20 * replica.timing.tick, replica.reconcile.notified()).await;
         }
     }
 }
@@ -78,15 +80,15 @@ impl Reconciler<'_> {
             self.change(&stored, ChangeMembers::ReplaceAllVoters(voters)).await;
             return true;
         }
-        let directory = self.node.directory();
+        let directory = self.context.directory.get();
         let wanted = directory.wanted(self.replica.group).to_vec();
         let group = Observation { stored, voters, wanted, followers };
         if let Some(transferee) = self.transferee(&group) {
-            self.replica.resign(self.node, self.raft, transferee);
+            self.replica.resign(self.context, self.raft, transferee);
         } else if group.wanted.is_empty() {
             return false;
         } else if let Some(change) =
-            succession::record_confirmations(self.node, self.replica, &group.stored, &group.followers).await
+            record_confirmations(self.context, self.replica, &group.stored, &group.followers).await
         {
             self.change(&group.stored, change).await;
             return true;
@@ -95,13 +97,13 @@ impl Reconciler<'_> {
             let nodes = |voters: &BTreeSet<ReplicaId>| BTreeSet::from_iter(voters.iter().map(|id| id.node));
             let is_paced = directory.source == Some(self.replica.group)
                 && !nodes(&group.voters).is_subset(&nodes(&voters));
-            let record = is_paced.then(|| succession::record(&group.stored, nodes(&group.voters)));
+            let record = is_paced.then(|| set_awaited(&group.stored, nodes(&group.voters)));
             let changes = record.into_iter().chain([ChangeMembers::ReplaceAllVoters(voters)]);
             self.change(&group.stored, ChangeMembers::Batch(changes.collect())).await;
         } else if !self.add_learner(&group).await {
             self.drop_learners(&group).await;
         }
-        !group.is_as_wanted(self.node.id)
+        !group.is_as_wanted(self.context.node)
     }
 
     fn transferee(&self, group: &Observation) -> Option<ReplicaId> {
@@ -110,7 +112,7 @@ impl Reconciler<'_> {
             group.voters.contains(&one.id) && one.fit_acks > 0 && has_caught_up
         };
         let mut ready = group.followers.iter().filter(is_ready).filter(|_| self.recent.is_some());
-        let must_go = !self.node.disk.healthy() || !group.voters.contains(&self.replica.id);
+        let must_go = !self.context.disk.healthy() || !group.voters.contains(&self.replica.id);
         let transferee = if must_go {
             ready.max_by_key(|one| (group.is_wanted(one.id), one.matched))
         } else {
@@ -124,7 +126,7 @@ impl Reconciler<'_> {
     /// Whether `node` is far behind in any group that this node leads. Its links and its disk are then so busy
     /// that a handover would time out, and leave the group without a leader.
     fn is_catching_up(&self, node: NodeId) -> bool {
-        self.node.open_replicas().iter().any(|replica| {
+        self.context.replicas.all_open().iter().any(|replica| {
             let followers = replica.raft.get().map(|raft| replica.followers(raft)).unwrap_or_default();
             let applied = replica.applier.applied().next_index();
             followers.iter().any(|one| {
@@ -152,7 +154,7 @@ impl Reconciler<'_> {
         let least_useful = unwanted().min_by_key(|id| (is_alive(*id), *id == self.replica.id))?;
         let leaving = |learner: ReplicaId| {
             let rebuilt = unwanted().find(|id| id.node == learner.node);
-            rebuilt.or(succession::awaited(&group.stored).is_empty().then_some(least_useful))
+            rebuilt.or(awaited(&group.stored).is_empty().then_some(least_useful))
         };
         let (learner, old) = learners().filter(has_caught_up).find_map(|new| Some((new, leaving(new)?)))?;
         voters.remove(&old);
@@ -170,7 +172,7 @@ impl Reconciler<'_> {
                 return false;
             }
             let request = Request::AddLearner(self.replica.group, self.replica.committed_members());
-            if let Ok(learner) = message::call::<ReplicaId>(&self.node.net, node, &request).await {
+            if let Ok(learner) = message::call::<ReplicaId>(&self.context.net, node, &request).await {
                 tracing::info!(group = %self.replica.group, %learner, "adding a learner");
                 self.change(
                     &group.stored,
@@ -229,4 +231,39 @@ impl Observation {
             self.voters.len() == self.wanted.len() && self.voters.iter().all(|id| self.is_wanted(*id));
         all_vote && complete && self.wanted.first() == Some(&leader)
     }
+}
+
+fn set_awaited(stored: &StoredMembership, awaited: BTreeSet<NodeId>) -> Change {
+    let info = MemberInfo { awaited };
+    ChangeMembers::SetNodes(members(stored.membership()).map(|id| (id, info.clone())).collect())
+}
+
+/// The change that strikes off those who have confirmed, if any has. A node confirms by syncing the present
+/// membership, or by having deleted its replica. The operator does it for one that is gone, by removing it from the cluster.
+async fn record_confirmations(
+    context: &Context,
+    leader: &Replica,
+    stored: &StoredMembership,
+    followers: &[Follower],
+) -> Option<Change> {
+    let has_synced = |other: NodeId| {
+        let own = (other == context.node).then(|| leader.log.position().synced);
+        let theirs = followers.iter().filter(|one| one.id.node == other).map(|one| one.matched);
+        theirs.chain(own).any(|synced| synced >= *stored.log_id())
+    };
+    let is_removed = |other| context.directory.get().removed.contains(&other);
+    // A damaged replica answers "empty" too, but its files may open again at the next start.
+    let is_empty = async |other| {
+        let ask = Request::HasFiles(leader.group);
+        let keeps = message::call::<bool>(&context.net, other, &ask);
+        matches!(tokio::time::timeout(ANSWER_TICKS * context.timing.tick, keeps).await, Ok(Ok(false)))
+    };
+    let unless_confirmed = async |other| {
+        let is_confirmed =
+            has_synced(other) || is_removed(other) || other != context.node && is_empty(other).await;
+        (!is_confirmed).then_some(other)
+    };
+    let before = awaited(stored);
+    let rest = join_all(before.iter().copied().map(&unless_confirmed)).await.into_iter().flatten().collect();
+    (rest != before).then(|| set_awaited(stored, rest))
 }

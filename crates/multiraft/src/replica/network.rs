@@ -1,30 +1,27 @@
 //! Sends one group's Raft messages.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesOrdered};
 use futures::{FutureExt, Stream, StreamExt};
-use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
-    TransferLeaderResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
+    VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
-use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::{Snapshot, snapshot};
-use crate::GroupId;
-use crate::disk::{Disk, FaultLatch};
-use crate::message::{Append, RaftMessage, Refusal, Request, decode_reply};
-use crate::net::{Class, Net, Packet};
+use super::applier::Snapshot;
+use super::client::{AppendReply, Client, Network};
+use super::snapshot;
+use crate::message::{RaftMessage, Refusal};
+use crate::net::ConnectionClass;
 use crate::raft::{MemberInfo, ReplicaId, Types, Vote, weight};
 
 /// Appends to one follower that may be unanswered at a time.
@@ -34,62 +31,17 @@ const WINDOW_BYTES: usize = 4 << 20;
 /// News of a commit waits this long for an entry to travel with.
 const COMMIT_LINGER: Duration = Duration::from_millis(50);
 
-#[derive(Clone)]
-pub struct Network {
-    pub net: Arc<Net>,
-    pub disk: Arc<Disk>,
-    pub latch: FaultLatch,
-    pub group: GroupId,
-    /// Raft has been asked to purge the entries before this index.
-    pub purging: watch::Receiver<u64>,
-}
-
-pub struct Client {
-    pub network: Network,
-    target: ReplicaId,
-    /// The connection for appends.
-    class: Class,
-}
-
 impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
     async fn new_client(&mut self, target: ReplicaId, _: &MemberInfo) -> Client {
-        Client { network: self.clone(), target, class: Class::Entries }
+        Client { network: self.clone(), target, class: ConnectionClass::Entries }
     }
 
     async fn new_heartbeat_client(&mut self, target: ReplicaId, _: &MemberInfo) -> Client {
-        Client { network: self.clone(), target, class: Class::Urgent }
+        Client { network: self.clone(), target, class: ConnectionClass::Urgent }
     }
 }
-
-impl Client {
-    /// Resolves once the message is queued, to a future of the reply.
-    pub async fn send<T: DeserializeOwned>(
-        &self,
-        class: Class,
-        message: RaftMessage,
-        blobs: Vec<Bytes>,
-    ) -> Result<impl Future<Output = Result<T, Refusal>> + use<T>, Refusal> {
-        let slot = self.network.net.reserve(self.target.node, class).await?;
-        let reply = slot
-            .send(Packet::new(&Request::Raft { group: self.network.group, to: self.target, message }, blobs));
-        Ok(async { decode_reply(&reply.await?) })
-    }
-
-    async fn call<T: DeserializeOwned>(&self, message: RaftMessage) -> Result<T, RPCError<Types>> {
-        Ok(self.send(Class::Urgent, message, Vec::new()).await?.await?)
-    }
-
-    async fn send_append(&self, request: AppendEntriesRequest<Types>) -> AppendReply {
-        let (append, blobs) = Append::split(request);
-        let sent =
-            self.send::<StreamAppendResult<Types>>(self.class, RaftMessage::Append(append), blobs).await;
-        async { Ok(sent?.await?.map_err(Into::into)) }.boxed()
-    }
-}
-
-type AppendReply = BoxFuture<'static, Result<AppendResult<Types>, RPCError<Types>>>;
 
 /// Appends in flight to one follower.
 struct Pipeline<'a, S> {
@@ -230,11 +182,5 @@ impl RaftNetworkV2<Types> for Client {
             closed = cancel => Err(closed.into()),
             sent = snapshot::send(self, vote, checkpoint) => Ok(sent.map_err(RPCError::from)?),
         }
-    }
-}
-
-impl From<Refusal> for RPCError<Types> {
-    fn from(refusal: Refusal) -> Self {
-        Self::Unreachable(Unreachable::new(&refusal))
     }
 }

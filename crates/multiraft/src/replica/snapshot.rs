@@ -12,18 +12,18 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use openraft::raft::SnapshotResponse;
 
-use super::network::Client;
-use super::{Replica, Snapshot};
+use super::applier::{Raft, Snapshot};
+use super::client::Client;
 use crate::checkpoint::{Checkpoint, Manifest, StagedCheckpoint};
 use crate::disk::{Disk, files};
-use crate::message::{RaftMessage, Refusal, SnapshotStep, blob, reply};
-use crate::net::{Class, Packet};
-use crate::raft::{Raft, Types, Vote};
+use crate::message::{RaftMessage, Refusal, SnapshotStep, next_blob, reply};
+use crate::net::{ConnectionClass, Packet};
+use crate::raft::{Types, Vote};
 
 const CHUNK_BYTES: usize = 1 << 20;
-const WINDOW: usize = 8;
+const CHUNK_WINDOW: usize = 8;
 
-pub async fn send(
+pub(crate) async fn send(
     client: &Client,
     vote: Vote,
     checkpoint: Checkpoint,
@@ -41,27 +41,21 @@ pub async fn send(
         }
         Refusal::Failed(error.to_string())
     };
-    let (state, opened) = disk.reads.run(move || open(&owner, &checkpoint)).await.map_err(unreadable)?;
+    let (state, opened) = disk.reads.run(move || checkpoint.open(&owner)).await.map_err(unreadable)?;
     for chunk in state.chunks(CHUNK_BYTES) {
         sender.step(SnapshotStep::State, state.slice_ref(chunk)).await?;
     }
     for (position, (file, (_, length))) in opened.into_iter().zip(manifest.files).enumerate() {
         for offset in (0..length).step_by(CHUNK_BYTES) {
-            let (file, mut chunk) = (file.clone(), vec![0; CHUNK_BYTES.min((length - offset) as usize)]);
+            let file = file.clone();
+            let mut chunk = vec![0; CHUNK_BYTES.min((length - offset) as usize)];
             let read = disk.reads.run(move || file.read_exact_at(&mut chunk, offset).map(|()| chunk));
             sender.step(SnapshotStep::File(position), read.await.map_err(unreadable)?.into()).await?;
         }
     }
     sender.wait_until_at_most(0).await?;
     let install = RaftMessage::Snapshot { transfer: sender.transfer, step: SnapshotStep::Install(vote) };
-    client.send(Class::Snapshots, install, Vec::new()).await?.await
-}
-
-/// Open files stay readable if the checkpoint is deleted.
-fn open(disk: &Disk, checkpoint: &Checkpoint) -> io::Result<(Bytes, Vec<Arc<File>>)> {
-    let files =
-        checkpoint.manifest.files.iter().map(|(name, _)| File::open(checkpoint.files_dir().join(name)));
-    Ok((checkpoint.load(disk)?, files.map(|file| file.map(Arc::new)).collect::<io::Result<_>>()?))
+    client.send(ConnectionClass::Snapshots, install, Vec::new()).await?.await
 }
 
 struct Sender<'a> {
@@ -73,8 +67,9 @@ struct Sender<'a> {
 impl Sender<'_> {
     async fn step(&mut self, step: SnapshotStep, chunk: Bytes) -> Result<(), Refusal> {
         let message = RaftMessage::Snapshot { transfer: self.transfer, step };
-        self.unanswered.push_back(Box::pin(self.client.send(Class::Snapshots, message, vec![chunk]).await?));
-        self.wait_until_at_most(WINDOW).await
+        self.unanswered
+            .push_back(Box::pin(self.client.send(ConnectionClass::Snapshots, message, vec![chunk]).await?));
+        self.wait_until_at_most(CHUNK_WINDOW).await
     }
 
     async fn wait_until_at_most(&mut self, unanswered: usize) -> Result<(), Refusal> {
@@ -86,23 +81,24 @@ impl Sender<'_> {
 }
 
 /// A snapshot that is arriving. A replica receives one at a time, and a new one replaces it.
-pub struct Incoming {
+pub(crate) struct Incoming {
     transfer: u64,
     manifest: Manifest,
     staged: StagedCheckpoint,
     state: Vec<u8>,
 }
 
-pub async fn receive(
-    replica: &Replica,
+pub(crate) async fn receive(
+    slot: &tokio::sync::Mutex<Option<Incoming>>,
+    disk: &Arc<Disk>,
     raft: &Raft,
     transfer: u64,
     step: SnapshotStep,
     blobs: Vec<Bytes>,
 ) -> Result<Packet, Refusal> {
     // The lock is fair, so steps take effect in the order in which they arrived.
-    let mut slot = replica.incoming.lock().await;
-    let disk = replica.applier.resources.disk.clone();
+    let mut slot = slot.lock().await;
+    let disk = disk.clone();
     let failed = |error: io::Error| Refusal::Failed(format!("cannot store a snapshot: {error}"));
     let mut current = || slot.take_if(|incoming| incoming.transfer == transfer).ok_or(Refusal::Unavailable);
     let background = disk.background.clone();
@@ -112,11 +108,11 @@ pub async fn receive(
         }
         SnapshotStep::State => {
             let mut incoming = current()?;
-            incoming.state.extend_from_slice(&blob(&mut blobs.into_iter())?);
+            incoming.state.extend_from_slice(&next_blob(&mut blobs.into_iter())?);
             Ok(incoming)
         }
         SnapshotStep::File(position) => {
-            let (incoming, chunk) = (current()?, blob(&mut blobs.into_iter())?);
+            let (incoming, chunk) = (current()?, next_blob(&mut blobs.into_iter())?);
             background.run(move || incoming.append(&disk, position, &chunk).map(|()| incoming)).await
         }
         SnapshotStep::Install(vote) => {

@@ -1,0 +1,98 @@
+//! The tasks that run for as long as a node does: the ticker, a health check of the disk, and two that keep the
+//! directory current.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use rand::seq::IndexedRandom;
+
+use crate::api::Directory;
+use crate::heartbeat;
+use crate::message::{Request, decode_reply};
+use crate::net::Packet;
+use crate::node::Node;
+use crate::replica::Context;
+
+/// How often the disk's free space is measured, and a failed disk is tried again.
+const DISK_CHECK_TICKS: u32 = 10;
+/// How many known nodes, and how many seeds, are asked for a directory at a time.
+const DIRECTORY_SOURCES: usize = 3;
+/// The least time between two rounds of asking for directories.
+const REFRESH_PAUSE_TICKS: u32 = 10;
+/// The same while this node knows of no group, and so can serve nothing.
+const FIRST_REFRESH_PAUSE_TICKS: u32 = 2;
+
+/// Runs them all until the node stops.
+pub(crate) async fn run(node: Arc<Node>) {
+    let context = &*node.context;
+    let all = async {
+        tokio::join!(
+            heartbeat::run_ticker(context),
+            watch_disk(context),
+            follow_directory(&node),
+            refresh_directory(context, &node.seeds)
+        )
+    };
+    node.stop.run_until_cancelled(all).await;
+    context.replicas.publish_leading_nothing();
+}
+
+/// The check runs among the log's writes, so a disk that hangs is noticed even when nothing is being written.
+async fn watch_disk(context: &Context) {
+    let mut was_full = false;
+    loop {
+        let disk = context.disk.clone();
+        disk.space.note_log_size(context.replicas.all_open().iter().map(|one| one.log.size_bytes()).sum());
+        let check = move || {
+            disk.check_health();
+            Ok(())
+        };
+        _ = context.disk.syncs.run(check).await;
+        let is_full = context.disk.space.is_full();
+        match (std::mem::replace(&mut was_full, is_full), is_full) {
+            (false, true) => tracing::error!("the disk is full: this node is out of service"),
+            (true, false) => tracing::info!("the disk is no longer full"),
+            _ => {}
+        }
+        tokio::time::sleep(DISK_CHECK_TICKS * context.timing.tick).await;
+    }
+}
+
+/// Saves each new directory, and deletes the replicas of the groups that it retires.
+async fn follow_directory(node: &Node) {
+    let context = &node.context;
+    loop {
+        context.directory.changed().await;
+        context.directory.save(&context.disk).await;
+        let directory = context.directory.get();
+        for group in context.replicas.groups().into_iter().filter(|group| directory.retired.contains(group)) {
+            let _lifecycle = node.supervisor.lifecycle.lock().await;
+            _ = node.supervisor.delete(group).await;
+        }
+    }
+}
+
+/// Whenever a refresh is requested, asks a few seeds and a few known nodes for their directories.
+async fn refresh_directory(context: &Context, seeds: &[String]) {
+    loop {
+        context.directory.refresh_requested().await;
+        let pick =
+            |all: &[String]| all.choose_multiple(&mut rand::rng(), DIRECTORY_SOURCES).cloned().collect();
+        let sources: [Vec<String>; 2] = [pick(seeds), pick(&context.net.known_addresses())];
+        let fetch = |address| async {
+            let reply = context.net.call_seed(address, Packet::new(&Request::Directory, Vec::new())).await;
+            let directory = reply.ok().and_then(|reply| decode_reply::<Directory>(&reply).ok());
+            let current = context.directory.get();
+            if let Some(newer) =
+                directory.filter(|it| it.version > current.version || current.nodes.is_empty())
+            {
+                context.set_directory(newer);
+            }
+        };
+        join_all(sources.into_iter().flatten().collect::<BTreeSet<_>>().into_iter().map(fetch)).await;
+        let knows_no_group = context.directory.get().groups.is_empty();
+        let pause_ticks = if knows_no_group { FIRST_REFRESH_PAUSE_TICKS } else { REFRESH_PAUSE_TICKS };
+        tokio::time::sleep(pause_ticks * context.timing.tick).await;
+    }
+}

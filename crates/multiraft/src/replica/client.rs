@@ -1,0 +1,68 @@
+//! x
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use openraft::errors::{RPCError, Unreachable};
+use openraft::raft::{AppendEntriesRequest, AppendResult, StreamAppendResult};
+use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+
+use crate::api::GroupId;
+use crate::disk::{Disk, FaultLatch};
+use crate::message::{Append, RaftMessage, Refusal, Request, decode_reply};
+use crate::net::{ConnectionClass, Net, Packet};
+use crate::raft::{ReplicaId, Types};
+
+#[derive(Clone)]
+pub(crate) struct Network {
+    pub net: Arc<Net>,
+    pub disk: Arc<Disk>,
+    pub latch: FaultLatch,
+    pub group: GroupId,
+    /// Raft has been asked to purge the entries before this index.
+    pub purging: watch::Receiver<u64>,
+}
+
+pub(crate) struct Client {
+    pub network: Network,
+    pub target: ReplicaId,
+    /// The connection for appends.
+    pub class: ConnectionClass,
+}
+
+impl Client {
+    /// Resolves once the message is queued, to a future of the reply.
+    pub(crate) async fn send<T: DeserializeOwned>(
+        &self,
+        class: ConnectionClass,
+        message: RaftMessage,
+        blobs: Vec<Bytes>,
+    ) -> Result<impl Future<Output = Result<T, Refusal>> + use<T>, Refusal> {
+        let slot = self.network.net.reserve(self.target.node, class).await?;
+        let reply = slot
+            .send(Packet::new(&Request::Raft { group: self.network.group, to: self.target, message }, blobs));
+        Ok(async { decode_reply(&reply.await?) })
+    }
+
+    pub(crate) async fn call<T: DeserializeOwned>(&self, message: RaftMessage) -> Result<T, RPCError<Types>> {
+        Ok(self.send(ConnectionClass::Urgent, message, Vec::new()).await?.await?)
+    }
+
+    pub(crate) async fn send_append(&self, request: AppendEntriesRequest<Types>) -> AppendReply {
+        let (append, blobs) = Append::split(request);
+        let sent =
+            self.send::<StreamAppendResult<Types>>(self.class, RaftMessage::Append(append), blobs).await;
+        async { Ok(sent?.await?.map_err(Into::into)) }.boxed()
+    }
+}
+
+pub(crate) type AppendReply = BoxFuture<'static, Result<AppendResult<Types>, RPCError<Types>>>;
+
+impl From<Refusal> for RPCError<Types> {
+    fn from(refusal: Refusal) -> Self {
+        Self::Unreachable(Unreachable::new(&refusal))
+    }
+}
