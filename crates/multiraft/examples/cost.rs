@@ -53,9 +53,11 @@ async fn start(root: &Path, groups: u64) -> Result<Vec<Host>> {
     let mut params = CertificateParams::default();
     params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
     let authority = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
-    let (mut hosts, mut directory) = (Vec::new(), Directory::default());
+    let mut hosts = Vec::new();
+    let mut directory = Directory::default();
     for node in (0..3).map(NodeId) {
-        let (key, listen) = (KeyPair::generate()?, net::TcpListener::bind("127.0.0.1:0")?.local_addr()?);
+        let key = KeyPair::generate()?;
+        let listen = net::TcpListener::bind("127.0.0.1:0")?.local_addr()?;
         let config = Config {
             node,
             listen,
@@ -80,8 +82,8 @@ async fn start(root: &Path, groups: u64) -> Result<Vec<Host>> {
             .insert(GroupId(group), (0..3).map(|place| NodeId((group + place) as u32 % 3)).collect());
     }
     hosts.iter().for_each(|host| host.set_directory(directory.clone()));
-    let (started, voting) =
-        (Instant::now(), |host: &Host| host.replicas().iter().filter(|it| !it.recovering).count());
+    let started = Instant::now();
+    let voting = |host: &Host| host.replicas().iter().filter(|it| !it.recovering).count();
     while hosts.iter().any(|host| voting(host) < groups as usize) {
         if started.elapsed() > 6 * TIMEOUT {
             return Err("the groups did not grow".into());
@@ -93,7 +95,8 @@ async fn start(root: &Path, groups: u64) -> Result<Vec<Host>> {
 
 async fn measure(hosts: &[Host], groups: u64, rate: u64, bytes: usize) -> Result<()> {
     let entry = Entry { head: vec![1; 64].into(), body: vec![2; bytes].into() };
-    let (started, cpu_before) = (Instant::now(), cpu_seconds());
+    let started = Instant::now();
+    let cpu_before = cpu_seconds();
     let drivers = (0..groups).map(|group| {
         tokio::spawn(drive(hosts[group as usize % 3].clone(), GroupId(group), rate, entry.clone()))
     });
@@ -102,7 +105,8 @@ async fn measure(hosts: &[Host], groups: u64, rate: u64, bytes: usize) -> Result
         latencies.extend(driven?);
     }
     tokio::time::sleep_until((started + RUN).into()).await;
-    let (seconds, cpu) = (started.elapsed().as_secs_f64(), cpu_seconds() - cpu_before);
+    let seconds = started.elapsed().as_secs_f64();
+    let cpu = cpu_seconds() - cpu_before;
     let entries = latencies.len() as f64;
     print!("{groups:6} {:10.0} {bytes:9} {:7.3}", entries / seconds, cpu / seconds);
     if !latencies.is_empty() {
@@ -118,12 +122,15 @@ async fn measure(hosts: &[Host], groups: u64, rate: u64, bytes: usize) -> Result
 
 /// Proposes at a fixed rate, whether or not earlier entries have been answered.
 async fn drive(host: Host, group: GroupId, rate: u64, entry: Entry) -> io::Result<Vec<Duration>> {
-    let (started, phase) = (tokio::time::Instant::now(), rand::random::<f64>());
+    let started = tokio::time::Instant::now();
+    let phase = rand::random::<f64>();
     let mut proposals = Vec::new();
     for number in 0..rate * RUN.as_secs() {
         tokio::time::sleep_until(started + Duration::from_secs_f64((number as f64 + phase) / rate as f64))
             .await;
-        let (host, entry, sent) = (host.clone(), entry.clone(), Instant::now());
+        let host = host.clone();
+        let entry = entry.clone();
+        let sent = Instant::now();
         proposals.push(tokio::spawn(async move {
             host.propose(group, entry, TIMEOUT).await.map(|_| sent.elapsed())
         }));

@@ -1,4 +1,4 @@
-//! The types that a user of the crate sees.
+//! The types and traits that a user of the crate sees.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -12,9 +12,11 @@ use serde::{Deserialize, Deserializer, Serialize};
 /// The most that an entry's head and body may hold together. A larger one is refused.
 pub const MAX_ENTRY_BYTES: usize = 32 << 20;
 
+/// The number of a node, unique in its cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u32);
 
+/// The number of a Raft group, unique in its cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId(pub u64);
 
@@ -38,16 +40,18 @@ pub fn node_name(node: NodeId) -> String {
 /// The SHA-256 hash of the public key in a node's certificate, as its `SubjectPublicKeyInfo`.
 pub type KeyPin = [u8; 32];
 
-/// Each member's key. Every node holds the authority's key, so a certificate alone does not show who is a member.
-/// A cluster has no pins until its format version is raised to 2, and takes any of the authority's certificates.
+/// The public key of each member, by its hash.
+///
+/// Every node holds the authority's key, so a certificate alone does not show who is a member. A cluster has
+/// no pins until its format version is raised to 2, and until then takes any of the authority's certificates.
 pub type Pins = BTreeMap<NodeId, KeyPin>;
 
 /// One command in a group's log.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Entry {
-    /// Encrypted at rest.
+    /// The part that is encrypted at rest.
     pub head: Bytes,
-    /// Stored as it is: for bulk data that is not secret, or is already encrypted.
+    /// The part that is stored as it is: bulk data that is not secret, or is already encrypted.
     pub body: Bytes,
 }
 
@@ -69,30 +73,40 @@ impl fmt::Debug for Entry {
     }
 }
 
-/// Finishes a checkpoint on a background thread. It may write or hard-link immutable, synced files that hold
-/// no secret into the given empty directory. The bytes that it returns are encrypted at rest.
+/// The slow half of [`Machine::checkpoint`], which runs on a background thread.
+///
+/// It may write or hard-link immutable, synced files that hold no secret into the given empty directory. The
+/// bytes that it returns are the rest of the state, and are encrypted at rest.
 pub type Checkpointer = Box<dyn FnOnce(&Path) -> io::Result<Vec<u8>> + Send>;
 
-/// A group's deterministic state.
+/// A group's deterministic state machine. Each replica has one.
 ///
-/// An error stops this replica. `InvalidData`, `UnexpectedEof` and `NotFound` say that stored data is damaged, and
-/// the replica is rebuilt from the others. `Unsupported` says that this build cannot go on from sound data, and the
-/// replica stays halted with its files. Any other is the disk's failure, after which it is opened again.
+/// An error stops this replica, and its kind says what follows. `InvalidData`, `UnexpectedEof` and `NotFound`
+/// say that stored data is damaged, and the replica is rebuilt from the others. `Unsupported` says that this
+/// build cannot go on from sound data, and the replica stays halted with its files. Any other is the disk's
+/// failure, after which the replica is opened again.
 pub trait Machine: Send + 'static {
+    /// Applies the committed entry at `index`, and returns the reply for its proposer. Every replica must
+    /// reach the same state and reply.
     fn apply(&mut self, index: u64, entry: &Entry) -> io::Result<Bytes>;
-    /// An error here fails the query alone.
+    /// Answers a read from the state as it is. An error here fails the query alone.
     fn query(&self, query: &[u8]) -> io::Result<Bytes>;
     /// Quickly freezes the state as of the last applied entry. One checkpoint runs at a time.
     fn checkpoint(&mut self) -> Checkpointer;
     /// Asks for a checkpoint sooner than the log's size and age would.
     fn wants_checkpoint(&self) -> bool;
-    /// The lowest index whose entry [`Host::entry`](crate::Host::entry) must still return.
+    /// The lowest index whose entry [`Host::entry`](crate::Host::entry) must still return. The log is kept
+    /// from there on, so a machine can use it as a queue.
     fn oldest_needed(&self) -> Option<u64>;
     /// Whether `apply` or `query` may read the disk, and so must not run on an async worker.
     fn blocks(&self) -> bool;
 }
 
+/// The factory of a node's state machines.
 pub trait Machines: Send + Sync + 'static {
+    /// Makes the machine of `group`: an empty one, or one restored from a checkpoint, which is the bytes that
+    /// its [`Checkpointer`] returned and the directory that it filled.
+    ///
     /// `work_dir` is empty scratch space on the same filesystem. A checkpoint's directory may be deleted once
     /// this returns, so hard-link what is needed into `work_dir`.
     fn open(
@@ -103,10 +117,14 @@ pub trait Machines: Send + Sync + 'static {
     ) -> io::Result<Box<dyn Machine>>;
 }
 
-/// Where nodes are, and where groups should be. A recovery that its group's own members cannot vouch for relies
-/// on it too.
+/// The cluster's placement: where nodes are, and where groups should be.
+///
+/// The user keeps it in one of the groups, its *source*, and passes each version to
+/// [`Host::set_directory`](crate::Host::set_directory). Leaders move their groups toward it. A recovery also
+/// checks a doubtful membership against it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directory {
+    /// Orders directories. A node never takes a lower one than it has.
     pub version: u64,
     /// `host:port` of each node.
     pub nodes: BTreeMap<NodeId, String>,
@@ -120,42 +138,55 @@ pub struct Directory {
     pub settled: BTreeSet<GroupId>,
     /// The group that the directory is read from, and whose recovery therefore cannot wait for a fresh one.
     pub source: Option<GroupId>,
-    /// Version 1's directory ends before this field.
+    /// The members' keys. In format version 1 the encoded directory ends before this field.
     #[serde(skip_serializing_if = "Pins::is_empty", deserialize_with = "unless_at_end")]
     pub pins: Pins,
 }
 
-/// A directory is the last thing in its file or message, and both are authenticated. So the only error is its end.
+/// Reads the pins, or none if the input ends first. A directory is the last thing in its file or message, and
+/// both are authenticated, so no other error can occur.
 fn unless_at_end<'de, D: Deserializer<'de>>(from: D) -> Result<Pins, D::Error> {
     Ok(Pins::deserialize(from).unwrap_or_default())
 }
 
 impl Directory {
+    /// The group's wanted voters, or none if the group is not listed.
     pub(crate) fn wanted(&self, group: GroupId) -> &[NodeId] {
         self.groups.get(&group).map_or(&[], Vec::as_slice)
     }
 }
 
+/// What a [`Host`](crate::Host) starts with.
 #[derive(Clone)]
 pub struct Config {
+    /// This node. A data directory belongs to the node that first used it.
     pub node: NodeId,
+    /// The socket address on which to accept other nodes' connections.
     pub listen: SocketAddr,
     /// The `host:port` at which other nodes reach this one.
     pub address: String,
     /// Addresses to ask for a directory.
     pub seeds: Vec<String>,
+    /// Where logs and checkpoints are kept. It is created if missing, and locked while the node runs.
     pub data_dir: PathBuf,
-    /// This node's own directory in storage that a reboot clears, outside `data_dir`.
+    /// Where each replica keeps its *mark*, which shows that its disk has not gone back in time. It must be
+    /// this node's own directory, in storage that a reboot clears, outside `data_dir`.
     pub mark_dir: PathBuf,
+    /// The key under which entries' heads, checkpoint states and small files are encrypted.
     pub storage_key: [u8; 32],
+    /// The certificates of the authority that signs every node's.
     pub ca_pem: String,
+    /// This node's certificate chain. The first must hold its [`node_name`].
     pub cert_pem: String,
+    /// The private key of that certificate.
     pub key_pem: String,
     /// Whom to trust until a directory says, as when the data directory is empty.
     pub pins: Pins,
+    /// Intervals and timeouts. The default suits production.
     pub timing: Timing,
 }
 
+/// The intervals and limits that pace a node.
 #[derive(Clone, Debug)]
 pub struct Timing {
     /// How often a leader's node tells its followers' nodes that it is alive. A follower stands after six
@@ -180,6 +211,7 @@ impl Default for Timing {
     }
 }
 
+/// Why a proposal or a read has no reply. The variants differ in whether it is safe to propose again.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The entry was not appended, and never will be.
@@ -190,17 +222,23 @@ pub enum Error {
     Unknown(String),
 }
 
+/// One of this node's replicas, as an operator sees it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
+    /// The group that it is a replica of.
     pub group: GroupId,
     /// The leader, if this replica has heard from it lately.
     pub leader: Option<NodeId>,
     /// The voters of the committed membership. During a change, those on both sides of it.
     pub voters: Vec<NodeId>,
-    /// The directory's source moves no further until these nodes confirm its last move, or are removed.
+    /// For the directory's source: the nodes that have yet to confirm its last move. It moves no further
+    /// until they do, or are removed.
     pub awaited: Vec<NodeId>,
+    /// The Raft term of its stored vote.
     pub term: u64,
+    /// The index of the last entry that it has applied.
     pub applied: u64,
+    /// The size of its log on disk.
     pub log_bytes: u64,
     /// Not yet a full member: it is recovering, catching up as a learner, damaged or waiting for its disk.
     pub recovering: bool,

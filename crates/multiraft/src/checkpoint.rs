@@ -1,8 +1,9 @@
-//! A replica's checkpoints on disk.
+//! Checkpoints: a state machine's saved states, on disk.
 //!
-//! Each is a directory named for its last index, holding a `manifest`, the machine's encrypted `state`, and its
-//! `files`. The newest is for restart. An older one, before everything that the machine still needs from the
-//! log, is the Raft snapshot. Those between are there to take its place as the machine catches up.
+//! Each is a directory named for its last index, holding a `manifest`, the machine's encrypted `state`, and
+//! its `files`. A replica keeps several. A restart loads the newest. An older one, from before every entry
+//! that the machine still needs from the log, is the Raft snapshot. Those between take its place as the
+//! machine works through the log.
 
 use std::fs::{self, File};
 use std::io;
@@ -18,27 +19,32 @@ use crate::disk::{Disk, Scratch};
 use crate::log::Store;
 use crate::raft::{LogId, SnapshotMeta, StoredMembership};
 
+/// The description of a checkpoint, which is stored in it and sent ahead of it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Manifest {
+    /// The last entry that the state includes.
     pub last: LogId,
     pub membership: StoredMembership,
     /// Each file's name and length.
     pub files: Vec<(String, u64)>,
 }
 
+/// A complete checkpoint on disk.
 #[derive(Clone)]
 pub(crate) struct Checkpoint {
     pub manifest: Manifest,
     pub dir: PathBuf,
+    /// When this process made or found it.
     pub seen_at: Instant,
-    /// What it takes to send it.
+    /// The size of its state and files, which is what it takes to send it.
     pub bytes: u64,
 }
 
-/// A checkpoint being written or received.
+/// A checkpoint that is being written or received, in scratch space. It is deleted if dropped unpublished.
 pub(crate) struct StagedCheckpoint(Scratch);
 
 impl Manifest {
+    /// The same facts, as `openraft` takes them.
     pub(crate) fn meta(&self) -> SnapshotMeta {
         SnapshotMeta { last_log_id: Some(self.last), last_membership: self.membership.clone() }
     }
@@ -71,6 +77,7 @@ impl Checkpoint {
         Ok(Self { manifest, dir, seen_at: Instant::now(), bytes })
     }
 
+    /// The index of the last entry that it includes.
     pub(crate) fn index(&self) -> u64 {
         self.manifest.last.index
     }
@@ -120,6 +127,7 @@ impl StagedCheckpoint {
         Ok(manifest)
     }
 
+    /// Renames it into the group's checkpoints, durably and all at once.
     pub(crate) fn publish(self, group_dir: &Path, manifest: Manifest) -> io::Result<Checkpoint> {
         let dir = group_dir.join("checkpoints").join(manifest.last.index.to_string());
         self.0.publish(&dir)?;

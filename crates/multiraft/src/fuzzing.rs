@@ -1,4 +1,5 @@
-//! The private parsers, with what must hold of each, for the targets in `fuzz/`.
+//! Entry points for the targets in `tools/fuzz`. Each runs one of the crate's private parsers, and asserts
+//! what must hold of it.
 
 use std::path::Path;
 
@@ -18,10 +19,12 @@ use crate::message::{Append, HeartbeatAck, RaftMessage, RecoveryStatus, Refusal,
 use crate::net::{Packet, frame};
 use crate::raft::{LogEntry, ReplicaId, Types, log_id};
 
-/// Whatever frames start `bytes` are written back as they were.
+/// Checks that whatever frames start `bytes` are written back as they were.
 pub fn frames(bytes: &[u8]) {
     let (sender, mut queue) = tokio::sync::mpsc::channel(bytes.len() + 1);
-    let (mut rest, mut whole, mut written) = (bytes, 0, Vec::new());
+    let mut rest = bytes;
+    let mut whole = 0;
+    let mut written = Vec::new();
     while let Ok(frame) = block_on(frame::read(&mut rest, || {})) {
         whole = bytes.len() - rest.len();
         join_append(&frame.1);
@@ -32,7 +35,7 @@ pub fn frames(bytes: &[u8]) {
     assert_eq!(written, bytes[..whole]);
 }
 
-/// An append's entries take its blobs in order, or it is refused.
+/// Checks that an append's entries take its blobs in order, or that it is refused.
 fn join_append(Packet { message, blobs }: &Packet) {
     if let Ok(Request::Raft { message: RaftMessage::Append(append), .. }) = decode(message) {
         let outline = encode(&append);
@@ -42,7 +45,7 @@ fn join_append(Packet { message, blobs }: &Packet) {
     }
 }
 
-/// Whatever decodes as a request or a reply survives another trip.
+/// Checks that whatever decodes as a request or a reply survives another round trip.
 pub fn message(bytes: &[u8]) {
     fn survives<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
         if let Ok(once) = decode::<T>(bytes).map(|value| encode(&value)) {
@@ -70,7 +73,10 @@ pub fn segment(dir: &Path, batches: &[Vec<u16>], is_newest: bool, harm: impl FnO
         let path = path_in(dir, first as u64);
         (std::fs::File::create(&path).expect("the folder is there"), path)
     };
-    let ((file, path), mut written, mut ends, mut offset) = (create(0), Vec::new(), vec![0], 0);
+    let (file, path) = create(0);
+    let mut written = Vec::new();
+    let mut ends = vec![0];
+    let mut offset = 0;
     for sizes in batches.iter().filter(|sizes| !sizes.is_empty()) {
         let entry = |(index, &size): (u64, &u16)| {
             let entry = Entry { head: index.to_string().into(), body: vec![index as u8; size.into()].into() };

@@ -1,4 +1,4 @@
-//! The handle on one node.
+//! The public handle on one node.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -35,7 +35,8 @@ impl Host {
     ///
     /// A damaged replica does not stop the start: its group rebuilds it. A wrong key or a newer format does.
     pub async fn start(config: Config, machines: Arc<dyn Machines>) -> io::Result<Host> {
-        let (address, disk) = (config.listen, Disk::open(&config)?);
+        let address = config.listen;
+        let disk = Disk::open(&config)?;
         let node = Node::new(config, machines, disk.clone())?;
         let context = &node.context;
         let listener = net::bind(address).await?;
@@ -71,6 +72,7 @@ impl Host {
         self.context().directory.set_fresh();
     }
 
+    /// The newest directory that this node has, which may have come from its disk or from another node.
     pub fn directory(&self) -> Arc<Directory> {
         self.context().directory.get()
     }
@@ -90,7 +92,8 @@ impl Host {
         self.node.router.send(group, Operation::Read(query, None), timeout).await
     }
 
-    /// As [`Self::read`], but the leader answers only if it would take an entry that has this need.
+    /// As [`Self::read`], but the leader answers only if its group's disks have room for an entry that has
+    /// `need`.
     pub async fn probe(
         &self,
         group: GroupId,
@@ -102,9 +105,11 @@ impl Host {
         self.node.router.send(group, Operation::Read(query, Some(need)), timeout).await
     }
 
-    /// Sets, once, the disk's reserve and what says which entries must leave it alone. That must not block.
+    /// Sets how much free space to keep on the disk, and the rule that says which entries may not use it. The
+    /// rule is set once, and must not block.
     ///
-    /// A leader refuses an entry with [`NO_ROOM`](crate::NO_ROOM) unless a quorum of its voters meets the need.
+    /// A leader refuses an entry with [`NO_ROOM`](crate::NO_ROOM) unless a quorum of its voters meets the
+    /// need.
     pub fn keep_reserve(
         &self,
         reserve_bytes: u64,
@@ -130,6 +135,7 @@ impl Host {
         self.context().replicas.watch_leading()
     }
 
+    /// The status of each replica on this node's disk, running or not.
     pub fn replicas(&self) -> Vec<ReplicaStatus> {
         self.context()
             .replicas
@@ -146,8 +152,10 @@ impl Host {
         matches!(self.context().replicas.state(group), Some(SlotState::Stranded))
     }
 
-    /// Whether a quorum of the group's voters is in service on other nodes than `node`, by the newest membership that
-    /// its wanted nodes tell of. It asks in two rounds, each of at most `timeout`.
+    /// Whether the group could do without `node`: a quorum of its voters is in service on other nodes.
+    ///
+    /// It first asks the group's wanted nodes for the newest membership, and then asks that one's voters.
+    /// Each of the two rounds takes at most `timeout`.
     pub async fn has_quorum_without(&self, group: GroupId, node: NodeId, timeout: Duration) -> bool {
         let ask = async |other| {
             tokio::time::timeout(timeout, recovery::status_of(self.context(), other, group)).await.ok()?.ok()
@@ -186,8 +194,8 @@ impl Host {
         self.node.mark_format(version).await.map(|()| self.context().net.own_key())
     }
 
-    /// A node's key, if it answers in time that it offers this format version. With `mark`, it has then marked its
-    /// data directory too.
+    /// Asks a node whether it offers this format version, and returns its key if it says so in time. With
+    /// `mark`, it has then marked its data directory too.
     pub async fn agrees_to(
         &self,
         node: NodeId,
@@ -202,12 +210,13 @@ impl Host {
         tokio::time::timeout(timeout, message::call(&self.context().net, node, &question)).await.ok()?.ok()
     }
 
-    /// Sets, once, what answers other nodes' [`Host::call`]s. It must not block.
+    /// Sets the handler of other nodes' [`Host::call`]s. It is set once, and must not block.
     pub fn answer_calls(&self, answer: impl Fn(Bytes) -> Option<Bytes> + Send + Sync + 'static) {
         _ = self.node.call_handler.set(Box::new(answer));
     }
 
-    /// Another node's answer, if it has one in time. No group is involved.
+    /// Sends bytes to another node's [handler](Self::answer_calls), and returns its answer if there is one in
+    /// time. No group is involved.
     pub async fn call(&self, node: NodeId, call: Bytes, timeout: Duration) -> Option<Bytes> {
         let reply = self.context().net.call(
             node,

@@ -1,4 +1,5 @@
-//! What a node's storage key opens, for checking what an operator can learn from its own disks.
+//! Decrypts a node's files with its storage key, so that a check can see all that an operator could learn
+//! from its own disks.
 
 use std::fs::File;
 use std::io;
@@ -13,7 +14,8 @@ use crate::log::{Codec, Meta};
 /// The plaintext in one file of a data directory, by log index: the heads of a segment's entries, or a
 /// checkpoint's state. Other files hold none. It changes nothing, and stops at the first damaged entry.
 pub fn decrypt_file(storage_key: &[u8; 32], path: &Path) -> io::Result<Vec<(u64, Bytes)>> {
-    let (cipher, folder) = (Cipher::new(storage_key), path.parent().unwrap_or(path));
+    let cipher = Cipher::new(storage_key);
+    let folder = path.parent().unwrap_or(path);
     if path.ends_with("state") {
         let index = folder.file_name().and_then(|name| name.to_str()?.parse().ok()).unwrap_or(0);
         return Ok(vec![(index, files::read(&cipher, path)?)]);
@@ -21,8 +23,10 @@ pub fn decrypt_file(storage_key: &[u8; 32], path: &Path) -> io::Result<Vec<(u64,
         return Ok(Vec::new());
     }
     let meta: Meta = files::read(&cipher, &folder.with_file_name("meta"))?;
-    let (codec, file) = (Codec { cipher: &cipher, salt: meta.salt }, File::open(path)?);
-    let (mut heads, mut offset) = (Vec::new(), 0);
+    let codec = Codec { cipher: &cipher, salt: meta.salt };
+    let file = File::open(path)?;
+    let mut heads = Vec::new();
+    let mut offset = 0;
     while let Some(header) = codec.header(&file, offset)? {
         let Ok(entry) = codec.entry(&file, offset, header.id.index) else { break };
         if let EntryPayload::Normal(entry) = entry.payload {

@@ -26,7 +26,7 @@
 //!
 //! `inspect` and `fuzzing` read the same formats from outside a running node.
 //!
-//! Sockets are opened only in `net`. Files are touched only in `disk`, `log`, `checkpoint`, `inspect` and
+//! Sockets are opened only in `net`. A running node touches files only in `disk`, `log`, `checkpoint` and
 //! `replica::snapshot`.
 
 #![warn(missing_docs, unreachable_pub)]

@@ -1,4 +1,8 @@
-//! What nodes say to each other. Every reply is a `Result<T, Refusal>`, where the request determines `T`.
+//! The requests that nodes send each other, and their replies.
+//!
+//! Every reply is a `Result<T, Refusal>`, where the request determines `T`. Bulk data travels beside a
+//! message, as the *blobs* of its [`Packet`]. The encoding depends on the order of fields and variants, so
+//! that must never change.
 
 use std::time::Duration;
 
@@ -13,79 +17,91 @@ use crate::checkpoint::Manifest;
 use crate::net::{CallError, ConnectionClass, Net, Packet};
 use crate::raft::{LogEntry, LogId, Membership, ReplicaId, StoredMembership, Types, Vote};
 
+/// Every call that one node can make of another.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Answered with a `SystemTime`.
+    /// Asks for the node's wall clock. Answered with a `SystemTime`.
     Clock,
-    /// Answered with a `Directory`.
+    /// Asks for the node's directory. Answered with a `Directory`.
     Directory,
-    /// "I lead these groups." Answered with a `Result<HeartbeatAck, Refusal>` for each. The reply's blob is the node's
-    /// `Room`, which 0.1.0 neither sends nor reads.
+    /// One tick's heartbeats for this node's followers. Answered with a `Result<HeartbeatAck, Refusal>` for
+    /// each. The reply's blob is the node's `Room`, which 0.1.0 neither sends nor reads.
     Heartbeats(Vec<Heartbeat>),
-    /// Answered with the `RecoveryStatus` of whichever replica of the group the node has.
-    RecoveryStatus {
-        group: GroupId,
-        asker: NodeId,
-    },
-    /// Makes an empty learner. Answered with its `ReplicaId`.
+    /// Asks where the node's replica of the group stands, whatever its identity. Answered with a
+    /// `RecoveryStatus`.
+    RecoveryStatus { group: GroupId, asker: NodeId },
+    /// A leader's order to create an empty learner. Answered with its `ReplicaId`.
     AddLearner(GroupId, CommittedMembers),
-    /// The blobs are the entry's head and body. The reply's blob is the machine's.
+    /// A proposal for the group's leader. The blobs are the entry's head and body. The reply's blob is the
+    /// machine's.
     Propose(Forward),
-    /// The blob is the query. The reply's blob is the machine's. A second blob is a `Need` that the group's disks
-    /// must meet, which 0.1.0 ignores.
+    /// A linearizable read for the group's leader. The blob is the query. The reply's blob is the machine's.
+    /// A second blob is a `Need` that the group's disks must meet, which 0.1.0 ignores.
     Read(Forward),
-    Raft {
-        group: GroupId,
-        to: ReplicaId,
-        message: RaftMessage,
-    },
-    /// The blob is for the program that runs the node, and the reply's blob is from it.
+    /// A message of the Raft protocol, for one replica.
+    Raft { group: GroupId, to: ReplicaId, message: RaftMessage },
+    /// A call between the programs that run the nodes. The blob and the reply's blob are theirs.
     Call,
-    /// Answered with whether the node keeps any files of the group, damaged ones included.
+    /// Asks whether the node keeps any files of the group, damaged ones included. Answered with a `bool`.
     HasFiles(GroupId),
-    /// "Will you use this format version?" With `mark`, a node that will first marks its data directory. Answered with
-    /// the node's `KeyPin`. Release 0.1.0 calls this a bad request, which is its no.
-    Format {
-        version: u8,
-        mark: bool,
-    },
+    /// Asks whether the node will use this format version. With `mark`, a node that will first marks its data
+    /// directory. Answered with the node's `KeyPin`. Release 0.1.0 refuses this as a bad request, which
+    /// counts as a no.
+    Format { version: u8, mark: bool },
 }
 
+/// The envelope of a proposal or a read that is sent to another node.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Forward {
     pub group: GroupId,
+    /// How long the receiver may try.
     pub timeout: Duration,
     /// Nodes that the sender cannot reach. If one of them leads, the receiver passes the request on.
     pub unreachable: Vec<NodeId>,
 }
 
+/// Raft's own calls.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum RaftMessage {
     Append(Append),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
+    /// A leader's notice that it hands over the lead.
     Transfer(TransferLeaderRequest<Types>),
-    Snapshot { transfer: u64, step: SnapshotStep },
+    /// One step of sending a snapshot. All steps of one attempt have the same random `transfer`.
+    Snapshot {
+        transfer: u64,
+        step: SnapshotStep,
+    },
 }
 
+/// The steps of sending a snapshot, in their order.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum SnapshotStep {
+    /// Announces the snapshot, and replaces any that was arriving.
     Begin(Manifest),
     /// The blob continues the machine's state.
     State,
     /// The blob continues the manifest's file at this position.
     File(usize),
+    /// Says that all has been sent, by the leader that has this vote.
     Install(Vote),
 }
 
+/// Why a request has no answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub(crate) enum Refusal {
+    /// The node has no such replica, or only one that is damaged or stranded. Whatever it acknowledged counts
+    /// as forgotten.
     #[error("the node has no such replica")]
     Empty,
+    /// Nothing was done, but a later request may succeed.
     #[error("the replica cannot take part just now")]
     Unavailable,
+    /// The replica does not lead. It names the leader's node if it knows it.
     #[error("no leader was found")]
     NotLeader(Option<NodeId>),
+    /// The request never left this node.
     #[error("the node cannot be reached")]
     NotSent,
     /// Nothing was done, and asking again will not help.
@@ -96,34 +112,40 @@ pub(crate) enum Refusal {
     Unknown(String),
 }
 
+/// A leader's word to one follower that it still leads.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub group: GroupId,
     pub to: ReplicaId,
+    /// The leader's vote, which gives its term and identity.
     pub vote: Vote,
 }
 
+/// A follower's answer to a [`Heartbeat`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct HeartbeatAck {
-    /// Whether the replica's stored vote is the claimed one.
+    /// Whether the follower's stored vote is the leader's.
     pub follows: bool,
     /// Whether it could take over: it is recovered, and its disk works.
     pub fit: bool,
+    /// The last index that it has applied.
     pub applied: Option<u64>,
 }
 
-/// Where a replica stands, as a recovering one needs to know it.
+/// What a replica tells a recovering one about itself.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RecoveryStatus {
     pub id: ReplicaId,
     pub term: u64,
     /// Its own log's last entry, synced or not.
     pub last: Option<LogId>,
+    /// The newest in its log, committed or not.
     pub membership: StoredMembership,
     /// Whether it votes or leads. A mere learner's log proves nothing about what was committed.
     pub counts: bool,
     /// Whether its own disk may be an old copy.
     pub recovering: bool,
+    /// The members as of the last entry that it has applied, by which the asker can tell that it was removed.
     pub committed: CommittedMembers,
 }
 
@@ -143,6 +165,7 @@ pub(crate) struct Append {
     entries: Vec<(LogId, PayloadKind)>,
 }
 
+/// An entry's payload, less the head and body.
 #[derive(Serialize, Deserialize)]
 enum PayloadKind {
     Blank,
@@ -151,6 +174,7 @@ enum PayloadKind {
 }
 
 impl Append {
+    /// Takes an append apart for sending. Each normal entry gives two blobs: its head and its body.
     pub(crate) fn split(request: AppendEntriesRequest<Types>) -> (Self, Vec<Bytes>) {
         let mut blobs = Vec::with_capacity(2 * request.entries.len());
         let outline = |entry: LogEntry| match entry.payload {
@@ -173,6 +197,7 @@ impl Append {
         )
     }
 
+    /// The reverse of [`Self::split`].
     pub(crate) fn join(self, blobs: Vec<Bytes>) -> Result<AppendEntriesRequest<Types>, Refusal> {
         let mut blobs = blobs.into_iter();
         let fill = |(log_id, outline)| {
@@ -195,18 +220,22 @@ impl Append {
     }
 }
 
+/// Takes a message's next blob, or refuses the message for lacking it.
 pub(crate) fn next_blob(blobs: &mut impl Iterator<Item = Bytes>) -> Result<Bytes, Refusal> {
     blobs.next().ok_or_else(|| Refusal::Failed("a message lacks a part".into()))
 }
 
+/// Encodes a value as a blob. That is how a message is extended: an older release ignores extra blobs.
 pub(crate) fn to_blob(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("a plain value can be encoded").into()
 }
 
+/// A reply without blobs.
 pub(crate) fn reply<T: Serialize>(result: Result<T, Refusal>) -> Packet {
     Packet::new(&result, Vec::new())
 }
 
+/// A reply that cannot be read leaves the outcome unknown.
 pub(crate) fn decode_reply<T: DeserializeOwned>(reply: &Packet) -> Result<T, Refusal> {
     postcard::from_bytes(&reply.message).map_err(|error| Refusal::Unknown(format!("a bad reply: {error}")))?
 }

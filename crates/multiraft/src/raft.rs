@@ -1,4 +1,5 @@
-//! How this crate instantiates `openraft`.
+//! The types and the configuration with which this crate instantiates `openraft`, and helpers for
+//! memberships.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -10,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Entry, NodeId, Timing};
 
+/// The leader's lease, as Raft itself enforces it.
+const LEASE_TICKS: u64 = 3;
+
 openraft::declare_raft_types!(
     pub(crate) Types:
         D = Entry,
@@ -19,16 +23,22 @@ openraft::declare_raft_types!(
         LeaderId = openraft::impls::leader_id_std::LeaderId<u64, ReplicaId>,
 );
 
+/// An entry's term and index. A later term compares higher, whatever the index.
 pub(crate) type LogId = alias::LogIdOf<Types>;
+/// An entry as Raft sees it: a user's [`Entry`], a membership or a blank, with its [`LogId`].
 pub(crate) type LogEntry = alias::EntryOf<Types>;
+/// A term, the replica voted for in it, and whether that one is known to have won.
 pub(crate) type Vote = alias::VoteOf<Types>;
+/// A group's voters and learners. During a change it is *joint*, and has two sets of voters.
 pub(crate) type Membership = alias::MembershipOf<Types>;
+/// A membership, and the entry that introduced it.
 pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
+/// A change of membership that a leader can propose.
 pub(crate) type Change = ChangeMembers<ReplicaId, MemberInfo>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 
-/// A replica's identity. A node whose disk comes back empty or damaged gets a new one, so it can never be
-/// mistaken for the voter that it was.
+/// A replica's identity, which is what Raft knows a member by. A node whose disk comes back empty or damaged
+/// gets a new one, so it can never be mistaken for the voter that it was.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct ReplicaId {
     pub node: NodeId,
@@ -36,9 +46,10 @@ pub(crate) struct ReplicaId {
 }
 
 impl ReplicaId {
-    /// Never a replica: a vote for it spends a term's vote without backing anyone.
+    /// An identity that no replica has. Voting for it uses up a term's vote without backing anyone.
     pub(crate) const NOBODY: Self = Self { node: NodeId(0), nonce: 0 };
 
+    /// A random identity on `node`.
     pub(crate) fn fresh(node: NodeId) -> Self {
         Self { node, nonce: rand::random_range(1..=u64::MAX) }
     }
@@ -50,7 +61,7 @@ impl fmt::Display for ReplicaId {
     }
 }
 
-/// What a membership holds beside each identity.
+/// What a membership stores with each member. It is the same for all of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct MemberInfo {
     /// The nodes that have yet to confirm the group's last move.
@@ -71,14 +82,17 @@ pub(crate) fn is_quorum(membership: &Membership, agree: impl Fn(&ReplicaId) -> b
     !halves.is_empty() && halves.iter().all(|half| is_majority(half, &agree))
 }
 
+/// Whether more than half of `voters` agree.
 pub(crate) fn is_majority(voters: &BTreeSet<ReplicaId>, agree: impl Fn(&ReplicaId) -> bool) -> bool {
     2 * voters.iter().filter(|id| agree(id)).count() > voters.len()
 }
 
+/// Whether `id` is a quorum by itself.
 pub(crate) fn is_alone(stored: &StoredMembership, id: ReplicaId) -> bool {
     is_quorum(stored.membership(), |voter| *voter == id)
 }
 
+/// Whether `id` votes, in either half if the membership is joint.
 pub(crate) fn is_voter(membership: &Membership, id: ReplicaId) -> bool {
     membership.get_joint_config().iter().any(|half| half.contains(&id))
 }
@@ -102,10 +116,13 @@ pub(crate) fn weight(entry: &LogEntry) -> usize {
     }
 }
 
-/// Raft's own timers are off: the node's pulse decides when to stand and when to send a heartbeat. What is
-/// left of the timeouts is the lease, within which a follower backs no other candidate.
+/// The configuration of every group.
+///
+/// Raft's own timers are off: the node's ticker decides when to stand for election and when to send a
+/// heartbeat. The election timeout still serves as the leader's lease, within which a follower backs no other
+/// candidate.
 pub(crate) fn config(timing: &Timing) -> openraft::Config {
-    let lease_ms = (3 * timing.tick.as_millis() as u64).max(3);
+    let lease_ms = (LEASE_TICKS * timing.tick.as_millis() as u64).max(3);
     openraft::Config {
         election_timeout_max: lease_ms,
         election_timeout_min: lease_ms - 1,

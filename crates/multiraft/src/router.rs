@@ -1,6 +1,8 @@
-//! Carries a proposal or a read to its group's leader.
+//! Routes a proposal or a read to its group's leader, on whichever node that is.
 //!
-//! A proposal is tried again only while every earlier attempt is known to have appended nothing.
+//! It tries the leader that the local replica knows, then the last hint, and then each of the group's nodes.
+//! When all have been tried it backs off exponentially, and starts again. A proposal is tried again only
+//! while every earlier attempt is known to have appended nothing.
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
@@ -16,19 +18,26 @@ use crate::message::{Forward, Refusal, Request, decode_reply, next_blob, to_blob
 use crate::net::{ConnectionClass, Packet};
 use crate::replica::Context;
 
+/// The backoff after the first round in which no node took the operation. It doubles with each round.
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
+/// The limit of that backoff, which is short beside an election.
 const LONGEST_PAUSE: Duration = Duration::from_millis(40);
 /// Keeps a deadline within what `Instant` can hold.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+/// The share of the time left that another node is given. It gives up a little sooner than this one, so that
+/// a definite refusal arrives in time.
+const FORWARDED_SHARE: f64 = 0.9;
 
+/// What a caller wants of a group's leader.
 pub(crate) enum Operation {
     Propose(Entry),
-    /// With a need, the leader answers only if it would admit an entry that has it.
+    /// A query. With a need, the leader answers only if it would admit an entry that has it.
     Read(Bytes, Option<Need>),
 }
 
 type NeedOf = Box<dyn Fn(GroupId, &Entry) -> Option<Need> + Send + Sync>;
 
+/// A node's means of reaching any group's leader.
 pub(crate) struct Router {
     context: Arc<Context>,
     stop: CancellationToken,
@@ -44,6 +53,7 @@ impl Router {
         Self { context, stop, leaders: Mutex::default(), need_of: OnceLock::new() }
     }
 
+    /// Looks for the leader until `timeout`, and returns its machine's reply.
     pub(crate) async fn send(
         &self,
         group: GroupId,
@@ -53,9 +63,11 @@ impl Router {
         let context = &*self.context;
         let deadline = Instant::now() + timeout.min(LONGEST_TIMEOUT);
         let local_leader = || context.replicas.get(group).ok().and_then(|replica| replica.leader());
-        let (mut tried, mut hint, mut pause) =
-            (Vec::new(), self.leaders.lock().get(&group).copied(), FIRST_PAUSE);
-        let (mut last, mut unreachable) = (Refusal::NotLeader(None), Vec::new());
+        let mut tried = Vec::new();
+        let mut hint = self.leaders.lock().get(&group).copied();
+        let mut pause = FIRST_PAUSE;
+        let mut last = Refusal::NotLeader(None);
+        let mut unreachable = Vec::new();
         while !self.stop.is_cancelled() {
             let untried = |other: &NodeId| !tried.contains(other);
             let likely = local_leader().filter(untried).or(hint.take().filter(untried));
@@ -103,7 +115,8 @@ impl Router {
         Err(Error::Refused(format!("group {group}: {last}")))
     }
 
-    /// Does another node's operation. It goes one hop further if that node cannot reach the leader and this one can.
+    /// Serves an operation that another node sent. It goes one hop further if that node cannot reach the
+    /// leader and this one can.
     pub(crate) async fn receive(&self, forward: Forward, operation: Operation) -> Result<Bytes, Refusal> {
         let deadline = Instant::now() + forward.timeout;
         match self.attempt(self.context.node, forward.group, &operation, deadline, &[]).await {
@@ -118,6 +131,7 @@ impl Router {
         }
     }
 
+    /// Offers the operation once to `target`, which may be this node.
     async fn attempt(
         &self,
         target: NodeId,
@@ -141,11 +155,10 @@ impl Router {
                 }
             };
         }
-        let slot = timeout_at(deadline, context.net.reserve(target, ConnectionClass::Entries))
+        let permit = timeout_at(deadline, context.net.reserve(target, ConnectionClass::Entries))
             .await
             .map_err(|_| Refusal::NotSent)??;
-        // The other node gives up a little sooner, so that a definite refusal arrives in time.
-        let timeout = deadline.saturating_duration_since(Instant::now()).mul_f64(0.9);
+        let timeout = deadline.saturating_duration_since(Instant::now()).mul_f64(FORWARDED_SHARE);
         let forward = Forward { group, timeout, unreachable: unreachable.to_vec() };
         let request = match operation {
             Operation::Propose(Entry { head, body }) => {
@@ -157,8 +170,8 @@ impl Router {
             }
         };
         let late = |_| Refusal::Unknown(format!("node {target} did not answer in time"));
-        let reply = timeout_at(deadline, slot.send(request)).await.map_err(late)??;
+        let reply = timeout_at(deadline, permit.send(request)).await.map_err(late)??;
         decode_reply::<()>(&reply)?;
-        next_blob(&mut reply.blobs.into_iter()).map_err(|lack| Refusal::Unknown(lack.to_string()))
+        next_blob(&mut reply.blobs.into_iter()).map_err(|error| Refusal::Unknown(error.to_string()))
     }
 }

@@ -1,7 +1,8 @@
-//! Encryption at rest.
+//! Encryption at rest, with AES-256-GCM.
 //!
-//! A busy node seals more messages in a month than one AES-GCM key may take with random nonces. So each message
-//! draws 24 random bytes: half derive a key of its own, and half are the nonce.
+//! A busy node encrypts more messages in a month than one AES-GCM key may take with random nonces. So each
+//! message draws 24 random bytes: half derive a key of its own by HMAC, and half are the nonce. They follow
+//! the ciphertext and its tag.
 
 use std::io;
 
@@ -10,6 +11,7 @@ use aws_lc_rs::hmac;
 
 const RANDOM_BYTES: usize = 2 * NONCE_LEN;
 
+/// The storage key, ready for use.
 pub(crate) struct Cipher(hmac::Key);
 
 impl Cipher {
@@ -17,7 +19,7 @@ impl Cipher {
         Self(hmac::Key::new(hmac::HMAC_SHA256, key))
     }
 
-    /// `context` is authenticated, so a encrypted message cannot be moved elsewhere.
+    /// Encrypts one message. `context` is authenticated, so the result cannot be moved elsewhere.
     pub(crate) fn encrypt(&self, context: &[u8], plain: &[u8]) -> Vec<u8> {
         let random: [u8; RANDOM_BYTES] = rand::random();
         let (key, nonce) = self.derive(&random);
@@ -29,7 +31,8 @@ impl Cipher {
         encrypted
     }
 
-    /// Callers verify a checksum first, so a failure here means the wrong key, not damage.
+    /// Decrypts one message. Callers verify a checksum first, so a failure here means the wrong key, not
+    /// damage.
     pub(crate) fn decrypt(&self, context: &[u8], encrypted: &[u8]) -> io::Result<Vec<u8>> {
         let wrong = || io::Error::new(io::ErrorKind::InvalidInput, "was written under another storage key");
         let (message, random) = encrypted.split_last_chunk().ok_or_else(wrong)?;

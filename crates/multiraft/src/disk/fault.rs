@@ -1,4 +1,4 @@
-//! x
+//! The errors that stop a replica, sorted by what must be done about them.
 
 use std::io;
 use std::sync::Arc;
@@ -17,18 +17,19 @@ pub(crate) enum Fault {
     Failure,
     /// No more files could be opened. It is opened again shortly, and the disk is not to blame.
     OutOfFiles,
-    /// See [`Stranded`].
+    /// It is a sole voter without a mark. See [`Stranded`].
     Stranded,
     /// Its data is sound, but this build cannot go on from it. The disk is not to blame.
     Halted(String),
 }
 
-/// A sole voter may be an old copy of a founder whose group has since grown, and has nobody to ask.
+/// The error of a sole voter that starts without its mark. Its disk may be an old copy from when the group
+/// was founded, and the group may since have grown. It has no other member to ask.
 #[derive(Debug, thiserror::Error)]
 #[error("it is its group's only voter, and no mark vouches for its disk")]
 pub(crate) struct Stranded;
 
-/// Where the parts of one replica report the first error that stops it.
+/// A latch that keeps the first error of any part of one replica. Tripping it stops the replica.
 #[derive(Clone)]
 pub(crate) struct FaultLatch {
     group: GroupId,
@@ -41,6 +42,8 @@ impl FaultLatch {
         Self { group, disk, fault: watch::Sender::new(None) }
     }
 
+    /// Trips the latch, unless it has tripped already. A failure of the disk also puts the node out of
+    /// service.
     pub(crate) fn report(&self, error: &io::Error) {
         let fault = match error.get_ref() {
             Some(cause) if cause.is::<Stranded>() => Fault::Stranded,
@@ -57,17 +60,20 @@ impl FaultLatch {
         }
     }
 
+    /// Passes `result` through, and reports it if it is an error.
     pub(crate) fn check<T>(&self, result: io::Result<T>) -> io::Result<T> {
         result.inspect_err(|error| self.report(error))
     }
 
-    /// Ignores the errors that closing a replica causes, and returns the fault that came before.
+    /// Makes the latch ignore later errors, such as those that closing a replica causes. Returns the fault
+    /// that came before, or `Failure` if none did.
     pub(crate) fn silence(&self) -> Fault {
         let mut fault = Fault::Failure;
         self.fault.send_modify(|first| fault = first.get_or_insert(Fault::Failure).clone());
         fault
     }
 
+    /// Waits until the latch has tripped.
     pub(crate) async fn tripped(&self) {
         _ = self.fault.subscribe().wait_for(Option::is_some).await;
     }

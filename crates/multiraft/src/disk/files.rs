@@ -1,4 +1,5 @@
-//! Small encrypted files that are replaced whole, and directory operations that last through a power cut.
+//! Small encrypted files that are replaced whole, directory operations that last through a power cut, and the
+//! kinds of error that they give.
 //!
 //! Such a file is a format version, the encrypted value, and a checksum of both.
 
@@ -19,14 +20,17 @@ pub(crate) const FIRST_FORMAT: u8 = 1;
 /// `node` file carries it, which keeps older builds from starting.
 const LATEST_FORMAT: u8 = 2;
 
+/// CRC-32C.
 pub(crate) fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
+/// An error which says that stored data is wrong.
 pub(crate) fn damage(what: impl Display) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, what.to_string())
 }
 
+/// Whether stored data is wrong or missing, as opposed to the disk failing to deliver it.
 pub(crate) fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound)
 }
@@ -41,6 +45,7 @@ pub(crate) fn is_misuse(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported)
 }
 
+/// Adds a path to an error's message, and keeps its kind.
 pub(crate) fn at(path: &Path, error: io::Error) -> io::Error {
     if is_out_of_files(&error) {
         // The path is not to blame, and naming it would lose the error's number.
@@ -57,6 +62,7 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     postcard::from_bytes(bytes).map_err(damage)
 }
 
+/// Reads a file that [`write()`] or [`replace`] made.
 pub(crate) fn read<T: DeserializeOwned>(cipher: &Cipher, path: &Path) -> io::Result<T> {
     read_with_version(cipher, path).map(|(_, value)| value)
 }
@@ -91,10 +97,12 @@ fn write_as(version: u8, cipher: &Cipher, path: &Path, value: &impl Serialize) -
     write_synced(path, &bytes)
 }
 
+/// Replaces a file atomically and durably: after a crash it holds the old value or the new.
 pub(crate) fn replace(cipher: &Cipher, path: &Path, value: &impl Serialize) -> io::Result<()> {
     replace_as(FIRST_FORMAT, cipher, path, value)
 }
 
+/// As [`replace`], in the given format version.
 pub(crate) fn replace_as(
     version: u8,
     cipher: &Cipher,
@@ -112,6 +120,7 @@ pub(crate) fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
     file.sync_data()
 }
 
+/// Renames, and syncs the directory of the new name.
 pub(crate) fn rename(from: &Path, to: &Path) -> io::Result<()> {
     fs::rename(from, to).map_err(|error| at(from, error))?;
     sync_dir(to.parent().expect("a path under the data directory"))
@@ -121,11 +130,13 @@ pub(crate) fn sync_dir(dir: &Path) -> io::Result<()> {
     File::open(dir)?.sync_all()
 }
 
+/// Makes `dir` an empty directory, whatever was there.
 pub(crate) fn empty_dir(dir: &Path) -> io::Result<()> {
     unless_missing(fs::remove_dir_all(dir))?;
     fs::create_dir(dir)
 }
 
+/// Counts a deletion of what does not exist as a success.
 pub(crate) fn unless_missing(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

@@ -1,4 +1,6 @@
-//! A node's disk: its directories, the threads that wait for it, and whether it works.
+//! A node's disk: the layout of its data directory, the threads that wait for it, and whether it works.
+//!
+//! `docs/replication.md` lists the files.
 
 mod cipher;
 mod fault;
@@ -20,21 +22,34 @@ pub(crate) use space::{Room, Space};
 
 use crate::api::{Config, GroupId, NodeId};
 
+/// The most logs that write and sync at once.
+const SYNC_THREADS: usize = 3;
+/// The most reads of logs and machines at once.
+const READ_THREADS: usize = 2;
+/// The most checkpoints, snapshot writes and deletions at once.
+const BACKGROUND_THREADS: usize = 2;
+/// The size of the test write that shows that a failed disk works again.
+const PROBE_BYTES: usize = 64 << 10;
+
+/// A locked data directory, which all of a node's replicas share.
 pub(crate) struct Disk {
     root: PathBuf,
     mark_dir: PathBuf,
     lock: File,
     /// The format version that the directory is marked with.
     format: parking_lot::Mutex<u8>,
+    /// Encrypts under the storage key.
     pub cipher: Cipher,
-    /// Writes that an acknowledgement waits for.
+    /// The threads for writes that an acknowledgement waits for. A job that runs too long here means a hung
+    /// disk.
     pub syncs: Pool,
-    /// Reads of the log, and machines that read the disk.
+    /// The threads for reads of the log, and for machines that read the disk.
     pub reads: Pool,
-    /// Checkpoints, snapshots and deletions.
+    /// The threads for checkpoints, snapshots and deletions.
     pub background: Pool,
     /// Bytes of entries that all logs together hold in memory.
     pub cached_bytes: AtomicUsize,
+    /// Whether an operation has failed, and no test write has succeeded since.
     failing: AtomicBool,
     pub space: Space,
     timeout: Duration,
@@ -56,9 +71,9 @@ impl Disk {
             lock,
             format: files::FIRST_FORMAT.into(),
             cipher: Cipher::new(&config.storage_key),
-            syncs: Pool::new("disk-sync", 3)?,
-            reads: Pool::new("disk-read", 2)?,
-            background: Pool::new("disk-chore", 2)?,
+            syncs: Pool::new("disk-sync", SYNC_THREADS)?,
+            reads: Pool::new("disk-read", READ_THREADS)?,
+            background: Pool::new("disk-chore", BACKGROUND_THREADS)?,
             cached_bytes: AtomicUsize::new(0),
             failing: AtomicBool::new(false),
             space: Space::default(),
@@ -71,6 +86,7 @@ impl Disk {
         Ok(Arc::new(disk))
     }
 
+    /// Checks the `node` file against this node and this key, or writes it if there is none.
     fn check_owner(&self, node: NodeId) -> io::Result<()> {
         let path = self.root.join("node");
         match files::read_with_version::<NodeId>(&self.cipher, &path) {
@@ -90,7 +106,8 @@ impl Disk {
         }
     }
 
-    /// Keeps builds that lack this format version from starting on the directory. A mark is never lowered.
+    /// Records a format version in the `node` file, so that builds that lack it do not start on the
+    /// directory. The version is never lowered.
     pub(crate) fn mark_format(&self, node: NodeId, version: u8) -> io::Result<()> {
         let mut marked = self.format.lock();
         if version > *marked {
@@ -100,10 +117,12 @@ impl Disk {
         Ok(())
     }
 
+    /// Lets another process open the directory.
     pub(crate) fn unlock(&self) -> io::Result<()> {
         self.lock.unlock()
     }
 
+    /// The file that holds the node's copy of the cluster's `Directory`.
     pub(crate) fn directory_path(&self) -> PathBuf {
         self.root.join("directory")
     }
@@ -116,6 +135,7 @@ impl Disk {
         self.mark_dir.join(format!("group-{group}.mark"))
     }
 
+    /// The groups that have a folder here.
     pub(crate) fn groups(&self) -> io::Result<Vec<GroupId>> {
         Ok(files::numbered(&self.root.join("groups"))?.into_iter().map(GroupId).collect())
     }
@@ -161,7 +181,7 @@ impl Disk {
         Scratch { path, background: self.background.clone() }
     }
 
-    /// Whether the disk takes small entries, such as those that settle a backlog. A full one still does.
+    /// Whether the disk takes small entries, such as those that work off a backlog. A full one still does.
     pub(crate) fn works(&self) -> bool {
         !self.failing.load(Relaxed) && self.syncs.longest_running() < self.timeout && self.space.fits(0)
     }
@@ -171,6 +191,7 @@ impl Disk {
         self.works() && !self.space.is_full()
     }
 
+    /// The disk's state, as the leaders of this node's followers are told it.
     pub(crate) fn room(&self) -> Room {
         let refuses_bodies = self.works() && !self.space.takes_bodies();
         Room { is_healthy: self.healthy(), refuses_bodies, bytes: self.space.room_bytes() }
@@ -200,9 +221,10 @@ impl Disk {
 
     fn probe(&self) -> io::Result<()> {
         let scratch = self.scratch()?;
-        files::write_synced(&scratch.path.join("probe"), &[1; 64 << 10])
+        files::write_synced(&scratch.path.join("probe"), &[1; PROBE_BYTES])
     }
 
+    /// Puts the node out of service until [`Self::check_health`] finds that the disk works again.
     pub(crate) fn fail(&self, error: &io::Error) {
         if !self.failing.swap(true, Relaxed) {
             tracing::error!(%error, "the disk is failing: this node is out of service");
@@ -210,13 +232,15 @@ impl Disk {
     }
 }
 
-/// A path that is deleted when dropped, unless it was renamed away.
+/// A path in scratch space. What is there is deleted in the background when this is dropped, unless it was
+/// renamed away.
 pub(crate) struct Scratch {
     pub path: PathBuf,
     background: Pool,
 }
 
 impl Scratch {
+    /// Renames the directory into place, durably.
     pub(crate) fn publish(self, to: &Path) -> io::Result<()> {
         files::sync_dir(&self.path)?;
         files::rename(&self.path, to)

@@ -1,4 +1,8 @@
-//! A few threads for blocking work. They start when needed, and end when idle.
+//! A bounded pool of threads for blocking work, which can tell when a job hangs.
+//!
+//! It is Tokio's blocking pool, which can be had only as part of a runtime. Its threads start when needed and
+//! end when idle, so that a thousand nodes fit one machine. It also takes jobs strictly in order, which is
+//! how logs take turns at the disk. `journal/disk-threads.md` compares it with `rayon`, which does neither.
 
 use std::io;
 use std::sync::Arc;
@@ -7,6 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+/// A handle on a pool. Clones share it.
 #[derive(Clone)]
 pub(crate) struct Pool {
     threads: Arc<Threads>,
@@ -21,6 +26,7 @@ struct Threads {
 }
 
 impl Pool {
+    /// A pool of at most `threads` threads, none of which starts yet.
     pub(crate) fn new(name: &str, threads: usize) -> io::Result<Self> {
         let runtime =
             Builder::new_current_thread().thread_name(name).max_blocking_threads(threads).build()?;
@@ -28,11 +34,12 @@ impl Pool {
         Ok(Self { threads, running: Arc::default() })
     }
 
+    /// Queues a job behind all that are waiting.
     pub(crate) fn spawn(&self, job: impl FnOnce() + Send + 'static) {
         self.threads.handle.spawn_blocking(self.timed(job));
     }
 
-    /// The job runs to its end even if the future is dropped.
+    /// Queues a job, and returns its result. The job runs to its end even if the future is dropped.
     pub(crate) async fn run<T: Send + 'static>(
         &self,
         job: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -40,6 +47,7 @@ impl Pool {
         self.threads.handle.spawn_blocking(self.timed(job)).await?
     }
 
+    /// For how long the oldest job that is still running has run.
     pub(crate) fn longest_running(&self) -> Duration {
         self.running.lock().first().map_or(Duration::ZERO, Instant::elapsed)
     }

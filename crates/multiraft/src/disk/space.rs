@@ -1,12 +1,12 @@
 //! How much of a disk is free, and which writes that still allows.
 //!
-//! Settling a backlog takes entries of its own, so the writes that fill a disk must stop before the writes that
-//! empty it. From the top, the levels of free space are:
+//! Working off a backlog takes entries of its own, so the writes that fill a disk must stop before the writes
+//! that empty it. From the top, the levels of free space are:
 //!
 //! | Below | What stops |
 //! |---|---|
-//! | the reserve, which lies on top of "full" | Entries that [`Need::AboveReserve`], once a quorum is down to it. |
-//! | full | Entries that [`Need::NotFull`], likewise. The node is out of service, and leads only if no other can. |
+//! | the reserve, which lies on top of "full" | Entries with [`Need::AboveReserve`], once a quorum is down to it. |
+//! | full | Entries with [`Need::NotFull`], likewise. The node is out of service, and leads only if no other can. |
 //! | half of that | Entries with bodies, even from a leader. Until here, a follower can finish its leader's tail. |
 //! | an eighth of that | Every entry. The rest is for the checkpoints and snapshots that let a log be deleted. |
 
@@ -18,13 +18,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::Need;
 
-/// A disk is full when less than a hundredth of it is free, within these bounds.
+/// A disk is full when less than a hundredth of it is free. That level is never lower than this.
 const MIN_FULL_BYTES: u64 = 16 << 20;
+/// Nor is it ever higher than this.
 const MAX_FULL_BYTES: u64 = 1 << 30;
 /// The reserve grows by one byte for this many bytes of log.
 ///
-/// A backlog is freed one checkpoint at a time, in steps of up to a sixteenth, and about three steps' worth may be
-/// settled before the first one is freed. What that settling stores is at most a quarter of the size of what it settles.
+/// A backlog is freed one checkpoint at a time, in steps of up to a sixteenth, and about three steps may be
+/// worked off before the first is freed. Working off entries stores at most a quarter of their size. Three
+/// sixteenths of a quarter is about a twentieth.
 const LOG_BYTES_PER_RESERVE_BYTE: u64 = 20;
 
 /// The state of a node's disk, as the node tells the leaders that it follows.
@@ -98,6 +100,7 @@ impl Space {
         self.free_bytes().saturating_sub(self.reserve_bytes())
     }
 
+    /// Whether the node is out of service for lack of space.
     pub(crate) fn is_full(&self) -> bool {
         self.free_bytes() < self.full_bytes.load(Relaxed)
     }

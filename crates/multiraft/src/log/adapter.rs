@@ -1,4 +1,4 @@
-//! The log, as `openraft` wants it.
+//! The log, behind `openraft`'s storage traits.
 //!
 //! The committed index is never stored. A restarted replica learns it from its leader.
 
@@ -17,6 +17,7 @@ use crate::raft::{LogEntry, LogId, Types, Vote};
 /// Roughly the most that one read or one message to a follower holds.
 const READ_BYTES: usize = 2 << 20;
 
+/// A handle on a [`Log`] that implements those traits.
 #[derive(Clone)]
 pub(crate) struct RaftLog(pub Arc<Log>);
 

@@ -1,9 +1,12 @@
-//! The mark: proof, kept where a reboot clears it, that a replica's disk has not gone back in time.
+//! The mark: a small file which proves that a replica's disk has not gone back in time.
 //!
-//! It is raised before any vote or acknowledgement that depends on it, and is absent while the replica is
-//! recovering. A start that finds its disk at or past the mark skips recovery.
+//! A disk that was restored from an old copy looks valid from inside. So the replica also records its vote
+//! and its last synced entry outside the data directory, in storage that a reboot clears. A start that finds
+//! its disk at or past the mark is a mere restart of the process, and skips recovery.
 //!
-//! It is never synced. So its checksum covers the kernel's boot ID, in case its folder does outlive a reboot.
+//! The mark is raised before any vote or acknowledgement that depends on it, and is absent while the replica
+//! is recovering. It is never synced. So its checksum covers the kernel's boot ID, in case its folder does
+//! outlive a reboot.
 
 use std::fs::{self, File};
 use std::io;
@@ -17,11 +20,13 @@ use crate::disk::files::{checksum, decode, encode};
 use crate::raft::{LogId, ReplicaId, Vote};
 
 const MARK_VERSION: u8 = 1;
+/// A mark is padded to this size, so that each write covers the last one whole.
 const MARK_BYTES: usize = 128;
 
 static BOOT: LazyLock<Vec<u8>> =
     LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
 
+/// How far a replica's disk is known to have come.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Mark {
     pub id: ReplicaId,
@@ -35,7 +40,7 @@ impl Mark {
         Self::decode(&fs::read(path).ok()?, &BOOT)
     }
 
-    /// One small write in place, which a killed process makes wholly or not at all.
+    /// Overwrites the mark with one small write in place, which a killed process makes wholly or not at all.
     pub(crate) fn write(&self, file: &File) -> io::Result<()> {
         let mut bytes = encode(&(MARK_VERSION, self));
         bytes.resize(MARK_BYTES, 0);

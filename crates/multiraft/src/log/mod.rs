@@ -1,8 +1,11 @@
-//! One replica's Raft log and vote.
+//! One replica's write-ahead log and vote, with group commit.
 //!
-//! Writes go through one queue, in order, and whatever appends are waiting share a sync. An append is readable
-//! at once, from memory, and is reported to Raft only when it is synced and the mark is raised. After any failed
-//! write, every later one fails too.
+//! Writes go through one queue, in order. Whatever appends are waiting there become one *write batch*, and
+//! share a sync. An append is readable at once, from memory, and is reported to Raft only when it is synced
+//! and the mark is raised. After any failed write, every later one fails too.
+//!
+//! [`Log`] is the asynchronous front, with the queue and a cache of the newest entries (`tail`). [`Store`]
+//! does the blocking writes, to `segments` in the format of `record`, and keeps the `mark`.
 
 mod adapter;
 mod mark;
@@ -34,6 +37,7 @@ use crate::raft::{LogEntry, LogId, StoredMembership, Types, Vote, weight};
 /// An append waits for the disk while more than this is queued.
 const QUEUE_BYTES: usize = 64 << 20;
 
+/// An open log. All of a replica's tasks share it.
 pub(crate) struct Log {
     disk: Arc<Disk>,
     latch: FaultLatch,
@@ -44,6 +48,7 @@ pub(crate) struct Log {
     store: Mutex<Option<Store>>,
 }
 
+/// What the log keeps in memory, which may be ahead of the disk.
 struct State {
     position: Position,
     /// The memberships in the log, oldest first, from one that is committed.
@@ -55,22 +60,27 @@ struct State {
     draining: bool,
 }
 
+/// A replica's stored vote, and how far its log reaches.
 #[derive(Clone, Copy)]
 pub(crate) struct Position {
     pub vote: Option<Vote>,
+    /// The last entry that has been dropped from the log's start.
     pub purged: Option<LogId>,
+    /// The last entry that is durable.
     pub synced: Option<LogId>,
     /// The last entry, synced or not.
     pub last: Option<LogId>,
 }
 
+/// An item in the queue of writes.
 enum Write {
-    /// Callbacks are cumulative, so the last one speaks for the whole batch.
+    /// Entries for one write batch. Raft's callbacks are cumulative, so only the last is kept.
     Append(Vec<LogEntry>, IOFlushed<Types>),
     Other(Box<dyn FnOnce(&Log) + Send>),
 }
 
 impl Log {
+    /// Takes over an open store. Any error of the store's trips `latch`.
     pub(crate) fn new(store: Store, disk: Arc<Disk>, latch: FaultLatch) -> Arc<Self> {
         let Meta { vote, purged, salt, .. } = store.meta;
         let state = State {
@@ -121,11 +131,13 @@ impl Log {
 
     /// What a range of entries would take if all in the log were of one size.
     pub(crate) fn estimate_bytes(&self, range: Range<u64>) -> u64 {
-        let (first, end) = (self.segments.first_index(), self.segments.newest().0.end);
+        let first = self.segments.first_index();
+        let end = self.segments.newest().0.end;
         let entries = range.end.min(end).saturating_sub(range.start.max(first));
         self.size_bytes() / end.saturating_sub(first).max(1) * entries
     }
 
+    /// Queues entries, and calls `done` once they are durable. It waits only while the queue is too long.
     pub(crate) async fn append(
         self: &Arc<Self>,
         mut entries: Vec<LogEntry>,
@@ -153,6 +165,7 @@ impl Log {
         if queued_bytes > QUEUE_BYTES { self.write(|_| Ok(())).await } else { Ok(()) }
     }
 
+    /// Drops every entry after `last`, as when they conflict with a leader's.
     pub(crate) async fn truncate_after(self: &Arc<Self>, last: Option<LogId>) -> io::Result<()> {
         self.write(move |store| store.truncate_after(last)).await?;
         let mut state = self.state.lock();
@@ -162,7 +175,8 @@ impl Log {
         Ok(())
     }
 
-    /// Takes effect in memory at once. The future resolves when it has on disk, and need not be awaited.
+    /// Drops every entry up to `upto`. It takes effect in memory at once. The future resolves when it has on
+    /// disk, and need not be awaited.
     pub(crate) fn purge(self: &Arc<Self>, upto: LogId) -> impl Future<Output = io::Result<()>> + use<> {
         let mut state = self.state.lock();
         state.position.purged = state.position.purged.max(Some(upto));
@@ -191,6 +205,7 @@ impl Log {
         self.purge(last).await
     }
 
+    /// Returns once the vote is durable.
     pub(crate) async fn save_vote(self: &Arc<Self>, vote: Vote) -> io::Result<()> {
         self.write(move |store| store.save(Meta { vote: Some(vote), ..store.meta })).await
     }
@@ -242,6 +257,7 @@ impl Log {
         });
     }
 
+    /// Runs one write. If it fails, the store is not put back, so that every later write fails too.
     fn with_store<T>(&self, action: impl FnOnce(&mut Store) -> io::Result<T>) -> io::Result<T> {
         let mut slot = self.store.lock();
         let mut store = slot.take().ok_or_else(|| io::Error::other("the log is closed"))?;
@@ -274,7 +290,8 @@ impl Log {
                 None => {}
             }
         }
-        let (log, start) = (self.clone(), range.start);
+        let log = self.clone();
+        let start = range.start;
         let read =
             move || log.segments.read(Codec { cipher: &log.disk.cipher, salt: log.salt }, range, limit_bytes);
         let result = self.disk.reads.run(read).await;
@@ -286,6 +303,7 @@ impl Log {
         }
     }
 
+    /// Tells the cache how far the machine has applied, and which entries it may still read.
     pub(crate) fn note_applied(&self, index: u64, oldest_needed: Option<u64>) {
         let tail = &mut self.state.lock().tail;
         tail.unapplied = index + 1;

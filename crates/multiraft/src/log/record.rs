@@ -1,9 +1,9 @@
-//! The bytes of a log segment.
+//! The byte format of a log segment.
 //!
-//! A segment is a run of *batches*. A batch is what one sync makes durable: records back to back, then zeros up
-//! to a block boundary. No block of a batch is written again while the log holds it, so a torn write cannot harm an
-//! earlier batch. A batch starts only once the one before it is synced, so a bad batch with another after it is
-//! damage, not a torn tail.
+//! A segment is a series of *write batches*. A write batch is what one sync makes durable: records back to
+//! back, then zeros up to a block boundary. No block of a batch is written again while the log holds it, so a
+//! torn write cannot harm an earlier batch. A batch starts only once the one before it is synced, so a bad
+//! batch with another after it is damage, not a torn tail.
 //!
 //! A record is a header, the entry's encrypted head, and its body.
 
@@ -19,13 +19,18 @@ use crate::disk::Cipher;
 use crate::disk::files::{checksum, damage, decode, encode};
 use crate::raft::{LogEntry, LogId, log_id, term_of};
 
+/// The unit in which a disk is assumed to write, and the alignment that direct I/O needs.
 pub(crate) const BLOCK_BYTES: u64 = 4096;
 const HEADER_BYTES: usize = 40;
 
+/// The kind of record for the empty entry that opens a leader's term.
 const BLANK: u8 = 0;
+/// The kind for a user's entry.
 const NORMAL: u8 = 1;
+/// The kind for a membership, which is stored as the head.
 const MEMBERSHIP: u8 = 2;
 
+/// The fixed-size start of a record: its entry, its place in its batch, and its parts' lengths and checksums.
 #[derive(Clone, Copy)]
 pub(crate) struct Header {
     pub id: LogId,
@@ -46,8 +51,9 @@ impl Header {
     }
 }
 
-/// Encodes one replica's records. The secret salt is part of each header's checksum and each head's seal, so
-/// neither a body's contents nor another replica's file can pass for a record.
+/// Encodes and decodes one replica's records. The replica's secret salt is part of each header's checksum and
+/// is authenticated with each head, so neither a body's contents nor another replica's file can pass for a
+/// record.
 #[derive(Clone, Copy)]
 pub(crate) struct Codec<'a> {
     pub cipher: &'a Cipher,
@@ -55,7 +61,8 @@ pub(crate) struct Codec<'a> {
 }
 
 impl Codec<'_> {
-    /// The record's three parts, in order.
+    /// A record's header, head and body. `opens` and `closes` say whether it is the first and last of its
+    /// batch.
     pub(crate) fn encode<'e>(
         &self,
         entry: &'e LogEntry,
@@ -79,7 +86,7 @@ impl Codec<'_> {
         (header, head, body)
     }
 
-    /// `None` if no intact header is there.
+    /// Reads the header at `offset`, or returns `None` if no intact one is there.
     pub(crate) fn header(&self, file: &File, offset: u64) -> io::Result<Option<Header>> {
         let mut bytes = [0; HEADER_BYTES];
         if !read_at(file, &mut bytes, offset)? {
@@ -124,11 +131,11 @@ impl Codec<'_> {
         let header =
             self.header(file, offset)?.filter(|header| header.id.index == index).ok_or_else(damaged)?;
         let (head, body) = self.contents(file, offset, &header)?.ok_or_else(damaged)?;
-        let open = || self.cipher.decrypt(&self.context(header.id), &head).map_err(|_| damaged());
+        let decrypt = || self.cipher.decrypt(&self.context(header.id), &head).map_err(|_| damaged());
         let payload = match header.kind {
             BLANK => EntryPayload::Blank,
-            NORMAL => EntryPayload::Normal(Entry { head: open()?.into(), body }),
-            MEMBERSHIP => EntryPayload::Membership(decode(&open()?)?),
+            NORMAL => EntryPayload::Normal(Entry { head: decrypt()?.into(), body }),
+            MEMBERSHIP => EntryPayload::Membership(decode(&decrypt()?)?),
             _ => return Err(damaged()),
         };
         Ok(LogEntry { log_id: header.id, payload })

@@ -1,10 +1,10 @@
-//! A log's files, and where each entry is in them.
+//! Segments: the files of a log, where each entry is in them, and the reuse of purged ones.
 //!
 //! A segment is named for its first index, and ends where the next begins, whatever else its file holds. So
 //! cutting the log back never rewrites a file: it starts a new segment at the cut.
 //!
-//! Only the newest segment is read at start. The offsets in older ones are found when first needed, and few are
-//! kept, so neither restart time nor memory grows with a backlog.
+//! Only the newest segment is read at start. The offsets in older ones are found when first needed, and kept
+//! in a small LRU cache, so neither restart time nor memory grows with a backlog.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
@@ -21,16 +21,20 @@ use crate::disk::files::{self, damage};
 use crate::disk::{Disk, Scratch};
 use crate::raft::{LogEntry, weight};
 
+/// A segment ends with the write batch that takes it to this size.
 pub(crate) const SEGMENT_BYTES: u64 = 16 << 20;
+/// The most purged segments that one log keeps for reuse.
 const MAX_SPARES: usize = 24;
-/// What a file holds past its segment's end is zeroed at each use, so a much longer one is not worth keeping.
+/// The largest file that is kept for reuse. What a file holds past its segment's end is zeroed at each use,
+/// so a much longer one is not worth keeping.
 const MAX_SPARE_BYTES: u64 = SEGMENT_BYTES * 5 / 4;
-/// Finding a segment's offsets takes a read for each entry, so there must be room for every segment that is being
-/// read at once: one for each job of a drain.
+/// The most older segments whose offsets are cached. Finding a segment's offsets takes a read for each entry,
+/// so there must be room for every segment that is being read at once as a backlog drains.
 const INDEXED_SEGMENTS: usize = 256;
-/// 4 MB of offsets.
+/// The most offsets that are cached, which take 4 MB.
 const INDEXED_ENTRIES: usize = 1 << 19;
 
+/// The segments of one log. One writer and any number of readers share it.
 pub(crate) struct Segments {
     dir: PathBuf,
     table: Mutex<Table>,
@@ -92,6 +96,7 @@ impl Segments {
         path_in(&self.dir, first)
     }
 
+    /// Where the oldest segment starts. Its first entries may be purged already.
     pub(crate) fn first_index(&self) -> u64 {
         *self.table.lock().sizes.keys().next().expect("a log always has a segment")
     }
@@ -107,6 +112,7 @@ impl Segments {
         self.table.lock().sizes.values().sum()
     }
 
+    /// Makes a synced write batch readable, given its records' offsets and its end.
     pub(crate) fn record_batch(&self, offsets: &[u64], end: u64) {
         let mut table = self.table.lock();
         table.newest.extend_from_slice(offsets);
@@ -165,7 +171,8 @@ impl Segments {
                     part(&all, first, range.start..end)
                 }
             };
-            let (mut entries, mut bytes) = (Vec::new(), 0);
+            let mut entries = Vec::new();
+            let mut bytes = 0;
             for (offset, index) in offsets.into_iter().zip(range.start..) {
                 let entry = codec.entry(&file, offset, index)?;
                 bytes += weight(&entry);
@@ -207,6 +214,12 @@ impl Table {
     }
 }
 
+/// Purged segments that a busy log writes over, instead of deleting them and making new ones.
+///
+/// Deleting a file can stall every write to its disk while the blocks are discarded, and overwriting needs no
+/// change of metadata. A spare holds only indexes that the log has passed for good, which is how a scan tells
+/// its old records from new ones. Purged data must leave the disk, so the oldest spare is used first, and one
+/// that waits too long is deleted.
 #[derive(Default)]
 pub(crate) struct Spares {
     /// The segments that were written to their end, by first index. Nothing older is left in them.
@@ -224,7 +237,7 @@ impl Spares {
         self.files.pop_front().map(|(_, file)| file)
     }
 
-    /// Takes a purged segment out of the log's folder.
+    /// Takes a purged segment out of the log's folder, and keeps it as a spare if it suits.
     pub(crate) fn take_or_delete(&mut self, disk: &Disk, first: u64, path: &Path) -> io::Result<()> {
         let file = disk.set_aside(path)?;
         if self.filled.remove(&first)
@@ -240,15 +253,18 @@ impl Spares {
         self.files.retain(|(purged_at, _)| purged_at.elapsed() < age);
     }
 
+    /// Whether no segment has filled up for this long.
     pub(crate) fn is_quiet_for(&self, time: Duration) -> bool {
         self.last_filled.is_none_or(|at| at.elapsed() >= time)
     }
 }
 
+/// The file of the segment that starts at `first`.
 pub(crate) fn path_in(dir: &Path, first: u64) -> PathBuf {
     dir.join(format!("{first:020}"))
 }
 
+/// The offsets of `range`, out of those of the segment that starts at `first`.
 fn part(offsets: &[u64], first: u64, range: Range<u64>) -> Vec<u64> {
     offsets
         .iter()
@@ -258,8 +274,11 @@ fn part(offsets: &[u64], first: u64, range: Range<u64>) -> Vec<u64> {
         .collect()
 }
 
+/// Finds the whole write batches at the start of a segment's file.
 fn scan(codec: Codec, file: &File, first: u64, check_contents: bool) -> io::Result<Scan> {
-    let (mut scan, mut batch, mut offset) = (Scan::default(), Vec::new(), 0);
+    let mut scan = Scan::default();
+    let mut batch = Vec::new();
+    let mut offset = 0;
     while let Some(header) = codec.header(file, offset)? {
         let expected = first + (scan.offsets.len() + batch.len()) as u64;
         if header.id.index != expected || check_contents && codec.contents(file, offset, &header)?.is_none() {
@@ -281,7 +300,8 @@ mod tests {
 
     #[test]
     fn a_drain_that_reads_many_segments_in_turn_scans_each_once_in_bounded_memory() {
-        let (firsts, mut table) = ((0..1000).map(|number| number * 4000), Table::default());
+        let firsts = (0..1000).map(|number| number * 4000);
+        let mut table = Table::default();
         table.sizes.extend(firsts.clone().map(|first| (first, 0)));
         let mut scans = 0;
         for first in firsts.clone().take(100).cycle().take(500).chain(firsts) {

@@ -19,11 +19,14 @@ use crate::disk::Disk;
 use crate::disk::files::{self, damage};
 use crate::raft::{LogEntry, LogId, ReplicaId, Vote};
 
+/// The size of each thread's aligned buffer, and so of the largest single write.
 const WRITE_BYTES: usize = 1 << 20;
 
+/// The contents of a replica's `meta` file.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Meta {
     pub id: ReplicaId,
+    /// A random secret that ties each record to this replica.
     pub salt: u64,
     pub vote: Option<Vote>,
     /// The log holds every entry after this one, and a checkpoint holds the state as of it.
@@ -33,6 +36,7 @@ pub(crate) struct Meta {
 /// How the disk compared with the mark when it was opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Continuity {
+    /// The disk is at or past the mark.
     Proven,
     /// There is no mark, so the disk may be an old copy.
     Unknown,
@@ -40,14 +44,17 @@ pub(crate) enum Continuity {
     Broken,
 }
 
+/// The writing end of a replica's log, vote and mark.
 pub(crate) struct Store {
     disk: Arc<Disk>,
     group: GroupId,
     pub meta: Meta,
     pub segments: Arc<Segments>,
+    /// The last entry that is durable.
     pub synced: Option<LogId>,
     /// The newest segment, open for writing.
     file: Option<File>,
+    /// The mark's file, or `None` while the replica must not have one.
     mark: Option<File>,
     spares: Spares,
 }
@@ -67,6 +74,7 @@ impl Store {
         scratch.publish(&disk.group_dir(group))
     }
 
+    /// Opens a replica's files, cuts off a torn tail, and compares what is left with the mark.
     pub(crate) fn open(disk: Arc<Disk>, group: GroupId) -> io::Result<(Self, Continuity)> {
         let dir = disk.group_dir(group);
         let meta: Meta = files::read(&disk.cipher, &dir.join("meta"))?;
@@ -115,6 +123,7 @@ impl Store {
         Ok(!self.is_purged(id) && id.index < self.synced.next_index() && self.read(id.index)?.log_id == id)
     }
 
+    /// Reads one synced entry.
     pub(crate) fn read(&self, index: u64) -> io::Result<LogEntry> {
         Ok(self.segments.read(self.codec(), index..index + 1, 0)?.remove(0))
     }
@@ -142,6 +151,7 @@ impl Store {
         self.raise_mark()
     }
 
+    /// Drops every entry after `last`.
     pub(crate) fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
         // The records that are cut off stay in their file, and the log will use their indexes again.
         self.spares = Spares::default();
@@ -199,18 +209,20 @@ impl Store {
         Ok(())
     }
 
+    /// Replaces the `meta` file, and then raises the mark.
     pub(crate) fn save(&mut self, meta: Meta) -> io::Result<()> {
         files::replace(&self.disk.cipher, &self.dir().join("meta"), &meta)?;
         self.meta = meta;
         self.raise_mark()
     }
 
-    /// From now on the mark follows the disk.
+    /// Writes the mark, and raises it after every write from now on.
     pub(crate) fn start_marking(&mut self) -> io::Result<()> {
         self.mark = Some(create_mark(&self.disk, self.group)?);
         self.raise_mark()
     }
 
+    /// Deletes the mark, so that a start is a recovery until [`Self::start_marking`].
     pub(crate) fn remove_mark(&mut self) -> io::Result<()> {
         self.mark = None;
         self.disk.remove_mark(self.group)
@@ -221,6 +233,7 @@ impl Store {
         self.mark.as_ref().map_or(Ok(()), |file| mark.write(file))
     }
 
+    /// The replica's folder.
     pub(crate) fn dir(&self) -> PathBuf {
         self.disk.group_dir(self.group)
     }
@@ -246,7 +259,8 @@ fn open_direct(path: &Path) -> io::Result<File> {
     File::options().write(true).open(path)
 }
 
-/// Returns each record's offset, and the batch's end.
+/// Writes entries at `start` as one batch, without syncing. Returns each record's offset, and the batch's
+/// end.
 pub(crate) fn write_batch(
     codec: Codec,
     file: &File,

@@ -1,4 +1,7 @@
-//! The newest entries of a log, in memory. They share their bytes with whoever proposed or received them.
+//! A cache of a log's newest entries. They share their bytes with whoever proposed or received them.
+//!
+//! An entry stays until it is synced, and within limits until it is applied. A leader keeps it longer if a
+//! follower lacks it or the machine is expected to read it.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -15,12 +18,14 @@ const GUARANTEED_BYTES: usize = 1 << 20;
 /// Past this much in one log, synced entries are dropped even before they are applied.
 const LOG_BYTES: usize = 96 << 20;
 
+/// Consecutive entries up to the log's end, and the indexes that say which are still wanted.
 pub(crate) struct Tail {
     disk: Arc<Disk>,
     entries: VecDeque<LogEntry>,
     bytes: usize,
     /// The first index that is not yet synced. From it on, this is the only copy.
     pub unsynced: u64,
+    /// The first index that the machine has yet to apply.
     pub unapplied: u64,
     /// The first index that the machine is expected to read.
     pub wanted_by_machine: u64,
@@ -69,6 +74,7 @@ impl Tail {
             .collect()
     }
 
+    /// Drops every entry outside `range`, wanted or not.
     pub(crate) fn keep_only(&mut self, range: Range<u64>) {
         while let Some(entry) = self.entries.pop_back_if(|entry| entry.log_id.index >= range.end) {
             self.forget(&entry);
@@ -78,6 +84,7 @@ impl Tail {
         }
     }
 
+    /// Drops the oldest entries for as long as they may go.
     pub(crate) fn trim(&mut self) {
         while self.first_index().is_some_and(|index| self.may_drop(index)) {
             let entry = self.entries.pop_front().expect("it has a first index");

@@ -157,7 +157,8 @@ proptest! {
     ) {
         let mut bench = Bench::new();
         let start = synced.iter().map(|batch| bench.append(batch)).last().unwrap_or(0);
-        let (mark, kept) = (fs::read(bench.disk.mark_path(GROUP)).unwrap(), bench.entries.len());
+        let mark = fs::read(bench.disk.mark_path(GROUP)).unwrap();
+        let kept = bench.entries.len();
         let end = bench.append(&torn);
         fs::write(bench.disk.mark_path(GROUP), mark).unwrap();
         Bench::edit(bench.newest_segment(), |bytes| {
@@ -214,7 +215,8 @@ fn the_mark_shows_that_a_synced_batch_is_gone() {
 #[test]
 fn the_mark_shows_that_a_vote_is_gone() {
     let mut bench = Bench::new();
-    let (path, meta) = (bench.store.dir().join("meta"), bench.store.meta);
+    let path = bench.store.dir().join("meta");
+    let meta = bench.store.meta;
     let old = fs::read(&path).unwrap();
     bench.store.save(Meta { vote: Some(Vote::new(3, meta.id)), ..meta }).unwrap();
     fs::write(path, old).unwrap();
@@ -283,11 +285,11 @@ fn churn(bench: &mut Bench, segments: usize) {
 
 #[test]
 fn a_busy_log_writes_over_all_that_was_purged() {
-    const SETTLED: &[u8] = &[0xaa; 64];
+    const PURGED: &[u8] = &[0xaa; 64];
     let mut bench = Bench::new();
     // A burst leaves more spares than the later load needs, and each is longer than what is written over it.
     for index in 0..2 {
-        let body = vec![SETTLED[0]; segments::SEGMENT_BYTES as usize * 9 / 8].into();
+        let body = vec![PURGED[0]; segments::SEGMENT_BYTES as usize * 9 / 8].into();
         let payload = EntryPayload::Normal(Entry { head: "".into(), body });
         bench.store.append(&[LogEntry { log_id: log_id(1, index), payload }]).unwrap();
     }
@@ -298,14 +300,15 @@ fn a_busy_log_writes_over_all_that_was_purged() {
     for dir in [bench.store.dir().join("log"), bench.root.path().join("data/scratch")] {
         for file in fs::read_dir(dir).unwrap() {
             let bytes = fs::read(file.unwrap().path()).unwrap();
-            assert!(!bytes.chunks(SETTLED.len()).any(|chunk| chunk == SETTLED));
+            assert!(!bytes.chunks(PURGED.len()).any(|chunk| chunk == PURGED));
         }
     }
 }
 
 #[test]
 fn a_busy_log_deletes_a_spare_that_has_waited_too_long() {
-    let (bench, mut spares) = (Bench::new(), segments::Spares::default());
+    let bench = Bench::new();
+    let mut spares = segments::Spares::default();
     let mut is_kept_by = |age| {
         let path = bench.store.dir().join("purged");
         fs::write(&path, "").unwrap();
@@ -324,7 +327,8 @@ fn a_quiet_log_keeps_nothing_that_was_purged() {
     bench.store.purge(bench.store.synced.unwrap()).unwrap();
     bench.store.roll_if_quiet(std::time::Duration::ZERO).unwrap();
     assert_eq!(bench.store.segments.size_bytes(), 0);
-    let (scratch, began) = (bench.root.path().join("data/scratch"), std::time::Instant::now());
+    let scratch = bench.root.path().join("data/scratch");
+    let began = std::time::Instant::now();
     while fs::read_dir(&scratch).unwrap().next().is_some() {
         assert!(began.elapsed().as_secs() < 30, "a spare is never deleted");
         std::thread::yield_now();

@@ -1,4 +1,7 @@
-//! Frames: a call number, an encoded message, and any number of blobs that travel without being copied into it.
+//! The framing of a connection between nodes.
+//!
+//! A frame is a call number, a table of lengths, an encoded message, and any number of *blobs*: bulk data
+//! that travels without being copied into the message. A reply has the call number of its request.
 
 use std::io;
 
@@ -9,7 +12,9 @@ use tokio::sync::mpsc;
 
 use crate::disk::files::encode;
 
+/// A larger frame ends the connection. This is well above the largest append.
 const MAX_FRAME_BYTES: usize = 256 << 20;
+/// The most parts in one frame, counting the message and each blob.
 const MAX_PARTS: usize = 4096;
 /// Parts smaller than this are gathered, so that they share TLS records and system calls.
 const GATHER_BYTES: usize = 16 << 10;
@@ -17,6 +22,7 @@ const GATHER_BYTES: usize = 16 << 10;
 /// The call number of a frame that only shows that its sender is alive.
 pub(crate) const KEEPALIVE: u64 = 0;
 
+/// The contents of a request or a reply.
 #[derive(Default)]
 pub(crate) struct Packet {
     pub message: Bytes,
@@ -33,7 +39,7 @@ impl Packet {
     }
 }
 
-/// Calls `progress` whenever bytes arrive, since a large frame on a slow network takes long.
+/// Reads one frame. Calls `progress` whenever bytes arrive, since a large frame on a slow network takes long.
 pub(crate) async fn read(
     stream: &mut (impl AsyncRead + Unpin),
     progress: impl Fn(),

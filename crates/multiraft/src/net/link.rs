@@ -1,4 +1,4 @@
-//! One outgoing connection, and the calls that wait on it.
+//! One outgoing connection, the calls that wait on it, and its failure detector.
 
 use std::collections::HashMap;
 use std::io;
@@ -12,28 +12,35 @@ use tokio_util::sync::CancellationToken;
 use super::frame::{self, Packet};
 use super::tls::Stream;
 
+/// Callers wait while this many frames are queued for the socket.
 const QUEUE_FRAMES: usize = 256;
-/// While calls wait, the other end sends something every tick or two. After this many without, no new call is
-/// sent, so its caller knows that it had no effect.
+/// After this many silent ticks no new call is sent, so that its caller knows that it had no effect. A live
+/// node sends something every tick or two while calls wait.
 const SUSPECT_TICKS: u32 = 5;
+/// After this many silent ticks the connection is closed, and its calls fail as unanswered.
 const DEAD_TICKS: u32 = 15;
-/// A distant node needs four round trips to connect.
+/// How long connecting may take. A distant node needs four round trips.
 const DIAL_TICKS: u32 = 30;
 
+/// Why a call has no reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum CallError {
+    /// The request never left this node.
     #[error("the node cannot be reached")]
     NotSent,
+    /// The request may have arrived, and may yet take effect.
     #[error("the node did not answer")]
     Unanswered,
 }
 
+/// An outgoing connection. Many calls share it, and their replies come in any order.
 pub(crate) struct Link {
     queue: mpsc::Sender<(u64, Packet)>,
     calls: Mutex<Calls>,
     connected: watch::Sender<bool>,
     pub closed: CancellationToken,
-    /// Time is counted in ticks, so a pause of this process is not held against the other.
+    /// For how long nothing has arrived while calls waited. Time is counted in ticks, so a pause of this
+    /// process is not held against the other.
     silent_ticks: AtomicU32,
     idle_ticks: AtomicU32,
 }
@@ -51,6 +58,8 @@ pub(crate) struct SendPermit {
 }
 
 impl Link {
+    /// Starts a task that connects with `dial`, and runs the connection until it fails or `closed` is
+    /// cancelled.
     pub(crate) fn open(
         dial: impl Future<Output = io::Result<Stream>> + Send + 'static,
         closed: CancellationToken,
@@ -99,12 +108,14 @@ impl Link {
         !self.has_connected() || self.silent_ticks.load(Relaxed) >= SUSPECT_TICKS
     }
 
+    /// Whether an open link has been silent for too long to take new calls.
     pub(crate) fn is_suspect(&self) -> bool {
         self.has_connected()
             && !self.closed.is_cancelled()
             && self.silent_ticks.load(Relaxed) >= SUSPECT_TICKS
     }
 
+    /// Waits until the link has connected and has room for a frame.
     pub(crate) async fn reserve(self: Arc<Self>) -> Result<SendPermit, CallError> {
         let permit = async {
             if !self.has_connected() {
@@ -116,6 +127,7 @@ impl Link {
         Ok(SendPermit { link: self, permit })
     }
 
+    /// Counts one tick of connecting, silence or idleness, and closes the link at that state's limit.
     pub(crate) fn tick(&self, idle_limit: u32) {
         let calls = self.calls.lock();
         let (ticks, limit) = match (self.has_connected(), calls.waiting.is_empty()) {
@@ -130,7 +142,8 @@ impl Link {
 }
 
 impl SendPermit {
-    /// Frames leave in the order of these calls, whenever their futures are polled.
+    /// Queues the request, and returns a future of its reply. Frames leave in the order of these calls,
+    /// whenever their futures are polled.
     pub(crate) fn send(self, packet: Packet) -> impl Future<Output = Result<Packet, CallError>> + use<> {
         let mut calls = self.link.calls.lock();
         let reply = (!self.link.closed.is_cancelled()).then(|| {

@@ -1,6 +1,8 @@
-//! Calls between nodes, over mutual TLS.
+//! Remote calls between nodes, multiplexed over mutual TLS.
 //!
-//! Connections open when first needed and close when idle. A failed call says whether it was sent.
+//! Connections open when first needed and close when idle. A failed call says whether it was sent, which is
+//! what lets a proposal be refused for certain. This layer carries [`Packet`]s, and does not know what they
+//! say.
 
 pub(crate) mod frame;
 mod link;
@@ -23,26 +25,37 @@ use tokio_util::sync::CancellationToken;
 
 use crate::api::{Config, KeyPin, NodeId, Pins};
 
-/// Each class has its own connection, so bulk data never delays a vote.
+/// An unused connection is closed after this long, or after [`MAX_IDLE_TICKS`] if that is sooner.
+const IDLE_SECONDS: f64 = 60.0;
+/// With short ticks, this keeps a caller's limit well below that of the other end, which is counted in ticks.
+const MAX_IDLE_TICKS: f64 = 600.0;
+/// The least time between two warnings about handshakes.
+const WARNING_GAP_SECONDS: u64 = 10;
+
+/// Which of the connections to a peer a call takes. Each class has its own, so bulk data never delays a vote.
 #[derive(Clone, Copy)]
 pub(crate) enum ConnectionClass {
+    /// Votes, heartbeats and other small calls.
     Urgent,
+    /// Appends, and forwarded proposals and reads.
     Entries,
     Snapshots,
 }
 
+/// A node's connections to and from other nodes.
 pub(crate) struct Net {
     tls: Arc<Tls>,
     peers: Mutex<HashMap<NodeId, Peer>>,
     addresses: Mutex<HashMap<NodeId, String>>,
     inbound: Mutex<Vec<Arc<Inbound>>>,
-    /// Links that only finish the calls that they have.
+    /// Links that belong to no peer. They only finish the calls that they have.
     loose_links: Mutex<Vec<Arc<Link>>>,
-    /// An unused connection is closed after this many: a minute's worth.
+    /// An unused connection is closed after this many ticks.
     idle_ticks: u32,
     stop: CancellationToken,
 }
 
+/// The outgoing connections to one node, by class.
 #[derive(Default)]
 struct Peer {
     links: [Option<Arc<Link>>; 3],
@@ -51,6 +64,7 @@ struct Peer {
 }
 
 impl Net {
+    /// Checks the node's certificates. Cancelling `stop` closes every connection.
     pub(crate) fn new(config: &Config, stop: CancellationToken) -> io::Result<Arc<Self>> {
         Ok(Arc::new(Self {
             tls: Arc::new(Tls::new(config)?),
@@ -58,11 +72,12 @@ impl Net {
             addresses: Mutex::default(),
             inbound: Mutex::default(),
             loose_links: Mutex::default(),
-            idle_ticks: (60.0 / config.timing.tick.as_secs_f64()).min(600.0) as u32,
+            idle_ticks: (IDLE_SECONDS / config.timing.tick.as_secs_f64()).min(MAX_IDLE_TICKS) as u32,
             stop,
         }))
     }
 
+    /// The hash of this node's public key.
     pub(crate) fn own_key(&self) -> KeyPin {
         self.tls.own_key
     }
@@ -71,7 +86,8 @@ impl Net {
         self.addresses.lock().insert(node, address);
     }
 
-    /// Makes no more calls to these nodes. Those under way may finish, or a proposal would lose its outcome.
+    /// Stops trusting and calling these removed nodes. Calls under way may finish, or a proposal would lose
+    /// its outcome.
     pub(crate) fn exclude(&self, nodes: &BTreeSet<NodeId>) {
         self.tls.trust.lock().removed.clone_from(nodes);
         self.addresses.lock().retain(|node, _| !nodes.contains(node));
@@ -94,10 +110,12 @@ impl Net {
         }
     }
 
+    /// Whether the caller is a member, as far as this node has heard.
     pub(crate) fn trusts(&self, peer: Credential) -> bool {
         self.tls.trust.lock().check(peer).is_ok()
     }
 
+    /// Whether this node has an address for `node`.
     pub(crate) fn knows(&self, node: NodeId) -> bool {
         self.addresses.lock().contains_key(&node)
     }
@@ -106,6 +124,7 @@ impl Net {
         self.addresses.lock().values().cloned().collect()
     }
 
+    /// Notes that a member has connected, so it is up, and is at this address.
     fn heard_from(&self, node: NodeId, address: String) {
         self.set_address(node, address);
         if let Some(peer) = self.peers.lock().get_mut(&node) {
@@ -114,6 +133,7 @@ impl Net {
         }
     }
 
+    /// Sends a request, and waits for the reply or for the connection to fail. There is no other timeout.
     pub(crate) async fn call(
         &self,
         node: NodeId,
@@ -123,7 +143,7 @@ impl Net {
         self.reserve(node, class).await?.send(packet).await
     }
 
-    /// Fails at once if the node is known to be down or silent.
+    /// Waits for room to send one request. Fails at once if the node is known to be down or silent.
     pub(crate) async fn reserve(
         &self,
         node: NodeId,
@@ -162,6 +182,7 @@ impl Net {
         Link::open(dial, self.stop.child_token())
     }
 
+    /// Advances every connection's timers, and forgets those that have closed.
     pub(crate) fn tick(&self) {
         self.peers.lock().retain(|_, peer| {
             let was_in_use = peer.links.iter().any(Option::is_some);
@@ -190,13 +211,14 @@ impl Peer {
     }
 }
 
-/// A node that is down is routine. A bad certificate or a newer protocol needs the operator.
+/// Logs a failed handshake that needs the operator, such as for a bad certificate or a newer protocol. A node
+/// that is down is routine.
 fn warn_if_misconfigured(error: &io::Error) {
     use io::ErrorKind::{InvalidData, Other, Unsupported};
     static LAST: Mutex<Option<std::time::Instant>> = Mutex::new(None);
     let mut last = LAST.lock();
     if matches!(error.kind(), InvalidData | Other | Unsupported)
-        && last.is_none_or(|at| at.elapsed().as_secs() >= 10)
+        && last.is_none_or(|at| at.elapsed().as_secs() >= WARNING_GAP_SECONDS)
     {
         *last = Some(std::time::Instant::now());
         tracing::warn!(%error, "a handshake with another node failed");

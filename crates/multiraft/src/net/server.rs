@@ -1,4 +1,4 @@
-//! Incoming connections.
+//! Incoming connections: accepts them, hands each request to a handler, and writes back the replies.
 
 use std::io;
 use std::net::SocketAddr;
@@ -15,21 +15,28 @@ use super::Net;
 use super::frame::{self, KEEPALIVE, Packet};
 use super::tls::{Credential, Stream};
 
+/// No connection is accepted while this many handshakes are under way.
 const HANDSHAKES: usize = 256;
+/// How long a caller may hold one of those places.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The pause after a failed `accept`, as when the process is out of files.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// A connection is not read while this many of its requests are unanswered.
 const REQUESTS: usize = 4096;
-/// Longer than a caller keeps an idle connection, so only those of vanished nodes are closed from this end.
+/// This end closes a connection that has been idle for this long. A caller closes its own much sooner, so
+/// only those of vanished nodes last.
 const ABANDONED_TICKS: u32 = 3000;
 
 /// Answers a node's request. Each future is first polled in the order in which the requests arrived.
 pub(crate) type Handler = Arc<dyn Fn(Credential, Packet) -> BoxFuture<'static, Packet> + Send + Sync>;
 
+/// One incoming connection.
 pub(crate) struct Inbound {
     replies: mpsc::Sender<(u64, Packet)>,
     pub closed: CancellationToken,
     /// Whether part of a request has arrived.
     receiving: AtomicBool,
+    /// Whether a reply has been queued since the last tick.
     replied: AtomicBool,
     idle_ticks: AtomicU32,
 }
@@ -41,6 +48,7 @@ pub(crate) async fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     TcpListener::bind(address).await.map_err(explain)
 }
 
+/// Accepts connections until it is dropped, and serves each in a task of its own.
 pub(crate) async fn listen(net: Arc<Net>, listener: TcpListener, handler: Handler) {
     let handshakes = Arc::new(Semaphore::new(HANDSHAKES));
     loop {
@@ -58,7 +66,7 @@ pub(crate) async fn listen(net: Arc<Net>, listener: TcpListener, handler: Handle
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection from another node");
-                tokio::time::sleep(Duration::from_millis(100)).await;
+                tokio::time::sleep(ACCEPT_PAUSE).await;
             }
         }
     }
@@ -107,7 +115,8 @@ impl Inbound {
             let slot = self.replies.clone().reserve_owned().await.map_err(io::Error::other)?;
             self.receiving.store(false, Relaxed);
             self.idle_ticks.store(0, Relaxed);
-            let (answer, this) = (handler(peer, request), self.clone());
+            let answer = handler(peer, request);
+            let this = self.clone();
             let mut reply = Box::pin(async move {
                 slot.send((call, answer.await));
                 this.replied.store(true, Relaxed);
@@ -119,7 +128,7 @@ impl Inbound {
         }
     }
 
-    /// Tells a caller who is waiting that this node is alive.
+    /// Sends a keepalive to a caller who is waiting, and closes the connection if it is abandoned.
     pub(crate) fn tick(&self) {
         let owes_reply = self.receiving.load(Relaxed) || self.replies.capacity() < REQUESTS;
         if !self.replied.swap(false, Relaxed) && owes_reply {

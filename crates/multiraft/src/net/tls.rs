@@ -1,8 +1,8 @@
-//! Opening a connection between two nodes.
+//! The handshake between two nodes, and who is trusted.
 //!
-//! Each end first states its protocol version and node ID in the clear. The TLS handshake then proves the ID: the
-//! certificate must come from the operator's authority and hold that node's name. Last, the caller sends the
-//! address at which it can be reached. Whether the other end is a member is for [`Trust`] to say.
+//! Each end first states its protocol version and node ID in the clear. The TLS handshake then proves the ID:
+//! the certificate must come from the operator's authority and hold that node's name. Last, the caller sends
+//! the address at which it can be reached. Whether the other end is a member is for [`Trust`] to say.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -22,16 +22,22 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::api::{Config, KeyPin, NodeId, Pins, node_name};
 
+/// The first bytes that each end sends.
 const MAGIC: [u8; 8] = *b"splitsum";
+/// The version of the handshake and the framing. Both ends must have the same.
 const PROTOCOL_VERSION: u32 = 1;
-/// Builds that read format version 2 agree on this by ALPN. Release 0.1.0 neither offers it nor minds it.
+/// The ALPN protocol by which a build shows that it reads format version 2. Release 0.1.0 neither offers it
+/// nor minds it.
 const UPGRADED: &[u8] = b"splitsum/2";
-/// `rustls` reads 4 KB at a time, so the socket is read through a buffer.
+/// The buffer through which the socket is read, since `rustls` reads only 4 KB at a time.
 const READ_BUFFER_BYTES: usize = 64 << 10;
+/// How much `rustls` may encrypt ahead of the socket on an outgoing connection.
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
+/// A connection whose handshake is complete.
 pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
 
+/// This node's identity, and both ends of the handshake.
 pub(crate) struct Tls {
     node: NodeId,
     address: String,
@@ -77,7 +83,8 @@ impl Tls {
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
         client.alpn_protocols = vec![UPGRADED.into()];
-        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        let connector = Arc::new(client).into();
+        let acceptor = Arc::new(server).into();
         Ok(Self {
             node: config.node,
             address: config.address.clone(),
@@ -88,7 +95,7 @@ impl Tls {
         })
     }
 
-    /// `expected` is `None` for a seed, which may be any node.
+    /// Connects to the member at `address`. `expected` is `None` for a seed, which may be any node.
     pub(crate) async fn connect(&self, address: &str, expected: Option<NodeId>) -> io::Result<Stream> {
         let (socket, peer) = self.introduce(TcpStream::connect(address).await?).await?;
         if expected.is_some_and(|expected| expected != peer) {
@@ -106,7 +113,8 @@ impl Tls {
         Ok(stream.into())
     }
 
-    /// Also returns who the caller is, and its address.
+    /// Completes the handshake with a caller, who may not be a member. Also returns who it is, and its
+    /// address.
     pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, Credential, String)> {
         let (socket, peer) = self.introduce(socket).await?;
         let mut stream = self.acceptor.accept(socket).await?;
@@ -118,6 +126,7 @@ impl Tls {
         Ok((stream.into(), peer, String::from_utf8(address).map_err(io::Error::other)?))
     }
 
+    /// Exchanges the protocol version and node ID in the clear.
     async fn introduce(&self, socket: TcpStream) -> io::Result<(BufReader<TcpStream>, NodeId)> {
         socket.set_nodelay(true)?;
         let mut socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
@@ -155,6 +164,7 @@ pub(crate) struct Trust {
 }
 
 impl Trust {
+    /// Fails, with the reason, unless the credential is a member's.
     pub(crate) fn check(&self, Credential { node, key, is_upgraded }: Credential) -> io::Result<()> {
         use io::ErrorKind::{Other, PermissionDenied, Unsupported};
         let (kind, cause) = match self.pins.get(&node) {

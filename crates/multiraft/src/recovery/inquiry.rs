@@ -1,13 +1,15 @@
-//! Decides when a recovering replica has heard enough, and what it has learnt.
+//! Decides when a recovering replica has heard enough, and what it must catch up to. It does no I/O.
 //!
-//! It needs two complete rounds in a row, and both count. Whatever an earlier life acknowledged, it told a leader.
-//! If that leader still leads when it answers the first round, its position covers the acknowledgement. If not, it
-//! has made its last commit, and the second round reaches the rest of that commit's quorum.
+//! It needs two complete rounds of answers in a row, and both count. Whatever this replica acknowledged
+//! before it restarted, it acknowledged to a leader. If that leader still leads when it answers the first
+//! round, its position covers the acknowledgement. If not, it has made its last commit, and the second round
+//! reaches the rest of that commit's quorum.
 //!
-//! A majority of the voters acknowledged whatever membership came after theirs, so one of them would tell of it,
-//! unless that one is now empty or an old copy itself. So if a voter is empty or recovering, the membership is *in
-//! doubt*: the rest may be replicas that were removed long ago. Then the directory must have the group settled on
-//! these very voters, or else every node in it must answer.
+//! The replica may also have forgotten a change of membership, and so be asking the wrong nodes. A majority
+//! of the old voters acknowledged any such change, so one of them would tell of it, unless that one is now
+//! empty or an old copy itself. So if a voter is empty or recovering, the membership is *in doubt*: the rest
+//! may be replicas that were removed long ago. Then the directory must have the group settled on these very
+//! voters, or else every node in it must answer.
 //!
 //! `tests/recovery_model` checks these rules against Raft.
 
@@ -17,9 +19,10 @@ use crate::api::{Directory, GroupId, NodeId};
 use crate::message::RecoveryStatus;
 use crate::raft::{LogId, ReplicaId, is_quorum, members};
 
-/// Each answering node's status, or `None` for "empty".
+/// One round's answers: each answering node's status, or `None` for "empty".
 pub(crate) type Round = BTreeMap<NodeId, Option<RecoveryStatus>>;
 
+/// What one recovery has heard so far.
 pub(crate) struct Inquiry {
     group: GroupId,
     me: ReplicaId,
@@ -28,28 +31,36 @@ pub(crate) struct Inquiry {
     previous: Round,
 }
 
+/// What to do after a round.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Verdict {
+    /// Needed answers are missing, so ask again after a pause.
     Incomplete,
+    /// This round was complete, and one more must be.
     AskAgain,
-    Target(Target),
+    /// Two rounds in a row were complete.
+    Done(Target),
 }
 
+/// Upper bounds on what the replica may have forgotten.
 #[derive(Debug, PartialEq)]
 pub(crate) struct Target {
+    /// The highest term that it may have voted in.
     pub term: u64,
+    /// The furthest entry that may have been committed with its acknowledgement.
     pub position: Option<LogId>,
 }
 
 impl Inquiry {
+    /// Starts from the replica's own status, whose membership says whom to ask first.
     pub(crate) fn new(group: GroupId, own: RecoveryStatus) -> Self {
         Self { group, me: own.id, best: own, previous: Round::new() }
     }
 
     /// The nodes that the next round should ask.
     pub(crate) fn to_ask(&self, directory: Option<&Directory>) -> BTreeSet<NodeId> {
-        let is_all_that_lacks = self.is_complete(&self.previous) && self.is_in_doubt(&self.previous);
-        let witnesses = directory.filter(|_| is_all_that_lacks).map(|directory| self.witnesses(directory));
+        let lacks_only_witnesses = self.is_complete(&self.previous) && self.is_in_doubt(&self.previous);
+        let witnesses = directory.filter(|_| lacks_only_witnesses).map(|directory| self.witnesses(directory));
         self.members().chain(witnesses.into_iter().flatten()).collect()
     }
 
@@ -72,7 +83,7 @@ impl Inquiry {
             Verdict::AskAgain
         } else {
             let answers = self.previous.values().chain(round.values()).flatten();
-            Verdict::Target(Target {
+            Verdict::Done(Target {
                 term: answers.clone().map(|answer| answer.term).max().unwrap_or(0),
                 position: answers.filter(|answer| answer.counts).filter_map(|answer| answer.last).max(),
             })
@@ -97,6 +108,7 @@ impl Inquiry {
         nodes.all(|node| node == self.me.node || round.contains_key(&node))
     }
 
+    /// Whether some voter may have forgotten a later membership.
     fn is_in_doubt(&self, round: &Round) -> bool {
         let may_have_forgotten = |id: ReplicaId| match round.get(&id.node) {
             Some(Some(answer)) => answer.id != id || answer.recovering,
@@ -165,7 +177,7 @@ mod tests {
     }
 
     fn target(term: u64, index: u64) -> Verdict {
-        Verdict::Target(Target { term, position: Some(log_id(1, index)) })
+        Verdict::Done(Target { term, position: Some(log_id(1, index)) })
     }
 
     #[test]

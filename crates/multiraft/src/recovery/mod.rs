@@ -1,8 +1,16 @@
-//! A start without a matching mark is a recovery: the disk may be an old copy, which looks valid from inside.
+//! Recovery: how a replica rejoins its group when its disk may be an old copy.
 //!
-//! The replica takes no part until every other member of the newest membership that it can find has told it
-//! their term and log position, in two rounds. It adopts that term and never votes in it. Until its own synced log
-//! reaches that position it acknowledges entries, but backs no candidate who is behind it, and never stands.
+//! Raft assumes that a replica never forgets a vote or an acknowledged entry. A restored disk has forgotten
+//! some, and looks valid from inside. So every start without a matching mark, such as one after a reboot, is
+//! a recovery:
+//!
+//! 1. The replica takes no part until every other member of the newest membership that it can find has told
+//!    it their term and log position, in two rounds. `inquiry` decides when it has heard enough.
+//! 2. It adopts the highest term, and never votes in it.
+//! 3. Until its own synced log reaches the highest position, it acknowledges entries, but never stands for
+//!    election and backs no candidate who is behind that position.
+//!
+//! `sole_voter` holds the operator's last resort, for when the others are gone for good.
 
 mod inquiry;
 pub(crate) mod sole_voter;
@@ -22,10 +30,12 @@ use crate::replica::{Context, Phase, Replica};
 
 /// A replica that is catching up asks afresh when it has heard no leader for this long.
 const LEADERLESS_TICKS: u32 = 15;
+/// The pause after a round that lacked answers.
+const RETRY_TICKS: u32 = 2;
 /// An inquiry that is stuck says what it waits for once in this many rounds.
-const ROUNDS_A_WARNING: u32 = 50;
+const ROUNDS_PER_WARNING: u32 = 50;
 
-/// Runs before Raft starts.
+/// The first half, before Raft starts: asks the others, and adopts their term.
 pub(crate) async fn begin(context: &Context, replica: &Replica) -> io::Result<()> {
     tracing::info!(group = %replica.group, "no mark vouches for this disk: asking the other members");
     context.directory.request_refresh();
@@ -37,7 +47,8 @@ pub(crate) async fn begin(context: &Context, replica: &Replica) -> io::Result<()
     Ok(())
 }
 
-/// Runs beside Raft. Returns false if a higher term was learnt, so that Raft must start again to adopt it.
+/// The second half, beside Raft: waits until the log has caught up, and then writes the mark. Returns false
+/// if a higher term was learnt, so that Raft must start again to adopt it.
 pub(crate) async fn finish(context: &Context, replica: &Replica) -> io::Result<bool> {
     let mut ask_at = LEADERLESS_TICKS;
     loop {
@@ -64,6 +75,8 @@ async fn catch_up(context: &Context, replica: &Replica) {
     }
 }
 
+/// Asks afresh once no leader has been heard for `ask_at` ticks. The position that was learnt may have been
+/// uncommitted, and since cut off everywhere.
 async fn inquire_when_leaderless(context: &Context, replica: &Replica, mut ask_at: u32) -> Target {
     while replica.silent_ticks() < ask_at {
         if replica.leader().is_some() {
@@ -74,8 +87,10 @@ async fn inquire_when_leaderless(context: &Context, replica: &Replica, mut ask_a
     inquire(context, replica).await
 }
 
+/// Asks in rounds until the answers suffice.
 async fn inquire(context: &Context, replica: &Replica) -> Target {
-    let (group, mut inquiry) = (replica.group, Inquiry::new(replica.group, replica.recovery_status()));
+    let group = replica.group;
+    let mut inquiry = Inquiry::new(replica.group, replica.recovery_status());
     let mut failed_rounds = 0_u32;
     loop {
         let mut asked = inquiry.to_ask(usable_directory(context, group).as_deref());
@@ -87,27 +102,29 @@ async fn inquire(context: &Context, replica: &Replica) -> Target {
         asked.retain(|other| !round.contains_key(other));
         let directory = usable_directory(context, group);
         match inquiry.take(round, directory.as_deref()) {
-            Verdict::Target(target) => return target,
+            Verdict::Done(target) => return target,
             Verdict::AskAgain => {}
             Verdict::Incomplete => {
                 failed_rounds += 1;
-                if failed_rounds.is_multiple_of(ROUNDS_A_WARNING) {
+                if failed_rounds.is_multiple_of(ROUNDS_PER_WARNING) {
                     let has_directory = directory.is_some();
                     tracing::warn!(%group, silent = ?asked, has_directory, "a recovery is still waiting");
                 }
                 context.directory.request_refresh();
-                tokio::time::sleep(2 * context.timing.tick).await;
+                tokio::time::sleep(RETRY_TICKS * context.timing.tick).await;
             }
         }
     }
 }
 
-/// The directory's own source has to make do with the newest that its answerers hold.
+/// The directory, if a recovery may rely on it. That takes a fresh one, except for the group that is its
+/// source. That group has to make do with the newest that its answerers hold.
 fn usable_directory(context: &Context, group: GroupId) -> Option<Arc<Directory>> {
     let is_fresh = context.directory.is_fresh();
     Some(context.directory.get()).filter(|directory| is_fresh || directory.source == Some(group))
 }
 
+/// One node's part of a [`Round`], or `None` if it gave no answer.
 async fn ask(context: &Context, group: GroupId, other: NodeId) -> Option<(NodeId, Option<RecoveryStatus>)> {
     let status = match status_of(context, other, group).await {
         Ok(status) => Some(status),

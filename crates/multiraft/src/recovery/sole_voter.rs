@@ -1,4 +1,4 @@
-//! Making a replica its group's only voter: once when the group is founded, and as the operator's last resort.
+//! Makes a replica its group's only voter: once when the group is founded, and as the operator's last resort.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -12,16 +12,21 @@ use crate::disk::Disk;
 use crate::log::{Meta, Store};
 use crate::raft::{LogEntry, Membership, ReplicaId, Vote, log_id, term_of};
 
-/// Far more elections than the lost members can have held unseen, so that the forced log outranks theirs.
+/// How far a forced replica raises its term. It is far more elections than the lost members can have held
+/// unseen, so that the forced log outranks theirs.
 const TERM_LEAP: u64 = 1 << 20;
 
-/// What a forced replica was left with. Anything that the group committed after this entry is lost.
+/// The last entry that a replica held when [`force_sole_voter`] was used on it. Anything that the group
+/// committed after this entry is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Forced {
+    /// The Raft term of that entry.
     pub last_term: u64,
+    /// Its index in the log.
     pub last_index: u64,
 }
 
+/// Creates the first replica of a new group on disk.
 pub(crate) fn found(disk: Arc<Disk>, group: GroupId, node: NodeId) -> io::Result<()> {
     let id = ReplicaId::fresh(node);
     Store::create(&disk, group, id)?;
@@ -54,6 +59,7 @@ pub fn force_sole_voter(config: &Config, group: GroupId) -> io::Result<Forced> {
     Ok(Forced { last_term: term_of(&last), last_index: last.index })
 }
 
+/// Gives the replica the identity `id`, and appends a membership in which it alone votes.
 fn appoint(store: &mut Store, id: ReplicaId, term: u64) -> io::Result<()> {
     store.save(Meta { id, vote: Some(Vote::new(term, id)), ..store.meta })?;
     let payload = EntryPayload::Membership(Membership::new_with_defaults(vec![BTreeSet::from([id])], []));

@@ -1,4 +1,4 @@
-//! A replica's machine, what it has applied, and its checkpoints.
+//! Applies committed entries to a replica's state machine, and keeps track of the machine's checkpoints.
 
 use std::io;
 use std::sync::Arc;
@@ -17,8 +17,14 @@ use crate::disk::{Disk, FaultLatch, files};
 use crate::log::Log;
 use crate::raft::{LogId, SnapshotMeta, StoredMembership, Types, weight};
 
+/// The most entries that are applied under one hold of the machine.
+const APPLY_CHUNK: usize = 16;
+
+/// A running `openraft` instance.
 pub(crate) type Raft = openraft::Raft<Types, StateMachine>;
 
+/// The owner of a replica's machine. It runs the machine in place if that is quick, and otherwise on one of
+/// the disk's threads.
 pub(crate) struct Applier {
     pub(super) resources: Resources,
     /// Locked before `progress`. `None` once closed.
@@ -26,9 +32,11 @@ pub(crate) struct Applier {
     pub(super) progress: Mutex<Progress>,
     /// Held while a checkpoint is taken or the machine is replaced.
     pub(super) exclusive: Arc<tokio::sync::Mutex<()>>,
+    /// Wakes the compaction task early.
     pub(super) checkpoint_due: Notify,
 }
 
+/// What an applier works with, which is fixed when the replica opens.
 pub(crate) struct Resources {
     pub group: GroupId,
     pub disk: Arc<Disk>,
@@ -40,13 +48,16 @@ pub(crate) struct Resources {
     pub new_term: Arc<Notify>,
 }
 
+/// How far the machine has come, readable without waiting for the machine.
 #[derive(Default)]
 pub(crate) struct Progress {
     pub applied: Option<LogId>,
+    /// The last one that was applied.
     pub membership: StoredMembership,
     pub oldest_needed: Option<u64>,
     pub bytes_since_checkpoint: u64,
     pub wants_checkpoint: bool,
+    /// What [`Machine::blocks`] said.
     blocks: bool,
     /// Oldest first.
     pub checkpoints: Vec<Checkpoint>,
@@ -57,7 +68,8 @@ pub(crate) struct Progress {
 impl Applier {
     /// Opens the machine from the newest checkpoint. Blocks.
     pub(crate) fn open(resources: Resources, checkpoints: Vec<Checkpoint>) -> io::Result<Arc<Self>> {
-        let (purged, newest) = (resources.log.position().purged, checkpoints.last().cloned());
+        let purged = resources.log.position().purged;
+        let newest = checkpoints.last().cloned();
         let snapshot = checkpoints.first().filter(|_| purged.is_some()).cloned();
         let applier = Self {
             resources,
@@ -70,6 +82,7 @@ impl Applier {
         Ok(Arc::new(applier))
     }
 
+    /// Replaces the machine with one from `checkpoint`, or with an empty one.
     fn restore(&self, checkpoint: Option<&Checkpoint>) -> io::Result<()> {
         let Resources { group, disk, machines, .. } = &self.resources;
         let mut slot = self.machine.lock();
@@ -93,10 +106,12 @@ impl Applier {
         self.progress.lock().applied
     }
 
+    /// Queries the machine as it is, which may be stale.
     pub(crate) async fn query(self: &Arc<Self>, query: Bytes) -> io::Result<Bytes> {
         self.with_machine(move |_, machine| machine.query(&query)).await
     }
 
+    /// Runs `action` on the machine, without blocking an async worker.
     pub(super) async fn with_machine<T: Send + 'static>(
         self: &Arc<Self>,
         action: impl FnOnce(&Self, &mut dyn Machine) -> io::Result<T> + Send + 'static,
@@ -122,7 +137,8 @@ impl Applier {
             }
             _ => Bytes::new(),
         };
-        let (oldest_needed, wants_checkpoint) = (machine.oldest_needed(), machine.wants_checkpoint());
+        let oldest_needed = machine.oldest_needed();
+        let wants_checkpoint = machine.wants_checkpoint();
         self.resources.log.note_applied(entry.log_id.index, oldest_needed);
         let mut progress = self.progress.lock();
         progress.applied = Some(entry.log_id);
@@ -146,10 +162,12 @@ impl Applier {
         Ok(())
     }
 
-    /// The snapshot counts as stored once the log's start has moved to it. Before that, a crash discards it.
+    /// Replaces the machine with a snapshot from the leader. The snapshot counts as stored once the log's
+    /// start has moved to it. Before that, a crash discards it.
     async fn install(self: &Arc<Self>, staged: StagedCheckpoint, manifest: Manifest) -> io::Result<()> {
         let Resources { disk, log, .. } = &self.resources;
-        let (this, exclusive) = (self.clone(), self.exclusive.clone().lock_owned().await);
+        let this = self.clone();
+        let exclusive = self.exclusive.clone().lock_owned().await;
         let restore = move || {
             let checkpoint =
                 staged.publish(&this.resources.disk.group_dir(this.resources.group), manifest)?;
@@ -166,7 +184,8 @@ impl Applier {
 
     /// Waits for a running checkpoint, then drops the machine.
     pub(crate) async fn close(self: &Arc<Self>) {
-        let (this, _exclusive) = (self.clone(), self.exclusive.lock().await);
+        let this = self.clone();
+        let _exclusive = self.exclusive.lock().await;
         let close = move || {
             *this.machine.lock() = None;
             Ok(())
@@ -175,12 +194,15 @@ impl Applier {
     }
 }
 
-/// The applier, as `openraft` wants it.
+/// A handle on an [`Applier`] that implements `openraft`'s traits.
 #[derive(Clone)]
 pub(crate) struct StateMachine(pub Arc<Applier>);
 
+/// The data of a Raft snapshot.
 pub(crate) enum Snapshot {
+    /// One of this replica's checkpoints, to be sent.
     Stored(Checkpoint),
+    /// A leader's checkpoint, to be installed.
     Received(StagedCheckpoint, Manifest),
 }
 
@@ -197,10 +219,10 @@ impl RaftStateMachine<Types> for StateMachine {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let mut batches = entries.try_ready_chunks(16);
-        while let Some(batch) = batches.try_next().await.map_err(|error| error.1)? {
+        let mut chunks = entries.try_ready_chunks(APPLY_CHUNK);
+        while let Some(chunk) = chunks.try_next().await.map_err(|error| error.1)? {
             let apply = |this: &Applier, machine: &mut dyn Machine| {
-                batch.into_iter().try_for_each(|entry| this.apply(machine, entry))
+                chunk.into_iter().try_for_each(|entry| this.apply(machine, entry))
             };
             self.0.with_machine(apply).await?;
             tokio::task::coop::consume_budget().await;

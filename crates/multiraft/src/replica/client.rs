@@ -1,4 +1,4 @@
-//! x
+//! Sends one group's Raft messages to one of its other replicas.
 
 use std::sync::Arc;
 
@@ -16,16 +16,19 @@ use crate::message::{Append, RaftMessage, Refusal, Request, decode_reply};
 use crate::net::{ConnectionClass, Net, Packet};
 use crate::raft::{ReplicaId, Types};
 
+/// What all of one replica's clients share. `openraft` makes them from it.
 #[derive(Clone)]
 pub(crate) struct Network {
     pub net: Arc<Net>,
     pub disk: Arc<Disk>,
+    /// Tripped if a checkpoint that is being sent cannot be read.
     pub latch: FaultLatch,
     pub group: GroupId,
     /// Raft has been asked to purge the entries before this index.
     pub purging: watch::Receiver<u64>,
 }
 
+/// The sender of messages to one replica.
 pub(crate) struct Client {
     pub network: Network,
     pub target: ReplicaId,
@@ -47,10 +50,12 @@ impl Client {
         Ok(async { decode_reply(&reply.await?) })
     }
 
+    /// One small call on the urgent connection.
     pub(crate) async fn call<T: DeserializeOwned>(&self, message: RaftMessage) -> Result<T, RPCError<Types>> {
         Ok(self.send(ConnectionClass::Urgent, message, Vec::new()).await?.await?)
     }
 
+    /// Resolves once the append is queued, to a future of the reply.
     pub(crate) async fn send_append(&self, request: AppendEntriesRequest<Types>) -> AppendReply {
         let (append, blobs) = Append::split(request);
         let sent =
@@ -59,6 +64,7 @@ impl Client {
     }
 }
 
+/// A follower's answer to an append that has been sent.
 pub(crate) type AppendReply = BoxFuture<'static, Result<AppendResult<Types>, RPCError<Types>>>;
 
 impl From<Refusal> for RPCError<Types> {

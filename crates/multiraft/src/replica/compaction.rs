@@ -1,7 +1,9 @@
-//! Takes checkpoints, and deletes the log behind them once nothing needs it.
+//! Log compaction: takes checkpoints, and deletes the log behind them once nothing needs it.
 //!
-//! A follower holds the log only while reading it is cheaper than a snapshot. A queue's snapshot is tiny beside its
-//! log, so a node that returns skips what was settled while it was away.
+//! The machine needs the log from its oldest needed entry on. A follower that is behind needs it too, but it
+//! is kept for that follower only while sending it is cheaper than sending a snapshot. A machine that uses
+//! its log as a queue has a tiny snapshot, so a node that returns skips the entries that were dealt with
+//! while it was away.
 
 use std::io;
 use std::sync::Arc;
@@ -14,25 +16,33 @@ use super::liveness::Follower;
 use super::{Applier, Raft, Replica};
 use crate::checkpoint::{Checkpoint, StagedCheckpoint};
 
-/// During a backlog, the log is freed in about this many steps.
+/// The most checkpoints that a replica keeps. During a backlog, the log is freed in about this many steps.
 const CHECKPOINTS: usize = 32;
 /// A follower that is alive but behind holds the log for this many checkpoint intervals. A silent one, which
 /// may only be restarting, holds it for half of one.
 const LAGGING_INTERVALS: u32 = 20;
-/// A follower may always lack this fraction of `checkpoint_bytes`, and never more than this many times that.
+/// Bounds the log that is kept for a follower: at least `checkpoint_bytes` divided by this, and at most that
+/// times this.
 const HELD_RATIO: u64 = 8;
 /// A disk is short of room when it is this close to its reserve: about what one log keeps between two checkpoints.
 const SHORT_BYTES: u64 = 384 << 20;
 /// While the disk is short of room, a long log takes its checkpoints this many times as often.
 const SHORT_SPEED_UP: u32 = 10;
+/// How often the task looks for work, unless the applier wakes it.
+const CHECK_TICKS: u32 = 10;
+/// How long to wait for Raft to take up a new snapshot before leaving the purge to the next check.
+const SNAPSHOT_WAIT: Duration = Duration::from_secs(1);
 
+/// Compacts for as long as Raft runs. It returns only with an error.
 pub(crate) async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
-    let (applier, timing) = (&replica.applier, &replica.timing);
+    let applier = &replica.applier;
+    let timing = &replica.timing;
     // Groups should not all take their checkpoints at once.
     let next = || Instant::now() + timing.checkpoint_interval.mul_f64(rand::random_range(0.75..1.0));
-    let (mut due, mut last_taken) = (next(), Instant::now());
+    let mut due = next();
+    let mut last_taken = Instant::now();
     loop {
-        _ = tokio::time::timeout(10 * timing.tick, applier.checkpoint_due.notified()).await;
+        _ = tokio::time::timeout(CHECK_TICKS * timing.tick, applier.checkpoint_due.notified()).await;
         let is_wanted = applier.progress.lock().wants_checkpoint;
         let is_short = applier.resources.disk.space.room_bytes() < SHORT_BYTES;
         let may_free_room = is_short
@@ -57,8 +67,10 @@ pub(crate) async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
 /// Whether a follower that is behind the snapshot would have much of the log to read after it, and a newer
 /// checkpoint is likely to take its place soon.
 fn would_shorten_catch_up(replica: &Replica, raft: &Raft) -> bool {
-    let (followers, progress) = (replica.followers(raft), replica.applier.progress.lock());
-    let (newest, snapshot) = (progress.checkpoints.last(), progress.snapshot.as_ref());
+    let followers = replica.followers(raft);
+    let progress = replica.applier.progress.lock();
+    let newest = progress.checkpoints.last();
+    let snapshot = progress.snapshot.as_ref();
     let worth = worth_bytes(replica, HELD_RATIO * newest.map_or(0, |newest| newest.bytes));
     let is_far_behind = |one: &Follower| lacking_bytes(replica, one, progress.applied.next_index()) > worth;
     newest.map(Checkpoint::index) == snapshot.map(Checkpoint::index)
@@ -76,6 +88,7 @@ fn lacking_bytes(replica: &Replica, follower: &Follower, end: u64) -> u64 {
     replica.log.estimate_bytes(follower.matched.next_index()..end)
 }
 
+/// Takes a checkpoint if anything has been applied since the last. `quiet` is for `Store::roll_if_quiet`.
 async fn take_checkpoint(applier: &Arc<Applier>, quiet: Duration) -> io::Result<()> {
     let exclusive = applier.exclusive.clone().lock_owned().await;
     let frozen = applier.with_machine(|applier, machine| {
@@ -93,7 +106,8 @@ async fn take_checkpoint(applier: &Arc<Applier>, quiet: Duration) -> io::Result<
     let Some((last, membership, checkpointer)) = frozen else { return Ok(()) };
     let this = applier.clone();
     let write = move || {
-        let (disk, _exclusive) = (&this.resources.disk, exclusive);
+        let disk = &this.resources.disk;
+        let _exclusive = exclusive;
         let staged = StagedCheckpoint::new(disk)?;
         let state = checkpointer(&staged.files_dir())?;
         let manifest = staged.complete(disk, last, membership, state.into())?;
@@ -106,7 +120,8 @@ async fn take_checkpoint(applier: &Arc<Applier>, quiet: Duration) -> io::Result<
 
 /// Makes the newest checkpoint that everyone is past the Raft snapshot, and purges the log up to it.
 async fn advance_snapshot(replica: &Replica, raft: &Raft) -> io::Result<()> {
-    let (followers, interval) = (replica.followers(raft), replica.timing.checkpoint_interval);
+    let followers = replica.followers(raft);
+    let interval = replica.timing.checkpoint_interval;
     let is_held = |checkpoint: &Checkpoint| {
         followers.iter().any(|one| {
             let timeout = if one.alive { LAGGING_INTERVALS * interval } else { interval / 2 };
@@ -136,7 +151,7 @@ async fn advance_snapshot(replica: &Replica, raft: &Raft) -> io::Result<()> {
     // Raft ignores these while it is busy with an earlier one. They are repeated until the purge has happened.
     if raft.metrics().borrow_watched().snapshot < Some(target) {
         raft.trigger().snapshot().await.map_err(io::Error::other)?;
-        let wait = raft.wait(Some(Duration::from_secs(1)));
+        let wait = raft.wait(Some(SNAPSHOT_WAIT));
         if wait.metrics(|metrics| metrics.snapshot >= Some(target), "snapshot picked").await.is_err() {
             return Ok(());
         }
@@ -146,8 +161,11 @@ async fn advance_snapshot(replica: &Replica, raft: &Raft) -> io::Result<()> {
     Ok(())
 }
 
+/// Deletes the checkpoints from before the log's start and, if there are still too many, the one that is
+/// closest to its neighbours.
 async fn drop_spare_checkpoints(applier: &Arc<Applier>) -> io::Result<()> {
-    let (log, disk) = (&applier.resources.log, &applier.resources.disk);
+    let log = &applier.resources.log;
+    let disk = &applier.resources.disk;
     let purged = log.position().purged.index();
     let spare = {
         let mut progress = applier.progress.lock();

@@ -1,8 +1,8 @@
-//! Who is alive, and when to stand for election.
+//! A replica's failure detector: who is alive, and when to stand for election.
 //!
-//! Raft's own timers are off. Each tick, a node sends one beat to each peer, naming the groups that it leads there,
-//! so an idle group costs a few bytes and no wake-up of its own. Nothing here bears on safety: it only decides
-//! when Raft is asked to hold a pre-vote or to send a heartbeat.
+//! Raft's own timers are off, and the node's ticker drives this instead. A follower counts the ticks since it
+//! heard its leader, and a leader counts them for each follower. Nothing here bears on safety: it only
+//! decides when Raft is asked to hold a pre-vote, to send a heartbeat or to transfer the lead.
 
 use std::collections::BTreeMap;
 
@@ -18,34 +18,48 @@ use crate::raft::{LogId, ReplicaId, Vote, is_alone, is_quorum, is_voter, members
 
 /// A follower that has heard its leader within this many ticks backs no other candidate.
 const LOYAL_TICKS: u32 = 4;
-/// The first in line stands after this many silent ticks, and each next one `STAGGER_TICKS` later.
+/// The election timeout of the follower that is first in the directory's order.
 const ELECTION_TICKS: u32 = 6;
+/// Each next follower in that order waits this much longer, so that votes are seldom split.
 const STAGGER_TICKS: u32 = 2;
 /// A replica whose disk is full stands this many places later, so it leads only if no other can.
 const FULL_DISK_PLACES: u32 = 4;
 /// A leader counts a follower as alive for this long after its last ack.
 const ALIVE_TICKS: u32 = 10;
+/// The wait between elections doubles with each that fails, up to this many times.
+const MAX_DOUBLINGS: u64 = 3;
+/// Before that doubling, the wait is random, from this up to [`ELECTION_TICKS`].
+const MIN_RETRY_TICKS: u32 = 3;
+/// How long a node that shuts down waits for its transferee to win.
+const TRANSFER_TICKS: u32 = 10;
 
-/// Time is counted in ticks, so a pause of this process is not held against the others.
+/// What a replica knows of its leader or, if it leads, of its followers. Time is counted in ticks, so a pause
+/// of this process is not held against the others.
 #[derive(Default)]
 pub(crate) struct Liveness {
+    /// The node of the leader that was last heard.
     leader: Option<NodeId>,
-    /// Since the leader was last heard.
+    /// Ticks since then.
     silent_ticks: u32,
     /// The value of `silent_ticks` before which this replica does not stand.
     wait_until: u32,
     /// The term in which the leader was last heard.
     heard_term: u64,
+    /// Present while Raft says that this replica leads.
     leader_state: Option<LeaderState>,
 }
 
+/// What a leader keeps for the length of its term.
 struct LeaderState {
     vote: Vote,
     followers: BTreeMap<ReplicaId, Contact>,
+    /// Whether a quorum of the voters has answered lately.
     has_quorum: bool,
+    /// Whether it has begun to transfer the lead. It then sends no more heartbeats.
     resigned: bool,
 }
 
+/// What a leader has heard from one follower. [`Follower`] explains the fields.
 #[derive(Clone, Copy, Default)]
 struct Contact {
     silent_ticks: u32,
@@ -58,8 +72,11 @@ struct Contact {
 /// What a leader knows of another member.
 pub(crate) struct Follower {
     pub id: ReplicaId,
+    /// The last entry that it is known to have synced.
     pub matched: Option<LogId>,
+    /// The last index that it says it has applied.
     pub applied: Option<u64>,
+    /// Whether it has answered within [`ALIVE_TICKS`].
     pub alive: bool,
     /// How many acks in a row have said that it could take over.
     pub fit_acks: u32,
@@ -70,7 +87,8 @@ pub(crate) struct Follower {
 }
 
 impl Replica {
-    /// Returns the heartbeats to send, if this replica leads.
+    /// Counts one tick, and stands for election if that is due. Returns the heartbeats to send, if this
+    /// replica leads.
     pub(crate) fn tick(&self, wanted: &[NodeId], disk: &Disk) -> Vec<Heartbeat> {
         let Some(raft) = self.raft.get() else {
             self.liveness.lock().silent_ticks += 1;
@@ -95,14 +113,14 @@ impl Replica {
         state.followers.keys().map(|&to| Heartbeat { group: self.group, to, vote }).collect()
     }
 
-    /// Brings what the pulse knows up to date, without counting a tick.
+    /// Catches up with Raft's view of whether this replica leads, without counting a tick.
     pub(crate) fn refresh(&self) {
         if let Some(raft) = self.raft.get() {
             self.update_leader_state(raft);
         }
     }
 
-    /// Follows Raft's view of whether this replica leads, and whom.
+    /// Follows Raft's view of whether this replica leads, and whom. Returns its vote if it does.
     fn update_leader_state(&self, raft: &Raft) -> Option<Vote> {
         let server = raft.server_metrics().borrow_watched().clone();
         let mut liveness = self.liveness.lock();
@@ -141,8 +159,9 @@ impl Replica {
             return;
         }
         // Each real election that fails doubles the wait, since a slow disk can make one outlast it.
-        let failed = self.term().saturating_sub(liveness.heard_term).min(3);
-        liveness.wait_until = liveness.silent_ticks + (rand::random_range(3..=ELECTION_TICKS) << failed);
+        let failed = self.term().saturating_sub(liveness.heard_term).min(MAX_DOUBLINGS);
+        liveness.wait_until =
+            liveness.silent_ticks + (rand::random_range(MIN_RETRY_TICKS..=ELECTION_TICKS) << failed);
         try_trigger(raft.trigger().elect(true));
     }
 
@@ -157,7 +176,8 @@ impl Replica {
     /// Notes a message from a leader, and returns Raft if it may have that message.
     pub(super) fn hear_leader(&self, vote: &Vote) -> Result<&Raft, Refusal> {
         let leader = vote.leader_id.voted_for.node;
-        let (raft, term) = (self.running(leader)?, self.term());
+        let raft = self.running(leader)?;
+        let term = self.term();
         let mut liveness = self.liveness.lock();
         if vote.leader_id.term >= term {
             liveness.leader = Some(leader);
@@ -173,10 +193,11 @@ impl Replica {
     }
 
     /// Whether a live leader other than `candidate` is known. A pre-vote is then refused.
-    pub(super) fn is_loyal_against(&self, candidate: NodeId) -> bool {
+    pub(super) fn has_leader_other_than(&self, candidate: NodeId) -> bool {
         self.leader_within(LOYAL_TICKS).is_some_and(|leader| leader != candidate)
     }
 
+    /// The leader's node, if that has been heard lately. It is this node only while it leads with a quorum.
     pub(crate) fn leader(&self) -> Option<NodeId> {
         self.leader_within(ELECTION_TICKS)
     }
@@ -213,13 +234,14 @@ impl Replica {
             return;
         };
         self.resign(context, raft, transferee.id);
-        let wait = raft.wait(Some(10 * self.timing.tick));
+        let wait = raft.wait(Some(TRANSFER_TICKS * self.timing.tick));
         _ = wait
             .metrics(|metrics| metrics.current_leader.is_some_and(|leader| leader != self.id), "transferee")
             .await;
     }
 
-    /// Hands the lead to `transferee`. If that fails, the beats have stopped, so an ordinary election follows.
+    /// Transfers the lead to `transferee`. If that fails, the heartbeats have stopped, so an ordinary
+    /// election follows.
     pub(super) fn resign(&self, context: &Context, raft: &Raft, transferee: ReplicaId) {
         {
             let Some(state) = &mut self.liveness.lock().leader_state else { return };
@@ -232,6 +254,7 @@ impl Replica {
         try_trigger(raft.trigger().transfer_leader(transferee));
     }
 
+    /// A follower's answer to its leader. `healthy` is the state of this node's disk.
     pub(crate) fn answer_heartbeat(
         &self,
         heartbeat: &Heartbeat,
@@ -246,6 +269,7 @@ impl Replica {
         })
     }
 
+    /// Notes a follower's answer to `heartbeat`, or the lack of one.
     pub(crate) fn hear_ack(
         &self,
         heartbeat: &Heartbeat,
@@ -274,7 +298,7 @@ impl Replica {
         }
     }
 
-    /// Empty unless this replica leads.
+    /// What this replica knows of each other member. Empty unless it leads.
     pub(super) fn followers(&self, raft: &Raft) -> Vec<Follower> {
         let matched = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
         let liveness = self.liveness.lock();

@@ -1,15 +1,30 @@
-//! A leader moves its group's membership toward the directory, one committed step at a time.
+//! Reconciliation: a leader moves its group's membership toward the directory, one committed step at a time.
 //!
 //! 1. A wanted node with no member gets a new, empty learner.
-//! 2. A learner that has caught up is promoted, in place of one unwanted voter if the group is full. So a group
-//!    has at most four voters, counting both halves of a joint membership. It never shrinks: a directory that
-//!    wants fewer is from before the group grew.
-//! 3. The demoted voter stays as a learner, since it may not know of its demotion, and recoveries must ask it.
+//! 2. A learner that has caught up is promoted, in place of one unwanted voter if the group is full. So a
+//!    group has at most four voters, counting both halves of a joint membership. It never shrinks: a
+//!    directory that wants fewer is from before the group grew.
+//! 3. The demoted voter stays as a learner, since it may not know of its demotion, and recoveries must ask
+//!    it.
 //! 4. The same membership is committed once more. Once *every* voter holds that entry, unwanted learners are
 //!    dropped, and may delete their data. Any sooner, a lagging voter and one restored from an old copy could
 //!    hear "empty" from the third, and elect a leader under the old membership.
 //!
-//! The directory's own source also [paces its moves](succession).
+//! The leader also transfers the lead to the group's preferred node, and away from a disk that is out of
+//! service.
+//!
+//! # The directory's source
+//!
+//! The group that holds the directory has one more rule: it moves a vote to another node only once every
+//! voter from before its last move has confirmed that move.
+//!
+//! Other groups check a doubtful membership against a fresh directory, and this one cannot. Suppose that it
+//! moved from nodes A, B and C to three others while A was down. A never hears that it was replaced, and
+//! still trusts B and C. They are no longer members, so they could be wiped or restored from old copies
+//! without that counting as a fault, and one of them would then elect a second leader with A.
+//!
+//! So the entry that moves a vote lists the earlier voters' nodes in each member's [`MemberInfo`], and the
+//! leader takes them off the list as they confirm.
 
 use std::collections::BTreeSet;
 
@@ -24,11 +39,15 @@ use crate::raft::{Change, LogId, MemberInfo, ReplicaId, StoredMembership, awaite
 
 /// The preferred node gets the lead back once it has been fit for this many acks.
 const STABLE_ACKS: u32 = 15;
-/// A node that takes longer to answer is asked again at a later step.
+/// How long to wait for a node to say whether it has deleted its replica. One that takes longer is asked
+/// again at a later step.
 const ANSWER_TICKS: u32 = 2;
-/// In entries.
+/// How often a leader with nothing to do looks again, unless it is prompted.
+const IDLE_TICKS: u32 = 20;
+/// A follower that lacks more than this many entries is busy catching up.
 const FAR_BEHIND: u64 = 50;
 
+/// What the task remembers from one step to the next.
 struct Reconciler<'a> {
     context: &'a Context,
     replica: &'a Replica,
@@ -47,6 +66,7 @@ struct Observation {
     followers: Vec<Follower>,
 }
 
+/// Reconciles whenever this replica leads. It never returns.
 pub(crate) async fn run(context: &Context, replica: &Replica, raft: &Raft) {
     let mut reconciler = Reconciler { context, replica, raft, recent: None, repeated: None };
     loop {
@@ -55,20 +75,20 @@ pub(crate) async fn run(context: &Context, replica: &Replica, raft: &Raft) {
         if is_busy {
             tokio::time::sleep(replica.timing.tick / 2).await;
         } else {
-            _ = tokio::time::timeout(20 * replica.timing.tick, replica.reconcile.notified()).await;
+            _ = tokio::time::timeout(IDLE_TICKS * replica.timing.tick, replica.reconcile.notified()).await;
         }
     }
 }
 
 impl Reconciler<'_> {
-    /// Returns whether there is more to do.
+    /// Makes at most one change. Returns whether there is more to do.
     async fn step(&mut self) -> bool {
         if !self.replica.is_leading() {
             return true;
         }
         let stored = self.replica.log.membership();
         let followers = self.replica.followers(self.raft);
-        // The pulse has yet to see a new member.
+        // The ticker has yet to see a new member.
         if members(stored.membership())
             .any(|id| id != self.replica.id && followers.iter().all(|one| one.id != id))
         {
@@ -106,6 +126,7 @@ impl Reconciler<'_> {
         !group.is_as_wanted(self.context.node)
     }
 
+    /// The voter that should have the lead instead of this replica, if one should and is ready.
     fn transferee(&self, group: &Observation) -> Option<ReplicaId> {
         let is_ready = |one: &&Follower| {
             let has_caught_up = one.matched >= self.recent && one.applied >= self.recent.index();
@@ -135,6 +156,7 @@ impl Reconciler<'_> {
         })
     }
 
+    /// The voters after the next promotion, if a learner is ready for one.
     fn next_voters(&self, group: &Observation) -> Option<BTreeSet<ReplicaId>> {
         let has_caught_up = |id: &ReplicaId| {
             let needed = self.recent.max(*group.stored.log_id());
@@ -162,7 +184,7 @@ impl Reconciler<'_> {
         is_majority(&voters, |id| is_alive(*id)).then_some(voters)
     }
 
-    /// Returns whether a learner was added.
+    /// Has one wanted node without a member create a learner, and adds it. Returns whether there was one.
     async fn add_learner(&self, group: &Observation) -> bool {
         let has_member =
             |node| members(group.stored.membership()).any(|id| id.node == node && group.is_wanted(id));
@@ -185,6 +207,7 @@ impl Reconciler<'_> {
         false
     }
 
+    /// Commits the membership once more or, if every voter holds that entry, drops the unwanted learners.
     async fn drop_learners(&mut self, group: &Observation) {
         let spare: BTreeSet<_> =
             group.stored.membership().non_write_voter_ids().filter(|id| !group.is_wanted(*id)).collect();
@@ -203,7 +226,7 @@ impl Reconciler<'_> {
         }
     }
 
-    /// Demoted voters stay as learners.
+    /// Commits a change, unless the membership is no longer the one `seen`. Demoted voters stay as learners.
     async fn change(&self, seen: &StoredMembership, change: Change) -> Option<LogId> {
         self.replica.confirm_lead(self.raft).await.ok()?;
         let unchanged =
@@ -216,7 +239,7 @@ impl Reconciler<'_> {
 }
 
 impl Observation {
-    /// `None` for the leader itself.
+    /// What is known of a member, or `None` for the leader itself.
     fn follower(&self, id: ReplicaId) -> Option<&Follower> {
         self.followers.iter().find(|follower| follower.id == id)
     }
@@ -233,13 +256,15 @@ impl Observation {
     }
 }
 
+/// The change that sets the list of nodes that have yet to confirm.
 fn set_awaited(stored: &StoredMembership, awaited: BTreeSet<NodeId>) -> Change {
     let info = MemberInfo { awaited };
     ChangeMembers::SetNodes(members(stored.membership()).map(|id| (id, info.clone())).collect())
 }
 
-/// The change that strikes off those who have confirmed, if any has. A node confirms by syncing the present
-/// membership, or by having deleted its replica. The operator does it for one that is gone, by removing it from the cluster.
+/// The change that takes the nodes that have confirmed off the list, if any has. A node confirms by syncing
+/// the present membership, or by having deleted its replica. The operator does it for one that is gone, by
+/// removing it from the cluster.
 async fn record_confirmations(
     context: &Context,
     leader: &Replica,

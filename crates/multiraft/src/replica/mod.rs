@@ -1,4 +1,9 @@
-//! One replica of one group, from when its files are opened until it stops or a fault stops it.
+//! A replica: one member of one Raft group, from when its files are opened until it stops.
+//!
+//! [`Replica`] joins a log, a state machine (`applier`) and an `openraft` instance. Its methods are here, in
+//! `requests` (what it is asked to do) and in `liveness` (heartbeats and elections). Two tasks run beside
+//! Raft: `membership` and `compaction`. Raft's messages leave through `network`, `snapshot` and `client`. A
+//! replica reaches the rest of its node only through a [`Context`].
 
 mod applier;
 mod client;
@@ -31,47 +36,60 @@ use crate::log::{Continuity, Log, RaftLog, Store};
 use crate::message::{CommittedMembers, RecoveryStatus};
 use crate::raft::{self, LogId, ReplicaId, Types, Vote, awaited, is_alone, is_voter, members};
 
-/// Proposals that a leader has taken and not yet answered. Past this, new ones wait.
+/// The most bytes of proposals that a leader has taken and not yet answered. Past this, new ones wait.
 const PROPOSED_BYTES: usize = 128 << 20;
 
+/// An open replica. After a fault it is closed, and a new one is opened from the same files.
 pub(crate) struct Replica {
     pub group: GroupId,
     pub id: ReplicaId,
     pub log: Arc<Log>,
     pub applier: Arc<Applier>,
-    /// Prompts a leader to look at its membership.
+    /// Prompts a leader to compare its membership with the directory.
     pub reconcile: Notify,
     timing: Timing,
     /// Unset until a recovering replica has heard from the others.
     raft: OnceLock<Raft>,
     phase: Mutex<Phase>,
+    /// The vote that was on disk when it opened. Only a leader's vote that differs shows that it has led
+    /// since.
     vote_at_start: Option<Vote>,
     /// The nodes that called before Raft ran.
     callers: Mutex<BTreeSet<NodeId>>,
     liveness: Mutex<Liveness>,
+    /// One permit for each byte of [`PROPOSED_BYTES`].
     admission: Semaphore,
     /// Raft has been asked to purge the entries before this index.
     purging: watch::Sender<u64>,
+    /// The snapshot that is arriving, if any.
     incoming: tokio::sync::Mutex<Option<snapshot::Incoming>>,
 }
 
+/// How far a replica is through its recovery.
 pub(crate) enum Phase {
+    /// It is asking the other members, and Raft has not started.
     Inquiring,
+    /// It takes entries, until its synced log reaches this position.
     CatchingUp(Option<LogId>),
+    /// It is a full member, and has a mark.
     Recovered,
 }
 
 impl Replica {
+    /// Opens the replica's files and its machine, and decides whether it must recover. Raft does not start
+    /// yet.
     pub(crate) async fn open(
         context: &Arc<Context>,
         group: GroupId,
         latch: FaultLatch,
     ) -> io::Result<Arc<Self>> {
-        let (owner, log_latch) = (context.clone(), latch.clone());
+        let owner = context.clone();
+        let log_latch = latch.clone();
         let open = move || {
             let Context { disk, machines, timing, new_term, .. } = &*owner;
             let (store, continuity) = Store::open(disk.clone(), group)?;
-            let (id, checkpoints) = (store.meta.id, Checkpoint::list(disk, &store)?);
+            let id = store.meta.id;
+            let checkpoints = Checkpoint::list(disk, &store)?;
             let resources = Resources {
                 group,
                 disk: disk.clone(),
@@ -85,7 +103,8 @@ impl Replica {
         };
         let (id, continuity, applier) = context.disk.reads.run(open).await?;
         let log = applier.resources.log.clone();
-        let (mut raft_log, mut machine) = (RaftLog(log.clone()), StateMachine(applier.clone()));
+        let mut raft_log = RaftLog(log.clone());
+        let mut machine = StateMachine(applier.clone());
         let stored = StorageHelper::<Types, _, _>::new(&mut raft_log, &mut machine).get_membership().await;
         let stored = stored.map_err(io::Error::other)?;
         log.note_membership((**stored.committed()).clone());
@@ -133,14 +152,16 @@ impl Replica {
         Ok(self.raft.get_or_init(|| raft))
     }
 
-    /// Whether the group went on without this replica. A replica is promoted only once it holds the entry that
-    /// added it, so an old committed can condemn a learner at worst.
+    /// Whether the group went on without this replica, by what another member has committed. A replica is
+    /// promoted only once it holds the entry that added it, so an outdated list can wrongly remove a learner
+    /// at worst.
     pub(crate) fn is_removed_by(&self, committed: &CommittedMembers) -> bool {
         let own = self.log.membership();
         let is_newer = committed.at.is_some() && committed.at >= *own.log_id();
         is_newer && !committed.members.contains(&self.id) && self.leader().is_none()
     }
 
+    /// Stops Raft, and waits until nothing more will touch the replica's files.
     pub(crate) async fn close(&self) {
         self.applier.resources.latch.silence();
         if let Some(raft) = self.raft.get() {
@@ -150,6 +171,7 @@ impl Replica {
         self.log.close().await;
     }
 
+    /// The term of the stored vote.
     pub(crate) fn term(&self) -> u64 {
         self.log.position().vote.map_or(0, |vote| vote.leader_id.term)
     }
@@ -160,16 +182,18 @@ impl Replica {
         CommittedMembers { at: progress.applied, members: members(membership).collect() }
     }
 
+    /// Tells another replica where this one stands, and remembers the asker if Raft does not run yet.
     pub(crate) fn answer_inquiry(&self, asker: NodeId) -> RecoveryStatus {
         _ = self.running(asker);
         self.recovery_status()
     }
 
+    /// Whether this replica has yet to prove that it holds all that it ever acknowledged.
     pub(crate) fn is_recovering(&self) -> bool {
         !matches!(*self.phase.lock(), Phase::Recovered)
     }
 
-    /// Whether a log that ends at `last` may lack what this replica acknowledged in an earlier life.
+    /// Whether a log that ends at `last` may lack what this replica acknowledged before it restarted.
     pub(crate) fn is_behind_target(&self, last: Option<LogId>) -> bool {
         match *self.phase.lock() {
             Phase::Inquiring => true,
@@ -188,6 +212,7 @@ impl Replica {
         self.callers.lock().clone()
     }
 
+    /// What a recovering replica needs to know of this one.
     pub(crate) fn recovery_status(&self) -> RecoveryStatus {
         // Read first, so that a replica that says it has recovered also gives the position that it recovered to.
         let recovering = self.is_recovering();
@@ -205,6 +230,7 @@ impl Replica {
         }
     }
 
+    /// What the operator is told of this replica.
     pub(crate) fn status(&self) -> ReplicaStatus {
         let (applied, stored) = {
             let progress = self.applier.progress.lock();

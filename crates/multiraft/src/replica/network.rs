@@ -1,4 +1,7 @@
-//! Sends one group's Raft messages.
+//! The [`Client`] behind `openraft`'s network traits, with pipelined appends.
+//!
+//! Appends to a follower go out in a sliding window, without waiting for each reply. An append that only
+//! brings news of a commit is held back briefly, so that the news can be piggybacked on the next entry.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,9 +27,10 @@ use crate::message::{RaftMessage, Refusal};
 use crate::net::ConnectionClass;
 use crate::raft::{MemberInfo, ReplicaId, Types, Vote, weight};
 
-/// Appends to one follower that may be unanswered at a time.
+/// The most appends to one follower that may be unanswered at a time.
 const WINDOW: usize = 16;
-/// No more follow while they hold this much, so a follower that is catching up does not swamp the network.
+/// No more appends are sent while the unanswered ones hold this much, so that a follower that is catching up
+/// does not swamp the network.
 const WINDOW_BYTES: usize = 4 << 20;
 /// News of a commit waits this long for an entry to travel with.
 const COMMIT_LINGER: Duration = Duration::from_millis(50);
@@ -58,6 +62,8 @@ struct Pipeline<'a, S> {
 }
 
 impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, S> {
+    /// Sends appends as the window allows, until the oldest is answered. `None` once the input has ended and
+    /// all are.
     async fn next_reply(&mut self) -> Option<Result<AppendResult<Types>, RPCError<Types>>> {
         loop {
             let bytes: usize = self.unanswered.iter().map(|(_, bytes)| bytes).sum();

@@ -1,4 +1,4 @@
-//! What a replica does when it is asked: proposals, reads, and Raft's messages.
+//! What a replica does when it is asked: admission control, proposals, reads, and Raft's messages.
 
 use std::io;
 
@@ -15,19 +15,25 @@ use crate::message::{RaftMessage, Refusal, reply};
 use crate::net::Packet;
 use crate::raft::{ReplicaId, Types, Vote, is_quorum};
 
-/// What a proposal counts for at least, so that the number of waiting ones is bounded too.
+/// The least that a proposal counts for against the limit on unanswered bytes, so that their number is
+/// bounded too.
 const PROPOSAL_BYTES: usize = 16 << 10;
 /// How often a leader looks whether it is stuck behind entries that its followers refuse.
 const STUCK_CHECK_TICKS: u32 = 30;
 
 impl Replica {
-    /// Refuses unless this replica leads, its own disk is in service, and a quorum of its voters meets `need`.
+    /// Admission control by disk space. Refuses unless this replica leads, its own disk is in service, and a
+    /// quorum of its voters meets `need`.
+    ///
+    /// The check comes before an entry is proposed and never while it is applied, so replicas cannot differ
+    /// over it.
     pub(crate) fn admit(&self, need: Need) -> Result<(), Refusal> {
         let leads = |_: &_| self.leader() == Some(self.id.node);
         let raft = self.raft.get().filter(leads).ok_or_else(|| self.redirect())?;
         let (position, membership) = self.log.position_and_membership();
-        let (own, followers) = (self.applier.resources.disk.room(), self.followers(raft));
-        // `None` for a follower that has yet to answer a beat of this leader.
+        let own = self.applier.resources.disk.room();
+        let followers = self.followers(raft);
+        // `None` for a follower that has yet to answer a heartbeat of this leader.
         let has_room = |follower: &Follower| {
             let stored = follower.matched.index().max(Some(follower.applied?)).map_or(0, |index| index + 1);
             let lacking_bytes = self.log.estimate_bytes(stored..position.last.next_index());
@@ -65,8 +71,8 @@ impl Replica {
                     |one: &Follower| one.alive && one.room.is_some_and(|room| room.refuses_bodies);
                 followers.iter().any(|one| one.id == *id && is_too_full(one))
             };
-            let ((position, membership), applied) =
-                (self.log.position_and_membership(), self.applier.applied());
+            let (position, membership) = self.log.position_and_membership();
+            let applied = self.applier.applied();
             let is_stuck = applied < position.last && is_quorum(membership.membership(), refuses);
             if is_stuck && stuck_at == Some(applied) {
                 tracing::warn!(group = %self.group, "stepping aside, since the followers have no room for the log's end");
@@ -76,7 +82,8 @@ impl Replica {
         }
     }
 
-    /// Any refusal but `Unknown` means that the entry was not appended.
+    /// Appends an entry, and returns the machine's reply. Any refusal but `Unknown` means that the entry was
+    /// not appended.
     pub(crate) async fn propose(&self, entry: Entry, deadline: Instant) -> Result<Bytes, Refusal> {
         let disk = &self.applier.resources.disk;
         let can_store = if entry.body.is_empty() { disk.works() } else { disk.healthy() };
@@ -103,6 +110,7 @@ impl Replica {
         }
     }
 
+    /// A linearizable read, by Raft's ReadIndex: a quorum confirms the lead, and then the machine is queried.
     pub(crate) async fn read(&self, query: Bytes, deadline: Instant) -> Result<Bytes, Refusal> {
         let raft = self.raft.get().ok_or(Refusal::Unavailable)?;
         let confirmed = timeout_at(deadline, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await;
@@ -115,10 +123,12 @@ impl Replica {
         raft.get_read_linearizer(ReadPolicy::ReadIndex).await.map(drop).map_err(|_| self.redirect())
     }
 
+    /// The refusal that sends a caller to the leader, if another node is known to be it.
     pub(super) fn redirect(&self) -> Refusal {
         Refusal::NotLeader(self.leader().filter(|leader| *leader != self.id.node))
     }
 
+    /// Reads an applied entry back from the log. `None` if Raft itself wrote that one.
     pub(crate) async fn entry(&self, index: u64) -> io::Result<Option<Entry>> {
         let is_applied = Some(index) <= self.applier.applied().index();
         let entry = if is_applied { self.log.read(index..index + 1, 0).await?.pop() } else { None };
@@ -140,12 +150,14 @@ impl Replica {
         })
     }
 
+    /// Hands another replica's message to Raft, unless a recovery, a live leader or the disk rules that out.
     pub(crate) async fn receive(&self, message: RaftMessage, blobs: Vec<Bytes>) -> Result<Packet, Refusal> {
         let sender = |vote: &Vote| vote.leader_id.voted_for.node;
         match message {
             RaftMessage::Append(append) => {
                 let raft = self.hear_leader(&append.vote)?;
-                let (disk, has_entries) = (&self.applier.resources.disk, !blobs.is_empty());
+                let disk = &self.applier.resources.disk;
+                let has_entries = !blobs.is_empty();
                 let has_bodies = blobs.iter().skip(1).step_by(2).any(|body| !body.is_empty());
                 if (has_entries && !disk.works()) || (has_bodies && !disk.space.takes_bodies()) {
                     return Err(Refusal::Unavailable);
@@ -162,7 +174,7 @@ impl Replica {
             }
             RaftMessage::PreVote(request) => {
                 let raft = self.admit_candidate(&request)?;
-                if self.is_loyal_against(sender(&request.vote)) {
+                if self.has_leader_other_than(sender(&request.vote)) {
                     return Err(Refusal::Unavailable);
                 }
                 Ok(reply(raft.pre_vote(request).await.map_err(stopped)))
@@ -194,6 +206,7 @@ impl Replica {
         }
     }
 
+    /// Returns Raft unless this replica is recovering, and the candidate may lack what it once acknowledged.
     fn admit_candidate(&self, request: &VoteRequest<Types>) -> Result<&Raft, Refusal> {
         let raft = self.running(request.vote.leader_id.voted_for.node)?;
         if self.is_behind_target(request.last_log_id) { Err(Refusal::Unavailable) } else { Ok(raft) }

@@ -1,4 +1,4 @@
-//! Streams a checkpoint to a follower who is behind the log.
+//! Both ends of a snapshot transfer, which streams a checkpoint to a follower who is behind the log's start.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -20,20 +20,25 @@ use crate::message::{RaftMessage, Refusal, SnapshotStep, next_blob, reply};
 use crate::net::{ConnectionClass, Packet};
 use crate::raft::{Types, Vote};
 
+/// The most data in one message.
 const CHUNK_BYTES: usize = 1 << 20;
+/// The most chunks that may be unanswered at a time.
 const CHUNK_WINDOW: usize = 8;
 
+/// Sends a checkpoint, and has the follower install it.
 pub(crate) async fn send(
     client: &Client,
     vote: Vote,
     checkpoint: Checkpoint,
 ) -> Result<SnapshotResponse<Types>, Refusal> {
-    let (disk, manifest) = (client.network.disk.clone(), checkpoint.manifest.clone());
+    let disk = client.network.disk.clone();
+    let manifest = checkpoint.manifest.clone();
     let mut sender = Sender { client, transfer: rand::random(), unanswered: FuturesOrdered::new() };
     // Nothing is read for a follower who is not there.
     sender.step(SnapshotStep::Begin(manifest.clone()), Bytes::new()).await?;
     sender.wait_until_at_most(0).await?;
-    let (owner, dir) = (disk.clone(), checkpoint.dir.clone());
+    let owner = disk.clone();
+    let dir = checkpoint.dir.clone();
     // A checkpoint that was deleted meanwhile is not damaged. Raft tries again, with the next.
     let unreadable = |error: io::Error| {
         if dir.exists() {
@@ -58,6 +63,7 @@ pub(crate) async fn send(
     client.send(ConnectionClass::Snapshots, install, Vec::new()).await?.await
 }
 
+/// The sliding window of one transfer.
 struct Sender<'a> {
     client: &'a Client,
     transfer: u64,
@@ -88,6 +94,7 @@ pub(crate) struct Incoming {
     state: Vec<u8>,
 }
 
+/// Takes one step of a transfer. `slot` holds the replica's snapshot in progress.
 pub(crate) async fn receive(
     slot: &tokio::sync::Mutex<Option<Incoming>>,
     disk: &Arc<Disk>,
@@ -112,7 +119,8 @@ pub(crate) async fn receive(
             Ok(incoming)
         }
         SnapshotStep::File(position) => {
-            let (incoming, chunk) = (current()?, next_blob(&mut blobs.into_iter())?);
+            let incoming = current()?;
+            let chunk = next_blob(&mut blobs.into_iter())?;
             background.run(move || incoming.append(&disk, position, &chunk).map(|()| incoming)).await
         }
         SnapshotStep::Install(vote) => {
@@ -130,7 +138,8 @@ pub(crate) async fn receive(
     Ok(reply(Ok(())))
 }
 
-/// A snapshot's files must not take the space that a snapshot without files needs, since that one frees a backlog.
+/// Refuses files that would use the space that is kept for checkpoints. A snapshot without files always
+/// passes, since that is the kind that frees a backlog.
 fn check_fits(disk: &Disk, file_bytes: u64) -> io::Result<()> {
     if file_bytes == 0 || disk.space.fits(file_bytes) {
         Ok(())

@@ -90,7 +90,8 @@ fn a_second_failure_just_as_the_first_node_returns() {
             let mut ticks = tokio::time::interval(Duration::from_millis(4));
             loop {
                 ticks.tick().await;
-                let (host, entry) = (host.clone(), entry.clone());
+                let host = host.clone();
+                let entry = entry.clone();
                 tokio::spawn(async move { host.propose(GROUP, entry, TIMEOUT).await });
             }
         };

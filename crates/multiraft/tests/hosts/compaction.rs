@@ -54,7 +54,8 @@ fn checkpoints_are_thinned_during_a_backlog() {
     let mut rig = Rig::new(1, timing());
     rig.start(1);
     rig.on(1, |host| async move { host.found(GROUP).await }).unwrap();
-    let (held, checkpoints) = (rig.propose(1, "hold"), rig.group_dir(1).join("checkpoints"));
+    let held = rig.propose(1, "hold");
+    let checkpoints = rig.group_dir(1).join("checkpoints");
     for _ in 0..40 {
         let index = rig.propose(1, "checkpoint");
         rig.await_checkpoint(1, index);

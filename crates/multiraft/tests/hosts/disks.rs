@@ -23,7 +23,8 @@ fn a_torn_tail_is_cut_off_and_the_replica_keeps_its_identity() {
     rig.propose(1, "kept");
     rig.await_state(3, "kept");
     rig.kill(3);
-    let (identity, path) = (identity_of(&rig, 3), rig.segments(3).pop().unwrap());
+    let identity = identity_of(&rig, 3);
+    let path = rig.segments(3).pop().unwrap();
     fs::write(&path, [fs::read(&path).unwrap(), vec![0xab; 5000]].concat()).unwrap();
     rig.start(3);
     assert_votes(&mut rig, 3, "kept");
@@ -38,7 +39,8 @@ fn damage_to_a_synced_entry_has_the_replica_rebuilt_under_a_new_identity() {
         rig.await_state(3, heads);
     }
     rig.kill(3);
-    let (identity, path) = (identity_of(&rig, 3), rig.segments(3).pop().unwrap());
+    let identity = identity_of(&rig, 3);
+    let path = rig.segments(3).pop().unwrap();
     flip_byte(&path, fs::metadata(&path).unwrap().len() as usize - 2 * 4096 + 45);
     rig.start(3);
     assert_votes(&mut rig, 3, "one two three");
@@ -65,7 +67,8 @@ fn damage_in_an_old_segment_is_found_when_it_is_read() {
     rig.await_checkpoint(3, index);
     rig.propose(1, "last");
     rig.await_state(3, "hold checkpoint last");
-    let (identity, path) = (identity_of(&rig, 3), rig.segments(3).remove(0));
+    let identity = identity_of(&rig, 3);
+    let path = rig.segments(3).remove(0);
     flip_byte(&path, fs::read(&path).unwrap().windows(6).position(|bytes| bytes == b"queued").unwrap());
     assert!(rig.entry(3, held).is_err());
     until("it is rebuilt", || rig.entry(3, held).is_ok());
@@ -125,7 +128,8 @@ fn a_leader_whose_disk_hangs_leaves_service_and_returns_with_the_disk() {
 #[test]
 fn a_leader_whose_writes_fail_leaves_service_and_returns_as_itself() {
     let rig = Rig::grown(3, timing());
-    let (identity, scratch) = (identity_of(&rig, 1), rig.configs[&1].data_dir.join("scratch"));
+    let identity = identity_of(&rig, 1);
+    let scratch = rig.configs[&1].data_dir.join("scratch");
     // With a file in this directory's place, nothing new can be made on the disk.
     fs::remove_dir_all(&scratch).unwrap();
     fs::write(&scratch, "").unwrap();
@@ -143,7 +147,8 @@ fn a_leader_whose_writes_fail_leaves_service_and_returns_as_itself() {
 
 fn rig_with_a_small_disk(timing: Timing) -> (Rig, tempfile::TempDir) {
     let Some(small) = std::env::var_os("SPLITSUM_SMALL_DISK") else { panic!("set SPLITSUM_SMALL_DISK") };
-    let (small, mut rig) = (tempfile::tempdir_in(small).unwrap(), Rig::grown(3, timing));
+    let small = tempfile::tempdir_in(small).unwrap();
+    let mut rig = Rig::grown(3, timing);
     rig.kill(1);
     rig.back_up(1);
     rig.configs.get_mut(&1).unwrap().data_dir = small.path().join("data");
@@ -157,7 +162,8 @@ fn rig_with_a_small_disk(timing: Timing) -> (Rig, tempfile::TempDir) {
 #[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
 fn a_leader_whose_disk_fills_leaves_service_and_returns_when_there_is_room() {
     let (rig, small) = rig_with_a_small_disk(timing());
-    let (identity, ballast) = (identity_of(&rig, 1), small.path().join("ballast"));
+    let identity = identity_of(&rig, 1);
+    let ballast = small.path().join("ballast");
     assert_eq!(fs::write(&ballast, vec![1; 100 << 20]).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
     _ = rig.try_propose(1, "racing", vec![1; 1 << 20], A_WHILE);
     until("another leads", || rig.leads(2) || rig.leads(3));

@@ -1,4 +1,4 @@
-//! A machine that remembers the head of every entry.
+//! The state machine that these tests replicate. It remembers the head of every entry.
 
 use std::path::Path;
 use std::{fs, io};
@@ -62,7 +62,8 @@ impl Machine for Diary {
     }
 
     fn checkpoint(&mut self) -> Checkpointer {
-        let (state, attached) = (postcard::to_stdvec(self).unwrap(), self.attached);
+        let state = postcard::to_stdvec(self).unwrap();
+        let attached = self.attached;
         Box::new(move |dir| {
             if attached {
                 fs::write(dir.join("attachment"), attachment())?;

@@ -1,4 +1,4 @@
-//! Whole hosts in one process, over loopback.
+//! Integration tests that run whole hosts in one process, over loopback and real files. `rig` is the harness.
 
 mod access;
 mod basics;

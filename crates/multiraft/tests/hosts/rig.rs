@@ -1,7 +1,7 @@
-//! A cluster whose hosts can be killed, paused and cut off.
+//! The test harness: a cluster whose hosts can be killed, paused and cut off.
 //!
-//! Each host has its own runtime, so dropping that kills it. Each is reached through a relay, which can drop what
-//! one node sends to another.
+//! Each host has its own runtime, so dropping that kills it. Each is reached through a relay, which can drop
+//! what one node sends to another.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -22,6 +22,7 @@ use tokio::sync::watch;
 use crate::machine::Diaries;
 
 pub const GROUP: GroupId = GroupId(7);
+/// How long a test waits for what must happen.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 /// Time for several elections, when a test shows that none succeeds.
 pub const A_WHILE: Duration = Duration::from_millis(1500);
@@ -83,7 +84,8 @@ impl Rig {
         let bind = |rig: &Rig| rig.runtime.block_on(TcpListener::bind(SocketAddr::from((ip, 0)))).unwrap();
         let sockets: Vec<_> = (1..=nodes).map(|node| (node, bind(&rig), bind(&rig))).collect();
         for (node, relay, own) in sockets {
-            let (address, listen) = (relay.local_addr().unwrap().to_string(), own.local_addr().unwrap());
+            let address = relay.local_addr().unwrap().to_string();
+            let listen = own.local_addr().unwrap();
             rig.runtime.spawn(run_relay(relay, node, listen, rig.cuts.subscribe()));
             rig.directory.nodes.insert(NodeId(node), address.clone());
             let (cert_pem, key_pem) = rig.authority.issue(multiraft::node_name(NodeId(node)));
@@ -141,7 +143,8 @@ impl Rig {
 
     /// The node stands still until the guard is dropped.
     pub fn pause(&self, node: u32) -> mpsc::Sender<()> {
-        let ((guard, resumed), (paused, has_paused)) = (mpsc::channel(), mpsc::channel());
+        let (guard, resumed) = mpsc::channel();
+        let (paused, has_paused) = mpsc::channel();
         self.running[&node].1.spawn(async move { (paused.send(()), resumed.recv()) });
         has_paused.recv().unwrap();
         guard
@@ -262,7 +265,8 @@ impl Rig {
     /// Hangs the replica's log at its next purge or vote, until the closure is called. Both write this file, and
     /// opening a pipe that nobody reads never returns.
     pub fn hang_log(&self, node: u32) -> impl FnOnce() + use<> {
-        let (pipe, aside) = (self.group_dir(node).join("meta.next"), self.root.path().join("pipe"));
+        let pipe = self.group_dir(node).join("meta.next");
+        let aside = self.root.path().join("pipe");
         let make = || rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).is_ok();
         until("no other write is under way", make);
         move || {

@@ -1,5 +1,8 @@
-//! Control has no fresher directory to wait for. So it never leaves a replica behind that could be misled: it swaps
-//! a voter out only once every voter from before the last swap has confirmed that swap.
+//! The clauses that only the control group needs.
+//!
+//! Other groups check a doubtful membership against control's directory, and control has nothing newer to
+//! check against. So it never leaves a replica behind that could be misled: it swaps a voter out only once
+//! every voter from before the last swap has confirmed that swap.
 
 use crate::log::Id;
 use crate::members::Change::{AddLearner, DropLearners, LeaveJoint, Repeat, Swap};

@@ -1,4 +1,4 @@
-//! The rules as they stand keep every promise, from a healthy group or a lone founder.
+//! Searches that show that the full set of rules keeps every promise, from a healthy group or a lone founder.
 
 use crate::rules::{Clause, Rules};
 use crate::script::Script;

@@ -93,7 +93,8 @@ impl System {
     fn replicate(&mut self, rules: Rules, from: Id) -> bool {
         self.take(rules, Step::Write(from));
         self.take(rules, Step::Sync(from));
-        let (members, len) = (self[from].membership().members(), self[from].disk.log.len());
+        let members = self[from].membership().members();
+        let len = self[from].disk.log.len();
         for to in members.without(from).iter() {
             if self[to].status == Status::Asking {
                 self.inquire(rules, to);

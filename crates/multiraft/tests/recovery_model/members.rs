@@ -37,7 +37,8 @@ impl System {
         if membership.is_joint() {
             return offer(Change::LeaveJoint);
         }
-        let (voters, learners) = (membership.voters(), membership.learners);
+        let voters = membership.voters();
+        let learners = membership.learners;
         if voters.len() == 1 && learners.len() == 2 {
             return offer(Change::Grow);
         }

@@ -30,7 +30,8 @@ impl System {
         match replica.role {
             Role::Follower => {}
             Role::Candidate { votes } => {
-                let (vote, position) = (replica.disk.vote, replica.disk.log.position());
+                let vote = replica.disk.vote;
+                let position = replica.disk.log.position();
                 let matters =
                     |to| self.would_grant(rules, to, vote, position) || self[to].disk.vote.term > vote.term;
                 let asked = membership
@@ -56,7 +57,8 @@ impl System {
     }
 
     fn append_steps(&self, from: Id, to: Id, matched: u8, steps: &mut Vec<Step>) {
-        let (leader, follower) = (&self[from].disk, &self[to].disk);
+        let leader = &self[from].disk;
+        let follower = &self[to].disk;
         let common = leader.log.common(&follower.log);
         if follower.vote.term > leader.vote.term {
             return steps.push(Step::Append { from, to, len: common, ack: false });
@@ -125,7 +127,8 @@ impl System {
     pub fn step_down(&mut self, id: Id) {
         let replica = &self[id];
         if replica.role != Role::Follower {
-            let (vote, log) = (replica.disk.vote, replica.disk.log.clone());
+            let vote = replica.disk.vote;
+            let log = replica.disk.log.clone();
             self.stray = Some(Stray { vote, log, is_append: replica.leads() });
             self[id].role = Role::Follower;
         }
@@ -205,7 +208,8 @@ impl System {
     }
 
     fn committable(&self, id: Id) -> Option<u8> {
-        let (disk, membership) = (&self[id].disk, self[id].membership());
+        let disk = &self[id].disk;
+        let membership = self[id].membership();
         (self.known_committed(id) + 1..=disk.log.len())
             .rev()
             .take_while(|&len| disk.log.position_at(len).term == disk.vote.term)

@@ -1,9 +1,9 @@
-//! What a replica does when it starts (R16).
+//! The recovery rules: what a replica does when it starts (R16).
 //!
-//! Why two rounds are enough, with nothing voided: whatever an earlier life acknowledged or voted for, it
+//! Two rounds of answers are enough. Whatever a replica acknowledged or voted for before it restarted, it
 //! told a leader or candidate, who is a member. If that member still leads when it answers the first round,
-//! its position covers every such acknowledgement. If not, it has made its last commit, and the second
-//! round reaches another replica of that commit's quorum. A candidate's term is on its disk either way.
+//! its position covers every such acknowledgement. If not, it has made its last commit, and the second round
+//! reaches another replica of that commit's quorum. A candidate's term is on its disk either way.
 
 use crate::log::{Choice, Disk, Id, Membership, Position, Set, Vote};
 use crate::rules::{Clause, Rules};

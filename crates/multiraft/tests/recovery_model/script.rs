@@ -1,4 +1,5 @@
-//! Leads a group to a state worth searching from. Every step must be one that the model allows.
+//! Scripted openings, which lead a group to a state worth searching from. Every step must be one that the
+//! model allows.
 
 use crate::log::Id;
 use crate::members::Change;
