@@ -8,7 +8,20 @@ cd "$(dirname "$0")/../.."
 root=$PWD
 export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$root/target/package-check}
 
-cargo package --locked --allow-dirty -p splitsum-dap -p splitsum-transport -p splitsum-client
+outside=$(mktemp -d)
+trap 'rm -r "$outside"' EXIT
+
+# Cargo's own verification keeps the first copy that it sees of each version, so a second run would build the client
+# against stale packages. The packages are unpacked and compiled here instead.
+cargo package --locked --allow-dirty --no-verify -p splitsum-dap -p splitsum-transport -p splitsum-client
+for name in dap transport client; do
+  version=$(cargo pkgid -p "splitsum-$name" | sed 's/.*@//')
+  mkdir "$outside/$name"
+  tar -xzf "$CARGO_TARGET_DIR/package/splitsum-$name-$version.crate" -C "$outside/$name" --strip-components 1
+done
+cargo check --manifest-path "$outside/client/Cargo.toml" \
+  --config "patch.crates-io.splitsum-dap.path='$outside/dap'" \
+  --config "patch.crates-io.splitsum-transport.path='$outside/transport'"
 
 if cargo tree --locked -p splitsum-client --edges normal --prefix none | grep '^splitsum-crypto '; then
   echo "the client library must not link the server's cryptography" >&2
@@ -32,13 +45,14 @@ if [[ $dependency != splitsum-client* || $dependency == *$'\n'* ]]; then
 fi
 
 # The manual's path assumes that the project lies beside a clone named splitsum.
-outside=$(mktemp -d)
-trap 'rm -r "$outside"' EXIT
 ln -s "$root" "$outside/splitsum"
 mkdir -p "$outside/example/src"
 cd "$outside/example"
 printf '[package]\nname = "example"\nedition = "2024"\n\n[dependencies]\n%s\n' "$dependency" >Cargo.toml
-first_block rust >src/lib.rs
+{
+  echo '#![allow(dead_code)]'
+  first_block rust
+} >src/lib.rs
 # The repository's versions of other crates, so that the result does not change with the registry.
 cp "$root/Cargo.lock" .
 cargo check
