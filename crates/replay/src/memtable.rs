@@ -53,7 +53,7 @@ impl Memtable {
         self.len() >= FULL_RECORDS
     }
 
-    /// The map has eight buckets for each seven records that it can hold, and a control byte for each.
+    /// The map has eight slots for each seven records that it can hold, and a control byte for each.
     pub(crate) fn memory_bytes(&self) -> u64 {
         (self.0.capacity() * 8 / 7 * (size_of::<(u128, Held)>() + 1)) as u64
     }

@@ -20,7 +20,7 @@ pub(crate) struct Shared {
 #[derive(Default)]
 pub(crate) struct State {
     pub watermark: Minute,
-    /// Tables that checkpoints have frozen but not yet written.
+    /// Memtables that checkpoints have frozen but not yet written.
     pub frozen: Vec<Arc<Memtable>>,
     pub files: Vec<Arc<SortedFile>>,
     pub merging: MergeStatus,

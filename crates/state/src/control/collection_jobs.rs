@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most jobs in each pool of a task. Before version 2 it is the most in both together, and more are refused.
 pub(super) const MAX_JOBS: usize = 100_000;
-/// An interval with more jobs than this floods its pool. So no job is evicted before this many newer ones have come.
+/// The number of jobs above which one interval floods its pool. No job is evicted before this many newer ones
+/// have come.
 const FLOOD_JOBS: usize = MAX_JOBS / 10;
 
 /// A task's collection jobs.

@@ -27,12 +27,13 @@ const WAIT_FOR_SILENT_SECS: u64 = 60;
 /// The most keys that a cluster holds. It leaves some of the 256 IDs unused, so that a deleted key's ID is
 /// not given out again at once.
 const MAX_KEYS: usize = 200;
-/// With more retired keys than this, abandoned ones close by themselves. The other half of [`MAX_KEYS`] is room for
-/// closed keys to await their deletion.
+/// The number of retired keys above which abandoned ones close by themselves. The other half of [`MAX_KEYS`]
+/// is room for closed keys to await their deletion.
 const MANY_RETIRED_KEYS: usize = MAX_KEYS / 2;
-/// A key that has opened no report for this long counts as abandoned. It outlasts a measurement that is made once a year.
+/// How long a key must decrypt no report to count as abandoned. It outlasts a measurement that is made once a
+/// year.
 const ABANDONED_AFTER_SECS: u64 = 400 * DAY_SECS;
-/// A key that has been advertised or used within this long is closed only by force.
+/// How long after it was last advertised or used a key can be closed only by force.
 const IN_USE_WITHIN_SECS: u64 = 30 * DAY_SECS;
 /// How stale [`KeyUsage::last_used`] may become before a node renews it.
 const NOTE_USE_EVERY_SECS: u64 = 3600;

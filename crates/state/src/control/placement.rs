@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::Founded;
 use crate::{GroupId, GroupKind, NodeId, message::requests};
 
-/// A node's uploads stay among this many triples, so its peers are few however large the cluster is.
+/// The most triples that one node offers uploads to, so that its peers are few however large the cluster is.
 const NEIGHBOURHOOD_TRIPLES: usize = 16;
 
 requests! {

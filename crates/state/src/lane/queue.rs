@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::require;
 use crate::TaskKey;
 
-/// Reading a run reads every entry in it, so a run does not reach across more foreign entries than this.
+/// The most entries of other queues that a run reaches across, since reading a run reads every entry in it.
 const MAX_GAP: u64 = 16;
 
 /// What the reports of one section of an entry have in common.

@@ -12,9 +12,9 @@ use crate::{Format, GroupId, GroupKind, NodeId, control::ClusterMetadata};
 
 /// How long a new group has to reach three voters, before it is scrapped.
 const FOUNDING_SECS: u64 = 120;
-/// A move begins only while fewer groups than this are changing their voters, and one more for every
-/// `TRIPLES_PER_MOVE` triples.
+/// How many groups may be changing their voters before further moves wait, in a small cluster.
 pub(super) const MAX_MOVING: usize = 4;
+/// A larger cluster may move one more group at a time for each this many triples.
 const TRIPLES_PER_MOVE: usize = 16;
 
 /// The next placement, while it is being worked out.
