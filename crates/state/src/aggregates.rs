@@ -73,14 +73,14 @@ pub struct Sums {
     /// The smallest interval that holds every aggregated report.
     pub span: Option<Interval>,
     /// The sum can still change, because a bucket is open or has pending reports.
-    pub unsettled: bool,
+    pub may_change: bool,
 }
 
 impl Sums {
     /// Adds another group's part of the same batch.
     pub fn add(&mut self, other: &Self) {
         self.include(&other.aggregation, other.span);
-        self.unsettled |= other.unsettled;
+        self.may_change |= other.may_change;
     }
 
     fn include(&mut self, aggregation: &BatchAggregation, span: Option<Interval>) {
@@ -269,15 +269,15 @@ impl Aggregates {
 
     pub(crate) fn sums(&self, ReadSums { task, interval }: ReadSums) -> Result<Sums, Gone> {
         let Some(of_task) = self.tasks.get(&task) else {
-            return Ok(Sums { unsettled: true, ..Sums::default() });
+            return Ok(Sums { may_change: true, ..Sums::default() });
         };
         if of_task.closed.any_final(interval) {
             return Err(Gone);
         }
-        let mut sums = Sums { unsettled: !of_task.closed.all_sealed(interval), ..Sums::default() };
+        let mut sums = Sums { may_change: !of_task.closed.all_sealed(interval), ..Sums::default() };
         for (&bucket, account) in of_task.accounts.range(interval.range()) {
             sums.include(&account.aggregation, (account.aggregation.count > 0).then(|| Interval::of(bucket)));
-            sums.unsettled |= account.counts.pending > 0;
+            sums.may_change |= account.counts.pending > 0;
         }
         Ok(sums)
     }

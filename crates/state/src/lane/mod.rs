@@ -29,7 +29,9 @@ pub use self::{
     queue::{Filter, QueueKey, QueueName, Run, Stamp, Stretch},
     section::{Contents, Origin, Section, Stored},
     store::{NotStarted, Store},
-    work::{Backlog, OpenJob, ReadBacklog, ReadJob, ReadOldest, ReadWork, Ready, TaskWork, Urgency, merged},
+    work::{
+        Backlog, OpenJob, ReadBacklog, ReadJob, ReadOldest, ReadWork, Ready, TaskWork, Urgency, join_touching,
+    },
 };
 use crate::{
     BucketState, Format, Machine, Request, Several, Switch, TaskKey,

@@ -99,7 +99,7 @@ pub struct Backlog {
 }
 
 /// Joins each task's intervals that touch, so that a month of batches costs the lane no more than one.
-pub fn merged(asked: PendingCollections) -> PendingCollections {
+pub fn join_touching(asked: PendingCollections) -> PendingCollections {
     let joined = asked.into_iter().coalesce(|(task, before), (next_task, next)| {
         let touches = task == next_task && next.start <= before.end;
         if touches { Ok((task, before.spanning(next))) } else { Err(((task, before), (next_task, next))) }
@@ -114,7 +114,7 @@ impl AwaitedBuckets {
     pub(super) fn asked(task: TaskKey, asked: &PendingCollections) -> Self {
         let from_start = asked.range((task, Interval { start: Bucket(0), end: Bucket(0) })..);
         let of_task = from_start.take_while(|(of, _)| *of == task).copied().collect();
-        Self(merged(of_task).into_iter().map(|(_, interval)| interval).collect())
+        Self(join_touching(of_task).into_iter().map(|(_, interval)| interval).collect())
     }
 
     fn overlaps(&self, buckets: Interval) -> bool {
@@ -239,6 +239,6 @@ mod tests {
             rows.iter().map(row).collect::<PendingCollections>()
         };
         let asked = collections(&[(1, 1, 2), (1, 2, 6), (1, 3, 4), (1, 7, 8), (2, 8, 9)]);
-        assert_eq!(merged(asked), collections(&[(1, 1, 6), (1, 7, 8), (2, 8, 9)]));
+        assert_eq!(join_touching(asked), collections(&[(1, 1, 6), (1, 7, 8), (2, 8, 9)]));
     }
 }

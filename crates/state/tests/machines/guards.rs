@@ -116,12 +116,12 @@ fn sums_that_are_gone_are_an_error_and_never_zero() {
 fn sums_are_unsettled_until_the_lane_has_applied_the_seal() {
     let mut control = asked(1);
     let mut lane = Lane::default();
-    assert!(lane.ask(&SUMS).unwrap().unsettled);
+    assert!(lane.ask(&SUMS).unwrap().may_change);
     lane.run(&decisions(&control));
-    assert!(lane.ask(&SUMS).unwrap().unsettled);
+    assert!(lane.ask(&SUMS).unwrap().may_change);
     control.run(&seal(1, NOW));
     lane.run(&decisions(&control));
-    assert!(!lane.ask(&SUMS).unwrap().unsettled);
+    assert!(!lane.ask(&SUMS).unwrap().may_change);
 }
 
 #[test]

@@ -219,11 +219,11 @@ impl Race {
             }
             Collection::Reading(mut lanes, mut total) => match lanes.pop() {
                 Some(lane) => {
-                    let Sums { aggregation, unsettled, .. } = world.lanes[lane].ask(&SUMS).ok()?;
+                    let Sums { aggregation, may_change, .. } = world.lanes[lane].ask(&SUMS).ok()?;
                     let is_empty = world.lanes[lane].oldest_needed().is_none() && aggregation.count == 0;
                     if !(is_empty && self.has(Flaw::EmptyLaneSkipped)) {
                         let is_sealed = self.is_sealed(&world.lanes[lane]);
-                        (!unsettled || (is_sealed && self.has(Flaw::NoDrain))).then_some(())?;
+                        (!may_change || (is_sealed && self.has(Flaw::NoDrain))).then_some(())?;
                     }
                     total.add(&aggregation);
                     Collection::Reading(lanes, total)

@@ -13,7 +13,7 @@ use std::{
 use state::{
     GroupId, TaskKey,
     control::{PendingCollections, ReadPendingCollections},
-    lane::{ReadWork, TaskWork, merged},
+    lane::{ReadWork, TaskWork, join_touching},
 };
 use tokio::{
     task::JoinSet,
@@ -220,7 +220,7 @@ impl CollectorDemand {
             self.next_read = Some(Instant::now() + core.spaced(READ_EVERY, FULL_RATE_POLLERS));
             let core = core.clone();
             self.reads.spawn(async move {
-                core.read(GroupId::CONTROL, &ReadPendingCollections).await.ok().map(merged)
+                core.read(GroupId::CONTROL, &ReadPendingCollections).await.ok().map(join_touching)
             });
         }
     }

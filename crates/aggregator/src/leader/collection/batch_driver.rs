@@ -158,7 +158,7 @@ impl BatchDriver {
         }
         let Some(lanes) = &self.lanes else { return Ok(Step::Stalled) };
         let sums = match read_sums(&self.context.core, lanes, self.task, self.interval).await? {
-            Ok(sums) if !sums.unsettled => sums,
+            Ok(sums) if !sums.may_change => sums,
             _ => return Ok(Step::Draining),
         };
         drop(lane_step);
