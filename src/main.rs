@@ -21,7 +21,7 @@ use tracing_subscriber::{EnvFilter, fmt::writer::BoxMakeWriter};
 use self::test_tools::{bench, demo, drill, fleet, local};
 use self::{
     clients::{collect, firefox, upload},
-    node::{init, join, recover, serve},
+    node::{InitArgs, JoinArgs, ServeArgs, recover},
     operator::{key, ledger, member, status, task},
 };
 
@@ -59,9 +59,9 @@ enum Command {
     Bench(bench::Args),
     #[cfg(feature = "lab")]
     Drill(drill::Args),
-    Init(init::Args),
-    Join(join::Args),
-    Node(serve::Args),
+    Init(InitArgs),
+    Join(JoinArgs),
+    Node(ServeArgs),
     Task(task::Args),
     Key(key::Args),
     Member(member::Args),
@@ -92,9 +92,9 @@ impl Command {
             Self::Bench(args) => bench::run(args).await,
             #[cfg(feature = "lab")]
             Self::Drill(args) => drill::run(args).await,
-            Self::Init(args) => init::run(args).await,
-            Self::Join(args) => join::run(args).await,
-            Self::Node(args) => serve::run(args).await,
+            Self::Init(args) => node::init(args).await,
+            Self::Join(args) => node::join(args).await,
+            Self::Node(args) => node::serve(args).await,
             Self::Task(args) => task::run(args).await,
             Self::Key(args) => key::run(args).await,
             Self::Member(args) => member::run(args).await,
@@ -111,7 +111,7 @@ impl Command {
 
     fn runs_a_node(&self) -> bool {
         match self {
-            Self::Init(init::Args { node, .. }) | Self::Join(join::Args { node, .. }) => node.run,
+            Self::Init(InitArgs { node, .. }) | Self::Join(JoinArgs { node, .. }) => node.run,
             other => matches!(other, Self::Node(_)),
         }
     }

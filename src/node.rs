@@ -1,14 +1,19 @@
 //! The options that describe a new node.
 
-pub mod init;
-pub mod join;
 pub mod recover;
-pub mod serve;
 
 use std::{net::SocketAddr, path::PathBuf};
 
+use admin::setup::Invitation;
 use anyhow::{Context, Result};
-use server::{config::CertificateFiles, setup::NodePlan};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use dap::Role;
+use server::{
+    config::{CertificateFiles, Config},
+    setup::{ClusterPlan, NodePlan},
+};
+
+use crate::print;
 
 #[derive(clap::Args)]
 pub struct NodeArgs {
@@ -98,4 +103,76 @@ impl NodeArgs {
             ..plan
         })
     }
+}
+
+/// Found a cluster: its certificate authority, its admin profile and its first node.
+#[derive(clap::Args)]
+pub struct InitArgs {
+    /// The part that this cluster plays in every task
+    #[arg(long, ignore_case = true, value_parser = PossibleValuesParser::new(["leader", "helper"]).map(parse_role))]
+    role: Role,
+    /// The cluster's public URL, which tasks name and which never changes [default: this node's own]
+    #[arg(long)]
+    url: Option<String>,
+    /// How many groups share the report IDs. It never changes: allow one for each node that you expect
+    #[arg(long, default_value_t = ClusterPlan::DEFAULT_SHARDS)]
+    shards: u16,
+    #[command(flatten)]
+    pub node: NodeArgs,
+}
+
+fn parse_role(word: String) -> Role {
+    if word.eq_ignore_ascii_case("leader") { Role::Leader } else { Role::Helper }
+}
+
+pub async fn init(args: InitArgs) -> Result<()> {
+    let cluster = ClusterPlan { role: args.role, url: args.url, shards: args.shards };
+    let founded = server::setup::init(&args.node.dir, &cluster, &args.node.plan()?).await?;
+    print::report(args.node.json, &founded, |founded| {
+        let [ca, profile, config] =
+            [&founded.ca, &founded.profile, &founded.config].map(|path| path.display());
+        format!(
+            "Founded a {} cluster at {}\n  {ca} is its authority's certificate, and is public.\n  \
+             {profile} is the admin credential: keep it secret.\n\
+             Now start the first node, and invite two more:\n  \
+             splitsum node --config {config}\n  splitsum member invite --profile {profile}",
+            args.role, founded.url
+        )
+    })?;
+    if args.node.run { serve(ServeArgs { config: founded.config }).await } else { Ok(()) }
+}
+
+/// Add this machine to a cluster as a new node.
+#[derive(clap::Args)]
+pub struct JoinArgs {
+    /// A file that holds what `splitsum member invite` printed; - is standard input
+    invitation: PathBuf,
+    #[command(flatten)]
+    pub node: NodeArgs,
+}
+
+pub async fn join(args: JoinArgs) -> Result<()> {
+    let config =
+        server::setup::join(&args.node.dir, &Invitation::read(&args.invitation)?, &args.node.plan()?).await?;
+    print::report(args.node.json, &serde_json::json!({ "config": config }), |_| {
+        format!(
+            "{} has joined. It starts with:\n  splitsum node --config {}",
+            args.node.name,
+            config.display()
+        )
+    })?;
+    if args.node.run { serve(ServeArgs { config }).await } else { Ok(()) }
+}
+
+/// Run one node in the foreground. SIGTERM fails /readyz for 10 s, then drains and hands over its leaderships. SIGINT skips
+/// the wait.
+#[derive(clap::Args)]
+pub struct ServeArgs {
+    /// The node.toml that `init` or `join` wrote
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+}
+
+pub async fn serve(ServeArgs { config }: ServeArgs) -> Result<()> {
+    server::run(Config::load(&config)?).await
 }

@@ -25,7 +25,7 @@ pub struct Operator {
 
 // A command whose subcommands all take the operator's options. Its help text is that of `C`.
 #[derive(clap::Args)]
-pub struct Family<C: clap::Subcommand> {
+pub struct CommandGroup<C: clap::Subcommand> {
     #[command(flatten)]
     pub operator: Operator,
     #[command(subcommand)]

@@ -14,7 +14,10 @@ pub async fn interruptible<T>(work: impl Future<Output = Result<T>>) -> Result<T
     let mut arrivals = Vec::new();
     for (kind, cause) in kinds {
         let mut stream = signal(kind)?;
-        arrivals.push(Box::pin(async move { (stream.recv().await, cause).1 }));
+        arrivals.push(Box::pin(async move {
+            stream.recv().await;
+            cause
+        }));
     }
     tokio::select! {
         outcome = work => outcome,

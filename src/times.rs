@@ -50,7 +50,8 @@ pub fn edge(task: &Task, time: Time) -> anyhow::Result<Bucket> {
 
 /// The buckets that ended most recently and add up to `span`.
 pub fn last(task: &Task, span: Duration, now: Time) -> anyhow::Result<Interval> {
-    let (secs, precision) = (span.as_secs(), task.time_precision_secs);
+    let secs = span.as_secs();
+    let precision = task.time_precision_secs;
     ensure!(
         secs > 0 && secs.is_multiple_of(precision),
         "--last must be a multiple of the task's time precision, {}",
@@ -102,7 +103,8 @@ mod tests {
 
     #[test]
     fn last_leaves_out_the_bucket_that_is_still_open() {
-        let (task, now) = (hourly(), TWO_PM.plus(59));
+        let task = hourly();
+        let now = TWO_PM.plus(59);
         let interval = last(&task, Duration::from_secs(3 * 3600), now).unwrap();
         assert_eq!(
             [interval.start, interval.end].map(|edge| task.start_of(edge)),

@@ -3,7 +3,6 @@
 mod follow;
 pub mod output;
 mod position;
-mod resumable;
 
 use std::{
     io::{Write, stdout},
@@ -20,7 +19,7 @@ use self::{follow::Follower, output::Format, position::PositionFile};
 use super::Source;
 use crate::{print, signals::interruptible, times};
 
-const WITHDRAWAL_PATIENCE: Duration = Duration::from_secs(5);
+const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Collect a task's totals. A collected interval is closed: it takes no more reports, and no other batch
 /// may overlap it.
@@ -91,7 +90,8 @@ impl Narrator {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let collector = args.source.collector(args.credential.as_deref())?;
-    let (query, follow) = (args.interval(collector.task())?, args.follow.clone());
+    let query = args.interval(collector.task())?;
+    let follow = args.follow.clone();
     let mut session = Session { args, collector, waiting: None };
     let outcome = match follow {
         Some(path) => interruptible(session.follow(&path, query)).await,
@@ -164,7 +164,8 @@ impl Session {
     }
 
     async fn collect(&mut self, job: CollectionJob) -> anyhow::Result<()> {
-        let (task, query) = (self.collector.task(), job.query);
+        let task = self.collector.task();
+        let query = job.query;
         let start = print::time(task.start_of(query.start));
         let mut narrator = Narrator::new(task, query);
         let patience = self.args.timeout.unwrap_or(Duration::MAX);
@@ -180,7 +181,7 @@ impl Session {
     /// A request that is left waiting would close its interval later, with nobody there to want that.
     async fn withdraw(&mut self) {
         let Some(job) = &mut self.waiting else { return };
-        let withdrawal = tokio::time::timeout(WITHDRAWAL_PATIENCE, self.collector.withdraw(job)).await;
+        let withdrawal = tokio::time::timeout(WITHDRAWAL_TIMEOUT, self.collector.withdraw(job)).await;
         if let Err(error) = withdrawal.context("no answer").and_then(|outcome| Ok(outcome?)) {
             eprintln!("warning: the request may still stand, and close its interval later: {error:#}");
         }

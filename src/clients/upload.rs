@@ -1,16 +1,15 @@
 //! `splitsum upload`: a client for any DAP server.
 
 mod input;
-mod key_cache;
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::bail;
-use client::Error;
-use dap::Time;
+use admin::files::{self, Access};
+use anyhow::{Context, Result, bail};
+use client::{Client, Error, SavedKeys};
+use dap::{Task, Time};
 use serde_json::json;
 
-use self::key_cache::KeyCache;
 use super::Source;
 use crate::{print, times};
 
@@ -32,7 +31,7 @@ pub struct Args {
     #[arg(long, value_name = "TIME", value_parser = times::parse, default_value = "now")]
     at: Time,
     /// How long a request is sent again while it has no outcome
-    #[arg(long, value_name = "SPAN", value_parser = admin::files::duration::parse, default_value = "30s")]
+    #[arg(long, value_name = "SPAN", value_parser = files::duration::parse, default_value = "30s")]
     timeout: Duration,
     /// Where the operators' keys are saved between runs [default: D/client-keys with --dir, or ~/.cache/splitsum]
     #[arg(long, value_name = "FOLDER")]
@@ -42,7 +41,7 @@ pub struct Args {
     json: bool,
 }
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub async fn run(args: Args) -> Result<()> {
     let client = args.source.client(args.helper_ca.as_deref())?.with_patience(args.timeout);
     let vdaf = client.task().vdaf;
     let measurements = match &args.input {
@@ -74,4 +73,48 @@ fn describe(outcome: &Result<dap::ReportId, Error>) -> serde_json::Value {
         Err(error) => ("refused", error),
     };
     json!({ "outcome": outcome, "error": error.to_string() })
+}
+
+/// One task's saved keys.
+struct KeyCache {
+    /// `None` if this user has no folder for caches.
+    path: Option<PathBuf>,
+    found: Option<SavedKeys>,
+}
+
+impl KeyCache {
+    /// Reads the file for this task and these authorities. A key that one authority vouched for must not be used by
+    /// a run that trusts another, so both are in the file's name.
+    fn open(args: &Args, task: &Task) -> Result<Self> {
+        let folder = match (&args.key_cache, args.source.local_dir()?) {
+            (Some(folder), _) => Some(folder.clone()),
+            (None, Some(dir)) => Some(dir.join("client-keys")),
+            (None, None) => dirs::cache_dir().map(|caches| caches.join("splitsum")),
+        };
+        let [leader_ca, helper_ca] = [args.source.ca.as_deref(), args.helper_ca.as_deref()]
+            .map(|ca| ca.map(files::read_text).transpose());
+        let hash = aggregator::token_hash(&serde_json::to_vec(&(task, leader_ca?, helper_ca?))?).0;
+        let name: String = hash[..16].iter().map(|byte| format!("{byte:02x}")).collect();
+        let path = folder.map(|folder| folder.join(format!("keys-{name}.json")));
+        Ok(Self { found: path.as_deref().and_then(|path| files::read_json(path).ok()), path })
+    }
+
+    /// Gives `client` the keys that were saved.
+    fn restore(&self, client: Client) -> Client {
+        self.found.clone().into_iter().fold(client, Client::with_saved_keys)
+    }
+
+    /// Saves the client's keys, if they have changed.
+    async fn save(&self, client: &Client) {
+        let keys = client.saved_keys().await;
+        if self.found.as_ref() == Some(&keys) {
+            return;
+        }
+        let path = self.path.as_deref().context("there is no home folder: give --key-cache");
+        if let Err(error) = path.and_then(|path| files::write_json(path, &keys, Access::Private)) {
+            eprintln!(
+                "warning: the operators' keys were not saved, so the next upload needs both: {error:#}"
+            );
+        }
+    }
 }

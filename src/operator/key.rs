@@ -8,10 +8,10 @@ use admin::{api, files::duration, setup};
 use anyhow::{Context, Result};
 use serde_json::json;
 
-use super::{Family, Operator};
+use super::{CommandGroup, Operator};
 use crate::print;
 
-pub type Args = Family<Command>;
+pub type Args = CommandGroup<Command>;
 
 /// Look after the HPKE keys, and rotate credentials.
 #[derive(clap::Subcommand)]

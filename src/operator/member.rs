@@ -8,12 +8,12 @@ use indicatif::{ProgressBar, ProgressFinish};
 use state::control::{Member, STILL_MOVING, STILL_PLACED};
 use tokio::time::sleep;
 
-use super::Family;
+use super::CommandGroup;
 use crate::print;
 
 const POLL: Duration = Duration::from_millis(500);
 
-pub type Args = Family<Command>;
+pub type Args = CommandGroup<Command>;
 
 /// Invite, list, drain and remove nodes.
 #[derive(clap::Subcommand)]

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use state::GroupKind;
 
-use self::forecast::Outlook;
+use self::forecast::Forecast;
 use crate::{operator::Operator, print};
 
 /// Show a cluster's nodes, groups, backlog and alarms.
@@ -28,21 +28,22 @@ struct Report {
     #[serde(flatten)]
     status: Status,
     /// Where the backlog is heading. Absent while the lanes keep up.
-    outlook: Option<Outlook>,
+    #[serde(rename = "outlook")]
+    forecast: Option<Forecast>,
 }
 
 pub async fn run(Args { operator, check }: Args) -> Result<()> {
     let admin = operator.admin()?;
     let status = Status::gather(&admin).await?;
-    let outlook =
-        Outlook::measure(&admin, status.time, &status.backlog, &status.nodes, &status.groups).await?;
+    let forecast =
+        Forecast::measure(&admin, status.time, &status.backlog, &status.nodes, &status.groups).await?;
     let is_healthy = status.healthy;
-    operator.report(&Report { status, outlook }, describe)?;
+    operator.report(&Report { status, forecast }, describe)?;
     ensure!(is_healthy || !check, "the cluster is not healthy");
     Ok(())
 }
 
-fn describe(Report { status, outlook }: &Report) -> String {
+fn describe(Report { status, forecast }: &Report) -> String {
     let count = |kind| status.groups.iter().filter(|group| group.info.kind == kind).count();
     let moving = status.groups.iter().filter(|group| group.info.stage == "moving").count();
     let mut text = format!(
@@ -61,8 +62,8 @@ fn describe(Report { status, outlook }: &Report) -> String {
     if status.role == dap::Role::Leader {
         text += &format!("backlog  {}\n", describe_backlog(status));
     }
-    if let Some(outlook) = outlook {
-        text += &format!("outlook  {outlook}\n");
+    if let Some(forecast) = forecast {
+        text += &format!("outlook  {forecast}\n");
     }
     for note in &status.notes {
         text += &format!("note     {note}\n");

@@ -1,9 +1,11 @@
 //! `splitsum task`.
 
 mod manage;
-mod policy;
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use admin::{
     api,
@@ -11,13 +13,14 @@ use admin::{
     setup::{self, CollectorKey, CollectorPlan, HelperPlan, Offer, TaskSpec, Terms, VdafSpec},
 };
 use anyhow::{Context, Result, ensure};
-use dap::Task;
+use dap::{Role, Task};
 use serde_json::json;
+use state::control::{ChangePolicy, Policy};
 
-use super::{Family, Operator};
+use super::{CommandGroup, Operator};
 use crate::print;
 
-pub type Args = Family<Command>;
+pub type Args = CommandGroup<Command>;
 
 /// Agree on tasks with the other operator, and look after them.
 #[derive(clap::Subcommand)]
@@ -57,7 +60,7 @@ pub enum Command {
         floor: Floor,
     },
     /// As the Helper, show or change the limits within which it takes new tasks.
-    Policy(policy::Args),
+    Policy(PolicyArgs),
     #[command(flatten)]
     Manage(manage::Command),
 }
@@ -105,7 +108,7 @@ pub async fn run(Args { operator, command }: Args) -> Result<()> {
         }
         Command::Import { file, floor } => import(&operator, &file, floor.floor).await,
         Command::Repair { file, floor } => repair(&operator, &file, floor.floor).await,
-        Command::Policy(args) => policy::run(&operator, args).await,
+        Command::Policy(args) => policy(&operator, args).await,
         Command::Manage(command) => manage::run(&operator, command).await,
     }
 }
@@ -130,7 +133,8 @@ async fn list(operator: &Operator) -> Result<()> {
 }
 
 async fn propose(operator: &Operator, args: Propose) -> Result<()> {
-    let (specs, admin) = (TaskSpec::read(&args.file)?, operator.admin()?);
+    let specs = TaskSpec::read(&args.file)?;
+    let admin = operator.admin()?;
     let ca_pem = args.helper_ca.as_deref().map(read_authority).transpose()?;
     let url = setup::base_url(&args.helper_url).context("--helper-url")?;
     let helper = HelperPlan { url, addresses: args.helper_address, ca_pem };
@@ -255,4 +259,56 @@ fn describe(
     let lines: String =
         lines.into_iter().chain(more).map(|(key, value)| format!("  {key:22}{value}\n")).collect();
     format!("{}\n{lines}\n", task.name)
+}
+
+#[derive(clap::Args)]
+pub struct PolicyArgs {
+    /// The least min_batch_size. Once this is set, --floor cannot go below it
+    #[arg(long, value_name = "N")]
+    min_batch_size: Option<u64>,
+    /// The longest max_report_age, for which report IDs are kept
+    #[arg(long, value_name = "SPAN", value_parser = files::duration::parse)]
+    max_report_age: Option<Duration>,
+    /// The longest expire_after, for which sums and closed HPKE keys are kept
+    #[arg(long, value_name = "SPAN", value_parser = files::duration::parse)]
+    max_expire_after: Option<Duration>,
+    /// The shortest time_precision
+    #[arg(long, value_name = "SPAN", value_parser = files::duration::parse)]
+    min_time_precision: Option<Duration>,
+    /// The longest time_precision
+    #[arg(long, value_name = "SPAN", value_parser = files::duration::parse)]
+    max_time_precision: Option<Duration>,
+}
+
+async fn policy(operator: &Operator, args: PolicyArgs) -> Result<()> {
+    let admin = operator.admin()?;
+    let mut cluster = admin.call(&api::Describe {}).await?;
+    ensure!(cluster.role == Role::Helper, "this profile is a Leader's, and only the Helper has a policy");
+    let secs = |span: Option<Duration>| span.map(|span| span.as_secs());
+    let change = ChangePolicy {
+        min_batch_size: args.min_batch_size,
+        max_report_age_secs: secs(args.max_report_age),
+        max_expire_after_secs: secs(args.max_expire_after),
+        min_time_precision_secs: secs(args.min_time_precision),
+        max_time_precision_secs: secs(args.max_time_precision),
+    };
+    if change != ChangePolicy::default() {
+        admin.call(&change).await?;
+        cluster = admin.call(&api::Describe {}).await?;
+    }
+    operator.report(&cluster.policy, |policy| {
+        let unset = format!("{}, or a command's --floor", Policy::DEFAULT_FLOOR);
+        let rows = [
+            ("min_batch_size", policy.min_batch_size.map_or(unset, |least| least.to_string()), None),
+            (
+                "time_precision",
+                print::span(policy.min_time_precision_secs),
+                Some(policy.max_time_precision_secs),
+            ),
+            ("max_report_age", "-".into(), Some(policy.max_report_age_secs)),
+            ("expire_after", "-".into(), Some(policy.max_expire_after_secs)),
+        ];
+        let rows = rows.map(|(key, least, most)| [key.into(), least, most.map_or("-".into(), print::span)]);
+        print::table(["a new task's", "at least", "at most"], rows)
+    })
 }

@@ -7,7 +7,6 @@ mod backlog;
 mod baselines;
 mod figures;
 mod machine;
-mod yardstick;
 
 use std::{
     collections::BTreeMap,
@@ -42,10 +41,10 @@ use crate::print;
 /// lower reading proves it.
 const MAX_PENDING_SECS: f64 = 5.0;
 const COLLECTIONS_AT_ONCE: usize = 16;
-const SEARCH: Duration = Duration::from_secs(10);
+const SEARCH_DURATION: Duration = Duration::from_secs(10);
 const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 /// The longest wait for the backlog to drain, and for a result.
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Measure rate, CPU, latency, memory and disk on this machine. Fails if a total is wrong.
 #[derive(clap::Args)]
@@ -83,10 +82,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let cores = Cores::divide(args.cores, args.share_cores)?;
     let options = Options { tasks: Some(args.task_specs()?), ..Options::default() };
     machine::pin(&cores.nodes)?;
-    let yardstick = yardstick::measure()?;
+    let yardstick = baselines::yardstick()?;
     let bare_connection = match args.traffic.mode {
         Mode::NewConnection | Mode::Browser => {
-            Some(baselines::measure().await.context("cannot time a bare connection")?)
+            Some(baselines::bare_connection().await.context("cannot time a bare connection")?)
         }
         _ => None,
     };
@@ -160,7 +159,8 @@ impl Bench<'_> {
             None => self.search().await.map(|load| (load.final_throughput, Some(load.summary)))?,
         };
         eprintln!("Measuring for {} s, from {rate:.0} reports/s.", self.args.seconds);
-        let (time, duration) = (self.buckets_ago(2), Duration::from_secs(self.args.seconds.into()));
+        let time = self.buckets_ago(2);
+        let duration = Duration::from_secs(self.args.seconds.into());
         let plan = self.plan(rate, duration, time)?;
         let fleet = Fleet::start(plan.clone()).await?;
         let before = self.usage()?;
@@ -174,7 +174,7 @@ impl Bench<'_> {
     async fn search(&self) -> anyhow::Result<Load> {
         eprintln!("Finding the rate that is sustained.");
         let rate = self.cores.nodes.len() as f64 / self.yardstick.as_secs_f64() / 2.0;
-        let plan = self.plan(rate, SEARCH, self.buckets_ago(4))?;
+        let plan = self.plan(rate, SEARCH_DURATION, self.buckets_ago(4))?;
         self.load(&Fleet::start(plan.clone()).await?, &plan).await
     }
 
@@ -194,7 +194,8 @@ impl Bench<'_> {
         let duration = plan.duration.context("a run needs an end")?;
         let urls: Vec<_> = self.local.leader.nodes.iter().map(|node| node.metrics_url.clone()).collect();
         let mut throttle = Throttle::new(plan.rate, plan.mean_network_delay());
-        let (mut oldest_pending_secs, mut finished) = (0.0_f64, None);
+        let mut oldest_pending_secs = 0.0_f64;
+        let mut finished = None;
         loop {
             match finished {
                 None => {
@@ -202,7 +203,8 @@ impl Bench<'_> {
                 }
                 Some(_) => sleep(SAMPLE_PERIOD / 5).await,
             }
-            let (backlog, progress) = (Backlog::read(&self.http, &urls).await?, fleet.progress());
+            let backlog = Backlog::read(&self.http, &urls).await?;
+            let progress = fleet.progress();
             oldest_pending_secs = oldest_pending_secs.max(backlog.oldest_secs);
             if self.args.rate.is_none() && progress.elapsed < duration {
                 fleet.set_rate(throttle.next_rate(&progress, backlog));
@@ -213,10 +215,11 @@ impl Bench<'_> {
                 && self.is_drained().await?
                 && let Some(summary) = finished.take()
             {
-                let (seconds, final_throughput) = (progress.elapsed.as_secs_f64(), throttle.throughput());
+                let seconds = progress.elapsed.as_secs_f64();
+                let final_throughput = throttle.throughput();
                 return Ok(Load { summary, seconds, oldest_pending_secs, final_throughput });
             }
-            ensure!(progress.elapsed < duration + PATIENCE, "{} reports are still pending", backlog.reports);
+            ensure!(progress.elapsed < duration + TIMEOUT, "{} reports are still pending", backlog.reports);
         }
     }
 
@@ -254,7 +257,8 @@ impl Bench<'_> {
         let span = run.buckets(task).map(|(bucket, _)| Interval::of(bucket)).reduce(Interval::spanning);
         let span = span.with_context(|| format!("{name} got no reports"))?;
         // With late reports, the batch also holds what the search sent.
-        let (mut whole, mut by_bucket) = (BucketTruth::default(), BTreeMap::<Bucket, BucketTruth>::new());
+        let mut whole = BucketTruth::default();
+        let mut by_bucket = BTreeMap::<Bucket, BucketTruth>::new();
         let parts = search.into_iter().chain([run]).flat_map(|summary| summary.buckets(task));
         for (bucket, part) in parts.filter(|(bucket, _)| span.contains(*bucket)) {
             whole.absorb(part);
@@ -262,8 +266,9 @@ impl Bench<'_> {
         }
         ensure!(whole.valid >= task.min_batch_size, "{name} got too few valid reports to be collected");
 
-        let (collector, asked) = (self.local.collector(name)?, Instant::now());
-        let batch = tokio::time::timeout(PATIENCE, poll_eagerly(&collector, span)).await;
+        let collector = self.local.collector(name)?;
+        let asked = Instant::now();
+        let batch = tokio::time::timeout(TIMEOUT, poll_eagerly(&collector, span)).await;
         let waited = asked.elapsed();
         let batch = batch.with_context(|| format!("no result for {name}"))??;
         whole.check(&batch).with_context(|| format!("the total of {name} is wrong"))?;
@@ -272,7 +277,8 @@ impl Bench<'_> {
         let mut ledger: BTreeMap<_, _> = rows.collect();
         for (bucket, truth) in by_bucket {
             let counts = ledger.remove(&bucket).unwrap_or_default();
-            let (found, sent) = ((counts.aggregated, counts.rejected), (truth.valid, truth.invalid));
+            let found = (counts.aggregated, counts.rejected);
+            let sent = (truth.valid, truth.invalid);
             let start = print::time(task.start_of(bucket));
             ensure!(found == sent, "{name}, from {start}: {found:?} were added and rejected, not {sent:?}");
         }
@@ -294,8 +300,10 @@ impl Bench<'_> {
         usage: [Usage; 3],
         seal: Duration,
     ) -> anyhow::Result<Figures> {
-        let ([leader, helper, fleet], summary) = (usage, &load.summary);
-        let (reports, cores) = (summary.accepted as f64, self.cores.nodes.len());
+        let [leader, helper, fleet] = usage;
+        let summary = &load.summary;
+        let reports = summary.accepted as f64;
+        let cores = self.cores.nodes.len();
         let per_report_us = |cpu_secs: f64| 1e6 * cpu_secs / reports;
         let workload = match &plan.targets[..] {
             tasks @ ([_] | [_, _]) => {

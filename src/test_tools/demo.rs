@@ -17,7 +17,7 @@ use crate::clients::collect::output::cells;
 const INSTALLS: u64 = 12_000;
 const TASKS: [&str; 2] = ["page-load", "errors"];
 const RATE: f64 = 3000.0;
-const PATIENCE: Duration = Duration::from_secs(90);
+const COLLECTION_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Start both clusters, run a fleet, kill a node on each side, and compare the result with the truth.
 #[derive(clap::Args)]
@@ -56,8 +56,9 @@ async fn demonstrate(local: &Local) -> anyhow::Result<()> {
     eprintln!("Collecting.");
     for name in TASKS {
         let collector = local.collector(name)?;
-        let (task, hour) = (collector.task(), collector.task().bucket_of(time));
-        let batch = collector.collect(dap::Interval::of(hour), PATIENCE).await?;
+        let task = collector.task();
+        let hour = collector.task().bucket_of(time);
+        let batch = collector.collect(dap::Interval::of(hour), COLLECTION_TIMEOUT).await?;
         let truth = summary.truth(task, hour);
         draw(task, &batch, &truth);
         truth.check(&batch)?;
@@ -69,7 +70,8 @@ async fn crash_midway(local: &Local, fleet: &Fleet) -> anyhow::Result<()> {
     while fleet.progress().sent < INSTALLS * TASKS.len() as u64 / 3 {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
-    let (leader, helper) = (&local.leader.nodes[0], &local.helper.nodes[0]);
+    let leader = &local.leader.nodes[0];
+    let helper = &local.helper.nodes[0];
     tokio::try_join!(leader.kill(), helper.kill())?;
     eprintln!("\r{:<72}", format!("Killed {} and {} with SIGKILL, under load.", leader.name, helper.name));
     Ok(())
@@ -80,7 +82,8 @@ fn draw(task: &Task, batch: &Batch, truth: &BucketTruth) {
     let [collected, valid, invalid, repeated] = counts.map(HumanCount);
     println!("\n{}: {collected} reports collected", task.name);
     println!("The fleet sent {valid} valid reports, {invalid} invalid ones and {repeated} repeats.\n");
-    let (left, right) = (cells(&batch.totals, 26), cells(&truth.totals, 26));
+    let left = cells(&batch.totals, 26);
+    let right = cells(&truth.totals, 26);
     let width = left.first().map_or(0, |cell| cell.chars().count());
     println!("     {:<width$}    true", "collected");
     for (index, (left, right)) in left.iter().zip(&right).enumerate() {

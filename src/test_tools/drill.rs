@@ -1,21 +1,25 @@
 //! `splitsum drill`: runs a scenario and judges it, or judges histories that were recorded before.
 
-mod verdict;
-
 use std::{
+    fmt::Write,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
+use indicatif::HumanCount;
 use lab::{
-    check::{self, Verdict},
+    check::{self, NodeService, Verdict},
+    history::Promise,
     local::Local,
     run::{self, Drill},
     scenario::Scenario,
 };
 
 use crate::{print, signals::interruptible};
+
+/// With more faults than this, the text shows only the worst. JSON has them all.
+const MAX_FAULTS_SHOWN: usize = 12;
 
 /// Run clusters, fleets and faults from one file, and check every promise.
 #[derive(clap::Args)]
@@ -56,7 +60,7 @@ enum Command {
         #[arg(long, default_value = "3m", value_parser = admin::files::duration::parse)]
         patience: Duration,
         /// A fault that came from elsewhere, to report the service after it
-        #[arg(long, value_name = "UNIX_SECS=WHAT", value_parser = parse_mark)]
+        #[arg(long, value_name = "UNIX_SECS=WHAT", value_parser = parse_fault)]
         fault: Vec<(u64, String)>,
     },
     /// Run proxies for the drill that started this process.
@@ -102,7 +106,8 @@ async fn drill(args: &Args) -> Result<()> {
 }
 
 async fn drill_in(dir: &Path, scenario: &Scenario, args: &Args) -> Result<()> {
-    let (began, history) = (Instant::now(), dir.join("drill.history"));
+    let began = Instant::now();
+    let history = dir.join("drill.history");
     let progress = |line: &str| eprintln!("{:7.1} s  {line}", began.elapsed().as_secs_f64());
     let binary = std::env::current_exe()?;
     let drill = Drill {
@@ -121,13 +126,57 @@ async fn drill_in(dir: &Path, scenario: &Scenario, args: &Args) -> Result<()> {
 }
 
 fn announce(verdict: &Verdict, json: bool) -> Result<()> {
-    print::report(json, verdict, verdict::describe)?;
+    print::report(json, verdict, describe)?;
     ensure!(verdict.holds(), "a promise was broken");
     Ok(())
 }
 
-fn parse_mark(text: &str) -> Result<(u64, String), String> {
+fn parse_fault(text: &str) -> Result<(u64, String), String> {
     let (time, what) = text.split_once('=').unwrap_or((text, "a fault"));
     let time = time.trim().parse().ok().and_then(|secs| Duration::try_from_secs_f64(secs).ok());
     Ok((time.ok_or("write it as 1799110000.5=\"node 2 lost power\"")?.as_micros() as u64, what.into()))
+}
+
+fn describe(verdict: &Verdict) -> String {
+    let counts = verdict.counts.iter().map(|(what, &amount)| [what.clone(), HumanCount(amount).to_string()]);
+    let mut text = print::table(["checked", "count"], counts) + "\n";
+    let mut faults: Vec<_> = verdict.faults.iter().collect();
+    if faults.len() > MAX_FAULTS_SHOWN {
+        let failed =
+            |nodes: &[NodeService]| nodes.iter().map(|node| node.first_tries - node.accepted).sum::<u64>();
+        faults.sort_by_key(|fault| std::cmp::Reverse(failed(&fault.nodes)));
+        faults.truncate(MAX_FAULTS_SHOWN);
+        _ = writeln!(text, "The {MAX_FAULTS_SHOWN} faults after which most first tries failed:");
+    }
+    let windows = faults.into_iter().map(|fault| (format!("10 s from {}", fault.what), &fault.nodes));
+    let rows = windows.chain([("the whole run".into(), &verdict.nodes)]).flat_map(|(mut window, nodes)| {
+        nodes.iter().map(move |node| {
+            [
+                std::mem::take(&mut window),
+                node.node.clone(),
+                HumanCount(node.first_tries).to_string(),
+                format!("{:.3}%", 100.0 * node.accepted as f64 / node.first_tries.max(1) as f64),
+                format!("{:.1}", node.p50_ms),
+                format!("{:.1}", node.p99_ms),
+            ]
+        })
+    });
+    text += &(print::table(["in", "node", "first tries", "accepted", "p50 ms", "p99 ms"], rows) + "\n");
+    for promise in [Promise::P1, Promise::P2, Promise::P3, Promise::P4, Promise::P5] {
+        _ = match verdict.breaches.get(&promise) {
+            Some(breaches) => {
+                writeln!(
+                    text,
+                    "{promise:?} BROKEN, {} times:\n  {}",
+                    breaches.count,
+                    breaches.first.join("\n  ")
+                )
+            }
+            None if promise == Promise::P4 && !verdict.counts.contains_key("bytes searched") => {
+                writeln!(text, "P4 was not checked: that needs clusters of the drill's own")
+            }
+            None => writeln!(text, "{promise:?} holds"),
+        };
+    }
+    text
 }

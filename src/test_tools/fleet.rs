@@ -153,7 +153,8 @@ fn describe(summary: &Summary) -> String {
         _ = writeln!(text, "Above the simulated network's delay: {}", summary.latency_above_network);
     }
     for node in &summary.nodes {
-        let (tries, percent) = (HumanCount(node.first_tries), 100.0 * node.first_try_acceptance);
+        let tries = HumanCount(node.first_tries);
+        let percent = 100.0 * node.first_try_acceptance;
         _ = writeln!(text, "  {}  {tries} first tries, {percent:.3}% accepted; {}", node.url, node.latency);
     }
     for (cause, count) in &summary.failures {

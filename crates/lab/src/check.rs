@@ -57,11 +57,12 @@ impl Verdict {
     }
 }
 
-/// Judges the histories of one drill together. `marks` are faults that came from elsewhere, each with its
+/// Judges the histories of one drill together. `outside_faults` are faults that came from elsewhere, each with its
 /// time in microseconds since the Unix epoch.
-pub fn judge(histories: &[PathBuf], marks: &[(u64, String)]) -> Result<Verdict> {
-    let (mut verdict, mut truth) = (Verdict::default(), Truth::default());
-    let mut faults = marks.to_vec();
+pub fn judge(histories: &[PathBuf], outside_faults: &[(u64, String)]) -> Result<Verdict> {
+    let mut verdict = Verdict::default();
+    let mut truth = Truth::default();
+    let mut faults = outside_faults.to_vec();
     let mut seen = Vec::new();
     for path in histories {
         let mut reader = Reader::open(path)?;

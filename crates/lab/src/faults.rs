@@ -9,7 +9,6 @@ mod disk;
 mod draw;
 mod net;
 mod proxy;
-mod relay;
 mod rig;
 mod tap;
 
@@ -26,17 +25,16 @@ use tokio::{
     time::{sleep, sleep_until},
 };
 
-pub(crate) use self::disk::files_within;
-pub use self::{draw::schedule, relay::serve_relay, rig::Rig};
+pub use self::{draw::schedule, proxy::serve_relay, rig::Rig};
 use crate::{
     fleet::Fleet,
     history::{Event, Promise, Recorder},
-    local::LocalNode,
+    local::{LocalNode, role_of},
     scenario::{Fault, Kind, Scenario},
 };
 
 const WATCH_EVERY: Duration = Duration::from_millis(500);
-const SQUEEZE_EVERY: Duration = Duration::from_millis(250);
+const FILL_EVERY: Duration = Duration::from_millis(250);
 
 pub struct Injector<'a> {
     scenario: &'a Scenario,
@@ -52,7 +50,7 @@ pub struct Injector<'a> {
 }
 
 /// A fault that may begin.
-struct Turn<'a> {
+struct Admitted<'a> {
     fault: &'a Fault,
     during: Vec<MutexGuard<'a, ()>>,
     until_recovered: Vec<MutexGuard<'a, ()>>,
@@ -74,13 +72,13 @@ impl<'a> Injector<'a> {
 
     /// Returns once every fault has ended. A fault that has to wait puts off the later ones too.
     pub async fn inject(&self, schedule: &[Fault]) -> Result<()> {
-        let turns = stream::unfold((schedule.iter(), Instant::now()), async |(mut faults, began)| {
+        let admitted = stream::unfold((schedule.iter(), Instant::now()), async |(mut faults, began)| {
             let fault = faults.next()?;
             sleep_until((began + fault.at).into()).await;
-            let turn = self.wait_for_turn(fault).await;
-            Some((turn, (faults, Instant::now() - fault.at)))
+            let admitted = self.admit(fault).await;
+            Some((admitted, (faults, Instant::now() - fault.at)))
         });
-        turns.map(Ok).try_for_each_concurrent(None, |turn| self.take(turn)).await
+        admitted.map(Ok).try_for_each_concurrent(None, |admitted| self.carry_out(admitted)).await
     }
 
     /// Notes and restarts any node that ends by itself. Returns only if that fails.
@@ -109,23 +107,23 @@ impl<'a> Injector<'a> {
         self.recorder.breach(Promise::P5, format!("at {:.1} s: {what}", self.recorder.now() as f64 / 1e6));
     }
 
-    async fn wait_for_turn<'t>(&'t self, fault: &'t Fault) -> Turn<'t> {
-        let mut turn = Turn { fault, during: Vec::new(), until_recovered: Vec::new() };
+    async fn admit<'t>(&'t self, fault: &'t Fault) -> Admitted<'t> {
+        let mut admitted = Admitted { fault, during: Vec::new(), until_recovered: Vec::new() };
         for (role, minority) in self.minority.iter().filter(|_| fault.kind.is_minority_only()) {
-            if fault.nodes.iter().any(|name| rig::role_of(name) == *role) {
-                turn.until_recovered.push(minority.lock().await);
+            if fault.nodes.iter().any(|name| role_of(name) == *role) {
+                admitted.until_recovered.push(minority.lock().await);
             }
         }
         for name in fault.nodes.iter().filter(|_| !fault.kind.is_network()) {
-            turn.during.push(self.nodes[name.as_str()].lock().await);
+            admitted.during.push(self.nodes[name.as_str()].lock().await);
         }
         if fault.kind == Kind::Burst {
-            turn.during.push(self.rate.lock().await);
+            admitted.during.push(self.rate.lock().await);
         }
-        turn
+        admitted
     }
 
-    async fn take(&self, Turn { fault, during, until_recovered }: Turn<'_>) -> Result<()> {
+    async fn carry_out(&self, Admitted { fault, during, until_recovered }: Admitted<'_>) -> Result<()> {
         (self.progress)(&fault.to_string());
         self.recorder.record(Event::Fault { at: self.recorder.now(), what: fault.to_string() });
         self.recorder.count(&format!("faults: {}", fault.kind), 1);
@@ -172,14 +170,14 @@ impl<'a> Injector<'a> {
             Kind::FullDisk => {
                 let began = Instant::now();
                 while began.elapsed() <= fault.lasts {
-                    disk::squeeze(&node.data_dir).await?;
-                    sleep(SQUEEZE_EVERY).await;
+                    disk::fill(&node.data_dir).await?;
+                    sleep(FILL_EVERY).await;
                 }
                 return disk::release(&node.data_dir).await;
             }
             Kind::OldDisk => {
                 node.pause()?;
-                let copy = disk::Copy::of(&node.data_dir).await;
+                let copy = disk::Backup::of(&node.data_dir).await;
                 node.resume()?;
                 sleep(fault.lasts).await;
                 kill().await?;

@@ -13,7 +13,6 @@ mod browsers;
 mod counters;
 mod endpoint;
 mod link;
-mod local;
 mod make;
 mod network;
 mod observe;
@@ -21,7 +20,6 @@ mod plan;
 mod send;
 #[cfg(test)]
 mod tests;
-mod tls;
 
 use std::{
     sync::{
@@ -39,7 +37,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-use self::counters::Tally;
+use self::counters::Counters;
 pub use self::{
     browsers::{COMMAND as BROWSERS_COMMAND, serve as serve_browsers},
     counters::{BucketTruth, Latency, NodeSummary, Progress, Summary, TaskTruth},
@@ -68,7 +66,7 @@ struct Shared {
     rate: AtomicU64,
     /// One for each worker, here and below.
     installs_left: Vec<AtomicU64>,
-    tallies: Vec<Mutex<Tally>>,
+    counters: Vec<Mutex<Counters>>,
     /// Ends the schedule.
     stop: CancellationToken,
     /// Ends the resending too.
@@ -84,7 +82,7 @@ impl Fleet {
     /// Fetches keys and opens the connections, then starts the schedule and returns.
     pub async fn start(plan: Plan) -> anyhow::Result<Self> {
         plan.check()?;
-        raise_file_limit()?;
+        crate::system::raise_file_limit()?;
         let clients = plan.clients()?;
         let mut sharders = Vec::new();
         for client in &clients {
@@ -92,7 +90,8 @@ impl Fleet {
             // The library's own sharder is far too slow for a fleet.
             sharders.push(ArcSwap::from_pointee(Sharder::for_keys(client.task(), stock.keys())?));
         }
-        let (installs, workers) = (plan.installs.unwrap_or(u64::MAX), plan.workers as u64);
+        let installs = plan.installs.unwrap_or(u64::MAX);
+        let workers = plan.workers as u64;
         let abandon = CancellationToken::new();
         let shared = Arc::new(Shared {
             sharders,
@@ -100,7 +99,7 @@ impl Fleet {
             installs_left: (0..workers)
                 .map(|i| (installs / workers + u64::from(i < installs % workers)).into())
                 .collect(),
-            tallies: (0..plan.workers).map(|_| Mutex::new(Tally::new(&plan))).collect(),
+            counters: (0..plan.workers).map(|_| Mutex::new(Counters::new(&plan))).collect(),
             stop: abandon.child_token(),
             abandon,
             plan,
@@ -126,7 +125,7 @@ impl Fleet {
     }
 
     pub fn progress(&self) -> Progress {
-        Progress::of(&self.shared.tallies, self.began)
+        Progress::of(&self.shared.counters, self.began)
     }
 
     /// Changes the rate from the next upload on. It is kept at one report a second or more.
@@ -149,7 +148,7 @@ impl Fleet {
     pub async fn finish(&self) -> anyhow::Result<Summary> {
         match self.failures.lock().await.recv().await {
             Some(error) => Err(error),
-            None => Ok(Summary::of(&self.shared.plan, &self.shared.tallies, self.began)),
+            None => Ok(Summary::of(&self.shared.plan, &self.shared.counters, self.began)),
         }
     }
 }
@@ -166,7 +165,8 @@ fn spawn(
     fail: &mpsc::Sender<anyhow::Error>,
     work: impl FnOnce(Arc<Shared>) -> anyhow::Result<()> + Send + 'static,
 ) -> std::io::Result<()> {
-    let (shared, fail) = (shared.clone(), fail.clone());
+    let shared = shared.clone();
+    let fail = fail.clone();
     let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
         let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| work(shared)));
         if let Err(error) = result.unwrap_or_else(|_| Err(anyhow::anyhow!("the {name} thread panicked"))) {
@@ -190,11 +190,4 @@ async fn refresh_keys(shared: Arc<Shared>, clients: Vec<Client>) {
             }
         }
     }
-}
-
-/// The usual soft limit of 1,024 files is fewer than a fleet's connections.
-pub(crate) fn raise_file_limit() -> std::io::Result<()> {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }

@@ -76,7 +76,7 @@ pub enum Promise {
 pub struct Upload {
     pub task: usize,
     pub node: Option<usize>,
-    pub turn: Turn,
+    pub kind: TryKind,
     pub scheduled: Moment,
     /// From its scheduled time until it began, and from then until it ended.
     pub waited_us: u64,
@@ -87,7 +87,7 @@ pub struct Upload {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Turn {
+pub enum TryKind {
     First,
     /// Sent again, because no try has had a final answer.
     Resend,

@@ -8,43 +8,56 @@
 //! | a measurement, an input share, a client's or an administrator's credential | never | never |
 //! | a sum, a private key, the peer's token | never | only the operator's own |
 
-mod needles;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+};
 
-use std::{collections::BTreeMap, fs, path::Path};
-
+use aho_corasick::AhoCorasick;
 use anyhow::{Context, Result};
+use base64::{
+    Engine,
+    engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD},
+};
 use crypto::{
     Verifier,
     hpke::{self, Keyring, PrivateKey},
 };
 use dap::{Report, Role, Task, job::Init};
+use rustls::pki_types::{PrivateKeyDer, pem::PemObject};
 use server::config::{Config, KeyFile};
 use state::{
     GroupId, Machine, Request,
     control::{ClusterMetadata, Control, ReadMetadata},
 };
 
-pub use self::needles::{Findings, Needles, Searcher};
 use crate::{
-    faults::files_within,
     local::{Local, LocalNode},
+    system::files_within,
 };
 
 const ROLES: [Role; 2] = [Role::Leader, Role::Helper];
+/// Enough of a secret that it cannot turn up by chance, and one element of Prio3's larger field.
+const PIECE_BYTES: usize = 16;
+/// Where the private scalar starts in a PKCS #8 file of an elliptic-curve key, at the latest.
+const PKCS8_HEAD_BYTES: usize = 36;
 
 /// Both operators' secrets, read from their disks.
 pub struct Secrets {
     pub needles: Needles,
-    views: [ClusterMetadata; 2],
+    metadata: [ClusterMetadata; 2],
     keyrings: [Keyring; 2],
 }
 
 impl Secrets {
     pub fn read(local: &Local) -> Result<Self> {
-        let views = [metadata_of(&local.leader.nodes)?, metadata_of(&local.helper.nodes)?];
-        let (mut needles, mut keyrings) = (Needles::default(), <[Keyring; 2]>::default());
-        for ((role, metadata), keyring) in ROLES.into_iter().zip(&views).zip(&mut keyrings) {
-            let (operator, own) = (local.operator(role), &[role][..]);
+        let both = [metadata_of(&local.leader.nodes)?, metadata_of(&local.helper.nodes)?];
+        let mut needles = Needles::default();
+        let mut keyrings = <[Keyring; 2]>::default();
+        for ((role, metadata), keyring) in ROLES.into_iter().zip(&both).zip(&mut keyrings) {
+            let operator = local.operator(role);
+            let own = &[role][..];
             let parse = |key: &state::control::Key| Ok((key.id, PrivateKey::from_secret(&key.secret)?));
             *keyring = metadata.keys.iter().map(parse).collect::<Result<_>>()?;
             for key in &metadata.keys {
@@ -71,11 +84,11 @@ impl Secrets {
             needles.add("a collector's token".into(), credential.token().expose(), &[]);
             needles.add("a collector's key".into(), credential.private_key().expose(), &[]);
         }
-        Ok(Self { needles, views, keyrings })
+        Ok(Self { needles, metadata: both, keyrings })
     }
 
     pub fn metadata(&self, role: Role) -> &ClusterMetadata {
-        &self.views[usize::from(role == Role::Helper)]
+        &self.metadata[usize::from(role == Role::Helper)]
     }
 
     /// Adds the shares of a report. Returns whether either operator's keys open the other's.
@@ -93,19 +106,19 @@ impl Secrets {
                 self.needles.add(format!("the {role}'s input share of a report"), share, &[]);
             }
         }
-        let record = self.views[0].tasks.values().find(|record| record.settings.task.id == task.id);
+        let record = self.metadata[0].tasks.values().find(|record| record.settings.task.id == task.id);
         let verifier = Verifier::new(task, &record.context("an unknown task")?.settings.verify_key)?;
         let leading = verifier.lead(&self.keyrings[0], &[report.share(Role::Leader)]);
         if let Ok(message) = leading.message(0) {
             let verified =
                 verifier.help(&self.keyrings[1], &[Init { share: report.share(Role::Helper), message }]);
             if verified.verdict(0).is_ok() {
-                for (role, tally) in
+                for (role, aggregation) in
                     ROLES.into_iter().zip([leading.aggregation(&[0]), verified.aggregation(&[0])])
                 {
                     self.needles.add(
                         format!("the {role}'s sum of one report"),
-                        tally.expose_share(),
+                        aggregation.expose_share(),
                         &[role],
                     );
                 }
@@ -117,7 +130,8 @@ impl Secrets {
 
 /// Searches a node's log and its files, first as they lie and then opened with its storage key.
 pub fn search_node(searcher: &Searcher, role: Role, node: &LocalNode) -> Result<Findings> {
-    let (mut findings, config) = (Findings::default(), Config::load(&node.config)?.cluster()?);
+    let mut findings = Findings::default();
+    let config = Config::load(&node.config)?.cluster()?;
     let files = [&node.data_dir, &node.mark_dir].into_iter().flat_map(|dir| files_within(dir));
     for path in files.chain([node.log.clone()]) {
         // A running node may have deleted the file meanwhile.
@@ -133,28 +147,135 @@ pub fn search_node(searcher: &Searcher, role: Role, node: &LocalNode) -> Result<
 
 /// The newest view that any of an operator's disks holds.
 fn metadata_of(nodes: &[LocalNode]) -> Result<ClusterMetadata> {
-    let mut views = Vec::new();
+    let mut copies = Vec::new();
     for node in nodes {
         let storage_key = Config::load(&node.config)?.cluster()?.storage_key;
         let group = node.data_dir.join("groups").join(GroupId::CONTROL.0.to_string());
-        views.extend(replay_control(&storage_key, &group).with_context(|| group.display().to_string())?);
+        copies.extend(replay_control(&storage_key, &group).with_context(|| group.display().to_string())?);
     }
-    views.into_iter().max_by_key(|metadata| metadata.version).context("no disk holds control")
+    copies.into_iter().max_by_key(|metadata| metadata.version).context("no disk holds control")
 }
 
 fn replay_control(storage_key: &[u8; 32], group: &Path) -> Result<Option<ClusterMetadata>> {
-    let unseal = |folder| -> BTreeMap<_, _> {
+    let decrypt = |folder| -> BTreeMap<_, _> {
         let mut files = files_within(&group.join(folder));
         files.sort();
         files.iter().flat_map(|path| multiraft::decrypt_file(storage_key, path).unwrap_or_default()).collect()
     };
-    let (next, mut control) = match unseal("checkpoints").pop_last() {
+    let (next, mut control) = match decrypt("checkpoints").pop_last() {
         Some((index, bytes)) => (index + 1, state::load(&bytes)?),
         None => (0, Control::default()),
     };
-    for (&index, command) in unseal("log").range(next..) {
+    for (&index, command) in decrypt("log").range(next..) {
         control.apply(index, command)?;
     }
     let query = ReadMetadata { known: 0 };
     Ok(ReadMetadata::decode_reply(&control.query(&query.encode())?)?)
+}
+
+#[derive(Default)]
+pub struct Needles {
+    patterns: Vec<Vec<u8>>,
+    /// For each pattern: what it is, and the operators that may hold it under their storage keys.
+    meanings: Vec<(String, Vec<Role>)>,
+}
+
+pub struct Searcher {
+    automaton: AhoCorasick,
+    meanings: Vec<(String, Vec<Role>)>,
+}
+
+#[derive(Debug, Default)]
+pub struct Findings {
+    pub leaks: BTreeSet<String>,
+    pub bytes: u64,
+    /// What was found where it belongs. Without any, the search is blind.
+    pub in_place: BTreeSet<String>,
+}
+
+impl Needles {
+    /// Adds the start and the end of a secret. `keepers` may store it under their storage keys.
+    pub fn add(&mut self, what: String, secret: &[u8], keepers: &[Role]) {
+        let pieces = secret.first_chunk::<PIECE_BYTES>().into_iter().chain(secret.last_chunk());
+        for pattern in pieces.flat_map(encodings) {
+            self.add_exactly(what.clone(), pattern, keepers);
+        }
+    }
+
+    pub fn add_exactly(&mut self, what: String, pattern: Vec<u8>, keepers: &[Role]) {
+        self.patterns.push(pattern);
+        self.meanings.push((what, keepers.into()));
+    }
+
+    pub fn add_pem(&mut self, what: String, path: &Path) -> Result<()> {
+        let key = PrivateKeyDer::from_pem_file(path)?;
+        let scalar = key.secret_der().iter().skip(PKCS8_HEAD_BYTES).take(PIECE_BYTES).copied();
+        self.add(what, &Vec::from_iter(scalar), &[]);
+        Ok(())
+    }
+
+    /// Adds a vector of bytes as numbers of each width, and as the bits that Prio3 proves things about.
+    pub fn add_measurement(&mut self, values: &[u8; PIECE_BYTES]) {
+        let what = "a measurement";
+        self.add(what.into(), values, &[]);
+        let bits: Vec<_> =
+            values[..8].iter().flat_map(|value| (0..8).map(move |bit| value >> bit & 1)).collect();
+        for (digits, widths) in [(&values[..8], &[2, 4, 8, 16][..]), (&bits, &[1, 16])] {
+            for &width in widths {
+                let widened =
+                    digits.iter().flat_map(|&digit| u128::from(digit).to_le_bytes().into_iter().take(width));
+                // Without the last zeros, it matches big-endian numbers too.
+                self.add_exactly(what.into(), widened.take((digits.len() - 1) * width + 1).collect(), &[]);
+            }
+        }
+    }
+
+    pub fn searcher(&self) -> Result<Searcher> {
+        Ok(Searcher { automaton: AhoCorasick::new(&self.patterns)?, meanings: self.meanings.clone() })
+    }
+}
+
+fn encodings(piece: &[u8; PIECE_BYTES]) -> Vec<Vec<u8>> {
+    let listed = format!("{piece:?}");
+    let listed = listed.trim_matches(['[', ']']);
+    let escaped = format!("{:?}", bytes::Bytes::copy_from_slice(piece));
+    let mut texts = vec![
+        hex::encode(piece),
+        hex::encode_upper(piece),
+        listed.into(),
+        listed.replace(' ', ""),
+        format!("{piece:02x?}").trim_matches(['[', ']']).into(),
+        escaped["b\"".len()..escaped.len() - 1].into(),
+        u128::from_le_bytes(*piece).to_string(),
+    ];
+    // Base64 depends on where in a group of three a piece starts.
+    for start in 0..3 {
+        let whole_groups = &piece[start..start + 12];
+        texts.extend([STANDARD_NO_PAD.encode(whole_groups), URL_SAFE_NO_PAD.encode(whole_groups)]);
+    }
+    texts.into_iter().map(String::into_bytes).chain([piece.to_vec()]).collect()
+}
+
+impl Searcher {
+    /// `decrypted_by` is the operator whose storage key it took to read `bytes`, if it took one.
+    pub fn search(&self, bytes: &[u8], decrypted_by: Option<Role>, place: &str, findings: &mut Findings) {
+        findings.bytes += bytes.len() as u64;
+        let hits: BTreeSet<_> =
+            self.automaton.find_overlapping_iter(bytes).map(|hit| hit.pattern()).collect();
+        for (what, keepers) in hits.into_iter().map(|pattern| &self.meanings[pattern]) {
+            match decrypted_by {
+                Some(role) if keepers.contains(&role) => findings.in_place.insert(what.clone()),
+                Some(role) => findings.leaks.insert(format!("{place} holds {what}, under the {role}'s key")),
+                None => findings.leaks.insert(format!("{place} holds {what}, in the clear")),
+            };
+        }
+    }
+}
+
+impl Findings {
+    pub fn add(&mut self, other: Self) {
+        self.bytes += other.bytes;
+        self.leaks.extend(other.leaks);
+        self.in_place.extend(other.in_place);
+    }
 }

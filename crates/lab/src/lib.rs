@@ -8,3 +8,4 @@ pub mod leaks;
 pub mod local;
 pub mod run;
 pub mod scenario;
+mod system;

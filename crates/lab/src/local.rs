@@ -14,10 +14,11 @@ use admin::{
     local::{FILE_NAME, LocalTask},
 };
 use anyhow::{Context, Result};
+use client::{Aggregator, Client, Collector, http::Http};
 use dap::{Role, Task};
 use serde::{Deserialize, Serialize};
 
-pub use self::up::{Advertise, DEFAULT_TASKS, Door, MAX_NODES, Options};
+pub use self::up::{Advertise, DEFAULT_TASKS, Listener, MAX_NODES, Options};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Local {
@@ -96,6 +97,18 @@ impl Local {
         self.entry(word)?.task(&self.leader.url, &self.helper.url)
     }
 
+    /// A client that moves on to another node when one fails.
+    pub fn client(&self, task: &str) -> anyhow::Result<Client> {
+        let path = &self.entry(task)?.path;
+        Ok(Client::via(self.task(task)?, self.leader.aggregator(path)?, self.helper.aggregator(path)?)?)
+    }
+
+    /// A collector that moves on to another node when one fails.
+    pub fn collector(&self, task: &str) -> anyhow::Result<Collector> {
+        let entry = self.entry(task)?;
+        Ok(Collector::via(self.task(task)?, self.leader.aggregator(&entry.path)?, entry.credential()?)?)
+    }
+
     /// Both operators' authorities in PEM, as a client needs them.
     pub fn ca_pem(&self) -> Result<String> {
         Ok(format!("{}\n{}", self.leader.ca_pem()?, self.helper.ca_pem()?))
@@ -120,6 +133,22 @@ impl Operator {
     pub fn ca_pem(&self) -> Result<String> {
         files::read_text(&self.ca)
     }
+
+    /// Every node of this cluster, for the client library to fail over between. `path` is a task's.
+    pub fn aggregator(&self, path: &str) -> Result<Aggregator> {
+        let http = Http::new(Some(&self.ca_pem()?))?;
+        Ok(Aggregator::new(http, self.node_urls().map(|url| url + path))?)
+    }
+
+    /// Each node's URL, ending in one slash.
+    pub(crate) fn node_urls(&self) -> impl Iterator<Item = String> {
+        self.nodes.iter().map(|node| format!("{}/", node.url.trim_end_matches('/')))
+    }
+}
+
+/// The cluster of a node that `local up` named, such as `leader-2`.
+pub(crate) fn role_of(name: &str) -> Role {
+    if name.starts_with("leader") { Role::Leader } else { Role::Helper }
 }
 
 /// Kills every node whose configuration lies in a folder, when it is dropped.

@@ -18,7 +18,7 @@ use futures::{
 };
 use tokio_util::sync::CancellationToken;
 
-use self::{collectors::Collectors, leak_search::Audit};
+use self::{collectors::Collectors, leak_search::LeakSearch};
 use crate::{
     faults::{self, Injector, Rig},
     fleet::{Fleet, Mode, Plan, When},
@@ -78,10 +78,10 @@ impl Drill<'_> {
         let is_planted =
             |&task: &usize| rig.is_some() && leak_search::is_planted(&recorder.header.tasks[task]);
         let planted = collectors((0..local.tasks.len()).filter(is_planted).collect()).await?;
-        let audit = rig.map(|rig| Audit::new(rig, recorder)).transpose()?;
+        let search = rig.map(|rig| LeakSearch::new(rig, recorder)).transpose()?;
         let fleets = try_join_all(plans.into_iter().map(|(plan, _)| Fleet::start(plan))).await?;
-        let (injector, stop) =
-            (Injector::new(scenario, rig, &fleets, recorder, self.progress), CancellationToken::new());
+        let injector = Injector::new(scenario, rig, &fleets, recorder, self.progress);
+        let stop = CancellationToken::new();
 
         let loading = async {
             try_join(injector.inject(schedule), tokio::time::sleep(scenario.duration).map(Ok)).await?;
@@ -90,15 +90,15 @@ impl Drill<'_> {
         let is_live = scenario.collectors.during && scenario.fleet.iter().all(|load| load.backdate.is_zero());
         let follow = |task: &Arc<Collectors>| task.clone().follow(scenario.collectors.race, stop.clone());
         let collecting = join_all(loaded.iter().filter(|_| is_live).map(follow));
-        let auditing = try_join_all(audit.iter().map(|audit| audit.follow(&planted, &stop)));
+        let searching = try_join_all(search.iter().map(|search| search.follow(&planted, &stop)));
         let work = async {
-            tokio::try_join!(loading, collecting.map(Ok), auditing)?;
+            tokio::try_join!(loading, collecting.map(Ok), searching)?;
             let settling = loaded.iter().chain(&planted).filter(|_| self.settles).filter_map(|task| {
                 let buckets = recorder.buckets(task.position, Bucket(0)).into_iter().map(Interval::of);
                 Some(task.settle(local, buckets.reduce(Interval::spanning)?, scenario.patience))
             });
             try_join_all(settling).await?;
-            try_join_all(audit.iter().map(Audit::finish)).await.map(drop)
+            try_join_all(search.iter().map(LeakSearch::finish)).await.map(drop)
         };
         tokio::select! {
             outcome = work => outcome,
@@ -158,7 +158,9 @@ impl Drill<'_> {
             fleets.iter().for_each(Fleet::abandon);
         }
         for summary in finish().await? {
-            let (accepted, secs, rate) = (summary.accepted, summary.seconds, summary.accepted_per_sec);
+            let accepted = summary.accepted;
+            let secs = summary.seconds;
+            let rate = summary.accepted_per_sec;
             (self.progress)(&format!(
                 "a fleet had {accepted} reports accepted in {secs:.0} s: {rate:.0} a second"
             ));

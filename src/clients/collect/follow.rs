@@ -17,8 +17,7 @@ use dap::{Bucket, Interval, ProblemType};
 use super::{
     Narrator,
     output::{self, Format},
-    position::PositionFile,
-    resumable,
+    position::{self, PositionFile},
 };
 use crate::print;
 
@@ -63,7 +62,7 @@ impl Follower<'_> {
             self.position.load()?
         } else {
             if self.format == Format::Csv {
-                resumable::print_unless_last(format!("{}\n", output::CSV_HEADER).as_bytes())?;
+                position::print_unless_last(format!("{}\n", output::CSV_HEADER).as_bytes())?;
             }
             CollectionJob::new(Interval::of(first))
         };
@@ -115,7 +114,8 @@ impl Follower<'_> {
 
     /// Prints a batch once, moves the position past it, and returns the next request.
     fn print(&mut self, query: Interval, batch: &Batch) -> Result<CollectionJob> {
-        let (mut text, next) = (Vec::new(), CollectionJob::new(Interval::of(query.end)));
+        let mut text = Vec::new();
+        let next = CollectionJob::new(Interval::of(query.end));
         output::batch(&mut text, self.format, self.collector.task(), query, batch)?;
         self.position.print_and_advance(&text, &next)?;
         Ok(next)
@@ -123,10 +123,12 @@ impl Follower<'_> {
 
     /// Polls through any outage until the request has an outcome.
     async fn ask(&mut self, job: CollectionJob, search: Search) -> Result<Outcome> {
-        let (query, may_grow) = (job.query, search != Search::Shorter);
+        let query = job.query;
+        let may_grow = search != Search::Shorter;
         let timeout = self.timeout.unwrap_or(DEFAULT_TIMEOUT);
         let mut narrator = Narrator::new(self.collector.task(), query);
-        let (mut backoff, mut unexplained_since) = (Backoff::new(Duration::MAX), None);
+        let mut backoff = Backoff::new(Duration::MAX);
+        let mut unexplained_since = None;
         *self.waiting = Some(job);
         loop {
             // Until the next bucket has ended there is nothing to join, and late reports may still fill this one.

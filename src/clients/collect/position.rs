@@ -3,15 +3,18 @@
 //! The position moves after a batch is printed, so a crash never skips one. To repeat none either, the file first
 //! records how long the output was, and a restarted follower looks there for what it was printing.
 
-use std::{fs, path::Path};
+use std::{
+    fs::{self, File},
+    io::{self, Read, Seek, SeekFrom, Write, stdout},
+    os::fd::AsFd,
+    path::Path,
+};
 
 use admin::files::{self, Access};
 use anyhow::{Context, Result, ensure};
 use client::CollectionJob;
 use dap::TaskId;
 use serde::{Deserialize, Serialize};
-
-use super::resumable;
 
 const VERSION: u32 = 1;
 
@@ -40,7 +43,8 @@ impl<'a> PositionFile<'a> {
 
     /// The request that the last follower was at.
     pub fn load(&mut self) -> Result<CollectionJob> {
-        let (json, file): (serde_json::Value, _) = (files::read_json(self.path)?, self.path.display());
+        let json: serde_json::Value = files::read_json(self.path)?;
+        let file = self.path.display();
         let version = &json["version"];
         ensure!(
             *version == VERSION,
@@ -61,13 +65,13 @@ impl<'a> PositionFile<'a> {
     pub fn print_and_advance(&mut self, text: &[u8], next: &CollectionJob) -> Result<()> {
         let current = self.saved.clone().expect("a request is saved before it is made");
         let begun_at = current.printing_at;
-        self.write(Position { printing_at: begun_at.or(resumable::output_len()?), ..current })?;
+        self.write(Position { printing_at: begun_at.or(output_len()?), ..current })?;
 
         // A pipe cannot be read back. So the next position is made ready beforehand, and only a rename lies between
         // the printing and the move.
         let ready = self.path.with_added_extension("next");
         files::write_json(&ready, &self.at(next, None), Access::Private)?;
-        resumable::print(text, begun_at)?;
+        print_durably(text, begun_at)?;
         fs::rename(&ready, self.path).with_context(|| format!("cannot write {}", self.path.display()))?;
         // The next save writes the file again, which makes the move durable.
         self.saved = None;
@@ -84,5 +88,63 @@ impl<'a> PositionFile<'a> {
             self.saved = Some(position);
         }
         Ok(())
+    }
+}
+
+/// Standard output, if it is a regular file.
+fn output_file() -> io::Result<Option<File>> {
+    let file = File::from(stdout().as_fd().try_clone_to_owned()?);
+    Ok(file.metadata()?.is_file().then_some(file))
+}
+
+/// The length of standard output, if it is a regular file.
+fn output_len() -> io::Result<Option<u64>> {
+    output_file()?.map(|file| Ok(file.metadata()?.len())).transpose()
+}
+
+/// Prints `text`, and makes it durable if standard output is a file. If an earlier process began to print it when the
+/// file had the length `begun_at`, only what that process left out is printed.
+fn print_durably(text: &[u8], begun_at: Option<u64>) -> io::Result<()> {
+    let file = output_file()?;
+    // Output that cannot be read back is printed again, which loses nothing.
+    let tail = file.as_ref().and(begun_at).and_then(|at| read_output_from(at).ok()).unwrap_or_default();
+    let mut out = stdout().lock();
+    out.write_all(missing(text, &tail))?;
+    out.flush()?;
+    file.map_or(Ok(()), |file| file.sync_data())
+}
+
+/// Prints `text`, unless standard output is a file that ends with it.
+pub fn print_unless_last(text: &[u8]) -> io::Result<()> {
+    print_durably(text, output_len()?.map(|len| len.saturating_sub(text.len() as u64)))
+}
+
+/// A shell opens the file for writing only, so it is opened again.
+fn read_output_from(offset: u64) -> io::Result<Vec<u8>> {
+    let mut file = File::open("/proc/self/fd/1")?;
+    let mut tail = Vec::new();
+    file.seek(SeekFrom::Start(offset))?;
+    file.read_to_end(&mut tail)?;
+    Ok(tail)
+}
+
+/// The part of `text` that `tail` lacks. Other programs may have added lines of their own to the same file.
+fn missing<'a>(text: &'a [u8], tail: &[u8]) -> &'a [u8] {
+    if tail.windows(text.len()).any(|window| window == text) {
+        &[]
+    } else {
+        text.strip_prefix(tail).unwrap_or(text)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_what_the_file_lacks_is_printed() {
+        for (tail, missing) in
+            [("", "a,1\n"), ("a,", "1\n"), ("a,1\n", ""), ("b\na,1\nc\n", ""), ("b\n", "a,1\n")]
+        {
+            assert_eq!(super::missing(b"a,1\n", tail.as_bytes()), missing.as_bytes(), "{tail:?}");
+        }
     }
 }

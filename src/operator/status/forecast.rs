@@ -20,7 +20,7 @@ const BEHIND_SECS: u64 = 10;
 const WATCH: Duration = Duration::from_secs(2);
 
 #[derive(Debug, PartialEq, Serialize)]
-pub struct Outlook {
+pub struct Forecast {
     /// Negative while the backlog shrinks.
     growth_bytes_per_sec: f64,
     /// When the slowest lane that is behind will have caught up. Absent unless they all shrink.
@@ -44,7 +44,7 @@ struct Trend {
 /// A node's name, its room in bytes, and the groups that it stores.
 type Disk = (String, u64, Vec<GroupId>);
 
-impl Outlook {
+impl Forecast {
     pub(super) async fn measure(
         admin: &Admin,
         now: Option<dap::Time>,
@@ -98,7 +98,7 @@ impl Outlook {
     }
 }
 
-impl fmt::Display for Outlook {
+impl fmt::Display for Forecast {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let about = |secs| HumanDuration(Duration::from_secs(secs));
         let verb = if self.growth_bytes_per_sec < 0.0 { "shrinking" } else { "growing" };
@@ -119,7 +119,7 @@ mod tests {
     use super::*;
 
     /// Lanes 0 and 1 are on node a, and lane 2 on node b. Each holds 600 MB.
-    fn outlook(megabytes_per_sec: [f64; 3]) -> String {
+    fn forecast(megabytes_per_sec: [f64; 3]) -> String {
         let trend =
             |rate: f64| Trend { bytes: 600_000_000, growth_bytes_per_sec: rate * 1e6, is_behind: true };
         let trends = (0..).map(GroupId).zip(megabytes_per_sec.map(trend)).collect();
@@ -127,17 +127,17 @@ mod tests {
             ("a".into(), 72_000_000_000, vec![GroupId(0), GroupId(1)]),
             ("b".into(), 54_000_000_000, vec![GroupId(2)]),
         ];
-        Outlook::new(&trends, disks.into_iter()).to_string()
+        Forecast::new(&trends, disks.into_iter()).to_string()
     }
 
     #[test]
     fn a_backlog_ends_with_its_slowest_lane() {
-        assert_eq!(outlook([-10.0, -2.0, -5.0]), "shrinking by 17.0 MB/s; gone in about 5 minutes");
-        assert_eq!(outlook([-10.0, 0.0, -5.0]), "shrinking by 15.0 MB/s; no end in sight");
+        assert_eq!(forecast([-10.0, -2.0, -5.0]), "shrinking by 17.0 MB/s; gone in about 5 minutes");
+        assert_eq!(forecast([-10.0, 0.0, -5.0]), "shrinking by 15.0 MB/s; no end in sight");
     }
 
     #[test]
     fn a_disk_fills_with_every_lane_that_it_stores() {
-        assert_eq!(outlook([5.0; 3]), "growing by 15.0 MB/s; no end in sight; a's disk lasts about 2 hours");
+        assert_eq!(forecast([5.0; 3]), "growing by 15.0 MB/s; no end in sight; a's disk lasts about 2 hours");
     }
 }

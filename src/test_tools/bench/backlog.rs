@@ -16,7 +16,7 @@ const UPLOAD_WEIGHT: f64 = 5.0;
 const WINDOW: Duration = Duration::from_millis(1500);
 const LEAST_RATE: f64 = 200.0;
 
-/// Reports that the Leader has stored and not yet settled.
+/// Reports that the Leader has stored and not yet finished.
 #[derive(Clone, Copy, Default)]
 pub struct Backlog {
     pub reports: f64,
@@ -46,12 +46,12 @@ fn series(page: &str, name: &str) -> anyhow::Result<Vec<f64>> {
     samples.map(|rest| rest.rsplit(' ').next().unwrap_or(rest).parse().context(name.to_owned())).collect()
 }
 
-/// Offers what the clusters have lately settled, plus or minus what brings the queue to its target.
+/// Offers what the clusters have lately finished, plus or minus what brings the queue to its target.
 pub struct Throttle {
     rate: f64,
     /// An upload's mean time on the simulated network. Those that are on it are in no queue.
     network_delay: Duration,
-    /// When, and how many reports had been settled by then.
+    /// When, and how many reports had been finished by then.
     samples: VecDeque<(Duration, f64)>,
     throughput: f64,
 }
@@ -61,18 +61,19 @@ impl Throttle {
         Self { rate, network_delay, samples: VecDeque::new(), throughput: rate }
     }
 
-    /// The reports settled a second, lately.
+    /// The reports finished a second, lately.
     pub fn throughput(&self) -> f64 {
         self.throughput.max(LEAST_RATE)
     }
 
     pub fn next_rate(&mut self, progress: &Progress, backlog: Backlog) -> f64 {
-        let (now, settled) = (progress.elapsed, progress.accepted as f64 - backlog.reports);
-        self.samples.push_back((now, settled));
-        let (then, settled_then) = self.samples[0];
+        let now = progress.elapsed;
+        let finished = progress.accepted as f64 - backlog.reports;
+        self.samples.push_back((now, finished));
+        let (then, finished_then) = self.samples[0];
         if now - then >= WINDOW {
             self.samples.pop_front();
-            self.throughput = (settled - settled_then) / (now - then).as_secs_f64();
+            self.throughput = (finished - finished_then) / (now - then).as_secs_f64();
         }
         let throughput = self.throughput();
         let travelling = self.network_delay.as_secs_f64() * self.rate.max(throughput);
@@ -96,16 +97,18 @@ mod tests {
             [15_000.0, 30_000.0, 250_000.0].into_iter().flat_map(|it| [(it, 0), (it, 5)])
         {
             let mut throttle = Throttle::new(30_000.0, Duration::from_millis(100 * network_ticks));
-            let (mut rate, mut travelling) = (30_000.0, VecDeque::from(vec![0.0; network_ticks as usize]));
-            let (mut accepted, mut queue) = (0.0, 0.0_f64);
+            let mut rate = 30_000.0;
+            let mut travelling = VecDeque::from(vec![0.0; network_ticks as usize]);
+            let mut accepted = 0.0;
+            let mut queue = 0.0_f64;
             for tick in 1..=150 {
                 travelling.push_back(rate / 10.0);
                 let arrived = travelling.pop_front().unwrap();
                 accepted += arrived;
                 queue = (queue + arrived - capacity / 10.0).max(0.0);
                 assert!(queue < 3.0 * capacity);
-                let (elapsed, in_flight) =
-                    (Duration::from_millis(100 * tick), travelling.iter().sum::<f64>() as u64);
+                let elapsed = Duration::from_millis(100 * tick);
+                let in_flight = travelling.iter().sum::<f64>() as u64;
                 let progress =
                     Progress { elapsed, accepted: accepted as u64, in_flight, ..Progress::default() };
                 rate = throttle.next_rate(&progress, Backlog { reports: queue, oldest_secs: 0.0 });

@@ -1,8 +1,17 @@
 //! What a connection costs a server that does nothing else: stock `rustls` over loopback, with one request
 //! and one reply. Its one thread is kept busy, so the figure is a floor, with no waking up in it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    hint::black_box,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use hpke::{Kem, OpModeR, OpModeS, aead::AesGcm128, kdf::HkdfSha256, kem::X25519HkdfSha256 as X25519};
+use prio::{
+    codec::{Encode, ParameterizedDecode},
+    vdaf::{Aggregator, Client, prio3::Prio3},
+};
 use rustix::time::{ClockId, clock_gettime};
 use rustls::{
     CipherSuite, ClientConfig, RootCertStore, ServerConfig, crypto::aws_lc_rs::default_provider,
@@ -19,12 +28,16 @@ const CLIENTS: u32 = 50;
 const CONNECTIONS_EACH: u32 = 100;
 const REQUEST_BYTES: usize = 1400;
 const REPLY_BYTES: usize = 100;
+const CONTEXT: &[u8] = b"yardstick";
+const REPORTS: u32 = 200;
+const ROUNDS: usize = 9;
 
 /// The server's CPU time for one connection.
-pub async fn measure() -> anyhow::Result<Duration> {
+pub async fn bare_connection() -> anyhow::Result<Duration> {
     let (acceptor, connector) = configure()?;
     let listener = TcpListener::bind("127.0.0.1:0").await?;
-    let (address, listener) = (listener.local_addr()?, listener.into_std()?);
+    let address = listener.local_addr()?;
+    let listener = listener.into_std()?;
     let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
     let server = spawn_blocking(move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
@@ -90,4 +103,45 @@ async fn visit(address: std::net::SocketAddr, connector: TlsConnector) -> anyhow
         stream.read_exact(&mut [0; REPLY_BYTES]).await?;
     }
     Ok(())
+}
+
+/// The median over a few rounds.
+pub fn yardstick() -> anyhow::Result<Duration> {
+    let vdaf = Prio3::new_histogram(2, 32, 6)?;
+    let (private, public) = X25519::gen_keypair();
+    let verify_key = rand::random();
+    let nonce = rand::random();
+    let (public_share, shares) = vdaf.shard(CONTEXT, &7, &nonce)?;
+    let encrypt = |plaintext: Vec<u8>| {
+        hpke::single_shot_seal::<AesGcm128, HkdfSha256, X25519>(
+            &OpModeS::Base,
+            &public,
+            CONTEXT,
+            &plaintext,
+            &nonce,
+        )
+    };
+    let ciphertexts = [encrypt(shares[0].get_encoded()?)?, encrypt(shares[1].get_encoded()?)?];
+
+    let start_side = |side: usize| {
+        let (enc, ciphertext) = black_box(&ciphertexts[side]);
+        let open = hpke::single_shot_open::<AesGcm128, HkdfSha256, X25519>;
+        let plaintext = open(&OpModeR::Base, &private, enc, CONTEXT, ciphertext, &nonce)?;
+        let share = ParameterizedDecode::get_decoded_with_param(&(&vdaf, side), &plaintext)?;
+        anyhow::Ok(vdaf.verify_init(&verify_key, CONTEXT, side, &(), &nonce, &public_share, &share)?)
+    };
+    let mut rounds = Vec::new();
+    for _ in 0..ROUNDS {
+        let began = Instant::now();
+        for _ in 0..REPORTS {
+            let (leader, leader_share) = start_side(0)?;
+            let (helper, helper_share) = start_side(1)?;
+            let message = vdaf.verifier_shares_to_message(CONTEXT, &(), [leader_share, helper_share])?;
+            black_box(vdaf.verify_next(CONTEXT, helper, message.clone())?);
+            black_box(vdaf.verify_next(CONTEXT, leader, message)?);
+        }
+        rounds.push(began.elapsed() / REPORTS);
+    }
+    rounds.sort();
+    Ok(rounds[ROUNDS / 2])
 }

@@ -53,7 +53,8 @@ impl fmt::Display for Figures {
         let fleet = if self.fleet_shares_cores { "on the same cores" } else { "on other cores" };
         let limit = if self.fleet_was_the_limit { ", and could not keep up" } else { "" };
         let sustained = if self.sustained { "sustained" } else { "NOT SUSTAINED" };
-        let (leader, helper) = (self.leader_cpu_us_per_report, self.helper_cpu_us_per_report);
+        let leader = self.leader_cpu_us_per_report;
+        let helper = self.helper_cpu_us_per_report;
         row("processor", format_args!("{}", self.processor))?;
         row("workload", format_args!("{}; {:?}", self.workload, self.mode))?;
         let waited = 100.0 * self.queued_share;

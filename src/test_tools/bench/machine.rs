@@ -54,7 +54,8 @@ impl Usage {
         let mut usage = Self::default();
         for &pid in pids {
             let process = Process::new(pid.try_into()?).with_context(|| format!("process {pid} has died"))?;
-            let (stat, peak_kib) = (process.stat()?, process.status()?.vmhwm);
+            let stat = process.stat()?;
+            let peak_kib = process.status()?.vmhwm;
             // With the children that have ended, since a fleet's browsers run in those.
             let ticks = (stat.utime + stat.stime) as f64 + (stat.cutime + stat.cstime) as f64;
             usage.cpu_secs += ticks / procfs::ticks_per_second() as f64;

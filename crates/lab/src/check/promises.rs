@@ -34,14 +34,16 @@ pub(super) fn check(truth: &TaskTruth, verdict: &mut Verdict) -> Result<()> {
     }
     // The clusters may have had other traffic before and after the drill.
     let in_ledger = leader.rows.range(first..=last).map(|(bucket, _)| bucket);
-    let (nothing, blank) = (Expected::default(), (BucketState::Open, Counts::default()));
+    let nothing = Expected::default();
+    let blank = (BucketState::Open, Counts::default());
     for &bucket in truth.buckets.keys().chain(in_ledger).collect::<BTreeSet<_>>() {
         let expected = truth.buckets.get(&bucket).unwrap_or(&nothing);
         let row = leader.rows.get(&bucket).unwrap_or(&blank);
         judge.counts(bucket, expected, &row.1);
         judge.state(bucket, expected, row);
         if let Some(helper) = helper.filter(|_| row.1.pending == 0) {
-            let (ours, theirs) = (row.1.aggregated, helper.rows.get(&bucket).unwrap_or(&blank).1.aggregated);
+            let ours = row.1.aggregated;
+            let theirs = helper.rows.get(&bucket).unwrap_or(&blank).1.aggregated;
             judge.require(ours == theirs, P2, bucket, || {
                 format!("the Leader has added {ours} reports, and the Helper {theirs}")
             });
@@ -60,7 +62,8 @@ impl Judge<'_> {
     /// Every request for one interval has the same result, and is refused only for overlapping another.
     fn replies(&mut self, interval: Interval, replies: &[Reply]) {
         let overlaps = self.released.iter().any(|(other, _)| *other != interval && other.overlaps(&interval));
-        let (first, at) = (self.truth.result(interval), interval.start);
+        let first = self.truth.result(interval);
+        let at = interval.start;
         for reply in replies {
             match reply {
                 Reply::Released(result) => {
@@ -81,9 +84,11 @@ impl Judge<'_> {
     }
 
     fn result(&mut self, interval: Interval, result: &Released) {
-        let (mut expected, at) = (Expected::default(), interval.start);
+        let mut expected = Expected::default();
+        let at = interval.start;
         self.truth.buckets.range(interval.range()).for_each(|(_, bucket)| expected.add(bucket));
-        let (count, minimum) = (result.count, self.truth.task.min_batch_size);
+        let count = result.count;
+        let minimum = self.truth.task.min_batch_size;
         self.require(count >= minimum, P3, at, || format!("{count} reports were released, of {minimum}"));
         let allowed = expected.valid_range();
         if !allowed.contains(&count) {

@@ -6,7 +6,7 @@ use anyhow::Result;
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
-use crate::history::{Answer, Event, Reader, Turn};
+use crate::history::{Answer, Event, Reader, TryKind};
 
 const WINDOW_US: u64 = 10_000_000;
 
@@ -47,10 +47,10 @@ impl Service {
     pub fn read(&mut self, mut reader: Reader) -> Result<()> {
         while let Some(event) = reader.next_event()? {
             let Event::Upload(upload) = event else { continue };
-            let (Some(node), Turn::First) = (upload.node, upload.turn) else { continue };
+            let (Some(node), TryKind::First) = (upload.node, upload.kind) else { continue };
             let with = |answer| upload.reports.iter().filter(|sent| sent.answer == answer).count() as u64;
-            let (tries, accepted) =
-                (upload.reports.len() as u64 - with(Answer::Closed), with(Answer::Accepted));
+            let tries = upload.reports.len() as u64 - with(Answer::Closed);
+            let accepted = with(Answer::Accepted);
             let at = reader.header.began_unix_us + upload.scheduled;
             let begun = self.faults.partition_point(|fault| fault.0 <= at);
             let recent = self.faults[..begun].iter_mut().rev().take_while(|fault| at - fault.0 < WINDOW_US);

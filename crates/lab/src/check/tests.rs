@@ -18,11 +18,11 @@ struct Story {
     ledgers: BTreeMap<Role, (BucketState, Counts)>,
 }
 
-fn upload(id: u8, turn: Turn, value: Value, answer: Answer) -> Upload {
+fn upload(id: u8, kind: TryKind, value: Value, answer: Answer) -> Upload {
     Upload {
         task: 0,
         node: Some(0),
-        turn,
+        kind,
         scheduled: id.into(),
         waited_us: 0,
         took_us: 5000,
@@ -40,10 +40,12 @@ impl Story {
     fn faultless() -> Self {
         let mut uploads = Vec::from([0, 1, 1, 2].map(valid));
         uploads.push(Value::Invalid(Reason::VdafVerifyError));
-        let mut uploads: Vec<_> =
-            (0..).zip(uploads).map(|(id, value)| upload(id, Turn::First, value, Answer::Accepted)).collect();
-        uploads.push(upload(0, Turn::Repeat, valid(0), Answer::Accepted));
-        uploads.push(upload(200, Turn::First, valid(0), Answer::Closed));
+        let mut uploads: Vec<_> = (0..)
+            .zip(uploads)
+            .map(|(id, value)| upload(id, TryKind::First, value, Answer::Accepted))
+            .collect();
+        uploads.push(upload(0, TryKind::Repeat, valid(0), Answer::Accepted));
+        uploads.push(upload(200, TryKind::First, valid(0), Answer::Closed));
         let interval = Interval::of(BUCKET);
         let reply = Reply::Released(Released { count: 4, span: interval, totals: vec![1, 2, 1] });
         let collection = Collection { task: 0, interval, began: 50, ended: 100, reply };
@@ -129,7 +131,7 @@ fn a_faultless_history_holds() {
 
 #[test]
 fn catches_a_lost_report() {
-    assert_eq!(Story::faultless().with(upload(9, Turn::First, valid(2), Answer::Accepted)).broken(), [P1]);
+    assert_eq!(Story::faultless().with(upload(9, TryKind::First, valid(2), Answer::Accepted)).broken(), [P1]);
 }
 
 #[test]
@@ -164,14 +166,14 @@ fn catches_overlapping_batches() {
 
 #[test]
 fn catches_a_late_report_that_is_taken() {
-    let late = Upload { scheduled: 101, ..upload(1, Turn::Repeat, valid(1), Answer::Accepted) };
+    let late = Upload { scheduled: 101, ..upload(1, TryKind::Repeat, valid(1), Answer::Accepted) };
     let count_it = |story: &mut Story| (story.leader().1.stored, story.leader().1.duplicate) = (7, 2);
     assert_eq!(Story::faultless().with(late).change(count_it).broken(), [P3]);
 }
 
 #[test]
 fn catches_a_batch_that_closes_before_its_end() {
-    let mut early = upload(9, Turn::First, valid(2), Answer::Closed);
+    let mut early = upload(9, TryKind::First, valid(2), Answer::Closed);
     early.reports[0].bucket = Bucket(client::now().0 / 60 + 1);
     let breaches = Story::faultless().with(early).verdict().breaches;
     assert!(breaches[&P3].first[0].ends_with("s early"), "{breaches:?}");
@@ -179,18 +181,18 @@ fn catches_a_batch_that_closes_before_its_end() {
 
 #[test]
 fn a_refused_report_must_not_count() {
-    let story = Story::faultless().with(upload(9, Turn::First, valid(2), Answer::NotTaken));
+    let story = Story::faultless().with(upload(9, TryKind::First, valid(2), Answer::NotTaken));
     assert_eq!(story.release([1, 2, 2]).broken(), [P1]);
 }
 
 #[test]
 fn only_a_report_that_never_gets_an_outcome_may_count_either_way() {
-    let doubtful = || Story::faultless().with(upload(9, Turn::First, valid(2), Answer::Unknown));
+    let doubtful = || Story::faultless().with(upload(9, TryKind::First, valid(2), Answer::Unknown));
     assert_eq!(doubtful().broken(), []);
     assert_eq!(doubtful().release([1, 2, 2]).broken(), []);
     assert_eq!(doubtful().release([2, 2, 1]).broken(), [P2]);
     assert_eq!(doubtful().release([1, 2, 3]).broken(), [P1]);
-    assert_eq!(doubtful().with(upload(9, Turn::Resend, valid(2), Answer::Accepted)).broken(), [P1]);
+    assert_eq!(doubtful().with(upload(9, TryKind::Resend, valid(2), Answer::Accepted)).broken(), [P1]);
 }
 
 #[test]
@@ -222,17 +224,18 @@ fn catches_a_refusal_with_no_signal_to_retry() {
     let busy = |has_retry_after| Upload {
         status: Some(503),
         has_retry_after,
-        ..upload(9, Turn::First, valid(2), Answer::Unknown)
+        ..upload(9, TryKind::First, valid(2), Answer::Unknown)
     };
     assert_eq!(Story::faultless().with(busy(true)).broken(), []);
     assert_eq!(Story::faultless().with(busy(false)).broken(), [P5]);
-    let refused = upload(9, Turn::First, valid(2), Answer::Refused("report_too_early".into()));
+    let refused = upload(9, TryKind::First, valid(2), Answer::Refused("report_too_early".into()));
     assert_eq!(Story::faultless().with(refused).broken(), [P5]);
 }
 
 #[test]
 fn histories_from_several_machines_are_judged_as_one() {
-    let (dir, mut events) = (tempfile::tempdir().unwrap(), Story::faultless().events());
+    let dir = tempfile::tempdir().unwrap();
+    let mut events = Story::faultless().events();
     let rest = write(dir.path().join("rest"), events.split_off(2));
     let first = write(dir.path().join("first"), events);
     assert!(judge(&[rest.clone(), first.clone()], &[]).unwrap().holds());
@@ -247,7 +250,7 @@ fn histories_from_several_machines_are_judged_as_one() {
 fn service_is_reported_for_the_ten_seconds_after_a_fault() {
     let at = |secs: u64, answer| Upload {
         scheduled: secs * 1_000_000,
-        ..upload(9, Turn::First, valid(2), answer)
+        ..upload(9, TryKind::First, valid(2), answer)
     };
     let story = Story::faultless().with(at(19, Answer::NotTaken)).with(at(21, Answer::NotTaken));
     let mut events = story.with(at(29, Answer::Accepted)).with(at(31, Answer::NotTaken)).events();
@@ -261,12 +264,13 @@ fn service_is_reported_for_the_ten_seconds_after_a_fault() {
 #[test]
 fn catches_a_leaked_share_in_any_encoding() {
     use base64::{Engine, engine::general_purpose::*};
-    let (share, mut needles) = (rand::random::<[u8; 32]>(), Needles::default());
+    let share = rand::random::<[u8; 32]>();
+    let mut needles = Needles::default();
     needles.add("a sum".into(), &share, &[Role::Helper]);
     let searcher = needles.searcher().unwrap();
-    let leaks = |bytes: &[u8], unsealed_by| {
+    let leaks = |bytes: &[u8], decrypted_by| {
         let mut findings = Findings::default();
-        searcher.search(&[b"before ", bytes, b" after"].concat(), unsealed_by, "here", &mut findings);
+        searcher.search(&[b"before ", bytes, b" after"].concat(), decrypted_by, "here", &mut findings);
         findings.leaks.len()
     };
     let mut texts =

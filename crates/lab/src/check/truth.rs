@@ -6,7 +6,7 @@ use dap::{Bucket, Interval, Reason, Role, Task, TaskId};
 use state::{BucketState, aggregates::Counts};
 
 use super::Verdict;
-use crate::history::{Answer, Collection, Header, Moment, Promise, Reply, Sent, Turn, Upload, Value};
+use crate::history::{Answer, Collection, Header, Moment, Promise, Reply, Sent, TryKind, Upload, Value};
 
 /// How far a client's clock may be behind the cluster's.
 const CLOCK_SLACK_SECS: u64 = 2;
@@ -102,7 +102,8 @@ impl Truth {
 
 impl Source<'_> {
     pub fn upload(&mut self, upload: Upload, verdict: &mut Verdict) {
-        let (header, began) = (self.header, upload.scheduled + upload.waited_us);
+        let header = self.header;
+        let began = upload.scheduled + upload.waited_us;
         let place = || {
             let node = upload.node.map_or("the Leader", |node| &header.nodes[node]);
             format!("{}, at {:.3} s: {node}", header.tasks[upload.task].name, began as f64 / 1e6)
@@ -112,9 +113,10 @@ impl Source<'_> {
             verdict.breach(Promise::P5, format!("{} answered {status}, with no signal to retry", place()));
         }
         for Sent { id, bucket, value, answer } in upload.reports {
-            let (key, is_repeat) = ((upload.task, id), upload.turn == Turn::Repeat);
+            let key = (upload.task, id);
+            let is_repeat = upload.kind == TryKind::Repeat;
             let expected = self.task(upload.task).buckets.entry(bucket).or_default();
-            let kind = match &answer {
+            let heading = match &answer {
                 Answer::Accepted if is_repeat => {
                     expected.repeats += 1;
                     "repeats accepted"
@@ -149,7 +151,7 @@ impl Source<'_> {
                     "tries with an unknown outcome"
                 }
             };
-            *self.tries.entry(kind).or_default() += 1;
+            *self.tries.entry(heading).or_default() += 1;
             if answer == Answer::Accepted {
                 let last = self.last_accepted.entry((upload.task, bucket)).or_default();
                 *last = began.max(*last);
@@ -177,7 +179,8 @@ impl Source<'_> {
         for &(task, interval, released) in &self.releases {
             let accepted = self.last_accepted.range((task, interval.start)..(task, interval.end));
             for (&(_, bucket), &began) in accepted.filter(|&(_, &began)| began > released) {
-                let (task, late_ms) = (&self.header.tasks[task], (began - released) / 1000);
+                let task = &self.header.tasks[task];
+                let late_ms = (began - released) / 1000;
                 let place = format!("{} {}", task.name, task.start_of(bucket).0);
                 verdict.breach(
                     Promise::P3,
@@ -186,7 +189,7 @@ impl Source<'_> {
             }
         }
         verdict.count("reports that never got an outcome", self.doubtful.len() as u64);
-        self.tries.iter().for_each(|(kind, &amount)| verdict.count(kind, amount));
+        self.tries.iter().for_each(|(heading, &amount)| verdict.count(heading, amount));
         for ((task, _), (bucket, value)) in std::mem::take(&mut self.doubtful) {
             self.task(task).buckets.entry(bucket).or_default().doubtful.push(value);
         }

@@ -11,6 +11,7 @@ use rand::{Rng, seq::IndexedRandom};
 use tokio::process::Command;
 
 use super::run;
+use crate::system::files_within;
 
 /// What a file system of a node's own may take of this machine's memory.
 const OWN_DISK_SIZE: &str = "size=4g";
@@ -25,19 +26,13 @@ pub(super) fn empty(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Every file below `dir`. A running node may delete some meanwhile.
-pub(crate) fn files_within(dir: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
-    paths.flat_map(|path| if path.is_dir() { files_within(&path) } else { vec![path] }).collect()
-}
-
 /// A data directory as it once was.
-pub(super) struct Copy {
+pub(super) struct Backup {
     original: PathBuf,
     copy: PathBuf,
 }
 
-impl Copy {
+impl Backup {
     pub async fn of(dir: &Path) -> Result<Self> {
         let copy = dir.with_extension("copy");
         run(Command::new("cp").arg("-aT").arg(dir).arg(&copy)).await?;
@@ -67,7 +62,8 @@ impl Damage {
     pub fn inflict(dir: &Path) -> Result<Self> {
         let sized = |path: PathBuf| Some((path.metadata().ok()?.len(), path)).filter(|(size, _)| *size > 0);
         let files: Vec<_> = files_within(dir).into_iter().filter_map(sized).collect();
-        let (mut rng, mut spots) = (rand::rng(), Vec::new());
+        let mut rng = rand::rng();
+        let mut spots = Vec::new();
         let weight = |(size, _): &(u64, PathBuf)| (*size as f64).powf(0.3);
         for (size, path) in files.choose_multiple_weighted(&mut rng, DAMAGED_FILES, weight)? {
             let file = fs::File::options().read(true).write(true).open(path)?;
@@ -111,7 +107,7 @@ pub(super) struct OwnDisk(PathBuf);
 
 impl OwnDisk {
     pub async fn mount(dir: &Path) -> Result<Self> {
-        let contents = Copy::of(dir).await?;
+        let contents = Backup::of(dir).await?;
         empty(dir)?;
         let mounted =
             run(Command::new("mount").args(["-t", "tmpfs", "-o", OWN_DISK_SIZE, "drill"]).arg(dir)).await;
@@ -129,7 +125,7 @@ impl Drop for OwnDisk {
 }
 
 /// Shrinks a file system to what it holds. That fails if the node has just written more, so it tries again.
-pub(super) async fn squeeze(dir: &Path) -> Result<()> {
+pub(super) async fn fill(dir: &Path) -> Result<()> {
     let mut outcome = Ok(());
     for slack_bytes in (0..12).map(|step| (4096u64 << step) - 4096) {
         let space = rustix::fs::statvfs(dir)?;

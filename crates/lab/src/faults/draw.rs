@@ -10,9 +10,8 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 
-use super::rig::role_of;
 use crate::{
-    local::MAX_NODES,
+    local::{MAX_NODES, role_of},
     scenario::{Fault, Kind, Random, Scenario},
 };
 
@@ -56,7 +55,8 @@ impl Names {
     }
 
     fn complete(&self, fault: &mut Fault, own_disks: &[String]) -> Result<()> {
-        let (nodes, kind) = (self.expand(&fault.nodes).context("nodes")?, fault.kind);
+        let nodes = self.expand(&fault.nodes).context("nodes")?;
+        let kind = fault.kind;
         let shares_cluster = |name: &&String| nodes.iter().any(|node| role_of(node) == role_of(name));
         let mut others = self.expand(&fault.others).context("others")?;
         if kind.is_network() && others.is_empty() {
@@ -96,7 +96,9 @@ impl Names {
 /// Deals the kinds like cards, so that each comes up equally often.
 fn draw(random: &Random, names: &Names, own_disks: &[String]) -> Vec<Fault> {
     let mut rng = StdRng::seed_from_u64(random.seed);
-    let (mut at, mut deck, mut faults) = (Duration::ZERO, Vec::new(), Vec::new());
+    let mut at = Duration::ZERO;
+    let mut deck = Vec::new();
+    let mut faults = Vec::new();
     while faults.len() < random.faults {
         let Some(kind) = deck.pop() else {
             deck = random.kinds.clone();

@@ -114,7 +114,8 @@ impl Network {
     {
         let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         listener.set_nonblocking(true)?;
-        let (address, listener) = (listener.local_addr()?, TcpListener::from_std(listener)?);
+        let address = listener.local_addr()?;
+        let listener = TcpListener::from_std(listener)?;
         let closed = self.closed.clone();
         tokio::spawn(self.closed.clone().run_until_cancelled_owned(async move {
             loop {
@@ -137,7 +138,8 @@ impl Network {
 
 impl Route {
     pub fn condition(&self) -> Condition {
-        let (state, mut condition) = (self.state.borrow(), Condition::default());
+        let state = self.state.borrow();
+        let mut condition = Condition::default();
         let caller = match &self.caller {
             Caller::Named(name) => Some(name),
             Caller::Numbered(number) => state.names.get(number),

@@ -1,10 +1,23 @@
 //! A proxy on loopback between one node and the others of its cluster, which can hold, lose and delay calls.
 
-use std::{cell::RefCell, io, net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
+use std::{
+    cell::RefCell,
+    io::{self, BufRead, BufReader, Write},
+    net::SocketAddr,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    pin::Pin,
+    process::{Child, ChildStdin, ChildStdout, Command, Stdio},
+    sync::Arc,
+    time::Duration,
+};
 
+use anyhow::{Context, Result};
 use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf},
+    io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf},
     net::{
         TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
@@ -13,10 +26,8 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{
-    net::{Caller, Network, Route},
-    rig::role_of,
-};
+use super::net::{Caller, Change, Network, Route};
+use crate::local::role_of;
 
 /// A node opens a connection with a magic string, its protocol version and its number.
 const HELLO_BYTES: usize = 16;
@@ -24,8 +35,9 @@ const HELLO_BYTES: usize = 16;
 const HANDSHAKE: Duration = Duration::from_millis(100);
 const CHUNK_BYTES: usize = 64 << 10;
 const CHUNKS_IN_FLIGHT: usize = 1024;
+const PROXIES_PER_RELAY: usize = 128;
 
-pub(super) fn open(network: &Arc<Network>, callee: String, target: SocketAddr) -> io::Result<SocketAddr> {
+fn open(network: &Arc<Network>, callee: String, target: SocketAddr) -> io::Result<SocketAddr> {
     let shared = network.clone();
     network.listen(move |stream| connect(shared.clone(), stream, callee.clone(), target))
 }
@@ -44,7 +56,8 @@ async fn connect(
     let mut far = TcpStream::connect(target).await?;
     far.set_nodelay(true)?;
     far.write_all(&hello).await?;
-    let ((from_near, to_near), (from_far, to_far)) = (near.into_split(), far.into_split());
+    let (from_near, to_near) = near.into_split();
+    let (from_far, to_far) = far.into_split();
     let (requests, replies) =
         tokio::join!(carry(&route, from_near, to_far, false), carry(&route, from_far, to_near, true));
     requests.and(replies)
@@ -65,7 +78,8 @@ async fn carry(
             }
         }
     };
-    let (mut route, opened) = (route.clone(), Instant::now());
+    let mut route = route.clone();
+    let opened = Instant::now();
     let write = async move {
         while let Some((due, chunk)) = chunks.recv().await {
             if due > Instant::now() {
@@ -81,7 +95,8 @@ async fn carry(
         route.until(|condition| !condition.is_cut).await;
         to.shutdown().await
     };
-    tokio::join!(read, write).1
+    let ((), written) = tokio::join!(read, write);
+    written
 }
 
 /// Reads through the thread's buffer, since one for each connection takes gigabytes among a thousand nodes.
@@ -96,4 +111,94 @@ async fn next_chunk(from: &mut OwnedReadHalf) -> Option<Bytes> {
         })
     });
     read.await.ok().filter(|chunk| !chunk.is_empty())
+}
+
+#[derive(Serialize, Deserialize)]
+enum Order {
+    /// Answered with a line that holds the proxy's address.
+    Open {
+        callee: String,
+        target: SocketAddr,
+    },
+    Apply(Change),
+}
+
+/// What `splitsum drill relay` does.
+pub async fn serve_relay() -> Result<()> {
+    crate::system::raise_file_limit()?;
+    let network = Arc::<Network>::default();
+    let mut lines = tokio::io::BufReader::new(tokio::io::stdin()).lines();
+    while let Some(line) = lines.next_line().await? {
+        match serde_json::from_str(&line)? {
+            Order::Open { callee, target } => println!("{}", open(&network, callee, target)?),
+            Order::Apply(change) => network.apply(change),
+        }
+    }
+    Ok(())
+}
+
+/// Dropping it ends them.
+pub(super) struct Relays {
+    binary: PathBuf,
+    threads_each: usize,
+    running: Mutex<Vec<Relay>>,
+}
+
+struct Relay {
+    process: Child,
+    orders: ChildStdin,
+    answers: BufReader<ChildStdout>,
+    proxies: usize,
+}
+
+impl Relays {
+    pub fn new(binary: &Path, nodes: usize) -> Self {
+        let threads_each =
+            aggregator::Settings::default().cores().div_ceil(nodes.div_ceil(PROXIES_PER_RELAY));
+        Self { binary: binary.into(), threads_each, running: Mutex::default() }
+    }
+
+    /// Puts a proxy between `callee` and the other nodes of its cluster. It knows only of later changes.
+    pub fn proxy(&self, callee: &str, target: SocketAddr) -> Result<SocketAddr> {
+        let mut running = self.running.lock();
+        if running.last().is_none_or(|relay| relay.proxies == PROXIES_PER_RELAY) {
+            running.push(self.start().context("cannot start a relay")?);
+        }
+        let relay = running.last_mut().expect("one was started");
+        let mut answer = String::new();
+        relay.send(&Order::Open { callee: callee.into(), target })?;
+        relay.answers.read_line(&mut answer)?;
+        relay.proxies += 1;
+        answer.trim().parse().context("a relay did not open a proxy")
+    }
+
+    pub fn apply(&self, change: Change) -> Result<()> {
+        let order = Order::Apply(change);
+        self.running.lock().iter_mut().try_for_each(|relay| relay.send(&order))
+    }
+
+    fn start(&self) -> Result<Relay> {
+        let mut process = Command::new(&self.binary)
+            .args(["drill", "relay"])
+            .env("TOKIO_WORKER_THREADS", self.threads_each.to_string())
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .process_group(0)
+            .spawn()?;
+        let (orders, answers) = process.stdin.take().zip(process.stdout.take()).expect("both are piped");
+        Ok(Relay { process, orders, answers: BufReader::new(answers), proxies: 0 })
+    }
+}
+
+impl Relay {
+    fn send(&mut self, order: &Order) -> Result<()> {
+        self.orders.write_all((serde_json::to_string(order)? + "\n").as_bytes()).context("a relay has ended")
+    }
+}
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
 }

@@ -9,7 +9,6 @@ use std::{
 use admin::{api, setup::TaskSpec};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use dap::Role;
 use futures::{StreamExt, TryStreamExt};
 use server::config::Config;
 use tokio_util::sync::DropGuard;
@@ -17,12 +16,12 @@ use tokio_util::sync::DropGuard;
 use super::{
     disk::OwnDisk,
     net::{Change, Impairment, Network},
-    relay::Relays,
+    proxy::Relays,
     tap::{self, Traffic},
 };
 use crate::{
     history::Recorder,
-    local::{Door, Guard, Local, LocalNode, Options},
+    local::{Guard, Listener, Local, LocalNode, Options, role_of},
     scenario::{Fault, Scenario},
 };
 
@@ -43,24 +42,22 @@ pub struct Rig {
     _taps: DropGuard,
 }
 
-pub(super) fn role_of(name: &str) -> Role {
-    if name.starts_with("leader") { Role::Leader } else { Role::Helper }
-}
-
 impl Rig {
     /// `planted` are further tasks, whose messages between the operators are kept.
     pub async fn up(scenario: &Scenario, planted: &[TaskSpec], binary: &Path, dir: &Path) -> Result<Self> {
-        let (network, traffic) = (Arc::<Network>::default(), Arc::<Traffic>::default());
-        let (clusters, taps) = (&scenario.clusters, network.closed.clone().drop_guard());
+        let network = Arc::<Network>::default();
+        let traffic = Arc::<Traffic>::default();
+        let clusters = &scenario.clusters;
+        let taps = network.closed.clone().drop_guard();
         let size = clusters.leaders.unwrap_or(3) + clusters.helpers.unwrap_or(3);
         let relays = Arc::new(Relays::new(binary, size.max(1)));
         let shared = (network.clone(), relays.clone(), traffic.clone(), dir.join("helper"));
-        let advertise = move |name: &str, door, listen| {
+        let advertise = move |name: &str, listener, listen| {
             let (network, relays, traffic, helper) = &shared;
-            match door {
-                Door::Dap => Ok(listen),
-                Door::Cluster => relays.proxy(name, listen),
-                Door::Peer => {
+            match listener {
+                Listener::Dap => Ok(listen),
+                Listener::Cluster => relays.proxy(name, listen),
+                Listener::Peer => {
                     tap::open(network, traffic.clone(), &Config::load(&helper.join(name).join("node.toml"))?)
                 }
             }
@@ -141,7 +138,8 @@ impl Rig {
             }
             Ok(())
         };
-        let (began, mut good_since) = (Instant::now(), None);
+        let began = Instant::now();
+        let mut good_since = None;
         loop {
             match examine().await {
                 Ok(()) if good_since.get_or_insert_with(Instant::now).elapsed() >= STEADY => return Ok(()),

@@ -64,7 +64,8 @@ pub(super) fn open(network: &Network, traffic: Arc<Traffic>, helper: &Config) ->
     let route = network.route(Caller::Named("leader-1".into()), &helper.name);
     let tap = Arc::new(Tap { route, target: helper.listen.dap, http, traffic });
     Ok(network.listen(move |stream| {
-        let (tls, tap) = (tls.clone(), tap.clone());
+        let tls = tls.clone();
+        let tap = tap.clone();
         async move {
             let stream = TokioIo::new(tls.accept(stream).await?);
             // A request that has arrived is carried out, even if its sender dies.
@@ -79,8 +80,10 @@ pub(super) fn open(network: &Network, traffic: Arc<Traffic>, helper: &Config) ->
 
 impl Tap {
     async fn forward(self: Arc<Self>, request: Request<Incoming>) -> Result<Response<Full<Bytes>>> {
-        let (mut route, (mut head, body)) = (self.route.clone(), request.into_parts());
-        let (path, body) = (head.uri.to_string(), body.collect().await?.to_bytes());
+        let mut route = self.route.clone();
+        let (mut head, body) = request.into_parts();
+        let path = head.uri.to_string();
+        let body = body.collect().await?.to_bytes();
         head.uri = format!("https://{}{path}", self.target).parse()?;
         head.headers.remove(HOST);
         self.cross(&mut route).await;
@@ -121,7 +124,9 @@ impl Traffic {
         if !path.contains("/aggregation_jobs") || body.is_empty() {
             return;
         }
-        let (name, body, reply) = (hash(path), hash(body), hash(response.body()));
+        let name = hash(path);
+        let body = hash(body);
+        let reply = hash(response.body());
         if path.contains("/aggregation_jobs/") {
             let earlier = remember(&mut seen.bodies, name, body);
             seen.changed_bodies += u64::from(earlier.is_some_and(|earlier| earlier != body));

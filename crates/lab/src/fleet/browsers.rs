@@ -40,7 +40,7 @@ use super::{
 /// The hidden `splitsum` command that calls [`serve`].
 pub const COMMAND: &str = "fleet-browsers";
 /// How long Firefox waits for an upload, from its start.
-const PATIENCE: Duration = Duration::from_secs(30);
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// The files that a process keeps for other uses than connections.
 const FILES_KEPT_BACK: u64 = 32;
 
@@ -79,8 +79,14 @@ impl Browsers {
             quota: (files - FILES_KEPT_BACK).min(plan.browsers_per_process.get()),
         };
         let binary = plan.binary.clone().context("browsers need the path of the `splitsum` command")?;
-        let (current, spare, supervisors, finished) = Default::default();
-        let browsers = Self { binary, setup, current, spare, supervisors, finished };
+        let browsers = Self {
+            binary,
+            setup,
+            current: RefCell::default(),
+            spare: RefCell::default(),
+            supervisors: RefCell::default(),
+            finished: CancellationToken::new(),
+        };
         browsers.current.replace(Some(browsers.spawn()?));
         browsers.spare.replace(Some(browsers.spawn()?));
         Ok(browsers)
@@ -110,8 +116,11 @@ impl Browsers {
                 current.insert(next)
             }
         };
-        let (number, (answered, answer)) = (process.given, oneshot::channel());
-        let (task, body, given_at) = (upload.task, upload.body.clone(), messages::now());
+        let number = process.given;
+        let (answered, answer) = oneshot::channel();
+        let task = upload.task;
+        let body = upload.body.clone();
+        let given_at = messages::now();
         let order = Order { number, node, task, body, trip, given_at };
         process.orders.unbounded_send(order).context("a process for browsers has ended")?;
         process.waiting.lock().insert(number, answered);
@@ -129,7 +138,8 @@ impl Browsers {
             std::io::Result::Ok((UnixStream::from_std(ours)?, command.process_group(0).spawn()?))
         };
         let (socket, mut child) = start().context("cannot start a process for browsers")?;
-        let ((orders, queued), waiting) = (mpsc::unbounded(), Waiting::default());
+        let (orders, queued) = mpsc::unbounded();
+        let waiting = Waiting::default();
         let talking = talk(socket, self.setup.clone(), queued, waiting.clone(), self.finished.clone());
         let unanswered = waiting.clone();
         self.supervisors.borrow_mut().spawn(async move {

@@ -21,33 +21,33 @@ const OWN_FAULT_DELAY: Duration = Duration::from_secs(1);
 /// A fleet says that it fell behind if one upload in a hundred was held up for this many milliseconds.
 const NOTABLE_DELAY_MS: f64 = 100.0;
 
-pub(super) struct Tally {
+pub(super) struct Counters {
     /// When the next upload is scheduled.
     pub due: Option<Instant>,
     pub starved: Duration,
     pub sent: u64,
     pub queued: u64,
     accepted: u64,
-    settled: u64,
+    finished: u64,
     resent: u64,
     last_activity: Option<Instant>,
     unsent: u64,
     latency_us: Histogram<u64>,
     above_network_us: Histogram<u64>,
     fleet_delay_us: Histogram<u64>,
-    nodes: Vec<NodeTally>,
+    nodes: Vec<NodeCounters>,
     shortages: BTreeMap<String, u64>,
     failures: BTreeMap<String, u64>,
     truth: BTreeMap<(usize, Bucket), BucketTruth>,
 }
 
 #[derive(Clone)]
-struct NodeTally {
+struct NodeCounters {
     accepted: u64,
     latency_us: Histogram<u64>,
 }
 
-impl Tally {
+impl Counters {
     pub fn new(plan: &Plan) -> Self {
         Self {
             due: None,
@@ -55,7 +55,7 @@ impl Tally {
             sent: 0,
             queued: 0,
             accepted: 0,
-            settled: 0,
+            finished: 0,
             resent: 0,
             last_activity: None,
             unsent: 0,
@@ -63,7 +63,7 @@ impl Tally {
             above_network_us: histogram(),
             fleet_delay_us: histogram(),
             shortages: BTreeMap::new(),
-            nodes: vec![NodeTally { accepted: 0, latency_us: histogram() }; plan.leader.urls.len()],
+            nodes: vec![NodeCounters { accepted: 0, latency_us: histogram() }; plan.leader.urls.len()],
             failures: BTreeMap::new(),
             truth: BTreeMap::new(),
         }
@@ -105,7 +105,7 @@ impl Tally {
         *self.shortages.entry(cause.into()).or_default() += reports as u64;
     }
 
-    pub fn settle(
+    pub fn finish(
         &mut self,
         task: usize,
         report: &Report,
@@ -120,7 +120,7 @@ impl Tally {
             self.unsent += 1;
             return;
         }
-        self.settled += 1;
+        self.finished += 1;
         self.accepted += u64::from(outcome.is_ok());
         self.last_activity = Some(ended);
         record(&mut self.latency_us, ended - scheduled, 1);
@@ -162,14 +162,14 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub(super) fn of(tallies: &[Mutex<Tally>], began: Instant) -> Self {
+    pub(super) fn of(counters: &[Mutex<Counters>], began: Instant) -> Self {
         let mut progress = Self { elapsed: began.elapsed(), ..Self::default() };
-        for tally in tallies.iter().map(Mutex::lock) {
-            progress.sent += tally.sent;
-            progress.accepted += tally.accepted;
-            progress.in_flight += tally.sent - tally.settled;
-            progress.resent += tally.resent;
-            progress.lag = progress.lag.max(tally.due.map_or(Duration::ZERO, |due| due.elapsed()));
+        for worker in counters.iter().map(Mutex::lock) {
+            progress.sent += worker.sent;
+            progress.accepted += worker.accepted;
+            progress.in_flight += worker.sent - worker.finished;
+            progress.resent += worker.resent;
+            progress.lag = progress.lag.max(worker.due.map_or(Duration::ZERO, |due| due.elapsed()));
         }
         progress
     }
@@ -282,48 +282,49 @@ impl BucketTruth {
 }
 
 impl Summary {
-    pub(super) fn of(plan: &Plan, tallies: &[Mutex<Tally>], began: Instant) -> Self {
-        let tallies: Vec<_> = tallies.iter().map(Mutex::lock).collect();
-        let tallies: Vec<&Tally> = tallies.iter().map(|tally| &**tally).collect();
-        let sum = |count: &dyn Fn(&Tally) -> u64| tallies.iter().map(|tally| count(tally)).sum::<u64>();
-        let ended = tallies.iter().filter_map(|tally| tally.last_activity).max().unwrap_or(began);
-        let (seconds, sent) = ((ended - began).as_secs_f64(), sum(&|tally| tally.sent));
-        let accepted = sum(&|tally| tally.accepted);
+    pub(super) fn of(plan: &Plan, counters: &[Mutex<Counters>], began: Instant) -> Self {
+        let counters: Vec<_> = counters.iter().map(Mutex::lock).collect();
+        let counters: Vec<&Counters> = counters.iter().map(|worker| &**worker).collect();
+        let sum = |count: &dyn Fn(&Counters) -> u64| counters.iter().map(|worker| count(worker)).sum::<u64>();
+        let ended = counters.iter().filter_map(|worker| worker.last_activity).max().unwrap_or(began);
+        let seconds = (ended - began).as_secs_f64();
+        let sent = sum(&|worker| worker.sent);
+        let accepted = sum(&|worker| worker.accepted);
         let node = |(index, url): (usize, &String)| {
-            let first_tries = sum(&|tally| tally.nodes[index].latency_us.len());
+            let first_tries = sum(&|worker| worker.nodes[index].latency_us.len());
             NodeSummary {
                 url: url.clone(),
                 first_tries,
                 first_try_acceptance: ratio(
-                    sum(&|tally| tally.nodes[index].accepted) as f64,
+                    sum(&|worker| worker.nodes[index].accepted) as f64,
                     first_tries as f64,
                 ),
-                latency: Latency::of(tallies.iter().map(|tally| &tally.nodes[index].latency_us)),
+                latency: Latency::of(counters.iter().map(|worker| &worker.nodes[index].latency_us)),
             }
         };
-        let at_first_try = sum(&|tally| tally.nodes.iter().map(|node| node.accepted).sum());
-        let starved: Duration = tallies.iter().map(|tally| tally.starved).sum();
+        let at_first_try = sum(&|worker| worker.nodes.iter().map(|node| node.accepted).sum());
+        let starved: Duration = counters.iter().map(|worker| worker.starved).sum();
         Self {
             seconds,
             sent,
             accepted,
             accepted_per_sec: ratio(accepted as f64, seconds),
             first_try_acceptance: ratio(at_first_try as f64, sent as f64),
-            resent: sum(&|tally| tally.resent),
-            latency: Latency::of(tallies.iter().map(|tally| &tally.latency_us)),
-            starved_share: ratio(starved.as_secs_f64(), seconds * tallies.len() as f64),
-            queued_share: ratio(sum(&|tally| tally.queued) as f64, sent as f64),
-            latency_above_network: Latency::of(tallies.iter().map(|tally| &tally.above_network_us)),
-            fleet_delay: Latency::of(tallies.iter().map(|tally| &tally.fleet_delay_us)),
-            unsent: sum(&|tally| tally.unsent),
-            shortages: add_by_cause(tallies.iter().map(|tally| &tally.shortages)),
-            failures: add_by_cause(tallies.iter().map(|tally| &tally.failures)),
+            resent: sum(&|worker| worker.resent),
+            latency: Latency::of(counters.iter().map(|worker| &worker.latency_us)),
+            starved_share: ratio(starved.as_secs_f64(), seconds * counters.len() as f64),
+            queued_share: ratio(sum(&|worker| worker.queued) as f64, sent as f64),
+            latency_above_network: Latency::of(counters.iter().map(|worker| &worker.above_network_us)),
+            fleet_delay: Latency::of(counters.iter().map(|worker| &worker.fleet_delay_us)),
+            unsent: sum(&|worker| worker.unsent),
+            shortages: add_by_cause(counters.iter().map(|worker| &worker.shortages)),
+            failures: add_by_cause(counters.iter().map(|worker| &worker.failures)),
             nodes: plan.leader.urls.iter().enumerate().map(node).collect(),
             tasks: plan
                 .targets
                 .iter()
                 .enumerate()
-                .map(|(i, to)| TaskTruth::of(i, &to.task, &tallies))
+                .map(|(i, to)| TaskTruth::of(i, &to.task, &counters))
                 .collect(),
         }
     }
@@ -373,13 +374,13 @@ impl TaskTruth {
         whole
     }
 
-    fn of(index: usize, task: &Task, tallies: &[&Tally]) -> Self {
+    fn of(index: usize, task: &Task, counters: &[&Counters]) -> Self {
         let mut buckets = BTreeMap::new();
-        for tally in tallies {
-            for (&(_, bucket), part) in tally.truth.range((index, Bucket(0))..(index + 1, Bucket(0))) {
+        for worker in counters {
+            for (&(_, bucket), part) in worker.truth.range((index, Bucket(0))..(index + 1, Bucket(0))) {
                 let empty = || BucketTruth {
                     start: task.start_of(bucket),
-                    totals: vec![0; width(task.vdaf)],
+                    totals: vec![0; output_len(task.vdaf)],
                     ..BucketTruth::default()
                 };
                 buckets.entry(bucket).or_insert_with(empty).absorb(part);
@@ -425,7 +426,7 @@ fn ratio(part: f64, whole: f64) -> f64 {
     if whole > 0.0 { part / whole } else { 0.0 }
 }
 
-fn width(vdaf: dap::Vdaf) -> usize {
+fn output_len(vdaf: dap::Vdaf) -> usize {
     use dap::Vdaf::*;
     match vdaf {
         Count | Sum { .. } => 1,

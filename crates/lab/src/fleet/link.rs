@@ -39,14 +39,14 @@ pub(super) struct Link {
     idle: RefCell<VecDeque<Connection>>,
     /// HTTP/2 connections.
     shared: Vec<Mutex<Option<http2::SendRequest<Full<Bytes>>>>>,
-    turn: Cell<usize>,
+    next_shared: Cell<usize>,
     next_probe: Cell<Option<Instant>>,
     /// The reports that are waiting for this node.
     load: Cell<usize>,
 }
 
 /// The connection of an install that opens its own. It keeps its slot, or its next request would queue again.
-pub(super) struct Own(Connection, OwnedSemaphorePermit);
+pub(super) struct OwnConnection(Connection, OwnedSemaphorePermit);
 
 impl Link {
     pub fn new(plan: &Plan, url: &str, roots: &Arc<rustls::RootCertStore>) -> anyhow::Result<Self> {
@@ -60,7 +60,7 @@ impl Link {
             slots: Semaphore::new(connections * streams).into(),
             idle: RefCell::default(),
             shared: (0..shared).map(|_| Mutex::default()).collect(),
-            turn: Cell::default(),
+            next_shared: Cell::default(),
             next_probe: Cell::default(),
             load: Cell::default(),
         })
@@ -84,7 +84,7 @@ impl Link {
     }
 
     /// Whether the next upload should come here: the node is not swamped, and is up or due for a probe.
-    pub fn volunteers(&self, now: Instant, max_load: usize) -> bool {
+    pub fn is_available(&self, now: Instant, max_load: usize) -> bool {
         match self.next_probe.get() {
             _ if self.load.get() >= max_load => false,
             None => true,
@@ -105,11 +105,11 @@ impl Link {
     pub async fn send(
         &self,
         upload: &Upload,
-        own: &mut Option<Own>,
+        own: &mut Option<OwnConnection>,
         trip: &mut Trip,
         timeout: Duration,
     ) -> Result<Response<Bytes>, Error> {
-        let (kept, slot) = own.take().map(|Own(connection, slot)| (connection, slot)).unzip();
+        let (kept, slot) = own.take().map(|OwnConnection(connection, slot)| (connection, slot)).unzip();
         let exchange = async |slot| {
             let mut connection = self.take(kept, trip).await?;
             let response = loop {
@@ -121,7 +121,7 @@ impl Link {
             };
             match self.mode {
                 Mode::Pooled | Mode::Bulk => self.idle.borrow_mut().push_back(connection),
-                Mode::NewConnection => *own = Some(Own(connection, slot)),
+                Mode::NewConnection => *own = Some(OwnConnection(connection, slot)),
                 Mode::Http2 | Mode::Browser => {}
             }
             Ok(response)
@@ -149,8 +149,8 @@ impl Link {
     /// A connection that is ready for a request, at the moment when that request would reach the node.
     async fn take(&self, kept: Option<Connection>, trip: &mut Trip) -> Result<Connection, Error> {
         let open = if self.mode == Mode::Http2 {
-            let turn = self.turn.replace((self.turn.get() + 1) % self.shared.len());
-            let mut shared = self.shared[turn].lock().await;
+            let position = self.next_shared.replace((self.next_shared.get() + 1) % self.shared.len());
+            let mut shared = self.shared[position].lock().await;
             let Some(sender) = shared.as_ref().filter(|sender| !sender.is_closed()) else {
                 let connection = self.connect(trip).await?;
                 if let Connection::Two(sender) = &connection {

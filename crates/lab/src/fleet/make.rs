@@ -75,7 +75,8 @@ fn take_installs(shared: &Shared, worker: usize) -> usize {
 /// Orders uploads by the install that sends them.
 fn into_visits(mode: Mode, mut uploads: Vec<(usize, Upload)>) -> Vec<Visit> {
     uploads.sort_by_key(|(install, _)| *install);
-    let (mut visits, mut previous) = (Vec::<Visit>::with_capacity(uploads.len()), None);
+    let mut visits = Vec::<Visit>::with_capacity(uploads.len());
+    let mut previous = None;
     for (install, upload) in uploads {
         match visits.last_mut() {
             Some(visit) if mode == Mode::NewConnection && previous == Some(install) => visit.push(upload),
@@ -87,8 +88,10 @@ fn into_visits(mode: Mode, mut uploads: Vec<(usize, Upload)>) -> Vec<Visit> {
 }
 
 fn make_reports(shared: &Shared, task: usize, count: usize) -> anyhow::Result<Vec<Report>> {
-    let (plan, mut rng) = (&shared.plan, rand::rng());
-    let (config, sharder) = (&plan.targets[task].task, shared.sharders[task].load_full());
+    let plan = &shared.plan;
+    let mut rng = rand::rng();
+    let config = &plan.targets[task].task;
+    let sharder = shared.sharders[task].load_full();
     let now = client::now();
     let punctual = config.bucket_of(match plan.when {
         When::Now => now,
@@ -115,7 +118,8 @@ fn make_reports(shared: &Shared, task: usize, count: usize) -> anyhow::Result<Ve
     }
     // Not every type has every forgery, so a draw can come to nothing.
     while reports.len() < count {
-        let (id, forgery) = (ReportId(rng.random()), Forgery::ALL[rng.random_range(..Forgery::ALL.len())]);
+        let id = ReportId(rng.random());
+        let forgery = Forgery::ALL[rng.random_range(..Forgery::ALL.len())];
         if plan.foreign_helper && forgery == Forgery::FalseJointRandomness {
             continue;
         }

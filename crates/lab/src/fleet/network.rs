@@ -41,7 +41,8 @@ impl FromStr for RoundTrip {
     fn from_str(text: &str) -> Result<Self, String> {
         let (shortest, longest) = text.split_once("..").unwrap_or((text, text));
         let [shortest, longest] = [shortest, longest].map(admin::files::duration::parse);
-        let (shortest, longest) = (shortest?, longest?);
+        let shortest = shortest?;
+        let longest = longest?;
         if shortest > longest {
             return Err(format!("{text:?} must begin with the shorter time, as in \"30ms..300ms\""));
         }

@@ -4,13 +4,15 @@ use std::{num::NonZeroU64, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::ensure;
 use client::{Aggregator, Client, http::Http};
-use dap::{Draft, Task, Time};
+use dap::{Task, Time, Uploads};
 use serde::{Deserialize, Serialize};
 
 use super::{Observer, RoundTrip};
+use crate::local::{self, Local};
 
 /// How far back late reports are dated by default: six days, a day inside the default `max_report_age`.
 pub const LATE_SPAN: Duration = Duration::from_secs(6 * 86_400);
+const USUAL_TASKS: [&str; 2] = ["page-load", "errors"];
 
 #[derive(Clone)]
 pub struct Plan {
@@ -127,11 +129,15 @@ pub(super) fn cores() -> usize {
 }
 
 impl Operator {
-    pub(super) fn http(&self) -> anyhow::Result<Http> {
+    fn of(cluster: &local::Operator) -> anyhow::Result<Self> {
+        Ok(Self { urls: cluster.node_urls().collect(), ca_pem: Some(cluster.ca_pem()?) })
+    }
+
+    fn http(&self) -> anyhow::Result<Http> {
         Ok(Http::new(self.ca_pem.as_deref())?)
     }
 
-    pub(super) fn aggregator(&self, http: Http, path: &str) -> anyhow::Result<Aggregator> {
+    fn aggregator(&self, http: Http, path: &str) -> anyhow::Result<Aggregator> {
         Ok(Aggregator::new(http, self.urls.iter().map(|url| format!("{url}{path}")))?)
     }
 }
@@ -197,8 +203,9 @@ impl Plan {
             let name = &task.name;
             ensure!(*share > 0.0 && is_share(*share), "task {name}: its share must be above 0 and at most 1");
             ensure!(
-                self.mode != Mode::Bulk || task.draft == Draft::V18,
-                "task {name} uses DAP-09, which has no bulk uploads"
+                self.mode != Mode::Bulk || task.draft.rules().uploads == Uploads::Bulk,
+                "task {name} uses DAP-{:02}, which has no bulk uploads",
+                u8::from(task.draft)
             );
         }
         Ok(())
@@ -206,12 +213,29 @@ impl Plan {
 
     /// One client for each task, to fetch its keys.
     pub(super) fn clients(&self) -> anyhow::Result<Vec<Client>> {
-        let (leader_http, helper_http) = (self.leader.http()?, self.helper.http()?);
+        let leader_http = self.leader.http()?;
+        let helper_http = self.helper.http()?;
         let client = |Target { task, path, .. }: &Target| {
             let leader = self.leader.aggregator(leader_http.clone(), path)?;
             let helper = self.helper.aggregator(helper_http.clone(), path)?;
             Ok(Client::via(task.clone(), leader, helper)?)
         };
         self.targets.iter().map(client).collect()
+    }
+}
+
+impl Local {
+    /// The default plan for the named tasks. Without names it takes Larkspur's two, or else all.
+    pub fn plan(&self, tasks: &[impl AsRef<str>]) -> anyhow::Result<Plan> {
+        let names: Vec<&str> = match tasks {
+            [] if USUAL_TASKS.iter().all(|name| self.entry(name).is_ok()) => USUAL_TASKS.into(),
+            [] => self.tasks.iter().map(|task| task.name.as_str()).collect(),
+            named => named.iter().map(AsRef::as_ref).collect(),
+        };
+        let target = |name| {
+            anyhow::Ok(Target { path: self.entry(name)?.path.clone(), ..Target::new(self.task(name)?) })
+        };
+        let targets = names.into_iter().map(target).collect::<Result<_, _>>()?;
+        Ok(Plan { targets, ..Plan::new(Operator::of(&self.leader)?, Operator::of(&self.helper)?, []) })
     }
 }

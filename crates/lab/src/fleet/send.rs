@@ -24,8 +24,8 @@ use tokio::{
 use super::{
     Attempt, Mode, Report, Shared,
     browsers::Browsers,
-    counters::Tally,
-    link::{Link, Own},
+    counters::Counters,
+    link::{Link, OwnConnection},
     make::{Upload, Visit},
     network::Trip,
 };
@@ -50,7 +50,7 @@ struct Worker {
     links: Vec<Link>,
     /// With [`Mode::Browser`], these send in place of the links.
     browsers: Option<Browsers>,
-    turn: Cell<usize>,
+    next_node: Cell<usize>,
     max_in_flight: usize,
 }
 
@@ -58,7 +58,7 @@ struct Worker {
 struct Session {
     trip: Trip,
     node: usize,
-    connection: Option<Own>,
+    connection: Option<OwnConnection>,
 }
 
 pub(super) fn run(
@@ -76,7 +76,7 @@ pub(super) fn run(
     let endpoints: Vec<_> = links.iter().map(|link| &link.endpoint).collect();
     let browsers = (plan.mode == Mode::Browser).then(|| Browsers::start(plan, &endpoints)).transpose()?;
     let max_in_flight = MAX_IN_FLIGHT / plan.workers;
-    let worker = Rc::new(Worker { shared, index, links, browsers, turn: index.into(), max_in_flight });
+    let worker = Rc::new(Worker { shared, index, links, browsers, next_node: index.into(), max_in_flight });
 
     let uploads = LocalSet::new();
     uploads.block_on(&runtime, async {
@@ -90,7 +90,7 @@ pub(super) fn run(
             () = worker.shared.stop.cancelled() => {}
             () = sleep(overtime) => {}
         }
-        worker.tally().end_schedule();
+        worker.counters().end_schedule();
         anyhow::Ok(())
     })?;
     runtime.block_on(uploads);
@@ -107,7 +107,7 @@ impl Worker {
         loop {
             let asked = Instant::now();
             let Some(visits) = batches.recv().await else { return };
-            self.tally().starved += asked.elapsed();
+            self.counters().starved += asked.elapsed();
             for visit in visits {
                 let reports: usize = visit.iter().map(|upload| upload.reports.len()).sum();
                 let rate = f64::from_bits(self.shared.rate.load(Relaxed));
@@ -116,13 +116,13 @@ impl Worker {
                 if plan.duration.is_some_and(|planned| due - began > planned) {
                     return;
                 }
-                self.tally().due = Some(due);
+                self.counters().due = Some(due);
                 if due > Instant::now() {
                     sleep_until(due.into()).await;
                 }
                 let permits = room.clone().acquire_many_owned(reports.min(self.max_in_flight) as u32);
                 let permits = permits.await.expect("the semaphore is never closed");
-                self.tally().sent += reports as u64;
+                self.counters().sent += reports as u64;
                 let worker = self.clone();
                 spawn_local(async move {
                     worker.visit(visit, due).await;
@@ -134,7 +134,8 @@ impl Worker {
 
     async fn visit(&self, visit: Visit, scheduled: Instant) {
         let observer = &self.shared.plan.observer;
-        let (mut session, mut repeats) = (self.session(), Vec::new());
+        let mut session = self.session();
+        let mut repeats = Vec::new();
         for upload in visit {
             if let Some(observer) = observer {
                 upload.reports.iter().for_each(|report| observer.report(upload.task, report));
@@ -144,7 +145,7 @@ impl Worker {
             let ended = Instant::now();
             for report in upload.reports {
                 let outcome = delivery.outcome(&reply, report.sealed.id);
-                self.tally().settle(upload.task, &report, &outcome, scheduled, ended, session.trip.delays);
+                self.counters().finish(upload.task, &report, &outcome, scheduled, ended, session.trip.delays);
                 if let Some(observer) = observer {
                     observer.outcome(upload.task, &report, &outcome);
                 }
@@ -172,7 +173,7 @@ impl Worker {
         for report in
             upload.reports.iter().filter(|report| delivery.outcome(&reply, report.sealed.id).is_ok())
         {
-            self.tally().repeated(upload.task, report);
+            self.counters().repeated(upload.task, report);
         }
     }
 
@@ -184,7 +185,8 @@ impl Worker {
         is_repeat: bool,
     ) -> (Delivery, Reply) {
         let plan = &self.shared.plan;
-        let (mut delivery, mut backoff) = (Delivery::default(), Backoff::new(plan.patience));
+        let mut delivery = Delivery::default();
+        let mut backoff = Backoff::new(plan.patience);
         for number in 0.. {
             let began = Instant::now();
             if number > 0 || session.connection.is_none() {
@@ -192,13 +194,13 @@ impl Worker {
             }
             if number == 0 && !is_repeat && session.connection.is_none() && self.links[session.node].is_full()
             {
-                self.tally().queued += upload.reports.len() as u64;
+                self.counters().queued += upload.reports.len() as u64;
             }
             let earlier = session.trip.delays;
             let response = match self.try_once(upload, session).await {
                 Ok(response) => response,
                 Err(shortage) => {
-                    self.tally().ran_short(&shortage, upload.reports.len());
+                    self.counters().ran_short(&shortage, upload.reports.len());
                     return (delivery, Err(client::Error::Input(shortage)));
                 }
             };
@@ -259,20 +261,22 @@ impl Worker {
     /// know nothing of each other, so they leave no mark on the links, and every node keeps its turn.
     fn choose_node(&self, now: Instant) -> usize {
         let nodes = self.links.len();
-        let mut turns = std::iter::repeat_with(|| self.turn.replace(self.turn.get().wrapping_add(1)) % nodes);
+        let mut rotation =
+            std::iter::repeat_with(|| self.next_node.replace(self.next_node.get().wrapping_add(1)) % nodes);
         let max_load = self.max_in_flight / nodes;
-        let volunteer = turns.by_ref().take(nodes).find(|&node| self.links[node].volunteers(now, max_load));
-        volunteer.or_else(|| turns.next()).expect("turns never end")
+        let available =
+            rotation.by_ref().take(nodes).find(|&node| self.links[node].is_available(now, max_load));
+        available.or_else(|| rotation.next()).expect("the rotation never ends")
     }
 
     fn record(&self, attempt: &Attempt<'_>) {
-        self.tally().attempted(attempt);
+        self.counters().attempted(attempt);
         if let Some(observer) = &self.shared.plan.observer {
             observer.attempt(attempt);
         }
     }
 
-    fn tally(&self) -> MutexGuard<'_, Tally> {
-        self.shared.tallies[self.index].lock()
+    fn counters(&self) -> MutexGuard<'_, Counters> {
+        self.shared.counters[self.index].lock()
     }
 }

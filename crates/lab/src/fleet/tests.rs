@@ -26,7 +26,8 @@ fn plan(server: &StandIn, drafts: &[Draft], installs: u64) -> Plan {
 
 /// How often each report reached the server. Bytes that differ would count as two reports.
 fn arrivals(server: &StandIn) -> BTreeMap<Vec<u8>, u64> {
-    let (task, mut arrivals) = (server.task(Draft::V18), BTreeMap::new());
+    let task = server.task(Draft::V18);
+    let mut arrivals = BTreeMap::new();
     for body in server.bodies() {
         for report in dap::Report::decode_all(&task, &body).unwrap() {
             *arrivals.entry(report.bytes.to_vec()).or_default() += 1;
@@ -61,7 +62,8 @@ async fn in_every_mode_each_report_is_resent_unchanged_until_it_is_accepted() {
             5 => reply(503, ""),
             _ => reply(200, ""),
         });
-        let (server, recorder) = (server.await, Arc::new(Recorder::default()));
+        let server = server.await;
+        let recorder = Arc::new(Recorder::default());
         let observer = Some(recorder.clone() as _);
         let plan = Plan { mode, invalid_share: 0.2, observer, ..plan(&server, &[Draft::V18], 200) };
         let summary = Fleet::run(plan).await.unwrap();
@@ -93,7 +95,8 @@ async fn a_repeat_is_sent_twice_and_counted_once() {
 #[tokio::test]
 async fn late_reports_are_spread_over_six_days_and_each_counts_in_the_bucket_that_it_names() {
     let server = StandIn::start(|_, _| reply(200, "")).await;
-    let (task, began) = (server.task(Draft::V18), client::now());
+    let task = server.task(Draft::V18);
+    let began = client::now();
     let plan = Plan { late_share: 0.5, invalid_share: 0.1, ..plan(&server, &[Draft::V18], 2000) };
     let summary = Fleet::run(plan).await.unwrap();
 
@@ -119,7 +122,8 @@ async fn late_reports_are_spread_over_six_days_and_each_counts_in_the_bucket_tha
 #[tokio::test]
 async fn a_foreign_helper_is_sent_every_forgery_but_false_joint_randomness() {
     for foreign_helper in [false, true] {
-        let (server, recorder) = (StandIn::start(|_, _| reply(200, "")).await, Arc::new(Recorder::default()));
+        let server = StandIn::start(|_, _| reply(200, "")).await;
+        let recorder = Arc::new(Recorder::default());
         let observer = Some(recorder.clone() as _);
         let mut plan =
             Plan { invalid_share: 1.0, foreign_helper, observer, ..plan(&server, &[Draft::V09], 200) };
@@ -144,7 +148,8 @@ async fn an_install_sends_all_its_reports_on_one_new_connection() {
 
 #[tokio::test]
 async fn a_dead_node_loses_no_report() {
-    let (server, (dead, _socket)) = (StandIn::start(|_, _| reply(200, "")).await, dead_url());
+    let server = StandIn::start(|_, _| reply(200, "")).await;
+    let (dead, _socket) = dead_url();
     let mut plan = plan(&server, &[Draft::V09], 100);
     plan.leader.urls.insert(0, dead);
     let summary = Fleet::run(plan).await.unwrap();

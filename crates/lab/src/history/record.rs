@@ -15,7 +15,7 @@ use dap::{Bucket, ProblemType, Reason, ReportId, Task};
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use super::{Answer, Event, Header, MAGIC, Moment, Promise, Sent, Turn, Upload, VERSION, Value};
+use super::{Answer, Event, Header, MAGIC, Moment, Promise, Sent, TryKind, Upload, VERSION, Value};
 use crate::fleet::{Attempt, Content, Observer, Report};
 
 pub struct Recorder {
@@ -117,10 +117,10 @@ impl Observer for FleetRecorder {
         self.recorder.record(Event::Upload(Upload {
             task: self.tasks[attempt.task],
             node: Some(attempt.node),
-            turn: match (attempt.is_repeat, attempt.number) {
-                (true, _) => Turn::Repeat,
-                (false, 0) => Turn::First,
-                (false, _) => Turn::Resend,
+            kind: match (attempt.is_repeat, attempt.number) {
+                (true, _) => TryKind::Repeat,
+                (false, 0) => TryKind::First,
+                (false, _) => TryKind::Resend,
             },
             scheduled: self.recorder.moment(attempt.scheduled),
             waited_us: (attempt.began - attempt.scheduled).as_micros() as u64,

@@ -87,7 +87,8 @@ impl LocalNode {
 
     /// Waits for [`Self::is_ready`], and fails at once if the node's process ends.
     pub async fn ready(&self, http: &Http) -> Result<()> {
-        let (started, pid) = (Instant::now(), self.running());
+        let started = Instant::now();
+        let pid = self.running();
         while !self.is_ready(http).await {
             if pid.and_then(config_of).is_none() {
                 bail!("{} is not running. {}", self.name, self.log_tail());

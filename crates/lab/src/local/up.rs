@@ -41,16 +41,16 @@ use super::{
 pub const DEFAULT_TASKS: &str = include_str!("tasks.toml");
 /// This file exists while a first `local up` has made folders that `local.json` does not describe yet.
 const UNFINISHED: &str = "local.unfinished";
-const PATIENCE: Duration = Duration::from_secs(120);
+const SETUP_TIMEOUT: Duration = Duration::from_secs(120);
 /// In each cluster.
 pub const MAX_NODES: usize = 1000;
 const JOINS_AT_ONCE: usize = 32;
 /// More nodes than this to a core are given a longer tick, so that idling leaves the cores free for work.
-const NODES_A_CORE: usize = 12;
+const NODES_PER_CORE: usize = 12;
 
 /// A way into a node, in front of which a drill can put a proxy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Door {
+pub enum Listener {
     /// From the other nodes of its cluster.
     Cluster,
     /// From clients and collectors.
@@ -59,9 +59,9 @@ pub enum Door {
     Peer,
 }
 
-/// Given a new node's name, a door and where the node listens, returns the address that others are told.
+/// Given a new node's name, a listener and where the node listens, returns the address that others are told.
 /// The address must be on 127.0.0.1. Each is asked for once, but `Peer` again when tasks or Helpers are added.
-pub type Advertise = Arc<dyn Fn(&str, Door, SocketAddr) -> Result<SocketAddr> + Send + Sync>;
+pub type Advertise = Arc<dyn Fn(&str, Listener, SocketAddr) -> Result<SocketAddr> + Send + Sync>;
 
 /// What to set up. On an existing folder, nodes and tasks that are missing are added.
 #[derive(Clone, Default)]
@@ -146,7 +146,8 @@ impl Operator {
 
     /// Waits until every node of a new Leader that is in a triple has its lane.
     async fn founded(&self) -> Result<()> {
-        let (admin, started) = (self.admin()?, Instant::now());
+        let admin = self.admin()?;
+        let started = Instant::now();
         loop {
             let groups = admin.call(&Describe {}).await?.groups;
             let serving = groups.iter().filter(|group| group.stage != "founding");
@@ -154,7 +155,7 @@ impl Operator {
             if lanes >= self.nodes.len() / 3 * 3 {
                 return Ok(());
             }
-            ensure!(started.elapsed() < PATIENCE, "only {lanes} lanes serve after {PATIENCE:?}");
+            ensure!(started.elapsed() < SETUP_TIMEOUT, "only {lanes} lanes serve after {SETUP_TIMEOUT:?}");
             tokio::time::sleep(Duration::from_millis(200)).await;
         }
     }
@@ -206,7 +207,8 @@ impl Builder<'_> {
         }
         let helper = self.helper_plan(&local.helper)?;
         for task in local.tasks.iter().filter(|_| has_grown) {
-            let (task, addresses) = (task.id.to_string(), helper.addresses.clone());
+            let task = task.id.to_string();
+            let addresses = helper.addresses.clone();
             local.leader.admin()?.call(&LinkTask { task, addresses, ..LinkTask::default() }).await?;
         }
         let out = LockedDir::new(&self.folder(Role::Leader).join("tasks")).await?;
@@ -245,7 +247,7 @@ impl Builder<'_> {
         if !missing.is_empty() {
             let admin = operator.admin()?;
             let invitation =
-                setup::invite(&admin, PATIENCE).await.with_context(|| operator.nodes[0].log_tail())?;
+                setup::invite(&admin, SETUP_TIMEOUT).await.with_context(|| operator.nodes[0].log_tail())?;
             let mut urls = admin.profile().urls.clone();
             let first = Config::load(&operator.nodes[0].config)?;
             let plans = self.plans(role, missing, Some(&first))?;
@@ -253,7 +255,8 @@ impl Builder<'_> {
             let at_once = if plans.len() > JOINS_AT_ONCE { JOINS_AT_ONCE } else { 1 };
             // Each is a task of its own, since it waits for the disk.
             let join = |plan: NodePlan| {
-                let (folder, invitation) = (self.folder(role), invitation.clone());
+                let folder = self.folder(role);
+                let invitation = invitation.clone();
                 AbortOnDropHandle::new(tokio::spawn(async move {
                     // A run that was killed may have joined it, without adding it to `local.json`.
                     let has_joined = plan.config_path(&folder).exists();
@@ -292,7 +295,7 @@ impl Builder<'_> {
     ) -> Result<Vec<(NodePlan, LocalNode)>> {
         let nodes = self.options.leaders.unwrap_or(3) + self.options.helpers.unwrap_or(3);
         let cores = aggregator::Settings::default().cores();
-        let crowding = (nodes / NODES_A_CORE / cores).clamp(1, 10);
+        let crowding = (nodes / NODES_PER_CORE / cores).clamp(1, 10);
         let tick_ms = match first {
             Some(first) => toml::Value::try_from(first.settings.tick_ms)?,
             None => toml::Value::Integer(100 * crowding as i64),
@@ -317,8 +320,8 @@ impl Builder<'_> {
         let folder = self.folder(role).join(&name);
         let mut plan = NodePlan::new(&name, "127.0.0.1", reservation.port)?;
         plan.member.zone = format!("zone-{}", (number - 1) % 3 + 1);
-        plan.member.address = self.advertise(&name, Door::Cluster, plan.listen.cluster)?.to_string();
-        plan.member.url = format!("https://{}/", self.advertise(&name, Door::Dap, plan.listen.dap)?);
+        plan.member.address = self.advertise(&name, Listener::Cluster, plan.listen.cluster)?.to_string();
+        plan.member.url = format!("https://{}/", self.advertise(&name, Listener::Dap, plan.listen.dap)?);
         plan.mark_dir = Some(reservation.mark_dir.clone());
         plan.is_disposable = true;
         plan.settings = settings.clone();
@@ -340,7 +343,7 @@ impl Builder<'_> {
         let address = |node: &LocalNode| {
             Ok(format!(
                 "https://{}/",
-                self.advertise(&node.name, Door::Peer, Config::load(&node.config)?.listen.dap)?
+                self.advertise(&node.name, Listener::Peer, Config::load(&node.config)?.listen.dap)?
             ))
         };
         let addresses = helper.nodes.iter().map(address).collect::<Result<_>>()?;
@@ -356,7 +359,7 @@ impl Builder<'_> {
     ) -> Result<LocalTask> {
         let credential = self.dir.join(format!("collector/{}.json", spec.file_stem()));
         let [leader_admin, helper_admin] = [&local.leader, &local.helper]
-            .map(|side| side.admin().map(|admin| admin.with_patience(PATIENCE)));
+            .map(|side| side.admin().map(|admin| admin.with_patience(SETUP_TIMEOUT)));
         let collector = CollectorPlan::Credential(credential.clone());
         let proposal = setup::propose(&leader_admin?, spec, helper, out, &collector).await?;
         let terms = Terms { waive_all: true, ..Terms::default() };
@@ -375,8 +378,8 @@ impl Builder<'_> {
         })
     }
 
-    fn advertise(&self, name: &str, door: Door, listen: SocketAddr) -> Result<SocketAddr> {
-        self.options.advertise.as_ref().map_or(Ok(listen), |advertise| advertise(name, door, listen))
+    fn advertise(&self, name: &str, listener: Listener, listen: SocketAddr) -> Result<SocketAddr> {
+        self.options.advertise.as_ref().map_or(Ok(listen), |advertise| advertise(name, listener, listen))
     }
 
     fn folder(&self, role: Role) -> PathBuf {

@@ -17,15 +17,15 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     fleet::Content,
-    history::{Collection, Event, Promise, Recorder, Released, Reply, Sent, Turn, Upload},
+    history::{Collection, Event, Promise, Recorder, Released, Reply, Sent, TryKind, Upload},
     local::Local,
 };
 
 const POLL: Duration = Duration::from_millis(200);
 /// A batch that takes longer during the run is left for the end.
-const PATIENCE_DURING: Duration = Duration::from_secs(30);
+const LIVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Some batches below their minimum are asked for this long at the end.
-const PATIENCE_SHORT: Duration = Duration::from_secs(3);
+const SHORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Fleets make their reports ahead of time, so a bucket's last are sent after its end.
 const STRAGGLER_SECS: u64 = 2;
 const AT_ONCE: usize = 32;
@@ -43,10 +43,9 @@ pub(super) struct Collectors {
 impl Collectors {
     pub async fn new(local: &Local, position: usize, recorder: Arc<Recorder>) -> Result<Arc<Self>> {
         let task = recorder.header.tasks[position].clone();
-        let (entry, http) = (local.entry(&task.name)?, Http::new(Some(&local.leader.ca_pem()?))?);
-        let url =
-            |node: &crate::local::LocalNode| format!("{}/{}", node.url.trim_end_matches('/'), entry.path);
-        let mut urls: Vec<_> = local.leader.nodes.iter().map(url).collect();
+        let entry = local.entry(&task.name)?;
+        let http = Http::new(Some(&local.leader.ca_pem()?))?;
+        let mut urls: Vec<_> = local.leader.node_urls().map(|url| url + &entry.path).collect();
         let mut collectors = Vec::new();
         for _ in 0..urls.len() {
             let leader = Aggregator::new(http.clone(), &urls)?;
@@ -60,16 +59,18 @@ impl Collectors {
 
     /// Collects each bucket that the fleets send to, until `stop`.
     pub async fn follow(self: Arc<Self>, race: f64, stop: CancellationToken) {
-        let (mut next, mut batches) = (Bucket(0), JoinSet::new());
+        let mut next = Bucket(0);
+        let mut batches = JoinSet::new();
         while stop.run_until_cancelled(sleep(POLL)).await.is_some() {
             for bucket in self.recorder.buckets(self.position, next) {
                 next = bucket.next();
-                let (this, stop) = (self.clone(), stop.clone());
+                let this = self.clone();
+                let stop = stop.clone();
                 batches.spawn(async move {
                     if !rand::random_bool(race) {
                         stop.run_until_cancelled(this.uploads_ended(bucket)).await;
                     }
-                    this.examine(bucket, PATIENCE_DURING, &stop).await;
+                    this.examine(bucket, LIVE_TIMEOUT, &stop).await;
                 });
             }
             while batches.try_join_next().is_some() {}
@@ -86,7 +87,8 @@ impl Collectors {
 
     /// Once the clusters are whole: waits for `buckets` to drain, collects each, and records the ledgers.
     pub async fn settle(&self, local: &Local, buckets: Interval, patience: Duration) -> Result<()> {
-        let (deadline, never) = (Instant::now() + patience, CancellationToken::new());
+        let deadline = Instant::now() + patience;
+        let never = CancellationToken::new();
         let ledger = async |role| {
             let admin = local.operator(role).admin()?.with_patience(patience);
             let mut rows = admin.call(&api::Ledger { task: self.task.id.to_string() }).await?;
@@ -107,8 +109,8 @@ impl Collectors {
         let rows = short.into_iter().take(AT_ONCE / 2).chain(due);
         let examine = |row: api::LedgerRow| {
             let is_due = is_due(&row);
-            let left = deadline.saturating_duration_since(Instant::now()).max(PATIENCE_SHORT);
-            self.examine(self.task.bucket_of(row.start), if is_due { left } else { PATIENCE_SHORT }, &never)
+            let left = deadline.saturating_duration_since(Instant::now()).max(SHORT_TIMEOUT);
+            self.examine(self.task.bucket_of(row.start), if is_due { left } else { SHORT_TIMEOUT }, &never)
         };
         stream::iter(rows).for_each_concurrent(AT_ONCE, examine).await;
         for role in [Role::Leader, Role::Helper] {
@@ -135,7 +137,7 @@ impl Collectors {
         let batch = Interval::of(bucket);
         if self.collect(batch, patience, stop).await {
             self.send_late(bucket).await;
-            self.collect(Interval { end: batch.end.next(), ..batch }, PATIENCE_SHORT, stop).await;
+            self.collect(Interval { end: batch.end.next(), ..batch }, SHORT_TIMEOUT, stop).await;
             self.collect(batch, patience, stop).await;
         }
     }
@@ -153,7 +155,8 @@ impl Collectors {
             _ => Reply::Waiting,
         };
         let is_released = matches!(reply, Reply::Released(_));
-        let (task, ended) = (self.position, self.recorder.now());
+        let task = self.position;
+        let ended = self.recorder.now();
         self.recorder.record(Event::Collection(Collection { task, interval, began, ended, reply }));
         is_released
     }
@@ -175,14 +178,15 @@ impl Collectors {
 
     /// Uploads one report, and records its outcome over all tries.
     pub async fn send(&self, report: SealedReport, bucket: Bucket, content: &Content) {
-        let (scheduled, id) = (self.recorder.now(), report.id);
+        let scheduled = self.recorder.now();
+        let id = report.id;
         let outcome = self.client.send(&[report]).await.remove(0);
         let sent = Sent::new(id, bucket, content, outcome.as_ref().err());
         self.recorder.touch(self.position, bucket);
         self.recorder.record(Event::Upload(Upload {
             task: self.position,
             node: None,
-            turn: Turn::First,
+            kind: TryKind::First,
             scheduled,
             waited_us: 0,
             took_us: self.recorder.now() - scheduled,

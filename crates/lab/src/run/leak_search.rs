@@ -51,14 +51,14 @@ pub(super) fn is_planted(task: &Task) -> bool {
     task.name.starts_with("planted-")
 }
 
-pub(super) struct Audit<'a> {
+pub(super) struct LeakSearch<'a> {
     rig: &'a Rig,
     recorder: &'a Recorder,
     secrets: Mutex<Secrets>,
     findings: Mutex<Findings>,
 }
 
-impl<'a> Audit<'a> {
+impl<'a> LeakSearch<'a> {
     pub fn new(rig: &'a Rig, recorder: &'a Recorder) -> Result<Self> {
         Ok(Self { rig, recorder, secrets: Secrets::read(&rig.local)?.into(), findings: Mutex::default() })
     }
@@ -90,8 +90,8 @@ impl<'a> Audit<'a> {
     pub async fn finish(&self) -> Result<()> {
         let searcher = Arc::new(self.secrets.lock().needles.searcher()?);
         try_join_all(self.nodes().into_iter().map(|(role, node)| self.search(&searcher, role, node))).await?;
-        let (mut findings, http) =
-            (std::mem::take(&mut *self.findings.lock()), Http::new(Some(&self.rig.local.ca_pem()?))?);
+        let mut findings = std::mem::take(&mut *self.findings.lock());
+        let http = Http::new(Some(&self.rig.local.ca_pem()?))?;
         for message in self.rig.kept_messages() {
             searcher.search(&message, None, "a message between the operators", &mut findings);
             self.recorder.count("messages searched", 1);
@@ -116,7 +116,9 @@ impl<'a> Audit<'a> {
     async fn plant(&self, to: &Collectors, is_forged: bool) -> Result<()> {
         let task = to.client.task();
         let sharder = crypto::Sharder::for_keys(task, to.client.sharder().await?.keys())?;
-        let (id, time, values) = (ReportId(rand::random()), client::now(), rand::random::<[u8; 16]>());
+        let id = ReportId(rand::random());
+        let time = client::now();
+        let values = rand::random::<[u8; 16]>();
         let forgery = Forgery::ALL[rand::random_range(..Forgery::ALL.len())];
         let forged = is_forged.then(|| sharder.forge(id, time, forgery)).flatten();
         let (bytes, content) = match forged {
@@ -136,7 +138,8 @@ impl<'a> Audit<'a> {
     }
 
     async fn search(&self, searcher: &Arc<Searcher>, role: Role, node: &LocalNode) -> Result<()> {
-        let (searcher, node) = (searcher.clone(), node.clone());
+        let searcher = searcher.clone();
+        let node = node.clone();
         let findings = spawn_blocking(move || leaks::search_node(&searcher, role, &node)).await??;
         self.findings.lock().add(findings);
         Ok(())

@@ -84,7 +84,7 @@ impl Outcome {
                 Ok(head.body(body).expect("the parts come from a response"))
             }
             Self::NoConnection(cause) => Err(Error::Connect(cause)),
-            Self::TimedOut => Err(Error::Timeout(super::PATIENCE)),
+            Self::TimedOut => Err(Error::Timeout(super::UPLOAD_TIMEOUT)),
             Self::Broken(cause) => Err(Error::Broken(cause)),
             Self::Unsent(cause) => return Err(cause),
         })

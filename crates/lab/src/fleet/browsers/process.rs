@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use super::{
-    PATIENCE,
+    UPLOAD_TIMEOUT,
     messages::{self, Answer, Order, Outcome, Setup},
 };
 use crate::fleet::{
@@ -84,15 +84,16 @@ async fn browse(node: Arc<Node>, mut order: Order, answered: mpsc::UnboundedSend
 impl Node {
     /// Returns the node's response with the connection, which is still open.
     async fn upload(&self, order: &mut Order) -> Result<(Outcome, (Connection, Driver)), Outcome> {
-        let (deadline, trip) = (Instant::now() + PATIENCE, &mut order.trip);
+        let deadline = Instant::now() + UPLOAD_TIMEOUT;
+        let trip = &mut order.trip;
         let connecting = async {
             trip.cross(3).await;
             let handshake = self.endpoint.handshake(self.connect().await?, trip).await;
             handshake.map_err(|error| Outcome::NoConnection(error.to_string()))
         };
         let connected = timeout_at(deadline, connecting).await;
-        let (mut connection, driver) =
-            connected.map_err(|_| Outcome::NoConnection(format!("no handshake within {PATIENCE:?}")))??;
+        let (mut connection, driver) = connected
+            .map_err(|_| Outcome::NoConnection(format!("no handshake within {UPLOAD_TIMEOUT:?}")))??;
         let body = std::mem::take(&mut order.body);
         let failure =
             match timeout_at(deadline, self.endpoint.upload(&mut connection, order.task, body, trip)).await {
