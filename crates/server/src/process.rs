@@ -70,13 +70,8 @@ async fn serve(config: Config) -> Result<()> {
 
     let listen = &config.listen;
     let endpoint = Arc::new(DapEndpoint::new(node.clone()));
-    let shared = endpoint.clone();
-    let dap = move |request| {
-        let endpoint = shared.clone();
-        async move { endpoint.handle(request).await }
-    };
     servers
-        .listen_for_dap(listen.dap, config.dap_tls()?, table("dap", &limits.dap), endpoint, dap)
+        .listen_for_dap(listen.dap, config.dap_tls()?, table("dap", &limits.dap), endpoint)
         .with_context(cannot_listen(listen.dap))?;
 
     let (shared, facts) = ((node.clone(), host.clone()), crate::admin::NodeFacts::read(&config)?);

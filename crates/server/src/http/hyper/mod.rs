@@ -1,3 +1,188 @@
 //! HTTP by `hyper`.
 
-pub(super) mod activity;
+mod activity;
+
+use std::{
+    convert::Infallible,
+    io::Cursor,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use http::{HeaderValue, Request, Response, Version, header::CONNECTION};
+use http_body_util::Full;
+use hyper::service::service_fn;
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::conn::auto::Builder,
+};
+use rustls::{ServerConfig, ServerConnection};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader},
+    net::TcpStream,
+    sync::Semaphore,
+    time::timeout,
+};
+use tokio_util::sync::CancellationToken;
+
+pub(super) use self::activity::RequestBody;
+use self::activity::{ADVANCE_BYTES, Activity, Exchange, WatchedSocket};
+use super::admission::{ConnectionPermit, MAX_IDLE, PortLimits};
+use crate::tls;
+
+const MAX_HEADER_BYTES: u32 = 16 << 10;
+/// The most that one read takes, and so the most that a connection buffers.
+const READ_BUFFER_BYTES: usize = 32 << 10;
+/// `rustls` asks for 4 KB at a time.
+const SOCKET_BUFFER_BYTES: usize = 32 << 10;
+/// The same for an HTTP/2 connection with a narrow window, which carries little.
+const NARROW_SOCKET_BUFFER_BYTES: usize = 4 << 10;
+/// The memory of an HTTP/1.1 connection with full buffers: those two, `hyper`'s for writing, and two TLS records.
+const HTTP1_BYTES: usize = 112 << 10;
+/// The same for HTTP/2: a frame each way, the tables of headers, and two TLS records.
+const HTTP2_BYTES: usize = 80 << 10;
+const MAX_STREAMS: u32 = 256;
+/// Large enough for a job to cross a long link at speed.
+const WIDE_WINDOW_BYTES: u32 = 1 << 20;
+/// A client can fill its window before its request is judged, so only one connection in this many has a wide one,
+/// and together they take at most an eighth of their port's memory.
+const CONNECTIONS_A_WIDE_WINDOW: usize = 64;
+const NARROW_WINDOW_BYTES: u32 = 65_535;
+
+/// Answers requests that have this type of body.
+pub(crate) trait Handler<B = RequestBody>: Send + Sync + 'static {
+    fn handle(
+        &self,
+        request: Request<B>,
+    ) -> impl Future<Output = Response<Bytes>> + Send + 'static + use<Self, B>;
+}
+
+impl<H, F, B> Handler<B> for H
+where
+    H: Fn(Request<B>) -> F + Send + Sync + 'static,
+    F: Future<Output = Response<Bytes>> + Send + 'static,
+{
+    fn handle(
+        &self,
+        request: Request<B>,
+    ) -> impl Future<Output = Response<Bytes>> + Send + 'static + use<H, F, B> {
+        self(request)
+    }
+}
+
+/// A TLS connection that another thread began, and the plaintext that it has taken.
+pub(super) type Begun = (ServerConnection, Vec<u8>);
+
+pub(super) struct Server<H> {
+    tls: Option<Arc<ServerConfig>>,
+    handler: H,
+    shedding: Arc<AtomicBool>,
+    wide_windows: Semaphore,
+}
+
+fn protocols(window_bytes: u32) -> Builder<TokioExecutor> {
+    let mut http = Builder::new(TokioExecutor::new());
+    http.http1().max_buf_size(READ_BUFFER_BYTES).header_read_timeout(None).writev(false);
+    http.http2()
+        .timer(TokioTimer::new())
+        .max_concurrent_streams(MAX_STREAMS)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .initial_stream_window_size(window_bytes)
+        .initial_connection_window_size(window_bytes);
+    http
+}
+
+fn speaks_http2(tls: &ServerConnection) -> bool {
+    tls.alpn_protocol() == Some(b"h2")
+}
+
+impl<H: Handler> Server<H> {
+    pub(super) fn new(
+        tls: Option<Arc<ServerConfig>>,
+        limits: &PortLimits,
+        shedding: Arc<AtomicBool>,
+        handler: H,
+    ) -> Arc<Self> {
+        let affordable = limits.bytes / 8 / WIDE_WINDOW_BYTES as usize;
+        let wide_windows = limits.connections.div_ceil(CONNECTIONS_A_WIDE_WINDOW).min(affordable);
+        Arc::new(Self { tls, handler, shedding, wide_windows: Semaphore::new(wide_windows) })
+    }
+
+    pub(super) async fn serve(
+        &self,
+        stream: TcpStream,
+        begun: Option<Begun>,
+        permit: ConnectionPermit,
+        draining: &CancellationToken,
+    ) -> Option<()> {
+        let (tls, unread) = begun.unzip();
+        let is_http2 = tls.as_ref().is_some_and(speaks_http2);
+        let wide = is_http2.then(|| self.wide_windows.try_acquire().ok()).flatten();
+        let (bytes, socket_buffer_bytes) = match (is_http2, &wide) {
+            (false, _) => (HTTP1_BYTES, SOCKET_BUFFER_BYTES),
+            (true, Some(_)) => (HTTP2_BYTES + SOCKET_BUFFER_BYTES, SOCKET_BUFFER_BYTES),
+            (true, None) => (HTTP2_BYTES, NARROW_SOCKET_BUFFER_BYTES),
+        };
+        let advance_bytes = if is_http2 { ADVANCE_BYTES } else { 0 };
+        permit.unless_evicted(permit.reserve(bytes + advance_bytes)).await?;
+        let Some(config) = self.tls.clone() else {
+            return Box::pin(self.serve_http(stream, Activity::new(permit, bytes, None), None, draining))
+                .await;
+        };
+        let stream = BufReader::with_capacity(socket_buffer_bytes, stream);
+        let stream = permit.unless_evicted(Box::pin(tls::accept(config, stream, tls))).await?.ok()?;
+        let window_bytes = if wide.is_some() { WIDE_WINDOW_BYTES } else { NARROW_WINDOW_BYTES };
+        let window_bytes = speaks_http2(stream.get_ref().1).then_some(window_bytes);
+        let activity = Activity::new(permit, bytes, window_bytes.map(|bytes| bytes as usize));
+        let (reader, writer) = tokio::io::split(stream);
+        let reader = Cursor::new(unread.unwrap_or_default()).chain(reader);
+        Box::pin(self.serve_http(tokio::io::join(reader, writer), activity, window_bytes, draining)).await
+    }
+
+    /// `draining` is this connection's own token, so cancelling it closes no other.
+    async fn serve_http<S>(
+        &self,
+        stream: S,
+        activity: Arc<Activity>,
+        window_bytes: Option<u32>,
+        draining: &CancellationToken,
+    ) -> Option<()>
+    where
+        S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    {
+        let service = service_fn(|request| {
+            let (exchange, request) = Exchange::begin(&activity, request);
+            let (is_shed, is_http2) = (self.shedding.load(Relaxed), request.version() == Version::HTTP_2);
+            if is_shed && is_http2 {
+                draining.cancel();
+            }
+            self.handler.handle(request).map(move |mut reply| {
+                if is_shed && !is_http2 {
+                    reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
+                Ok::<_, Infallible>(exchange.reply(reply).map(Full::new))
+            })
+        });
+        let http = protocols(window_bytes.unwrap_or(NARROW_WINDOW_BYTES));
+        let socket = TokioIo::new(WatchedSocket::new(stream, activity.clone()));
+        let mut connection = pin!(http.serve_connection(socket, service));
+        tokio::select! {
+            biased;
+            ended = connection.as_mut() => return ended.ok(),
+            tells_client = activity.closing(draining) => tells_client.then_some(())?,
+        }
+        // HTTP/2 sends GOAWAY and a ping, and serves every request that comes before the ping's answer. HTTP/1.1
+        // finishes the request under way, if there is one.
+        connection.as_mut().graceful_shutdown();
+        tokio::select! {
+            biased;
+            ended = timeout(MAX_IDLE, connection) => ended.ok()?.ok(),
+            () = activity.lingered(), if !draining.is_cancelled() => None,
+        }
+    }
+}
