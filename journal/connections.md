@@ -46,11 +46,15 @@ back whenever they were closed, took a node to 202 MB in one run and 241 MB in a
 - **That a newcomer which outgrows the last of the memory can just be closed.** A proxy's first record is 16 KB too, and the test of stalled
   streams failed twice in five runs. Such a newcomer is now left unread until there is room. The test still failed one time in four. A trace of evictions
   then showed a proxy with one request served and 39 under way: its first reply had ended its advance, so it was paused, and looked stalled.
+- **That a few milliseconds are enough for a last look.** The test of stalled streams lost its proxy in 2 of 32 runs, eight at a time on a
+  busy machine. A trace of evictions showed the same both times: 40 requests had begun 93 ms before, and the node had tried to read at most two of
+  their bodies. The proxy's 1 MB window, charged in full, had also cut its patience to 50 ms. The last look now ends only when every small
+  body's handler has run and found nothing, and a window is charged only up to the lengths that its requests declare. The trace also showed
+  new connections evicted while the node was refusing to read their first request, so the look waits for those too. It lasts at most 2 s.
 
 ## What is left
 - Stalled clients are told from live ones only by time. A new HTTP/2 connection with dozens of unfinished requests has about a tenth of a second
-  while memory is short, which a distant proxy can miss. The test of stalled streams still lost its proxy once in 21 runs, ten at a
-  time on a busy machine. That is the likely cause, but it was not traced.
+  while memory is short, which a distant proxy can miss if all of its bodies come a round trip after their heads.
 - Large uploads that stall are cleared at 40 to 80 a second. Past several hundred that keep coming back, a good one would wait out its 10 s.
 - A client that keeps to the minimum rate is live, and enough of them are a flood.
 - Two runs of 3,000 browsers a second for ten minutes were spoiled by the machine: the fleet ran up to 38 and 25 s late. In the second, 98.05% were

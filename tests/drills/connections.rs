@@ -300,6 +300,8 @@ async fn bulk_uploads_that_stall_near_their_end_and_come_back_keep_no_other_out(
 /// and new clients are served meanwhile. Returns the most resident memory that the node has had, in megabytes.
 async fn serve_beside_stalled_streams(clusters: Clusters, connections: usize, streams: usize) -> u64 {
     raise_own_file_limit();
+    // If a check fails, the stallers' threads may still hold the clusters when the process ends.
+    let _kill = clusters.local.kill_on_drop();
     let (upload, clusters) = (clusters.upload(1).await, Arc::new(clusters));
     let (begun, opening) = (Arc::new(AtomicUsize::new(0)), Arc::new(Semaphore::new(64)));
     // On this test's thread, they would stall the good clients too.

@@ -12,7 +12,7 @@ mod acceptor;
 mod alarm;
 mod limits;
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 use std::{
     cmp::Reverse,

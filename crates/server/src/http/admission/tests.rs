@@ -5,7 +5,7 @@ use aggregator::Settings;
 
 const MB: usize = 1 << 20;
 
-fn table(connections: usize, bytes: usize) -> Arc<ConnectionTable> {
+pub(crate) fn table(connections: usize, bytes: usize) -> Arc<ConnectionTable> {
     ConnectionTable::new("dap", PortLimits { connections, bytes, cause: String::new() }, &Metrics::default())
 }
 

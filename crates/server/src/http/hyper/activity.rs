@@ -17,6 +17,7 @@ use std::{
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
+use slab::Slab;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -38,9 +39,10 @@ pub(crate) const ADVANCE_BYTES: usize = FEW_REQUESTS_BYTES + (128 << 10);
 const ADVANCE_FOR: Duration = Duration::from_millis(50);
 /// How often a connection is checked for having timed out.
 const TIMEOUT_CHECK_GAP: Duration = Duration::from_secs(5);
-/// A busy node may not yet have read what a client has sent. So an eviction waits for this timer, behind the tasks
-/// that are ready to run, and any request that they find whole cancels it.
+/// How long an eviction waits for the socket to be read once more, and then between its checks on the handlers.
 const LAST_LOOK: Duration = Duration::from_millis(5);
+/// The longest that an eviction waits for handlers that have not run.
+const MAX_LAST_LOOK: Duration = Duration::from_secs(2);
 /// How long a connection that was told to go away may keep the node waiting. A request that crossed the notice
 /// arrives within one round trip.
 const LINGER: Duration = Duration::from_secs(1);
@@ -60,6 +62,11 @@ pub(crate) struct Activity {
 struct State {
     /// Requests whose bodies have not ended.
     receiving: usize,
+    /// The most that those bodies can hold: the sum of their declared lengths, each capped at the window.
+    declared_bytes: usize,
+    /// An entry for each of those bodies that is still small, and so is read without waiting for any budget. It holds
+    /// the handler's waker if the last read found nothing, and `None` if there may be bytes that the node has not read.
+    small_bodies: Slab<Option<Waker>>,
     /// Requests that have arrived whole, and have no reply yet.
     working: usize,
     /// Replies that have not been sent whole.
@@ -68,6 +75,8 @@ struct State {
     has_partial_head: bool,
     /// The socket takes no more, because the client does not read.
     is_blocked: bool,
+    /// The socket is not being read, because its port has no memory.
+    is_paused: bool,
     /// The memory of its requests and their replies.
     bytes: usize,
     /// What is charged for them in any case.
@@ -82,6 +91,13 @@ impl State {
         self.receiving > 0 || self.replying > 0 || self.has_partial_head || self.is_blocked
     }
 
+    /// Whether the node may have bytes of a small request that it has not got round to reading. A new connection
+    /// that was paused before its first request has had no chance to show whether it is live.
+    fn has_unread(&self) -> bool {
+        let is_unheard = self.is_paused && self.bytes == 0 && self.usage.served == 0;
+        is_unheard || self.small_bodies.iter().any(|(_, waker)| waker.is_none())
+    }
+
     fn credit(&mut self, bytes: usize, now: Instant) {
         self.paid_until = now.min(self.paid_until + time_bought(bytes, self.bytes));
     }
@@ -92,10 +108,13 @@ impl Activity {
     pub fn new(permit: ConnectionPermit, buffer_bytes: usize, window_bytes: Option<usize>) -> Arc<Self> {
         let state = State {
             receiving: 0,
+            declared_bytes: 0,
+            small_bodies: Slab::new(),
             working: 0,
             replying: 0,
             has_partial_head: false,
             is_blocked: false,
+            is_paused: false,
             bytes: 0,
             advance_bytes: if window_bytes.is_some() { ADVANCE_BYTES } else { 0 },
             paid_until: Instant::now(),
@@ -120,7 +139,7 @@ impl Activity {
             true => Some(Wait::busy(state.paid_until, state.usage)),
             false => Some(Wait::idle(state.paid_until, state.usage)),
         };
-        let window_bytes = self.window_bytes.filter(|_| state.receiving > 0).unwrap_or(0);
+        let window_bytes = state.declared_bytes.min(self.window_bytes.unwrap_or(0));
         let blocked_bytes = if state.is_blocked { BLOCKED_BYTES } else { 0 };
         let bytes = (state.bytes + window_bytes + blocked_bytes).max(state.advance_bytes);
         self.permit.update(wait, self.buffer_bytes + bytes, now);
@@ -149,7 +168,7 @@ impl Activity {
         let evicted = async {
             loop {
                 self.permit.evicted().await;
-                sleep(LAST_LOOK).await;
+                self.last_look().await;
                 if self.permit.is_evicted() {
                     return;
                 }
@@ -164,6 +183,22 @@ impl Activity {
             let may_be_proxy = self.window_bytes.is_some() && self.state.lock().usage.served > 0;
             may_be_proxy || self.permit.wait().is_none_or(|wait| wait.is_idle)
         })
+    }
+
+    /// Lets the node catch up with an evicted connection before closing it. On a busy node, a request can lie whole in
+    /// a buffer for longer than the connection's patience, and reading it cancels the eviction.
+    ///
+    /// The socket is read first, by this same task. Then each small body's handler is woken, and the look ends when
+    /// all of them have again found nothing to read.
+    async fn last_look(&self) {
+        let deadline = Instant::now() + MAX_LAST_LOOK;
+        sleep(LAST_LOOK).await;
+        let handlers: Vec<_> =
+            self.state.lock().small_bodies.iter_mut().filter_map(|(_, waker)| waker.take()).collect();
+        handlers.into_iter().for_each(Waker::wake);
+        while self.permit.is_evicted() && self.state.lock().has_unread() && Instant::now() < deadline {
+            sleep(LAST_LOOK).await;
+        }
     }
 
     /// Returns when a connection that was told to go away has kept the node waiting for too long since.

@@ -1,6 +1,8 @@
 //! HTTP by `hyper`.
 
 mod activity;
+#[cfg(test)]
+mod tests;
 
 use std::{
     convert::Infallible,

@@ -3,7 +3,7 @@
 use std::{
     pin::Pin,
     sync::Arc,
-    task::{Context, Poll, ready},
+    task::{Context, Poll},
 };
 
 use bytes::Bytes;
@@ -50,13 +50,19 @@ impl Exchange {
         let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
         let bytes = REQUEST_BYTES + target + headers.map(|text| HEADER_BYTES + text).sum::<usize>();
         let phase = if request.body().is_end_stream() { Phase::Working } else { Phase::Receiving };
+        let window_bytes = activity.window_bytes.unwrap_or(0) as u64;
+        let declared_bytes =
+            request.body().size_hint().upper().unwrap_or(u64::MAX).min(window_bytes) as usize;
+        let mut small_key = None;
         activity.update(|state, _| {
+            state.declared_bytes += declared_bytes;
+            small_key = (phase == Phase::Receiving).then(|| state.small_bodies.insert(None));
             state.has_partial_head = false;
             state.bytes += bytes;
             *state.count(phase) += 1;
         });
         let exchange = Arc::new(Self { activity: activity.clone(), state: Mutex::new((phase, bytes)) });
-        let guard = ReceivingGuard(exchange.clone());
+        let guard = ReceivingGuard { exchange: exchange.clone(), declared_bytes, small_key };
         (exchange, request.map(|body| RequestBody { body, guard, received: 0 }))
     }
 
@@ -99,11 +105,23 @@ pub(crate) struct RequestBody {
     received: usize,
 }
 
-struct ReceivingGuard(Arc<Exchange>);
+/// Ends an exchange's [`Phase::Receiving`] when it is dropped.
+struct ReceivingGuard {
+    exchange: Arc<Exchange>,
+    /// The body's part of [`State::declared_bytes`].
+    declared_bytes: usize,
+    /// The body's key in [`State::small_bodies`], while it is small.
+    small_key: Option<usize>,
+}
 
 impl Drop for ReceivingGuard {
     fn drop(&mut self) {
-        self.0.advance(Phase::Working, 0, |_, _| {});
+        self.exchange.advance(Phase::Working, 0, |state, _| {
+            state.declared_bytes -= self.declared_bytes;
+            if let Some(key) = self.small_key {
+                state.small_bodies.remove(key);
+            }
+        });
     }
 }
 
@@ -122,12 +140,27 @@ impl Body for RequestBody {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context) else {
+            if let Some(key) = self.guard.small_key {
+                self.guard.exchange.activity.state.lock().small_bodies[key] = Some(context.waker().clone());
+            }
+            return Poll::Pending;
+        };
         if let Some(data) = frame.as_ref().and_then(|frame| frame.as_ref().ok()?.data_ref()) {
             // Past this size, the budget for bodies is charged instead.
             let more = data.len().min(SMALL_BYTES.saturating_sub(self.received));
             self.received += data.len();
-            self.guard.0.advance(Phase::Receiving, more, |state, now| state.credit(data.len(), now));
+            let small_key = self.guard.small_key;
+            let is_small = self.received < SMALL_BYTES;
+            self.guard.small_key = small_key.filter(|_| is_small);
+            self.guard.exchange.advance(Phase::Receiving, more, |state, now| {
+                state.credit(data.len(), now);
+                match small_key {
+                    Some(key) if is_small => state.small_bodies[key] = None,
+                    Some(key) => drop(state.small_bodies.remove(key)),
+                    None => {}
+                }
+            });
         }
         Poll::Ready(frame)
     }

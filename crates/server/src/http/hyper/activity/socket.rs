@@ -61,8 +61,13 @@ impl<S: AsyncRead + Unpin> AsyncRead for WatchedSocket<S> {
             return Poll::Pending;
         }
         while self.activity.lacks_memory() {
+            self.activity.state.lock().is_paused = true;
             ready!(self.pause.get_or_insert_with(|| Box::pin(sleep(SCAN_GAP))).as_mut().poll(context));
             self.pause = None;
+            self.activity.state.lock().is_paused = false;
+        }
+        if self.pause.take().is_some() {
+            self.activity.state.lock().is_paused = false;
         }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
