@@ -10,14 +10,14 @@ use state::{
     control::{KeyState, Member, Policy, TaskSettings, TokenHash},
 };
 
+use crate::{
+    authority::{Certificates, PublicKeys},
+    terms::Terms,
+};
+
 pub use state::control::ChangePolicy;
 
-use crate::authority::{Certificates, PublicKeys};
-use crate::terms::Terms;
-pub use aggregator::{
-    LedgerRow,
-    metrics::{Sample, Waiting},
-};
+pub use aggregator::{LedgerRow, metrics::Waiting};
 
 /// The path below which the calls lie.
 pub const PREFIX: &str = "/v1/";
@@ -250,6 +250,37 @@ pub struct LaneBacklog {
 /// Asks one node for its traffic in the last quarter of an hour, the oldest sample first.
 #[derive(Serialize, Deserialize)]
 pub struct ReadRecent {}
+
+/// A node's traffic during one step of time, as averages per second.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sample {
+    /// When the step ended.
+    pub time: Time,
+    /// Uploaded reports that were stored.
+    pub stored: f32,
+    /// Reports that jobs accepted.
+    pub aggregated: f32,
+    /// Reports that jobs rejected.
+    pub rejected: f32,
+    /// Requests that got 503.
+    pub deferred: f32,
+    /// Not a rate: the reports that waited at `time`.
+    pub pending: u64,
+}
+
+impl Sample {
+    /// The length of a step.
+    pub const STEP_SECS: u64 = 5;
+
+    /// Adds another node's sample for the same step.
+    pub fn add(&mut self, other: &Self) {
+        self.stored += other.stored;
+        self.aggregated += other.aggregated;
+        self.rejected += other.rejected;
+        self.deferred += other.deferred;
+        self.pending += other.pending;
+    }
+}
 
 /// Asks what became of a task's reports, bucket by bucket.
 #[derive(Serialize, Deserialize)]

@@ -16,8 +16,8 @@ use http::{HeaderValue, Request, header};
 use serde::{Deserialize, Serialize};
 use transport::http::Http;
 
-use crate::api::{Call, Failure, PREFIX};
 use crate::{
+    api::{Call, Failure, PREFIX},
     files::{self, Access, LockedDir},
     url::base_url,
 };

@@ -35,7 +35,8 @@ impl Terms {
         if self.waive_all || known.into_iter().any(|other| other == task) {
             return Ok(());
         }
-        let (least, floor) = (task.min_batch_size, self.floor.max(policy.min_batch_size));
+        let least = task.min_batch_size;
+        let floor = self.floor.max(policy.min_batch_size);
         let floor = floor.unwrap_or(Policy::DEFAULT_FLOOR);
         ensure!(
             least >= floor,

@@ -1,17 +1,22 @@
-//! The splitsum server: the process that gives an aggregator its sockets, disks, threads and admin endpoint.
+//! The splitsum server: the process that gives an aggregator its sockets, disks and threads.
+//!
+//! [`run`] starts a node from a [`config::Config`], which [`setup`] writes. The node serves three HTTP ports.
+//! The DAP port takes uploads, jobs and collections, the admin port takes the operator's calls, and the
+//! metrics port takes scrapes and health checks. [`env`](mod@env) connects the aggregator to Raft, to the
+//! other operator and to a pool of threads for verification.
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod admin;
 pub mod config;
 pub mod env;
-mod health;
 mod http;
 pub mod logging;
 mod maintenance;
 mod metrics;
 mod process;
-mod renew;
 pub mod setup;
-mod stopping;
+mod shutdown;
 mod tls;
 
 pub use self::process::run;

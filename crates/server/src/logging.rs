@@ -50,7 +50,8 @@ impl Write for Stderr {
 pub fn start() -> NonBlocking {
     let writer = QUEUE.0.clone();
     std::panic::set_hook(Box::new(|panic| {
-        let (thread, trace) = (std::thread::current(), Backtrace::capture());
+        let thread = std::thread::current();
+        let trace = Backtrace::capture();
         let mut report = format!("thread '{}' {panic}", thread.name().unwrap_or("<unnamed>"));
         if trace.status() == BacktraceStatus::Captured {
             report += &format!("\n{trace}");

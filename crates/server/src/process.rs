@@ -1,33 +1,34 @@
-//! Runs a node as a process: real groups, sockets, disks and threads.
+//! A node's life as a process: start the groups and the aggregator, open the ports, wait for a reason to
+//! stop, and drain.
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
+use aggregator::{Node, env::Env};
 use anyhow::{Context, Result};
 use multiraft::Host;
 use tokio::runtime::Builder;
 
-use crate::http::dap::DapEndpoint;
 use crate::{
+    admin::AdminEndpoint,
     config::Config,
     env::{
         Machines,
-        groups::{self, Replicated},
-        platform::{Internet, ThisMachine},
+        groups::{self, RaftGroups},
+        platform::{HttpsPeer, LocalPlatform},
     },
     http::{
         Servers,
-        admission::{ConnectionTable, Limits},
+        admission::{ConnectionMetrics, ConnectionTable, Limits},
+        dap::DapEndpoint,
     },
-    maintenance,
-    metrics::{probe, sampling},
-    stopping::StopSignals,
+    maintenance, metrics,
+    shutdown::{self, StopSignals},
 };
-use aggregator::{Node, env::Env};
 
 /// How long requests under way may take to finish when the node is told to stop.
-const DRAIN: Duration = Duration::from_secs(5);
-/// How long it then tries to write its counts of refused uploads.
-const LAST_WRITE: Duration = Duration::from_secs(2);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a stopping node tries to write its counts of refused uploads to the ledger.
+const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// While any member runs with this variable set, the cluster's format version is not raised. It is no key of the
 /// configuration file, because the release to go back to would refuse an unknown key.
 const HOLD_FORMAT: &str = "SPLITSUM_HOLD_FORMAT";
@@ -48,24 +49,52 @@ async fn serve(config: Config) -> Result<()> {
     let mut signals = StopSignals::catch()?;
     let limits = Limits::of_this_process(&config.settings)?;
     let kernels = crypto::simd::Backend::from_environment()?.kind().name();
+    let (node, host) = start_node(&config).await?;
+    let servers = open_ports(&config, &limits, &node, &host)?;
+    tracing::info!(name = config.name, dap = %config.listen.dap, kernels, "serving");
+    let outcome = tokio::select! {
+        () = signals.wait(&node, &servers) => Ok(()),
+        error = shutdown::stranded_founder(&host) => Err(error),
+        error = shutdown::removed(&host, node.id) => Err(error),
+    };
+    tracing::info!("stopping");
+    if tokio::time::timeout(DRAIN_TIMEOUT, servers.drain()).await.is_err() {
+        tracing::warn!("some requests did not finish in time");
+    }
+    if !matches!(tokio::time::timeout(LAST_WRITE_TIMEOUT, node.write_refusals()).await, Ok(Ok(()))) {
+        tracing::warn!("the last refused uploads may be missing from the ledger");
+    }
+    node.stop();
+    host.shutdown().await;
+    outcome
+}
+
+/// Opens the Raft groups in the data directory, and starts the aggregator and the background tasks on them.
+async fn start_node(config: &Config) -> Result<(Arc<Node>, Host)> {
     let host =
         Host::start(config.cluster()?, Arc::new(Machines)).await.context("cannot open the data directory")?;
     if std::env::var_os(HOLD_FORMAT).is_none_or(|value| value.is_empty() || value == "0") {
         host.offer_format(state::Format::LATEST.into());
     }
     let env = Env {
-        groups: Arc::new(Replicated(host.clone())),
-        peer: Arc::new(Internet::default()),
-        platform: Arc::new(ThisMachine::new(host.clone(), &config.settings)?),
+        groups: Arc::new(RaftGroups(host.clone())),
+        peer: Arc::new(HttpsPeer::default()),
+        platform: Arc::new(LocalPlatform::new(host.clone(), &config.settings)?),
     };
     let node = Node::start(state::NodeId(config.id), config.settings.clone(), env);
     groups::keep_reserve(&host, &node);
     let answering = Arc::downgrade(&node);
     host.answer_calls(move |call| answering.upgrade()?.pass_on(&call));
-    node.spawn(crate::renew::keep_certificates_fresh(node.clone(), config.keys_dir.clone().into()));
+    node.spawn(maintenance::keep_certificates_fresh(node.clone(), config.keys_dir.clone().into()));
     node.spawn(maintenance::keep_records(node.clone(), host.clone(), config.keys_dir.clone().into()));
+    Ok((node, host))
+}
+
+/// Starts to serve the DAP, admin and metrics ports.
+fn open_ports(config: &Config, limits: &Limits, node: &Arc<Node>, host: &Host) -> Result<Servers> {
     let servers = Servers::default();
-    let table = |port, limits| ConnectionTable::start(port, limits, &node);
+    let connection_metrics = ConnectionMetrics::register(&node.metrics.series);
+    let table = |port, limits| ConnectionTable::start(port, limits, &connection_metrics, node);
     let cannot_listen = |address: SocketAddr| move || format!("cannot listen on {address}");
 
     let listen = &config.listen;
@@ -74,36 +103,21 @@ async fn serve(config: Config) -> Result<()> {
         .listen_for_dap(listen.dap, config.dap_tls()?, table("dap", &limits.dap), endpoint)
         .with_context(cannot_listen(listen.dap))?;
 
-    let (shared, facts) = ((node.clone(), host.clone()), crate::admin::NodeFacts::read(&config)?);
+    let endpoint = Arc::new(AdminEndpoint::start(node.clone(), host.clone(), config)?);
     let admin = move |request| {
-        let (node, host) = shared.clone();
-        async move { crate::admin::handle(&node, &host, facts, request).await }
+        let endpoint = endpoint.clone();
+        async move { endpoint.handle(request).await }
     };
     servers
-        .listen(listen.admin, Some(config.admin_tls()?), table("admin", &limits.private), admin)
+        .listen(listen.admin, Some(config.admin_tls()?), table("admin", &limits.internal), admin)
         .with_context(cannot_listen(listen.admin))?;
 
-    sampling::start(&node, &config)?;
+    metrics::watch_files(node, config)?;
     let shared = (node.clone(), host.clone());
-    let probes = move |request| probe(shared.0.clone(), shared.1.clone(), request);
+    let probes = move |request| metrics::handle(shared.0.clone(), shared.1.clone(), request);
     servers
-        .listen(listen.metrics, None, table("metrics", &limits.private), probes)
+        .listen(listen.metrics, None, table("metrics", &limits.internal), probes)
         .with_context(cannot_listen(listen.metrics))?;
 
-    tracing::info!(name = config.name, dap = %listen.dap, kernels, "serving");
-    let outcome = tokio::select! {
-        () = signals.wait(&node, &servers) => Ok(()),
-        error = groups::stranded_founder(&host) => Err(error),
-        error = groups::removed(&host, node.id) => Err(error),
-    };
-    tracing::info!("stopping");
-    if tokio::time::timeout(DRAIN, servers.drain()).await.is_err() {
-        tracing::warn!("some requests did not finish in time");
-    }
-    if !matches!(tokio::time::timeout(LAST_WRITE, node.write_refusals()).await, Ok(Ok(()))) {
-        tracing::warn!("the last refused uploads may be missing from the ledger");
-    }
-    node.stop();
-    host.shutdown().await;
-    outcome
+    Ok(servers)
 }

@@ -5,6 +5,7 @@
 
 use std::path::{Path, PathBuf};
 
+use aggregator::token_hash;
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use dap::{HpkeConfig, Secret};
@@ -14,7 +15,6 @@ use transport::CollectorCredential;
 
 use super::secrets::{new_token, short_hash};
 use crate::files::{self, Access, LockedDir};
-use aggregator::token_hash;
 
 /// All that the operators need to know of a collector. It holds no secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,12 +3,12 @@
 
 use std::path::Path;
 
+use aggregator::token_hash;
 use anyhow::{Context, Result, ensure};
 use dap::{HpkeConfig, Role, Task};
 
 use super::{Offer, TaskSpec, Terms, accept, base_url, offer::check_helper_url, task_file::Token};
 use crate::{Admin, api, files};
-use aggregator::token_hash;
 
 /// Adds a task in this cluster's role. A relative `helper_ca` starts at `folder`. On a Helper, `floor` is the
 /// least `min_batch_size` to accept, as in [`Terms::floor`].

@@ -4,12 +4,12 @@
 
 use std::{path::Path, str::FromStr, time::Duration};
 
+use aggregator::token_hash;
 use anyhow::{Context, Result, ensure};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 
 use super::new_token;
 use crate::{Admin, Profile, api, files};
-use aggregator::token_hash;
 
 /// The start of every invitation, which names its format.
 const PREFIX: &str = "splitsum1.";

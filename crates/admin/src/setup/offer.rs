@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use aggregator::token_hash;
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use dap::{HpkeConfig, Role, Secret, Task, TaskId};
@@ -16,7 +17,6 @@ use crate::{
     Admin, api,
     files::{self, Access, LockedDir},
 };
-use aggregator::token_hash;
 
 /// The version of the offer file's layout.
 const FORMAT: u32 = 1;
@@ -170,7 +170,8 @@ pub async fn propose(
     let cluster = admin.call(&api::Describe {}).await?;
     ensure!(cluster.role == Role::Leader, "this profile is a Helper's, and only the Leader proposes a task");
     let with_path = |url: &String| anyhow::Ok(base_url(url)? + spec.dap.path());
-    let (leader_url, helper_url) = (with_path(&cluster.url)?, with_path(&helper.url)?);
+    let leader_url = with_path(&cluster.url)?;
+    let helper_url = with_path(&helper.url)?;
     let addresses =
         helper.addresses.iter().map(|address| helper_address(address, &helper_url)).collect::<Result<_>>()?;
     ensure!(
@@ -186,7 +187,8 @@ pub async fn propose(
         ["task", "offer"].map(|kind| out.path().join(format!("{}.{kind}.json", spec.file_stem())));
     let staged_file = offer_file.with_added_extension("new");
     let read = |path: &Path| path.exists().then(|| Offer::read(path)).transpose();
-    let (published, staged) = (read(&offer_file)?, read(&staged_file)?);
+    let published = read(&offer_file)?;
+    let staged = read(&staged_file)?;
     let earlier = published.as_ref().or(staged.as_ref());
     let existing = cluster.tasks.iter().find(|other| other.task.name == spec.name);
     let taken = || format!("the cluster already has a task named {:?}, and a task never changes", spec.name);

@@ -1,43 +1,44 @@
 //! Prometheus metrics. No label comes from a client or names a task, so the number of series is fixed.
 
-use std::collections::VecDeque;
-
 use dap::Time;
-use parking_lot::Mutex;
 use prometheus::{
-    Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry,
-    core::Collector,
+    Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGaugeVec, Opts, Registry, core::Collector,
 };
 use serde::{Deserialize, Serialize};
 use state::refusals::RefusalReason;
 
+/// The upper bounds of the histogram of upload latency.
 const UPLOAD_BUCKETS_SECS: [f64; 12] = [0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
 
+/// The counters that the aggregator keeps, from the node's start.
 pub struct Metrics {
+    /// Uploaded reports that were stored.
     pub reports_stored: IntCounter,
+    /// Uploaded reports that were refused for good.
     pub reports_refused: IntCounter,
+    /// Requests that were answered with 503.
     pub requests_deferred: IntCounter,
+    /// Uploads that were turned away, by reason.
     pub refusals: IntCounterVec,
+    /// Requests that were answered with 503, by cause.
     pub deferrals: IntCounterVec,
+    /// Reports rejected in jobs that this node finished, by reason.
     pub rejections: IntCounterVec,
+    /// Hedged writes: entries of uploads that were also offered to a second lane.
     pub second_offers: IntCounter,
+    /// Reports accepted in jobs that this node finished.
     pub reports_aggregated: IntCounter,
+    /// Reports rejected in jobs that this node finished.
     pub reports_rejected: IntCounter,
+    /// Aggregation jobs that this node finished.
     pub jobs_finished: IntCounter,
+    /// Attempts at a job that must be repeated.
     pub job_attempts_failed: IntCounter,
+    /// Batches whose result this node stored.
     pub batches_finished: IntCounter,
+    /// For each log entry of uploads, how long its first report waited for an outcome.
     pub upload_entry_seconds: Histogram,
-    pub disk_free_bytes: IntGauge,
-    pub disk_size_bytes: IntGauge,
-    pub certificate_expiry: IntGaugeVec,
-    pub connections_open: IntGaugeVec,
-    pub connections_limit: IntGaugeVec,
-    pub connections_memory_bytes: IntGaugeVec,
-    pub connections_evicted: IntCounterVec,
-    pub connections_cut_off: IntCounterVec,
-    pub connections_turned_away: IntCounterVec,
-    /// For the status page's charts, the oldest first.
-    pub recent: Mutex<VecDeque<Sample>>,
+    /// The registry that holds all of these. The server adds its own metrics to it.
     pub series: Series,
 }
 
@@ -49,17 +50,16 @@ impl Default for Metrics {
             "upload_entry_seconds",
             "For each log entry of uploads, how long its first report waited for an outcome",
         );
-        // A series that is there from the start shows its first step as an increase.
-        let counters = |name: &str, help: &str, label: &str, known: &[&str]| {
-            let family = series.add(IntCounterVec::new(Opts::new(format!("{name}_total"), help), &[label]));
-            known.iter().for_each(|value| drop(family.with_label_values(&[value])));
-            family
-        };
         let refusal_reasons = Vec::from_iter(RefusalReason::all().map(RefusalReason::name));
         Self {
-            refusals: counters("refusals", "Uploads that were turned away", "reason", &refusal_reasons),
-            deferrals: counters("deferrals", "Requests that were answered with 503", "cause", &[]),
-            rejections: counters(
+            refusals: series.counters(
+                "refusals",
+                "Uploads that were turned away",
+                "reason",
+                &refusal_reasons,
+            ),
+            deferrals: series.counters("deferrals", "Requests that were answered with 503", "cause", &[]),
+            rejections: series.counters(
                 "rejections",
                 "Reports rejected in jobs that this node finished",
                 "reason",
@@ -79,44 +79,12 @@ impl Default for Metrics {
             batches_finished: counter("batches_finished", "Batches whose result this node stored"),
             upload_entry_seconds: series
                 .add(Histogram::with_opts(upload.buckets(UPLOAD_BUCKETS_SECS.into()))),
-            disk_free_bytes: series.add(IntGauge::new("disk_free_bytes", "Free space on the data disk")),
-            disk_size_bytes: series.add(IntGauge::new("disk_size_bytes", "The size of the data disk")),
-            certificate_expiry: series.family(
-                "certificate_expiry_timestamp_seconds",
-                "When the certificate that a port uses runs out",
-                &["port"],
-            ),
-            connections_open: series.family("connections_open", "Open connections", &["port"]),
-            connections_limit: series.family("connections_limit", "The most that may be open", &["port"]),
-            connections_memory_bytes: series.family(
-                "connections_memory_bytes",
-                "The memory that is charged to open connections",
-                &["port"],
-            ),
-            connections_evicted: counters(
-                "connections_evicted",
-                "Idle or stalled connections that were closed to make room",
-                "port",
-                &[],
-            ),
-            connections_cut_off: counters(
-                "connections_cut_off",
-                "Evicted connections that had stalled in a handshake, a request or a reply",
-                "port",
-                &[],
-            ),
-            connections_turned_away: counters(
-                "connections_turned_away",
-                "Connections that were closed unserved, for lack of room",
-                "port",
-                &[],
-            ),
-            recent: Mutex::default(),
             series,
         }
     }
 }
 
+/// A Prometheus registry that prefixes every name with `splitsum_`.
 pub struct Series(pub Registry);
 
 impl Default for Series {
@@ -126,45 +94,34 @@ impl Default for Series {
 }
 
 impl Series {
+    /// Registers a metric and returns it. Names are constants, so an invalid or repeated one panics.
     pub fn add<M: Collector + Clone + 'static>(&self, metric: prometheus::Result<M>) -> M {
         let metric = metric.expect("a metric's name is a constant");
         self.0.register(Box::new(metric.clone())).expect("no two metrics share a name");
         metric
     }
 
-    pub fn family(&self, name: &str, help: &str, labels: &[&str]) -> IntGaugeVec {
+    /// Registers counters with one label, and adds `_total` to their name. The `known` values of the label start at
+    /// zero, so that Prometheus shows their first step as an increase.
+    pub fn counters(&self, name: &str, help: &str, label: &str, known: &[&str]) -> IntCounterVec {
+        let family = self.add(IntCounterVec::new(Opts::new(format!("{name}_total"), help), &[label]));
+        known.iter().for_each(|value| drop(family.with_label_values(&[value])));
+        family
+    }
+
+    /// Registers gauges with these labels.
+    pub fn gauges(&self, name: &str, help: &str, labels: &[&str]) -> IntGaugeVec {
         self.add(IntGaugeVec::new(Opts::new(name, help), labels))
     }
 }
 
+/// A backlog: the reports that lanes have stored and not yet finished.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Waiting {
+    /// How many there are.
     pub reports: u64,
+    /// Their size as stored.
     pub bytes: u64,
+    /// When the oldest arrived, if there is any.
     pub since: Option<Time>,
-}
-
-/// What happened each second, on average, in the step that ended at `time`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Sample {
-    pub time: Time,
-    pub stored: f32,
-    pub aggregated: f32,
-    pub rejected: f32,
-    /// Requests that got 503.
-    pub deferred: f32,
-    /// Not a rate: the reports that waited at `time`.
-    pub pending: u64,
-}
-
-impl Sample {
-    pub const STEP_SECS: u64 = 5;
-
-    pub fn add(&mut self, other: &Self) {
-        self.stored += other.stored;
-        self.aggregated += other.aggregated;
-        self.rejected += other.rejected;
-        self.deferred += other.deferred;
-        self.pending += other.pending;
-    }
 }

@@ -2,20 +2,20 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use bytes::Bytes;
-use dap::{JobId, ProblemType, Time};
-use futures::future::{join_all, join3};
-
-use state::TaskKey;
-
-use super::{Outcome, Session};
 use admin::api;
 use aggregator::{
     leader::{Agreement, Call, PeerError, Prober, Purpose, addresses_of, usable_key},
     test_job,
 };
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use dap::{JobId, ProblemType, Time};
+use futures::future::{join_all, join3};
+use state::TaskKey;
 
+use super::{Outcome, Session};
+
+/// How long the Helper has for each test.
 const TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Session<'_> {

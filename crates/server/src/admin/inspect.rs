@@ -1,15 +1,15 @@
-//! The calls that change nothing.
+//! The calls that read the cluster's state: its metadata, a node's health, the backlog and the ledger.
 
 use std::time::Duration;
 
+use admin::{api, setup::fingerprint};
 use futures::future::join_all;
 use state::{control::Stage, lane};
 use tokio::time::timeout;
 
-use super::{NodeFacts, Outcome, Session};
-use admin::api;
-use admin::setup::fingerprint;
+use super::{Outcome, Session};
 
+/// How long a lane has to report its backlog before it is shown as silent.
 const LANE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Session<'_> {
@@ -50,7 +50,7 @@ impl Session<'_> {
         Ok(api::Cluster {
             role: metadata.identity.role,
             url: metadata.identity.url.clone(),
-            fresh: self.fresh,
+            fresh: self.is_fresh,
             formed: metadata.placement.is_ready(metadata.identity.role),
             format: metadata.format,
             time: self.node.now(),
@@ -64,17 +64,22 @@ impl Session<'_> {
         })
     }
 
-    pub(super) async fn health(&self, _: api::ReadHealth, facts: NodeFacts) -> Outcome<api::Health> {
+    pub(super) async fn health(&self, _: api::ReadHealth) -> Outcome<api::Health> {
         Ok(api::Health {
             node: self.node.id,
             version: env!("CARGO_PKG_VERSION").into(),
-            ready: crate::health::can_serve(self.node, self.host).await,
-            disk_healthy: self.host.healthy(),
-            room_bytes: Some(self.host.room_bytes()),
-            replicas: self.host.replicas(),
+            ready: crate::metrics::can_serve(self.node, &self.endpoint.host).await,
+            disk_healthy: self.endpoint.host.healthy(),
+            room_bytes: Some(self.endpoint.host.room_bytes()),
+            replicas: self.endpoint.host.replicas(),
             alarms: self.node.alarms(),
-            keys_share_data_device: facts.keys_share_data_device,
-            offers_format: self.host.offered_format().try_into().map_err(super::Refusal::later)?,
+            keys_share_data_device: self.endpoint.keys_share_data_device,
+            offers_format: self
+                .endpoint
+                .host
+                .offered_format()
+                .try_into()
+                .map_err(super::ApiError::unavailable)?,
         })
     }
 

@@ -1,17 +1,18 @@
 //! The calls that list a task's open jobs, and halve one.
 
-use dap::JobId;
-use futures::future::try_join_all;
-use http::StatusCode;
-use state::{GroupId, TaskKey, lane};
-
-use super::{Outcome, Refusal, Session};
 use admin::api;
 use aggregator::{
     TransientError,
     leader::{Leader, Replica},
 };
+use dap::JobId;
+use futures::future::try_join_all;
+use http::StatusCode;
+use state::{GroupId, TaskKey, lane};
 
+use super::{ApiError, Outcome, Session};
+
+/// The most jobs that are listed from one lane.
 const LISTED_A_LANE: usize = 100;
 
 impl Session<'_> {
@@ -45,7 +46,8 @@ impl Session<'_> {
     async fn job(&self, lane: GroupId, id: JobId) -> Outcome<Option<(TaskKey, api::JobInfo)>> {
         Ok(self.leader()?.lanes().open_job(Replica::Current, lane, id).await?.map(|job| {
             let since = job.waiting_since();
-            let (refused, in_doubt) = (job.is_refused, job.sends_in_doubt > 0);
+            let refused = job.is_refused;
+            let in_doubt = job.sends_in_doubt > 0;
             (job.task, api::JobInfo { id, lane, reports: job.count(), since, refused, in_doubt })
         }))
     }
@@ -64,16 +66,16 @@ impl Session<'_> {
             let cause = format!(
                 "the Helper has not refused job {job}, so it may have counted it: splitting could lose the batch"
             );
-            return Err(Refusal(StatusCode::CONFLICT, cause));
+            return Err(ApiError(StatusCode::CONFLICT, cause));
         }
         // The lane marks a job as refused also when it found no connection, and halves would find none either.
         if !self.reaches_helper(task).await? {
             let cause =
                 format!("the Helper has not refused job {job}: it cannot be reached (see `task check`)");
-            return Err(Refusal(StatusCode::CONFLICT, cause));
+            return Err(ApiError(StatusCode::CONFLICT, cause));
         }
         if info.reports < 2 {
-            return Err(Refusal(StatusCode::CONFLICT, format!("job {job} has only one report")));
+            return Err(ApiError(StatusCode::CONFLICT, format!("job {job} has only one report")));
         }
         let halves = [(); 2].map(|()| JobId(rand::random()));
         let halve = lane::SplitJob { id: job, halves, even_in_doubt: accept_risk };
@@ -84,7 +86,7 @@ impl Session<'_> {
                  could lose the batch. Try again. If this stays, ask the Helper's operator, and pass --accept-risk \
                  only if the Helper cannot have taken the job"
             );
-            return Err(Refusal(StatusCode::CONFLICT, cause));
+            return Err(ApiError(StatusCode::CONFLICT, cause));
         }
         Ok(is_halved)
     }

@@ -1,12 +1,12 @@
 //! The calls that change keys and tokens.
 
+use admin::api;
 use state::{
     Format, GroupId,
     control::{self, Bearer},
 };
 
-use super::{Outcome, Refusal, Session};
-use admin::api;
+use super::{ApiError, Outcome, Session};
 
 impl Session<'_> {
     pub(super) async fn rotate_key(&self, api::RotateKey { after }: api::RotateKey) -> Outcome<()> {
@@ -14,11 +14,11 @@ impl Session<'_> {
     }
 
     pub(super) async fn close_key(&self, api::CloseKey { id, force }: api::CloseKey) -> Outcome<()> {
-        Ok(self.order(&control::CloseKey { id, force, now: self.now()? }).await??)
+        Ok(self.propose_as_admin(&control::CloseKey { id, force, now: self.now()? }).await??)
     }
 
     pub(super) async fn reopen_key(&self, api::ReopenKey { id }: api::ReopenKey) -> Outcome<()> {
-        Ok(self.order(&control::ReopenKey { id, now: self.now()? }).await??)
+        Ok(self.propose_as_admin(&control::ReopenKey { id, now: self.now()? }).await??)
     }
 
     pub(super) async fn import_key(
@@ -26,15 +26,15 @@ impl Session<'_> {
         api::ImportKey { id, secret, replace }: api::ImportKey,
     ) -> Outcome<()> {
         // Nothing enters control that a node could not then use.
-        crypto::hpke::PrivateKey::from_secret(&secret).map_err(Refusal::invalid)?;
-        Ok(self.order(&control::ImportKey { id, secret, replace, now: self.now()? }).await??)
+        crypto::hpke::PrivateKey::from_secret(&secret).map_err(ApiError::invalid)?;
+        Ok(self.propose_as_admin(&control::ImportKey { id, secret, replace, now: self.now()? }).await??)
     }
 
     pub(super) async fn schedule_keys(
         &self,
         api::ScheduleKeys { every_secs }: api::ScheduleKeys,
     ) -> Outcome<()> {
-        Ok(self.order(&control::ScheduleKeys { every_secs }).await??)
+        Ok(self.propose_as_admin(&control::ScheduleKeys { every_secs }).await??)
     }
 
     pub(super) async fn reset_admin(&self, api::ResetAdmin { token }: api::ResetAdmin) -> Outcome<()> {
@@ -55,7 +55,7 @@ impl Session<'_> {
             now: self.now()?,
             overlap_secs: call.overlap_secs,
         };
-        Ok(self.order(&command).await??)
+        Ok(self.propose_as_admin(&command).await??)
     }
 }
 

@@ -2,28 +2,30 @@
 
 use std::time::Duration;
 
+use admin::{api, authority::CertificateRequest};
 use state::{Format, GroupId, NodeId, control};
 
-use super::{Outcome, Refusal, Session};
-use admin::api;
-use admin::authority::CertificateRequest;
+use super::{ApiError, Outcome, Session};
 
+/// The longest that an invitation may last.
 const MAX_INVITATION_SECS: u64 = 7 * 86_400;
+/// How many other members' addresses a new node is given.
 const SEEDS: usize = 8;
+/// How long a node has to answer before it is taken to be down.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
 impl Session<'_> {
     pub(super) async fn invite(&self, api::Invite { token, valid_secs }: api::Invite) -> Outcome<()> {
         if !(1..=MAX_INVITATION_SECS).contains(&valid_secs) {
-            return Err(Refusal::invalid("an invitation lasts from a second to 7 days"));
+            return Err(ApiError::invalid("an invitation lasts from a second to 7 days"));
         }
         let until = self.now()?.plus(valid_secs);
-        self.order(&control::Invite { token, until }).await
+        self.propose_as_admin(&control::Invite { token, until }).await
     }
 
     pub(super) async fn drain(&self, api::DrainMembers { ids, undo }: api::DrainMembers) -> Outcome<()> {
         let command = control::Drain { nodes: ids.into_iter().collect(), undo };
-        Ok(self.order(&command).await??)
+        Ok(self.propose_as_admin(&command).await??)
     }
 
     pub(super) async fn remove(&self, api::RemoveMember { id }: api::RemoveMember) -> Outcome<()> {
@@ -31,16 +33,19 @@ impl Session<'_> {
         // only out of this node's reach may be a voter too, and a removed node is shut out for good.
         let placement = &self.cache.metadata.placement;
         let is_needed = async || {
-            let (control, node) = (multiraft::GroupId(GroupId::CONTROL.0), multiraft::NodeId(id.0));
-            self.answers(id).await || !self.host.has_quorum_without(control, node, ANSWER_WITHIN / 2).await
+            let control = multiraft::GroupId(GroupId::CONTROL.0);
+            let node = multiraft::NodeId(id.0);
+            self.answers(id).await
+                || !self.endpoint.host.has_quorum_without(control, node, ANSWER_WITHIN / 2).await
         };
         if !placement.is_placed(id) && !placement.is_steady() && is_needed().await {
             return Err(control::Declined(control::STILL_MOVING.into()).into());
         }
-        Ok(self.order(&control::Remove(id)).await??)
+        Ok(self.propose_as_admin(&control::Remove(id)).await??)
     }
 
-    /// A call to a node that was down fails at once, and only starts a dial. So it is asked for a while.
+    /// Whether a node is running. It is asked repeatedly, because the first call to a node that was down
+    /// fails at once, and only starts a new connection.
     async fn answers(&self, id: NodeId) -> bool {
         let ask = async {
             while self.node.env.groups.clock_of(id, ANSWER_WITHIN).await.is_none() {
@@ -53,16 +58,19 @@ impl Session<'_> {
     pub(super) async fn check_invitation(&self) -> Outcome<()> {
         let query = control::IsInvited { token: self.token, now: self.now()? };
         let invited = self.node.read(GroupId::CONTROL, &query).await?;
-        invited.then_some(()).ok_or_else(|| Refusal::unauthorized("the invitation is unknown or has run out"))
+        invited
+            .then_some(())
+            .ok_or_else(|| ApiError::unauthorized("the invitation is unknown or has run out"))
     }
 
     pub(super) async fn join(&self, api::Join { member, keys }: api::Join) -> Outcome<api::Joined> {
         let metadata = &self.cache.metadata;
         let request =
-            CertificateRequest::new(&member, &metadata.identity.url, &keys).map_err(Refusal::invalid)?;
+            CertificateRequest::new(&member, &metadata.identity.url, &keys).map_err(ApiError::invalid)?;
         let others = metadata.members.values().filter(|other| other.address != member.address);
         let seeds = others.take(SEEDS).map(|other| other.address.clone()).collect();
-        let (name, key) = (member.name.clone(), request.pin());
+        let name = member.name.clone();
+        let key = request.pin();
         // A new key would shut out the machine that has the old one.
         if let Some((&id, _)) = metadata.members.iter().find(|(_, other)| **other == member)
             && metadata.pins.get(&id).is_some_and(|pinned| *pinned != key)
@@ -78,7 +86,7 @@ impl Session<'_> {
             Format::V2 => self.node.propose(GroupId::CONTROL, &control::JoinWithKey(command, key)).await??,
         };
         tracing::info!(name, id = id.0, "a node joined");
-        let certificates = request.sign(&metadata.authority, id).map_err(Refusal::invalid)?;
+        let certificates = request.sign(&metadata.authority, id).map_err(ApiError::invalid)?;
         // The others learn the key from this node's directory, should control go down before they have read it.
         _ = self.node.refresh().await;
         let mut pins = metadata.pins.clone();

@@ -1,19 +1,21 @@
-//! The admin endpoint: one operator's own administration, as JSON over HTTPS.
+//! The admin endpoint: the server's side of [`admin::api`], and the status page.
 //!
-//! A request's bearer token is checked before its body is read. A change is made only under a token
-//! that control confirms, while reading falls back on the cached view, so that `status` works in an outage.
+//! A request's bearer token is checked before its body is read. A change is made only under a token that
+//! control confirms. Reading falls back on the cached metadata, so that `status` works in an outage.
 
 mod check;
 mod inspect;
 mod jobs;
 mod keys;
 mod members;
-mod repair;
 mod status_page;
 mod tasks;
+mod traffic;
 
 use std::{sync::Arc, time::Duration};
 
+use admin::api::{self, Call};
+use aggregator::{MetadataCache, Node, TransientError, token_hash};
 use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
@@ -24,125 +26,126 @@ use state::{
 };
 use tokio::time::timeout;
 
-use crate::config::Config;
-use crate::http::dap::bearer_token;
-use admin::api::{self, Call};
-use aggregator::{MetadataCache, Node, TransientError, token_hash};
+use crate::{config::Config, http::dap::bearer_token};
 
 const NOT_AN_ADMIN: &str = "the token is not one of this cluster's admin tokens";
+/// The largest call.
 const MAX_BODY_BYTES: usize = 1 << 20;
-/// Shorter than the client's wait, so that it hears why.
+/// How long a call may take. It is shorter than the client's wait, so that the client hears why it failed.
 const CALL_TIMEOUT: Duration = Duration::from_secs(7);
+/// How long a call waits for control's metadata before it falls back on the cache.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// What the endpoint needs from the node's own files. It is read once, so that no call waits for a disk.
-#[derive(Clone, Copy)]
-pub struct NodeFacts {
+/// The admin endpoint of one node.
+pub(crate) struct AdminEndpoint {
+    node: Arc<Node>,
+    host: multiraft::Host,
     /// The hash of this node's [reset token](Config::reset_token).
-    reset: TokenHash,
+    reset_token: TokenHash,
     keys_share_data_device: bool,
+    samples: Arc<traffic::Samples>,
 }
 
-impl NodeFacts {
-    /// Reads them from the folders that `config` names.
-    pub fn read(config: &Config) -> anyhow::Result<Self> {
-        let reset = token_hash(config.reset_token()?.expose());
-        Ok(Self { reset, keys_share_data_device: config.keys_share_data_device()? })
-    }
-}
-
-/// What a call is served with.
+/// The context of one call. Each handler is a method of it.
 struct Session<'a> {
+    endpoint: &'a AdminEndpoint,
     node: &'a Arc<Node>,
-    host: &'a multiraft::Host,
     cache: Arc<MetadataCache>,
     /// Whether `cache` was read from control for this call.
-    fresh: bool,
+    is_fresh: bool,
+    /// The hash of the caller's bearer token.
     token: TokenHash,
 }
 
-struct Refusal(StatusCode, String);
+/// A failed call: its HTTP status, and the reason for the operator.
+struct ApiError(StatusCode, String);
 
-type Outcome<T> = Result<T, Refusal>;
+type Outcome<T> = Result<T, ApiError>;
 
-/// Answers one request to the node's admin address.
-pub async fn handle(
-    node: &Arc<Node>,
-    host: &multiraft::Host,
-    facts: NodeFacts,
-    request: Request<Incoming>,
-) -> Response<Bytes> {
-    if request.method() == Method::GET
-        && let Some(file) = status_page::file(request.uri().path())
-    {
-        return file;
+impl AdminEndpoint {
+    /// Reads what calls need from the node's files, so that none waits for a disk, and starts to sample traffic.
+    pub(crate) fn start(node: Arc<Node>, host: multiraft::Host, config: &Config) -> anyhow::Result<Self> {
+        let reset_token = token_hash(config.reset_token()?.expose());
+        let keys_share_data_device = config.keys_share_data_device()?;
+        let samples = Arc::default();
+        node.spawn(traffic::keep_sampling(node.clone(), Arc::clone(&samples)));
+        Ok(Self { node, host, reset_token, keys_share_data_device, samples })
     }
-    let outcome = timeout(CALL_TIMEOUT, serve(node, host, facts, request)).await;
-    let response = Response::builder()
-        .header(header::CONTENT_TYPE, "application/json")
-        .header(header::CACHE_CONTROL, "no-store");
-    let response = match outcome.unwrap_or_else(|_| Err(Refusal::later("the cluster did not answer in time")))
-    {
-        Ok(body) => response.body(body),
-        Err(Refusal(StatusCode::UNAUTHORIZED, error)) => {
-            let response =
-                response.status(StatusCode::UNAUTHORIZED).header(header::WWW_AUTHENTICATE, "Bearer");
-            response.body(json(&api::Failure { error }))
+
+    /// Answers one request to the node's admin address.
+    pub(crate) async fn handle(&self, request: Request<Incoming>) -> Response<Bytes> {
+        if request.method() == Method::GET
+            && let Some(file) = status_page::file(request.uri().path())
+        {
+            return file;
         }
-        Err(Refusal(status, error)) => response.status(status).body(json(&api::Failure { error })),
-    };
-    response.expect("the headers are constants")
-}
+        let outcome = timeout(CALL_TIMEOUT, self.serve(request)).await;
+        let response = Response::builder()
+            .header(header::CONTENT_TYPE, "application/json")
+            .header(header::CACHE_CONTROL, "no-store");
+        let response = match outcome
+            .unwrap_or_else(|_| Err(ApiError::unavailable("the cluster did not answer in time")))
+        {
+            Ok(body) => response.body(body),
+            Err(ApiError(StatusCode::UNAUTHORIZED, error)) => {
+                let response =
+                    response.status(StatusCode::UNAUTHORIZED).header(header::WWW_AUTHENTICATE, "Bearer");
+                response.body(json(&api::Failure { error }))
+            }
+            Err(ApiError(status, error)) => response.status(status).body(json(&api::Failure { error })),
+        };
+        response.expect("the headers are constants")
+    }
 
-async fn serve(
-    node: &Arc<Node>,
-    host: &multiraft::Host,
-    facts: NodeFacts,
-    request: Request<Incoming>,
-) -> Outcome<Bytes> {
-    let (head, body) = request.into_parts();
-    let bearer = bearer_token(&head.headers)
-        .ok_or_else(|| Refusal::unauthorized("the request has no bearer token"))?;
-    let token = token_hash(bearer);
-    let name =
-        head.uri.path().strip_prefix(api::PREFIX).filter(|_| head.method == Method::POST).unwrap_or("");
-    let session = Session::open(node, host, token).await?;
-    if name == api::Join::NAME {
-        session.check_invitation().await?;
-        return answer(body, |call| session.join(call)).await;
-    }
-    if name == api::ResetAdmin::NAME {
-        if token != facts.reset {
-            return Err(Refusal::unauthorized("the token does not come from this node's keys"));
+    /// Authenticates a call, and routes it by its name. A caller without a token cannot tell which names exist.
+    async fn serve(&self, request: Request<Incoming>) -> Outcome<Bytes> {
+        let (head, body) = request.into_parts();
+        let bearer = bearer_token(&head.headers)
+            .ok_or_else(|| ApiError::unauthorized("the request has no bearer token"))?;
+        let token = token_hash(bearer);
+        let name =
+            head.uri.path().strip_prefix(api::PREFIX).filter(|_| head.method == Method::POST).unwrap_or("");
+        let session = Session::open(self, token).await?;
+        if name == api::Join::NAME {
+            session.check_invitation().await?;
+            return answer(body, |call| session.join(call)).await;
         }
-        return answer(body, |call| session.reset_admin(call)).await;
-    }
-    if !session.cache.metadata.admin_tokens.contains(&token) {
-        session.require_fresh()?;
-        return Err(Refusal::unauthorized(NOT_AN_ADMIN));
-    }
-    match name {
-        api::Describe::NAME => answer(body, |call| session.describe(call)).await,
-        api::ReadHealth::NAME => answer(body, |call| session.health(call, facts)).await,
-        api::ReadBacklog::NAME => answer(body, |call| session.backlog(call)).await,
-        api::ReadRecent::NAME => answer(body, |call| session.recent(call)).await,
-        admin::status::ReadOverview::NAME => answer(body, |call| session.overview(call, bearer)).await,
-        api::Ledger::NAME => answer(body, |call| session.ledger(call)).await,
-        api::CheckTask::NAME => answer(body, |call| session.check(call)).await,
-        api::ListJobs::NAME => answer(body, |call| session.jobs(call)).await,
-        _ => session.change(name, body).await,
+        if name == api::ResetAdmin::NAME {
+            if token != self.reset_token {
+                return Err(ApiError::unauthorized("the token does not come from this node's keys"));
+            }
+            return answer(body, |call| session.reset_admin(call)).await;
+        }
+        if !session.cache.metadata.admin_tokens.contains(&token) {
+            session.require_fresh()?;
+            return Err(ApiError::unauthorized(NOT_AN_ADMIN));
+        }
+        match name {
+            api::Describe::NAME => answer(body, |call| session.describe(call)).await,
+            api::ReadHealth::NAME => answer(body, |call| session.health(call)).await,
+            api::ReadBacklog::NAME => answer(body, |call| session.backlog(call)).await,
+            api::ReadRecent::NAME => answer(body, |call| session.recent(call)).await,
+            admin::status::ReadOverview::NAME => answer(body, |call| session.overview(call, bearer)).await,
+            api::Ledger::NAME => answer(body, |call| session.ledger(call)).await,
+            api::CheckTask::NAME => answer(body, |call| session.check(call)).await,
+            api::ListJobs::NAME => answer(body, |call| session.jobs(call)).await,
+            _ => session.change(name, body).await,
+        }
     }
 }
 
 impl<'a> Session<'a> {
-    async fn open(node: &'a Arc<Node>, host: &'a multiraft::Host, token: TokenHash) -> Outcome<Self> {
+    async fn open(endpoint: &'a AdminEndpoint, token: TokenHash) -> Outcome<Self> {
+        let node = &endpoint.node;
         let fresh = timeout(REFRESH_TIMEOUT, node.refresh()).await.ok().and_then(Result::ok);
         let cache = fresh.clone().or_else(|| node.cache());
-        let cache = cache
-            .ok_or_else(|| Refusal::later("the node has not yet reached its cluster's control group"))?;
-        Ok(Self { node, host, cache, fresh: fresh.is_some(), token })
+        let cache = cache.ok_or_else(|| {
+            ApiError::unavailable("the node has not yet reached its cluster's control group")
+        })?;
+        Ok(Self { endpoint, node, cache, is_fresh: fresh.is_some(), token })
     }
 
+    /// Routes the calls that change the cluster.
     async fn change(&self, name: &str, body: Incoming) -> Outcome<Bytes> {
         self.require_fresh()?;
         tracing::info!(call = name, "admin call");
@@ -163,29 +166,31 @@ impl<'a> Session<'a> {
             api::ScheduleKeys::NAME => answer(body, |call| self.schedule_keys(call)).await,
             api::RotateToken::NAME => answer(body, |call| self.rotate_token(call)).await,
             _ => {
-                Err(Refusal(StatusCode::NOT_FOUND, "this version of splitsum has no such admin call".into()))
+                Err(ApiError(StatusCode::NOT_FOUND, "this version of splitsum has no such admin call".into()))
             }
         }
     }
 
-    /// Gives control a command, which it applies only if the session's token is still in force.
-    async fn order<C: Command>(&self, command: &C) -> Outcome<C::Reply> {
+    /// Proposes a command to control, which applies it only if the session's token is still in force.
+    async fn propose_as_admin<C: Command>(&self, command: &C) -> Outcome<C::Reply> {
         let order = AsAdmin { token: self.token, command: self.node.encode(command)?.into() };
         let reply = self.node.propose(GroupId::CONTROL, &order).await?;
-        C::decode_reply(&reply.ok_or_else(|| Refusal::unauthorized(NOT_AN_ADMIN))?).map_err(Refusal::later)
+        C::decode_reply(&reply.ok_or_else(|| ApiError::unauthorized(NOT_AN_ADMIN))?)
+            .map_err(ApiError::unavailable)
     }
 
     fn require_fresh(&self) -> Outcome<()> {
-        self.fresh
+        self.is_fresh
             .then_some(())
-            .ok_or_else(|| Refusal::later("the node cannot reach a majority of the control group"))
+            .ok_or_else(|| ApiError::unavailable("the node cannot reach a majority of the control group"))
     }
 
     fn now(&self) -> Outcome<dap::Time> {
-        self.node.now().ok_or_else(|| Refusal::later("the node does not know the cluster's time yet"))
+        self.node.now().ok_or_else(|| ApiError::unavailable("the node does not know the cluster's time yet"))
     }
 }
 
+/// Reads a call from `body`, runs its handler, and encodes the reply.
 async fn answer<C: Call, F>(body: Incoming, serve: impl FnOnce(C) -> F) -> Outcome<Bytes>
 where
     F: Future<Output = Outcome<C::Reply>>,
@@ -193,11 +198,11 @@ where
     let body = Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(|error| match error
         .is::<LengthLimitError>()
     {
-        true => Refusal(StatusCode::PAYLOAD_TOO_LARGE, "an admin call has at most 1 MB".into()),
-        false => Refusal::invalid("the body was cut short"),
+        true => ApiError(StatusCode::PAYLOAD_TOO_LARGE, "an admin call has at most 1 MB".into()),
+        false => ApiError::invalid("the body was cut short"),
     })?;
     let call = serde_json::from_slice(&body.to_bytes())
-        .map_err(|error| Refusal::invalid(format!("{}: {error}", C::NAME)))?;
+        .map_err(|error| ApiError::invalid(format!("{}: {error}", C::NAME)))?;
     Ok(json(&serve(call).await?))
 }
 
@@ -205,7 +210,7 @@ fn json(value: &impl serde::Serialize) -> Bytes {
     serde_json::to_vec(value).expect("replies have only string keys").into()
 }
 
-impl Refusal {
+impl ApiError {
     fn invalid(cause: impl std::fmt::Display) -> Self {
         Self(StatusCode::BAD_REQUEST, format!("{cause:#}"))
     }
@@ -214,22 +219,22 @@ impl Refusal {
         Self(StatusCode::UNAUTHORIZED, cause.into())
     }
 
-    fn later(cause: impl std::fmt::Display) -> Self {
+    fn unavailable(cause: impl std::fmt::Display) -> Self {
         Self(StatusCode::SERVICE_UNAVAILABLE, cause.to_string())
     }
 }
 
-impl From<TransientError> for Refusal {
+impl From<TransientError> for ApiError {
     fn from(transient: TransientError) -> Self {
         match transient {
             // Waiting does not help until an operator has upgraded the other nodes.
             TransientError::NotRaised(_) => Self(StatusCode::CONFLICT, transient.to_string()),
-            _ => Self::later(transient),
+            _ => Self::unavailable(transient),
         }
     }
 }
 
-impl From<Declined> for Refusal {
+impl From<Declined> for ApiError {
     fn from(Declined(cause): Declined) -> Self {
         Self(StatusCode::CONFLICT, cause)
     }

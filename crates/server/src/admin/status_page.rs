@@ -2,22 +2,24 @@
 
 use std::collections::BTreeMap;
 
+use admin::{
+    Admin, Profile, api,
+    status::{NODES_AT_ONCE, NodeStatus, Status},
+};
 use bytes::Bytes;
 use dap::Secret;
 use futures::{StreamExt, future::join3, stream};
 use http::{Response, header};
 
-use super::{Outcome, Refusal, Session};
-use admin::{
-    Admin, Profile, api,
-    status::{NODES_AT_ONCE, NodeStatus, Status},
-};
+use super::{ApiError, Outcome, Session};
 
-/// Trusted types with no policy make the browser refuse any string that a script would parse as markup.
+/// The page's content security policy. Requiring trusted types while allowing none makes the browser refuse
+/// any string that a script would parse as markup.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
     img-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
 
+/// The page's file at this path, if there is one.
 pub(super) fn file(path: &str) -> Option<Response<Bytes>> {
     let (media, text) = match path {
         "/" => ("text/html", include_str!("page/index.html")),
@@ -37,8 +39,9 @@ pub(super) fn file(path: &str) -> Option<Response<Bytes>> {
 }
 
 impl Session<'_> {
-    /// A browser reaches only the node that served the page, so that node asks the others with the caller's
-    /// token. It is sent only to members' addresses, under the cluster's own authority.
+    /// Gathers the whole cluster's status. A browser reaches only the node that served the page, so that node
+    /// asks the others with the caller's token. The token is sent only to members' addresses, under the
+    /// cluster's own authority.
     pub(super) async fn overview(
         &self,
         _: admin::status::ReadOverview,
@@ -49,7 +52,7 @@ impl Session<'_> {
         let urls: Vec<_> = members.iter().map(|info| info.member.admin_url.clone()).collect();
         let ca = self.cache.metadata.authority.cert_pem.clone();
         let admin = Admin::new(Profile { urls: urls.clone(), token: Secret::new(token), ca })
-            .map_err(Refusal::later)?;
+            .map_err(ApiError::unavailable)?;
         let admin = &admin;
         let ask = |url: String| async move { admin.call_node(&url, &api::ReadRecent {}).await };
         let (nodes, recent, backlog) = join3(
@@ -71,6 +74,6 @@ impl Session<'_> {
     }
 
     pub(super) async fn recent(&self, _: api::ReadRecent) -> Outcome<Vec<api::Sample>> {
-        Ok(self.node.metrics.recent.lock().iter().copied().collect())
+        Ok(self.endpoint.samples.lock().iter().copied().collect())
     }
 }

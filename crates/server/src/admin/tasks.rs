@@ -1,5 +1,9 @@
-//! The calls that add and change tasks.
+//! The calls that add, change and repair tasks.
 
+use admin::{
+    api,
+    setup::{Terms, base_url, check_task, helper_address, task_name},
+};
 use anyhow::{Context, Result, ensure};
 use dap::{Role, Task};
 use http::StatusCode;
@@ -8,9 +12,7 @@ use state::{
     control::{self, HelperLink, TaskRecord, TaskSettings},
 };
 
-use super::{Outcome, Refusal, Session};
-use admin::api;
-use admin::setup::{Terms, base_url, check_task, helper_address, task_name};
+use super::{ApiError, Outcome, Session};
 
 impl Session<'_> {
     /// Finds a task by its ID or, failing that, its name.
@@ -21,7 +23,7 @@ impl Session<'_> {
             .or_else(|| tasks().find(|(_, record)| task_name::is_same(&record.settings.task.name, word)))
             .ok_or_else(|| {
                 let names: Vec<_> = tasks().map(|(_, record)| &record.settings.task.name).take(20).collect();
-                let unknown = Refusal(
+                let unknown = ApiError(
                     StatusCode::NOT_FOUND,
                     format!("no task has the name or ID {word:?}; the tasks are {names:?}"),
                 );
@@ -35,7 +37,9 @@ impl Session<'_> {
         let link = record.settings.helper.as_ref();
         Ok((
             key,
-            link.ok_or_else(|| Refusal::invalid("this cluster is a Helper, and only the Leader sends jobs"))?,
+            link.ok_or_else(|| {
+                ApiError::invalid("this cluster is a Helper, and only the Leader sends jobs")
+            })?,
         ))
     }
 
@@ -43,23 +47,23 @@ impl Session<'_> {
         let (task, old) = self.led_task(&call.task)?;
         let helper_url = &self.cache.metadata.tasks[&task].settings.task.helper_url;
         let urls = call.addresses.iter().map(|address| helper_address(address, helper_url));
-        let urls = urls.collect::<Result<Vec<_>>>().map_err(Refusal::invalid)?;
+        let urls = urls.collect::<Result<Vec<_>>>().map_err(ApiError::invalid)?;
         let link = HelperLink {
             token: call.token.unwrap_or_else(|| old.token.clone()),
             urls: if urls.is_empty() { old.urls.clone() } else { urls },
             ca_pem: call.ca_pem.or_else(|| old.ca_pem.clone()).filter(|_| !call.system_ca),
         };
-        check_link(&link).map_err(Refusal::invalid)?;
-        Ok(self.order(&control::SetHelperLink { task, link }).await??)
+        check_link(&link).map_err(ApiError::invalid)?;
+        Ok(self.propose_as_admin(&control::SetHelperLink { task, link }).await??)
     }
 
     pub(super) async fn end_task(&self, api::EndTask { task, after_secs }: api::EndTask) -> Outcome<()> {
         let command = control::EndTask { task: self.task(&task)?.0, at: self.now()?.plus(after_secs) };
-        Ok(self.order(&command).await??)
+        Ok(self.propose_as_admin(&command).await??)
     }
 
     pub(super) async fn change_policy(&self, change: control::ChangePolicy) -> Outcome<()> {
-        Ok(self.order(&change).await??)
+        Ok(self.propose_as_admin(&change).await??)
     }
 
     /// Refuses a task that is unusable, looks like one of the `others`, or is one that this Helper does not take.
@@ -77,7 +81,7 @@ impl Session<'_> {
                 Role::Helper => terms.check(&metadata.policy, settings, others),
             })
             .with_context(|| format!("task {:?}", settings.task.name))
-            .map_err(Refusal::invalid)
+            .map_err(ApiError::invalid)
     }
 
     pub(super) async fn add_task(&self, api::AddTask { settings, terms }: api::AddTask) -> Outcome<()> {
@@ -86,20 +90,21 @@ impl Session<'_> {
         self.check_task(&settings, terms, others)?;
         if metadata.watermark.is_none() {
             let joined = metadata.members.len();
-            return Err(Refusal::later(format!(
+            return Err(ApiError::unavailable(format!(
                 "the cluster takes tasks once three nodes run, and {joined} have joined"
             )));
         }
-        self.order(&control::AddTask(settings)).await??;
+        self.propose_as_admin(&control::AddTask(settings)).await??;
         Ok(())
     }
 }
 
-/// Nothing enters control that a node could not then use.
+/// Validates a task's settings, so that nothing enters control that a node could not then use.
 fn check(settings: &TaskSettings) -> Result<()> {
     check_task(&settings.task)?;
     settings.task.check_id().map_err(anyhow::Error::msg)?;
-    let (draft, len) = (settings.task.draft, settings.verify_key.expose().len());
+    let draft = settings.task.draft;
+    let len = settings.verify_key.expose().len();
     let wanted = crypto::verify_key_len(draft);
     ensure!(len == wanted, "verify_key: it has {len} bytes, and DAP-{:02} needs {wanted}", u8::from(draft));
     ensure!(
@@ -120,4 +125,56 @@ fn check_link(HelperLink { token, urls, ca_pem }: &HelperLink) -> Result<()> {
         transport::http::tls_config(Some(pem)).context("the Helper's CA")?;
     }
     Ok(())
+}
+
+impl Session<'_> {
+    /// Corrects the parameters of a task that has counted no report.
+    pub(super) async fn repair_task(&self, api::RepairTask(call): api::RepairTask) -> Outcome<()> {
+        self.require_fresh()?;
+        let api::AddTask { mut settings, terms } = call;
+        let (key, record) = self.task(&settings.task.id.to_string())?;
+        let old = &record.settings;
+        if old.has_same_parameters(&settings) {
+            return Ok(());
+        }
+        let others = self.cache.metadata.tasks.values().map(|record| &record.settings.task);
+        self.check_task(&settings, terms, others.filter(|other| other.id != old.task.id))?;
+        if self.cache.role() == Role::Leader {
+            self.require_no_job_in_doubt(key).await?;
+            settings.helper = Some(link_after_repair(old, &settings).map_err(ApiError::invalid)?);
+        }
+        // Jobs are looked at first, so one that finishes meanwhile shows here.
+        let ledger = self.node.ledger(key).await?;
+        if ledger.iter().any(|row| row.counts.aggregated + row.counts.expired > 0) {
+            let cause = format!("task {:?} has counted reports, so it can no longer change", old.task.name);
+            return Err(ApiError(StatusCode::CONFLICT, cause));
+        }
+        Ok(self.propose_as_admin(&control::RepairTask(settings)).await??)
+    }
+
+    /// Fails if the Helper may have taken one of the task's open jobs. A repair changes the bytes of every
+    /// open job, which is harmless only for one that the Helper has never taken.
+    async fn require_no_job_in_doubt(&self, task: TaskKey) -> Outcome<()> {
+        let jobs = self.open_jobs(task, usize::MAX).await?;
+        match jobs.iter().find(|job| job.in_doubt) {
+            Some(job) => Err(ApiError(
+                StatusCode::CONFLICT,
+                format!(
+                    "job {} is open, and the Helper may have counted it: try again once it has settled",
+                    job.id
+                ),
+            )),
+            None => Ok(()),
+        }
+    }
+}
+
+/// The Helper link of a repaired task. It stays as it is, unless its only address was the Helper's URL: then
+/// it follows the new URL.
+fn link_after_repair(old: &TaskSettings, new: &TaskSettings) -> anyhow::Result<HelperLink> {
+    let mut link = old.helper.clone().context("this cluster does not lead that task")?;
+    if link.urls == [base_url(&old.task.helper_url)?] {
+        link.urls = vec![base_url(&new.task.helper_url)?];
+    }
+    Ok(link)
 }

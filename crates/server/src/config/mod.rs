@@ -2,7 +2,6 @@
 //!
 //! `init` and `join` write the file. Nothing in it can found a cluster or change its membership.
 
-mod durable;
 pub mod pins;
 
 use std::{
@@ -12,21 +11,24 @@ use std::{
     sync::Arc,
 };
 
+use admin::{
+    Profile,
+    files::{self, Access},
+};
+use aggregator::Settings;
 use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::hmac;
 use dap::Secret;
 use rustls::server::ResolvesServerCert;
 use serde::{Deserialize, Serialize};
 
-pub use self::durable::declare_disposable;
 pub use crate::tls::CertificateFiles;
-use admin::{Profile, files};
-use aggregator::Settings;
 
-/// Relative paths in the file start at the file's own folder.
+/// The contents of `node.toml`. Relative paths in it start at the file's own folder.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// What `status` and logs call this node.
     pub name: String,
     /// The number that the cluster gave this node. Its certificate carries it.
     pub id: u32,
@@ -35,14 +37,18 @@ pub struct Config {
     /// Other nodes' addresses, for a start with an empty disk.
     #[serde(default)]
     pub seeds: Vec<String>,
+    /// Holds the groups' logs, checkpoints and indexes.
     pub data_dir: PathBuf,
     /// Holds the [`KeyFile`]s. It lies outside `data_dir`, so that a copy of the data reveals no key or sum.
     pub keys_dir: PathBuf,
-    /// Storage that a reboot clears, where replicas note how far their disks have got.
+    /// Holds the marks, in which replicas note how far their logs have got, so that an old copy of the data
+    /// is noticed. A reboot must clear it. By default it is a folder in `/dev/shm`.
     pub mark_dir: Option<PathBuf>,
+    /// The local addresses of its four ports.
     pub listen: Listen,
     /// What DAP clients see, in place of the certificate under the cluster's own authority.
     pub public_tls: Option<CertificateFiles>,
+    /// Local tuning, from the `[settings]` table.
     #[serde(default, skip_serializing)]
     pub settings: Settings,
     /// Whether the data and keys may be kept in memory. See [`declare_disposable`].
@@ -50,26 +56,34 @@ pub struct Config {
     pub is_disposable: bool,
 }
 
+/// The local addresses on which a node listens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Listen {
+    /// HTTPS for clients, the collector and the other operator.
     pub dap: SocketAddr,
+    /// HTTPS for this operator's commands and the status page.
     pub admin: SocketAddr,
+    /// Plain HTTP for scrapes and health checks.
     pub metrics: SocketAddr,
+    /// Mutual TLS for the cluster's other nodes.
     pub cluster: SocketAddr,
 }
 
 /// The files in `keys_dir`.
 #[derive(Clone, Copy)]
 pub enum KeyFile {
+    /// The certificate of the cluster's authority.
     Authority,
-    /// Encrypts keys and sums at rest.
+    /// The key that encrypts keys and sums at rest.
     StorageKey,
-    /// For mutual TLS with other nodes.
+    /// The certificate for mutual TLS with other nodes.
     NodeCertificate,
+    /// The private key of [`Self::NodeCertificate`].
     NodeKey,
-    /// For the admin endpoint, and for DAP unless `public_tls` is set.
+    /// The certificate for the admin port, and for DAP unless `public_tls` is set.
     ServerCertificate,
+    /// The private key of [`Self::ServerCertificate`].
     ServerKey,
 }
 
@@ -84,6 +98,7 @@ impl KeyFile {
         Self::ServerKey,
     ];
 
+    /// The file's path in `keys_dir`.
     pub fn within(self, keys_dir: &Path) -> PathBuf {
         keys_dir.join(match self {
             Self::Authority => "ca.pem",
@@ -97,6 +112,7 @@ impl KeyFile {
 }
 
 impl Config {
+    /// Reads and checks a configuration file, and makes its paths absolute.
     pub fn load(path: &Path) -> Result<Self> {
         files::read_toml::<Self>(path)?.placed_at(path)
     }
@@ -111,7 +127,7 @@ impl Config {
         {
             *path = folder.join(&path).components().collect();
         }
-        self.is_disposable |= durable::disposable_marker(path).exists();
+        self.is_disposable |= disposable_marker(path).exists();
         self.check().with_context(|| path.display().to_string())?;
         Ok(self)
     }
@@ -149,7 +165,25 @@ impl Config {
         self.listen.check()
     }
 
-    /// Reads the keys that replication needs.
+    /// Fails if the data or the keys would not survive a reboot, unless they are disposable.
+    pub(crate) fn check_durable(&self) -> Result<()> {
+        if self.is_disposable {
+            return Ok(());
+        }
+        for (key, dir) in [("data_dir", &self.data_dir), ("keys_dir", &self.keys_dir)] {
+            if let Some(kind) = in_memory_kind(dir)? {
+                bail!(
+                    "{key}: {} is on {kind}, so a reboot would lose every report that this node has acknowledged. \
+                     Put it on a disk. If the data is disposable, give `init` or `join` the option --disposable, \
+                     or create a file named `disposable` beside node.toml",
+                    dir.display()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// The configuration of the node's Raft host. This reads its keys, and creates its folder for marks.
     pub fn cluster(&self) -> Result<multiraft::Config> {
         let read = |file: KeyFile| files::read_text(&file.within(&self.keys_dir));
         self.check_durable()?;
@@ -176,15 +210,17 @@ impl Config {
         })
     }
 
-    /// What this node takes for resetting the admin token, and for nothing else. It grants nothing new: whoever
-    /// can read a node's keys can already act as that node.
+    /// The token with which this node lets the admin token be reset, and does nothing else. It is derived
+    /// from the storage key, so it grants nothing new: whoever can read a node's keys can already act as that
+    /// node.
     pub fn reset_token(&self) -> Result<Secret> {
         Ok(Secret::new(hex::encode(derive(&self.storage_key()?, "reset-admin"))))
     }
 
     /// A profile that reaches this node from its own machine, with its reset token.
     pub fn reset_profile(&self) -> Result<Profile> {
-        let (listen, (host, _)) = (self.listen.admin, self.address.rsplit_once(':').context("address")?);
+        let listen = self.listen.admin;
+        let (host, _) = self.address.rsplit_once(':').context("address")?;
         // The certificate names the node's host, or loopback if admin is served only there.
         let own = listen.ip().is_loopback().then(|| format!("https://{listen}/"));
         let urls = own.into_iter().chain([format!("https://{host}:{}/", listen.port())]).collect();
@@ -208,6 +244,7 @@ impl Config {
         decoded.map(|()| key).with_context(|| format!("{} must hold 64 hexadecimal digits", path.display()))
     }
 
+    /// The DAP port's certificate, which is reloaded when its files change.
     pub fn dap_tls(&self) -> Result<Arc<dyn ResolvesServerCert>> {
         match &self.public_tls {
             Some(files) => files.clone().watch().context("public_tls"),
@@ -215,6 +252,7 @@ impl Config {
         }
     }
 
+    /// The admin port's certificate, which is reloaded when its files change.
     pub fn admin_tls(&self) -> Result<Arc<dyn ResolvesServerCert>> {
         let [certificate, key] =
             [KeyFile::ServerCertificate, KeyFile::ServerKey].map(|file| file.within(&self.keys_dir));
@@ -228,13 +266,14 @@ fn resolve_links(path: &Path) -> PathBuf {
     path.ancestors().find_map(resolve).unwrap_or_else(|| path.into())
 }
 
-/// The name follows from the node's own key, so no other node shares it.
+/// A folder in `/dev/shm`. Its name is derived from the node's own key, so no other node shares it.
 fn default_mark_dir(storage_key: &[u8; 32]) -> PathBuf {
     let name = derive(storage_key, "mark_dir");
     format!("/dev/shm/splitsum-{}", hex::encode(&name.as_ref()[..12])).into()
 }
 
-/// Storage derives its own keys from 12 random bytes, so no purpose has that length.
+/// Derives a secret for one purpose from the storage key. Storage derives its own keys from 12 random bytes,
+/// so no purpose may have that length.
 fn derive(storage_key: &[u8; 32], purpose: &str) -> hmac::Tag {
     hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, storage_key), purpose.as_bytes())
 }
@@ -251,4 +290,32 @@ impl Listen {
         }
         Ok(())
     }
+}
+
+/// The file systems that live in memory, by the numbers that `statfs(2)` gives them.
+const IN_MEMORY: [(u32, &str); 2] = [(0x0102_1994, "tmpfs"), (0x8584_58f6, "ramfs")];
+
+/// The file whose presence says that the data of the node configured in `config_path` may be lost.
+///
+/// It is not a key of `node.toml` because 0.1.0 refuses keys that it does not know, and an upgraded node must be able
+/// to go back.
+fn disposable_marker(config_path: &Path) -> PathBuf {
+    config_path.with_file_name("disposable")
+}
+
+/// Lets the node that is configured in `config_path` keep its data and keys in memory.
+pub fn declare_disposable(config_path: &Path) -> Result<()> {
+    let marker = disposable_marker(config_path);
+    if marker.exists() {
+        return Ok(());
+    }
+    files::write(&marker, "This node's data and keys may be kept in memory, and lost.\n", Access::Public)
+}
+
+/// The name of the file system that holds `dir`, or would once it is created, if that one lives in memory.
+fn in_memory_kind(dir: &Path) -> Result<Option<&'static str>> {
+    let existing = dir.ancestors().find(|path| path.exists()).unwrap_or(dir);
+    let found =
+        rustix::fs::statfs(existing).with_context(|| format!("cannot read {}", existing.display()))?;
+    Ok(IN_MEMORY.iter().find(|(number, _)| *number == found.f_type as u32).map(|(_, name)| *name))
 }

@@ -8,10 +8,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use admin::files::{self, Access};
 use anyhow::{Context, Result};
 use state::{NodeId, control::KeyPin};
-
-use admin::files::{self, Access};
 
 /// Each member's pinned key.
 pub type Pins = BTreeMap<NodeId, KeyPin>;
@@ -20,7 +19,7 @@ fn path(keys_dir: &Path) -> PathBuf {
     keys_dir.join("members.json")
 }
 
-/// There are none before the cluster's format version is 2.
+/// Reads the saved keys. There are none before the cluster's format version is 2.
 pub(crate) fn read(keys_dir: &Path) -> Result<Pins> {
     let path = path(keys_dir);
     if !path.exists() {
@@ -31,7 +30,8 @@ pub(crate) fn read(keys_dir: &Path) -> Result<Pins> {
     texts.into_iter().map(parse).collect::<Result<_>>().with_context(|| path.display().to_string())
 }
 
-/// A founder that is still alone writes nothing, or a backup of its keys would trust no other node.
+/// Saves the keys. A founder that is still alone saves nothing, since a node restored from a backup of that
+/// file would trust no other.
 pub(crate) fn write(keys_dir: &Path, pins: &Pins) -> Result<()> {
     if pins.len() < 2 {
         return Ok(());
@@ -40,6 +40,7 @@ pub(crate) fn write(keys_dir: &Path, pins: &Pins) -> Result<()> {
     files::write_json(&path(keys_dir), &texts, Access::Public)
 }
 
+/// The same keys in the Raft host's types.
 pub(crate) fn for_replication(pins: &Pins) -> multiraft::Pins {
     pins.iter().map(|(node, key)| (multiraft::NodeId(node.0), key.0)).collect()
 }

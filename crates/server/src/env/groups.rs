@@ -1,4 +1,5 @@
-//! [`Groups`] on Raft.
+//! The adapter between the aggregator's [`Groups`] trait and the Raft [`Host`]. The two crates do not know
+//! each other, so IDs, entries and errors are converted here.
 
 use std::{
     collections::BTreeSet,
@@ -7,6 +8,10 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use aggregator::{
+    Node,
+    env::{Entry, GroupError, GroupReply, Groups, NO_ROOM, Need, need_of},
+};
 use bytes::Bytes;
 use dap::Role;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
@@ -17,17 +22,11 @@ use state::{
 };
 
 use crate::config::pins;
-use aggregator::{
-    Node,
-    env::{Entry, GroupError, GroupReply, Groups, NO_ROOM, Need, need_of},
-};
 
-/// A group that has grown needs less than this to rebuild its founder's old copy.
-const REBUILT_WITHIN: Duration = Duration::from_secs(5);
+/// [`Groups`], implemented by this node's Raft host.
+pub(crate) struct RaftGroups(pub Host);
 
-pub(crate) struct Replicated(pub Host);
-
-/// Where control wants each group, in replication's terms.
+/// Translates control's metadata into the directory that tells Raft where each node and group should be.
 pub fn directory(metadata: &ClusterMetadata) -> Directory {
     let placement = &metadata.placement;
     let nodes_of = |group| placement.nodes(group).into_iter().map(|node| multiraft::NodeId(node.0)).collect();
@@ -48,33 +47,11 @@ pub fn directory(metadata: &ClusterMetadata) -> Directory {
     }
 }
 
-/// Resolves if this node is control's only voter and has lost its mark, which nothing in the cluster can repair.
-pub(crate) async fn stranded_founder(host: &Host) -> anyhow::Error {
-    tokio::time::sleep(REBUILT_WITHIN).await;
-    if !host.is_stranded(raft(GroupId::CONTROL)) {
-        return std::future::pending().await;
-    }
-    anyhow::anyhow!(
-        "this node is control's only voter, and its mark is gone: the machine has rebooted, mark_dir is not the \
-         one that `init` or `recover` used, or data_dir is an old copy.\n\
-         If the cluster has never had three nodes, or not since `recover`, run\n  \
-         splitsum recover --config FILE --all --accept-risk\n\
-         or set the cluster up again. Otherwise do neither: start this node when the others can reach it, and \
-         they rebuild it"
-    )
-}
-
-/// Resolves once this node hears that it is no longer a member. It could only go on refusing uploads.
-pub(crate) async fn removed(host: &Host, node: NodeId) -> anyhow::Error {
-    while !host.directory().removed.contains(&multiraft::NodeId(node.0)) {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
-    anyhow::anyhow!("this node was removed from its cluster: destroy its keys and its data")
-}
-
-/// Has the groups that `node` leads refuse the entries that would take their disks' reserve.
+/// Installs the rule by which the groups that `node` leads refuse entries that would use up their disks'
+/// reserve.
 pub(crate) fn keep_reserve(host: &Host, node: &Arc<Node>) {
-    let (reserve_bytes, node) = (u64::from(node.settings.disk_reserve_mb) << 20, Arc::downgrade(node));
+    let reserve_bytes = u64::from(node.settings.disk_reserve_mb) << 20;
+    let node = Arc::downgrade(node);
     host.keep_reserve(reserve_bytes, move |group, entry| {
         // A node can lead before it has read control. Only a Leader has lanes, and its rule spares the shards.
         let role = node.upgrade().and_then(|node| node.cache()).map_or(Role::Leader, |known| known.role());
@@ -104,7 +81,7 @@ fn group_error(error: multiraft::Error) -> GroupError {
     }
 }
 
-impl Groups for Replicated {
+impl Groups for RaftGroups {
     fn propose(&self, group: GroupId, entry: Entry, timeout: Duration) -> GroupReply<'_> {
         // Storage encrypts the head, and every key and sum is in a command.
         self.0

@@ -1,4 +1,5 @@
-//! Gives replication the state machine of each kind of group, with its checkpoints.
+//! The adapter between Raft and the state machines: it opens the machine for each kind of group, and writes
+//! its checkpoints.
 
 use std::{io, path::Path};
 
@@ -12,8 +13,10 @@ use state::{
     shard::{Accounts, Shard},
 };
 
+/// The factory from which Raft gets a group's state machine: control, a lane or a shard.
 pub struct Machines;
 
+/// A checkpoint to resume from, if there is one: its bytes, and the folder that holds its files.
 type Checkpoint<'a> = Option<(&'a [u8], &'a Path)>;
 
 impl multiraft::Machines for Machines {
@@ -26,13 +29,15 @@ impl multiraft::Machines for Machines {
         Ok(match GroupId(group.0).kind() {
             GroupKind::Control => Box::new(InMemory::<Control>::open(from, |_| None)?),
             GroupKind::Lane => Box::new(InMemory::open(from, Lane::oldest_needed)?),
-            GroupKind::Shard => Box::new(OnDisk::open(work_dir, from)?),
+            GroupKind::Shard => Box::new(ShardMachine::open(work_dir, from)?),
         })
     }
 }
 
+/// A machine whose whole state is in memory, so that a checkpoint is an encoded clone: control or a lane.
 struct InMemory<M> {
     machine: M,
+    /// Gives the index of the oldest log entry that the machine still refers to.
     oldest_needed: fn(&M) -> Option<u64>,
 }
 
@@ -70,12 +75,13 @@ impl<M: Machine + Clone + state::format::Checkpoint + Send + 'static> multiraft:
     }
 }
 
-struct OnDisk(Shard<Index>);
+/// A shard, whose indexes of report IDs and jobs are in files.
+struct ShardMachine(Shard<Index>);
 
 /// A shard's accounts, and the manifests of its IDs and its jobs.
 type ShardCheckpoint = (Accounts, (Vec<u8>, Vec<u8>));
 
-impl OnDisk {
+impl ShardMachine {
     fn open(work_dir: &Path, from: Checkpoint<'_>) -> io::Result<Self> {
         let saved: Option<ShardCheckpoint> = from.map(|(bytes, _)| state::load(bytes)).transpose()?;
         let (accounts, (ids, jobs)) = saved.unwrap_or_default();
@@ -84,7 +90,7 @@ impl OnDisk {
     }
 }
 
-impl multiraft::Machine for OnDisk {
+impl multiraft::Machine for ShardMachine {
     fn apply(&mut self, index: u64, entry: &Entry) -> io::Result<Bytes> {
         self.0.apply(index, &entry.head).map(Bytes::from)
     }
@@ -94,8 +100,9 @@ impl multiraft::Machine for OnDisk {
     }
 
     fn checkpoint(&mut self) -> Checkpointer {
-        let (accounts, ids, jobs) =
-            (self.0.accounts.clone(), self.0.ids.checkpoint(), self.0.jobs.checkpoint());
+        let accounts = self.0.accounts.clone();
+        let ids = self.0.ids.checkpoint();
+        let jobs = self.0.jobs.checkpoint();
         Box::new(move |dir| {
             let checkpoint: ShardCheckpoint = (accounts, (ids(dir)?, jobs(dir)?));
             Ok(state::save(&checkpoint))
@@ -134,7 +141,8 @@ mod tests {
     fn a_lane_needs_a_report_until_it_settles_and_no_longer() {
         let mut lane = Machines.open(multiraft::GroupId(1), Path::new(""), None).unwrap();
         let (id, queue) = (JobId([0; 16]), QueueKey { task: TaskKey(1), bucket: Bucket(1), due: Time(0) });
-        let (since, until) = (Stamp::default(), Stamp::default());
+        let since = Stamp::default();
+        let until = Stamp::default();
         let runs = vec![Run { first: 2, last: 2, moved: false, count: 1, bytes: 1, since, until }];
         let rejected = vec![Reason::InvalidMessage];
         let commands = [

@@ -1,4 +1,5 @@
-//! The real implementations of the aggregator's [`Env`](aggregator::env::Env).
+//! The real implementations of the traits through which the aggregator reaches the outside, and the state
+//! machines that Raft runs. The simulator has its own in their place.
 
 pub(crate) mod groups;
 mod machines;

@@ -1,7 +1,12 @@
-//! The real machine and the real network, behind [`Platform`] and [`Peer`].
+//! The aggregator's thread pool for verification ([`Platform`]), and its HTTPS client for the other operator
+//! ([`Peer`]).
 
 use std::{collections::HashMap, io, mem::ManuallyDrop, time::Duration};
 
+use aggregator::{
+    Settings,
+    env::{Peer, Platform},
+};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use http::{Request, Response};
@@ -10,21 +15,20 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use transport::http::{Error, Http};
 
-use aggregator::{
-    Settings,
-    env::{Peer, Platform},
-};
-
+/// How far verification threads lower their scheduling priority.
 const VERIFY_NICENESS: i32 = 3;
 
-pub(crate) struct ThisMachine {
-    /// Only its blocking threads are used. They start when needed, and end when idle.
+/// [`Platform`], implemented by this machine.
+pub(crate) struct LocalPlatform {
+    /// The thread pool. It is a Tokio runtime of which only the blocking threads are used, because those
+    /// start on demand and end when idle. It is never dropped, since dropping a runtime on an async thread
+    /// panics.
     verifiers: ManuallyDrop<Runtime>,
     host: Host,
 }
 
-impl ThisMachine {
-    pub fn new(host: Host, settings: &Settings) -> io::Result<Self> {
+impl LocalPlatform {
+    pub(crate) fn new(host: Host, settings: &Settings) -> io::Result<Self> {
         let verifiers = Builder::new_current_thread()
             .thread_name("verify")
             .max_blocking_threads(settings.cores())
@@ -35,7 +39,7 @@ impl ThisMachine {
     }
 }
 
-impl Platform for ThisMachine {
+impl Platform for LocalPlatform {
     fn compute(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()> {
         self.verifiers.spawn_blocking(work).map(|ended| ended.expect("verification does not panic")).boxed()
     }
@@ -49,11 +53,12 @@ impl Platform for ThisMachine {
     }
 }
 
-/// One pool of connections for each authority that a task's Helper is trusted under.
+/// [`Peer`], implemented with one pool of connections for each certificate authority that a task's Helper is
+/// trusted under.
 #[derive(Default)]
-pub(crate) struct Internet(Mutex<HashMap<Option<String>, Result<Http, Error>>>);
+pub(crate) struct HttpsPeer(Mutex<HashMap<Option<String>, Result<Http, Error>>>);
 
-impl Peer for Internet {
+impl Peer for HttpsPeer {
     fn send<'a>(
         &'a self,
         ca_pem: Option<&'a str>,

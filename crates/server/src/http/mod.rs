@@ -1,4 +1,8 @@
-//! Accepts connections and serves HTTP/1.1 and HTTP/2 on them. A client's address is never read.
+//! The node's HTTP servers: the listening sockets, and how they stop.
+//!
+//! A connection first gets a permit from [`admission`]. On the DAP port it is then served by [`fast_path`],
+//! which hands it to [`hyper`] at the first request that is out of the ordinary. The admin and metrics ports
+//! use [`hyper`] alone. Both servers pass DAP requests to [`dap`]. A client's address is never read.
 
 pub(crate) mod admission;
 pub(crate) mod dap;
@@ -17,7 +21,6 @@ use std::{
     time::Instant,
 };
 
-use ::hyper::body::Incoming;
 use futures::FutureExt;
 use http::Request;
 use rustls::server::ResolvesServerCert;
@@ -31,25 +34,31 @@ use self::{
     admission::{Acceptor, ConnectionPermit, ConnectionTable, Next},
     dap::DapEndpoint,
     fast_path::Handover,
-    hyper::{Begun, Handler, RequestBody, Server},
+    hyper::{Handler, RequestBody, Server, TlsHandover},
 };
 use crate::tls;
+
+use ::hyper::body::Incoming;
 
 /// What the kernel queues for a client that does not read. By default it takes up to 4 MB for each.
 const MAX_UNSENT_BYTES: u32 = 32 << 10;
 /// How many newcomers the kernel queues. It takes `net.core.somaxconn` instead if that is less.
 const BACKLOG: u32 = 65_535;
 
+/// A handle on all of a node's ports, with which they are opened and then stopped together.
 #[derive(Clone, Default)]
 pub(crate) struct Servers {
+    /// Set by [`Self::shed`].
     shedding: Arc<AtomicBool>,
+    /// Cancelled by [`Self::drain`].
     draining: CancellationToken,
+    /// The connections' tasks and the fast path's threads, for a drain to wait on.
     connections: TaskTracker,
 }
 
 impl Servers {
-    /// Serves the DAP address. `handler` gets the connections that [`fast_path`] hands over.
-    pub fn listen_for_dap(
+    /// Serves the DAP address with the fast path, and with `hyper` behind it.
+    pub(crate) fn listen_for_dap(
         &self,
         address: SocketAddr,
         certificate: Arc<dyn ResolvesServerCert>,
@@ -69,14 +78,14 @@ impl Servers {
                 servers.spawn(server.clone(), stream, Some((tls, unread)), permit);
             }
         });
-        let setting = fast_path::Setting { endpoint, tls, hand_over, shedding: self.shedding.clone() };
-        let drain = fast_path::start(bind(address)?.into_std()?, table, setting, &self.connections)?;
+        let shared = fast_path::Shared { endpoint, tls, hand_over, shedding: self.shedding.clone() };
+        let drain = fast_path::start(bind(address)?.into_std()?, table, shared, &self.connections)?;
         tokio::spawn(self.draining.clone().cancelled_owned().map(|()| drain()));
         Ok(())
     }
 
     /// Serves the admin or metrics address. `handler` must not wait long for a body.
-    pub fn listen(
+    pub(crate) fn listen(
         &self,
         address: SocketAddr,
         certificate: Option<Arc<dyn ResolvesServerCert>>,
@@ -94,12 +103,12 @@ impl Servers {
 
     /// From now on each connection ends after its next reply, and its client is told so. Idle connections are left
     /// alone, since closing one would race with its next request.
-    pub fn shed(&self) {
+    pub(crate) fn shed(&self) {
         self.shedding.store(true, Relaxed);
     }
 
     /// Stops accepting, and returns once every request under way has been answered.
-    pub async fn drain(&self) {
+    pub(crate) async fn drain(&self) {
         self.shed();
         self.draining.cancel();
         self.connections.close();
@@ -119,14 +128,14 @@ impl Servers {
                     Poll::Pending => Err(ErrorKind::WouldBlock.into()),
                 };
                 match acceptor.next(Instant::now(), accept) {
-                    Next::Nobody => Poll::Pending,
+                    Next::Empty => Poll::Pending,
                     next => Poll::Ready(next),
                 }
             });
             match next.await {
                 Next::Admitted(stream, permit) => self.spawn(server.clone(), stream, None, permit),
                 Next::Later(due) => sleep_until(due.into()).await,
-                Next::Nobody => {}
+                Next::Empty => {}
             }
         }
     }
@@ -135,7 +144,7 @@ impl Servers {
         &self,
         server: Arc<Server<impl Handler>>,
         stream: TcpStream,
-        begun: Option<Begun>,
+        begun: Option<TlsHandover>,
         permit: ConnectionPermit,
     ) {
         let draining = self.draining.child_token();

@@ -5,23 +5,31 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use admin::{
+    authority::{Certificates, PublicKeys, new_key},
+    files::{self, Access, LockedDir},
+};
 use anyhow::{Context, Result, ensure};
 use rcgen::KeyPair;
 use state::{NodeId, control::Member};
 
-use super::unfinished::{Place, Unfinished};
+use super::unfinished::{Resource, Unfinished};
 use crate::config::{CertificateFiles, Config, KeyFile, Listen, declare_disposable};
-use admin::authority::{Certificates, PublicKeys, new_key};
-use admin::files::{self, Access, LockedDir};
 
-/// What a node will be. The addresses in `member` are what others dial, and may differ from `listen`.
+/// The operator's choices for a new node.
 #[derive(Clone, Debug)]
 pub struct NodePlan {
+    /// Its name, its zone, and the addresses that others dial, which may differ from `listen`.
     pub member: Member,
+    /// The local addresses of its ports.
     pub listen: Listen,
+    /// Where its data goes, if not `data` in its folder.
     pub data_dir: Option<PathBuf>,
+    /// Where its keys go, if not `keys` in its folder.
     pub keys_dir: Option<PathBuf>,
+    /// Where its marks go, if not in `/dev/shm`.
     pub mark_dir: Option<PathBuf>,
+    /// A certificate for DAP clients, in place of the one under the cluster's own authority.
     pub public_tls: Option<CertificateFiles>,
     /// The `[settings]` that differ from their defaults.
     pub settings: toml::Table,
@@ -30,9 +38,8 @@ pub struct NodePlan {
 }
 
 impl NodePlan {
-    /// A node at `host` that serves DAP on `port`, then admin, metrics and node traffic on the next three.
-    ///
-    /// Metrics stay on loopback, and so does admin unless `host` is on a private network.
+    /// Checks `plan`, locks the node's folder and generates its keys, all before the cluster hears of the
+    /// node.
     pub fn new(name: &str, host: &str, port: u16) -> Result<Self> {
         ensure!(
             (1..=u16::MAX - 3).contains(&port),
@@ -93,7 +100,7 @@ fn is_private(ip: IpAddr) -> bool {
 }
 
 /// A node that has its keys, and awaits its number and certificates.
-pub(super) struct Unsigned<'a> {
+pub(super) struct PendingNode<'a> {
     plan: &'a NodePlan,
     path: PathBuf,
     pub config: Config,
@@ -106,9 +113,9 @@ pub(super) struct Unsigned<'a> {
     _lock: LockedDir,
 }
 
-impl<'a> Unsigned<'a> {
+impl<'a> PendingNode<'a> {
     /// Finds what is wrong with `plan` before the cluster hears of the node.
-    pub async fn new(dir: &Path, plan: &'a NodePlan) -> Result<Self> {
+    pub(super) async fn new(dir: &Path, plan: &'a NodePlan) -> Result<Self> {
         let name = &plan.member.name;
         ensure!(
             Path::new(name).file_name() == Some(name.as_ref()),
@@ -138,9 +145,12 @@ impl<'a> Unsigned<'a> {
         placed.check_durable()?;
         let Config { data_dir, keys_dir, .. } = placed;
         // A folder that the operator names may be another node's, whose data is lost with its storage key.
-        let keys =
-            plan.keys_dir.is_some().then(|| Unfinished::begin(Place::Keys, &keys_dir, &path)).transpose()?;
-        let data = Some(Unfinished::begin(Place::Data, &data_dir, &path)?);
+        let keys = plan
+            .keys_dir
+            .is_some()
+            .then(|| Unfinished::begin(Resource::Keys, &keys_dir, &path))
+            .transpose()?;
+        let data = Some(Unfinished::begin(Resource::Data, &data_dir, &path)?);
         plan.public_tls.iter().try_for_each(|tls| tls.read().map(drop))?;
         Ok(Self {
             plan,
@@ -154,12 +164,17 @@ impl<'a> Unsigned<'a> {
         })
     }
 
-    pub fn public_keys(&self) -> PublicKeys {
+    pub(super) fn public_keys(&self) -> PublicKeys {
         PublicKeys { node: self.node_key.public_key_pem(), server: self.server_key.public_key_pem() }
     }
 
     /// Writes the keys, and returns a configuration that runs with them.
-    pub fn write_keys(&mut self, id: NodeId, ca_pem: &str, certificates: &Certificates) -> Result<Config> {
+    pub(super) fn write_keys(
+        &mut self,
+        id: NodeId,
+        ca_pem: &str,
+        certificates: &Certificates,
+    ) -> Result<Config> {
         self.config.id = id.0;
         let config = self.config.clone().placed_at(&self.path)?;
         files::create_private_dir(&config.keys_dir)?;
@@ -175,8 +190,9 @@ impl<'a> Unsigned<'a> {
         Ok(config)
     }
 
-    /// The last step, so that a configuration exists only for a node that is whole.
-    pub fn write_config(self) -> Result<PathBuf> {
+    /// Writes `node.toml`. This is the last step, so that a configuration exists only for a node that is
+    /// whole.
+    pub(super) fn write_config(self) -> Result<PathBuf> {
         if self.plan.is_disposable {
             declare_disposable(&self.path)?;
         }

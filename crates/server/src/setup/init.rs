@@ -7,6 +7,13 @@ use std::{
     time::Duration,
 };
 
+use admin::{
+    Profile,
+    authority::{self, CertificateRequest},
+    files::{self, Access, LockedDir},
+    setup::{base_url, new_token},
+};
+use aggregator::token_hash;
 use anyhow::{Context, Result, ensure};
 use dap::{Role, Secret};
 use serde::Serialize;
@@ -17,39 +24,38 @@ use state::{
 
 use super::{
     NodePlan,
-    folder::Unsigned,
-    unfinished::{Place, Unfinished},
+    folder::PendingNode,
+    unfinished::{Resource, Unfinished},
 };
 use crate::{config::Config, env};
-use admin::{
-    Profile,
-    files::{self, Access, LockedDir},
-};
-use admin::{
-    authority::{self, CertificateRequest},
-    setup::{base_url, new_token},
-};
-use aggregator::token_hash;
 
+/// How long each write to the new control group may take.
 const FOUNDING_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What never changes about a cluster.
 #[derive(Clone, Debug)]
 pub struct ClusterPlan {
+    /// Whether it is a Leader or a Helper.
     pub role: Role,
-    /// What tasks name. By default it is the first node's own URL.
+    /// The base URL that its tasks will name. By default it is the first node's own.
     pub url: Option<String>,
+    /// How many Raft groups the report IDs are spread over.
     pub shards: u16,
 }
 
 impl ClusterPlan {
+    /// The number of shards unless the operator chooses another.
     pub const DEFAULT_SHARDS: u16 = 16;
 }
 
+/// A new cluster's URL, and the files that [`init`] wrote for it.
 #[derive(Debug, Serialize)]
 pub struct Founded {
+    /// The base URL that its tasks will name.
     pub url: String,
+    /// The certificate of its authority, for whoever connects to it.
     pub ca: PathBuf,
+    /// The admin profile, which holds the admin token.
     pub profile: PathBuf,
     /// The first node's configuration.
     pub config: PathBuf,
@@ -58,17 +64,19 @@ pub struct Founded {
 /// Makes an operator's authority, admin profile and first node in `dir`. A run that was cut short can be repeated.
 pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<Founded> {
     let dir = std::path::absolute(dir)?;
-    let (ca, profile) = (dir.join("ca.pem"), dir.join("admin.toml"));
+    let ca = dir.join("ca.pem");
+    let profile = dir.join("admin.toml");
     let _lock = LockedDir::new(&dir).await?;
-    let _profile = Unfinished::begin(Place::Profile, &dir, &plan.config_path(&dir))?;
+    let _profile = Unfinished::begin(Resource::Profile, &dir, &plan.config_path(&dir))?;
     ensure!((1..=4096).contains(&cluster.shards), "a cluster has from 1 to 4,096 shards");
     let url = base_url(cluster.url.as_ref().unwrap_or(&plan.member.url))?;
 
-    let mut node = Unsigned::new(&dir, plan).await?;
+    let mut node = PendingNode::new(&dir, plan).await?;
     let authority = authority::generate(cluster.role)?;
     let certificates =
         CertificateRequest::new(&plan.member, &url, &node.public_keys())?.sign(&authority, NodeId(1))?;
-    let (ca_pem, token) = (authority.cert_pem.clone(), new_token());
+    let ca_pem = authority.cert_pem.clone();
+    let token = new_token();
     let config = node.write_keys(NodeId(1), &ca_pem, &certificates)?;
     let secret = Secret::new(rand::random::<[u8; 32]>());
     let command = Found {
@@ -84,6 +92,7 @@ pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<
     Ok(Founded { url, ca, profile, config: node.write_config()? })
 }
 
+/// Runs a Raft host just long enough to create the control group and commit its first entries.
 async fn found_control(config: &Config, command: &Found) -> Result<()> {
     let host = multiraft::Host::start(config.cluster()?, Arc::new(env::Machines)).await?;
     let outcome = async {

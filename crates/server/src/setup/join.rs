@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 use admin::{Admin, api, setup::Invitation};
 use anyhow::{Context, Result};
 
-use super::{NodePlan, folder::Unsigned};
+use super::{NodePlan, folder::PendingNode};
 
 /// Joins a node to the cluster, makes its folder in `dir`, and returns the path of its configuration.
 pub async fn join(dir: &Path, Invitation(profile): &Invitation, plan: &NodePlan) -> Result<PathBuf> {
-    let mut node = Unsigned::new(dir, plan).await?;
+    let mut node = PendingNode::new(dir, plan).await?;
     // A join writes no data, so a repeat of it must never delete any.
     drop(node.data.take());
     let call = api::Join { member: plan.member.clone(), keys: node.public_keys() };

@@ -1,4 +1,4 @@
-//! Making a node's folder, by founding a cluster with [`init`] or by [`join`]ing one.
+//! Making a node's folder, by founding a cluster with [`init()`] or by joining one with [`join()`].
 
 mod folder;
 mod init;

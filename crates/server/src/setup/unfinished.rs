@@ -1,8 +1,8 @@
 //! Undoing an `init` or a `join` that failed or was killed, so that it can be run again.
 //!
-//! A node is whole once its `node.toml` exists, which is written last. Until then, each place that the set-up writes to
+//! A node is whole once its `node.toml` exists, which is written last. Until then, each resource that the set-up writes to
 //! holds a marker: a symbolic link to that `node.toml`. A link is made in one step and never replaces another, so only
-//! one set-up at a time gets a place. A link that leads nowhere shows that what lies beside it is from a node that never
+//! one set-up at a time gets a resource. A link that leads nowhere shows that what lies beside it is from a node that never
 //! ran, and only then is anything deleted.
 
 use std::{
@@ -11,14 +11,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use admin::files::{self, NewDirs};
 use anyhow::{Context, Result, ensure};
 
 use crate::config::KeyFile;
-use admin::files::{self, NewDirs};
 
-/// A place that a new node needs for itself.
+/// A set of files that a new node needs for itself.
 #[derive(Clone, Copy)]
-pub(super) enum Place {
+pub(super) enum Resource {
     /// Everything in the data directory.
     Data,
     /// The key files in a folder that the operator named.
@@ -27,7 +27,7 @@ pub(super) enum Place {
     Profile,
 }
 
-impl Place {
+impl Resource {
     fn marker(self) -> &'static str {
         match self {
             Self::Data => "unfinished-data",
@@ -63,19 +63,19 @@ impl Place {
     }
 }
 
-/// One set-up's hold on a place. Dropping it empties the place again, unless the node is whole by then.
+/// One set-up's hold on a resource. Dropping it empties the resource again, unless the node is whole by then.
 pub(super) struct Unfinished {
-    place: Place,
+    resource: Resource,
     folder: PathBuf,
     config: PathBuf,
     _new: NewDirs,
 }
 
 impl Unfinished {
-    /// Takes a place that is empty, or that a killed set-up of the same node left. `config` is the node's absolute
+    /// Takes a resource that is empty, or that a killed set-up of the same node left. `config` is the node's absolute
     /// `node.toml`, and the caller holds a lock that keeps out other set-ups of that node.
-    pub fn begin(place: Place, folder: &Path, config: &Path) -> Result<Self> {
-        let marker = folder.join(place.marker());
+    pub(super) fn begin(resource: Resource, folder: &Path, config: &Path) -> Result<Self> {
+        let marker = folder.join(resource.marker());
         if let Ok(owner) = fs::read_link(&marker) {
             ensure!(
                 owner == config || owner.exists(),
@@ -84,15 +84,20 @@ impl Unfinished {
                 owner.display(),
                 marker.display()
             );
-            drop(Self { place, folder: folder.into(), config: owner, _new: NewDirs::on_the_way_to(folder) });
+            drop(Self {
+                resource,
+                folder: folder.into(),
+                config: owner,
+                _new: NewDirs::on_the_way_to(folder),
+            });
         }
-        if let Some(found) = place.contents(folder).first() {
-            anyhow::bail!(place.refusal(folder, found));
+        if let Some(found) = resource.contents(folder).first() {
+            anyhow::bail!(resource.refusal(folder, found));
         }
         let new = NewDirs::on_the_way_to(folder);
         files::create_private_dir(folder)?;
         symlink(config, &marker).with_context(|| format!("cannot create {}", marker.display()))?;
-        Ok(Self { place, folder: folder.into(), config: config.into(), _new: new })
+        Ok(Self { resource, folder: folder.into(), config: config.into(), _new: new })
     }
 }
 
@@ -101,8 +106,8 @@ impl Drop for Unfinished {
         let remove = |path: &PathBuf| fs::remove_file(path).or_else(|_| fs::remove_dir_all(path)).is_ok();
         // Any doubt about the configuration counts as a whole node.
         let is_whole = self.config.try_exists().unwrap_or(true);
-        if is_whole || self.place.contents(&self.folder).iter().all(remove) {
-            _ = fs::remove_file(self.folder.join(self.place.marker()));
+        if is_whole || self.resource.contents(&self.folder).iter().all(remove) {
+            _ = fs::remove_file(self.folder.join(self.resource.marker()));
         }
     }
 }

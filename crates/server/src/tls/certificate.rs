@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use admin::files;
 use anyhow::{Context, Result, ensure};
 use arc_swap::ArcSwap;
 use rustls::{
@@ -15,18 +16,20 @@ use rustls::{
 };
 use serde::{Deserialize, Serialize};
 
-use admin::files;
-
+/// How often the files are read again.
 const CHECK_EVERY: Duration = Duration::from_secs(5);
 
 /// A certificate chain and its key, in PEM.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CertificateFiles {
+    /// The chain, with the server's own certificate first.
     pub certificate: PathBuf,
+    /// The private key of that first certificate.
     pub key: PathBuf,
 }
 
+/// The last good certificate, which every handshake is given.
 #[derive(Debug)]
 struct Current(ArcSwap<CertifiedKey>);
 
@@ -37,6 +40,7 @@ impl ResolvesServerCert for Current {
 }
 
 impl CertificateFiles {
+    /// Reads the files, and starts a thread that reads them again for as long as the result is in use.
     pub(crate) fn watch(self) -> Result<Arc<dyn ResolvesServerCert>> {
         let current = Arc::new(Current(ArcSwap::from_pointee(self.read()?)));
         let weak = Arc::downgrade(&current);
@@ -63,8 +67,10 @@ impl CertificateFiles {
         }
     }
 
+    /// Reads both files, and checks that the key belongs to the certificate.
     pub(crate) fn read(&self) -> Result<CertifiedKey> {
-        let (certificate, key) = (self.certificate.display(), self.key.display());
+        let certificate = self.certificate.display();
+        let key = self.key.display();
         let chain: Vec<_> = CertificateDer::pem_slice_iter(files::read_text(&self.certificate)?.as_bytes())
             .collect::<Result<_, _>>()
             .with_context(|| format!("{certificate} is not PEM"))?;

@@ -7,7 +7,7 @@ use rustls::{ContentType, HandshakeType, NamedGroup};
 const KEY_SHARE_EXTENSION: u16 = 51;
 
 /// The hybrid share's X25519 half, or else the plain share. `start` is what has arrived of the connection.
-pub fn x25519_share(start: &[u8]) -> Option<[u8; 32]> {
+pub(crate) fn x25519_share(start: &[u8]) -> Option<[u8; 32]> {
     let mut shares = key_shares(start)?;
     let mut plain = None;
     while let Some((group, share)) = shares.entry() {
@@ -22,16 +22,20 @@ pub fn x25519_share(start: &[u8]) -> Option<[u8; 32]> {
 
 fn key_shares(start: &[u8]) -> Option<Fields<'_>> {
     let mut fields = Fields(start);
-    let (record, message) = (fields.take(5)?, fields.take(4)?);
+    let record = fields.take(5)?;
+    let message = fields.take(4)?;
     if (record[0].into(), message[0].into()) != (ContentType::Handshake, HandshakeType::ClientHello) {
         return None;
     }
     let _version_and_random = fields.take(2 + 32)?;
-    let (_session, _suites, _compression) = (fields.vector(1)?, fields.vector(2)?, fields.vector(1)?);
+    let _session = fields.vector(1)?;
+    let _suites = fields.vector(2)?;
+    let _compression = fields.vector(1)?;
     let _extensions_length = fields.take(2)?;
     std::iter::from_fn(|| fields.entry()).find(|(kind, _)| *kind == KEY_SHARE_EXTENSION)?.1.vector(2)
 }
 
+/// A cursor over fields in TLS's encoding.
 struct Fields<'a>(&'a [u8]);
 
 impl<'a> Fields<'a> {

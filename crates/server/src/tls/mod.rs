@@ -3,7 +3,6 @@
 //! A browser makes a full handshake for each upload, and that costs more than everything else that is done
 //! with its report. X25519 is half of a handshake, so handshakes that arrive together share that work.
 
-mod batch;
 mod certificate;
 mod hello;
 mod key_exchange;
@@ -23,16 +22,19 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-pub use self::certificate::CertificateFiles;
 use self::key_exchange::{X25519, X25519Mlkem768};
+
+pub use self::certificate::CertificateFiles;
 pub(crate) use self::{
-    batch::{Agreement, agree},
     hello::x25519_share,
     key_exchange::with_agreement,
+    key_exchange::{Agreement, agree},
 };
 
+/// How long a client has to complete its handshake.
 pub(crate) const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
 
+/// The TLS configuration of the DAP and admin ports.
 pub(crate) fn server_config(certificate: Arc<dyn ResolvesServerCert>) -> Arc<ServerConfig> {
     let mut config = ServerConfig::builder_with_provider(provider().into())
         .with_safe_default_protocol_versions()

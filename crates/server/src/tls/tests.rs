@@ -195,7 +195,7 @@ fn no_key_is_used_twice_and_a_bad_peer_spoils_no_other() {
         let clients = Vec::from_iter((0..count).map(|_| kx_group::X25519.start().unwrap()));
         let mut peers = Vec::from_iter(clients.iter().map(|client| client.pub_key().try_into().unwrap()));
         peers.extend((count > 1).then_some([0; 32]));
-        let mut agreements = batch::agree(&peers).into_iter();
+        let mut agreements = key_exchange::agree(&peers).into_iter();
         for client in clients {
             let agreement = agreements.next().unwrap().unwrap();
             assert_eq!(client.complete(&agreement.public).unwrap().secret_bytes(), *agreement.secret);

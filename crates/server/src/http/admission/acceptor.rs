@@ -1,4 +1,4 @@
-//! Takes connections from a listening socket as fast as its port has places for them.
+//! Takes connections from a listening socket as fast as its port has slots for them.
 
 use std::{
     io::{self, ErrorKind},
@@ -10,19 +10,19 @@ use rustix::io::Errno;
 
 use super::{ConnectionPermit, ConnectionTable, MAX_IDLE_PATIENCE, Shortage};
 
-/// When no place has come free for this long, every connection is in use. Newcomers are then closed, so that
+/// When no slot has come free for this long, every connection is in use. Newcomers are then closed, so that
 /// their clients can try another node.
 const TURN_AWAY_AFTER: Duration = MAX_IDLE_PATIENCE.saturating_add(Duration::from_secs(2));
-/// A queue that places do come free for, but not fast enough to empty it in this long, raises the alarm. The
+/// A queue that slots do come free for, but not fast enough to empty it in this long, raises the alarm. The
 /// kernel drops the clients that overflow it, unseen.
 const LONG_QUEUE: Duration = Duration::from_secs(10);
-/// How soon a newcomer without a place is tried again. Most evictions take effect within it.
+/// How soon a newcomer without a slot is tried again. Most evictions take effect within it.
 const RETRY_GAP: Duration = Duration::from_millis(2);
 
 /// The head of a port's queue of newcomers. The rest of the queue is the kernel's.
 pub(crate) struct Acceptor<S> {
     table: Arc<ConnectionTable>,
-    /// A newcomer that has been accepted, and has no place yet.
+    /// A newcomer that has been accepted, and has no slot yet.
     first: Option<S>,
     /// When the queue first had to wait, since it was last empty.
     queued_since: Option<Instant>,
@@ -32,26 +32,28 @@ pub(crate) struct Acceptor<S> {
 
 /// What an [`Acceptor`] has for its caller.
 pub(crate) enum Next<S> {
+    /// A new connection, which has its slot.
     Admitted(S, ConnectionPermit),
-    /// Ask again when the socket is ready.
-    Nobody,
+    /// No client is waiting. Ask again when the socket is ready.
+    Empty,
     /// Ask again at this time.
     Later(Instant),
 }
 
 impl<S> Acceptor<S> {
     /// An acceptor for the port that has this table.
-    pub fn new(table: Arc<ConnectionTable>) -> Self {
+    pub(crate) fn new(table: Arc<ConnectionTable>) -> Self {
         Self { table, first: None, queued_since: None, stuck_since: None }
     }
 
     /// Admits the next newcomer. `accept` takes one from the socket without blocking.
-    pub fn next(&mut self, now: Instant, mut accept: impl FnMut() -> io::Result<S>) -> Next<S> {
+    pub(crate) fn next(&mut self, now: Instant, mut accept: impl FnMut() -> io::Result<S>) -> Next<S> {
         let stream = match self.first.take().map_or_else(&mut accept, Ok) {
             Ok(stream) => stream,
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                (self.queued_since, self.stuck_since) = (None, None);
-                return Next::Nobody;
+                self.queued_since = None;
+                self.stuck_since = None;
+                return Next::Empty;
             }
             Err(error) => {
                 self.recover_from(&error, now);
@@ -76,8 +78,9 @@ impl<S> Acceptor<S> {
         Next::Later(now + RETRY_GAP)
     }
 
-    /// If the rest of the node has used more files than were kept back for it, an eighth of the clients make way.
-    /// Other errors concern one newcomer, or pass by themselves.
+    /// Handles a failed `accept`. If the process is out of files, because the rest of the node has used more
+    /// than were reserved for it, an eighth of the clients are evicted. Other errors concern one newcomer, or
+    /// pass by themselves.
     fn recover_from(&self, error: &io::Error, now: Instant) {
         if matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE)) {
             self.table.note_shortage(Shortage::Files, now);

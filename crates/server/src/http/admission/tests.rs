@@ -1,12 +1,17 @@
 use std::{collections::VecDeque, io::ErrorKind};
 
-use super::*;
 use aggregator::Settings;
+
+use super::*;
 
 const MB: usize = 1 << 20;
 
 pub(crate) fn table(connections: usize, bytes: usize) -> Arc<ConnectionTable> {
-    ConnectionTable::new("dap", PortLimits { connections, bytes, cause: String::new() }, &Metrics::default())
+    ConnectionTable::new(
+        "dap",
+        PortLimits { connections, bytes, cause: String::new() },
+        &ConnectionMetrics::register(&Default::default()),
+    )
 }
 
 fn ms(count: u64) -> Duration {
@@ -31,7 +36,7 @@ fn eviction_order(start: Instant, waits: &[Option<Wait>], now: Instant) -> Vec<u
     let (mut permits, mut order) = (Vec::from_iter(waits.iter().map(open)), Vec::new());
     for scan in 0..waits.len() as u32 {
         let now = now + SCAN_GAP * scan;
-        assert_eq!(table.admit(now).err(), Some(Shortage::Places));
+        assert_eq!(table.admit(now).err(), Some(Shortage::Slots));
         for (index, permit) in permits.iter_mut().enumerate() {
             if permit.take_if(|permit| permit.is_evicted()).is_some() {
                 order.push(index);
@@ -103,16 +108,16 @@ fn newcomers_queue_for_a_place_and_are_turned_away_only_when_none_comes_free() {
     let mut queue = VecDeque::from(["first", "second", "third"]);
     let mut next =
         |after| acceptor.next(start + ms(after), || queue.pop_front().ok_or(ErrorKind::WouldBlock.into()));
-    let Next::Admitted("first", permit) = next(0) else { panic!("there was a place") };
+    let Next::Admitted("first", permit) = next(0) else { panic!("there was a slot") };
     assert!(matches!(next(0), Next::Later(_)));
     drop(permit);
     let Next::Admitted("second", permit) = next(1000) else { panic!("the queue lost its order") };
     permit.update(None, CONNECTION_BYTES, start);
     assert!(matches!([next(1000), next(5000)], [Next::Later(_), Next::Later(_)]));
     assert_eq!((table.turned_away.get(), *table.last_shortage.lock()), (0, None));
-    assert!(matches!([next(7000), next(7000)], [Next::Later(_), Next::Nobody]));
+    assert!(matches!([next(7000), next(7000)], [Next::Later(_), Next::Empty]));
     assert_eq!(table.turned_away.get(), 1);
-    assert_eq!(*table.last_shortage.lock(), Some((start + ms(7000), Shortage::Places)));
+    assert_eq!(*table.last_shortage.lock(), Some((start + ms(7000), Shortage::Slots)));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! One connection's progress through its requests, of which one at most is unanswered.
+//! The state machine of one fast-path connection. It has at most one unanswered request at a time.
 
 use std::{
     io,
@@ -9,26 +9,30 @@ use mio::{Interest, Registry, Token};
 
 use super::{
     head::{self, Head, Parsed},
-    reply::Encoder,
+    reply::ReplyEncoder,
     session::Session,
 };
-use crate::http::dap::{
-    Reply,
-    min_rate::{MAX_TIME, time_bought},
-};
 use crate::{
-    http::admission::{CONNECTION_BYTES, ConnectionPermit, MAX_IDLE, Usage, Wait},
+    http::{
+        admission::{CONNECTION_BYTES, ConnectionPermit, MAX_IDLE, Usage, Wait},
+        dap::{
+            Reply,
+            min_rate::{MAX_TIME, time_bought},
+        },
+    },
     tls::HANDSHAKE_WITHIN,
 };
 
-/// A slower body passes to `hyper`, which can refuse a request before its body ends. That takes ten times the
-/// memory, so on a crowded port the body stays here.
+/// How long a body may take on the fast path. A slower one is handed to `hyper`, which can refuse a request
+/// before its body ends. But that takes ten times the memory, so on a crowded port the body stays here.
 const BODY_WITHIN: Duration = Duration::from_secs(1);
-/// [`CONNECTION_BYTES`] covers a handshake and request of this size. A longer one may be in two buffers.
+/// The bytes of handshake and request that [`CONNECTION_BYTES`] covers. Any more are charged twice, since
+/// they may be in two buffers.
 const USUAL_READ_BYTES: usize = 4 << 10;
 /// This much of a handshake and request is read however little memory is left.
 const UNPAUSED_BYTES: usize = 6 << 10;
 
+/// One client's connection, and how far its current request has got.
 pub(super) struct Connection {
     pub session: Session,
     pub permit: ConnectionPermit,
@@ -46,12 +50,15 @@ pub(super) struct Connection {
     /// The most memory that it has needed, since buffers are slow to shrink.
     bytes: usize,
     usage: Usage,
+    /// The connection closes once the current reply has been sent.
     is_last: bool,
     watches_writes: bool,
 }
 
+/// What a connection needs next.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Awaits {
+    /// The start of the TLS handshake.
     Hello,
     /// The rest of the handshake, and the start of the first head.
     FirstHead,
@@ -59,20 +66,23 @@ pub(super) enum Awaits {
     Nothing,
     /// The rest of a head, or room for the last reply.
     Head,
+    /// The rest of a body whose head has been parsed.
     Body,
-    /// The node owes a reply, and has the connection's key. So nothing is read, and nothing closes it.
+    /// The node's reply, which will name the connection by its key. So until it comes the connection is
+    /// neither read nor closed.
     Reply,
 }
 
+/// What the worker must do with a connection.
 pub(super) enum Step {
     Wait,
     Close,
-    /// To `hyper`, for good.
+    /// Give it to `hyper`, for good.
     HandOver,
 }
 
 impl Connection {
-    pub fn new(session: Session, permit: ConnectionPermit, now: Instant) -> Self {
+    pub(super) fn new(session: Session, permit: ConnectionPermit, now: Instant) -> Self {
         Self {
             session,
             permit,
@@ -90,7 +100,7 @@ impl Connection {
     }
 
     /// Tells the port's table where the connection stands after [`Self::advance`].
-    pub fn update_permit(&mut self, now: Instant) {
+    pub(super) fn update_permit(&mut self, now: Instant) {
         let read_bytes = self.session.read_bytes();
         let has_begun = match self.awaits {
             Awaits::FirstHead => !self.unread.is_empty(),
@@ -98,7 +108,9 @@ impl Connection {
             _ => false,
         };
         if has_begun {
-            (self.awaits, self.since, self.paid_until) = (Awaits::Head, now, now);
+            self.awaits = Awaits::Head;
+            self.since = now;
+            self.paid_until = now;
         }
         let needed = CONNECTION_BYTES + 2 * read_bytes.saturating_sub(USUAL_READ_BYTES);
         self.bytes = self.bytes.max(needed);
@@ -116,7 +128,7 @@ impl Connection {
 
     /// Reads as far as the end of the next request, which it appends to `buffer` and shows to `take`.
     /// `take` gets the head and the body, and returns false if `hyper` should have the request instead.
-    pub fn advance(
+    pub(super) fn advance(
         &mut self,
         buffer: &mut Vec<u8>,
         now: Instant,
@@ -130,7 +142,8 @@ impl Connection {
         }
         if self.awaits == Awaits::Head && self.session.read_bytes() == 0 && self.unread.is_empty() {
             // It was only the last reply that was under way.
-            (self.awaits, self.since) = (Awaits::Nothing, now);
+            self.awaits = Awaits::Nothing;
+            self.since = now;
         }
         let start = buffer.len();
         buffer.extend(std::mem::take(&mut self.unread));
@@ -143,7 +156,8 @@ impl Connection {
         step
     }
 
-    /// Also returns the length of the request, if one was taken.
+    /// Reads and parses until a request is whole or the socket is empty. Also returns the length of the
+    /// request, if one was taken.
     fn find_request(
         &mut self,
         buffer: &mut Vec<u8>,
@@ -156,7 +170,8 @@ impl Connection {
                 Parsed::Partial => {}
                 Parsed::Plain(head) => match buffer[start + head.len..].get(..head.body_len) {
                     Some(body) if take(&head, body) => {
-                        (self.awaits, self.is_last) = (Awaits::Reply, head.asks_to_close);
+                        self.awaits = Awaits::Reply;
+                        self.is_last = head.asks_to_close;
                         return Ok((Step::Wait, head.len + head.body_len));
                     }
                     Some(_) => return Ok((Step::HandOver, 0)),
@@ -177,22 +192,25 @@ impl Connection {
     }
 
     /// Queues the reply that the node owes.
-    pub fn reply(
+    pub(super) fn reply(
         &mut self,
         reply: &Reply,
-        encoder: &mut Encoder,
+        encoder: &mut ReplyEncoder,
         now: Instant,
         is_last: bool,
     ) -> io::Result<()> {
-        (self.awaits, self.since) = (Awaits::Nothing, now);
-        (self.paid_until, self.credited_bytes) = (now, 0);
+        self.awaits = Awaits::Nothing;
+        self.since = now;
+        self.paid_until = now;
+        self.credited_bytes = 0;
         self.usage.note_reply(reply.status());
         self.is_last |= is_last;
         self.session.send(encoder.encode(reply, self.is_last), self.is_last)
     }
 
-    /// Sockets nearly always take a whole reply, so only one that has not is watched for room.
-    pub fn watch_writes_if_full(&mut self, registry: &Registry, key: usize) -> io::Result<()> {
+    /// Asks to be told when the socket is writable, if a reply is left unsent. Sockets nearly always take a
+    /// whole reply, so the others are never watched for that.
+    pub(super) fn watch_writes_if_full(&mut self, registry: &Registry, key: usize) -> io::Result<()> {
         if self.session.has_unsent() && !std::mem::replace(&mut self.watches_writes, true) {
             registry.reregister(
                 self.session.stream(),
@@ -203,8 +221,9 @@ impl Connection {
         Ok(())
     }
 
-    /// What time alone does to the connection. One that is new has a moment to upload, even in a drain.
-    pub fn check_time(&self, now: Instant, is_draining: bool) -> Step {
+    /// Applies the time limit for what the connection awaits. Even in a drain, a new connection has a moment
+    /// to upload.
+    pub(super) fn check_time(&self, now: Instant, is_draining: bool) -> Step {
         let (limit, past_it) = match self.awaits {
             Awaits::Reply => return Step::Wait,
             Awaits::Body if self.permit.table().has_spare_memory() => (BODY_WITHIN, Step::HandOver),

@@ -4,29 +4,38 @@ use std::mem::MaybeUninit;
 
 use http::Method;
 
+/// The longest head that the fast path takes.
 const MAX_HEAD_BYTES: usize = 4 << 10;
+/// The longest body that it takes.
 const MAX_BODY_BYTES: usize = 16 << 10;
+/// The most headers that it takes.
 const MAX_HEADERS: usize = 32;
 
-pub enum Parsed<'a> {
+/// What the start of a request turns out to be.
+pub(super) enum Parsed<'a> {
+    /// More bytes are needed to tell.
     Partial,
+    /// A request that the fast path serves.
     Plain(Head<'a>),
+    /// Anything else, valid or not, which is left to `hyper`.
     Other,
 }
 
-/// A public resource is judged by no other header than these.
+/// The parts of a head on which the reply for a public resource depends.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Head<'a> {
+pub(super) struct Head<'a> {
     pub method: Method,
     pub target: &'a str,
     pub content_type: Option<&'a [u8]>,
     pub has_origin: bool,
     pub asks_to_close: bool,
+    /// The length of the head itself.
     pub len: usize,
     pub body_len: usize,
 }
 
-pub fn parse(bytes: &[u8]) -> Parsed<'_> {
+/// Parses the head at the start of `bytes`.
+pub(super) fn parse(bytes: &[u8]) -> Parsed<'_> {
     if bytes.is_empty() {
         return Parsed::Partial;
     }
@@ -51,7 +60,9 @@ fn plain_head<'a>(parsed: &httparse::Request<'_, 'a>, len: usize) -> Option<Head
         ("GET", 1, "hpke_config") => (Method::GET, Some(0)),
         _ => return None,
     };
-    let (mut content_type, mut has_origin, mut asks_to_close) = (None, false, false);
+    let mut content_type = None;
+    let mut has_origin = false;
+    let mut asks_to_close = false;
     for &httparse::Header { name, value } in &*parsed.headers {
         let is = |other: &str| name.eq_ignore_ascii_case(other);
         if is("content-length") {

@@ -9,19 +9,21 @@ use http::StatusCode;
 
 use crate::http::dap::Reply;
 
+/// A reusable buffer for encoding replies, with the `Date` header already formatted.
 #[derive(Default)]
-pub(super) struct Encoder {
+pub(super) struct ReplyEncoder {
     date: String,
     out: Vec<u8>,
 }
 
-impl Encoder {
-    pub fn set_date(&mut self, now: SystemTime) {
+impl ReplyEncoder {
+    pub(super) fn set_date(&mut self, now: SystemTime) {
         self.date = httpdate::fmt_http_date(now.max(UNIX_EPOCH));
     }
 
-    pub fn encode(&mut self, reply: &Reply, is_last: bool) -> &[u8] {
-        let (out, status) = (&mut self.out, reply.status());
+    pub(super) fn encode(&mut self, reply: &Reply, is_last: bool) -> &[u8] {
+        let out = &mut self.out;
+        let status = reply.status();
         out.clear();
         let reason = status.canonical_reason().unwrap_or_default();
         for part in ["HTTP/1.1 ", status.as_str(), " ", reason, "\r\ndate: ", &self.date, "\r\n"] {

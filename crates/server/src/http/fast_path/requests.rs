@@ -1,7 +1,11 @@
-//! Takes a turn's requests to the node, and brings the replies back.
+//! Passes a poll cycle's requests to the DAP endpoint, and sends the replies back to the worker's inbox.
+//!
+//! Uploads that are plainly valid are collected and submitted together. Every other request goes to the
+//! endpoint's general handler, in a task of its own, so no rule for refusing one is repeated here.
 
 use std::{ops::Range, sync::Arc};
 
+use aggregator::MetadataCache;
 use bytes::Bytes;
 use dap::Time;
 use http::{
@@ -10,33 +14,34 @@ use http::{
 };
 use http_body_util::Full;
 
-use super::{Inbox, Message, head::Head};
-use crate::http::dap::{DapEndpoint, LoneReport, Reply, uploads_of};
-use aggregator::MetadataCache;
+use super::{
+    head::Head,
+    inbox::{Inbox, Message},
+};
+use crate::http::dap::{DapEndpoint, LoneReport, uploads_of};
 
-/// Replies, each for the connection with that key.
-pub(super) type Answers = Vec<(usize, Reply)>;
-
+/// One worker's requests in the current cycle.
 pub(super) struct Requests {
     endpoint: Arc<DapEndpoint>,
     inbox: Arc<Inbox>,
-    /// As of the start of the turn.
+    /// As of the start of the cycle.
     metadata_and_time: Option<(Arc<MetadataCache>, Time)>,
-    /// Each report that the turn has admitted, with its connection and its place in the turn's buffer.
+    /// Each report that the cycle has admitted, with its connection and its place in the cycle's buffer.
     admitted: Vec<(usize, LoneReport, Range<usize>)>,
 }
 
 impl Requests {
-    pub fn new(endpoint: Arc<DapEndpoint>, inbox: Arc<Inbox>) -> Self {
+    pub(super) fn new(endpoint: Arc<DapEndpoint>, inbox: Arc<Inbox>) -> Self {
         Self { endpoint, inbox, metadata_and_time: None, admitted: Vec::new() }
     }
 
-    pub fn begin_turn(&mut self) {
+    pub(super) fn begin_cycle(&mut self) {
         self.metadata_and_time = self.endpoint.node.metadata_and_time().ok();
     }
 
-    /// Promises connection `key` a reply, unless it returns false. The request starts at `start` in the buffer.
-    pub fn take(&mut self, key: usize, start: usize, head: &Head<'_>, body: &[u8]) -> bool {
+    /// Takes a request from connection `key`, which will get a reply unless this returns false. The request
+    /// starts at `start` in the cycle's buffer.
+    pub(super) fn take(&mut self, key: usize, start: usize, head: &Head<'_>, body: &[u8]) -> bool {
         let Head { method, target, content_type, has_origin, len, .. } = head;
         if let Some(((cache, now), media)) = self.metadata_and_time.as_ref().zip(*content_type)
             && let Some(report) = LoneReport::admit(cache, *now, method, target, media, *has_origin, body)
@@ -52,20 +57,22 @@ impl Requests {
             request = request.header(ORIGIN, HeaderValue::from_static("null"));
         }
         let Ok(request) = request.body(Full::new(Bytes::copy_from_slice(body))) else { return false };
-        let (endpoint, inbox) = (self.endpoint.clone(), self.inbox.clone());
+        let endpoint = self.endpoint.clone();
+        let inbox = self.inbox.clone();
         tokio::spawn(
-            async move { inbox.send(Message::Answered(vec![(key, endpoint.handle(request).await)])) },
+            async move { inbox.send(Message::Replied(vec![(key, endpoint.handle(request).await)])) },
         );
         true
     }
 
     /// Puts the admitted reports in an entry, and empties `buffer`.
-    pub fn submit(&mut self, buffer: &mut Vec<u8>) {
+    pub(super) fn submit(&mut self, buffer: &mut Vec<u8>) {
         if self.admitted.is_empty() {
             return buffer.clear();
         }
-        let (admitted, endpoint, inbox) =
-            (std::mem::take(&mut self.admitted), self.endpoint.clone(), self.inbox.clone());
+        let admitted = std::mem::take(&mut self.admitted);
+        let endpoint = self.endpoint.clone();
+        let inbox = self.inbox.clone();
         let bytes = Bytes::copy_from_slice(buffer);
         buffer.clear();
         let reports = admitted.iter().map(|(_, report, range)| (report.queue(), &bytes[range.clone()]));
@@ -74,7 +81,7 @@ impl Requests {
             let applied = write.applied().await;
             let answers =
                 admitted.into_iter().map(|(key, report, _)| (key, report.reply(&endpoint.node, applied)));
-            inbox.send(Message::Answered(answers.collect()));
+            inbox.send(Message::Replied(answers.collect()));
         });
     }
 }

@@ -7,20 +7,21 @@ use rustls::ServerConnection;
 
 use crate::tls::{self, Agreement};
 
-/// Several times what any plain request takes. Padding and key updates can spread one over any number of bytes,
-/// and the thread's other connections wait while it reads.
+/// The most that is read for one request, which is several times what any plain one takes. Padding and key
+/// updates could spread a request over any number of bytes, while the worker's other connections wait.
 const MAX_READ_BYTES: usize = 64 << 10;
 
+/// A socket, and the TLS state on top of it.
 pub(super) struct Session {
     socket: Socket,
     tls: ServerConnection,
     /// Whether bytes have been read that `tls` has not yet looked at.
     has_records: bool,
-    /// Since the last reply.
+    /// The bytes read since the last reply.
     read_bytes: usize,
 }
 
-/// The kernel tells of new bytes only once, so this remembers whether any may be left.
+/// A socket with its readiness. Events are edge-triggered, so this remembers whether any bytes may be left.
 struct Socket {
     stream: TcpStream,
     is_readable: bool,
@@ -29,7 +30,7 @@ struct Socket {
 }
 
 impl Session {
-    pub fn new(stream: TcpStream, tls: ServerConnection) -> Self {
+    pub(super) fn new(stream: TcpStream, tls: ServerConnection) -> Self {
         Self {
             socket: Socket { stream, is_readable: true, is_ending: false },
             tls,
@@ -38,47 +39,49 @@ impl Session {
         }
     }
 
-    pub fn stream(&mut self) -> &mut TcpStream {
+    pub(super) fn stream(&mut self) -> &mut TcpStream {
         &mut self.socket.stream
     }
 
-    pub fn into_parts(self) -> (TcpStream, ServerConnection) {
+    pub(super) fn into_parts(self) -> (TcpStream, ServerConnection) {
         (self.socket.stream, self.tls)
     }
 
-    pub fn is_handshaking(&self) -> bool {
+    pub(super) fn is_handshaking(&self) -> bool {
         self.tls.is_handshaking()
     }
 
     /// How many bytes have been read since the last reply.
-    pub fn read_bytes(&self) -> usize {
+    pub(super) fn read_bytes(&self) -> usize {
         self.read_bytes
     }
 
     /// Makes the next read ask the kernel, though no event has told of new bytes.
-    pub fn assume_readable(&mut self) {
+    pub(super) fn assume_readable(&mut self) {
         self.socket.is_readable = true;
     }
 
     /// Whether [`Self::receive`] reads no more of this request.
-    pub fn has_read_too_much(&self) -> bool {
+    pub(super) fn has_read_too_much(&self) -> bool {
         self.read_bytes > MAX_READ_BYTES
     }
 
-    pub fn note(&mut self, event: &Event) {
+    /// Records the readiness that an event reports.
+    pub(super) fn note(&mut self, event: &Event) {
         self.socket.is_ending |= event.is_read_closed() || event.is_error();
         self.socket.is_readable |= event.is_readable() || self.socket.is_ending;
     }
 
     /// Reads once, and shows the bytes to `see`. Returns false if there were none.
-    pub fn read(&mut self, see: impl FnMut(&[u8])) -> io::Result<bool> {
+    pub(super) fn read(&mut self, see: impl FnMut(&[u8])) -> io::Result<bool> {
         if !self.socket.is_readable {
             return Ok(false);
         }
         match self.tls.read_tls(&mut Seen(&mut self.socket, see)) {
             Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
             Ok(len) => {
-                (self.has_records, self.read_bytes) = (true, self.read_bytes + len);
+                self.has_records = true;
+                self.read_bytes += len;
                 Ok(true)
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(false),
@@ -87,7 +90,7 @@ impl Session {
     }
 
     /// Acts on what has been read. A ClientHello among it may use `agreement`.
-    pub fn process(&mut self, agreement: Option<Agreement>) -> io::Result<()> {
+    pub(super) fn process(&mut self, agreement: Option<Agreement>) -> io::Result<()> {
         if std::mem::take(&mut self.has_records)
             && let Err(error) = tls::with_agreement(agreement, || self.tls.process_new_packets())
         {
@@ -100,7 +103,7 @@ impl Session {
 
     /// Appends a record's plaintext to `out`, reading if need be. Returns false if none has arrived.
     /// `may_read` is asked before each read, with the bytes read since the last reply.
-    pub fn receive(
+    pub(super) fn receive(
         &mut self,
         out: &mut Vec<u8>,
         mut may_read: impl FnMut(usize) -> bool,
@@ -131,7 +134,7 @@ impl Session {
     }
 
     /// Queues `plaintext` for the next flush.
-    pub fn send(&mut self, plaintext: &[u8], is_last: bool) -> io::Result<()> {
+    pub(super) fn send(&mut self, plaintext: &[u8], is_last: bool) -> io::Result<()> {
         self.read_bytes = 0;
         self.tls.writer().write_all(plaintext)?;
         if is_last {
@@ -140,12 +143,12 @@ impl Session {
         Ok(())
     }
 
-    pub fn has_unsent(&self) -> bool {
+    pub(super) fn has_unsent(&self) -> bool {
         self.tls.wants_write()
     }
 
-    /// Returns false if the socket would not take everything.
-    pub fn flush(&mut self) -> io::Result<bool> {
+    /// Writes what is queued. Returns false if the socket would not take everything.
+    pub(super) fn flush(&mut self) -> io::Result<bool> {
         while self.has_unsent() {
             match self.tls.write_tls(&mut self.socket) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
@@ -156,6 +159,7 @@ impl Session {
     }
 }
 
+/// A reader of the socket that shows what it reads to a function.
 struct Seen<'a, F>(&'a mut Socket, F);
 
 impl<F: FnMut(&[u8])> Read for Seen<'_, F> {

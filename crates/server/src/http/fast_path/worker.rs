@@ -1,100 +1,134 @@
-//! One thread's connections, and the turns in which it serves them.
+//! A worker: one thread's connections, and the event loop that serves them.
 
 use std::{
     io::{self, ErrorKind},
-    mem,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant, SystemTime},
 };
 
 use mio::{Events, Interest, Poll, Token, net::TcpStream};
-use rustls::ServerConnection;
+use rustls::{ServerConfig, ServerConnection};
 use slab::Slab;
 
 use super::{
-    DOOR, Handover, Inbox, Message, Owner, Setting,
     connection::{Awaits, Connection, Step},
-    dispatcher::Door,
+    dispatcher::{Dispatcher, LISTENER},
     head::Head,
-    reply::Encoder,
+    inbox::{EvictionWaker, Inbox, Message},
+    reply::ReplyEncoder,
     requests::Requests,
     session::Session,
 };
-use crate::{http::admission::ConnectionPermit, tls};
+use crate::{
+    http::{admission::ConnectionPermit, dap::DapEndpoint},
+    tls,
+};
 
-/// Requests gather in their sockets for this long. They would wait for their entry anyway, and a wake-up costs
-/// more than a request does. A reply does not wait.
-const TURN: Duration = Duration::from_millis(1);
-/// While connections are being made. Handshakes are much cheaper in a row, and their clients are far away.
-const LONG_TURN: Duration = Duration::from_millis(2);
-const LONG_TURNS_FOR: Duration = Duration::from_millis(10);
-const EVENTS_A_TURN: usize = 256;
+/// The length of a poll cycle. Requests gather in their sockets meanwhile: they would wait for their log
+/// entry anyway, and a wake-up costs more than a request does. A reply cuts the cycle short.
+const CYCLE: Duration = Duration::from_millis(1);
+/// The length of a cycle while new connections are arriving. Handshakes are much cheaper in batches, and
+/// their clients are far away.
+const LONG_CYCLE: Duration = Duration::from_millis(2);
+/// How long after the last new connection the cycles stay long.
+const LONG_CYCLES_FOR: Duration = Duration::from_millis(10);
+/// The most sockets that one poll reports. After a cycle with half as many, the next starts at once.
+const EVENTS_A_CYCLE: usize = 256;
 /// How often time limits are checked and the date is read.
-const SWEEP: Duration = Duration::from_secs(1);
-/// A turn's reports leave for their entry once there are this many bytes of them.
+const SWEEP_GAP: Duration = Duration::from_secs(1);
+/// A cycle's reports are submitted early once there are this many bytes of them.
 const BUFFER_BYTES: usize = 64 << 10;
 
+/// A connection that the fast path gives up, for `hyper` to serve from now on.
+pub(crate) struct Handover {
+    pub stream: std::net::TcpStream,
+    pub tls: ServerConnection,
+    /// Plaintext that has been taken from `tls`, from the start of a request.
+    pub unread: Vec<u8>,
+    pub permit: ConnectionPermit,
+}
+
+/// What all workers share.
+pub(crate) struct Shared {
+    pub endpoint: Arc<DapEndpoint>,
+    pub tls: Arc<ServerConfig>,
+    /// Whether every reply is its connection's last.
+    pub shedding: Arc<AtomicBool>,
+    pub hand_over: Box<dyn Fn(Handover) + Send + Sync>,
+}
+
+/// One thread's state.
 pub(super) struct Worker {
-    setting: Arc<Setting>,
+    shared: Arc<Shared>,
     poll: Poll,
     inbox: Arc<Inbox>,
-    /// The first thread has it.
-    door: Option<Door>,
+    /// Only the first worker has one.
+    dispatcher: Option<Dispatcher>,
     connections: Slab<Connection>,
     requests: Requests,
-    encoder: Encoder,
-    /// The requests taken in this turn.
+    encoder: ReplyEncoder,
+    /// The bytes of the requests taken in this cycle.
     buffer: Vec<u8>,
     now: Instant,
     next_sweep: Instant,
-    long_turns_until: Instant,
+    long_cycles_until: Instant,
     is_draining: bool,
 }
 
 impl Worker {
-    pub fn new(setting: Arc<Setting>, poll: Poll, inbox: Arc<Inbox>, door: Option<Door>) -> Self {
+    pub(super) fn new(
+        shared: Arc<Shared>,
+        poll: Poll,
+        inbox: Arc<Inbox>,
+        dispatcher: Option<Dispatcher>,
+    ) -> Self {
         Self {
-            requests: Requests::new(setting.endpoint.clone(), inbox.clone()),
-            setting,
+            requests: Requests::new(shared.endpoint.clone(), inbox.clone()),
+            shared,
             poll,
             inbox,
-            door,
+            dispatcher,
             connections: Slab::new(),
-            encoder: Encoder::default(),
+            encoder: ReplyEncoder::default(),
             buffer: Vec::new(),
             now: Instant::now(),
             next_sweep: Instant::now(),
-            long_turns_until: Instant::now(),
+            long_cycles_until: Instant::now(),
             is_draining: false,
         }
     }
 
     /// Returns once told to drain, when the last connection has gone.
-    pub fn run(mut self) {
-        self.inbox.thread.get_or_init(thread::current);
-        let mut events = Events::with_capacity(EVENTS_A_TURN);
+    pub(super) fn run(mut self) {
+        self.inbox.attach();
+        let mut events = Events::with_capacity(EVENTS_A_CYCLE);
         while !(self.is_draining && self.connections.is_empty()) {
             let sweep = (!self.connections.is_empty()).then_some(self.next_sweep);
-            let due = sweep.into_iter().chain(self.door.as_ref().and_then(|door| door.due)).min();
+            let due =
+                sweep.into_iter().chain(self.dispatcher.as_ref().and_then(|dispatcher| dispatcher.due)).min();
             match self.poll.poll(&mut events, due.map(|due| due.saturating_duration_since(Instant::now()))) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 polled => polled.expect("epoll fails only when it is misused"),
             }
-            if self.turn(&events) < EVENTS_A_TURN / 2 {
-                let turn = if self.now < self.long_turns_until { LONG_TURN } else { TURN };
-                thread::park_timeout(turn.saturating_sub(self.now.elapsed()));
+            if self.cycle(&events) < EVENTS_A_CYCLE / 2 {
+                let cycle = if self.now < self.long_cycles_until { LONG_CYCLE } else { CYCLE };
+                thread::park_timeout(cycle.saturating_sub(self.now.elapsed()));
             }
         }
     }
 
-    /// Returns how many connections had news.
-    fn turn(&mut self, events: &Events) -> usize {
+    /// Runs one poll cycle: accepts, handles messages, answers hellos, reads requests, and submits their
+    /// reports. Returns how many connections were ready.
+    fn cycle(&mut self, events: &Events) -> usize {
         self.now = Instant::now();
-        self.requests.begin_turn();
+        self.requests.begin_cycle();
         let is_sweep_due = self.now >= self.next_sweep;
         if is_sweep_due {
-            self.next_sweep = self.now + SWEEP;
+            self.next_sweep = self.now + SWEEP_GAP;
             self.encoder.set_date(SystemTime::now());
         }
         let mut ready = Vec::new();
@@ -102,23 +136,23 @@ impl Worker {
             if let Some(connection) = self.connections.get_mut(event.token().0) {
                 connection.session.note(event);
                 ready.push(event.token().0);
-            } else if let Some(door) = self.door.as_mut().filter(|_| event.token() == DOOR) {
-                door.due.get_or_insert(self.now);
+            } else if let Some(dispatcher) = self.dispatcher.as_mut().filter(|_| event.token() == LISTENER) {
+                dispatcher.due.get_or_insert(self.now);
             }
         }
-        if let Some(door) = &mut self.door {
-            door.admit(self.now);
+        if let Some(dispatcher) = &mut self.dispatcher {
+            dispatcher.admit(self.now);
         }
         let was_draining = self.is_draining;
-        let messages = mem::take(&mut *self.inbox.messages.lock());
-        messages.into_iter().for_each(|message| self.hear(message, &mut ready));
+        let messages = self.inbox.take();
+        messages.into_iter().for_each(|message| self.handle_message(message, &mut ready));
         if is_sweep_due {
             // The kernel will not tell again of bytes that were left unread for lack of memory.
             ready.extend(self.connections.iter().filter(|(_, one)| one.is_paused).map(|(key, _)| key));
             ready.sort_unstable();
             ready.dedup();
         }
-        self.greet(&ready);
+        self.answer_hellos(&ready);
         ready.iter().for_each(|&key| self.advance(key));
         self.requests.submit(&mut self.buffer);
         if is_sweep_due || self.is_draining != was_draining {
@@ -129,12 +163,12 @@ impl Worker {
         ready.len()
     }
 
-    fn hear(&mut self, message: Message, ready: &mut Vec<usize>) {
+    fn handle_message(&mut self, message: Message, ready: &mut Vec<usize>) {
         match message {
             Message::Accepted(streams) => ready
                 .extend(streams.into_iter().filter_map(|(stream, permit)| self.open(stream, permit).ok())),
-            Message::Answered(answers) => {
-                let is_last = self.setting.shedding.load(Relaxed);
+            Message::Replied(answers) => {
+                let is_last = self.shared.shedding.load(Relaxed);
                 for (key, reply) in answers {
                     match self.connections[key].reply(&reply, &mut self.encoder, self.now, is_last) {
                         Ok(()) => self.advance(key),
@@ -143,20 +177,20 @@ impl Worker {
                 }
             }
             Message::Evicted(key) => self.evict(key),
-            // The door passes it on to every thread, this one included, behind its last connections.
-            Message::Drain => match self.door.take() {
-                Some(door) => door.close(self.now),
+            // The dispatcher passes it on to every thread, this one included, behind its last connections.
+            Message::Drain => match self.dispatcher.take() {
+                Some(dispatcher) => dispatcher.close(self.now),
                 None => self.is_draining = true,
             },
         }
     }
 
     fn open(&mut self, mut stream: TcpStream, permit: ConnectionPermit) -> io::Result<usize> {
-        let tls = ServerConnection::new(self.setting.tls.clone()).map_err(io::Error::other)?;
-        self.long_turns_until = self.now + LONG_TURNS_FOR;
+        let tls = ServerConnection::new(self.shared.tls.clone()).map_err(io::Error::other)?;
+        self.long_cycles_until = self.now + LONG_CYCLES_FOR;
         let key = self.connections.vacant_key();
         self.poll.registry().register(&mut stream, Token(key), Interest::READABLE)?;
-        permit.set_owner(Arc::new(Owner { inbox: self.inbox.clone(), key }).into());
+        permit.set_owner(Arc::new(EvictionWaker { inbox: self.inbox.clone(), key }).into());
         Ok(self.connections.insert(Connection::new(Session::new(stream, tls), permit, self.now)))
     }
 
@@ -172,9 +206,10 @@ impl Worker {
         }
     }
 
-    /// Answers the hellos that have arrived, with one batch of X25519 for them all.
-    fn greet(&mut self, ready: &[usize]) {
-        let (mut keys, mut shares) = (Vec::new(), Vec::new());
+    /// Replies the hellos that have arrived, with one batch of X25519 for them all.
+    fn answer_hellos(&mut self, ready: &[usize]) {
+        let mut keys = Vec::new();
+        let mut shares = Vec::new();
         for &key in ready {
             let Some(connection) = self.connections.get_mut(key).filter(|new| new.awaits == Awaits::Hello)
             else {
@@ -191,11 +226,12 @@ impl Worker {
         }
         for (key, agreement) in keys.into_iter().zip(tls::agree(&shares)) {
             let session = &mut self.connections[key].session;
-            let greeted = session.process(agreement).and_then(|()| session.flush());
-            self.take_step(key, greeted.map(|_| Step::Wait));
+            let answered = session.process(agreement).and_then(|()| session.flush());
+            self.take_step(key, answered.map(|_| Step::Wait));
         }
     }
 
+    /// Lets a connection make what progress it can.
     fn advance(&mut self, key: usize) {
         let Some(connection) = self.connections.get_mut(key) else { return };
         let start = self.buffer.len();
@@ -210,16 +246,18 @@ impl Worker {
         }
     }
 
-    /// A failure closes the connection. It is the client's affair, so nothing is logged.
+    /// Keeps, closes or hands over a connection. An I/O error closes it, and is not logged, since it concerns
+    /// only that client.
     fn take_step(&mut self, key: usize, step: io::Result<Step>) {
-        let (connection, registry) = (&mut self.connections[key], self.poll.registry());
+        let connection = &mut self.connections[key];
+        let registry = self.poll.registry();
         match step {
             Ok(Step::Wait) if connection.awaits == Awaits::Reply => {}
             Ok(Step::Wait) if connection.watch_writes_if_full(registry, key).is_ok() => {}
             Ok(Step::HandOver) if registry.deregister(connection.session.stream()).is_ok() => {
                 let Connection { session, permit, unread, .. } = self.connections.remove(key);
                 let (stream, tls) = session.into_parts();
-                (self.setting.hand_over)(Handover { stream: stream.into(), tls, unread, permit });
+                (self.shared.hand_over)(Handover { stream: stream.into(), tls, unread, permit });
             }
             _ => drop(self.connections.remove(key)),
         }

@@ -1,6 +1,9 @@
-//! Follows a connection that `hyper` serves, to tell its [`ConnectionPermit`] what it holds and who waits for whom.
+//! Accounting for a connection that `hyper` serves: how much memory it holds, and whether the node is waiting
+//! for the client or the client for the node. Admission control needs both to choose what to evict.
 //!
-//! `hyper` shows neither, so they are inferred at its edges: the socket, each request's body, and each reply's.
+//! `hyper` exposes neither, so they are inferred from wrappers around its socket ([`WatchedSocket`]) and
+//! around each request's body and reply ([`Exchange`]). These report to the connection's [`Activity`], which
+//! updates its [`ConnectionPermit`].
 
 mod exchange;
 mod socket;
@@ -21,12 +24,15 @@ use slab::Slab;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use crate::http::{
+    admission::{ConnectionPermit, Usage, Wait},
+    dap::min_rate::time_bought,
+};
+
 pub(crate) use self::{
     exchange::{Exchange, RequestBody},
     socket::WatchedSocket,
 };
-use crate::http::admission::{ConnectionPermit, Usage, Wait};
-use crate::http::dap::min_rate::time_bought;
 
 /// What may pile up behind a socket that takes no more: TLS records, `hyper`'s buffer, and the heads of replies.
 const BLOCKED_BYTES: usize = 256 << 10;
@@ -79,7 +85,8 @@ struct State {
     is_paused: bool,
     /// The memory of its requests and their replies.
     bytes: usize,
-    /// What is charged for them in any case.
+    /// The least that is charged for them: [`ADVANCE_BYTES`] while an HTTP/2 connection is new, and then
+    /// zero.
     advance_bytes: usize,
     /// The time up to which the client has kept to the minimum rate, or at which it became idle.
     paid_until: Instant,
@@ -98,6 +105,7 @@ impl State {
         is_unheard || self.small_bodies.iter().any(|(_, waker)| waker.is_none())
     }
 
+    /// Credits the client with the time that `bytes` take at the minimum rate.
     fn credit(&mut self, bytes: usize, now: Instant) {
         self.paid_until = now.min(self.paid_until + time_bought(bytes, self.bytes));
     }
@@ -105,7 +113,11 @@ impl State {
 
 impl Activity {
     /// Follows a connection whose own buffers take `buffer_bytes`.
-    pub fn new(permit: ConnectionPermit, buffer_bytes: usize, window_bytes: Option<usize>) -> Arc<Self> {
+    pub(super) fn new(
+        permit: ConnectionPermit,
+        buffer_bytes: usize,
+        window_bytes: Option<usize>,
+    ) -> Arc<Self> {
         let state = State {
             receiving: 0,
             declared_bytes: 0,
@@ -125,11 +137,13 @@ impl Activity {
         Arc::new(activity)
     }
 
-    /// Changes the state, and tells the permit. The clock does not start again while the client is awaited, so
-    /// it cannot cover for stalled requests by making others.
+    /// Changes the state, and tells the permit. The clock does not restart while the node is waiting for the
+    /// client, so a client cannot hide stalled requests by making others.
     fn update(&self, change: impl FnOnce(&mut State, Instant)) {
-        let (mut state, now) = (self.state.lock(), Instant::now());
-        let (awaited_client, was_working) = (state.awaits_client(), state.working > 0);
+        let mut state = self.state.lock();
+        let now = Instant::now();
+        let awaited_client = state.awaits_client();
+        let was_working = state.working > 0;
         change(&mut state, now);
         if awaited_client != state.awaits_client() || (was_working && !awaited_client) {
             state.paid_until = now;
@@ -157,7 +171,7 @@ impl Activity {
 
     /// Returns when the connection should close, and whether to tell its client first. A stalled client is simply
     /// dropped, unless it may be a proxy with other clients' requests on their way.
-    pub fn closing(&self, draining: &CancellationToken) -> impl Future<Output = bool> {
+    pub(super) fn closing(&self, draining: &CancellationToken) -> impl Future<Output = bool> {
         let timed_out = async {
             sleep(ADVANCE_FOR).await;
             self.update(|state, _| state.advance_bytes = 0);
@@ -202,7 +216,7 @@ impl Activity {
     }
 
     /// Returns when a connection that was told to go away has kept the node waiting for too long since.
-    pub async fn lingered(&self) {
+    pub(super) async fn lingered(&self) {
         let told = Instant::now();
         loop {
             sleep(SHORT_LINGER).await;

@@ -1,4 +1,5 @@
-//! HTTP by `hyper`.
+//! The general HTTP server: `hyper`, for HTTP/1.1 and HTTP/2, with every buffer bounded and charged to the
+//! connection's permit.
 
 mod activity;
 #[cfg(test)]
@@ -32,15 +33,17 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-pub(super) use self::activity::RequestBody;
 use self::activity::{ADVANCE_BYTES, Activity, Exchange, WatchedSocket};
 use super::admission::{ConnectionPermit, MAX_IDLE, PortLimits};
 use crate::tls;
 
+pub(super) use self::activity::RequestBody;
+
+/// The most that an HTTP/2 request's headers may hold.
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// The most that one read takes, and so the most that a connection buffers.
 const READ_BUFFER_BYTES: usize = 32 << 10;
-/// `rustls` asks for 4 KB at a time.
+/// The buffer between the socket and `rustls`, which would otherwise make a system call for every 4 KB.
 const SOCKET_BUFFER_BYTES: usize = 32 << 10;
 /// The same for an HTTP/2 connection with a narrow window, which carries little.
 const NARROW_SOCKET_BUFFER_BYTES: usize = 4 << 10;
@@ -48,12 +51,14 @@ const NARROW_SOCKET_BUFFER_BYTES: usize = 4 << 10;
 const HTTP1_BYTES: usize = 112 << 10;
 /// The same for HTTP/2: a frame each way, the tables of headers, and two TLS records.
 const HTTP2_BYTES: usize = 80 << 10;
+/// The most requests that one HTTP/2 connection may have under way.
 const MAX_STREAMS: u32 = 256;
-/// Large enough for a job to cross a long link at speed.
+/// The larger of the two HTTP/2 flow-control windows. It lets a job cross a long link at speed.
 const WIDE_WINDOW_BYTES: u32 = 1 << 20;
-/// A client can fill its window before its request is judged, so only one connection in this many has a wide one,
-/// and together they take at most an eighth of their port's memory.
+/// One connection in this many may have a wide window, and together those take at most an eighth of their
+/// port's memory. They are rationed because a client can fill its window before its request is judged.
 const CONNECTIONS_A_WIDE_WINDOW: usize = 64;
+/// Every other connection's window, which is HTTP/2's default.
 const NARROW_WINDOW_BYTES: u32 = 65_535;
 
 /// Answers requests that have this type of body.
@@ -78,15 +83,18 @@ where
 }
 
 /// A TLS connection that another thread began, and the plaintext that it has taken.
-pub(super) type Begun = (ServerConnection, Vec<u8>);
+pub(super) type TlsHandover = (ServerConnection, Vec<u8>);
 
+/// What the connections of one port share.
 pub(super) struct Server<H> {
     tls: Option<Arc<ServerConfig>>,
     handler: H,
     shedding: Arc<AtomicBool>,
+    /// A permit for each wide window that the port can afford.
     wide_windows: Semaphore,
 }
 
+/// `hyper`'s settings for a connection with this HTTP/2 window.
 fn protocols(window_bytes: u32) -> Builder<TokioExecutor> {
     let mut http = Builder::new(TokioExecutor::new());
     http.http1().max_buf_size(READ_BUFFER_BYTES).header_read_timeout(None).writev(false);
@@ -115,10 +123,11 @@ impl<H: Handler> Server<H> {
         Arc::new(Self { tls, handler, shedding, wide_windows: Semaphore::new(wide_windows) })
     }
 
+    /// Serves one connection to its end: waits for memory, finishes the TLS handshake, and then speaks HTTP.
     pub(super) async fn serve(
         &self,
         stream: TcpStream,
-        begun: Option<Begun>,
+        begun: Option<TlsHandover>,
         permit: ConnectionPermit,
         draining: &CancellationToken,
     ) -> Option<()> {
@@ -146,6 +155,7 @@ impl<H: Handler> Server<H> {
         Box::pin(self.serve_http(tokio::io::join(reader, writer), activity, window_bytes, draining)).await
     }
 
+    /// Serves requests until the client leaves, or the connection is evicted, times out or is drained.
     /// `draining` is this connection's own token, so cancelling it closes no other.
     async fn serve_http<S>(
         &self,
@@ -159,7 +169,8 @@ impl<H: Handler> Server<H> {
     {
         let service = service_fn(|request| {
             let (exchange, request) = Exchange::begin(&activity, request);
-            let (is_shed, is_http2) = (self.shedding.load(Relaxed), request.version() == Version::HTTP_2);
+            let is_shed = self.shedding.load(Relaxed);
+            let is_http2 = request.version() == Version::HTTP_2;
             if is_shed && is_http2 {
                 draining.cancel();
             }

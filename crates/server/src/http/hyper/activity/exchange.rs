@@ -45,7 +45,10 @@ impl State {
 
 impl Exchange {
     /// Begins to follow `request`.
-    pub fn begin(activity: &Arc<Activity>, request: Request<Incoming>) -> (Arc<Self>, Request<RequestBody>) {
+    pub(crate) fn begin(
+        activity: &Arc<Activity>,
+        request: Request<Incoming>,
+    ) -> (Arc<Self>, Request<RequestBody>) {
         let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
         let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
         let bytes = REQUEST_BYTES + target + headers.map(|text| HEADER_BYTES + text).sum::<usize>();
@@ -67,7 +70,7 @@ impl Exchange {
     }
 
     /// Counts `reply`. The exchange ends when `hyper` drops its body, which a client can put off by not reading.
-    pub fn reply(self: Arc<Self>, reply: Response<Bytes>) -> Response<Bytes> {
+    pub(crate) fn reply(self: Arc<Self>, reply: Response<Bytes>) -> Response<Bytes> {
         self.advance(Phase::Replying, reply.body().len(), |state, _| state.usage.note_reply(reply.status()));
         reply.map(|bytes| match bytes.is_empty() {
             true => bytes,
@@ -80,7 +83,8 @@ impl Exchange {
         let (current, bytes) = &mut *self.state.lock();
         self.activity.update(|state, now| {
             *state.count(*current) -= 1;
-            (*current, *bytes) = (phase.max(*current), *bytes + more);
+            *current = phase.max(*current);
+            *bytes += more;
             *state.count(*current) += 1;
             state.bytes += more;
             change(state, now);
@@ -127,7 +131,7 @@ impl Drop for ReceivingGuard {
 
 impl RequestBody {
     /// The bare body, for a handler that reads it only from a client that it trusts, and within a time limit.
-    pub fn into_trusted(self) -> Incoming {
+    pub(crate) fn into_trusted(self) -> Incoming {
         self.body
     }
 }

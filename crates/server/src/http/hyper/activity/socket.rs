@@ -28,7 +28,7 @@ pub(crate) struct WatchedSocket<S> {
 
 impl<S> WatchedSocket<S> {
     /// Reports on `stream` to `activity`.
-    pub fn new(stream: S, activity: Arc<Activity>) -> Self {
+    pub(crate) fn new(stream: S, activity: Arc<Activity>) -> Self {
         Self { stream, activity, is_blocked: false, pause: None }
     }
 

@@ -1,0 +1,146 @@
+//! The metrics port: `/metrics` for Prometheus, `/healthz` for a supervisor and `/readyz` for a load
+//! balancer.
+//!
+//! The page combines the counters that the node keeps with gauges that are computed at each scrape. Whatever
+//! needs a disk is read on a timer instead, so that no scrape waits for one.
+
+use std::{sync::Arc, time::Duration};
+
+use aggregator::{AlarmKind, Node, failure_watch::FailureWatch, metrics::Series};
+use anyhow::Result;
+use bytes::Bytes;
+use http::{HeaderValue, Request, Response, StatusCode, header::CONTENT_TYPE};
+use hyper::body::Incoming;
+use multiraft::Host;
+use prometheus::{IntCounter, IntGauge, IntGaugeVec, TextEncoder};
+use tokio::time::sleep;
+
+use crate::{
+    config::{CertificateFiles, Config, KeyFile},
+    http::dap,
+};
+
+/// How often the disk's free space and the certificates' expiry are read.
+const FILES_CHECK_GAP: Duration = Duration::from_secs(15);
+
+/// Answers one request to the metrics port.
+pub(crate) async fn handle(node: Arc<Node>, host: Host, request: Request<Incoming>) -> Response<Bytes> {
+    let verdict =
+        |is_good| dap::empty(if is_good { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE });
+    match request.uri().path() {
+        "/healthz" => verdict(host.healthy()),
+        "/readyz" => verdict(can_serve(&node, &host).await),
+        "/metrics" => {
+            let mut reply = Response::new(render(&node, &host).await.into());
+            let format = HeaderValue::from_static(prometheus::TEXT_FORMAT);
+            reply.headers_mut().insert(CONTENT_TYPE, format);
+            reply
+        }
+        _ => dap::empty(StatusCode::NOT_FOUND),
+    }
+}
+
+/// Whether the load balancer should send requests here. Many clients never retry, so the answer is no for a
+/// node that cannot store an upload, or is about to close its port.
+pub(crate) async fn can_serve(node: &Node, host: &Host) -> bool {
+    !node.leaving.is_cancelled() && host.healthy() && !host.is_cut_off() && node.can_take_work().await
+}
+
+/// The metrics page, in Prometheus's text format.
+async fn render(node: &Node, host: &Host) -> String {
+    let current = Series::default();
+    for (name, help, value) in gauges(node, host).await {
+        current.add(IntGauge::new(name, help)).set(value.try_into().unwrap_or(i64::MAX));
+    }
+    let raised = node.alarms();
+    let alarms = current.gauges("alarms", "Alarms that are raised", &["kind"]);
+    for &kind in AlarmKind::ALL {
+        let count = raised.iter().filter(|alarm| alarm.kind == kind).count();
+        alarms.with_label_values(&[kind.name()]).set(count as i64);
+    }
+    let dropped = IntCounter::new("log_lines_dropped_total", "Log lines that could not be written");
+    current.add(dropped).inc_by(crate::logging::dropped_lines());
+    let version = current.gauges("build_info", "The version that this node runs", &["version"]);
+    version.with_label_values(&[env!("CARGO_PKG_VERSION")]).set(1);
+    let families = [node.metrics.series.0.gather(), current.0.gather()].concat();
+    TextEncoder::new().encode_to_string(&families).expect("gathering leaves out empty families")
+}
+
+/// The name, help text and value of each gauge that is computed at a scrape.
+async fn gauges(node: &Node, host: &Host) -> [(&'static str, &'static str, u64); 13] {
+    let replicas = host.replicas();
+    let waiting = node.own_backlog().await;
+    let count = |holds: fn(&&multiraft::ReplicaStatus) -> bool| replicas.iter().filter(holds).count() as u64;
+    let age = waiting.since.zip(node.now()).map_or(0, |(since, now)| now.minus(since.0).0);
+    [
+        ("ready", "Whether this node can take reports", can_serve(node, host).await.into()),
+        ("disk_healthy", "0 while the data disk is full, failing or hung", host.healthy().into()),
+        (
+            "disk_reserve_bytes",
+            "The free space at which the disk is down to its reserve",
+            host.reserve_bytes(),
+        ),
+        ("log_bytes", "The size of this node's logs", replicas.iter().map(|one| one.log_bytes).sum()),
+        ("replicas", "Groups of which this node has a replica", replicas.len() as u64),
+        ("replicas_recovering", "Replicas here that are not yet full members", count(|one| one.recovering)),
+        ("replicas_leaderless", "Replicas here that hear from no leader", count(|one| one.leader.is_none())),
+        (
+            "replicas_halted",
+            "Replicas here that met a broken invariant or an unknown format",
+            count(|one| one.halted.is_some()),
+        ),
+        ("groups_led", "Groups that this node leads", node.env.groups.leading().len() as u64),
+        (
+            "members",
+            "The cluster's nodes",
+            node.cache().map_or(0, |known| known.metadata.members.len() as u64),
+        ),
+        ("pending_reports", "Unsettled reports in the lanes that this node leads", waiting.reports),
+        ("pending_bytes", "The size of those reports", waiting.bytes),
+        ("oldest_pending_seconds", "How long the oldest of those reports has waited", age),
+    ]
+}
+
+/// Registers the gauges for the disk and the certificates, and keeps them up to date.
+pub(crate) fn watch_files(node: &Arc<Node>, config: &Config) -> Result<()> {
+    let series = &node.metrics.series;
+    let free_bytes = series.add(IntGauge::new("disk_free_bytes", "Free space on the data disk"));
+    let size_bytes = series.add(IntGauge::new("disk_size_bytes", "The size of the data disk"));
+    let help = "When the certificate that a port uses runs out";
+    let expiry = series.gauges("certificate_expiry_timestamp_seconds", help, &["port"]);
+    let own = |certificate: KeyFile, key: KeyFile| CertificateFiles {
+        certificate: certificate.within(&config.keys_dir),
+        key: key.within(&config.keys_dir),
+    };
+    // This one is in use until the next start, whatever becomes of its file.
+    note_expiry(&expiry, "cluster", &own(KeyFile::NodeCertificate, KeyFile::NodeKey))?;
+    let admin = own(KeyFile::ServerCertificate, KeyFile::ServerKey);
+    let served = [("dap", config.public_tls.clone().unwrap_or(admin.clone())), ("admin", admin)];
+    let data_dir = config.data_dir.clone();
+    let read_files = move || {
+        // A pair that cannot be read is not served either, so the last reading still holds.
+        let [dap, admin] = served.each_ref().map(|(port, files)| note_expiry(&expiry, port, files));
+        if let Ok(disk) = rustix::fs::statvfs(&data_dir) {
+            free_bytes.set((disk.f_bavail * disk.f_frsize) as i64);
+            size_bytes.set((disk.f_blocks * disk.f_frsize) as i64);
+        }
+        dap.and(admin)
+    };
+    let mut watch = FailureWatch::new(node, "read its certificate files, so it serves the last good ones");
+    watch.note(read_files());
+    node.spawn(async move {
+        loop {
+            sleep(FILES_CHECK_GAP).await;
+            let reading = tokio::task::spawn_blocking(read_files.clone());
+            watch.note(reading.await.unwrap_or_else(|error| Err(error.into())));
+        }
+    });
+    Ok(())
+}
+
+fn note_expiry(expiry: &IntGaugeVec, port: &str, files: &CertificateFiles) -> Result<()> {
+    let pair = files.read()?;
+    let (_, leaf) = x509_parser::parse_x509_certificate(pair.end_entity_cert()?)?;
+    expiry.with_label_values(&[port]).set(leaf.validity().not_after.timestamp());
+    Ok(())
+}

@@ -1,0 +1,85 @@
+//! The reasons for which a node stops: a signal, its removal from the cluster, or a state that only an
+//! operator can repair.
+//!
+//! After SIGTERM the node gives notice: it reports itself as not ready and goes on serving, so that its load
+//! balancer has moved away before the port closes.
+
+use std::{io, time::Duration};
+
+use aggregator::Node;
+use multiraft::Host;
+use state::{GroupId, NodeId};
+use tokio::{
+    signal::unix::{Signal, SignalKind, signal},
+    time::sleep,
+};
+
+use crate::http::Servers;
+
+/// For this last part of the notice, replies close their connections. By then the balancer sends their clients to
+/// other nodes, so no busy connection is left to be closed just as a request is on its way.
+const SHED_FOR: Duration = Duration::from_secs(3);
+
+/// How long after a start the other voters, if there are any, have to begin rebuilding this node's replica of
+/// control.
+const REBUILT_WITHIN: Duration = Duration::from_secs(5);
+
+/// The signals that stop a node.
+pub(super) struct StopSignals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl StopSignals {
+    /// From now on, neither signal kills the process.
+    pub(crate) fn catch() -> io::Result<Self> {
+        Ok(Self { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? })
+    }
+
+    /// Returns when the node should close its port: at SIGINT, or when the notice that SIGTERM starts has ended or
+    /// is cut short by another signal. During the notice the node serves as usual, but says that it is not ready.
+    pub(crate) async fn wait(&mut self, node: &Node, servers: &Servers) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => return,
+        }
+        let seconds = node.settings.stop_notice_secs;
+        tracing::info!(seconds, "telling the load balancer that this node is going");
+        node.leaving.cancel();
+        let notice = async {
+            let whole = Duration::from_secs(seconds.into());
+            sleep(whole.saturating_sub(SHED_FOR)).await;
+            servers.shed();
+            sleep(whole.min(SHED_FOR)).await;
+        };
+        tokio::select! {
+            () = notice => {}
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}
+
+/// Resolves if this node is control's only voter and has lost its mark, which nothing in the cluster can repair.
+pub(crate) async fn stranded_founder(host: &Host) -> anyhow::Error {
+    tokio::time::sleep(REBUILT_WITHIN).await;
+    if !host.is_stranded(multiraft::GroupId(GroupId::CONTROL.0)) {
+        return std::future::pending().await;
+    }
+    anyhow::anyhow!(
+        "this node is control's only voter, and its mark is gone: the machine has rebooted, mark_dir is not the \
+         one that `init` or `recover` used, or data_dir is an old copy.\n\
+         If the cluster has never had three nodes, or not since `recover`, run\n  \
+         splitsum recover --config FILE --all --accept-risk\n\
+         or set the cluster up again. Otherwise do neither: start this node when the others can reach it, and \
+         they rebuild it"
+    )
+}
+
+/// Resolves once this node hears that it is no longer a member. It could only go on refusing uploads.
+pub(crate) async fn removed(host: &Host, node: NodeId) -> anyhow::Error {
+    while !host.directory().removed.contains(&multiraft::NodeId(node.0)) {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    anyhow::anyhow!("this node was removed from its cluster: destroy its keys and its data")
+}
