@@ -38,7 +38,7 @@ pub struct Env {
 pub struct Entry {
     /// The encoded command for the group's state machine.
     pub command: Bytes,
-    /// Reports, which are stored in the log but never given to the state machine.
+    /// The reports that the command describes, if any.
     pub body: Bytes,
 }
 

@@ -11,7 +11,7 @@ use http::{HeaderMap, HeaderValue, header::DATE};
 use serde::Serialize;
 use state::control::TaskSettings;
 
-/// On a request, marks a test job. On the reply, holds the Helper's [`digests`].
+/// On a request, marks a test job. On the reply, holds the Helper's [description](describe) of the task.
 pub const TEST_HEADER: &str = "splitsum-test";
 /// On a Helper's reply to any job, its cluster time in seconds. `Date` is only one machine's clock, or a proxy's.
 pub const TIME_HEADER: &str = "splitsum-time";

@@ -3,7 +3,6 @@
 //! An ID belongs to the shard that its keyed hash names, and the first claim that the shard applies wins. The
 //! claims of every job and task on a node travel together, in one entry for each shard.
 
-use crate::limits::verify::weight;
 use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
@@ -19,7 +18,7 @@ use super::{
 use crate::{
     core::{Core, metadata::KnownTask},
     error::TransientError,
-    limits::memory::Budget,
+    limits::{memory::Budget, verify::weight},
 };
 
 /// A buffer is full at this many claims.
@@ -39,7 +38,7 @@ struct PendingClaims {
 impl Flush for PendingClaims {
     type Context = ();
     type Outcome = Result<Vec<Claimed>, TransientError>;
-    // No client waits for a claim, and an entry costs as much as a thousand of them.
+    /// This is long, because no client waits for a claim, and an entry costs as much as a thousand of them.
     const PERIOD: Duration = Duration::from_millis(250);
 
     fn is_full(&self) -> bool {

@@ -95,7 +95,7 @@ struct Refresher {
     started: AtomicU64,
     /// The latest read. It is locked during the next, and whenever the cache is replaced.
     last: Mutex<Option<Refreshed>>,
-    /// The catalog holds everything that control had committed by then.
+    /// The cache holds everything that control had committed by then.
     current_at: parking_lot::Mutex<Option<Instant>>,
 }
 
@@ -232,7 +232,7 @@ impl Core {
         command: &C,
     ) -> Result<C::Reply, TransientError> {
         match self.propose(group, command).await {
-            Err(transient) if transient.is_unknown() => self.propose(group, command).await,
+            Err(error) if error.is_unknown() => self.propose(group, command).await,
             outcome => outcome,
         }
     }

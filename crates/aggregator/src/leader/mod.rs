@@ -30,7 +30,7 @@ pub use self::{
     aggregation::lane_client::{LaneClient, Replica},
     collection::jobs::{CollectionJobs, CollectionState},
     peer::{
-        client::{Call, Called, HelperClient, PeerError, Purpose, addresses_of},
+        client::{Call, CallResult, HelperClient, PeerError, Purpose, addresses_of},
         prober::{Agreement, Finding, Prober, usable_key},
     },
     upload::{

@@ -47,9 +47,9 @@ impl Losses {
     }
 
     /// Notes that a request is answered with 503.
-    pub fn note_deferred(&self, transient: &TransientError) {
-        tracing::debug!(%transient, "a request must be sent again");
-        let cause = match transient {
+    pub fn note_deferred(&self, error: &TransientError) {
+        tracing::debug!(%error, "a request must be sent again");
+        let cause = match error {
             TransientError::Busy(cause) => cause,
             TransientError::Starting => "this node has not yet reached its cluster",
             TransientError::Group { .. } => "a group does not answer",

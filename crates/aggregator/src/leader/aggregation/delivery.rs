@@ -14,13 +14,13 @@ use tokio::time::sleep;
 use super::{
     attempt::{Attempt, Failure},
     preflight::{Fit, fit_to_body_limit},
-    prepare::{Prepared, Verdicts, read_verdicts},
+    prepare::{PreparedJob, Verdicts, read_verdicts},
 };
 use crate::{
     core::{alarms::AlarmKind, metadata::KnownTask},
     error::TransientError,
     leader::peer::{
-        client::{Call, Called, PeerError, Purpose, addresses_of},
+        client::{Call, CallResult, PeerError, Purpose, addresses_of},
         contact::Contact,
     },
     test_job,
@@ -36,7 +36,7 @@ const FAILURES_BEFORE_BELIEF: u32 = 18;
 pub(super) async fn deliver(
     attempt: &Attempt,
     task: &Arc<KnownTask>,
-    prepared: Prepared,
+    prepared: PreparedJob,
     was_invalid: bool,
 ) -> Result<(), Failure> {
     let delivery = async {
@@ -69,13 +69,13 @@ struct Delivery<'a> {
     address: &'a str,
     /// When it was sent, no request of its size was known to get through.
     is_oversize: bool,
-    prepared: Prepared,
+    prepared: PreparedJob,
 }
 
 impl Delivery<'_> {
     /// Acts on the outcome of the first send.
-    async fn conclude(self, called: Called, was_invalid: bool) -> Result<(), Failure> {
-        let Called { outcome, may_have_acted, connection_failed } = called;
+    async fn conclude(self, called: CallResult, was_invalid: bool) -> Result<(), Failure> {
+        let CallResult { outcome, may_have_acted, connection_failed } = called;
         let error = match outcome {
             Ok(response) => return self.judge(response).await,
             Err(error) => error,
@@ -102,7 +102,7 @@ impl Delivery<'_> {
     /// Finishes the job by the Helper's response, unless that holds answers which cannot be right.
     async fn judge(self, response: Response<Bytes>) -> Result<(), Failure> {
         let core = &self.attempt.core;
-        let Prepared { leading, sent, filler, .. } = &self.prepared;
+        let PreparedJob { leading, sent, filler, .. } = &self.prepared;
         let (verdicts, faults) =
             read_verdicts(self.task.dap().draft, leading, sent, *filler, response.body())?;
         self.contact.compare_clocks(test_job::helper_time(response.headers()));
@@ -236,7 +236,7 @@ impl Delivery<'_> {
     }
 
     /// Repeats the request. It needs no count of its own, since this attempt has not yet taken its count back.
-    async fn send_again(&self) -> Called {
+    async fn send_again(&self) -> CallResult {
         self.call.send_to(&self.attempt.context.helper, self.address, Purpose::Real).await
     }
 

@@ -17,7 +17,7 @@ use super::{
     delivery::deliver,
     log_reader::LogReader,
     preflight::Preflight,
-    prepare::{LoadedJob, Prepared, Verdicts},
+    prepare::{LoadedJob, PreparedJob, Verdicts},
     retry::RetryPolicy,
 };
 use crate::{
@@ -26,7 +26,7 @@ use crate::{
     limits::memory::Permit,
 };
 
-/// The version of [`Prepared::new`]. A job must be resent by the version that it was created for.
+/// The version of [`PreparedJob::new`]. A job must be resent by the version that it was created for.
 const ENCODING: u8 = 1;
 
 /// Takes one [`Attempt`] through its steps.
@@ -61,7 +61,7 @@ impl JobDriver {
             let task = task.clone();
 
             let memory = self.memory.clone();
-            move || Prepared::new(&task, id, &loaded, retries, memory)
+            move || PreparedJob::new(&task, id, &loaded, retries, memory)
         };
         let permit = context.verify_limiter.acquire(self.attempt.task).await;
         let prepared = permit.run(core, prepare).await;

@@ -36,7 +36,7 @@ use crate::{
     settings::FULL_RATE_POLLERS,
 };
 
-/// How many runs of each task the lane lists at a time. It is more than the memory for jobs can take.
+/// How many runs of each task the lane lists at a time, which bounds the cost of a tick under a backlog.
 const RUNS_PER_TASK: usize = 512;
 /// How often the lane's work is read while jobs are running.
 const BUSY_TICK: Duration = Duration::from_millis(25);

@@ -51,14 +51,8 @@ impl<'a> Preflight<'a> {
     pub(super) async fn may_send(self, job: &Job, is_counted: bool) -> Result<bool, Failure> {
         let fit = match self.tested {
             Ok(finding) => {
-                fit_to_body_limit(
-                    self.attempt,
-                    self.task,
-                    job.count(),
-                    job.count() as usize * finding.report_bytes,
-                    is_counted,
-                )
-                .await
+                let bytes = job.count() as usize * finding.report_bytes;
+                fit_to_body_limit(self.attempt, self.task, job.count(), bytes, is_counted).await
             }
             Err(error) => {
                 if matches!(error, PeerError::Refused(_)) && !job.is_refused {

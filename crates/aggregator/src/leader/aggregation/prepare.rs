@@ -1,6 +1,6 @@
 //! The Leader's computation for one job: the request for the Helper, and the sums that follow from its response.
 //!
-//! This code is pure, and runs on compute threads. The same job always gives the same request.
+//! Nothing here does I/O, and the same job always gives the same request.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -40,7 +40,7 @@ struct Member {
 }
 
 /// A job whose verification the Leader has begun. Its shares exist only here, in memory.
-pub(super) struct Prepared {
+pub(super) struct PreparedJob {
     pub leading: Leading,
     /// The job's reports, in the order of their places in `leading`.
     members: Vec<Member>,
@@ -57,7 +57,7 @@ pub(super) struct Prepared {
     _memory: Arc<Permit>,
 }
 
-impl Prepared {
+impl PreparedJob {
     /// Decrypts the Leader's share of each report, begins its verification, and encodes the request.
     pub(super) fn new(
         task: &KnownTask,

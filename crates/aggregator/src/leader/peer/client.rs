@@ -76,11 +76,11 @@ impl HelperClient {
     }
 
     /// Runs `call` at up to three of the Helper's addresses, until one is available. Also returns the last of them.
-    pub(crate) async fn at_any_address<'a, T, F: Future<Output = Called<T>>>(
+    pub(crate) async fn at_any_address<'a, T, F: Future<Output = CallResult<T>>>(
         &'a self,
         task: &'a KnownTask,
         call: impl Fn(&'a str) -> F,
-    ) -> (Called<T>, &'a str) {
+    ) -> (CallResult<T>, &'a str) {
         let urls = addresses_of(task);
         let mut tries_left = urls.len().min(MAX_ADDRESSES_TRIED);
         let mut may_have_acted = false;
@@ -94,7 +94,7 @@ impl HelperClient {
                 address.change(|address| address.shunned_until = Some(Instant::now() + SHUN));
             }
             if !is_unavailable || tries_left == 0 {
-                return (Called { may_have_acted, ..called }, address.url);
+                return (CallResult { may_have_acted, ..called }, address.url);
             }
         }
     }
@@ -166,7 +166,7 @@ pub struct Call<'a> {
 }
 
 /// What came of a call.
-pub struct Called<T = Response<Bytes>> {
+pub struct CallResult<T = Response<Bytes>> {
     /// The Helper's answer, or why there is none.
     pub outcome: Result<T, PeerError>,
     /// False only if each of the call's requests was refused, or found no connection.
@@ -213,13 +213,13 @@ impl<'a> Call<'a> {
     }
 
     /// Makes the call at one of the Helper's addresses.
-    pub async fn send_to(&self, client: &HelperClient, base: &str, purpose: Purpose) -> Called {
+    pub async fn send_to(&self, client: &HelperClient, base: &str, purpose: Purpose) -> CallResult {
         let deadline = Instant::now() + self.timeout;
         let link = link_of(self.task);
         let mut dialogue =
             Dialogue { core: &client.core, link, deadline, may_have_acted: false, connection_failed: false };
         let outcome = self.converse(&mut dialogue, base, purpose).await;
-        Called {
+        CallResult {
             outcome,
             may_have_acted: dialogue.may_have_acted,
             connection_failed: dialogue.connection_failed,

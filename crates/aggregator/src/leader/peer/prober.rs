@@ -16,7 +16,7 @@ use dap::{
 };
 use http::{Request, Response, header::CACHE_CONTROL};
 
-use super::client::{Call, Called, HelperClient, PeerError, Purpose, link_of};
+use super::client::{Call, CallResult, HelperClient, PeerError, Purpose, link_of};
 use crate::{core::metadata::KnownTask, test_job};
 
 /// Whether the Helper holds the task as the Leader does.
@@ -63,13 +63,13 @@ struct TestJob {
 
 impl Prober<'_> {
     /// Tests the task's parameters at one of the Helper's addresses, under a key that is fetched for the purpose.
-    pub async fn examine(self, base: &str) -> Called<Finding> {
+    pub async fn examine(self, base: &str) -> CallResult<Finding> {
         let outcome = match self.examine_once(base).await {
             // The Helper may have come up between the request for its key and the test.
             Ok(Finding { agreement: Agreement::Unknown(NO_KEY), .. }) => self.examine_once(base).await,
             outcome => outcome,
         };
-        Called { outcome, may_have_acted: false, connection_failed: false }
+        CallResult { outcome, may_have_acted: false, connection_failed: false }
     }
 
     async fn examine_once(self, base: &str) -> Result<Finding, PeerError> {
@@ -122,11 +122,11 @@ impl Prober<'_> {
     }
 
     /// Sends a test job that is padded to `bytes`, and succeeds if the Helper answers it.
-    pub async fn send_padded(self, base: &str, bytes: usize) -> Called<()> {
+    pub async fn send_padded(self, base: &str, bytes: usize) -> CallResult<()> {
         let job = self.make(None, bytes).await;
-        let Called { outcome, may_have_acted, connection_failed } = self.send(base, &job).await;
+        let CallResult { outcome, may_have_acted, connection_failed } = self.send(base, &job).await;
         let outcome = outcome.and_then(|reply| self.answer(&job, &reply).map(drop));
-        Called { outcome, may_have_acted, connection_failed }
+        CallResult { outcome, may_have_acted, connection_failed }
     }
 
     /// The reply from the Helper's `hpke_config`, whatever its status.
@@ -142,7 +142,7 @@ impl Prober<'_> {
             .await?)
     }
 
-    async fn send(self, base: &str, job: &TestJob) -> Called {
+    async fn send(self, base: &str, job: &TestJob) -> CallResult {
         let call = Call::job(self.task, JobId(job.report.0), job.request.clone(), self.timeout);
         call.send_to(self.client, base, Purpose::Test).await
     }

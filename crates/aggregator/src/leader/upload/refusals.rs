@@ -40,8 +40,8 @@ pub struct RefusalCounter {
 #[derive(Default)]
 struct Outbox {
     sender: Option<[u8; 16]>,
-    batches_made: u64,
-    /// The batch that each lane has not yet answered. It may have been added there, so it goes nowhere else.
+    lots_made: u64,
+    /// The lot that each lane has not yet answered. It may have been added there, so it goes nowhere else.
     unanswered: BTreeMap<GroupId, CountRefusals>,
 }
 
@@ -72,9 +72,9 @@ impl RefusalCounter {
     /// Writes every count so far to the ledger. Until the format version is raised, they stay in memory.
     pub(crate) async fn write(&self) -> Result<(), TransientError> {
         let mut outbox = self.outbox.lock().await;
-        self.make_batch(&mut outbox);
+        self.fill_outbox(&mut outbox);
         let sends =
-            outbox.unanswered.iter().map(async |(&lane, batch)| (lane, self.core.propose(lane, batch).await));
+            outbox.unanswered.iter().map(async |(&lane, lot)| (lane, self.core.propose(lane, lot).await));
         let mut outcome = Ok(());
         for (lane, reply) in join_all(sends.collect::<Vec<_>>()).await {
             match reply {
@@ -91,7 +91,7 @@ impl RefusalCounter {
     }
 
     /// Gives the unwritten counts to a lane that owes no answer, if possible one that this node leads.
-    fn make_batch(&self, outbox: &mut Outbox) {
+    fn fill_outbox(&self, outbox: &mut Outbox) {
         if self.unwritten.lock().is_empty() || self.core.format() < CountRefusals::FORMAT {
             return;
         }
@@ -102,10 +102,8 @@ impl RefusalCounter {
         let Some((&lane, made_at)) = lane.zip(cache.metadata.watermark) else { return };
         let sender = *outbox.sender.get_or_insert_with(|| self.core.env.platform.random());
         let counts = std::mem::take(&mut *self.unwritten.lock());
-        outbox
-            .unanswered
-            .insert(lane, CountRefusals { sender, number: outbox.batches_made, made_at, counts });
-        outbox.batches_made += 1;
+        outbox.unanswered.insert(lane, CountRefusals { sender, number: outbox.lots_made, made_at, counts });
+        outbox.lots_made += 1;
     }
 }
 
