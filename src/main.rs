@@ -1,4 +1,15 @@
-//! The `splitsum` command.
+//! The `splitsum` command: it parses the command line, sets up the process, and hands over to one subcommand.
+//!
+//! The subcommands are grouped by who runs them:
+//!
+//! - [`node`], on a node's machine: `init`, `join`, `node` and `recover`.
+//! - [`operator`], through a cluster's admin API: `task`, `key`, `member`, `status` and `ledger`.
+//! - [`clients`], with any DAP server: `upload`, `collect` and `firefox`.
+//! - `test_tools`, with the feature `lab`: `local`, `fleet`, `bench`, `drill` and `demo`.
+//!
+//! The doc comments on the types and fields that `clap` parses are the text of `--help`.
+
+#![warn(missing_docs, unreachable_pub)]
 
 mod clients;
 mod node;
@@ -25,7 +36,8 @@ use self::{
     operator::{key, ledger, member, status, task},
 };
 
-/// Buffers are made on one thread and freed on another, which is slow in the system's allocator.
+/// jemalloc, because buffers are made on one thread and freed on another, which is slow in the system's
+/// allocator.
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
@@ -109,6 +121,8 @@ impl Command {
         }
     }
 
+    /// Whether this process becomes a node, which logs and schedules its work differently from a short
+    /// command.
     fn runs_a_node(&self) -> bool {
         match self {
             Self::Init(InitArgs { node, .. }) | Self::Join(JoinArgs { node, .. }) => node.run,

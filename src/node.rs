@@ -1,6 +1,7 @@
-//! The options that describe a new node.
+//! The commands that run on a node's own machine: `init` and `join` write a new node's files, and `node` runs
+//! it.
 
-pub mod recover;
+pub(crate) mod recover;
 
 use std::{net::SocketAddr, path::PathBuf};
 
@@ -15,8 +16,9 @@ use server::{
 
 use crate::print;
 
+/// The options that describe a new node, which `init` and `join` share.
 #[derive(clap::Args)]
-pub struct NodeArgs {
+pub(crate) struct NodeArgs {
     /// The operator's folder on this machine. The node gets a folder of its own inside
     #[arg(long, default_value = ".")]
     pub dir: PathBuf,
@@ -66,21 +68,23 @@ pub struct NodeArgs {
     pub json: bool,
 }
 
+/// The option `--set`, which `local up` has too.
 #[derive(clap::Args)]
-pub struct SettingArgs {
+pub(crate) struct SettingArgs {
     /// One of a new node's settings, such as replace_after_secs=600
     #[arg(long = "set", value_name = "KEY=VALUE")]
     lines: Vec<String>,
 }
 
 impl SettingArgs {
-    pub fn table(&self) -> Result<toml::Table> {
+    /// The settings as the `[settings]` table of a `node.toml`.
+    pub(crate) fn table(&self) -> Result<toml::Table> {
         admin::files::parse_toml(&self.lines.join("\n"), "--set")
     }
 }
 
 impl NodeArgs {
-    pub fn plan(&self) -> Result<NodePlan> {
+    pub(crate) fn plan(&self) -> Result<NodePlan> {
         let absolute = |path: &Option<PathBuf>| path.as_ref().map(std::path::absolute).transpose();
         let mut plan = NodePlan::new(&self.name, &self.host, self.port)?;
         if let Some(zone) = &self.zone {
@@ -107,7 +111,7 @@ impl NodeArgs {
 
 /// Found a cluster: its certificate authority, its admin profile and its first node.
 #[derive(clap::Args)]
-pub struct InitArgs {
+pub(crate) struct InitArgs {
     /// The part that this cluster plays in every task
     #[arg(long, ignore_case = true, value_parser = PossibleValuesParser::new(["leader", "helper"]).map(parse_role))]
     role: Role,
@@ -125,7 +129,7 @@ fn parse_role(word: String) -> Role {
     if word.eq_ignore_ascii_case("leader") { Role::Leader } else { Role::Helper }
 }
 
-pub async fn init(args: InitArgs) -> Result<()> {
+pub(crate) async fn init(args: InitArgs) -> Result<()> {
     let cluster = ClusterPlan { role: args.role, url: args.url, shards: args.shards };
     let founded = server::setup::init(&args.node.dir, &cluster, &args.node.plan()?).await?;
     print::report(args.node.json, &founded, |founded| {
@@ -144,14 +148,14 @@ pub async fn init(args: InitArgs) -> Result<()> {
 
 /// Add this machine to a cluster as a new node.
 #[derive(clap::Args)]
-pub struct JoinArgs {
+pub(crate) struct JoinArgs {
     /// A file that holds what `splitsum member invite` printed; - is standard input
     invitation: PathBuf,
     #[command(flatten)]
     pub node: NodeArgs,
 }
 
-pub async fn join(args: JoinArgs) -> Result<()> {
+pub(crate) async fn join(args: JoinArgs) -> Result<()> {
     let config =
         server::setup::join(&args.node.dir, &Invitation::read(&args.invitation)?, &args.node.plan()?).await?;
     print::report(args.node.json, &serde_json::json!({ "config": config }), |_| {
@@ -167,12 +171,12 @@ pub async fn join(args: JoinArgs) -> Result<()> {
 /// Run one node in the foreground. SIGTERM fails /readyz for 10 s, then drains and hands over its leaderships. SIGINT skips
 /// the wait.
 #[derive(clap::Args)]
-pub struct ServeArgs {
+pub(crate) struct ServeArgs {
     /// The node.toml that `init` or `join` wrote
     #[arg(long, value_name = "FILE")]
     pub config: PathBuf,
 }
 
-pub async fn serve(ServeArgs { config }: ServeArgs) -> Result<()> {
+pub(crate) async fn serve(ServeArgs { config }: ServeArgs) -> Result<()> {
     server::run(Config::load(&config)?).await
 }

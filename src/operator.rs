@@ -1,10 +1,13 @@
-//! The options of every command that administers a cluster, and the profile that they name.
+//! The commands with which an operator administers a running cluster, through its admin API.
+//!
+//! This module holds what they share: the options `--profile` and `--json`, and the code that keeps the
+//! profile's addresses current.
 
-pub mod key;
-pub mod ledger;
-pub mod member;
-pub mod status;
-pub mod task;
+pub(crate) mod key;
+pub(crate) mod ledger;
+pub(crate) mod member;
+pub(crate) mod status;
+pub(crate) mod task;
 
 use std::path::PathBuf;
 
@@ -13,8 +16,9 @@ use anyhow::{Context, Result};
 
 use crate::print;
 
+/// The options of every command that administers a cluster.
 #[derive(clap::Args)]
-pub struct Operator {
+pub(crate) struct Operator {
     /// The cluster's admin.toml
     #[arg(long, global = true, value_name = "FILE", env = "SPLITSUM_PROFILE")]
     profile: Option<PathBuf>,
@@ -25,7 +29,7 @@ pub struct Operator {
 
 // A command whose subcommands all take the operator's options. Its help text is that of `C`.
 #[derive(clap::Args)]
-pub struct CommandGroup<C: clap::Subcommand> {
+pub(crate) struct CommandGroup<C: clap::Subcommand> {
     #[command(flatten)]
     pub operator: Operator,
     #[command(subcommand)]
@@ -33,30 +37,37 @@ pub struct CommandGroup<C: clap::Subcommand> {
 }
 
 impl Operator {
-    pub fn profile(&self) -> Result<&PathBuf> {
+    /// The path of the cluster's `admin.toml`.
+    pub(crate) fn profile(&self) -> Result<&PathBuf> {
         self.profile.as_ref().context("give --profile FILE: the admin.toml that `init` or `local up` wrote")
     }
 
-    pub fn admin(&self) -> Result<Admin> {
+    /// A client for the admin API of the profile's cluster.
+    pub(crate) fn admin(&self) -> Result<Admin> {
         Admin::open(self.profile()?)
     }
 
     /// Prints `value` as JSON if that was asked for, or else what `text` makes of it.
-    pub fn report<T: serde::Serialize>(&self, value: &T, text: impl FnOnce(&T) -> String) -> Result<()> {
+    pub(crate) fn report<T: serde::Serialize>(
+        &self,
+        value: &T,
+        text: impl FnOnce(&T) -> String,
+    ) -> Result<()> {
         print::report(self.json, value, text)
     }
 
     /// Adds members' addresses to the profile, so that it still works when the first node is down.
-    pub async fn learn_members(&self, admin: &Admin) -> Result<Vec<api::MemberInfo>> {
+    pub(crate) async fn learn_members(&self, admin: &Admin) -> Result<Vec<api::MemberInfo>> {
         self.complete_profile(admin, admin.profile().urls.clone()).await
     }
 
     /// Makes the profile list `urls`, and then some of the members that are staying.
-    pub async fn complete_profile(
+    pub(crate) async fn complete_profile(
         &self,
         admin: &Admin,
         mut urls: Vec<String>,
     ) -> Result<Vec<api::MemberInfo>> {
+        /// A profile lists at most this many members besides `urls`, which is plenty to find one that is up.
         const ENOUGH: usize = 9;
         let members = admin.call(&api::Describe {}).await?.members;
         let staying = members.iter().filter(|info| matches!(info.duty, api::Duty::Placed | api::Duty::Spare));

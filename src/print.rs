@@ -12,15 +12,16 @@ use anyhow::Result;
 use dap::Time;
 
 /// Writes to standard output. A reader that has seen enough, such as `head`, is no error.
-pub fn text(text: String) -> Result<()> {
+pub(crate) fn text(text: String) -> Result<()> {
     match writeln!(std::io::stdout(), "{}", text.trim_end()) {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
     }
 }
 
-/// Call this before printing a secret. A shell makes the file of a redirection readable by all.
-pub fn make_private() -> Result<()> {
+/// If standard output is a file, closes it to other users. Call this before printing a secret, since a shell
+/// makes the file of a redirection readable by all.
+pub(crate) fn make_private() -> Result<()> {
     let out = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
     if out.metadata()?.is_file() {
         // It fails for a file that another user opened for this one, as under `sudo`.
@@ -29,12 +30,20 @@ pub fn make_private() -> Result<()> {
     Ok(())
 }
 
-pub fn report<T: serde::Serialize>(json: bool, value: &T, describe: impl FnOnce(&T) -> String) -> Result<()> {
+/// Prints `value` as JSON, or else as the text that `describe` makes of it.
+pub(crate) fn report<T: serde::Serialize>(
+    json: bool,
+    value: &T,
+    describe: impl FnOnce(&T) -> String,
+) -> Result<()> {
     text(if json { serde_json::to_string_pretty(value)? } else { describe(value) })
 }
 
 /// Lines up `rows` under `headings`.
-pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+pub(crate) fn table<const N: usize>(
+    headings: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
     let rows: Vec<_> = [headings.map(str::to_uppercase)].into_iter().chain(rows).collect();
     let widths: [_; N] =
         std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
@@ -45,13 +54,14 @@ pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item =
     rows.iter().map(line).collect()
 }
 
-pub fn time(Time(secs): Time) -> String {
+/// A time in RFC 3339, in UTC.
+pub(crate) fn time(Time(secs): Time) -> String {
     const END_OF_9999: u64 = 253_402_300_799;
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(secs.min(END_OF_9999))).to_string()
 }
 
 /// A span in the largest unit that divides it.
-pub fn span(secs: u64) -> String {
+pub(crate) fn span(secs: u64) -> String {
     let units = [(86_400, "d"), (3600, "h"), (60, "m")];
     let (size, unit) =
         units.into_iter().find(|(size, _)| secs > 0 && secs.is_multiple_of(*size)).unwrap_or((1, "s"));

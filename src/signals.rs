@@ -5,7 +5,7 @@ use futures::future::select_all;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Does `work`, or drops it and fails when the process is told to end.
-pub async fn interruptible<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+pub(crate) async fn interruptible<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let mut kinds = vec![(SignalKind::interrupt(), "interrupted"), (SignalKind::terminate(), "terminated")];
     // A handler would undo `nohup`.
     if !is_ignored(SignalKind::hangup()) {

@@ -1,10 +1,13 @@
-//! Both clusters in a temporary folder, for the length of one command.
+//! The commands of the test tools, which only a build with the feature `lab` has. Most of their work is in
+//! the crate `lab`.
+//!
+//! This module holds what `bench` and `demo` share: clusters that last for one command.
 
-pub mod bench;
-pub mod demo;
-pub mod drill;
-pub mod fleet;
-pub mod local;
+pub(crate) mod bench;
+pub(crate) mod demo;
+pub(crate) mod drill;
+pub(crate) mod fleet;
+pub(crate) mod local;
 
 use std::path::Path;
 
@@ -15,7 +18,7 @@ use crate::signals::interruptible;
 
 /// Starts the clusters under `parent`, does `work`, and removes them again, after a signal too.
 /// If the work fails, the nodes' logs are kept.
-pub async fn with_clusters<T>(
+pub(crate) async fn with_clusters<T>(
     parent: &Path,
     options: &Options,
     work: impl AsyncFnOnce(&Local) -> anyhow::Result<T>,

@@ -1,4 +1,4 @@
-//! Times as people write them.
+//! Parsing times as people write them, and turning them into a task's buckets.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use jiff::{Timestamp, civil, tz::Offset};
 use crate::print;
 
 /// Reads `now`, `3h ago`, Unix seconds, RFC 3339, or a date and time without an offset, which is UTC.
-pub fn parse(text: &str) -> anyhow::Result<Time> {
+pub(crate) fn parse(text: &str) -> anyhow::Result<Time> {
     parse_at(text, client::now())
 }
 
@@ -37,7 +37,7 @@ fn parse_at(text: &str, now: Time) -> anyhow::Result<Time> {
 }
 
 /// The bucket that starts at `time`. Collecting closes a batch for good, so no edge is guessed.
-pub fn edge(task: &Task, time: Time) -> anyhow::Result<Bucket> {
+pub(crate) fn edge(task: &Task, time: Time) -> anyhow::Result<Bucket> {
     let bucket = task.bucket_of(time);
     let [before, after] = [bucket, bucket.next()].map(|bucket| print::time(task.start_of(bucket)));
     ensure!(
@@ -49,7 +49,7 @@ pub fn edge(task: &Task, time: Time) -> anyhow::Result<Bucket> {
 }
 
 /// The buckets that ended most recently and add up to `span`.
-pub fn last(task: &Task, span: Duration, now: Time) -> anyhow::Result<Interval> {
+pub(crate) fn last(task: &Task, span: Duration, now: Time) -> anyhow::Result<Interval> {
     let secs = span.as_secs();
     let precision = task.time_precision_secs;
     ensure!(

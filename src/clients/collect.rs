@@ -1,7 +1,7 @@
 //! `splitsum collect`: a collector for any DAP server.
 
 mod follow;
-pub mod output;
+pub(crate) mod output;
 mod position;
 
 use std::{
@@ -19,13 +19,14 @@ use self::{follow::Follower, output::Format, position::PositionFile};
 use super::Source;
 use crate::{print, signals::interruptible, times};
 
+/// How long a command that is ending waits for the Leader to confirm that its request is withdrawn.
 const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Collect a task's totals. A collected interval is closed: it takes no more reports, and no other batch
 /// may overlap it.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("start").args(["last", "at", "from"]))]
-pub struct Args {
+pub(crate) struct Args {
     #[command(flatten)]
     source: Source,
     /// The collector's credential; with --dir, the task's own by default
@@ -62,6 +63,7 @@ pub struct Args {
     json: bool,
 }
 
+/// One run of the command.
 struct Session {
     args: Args,
     collector: Collector,
@@ -88,7 +90,7 @@ impl Narrator {
     }
 }
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     let collector = args.source.collector(args.credential.as_deref())?;
     let query = args.interval(collector.task())?;
     let follow = args.follow.clone();
@@ -178,7 +180,8 @@ impl Session {
         Ok(output::batch(&mut stdout().lock(), self.args.format, task, query, &batch)?)
     }
 
-    /// A request that is left waiting would close its interval later, with nobody there to want that.
+    /// Withdraws the request that is waiting, if any. It would otherwise close its interval later, when
+    /// nobody wants that.
     async fn withdraw(&mut self) {
         let Some(job) = &mut self.waiting else { return };
         let withdrawal = tokio::time::timeout(WITHDRAWAL_TIMEOUT, self.collector.withdraw(job)).await;

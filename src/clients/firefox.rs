@@ -13,7 +13,7 @@ use crate::print;
 
 /// Print the preferences that pin both operators' current keys in Firefox, and the task as it describes one.
 #[derive(clap::Args)]
-pub struct Args {
+pub(crate) struct Args {
     #[command(flatten)]
     source: Source,
     /// The authority that signs the Helper's certificates [default: the system's]
@@ -31,7 +31,7 @@ struct Settings {
     task: Value,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub(crate) async fn run(args: Args) -> Result<()> {
     let client = args.source.client(args.helper_ca.as_deref())?;
     let task = client.task();
     let definition = define(task).with_context(|| format!("Firefox cannot upload to {}", task.name))?;

@@ -15,7 +15,7 @@ use crate::{print, times};
 
 /// Upload measurements, one report each.
 #[derive(clap::Args)]
-pub struct Args {
+pub(crate) struct Args {
     #[command(flatten)]
     source: Source,
     /// The authority that signs the Helper's certificates [default: the system's]
@@ -41,7 +41,7 @@ pub struct Args {
     json: bool,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub(crate) async fn run(args: Args) -> Result<()> {
     let client = args.source.client(args.helper_ca.as_deref())?.with_patience(args.timeout);
     let vdaf = client.task().vdaf;
     let measurements = match &args.input {
@@ -75,7 +75,10 @@ fn describe(outcome: &Result<dap::ReportId, Error>) -> serde_json::Value {
     json!({ "outcome": outcome, "error": error.to_string() })
 }
 
-/// One task's saved keys.
+/// The file in which the operators' keys for one task are kept between runs.
+///
+/// It is only a cache: a file that is missing or damaged costs a fetch, and one that cannot be written a
+/// warning.
 struct KeyCache {
     /// `None` if this user has no folder for caches.
     path: Option<PathBuf>,

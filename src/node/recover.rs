@@ -1,4 +1,4 @@
-//! `splitsum recover`.
+//! `splitsum recover`: forces a group that has lost its majority to go on from one replica.
 
 use std::path::PathBuf;
 
@@ -12,7 +12,7 @@ use crate::print;
 ///
 /// It makes one stopped node's replica the group's only voter. When that node starts, the group grows again.
 #[derive(clap::Args)]
-pub struct Args {
+pub(crate) struct Args {
     /// The configuration of the node that survives. It must be stopped
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
@@ -33,7 +33,7 @@ pub(super) fn parse_group(word: &str) -> Result<GroupId> {
     (group.to_string() == word).then_some(group).context("expected a name such as control, lane-1 or shard-8")
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub(crate) fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
     let groups = if args.all { stored_groups(&config)? } else { args.groups };
     eprintln!("Whatever these groups committed that {} lacks will be lost:", config.name);
@@ -65,6 +65,7 @@ fn stored_groups(config: &Config) -> Result<Vec<GroupId>> {
     Ok(stored.into_iter().map(|group| GroupId(group.0)).collect())
 }
 
+/// What can go wrong if a group of this kind loses entries that it had committed.
 fn risk(kind: GroupKind) -> &'static str {
     match kind {
         GroupKind::Control => {

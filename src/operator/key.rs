@@ -1,4 +1,4 @@
-//! `splitsum key`.
+//! `splitsum key`: lists, rotates and imports the cluster's HPKE keys, and makes a collector's credential.
 
 mod tokens;
 
@@ -11,11 +11,11 @@ use serde_json::json;
 use super::{CommandGroup, Operator};
 use crate::print;
 
-pub type Args = CommandGroup<Command>;
+pub(crate) type Args = CommandGroup<Command>;
 
 /// Look after the HPKE keys, and rotate credentials.
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// List the HPKE keys, and when each was last used. This is the default.
     List,
     /// Make a new HPKE key. It is advertised once every node holds it, and the old one stays in use.
@@ -58,7 +58,7 @@ pub enum Command {
     Token(tokens::Command),
 }
 
-pub async fn run(Args { operator, command }: Args) -> Result<()> {
+pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
     match command.unwrap_or(Command::List) {
         Command::List => {}
         Command::Rotate => {

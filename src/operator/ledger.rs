@@ -1,4 +1,4 @@
-//! `splitsum ledger`.
+//! `splitsum ledger`: prints a task's account of its reports, with one row for each bucket.
 
 use std::{collections::BTreeMap, fmt::Display};
 
@@ -9,7 +9,7 @@ use crate::{operator::Operator, print};
 
 /// Show what became of every stored report and refused upload of a task, by bucket.
 #[derive(clap::Args)]
-pub struct Args {
+pub(crate) struct Args {
     #[command(flatten)]
     operator: Operator,
     /// The task's name or ID
@@ -17,7 +17,7 @@ pub struct Args {
     task: String,
 }
 
-pub async fn run(Args { operator, task }: Args) -> Result<()> {
+pub(crate) async fn run(Args { operator, task }: Args) -> Result<()> {
     let rows = operator.admin()?.call(&Ledger { task }).await?;
     operator.report(&rows, |rows| {
         let headings = [

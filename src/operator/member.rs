@@ -1,4 +1,4 @@
-//! `splitsum member`.
+//! `splitsum member`: lists the cluster's nodes, invites new ones, and drains and removes old ones.
 
 use std::time::Duration;
 
@@ -11,13 +11,14 @@ use tokio::time::sleep;
 use super::CommandGroup;
 use crate::print;
 
+/// The time between two looks at a drain that is under way.
 const POLL: Duration = Duration::from_millis(500);
 
-pub type Args = CommandGroup<Command>;
+pub(crate) type Args = CommandGroup<Command>;
 
 /// Invite, list, drain and remove nodes.
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// List the nodes, and add their addresses to the profile. This is the default.
     List,
     /// Print a token with which `splitsum join` adds nodes. Whoever holds it can become a member.
@@ -44,7 +45,7 @@ pub enum Command {
     },
 }
 
-pub async fn run(Args { operator, command }: Args) -> Result<()> {
+pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
     let admin = operator.admin()?;
     match command.unwrap_or(Command::List) {
         Command::Invite { valid_for } => {
@@ -85,6 +86,7 @@ fn table(members: &[api::MemberInfo]) -> String {
     print::table(["id", "name", "zone", "duty", "address", "url"], rows)
 }
 
+/// The members with these names. It fails if one does not exist.
 async fn named(admin: &Admin, names: &[String]) -> Result<Vec<api::MemberInfo>> {
     let mut members = admin.call(&api::Describe {}).await?.members;
     members.retain(|info| names.contains(&info.member.name));
@@ -94,7 +96,8 @@ async fn named(admin: &Admin, names: &[String]) -> Result<Vec<api::MemberInfo>> 
     }
 }
 
-/// Waits out the node's drain, and the moves that even out the cluster after it, which come in rounds.
+/// Removes a member. While it is draining, or the cluster is still rebalancing after that, the removal is
+/// tried again.
 async fn remove(admin: &Admin, info: &api::MemberInfo) -> Result<()> {
     while let Err(error) = admin.call(&api::RemoveMember { id: info.id }).await {
         let is_early = [STILL_PLACED, STILL_MOVING].iter().any(|why| error.to_string().contains(why));

@@ -1,4 +1,4 @@
-//! `splitsum status`.
+//! `splitsum status`: prints a cluster's health, as its nodes report it.
 
 mod forecast;
 
@@ -15,7 +15,7 @@ use crate::{operator::Operator, print};
 
 /// Show a cluster's nodes, groups, backlog and alarms.
 #[derive(clap::Args)]
-pub struct Args {
+pub(crate) struct Args {
     #[command(flatten)]
     operator: Operator,
     /// Exit with 1 unless the cluster is healthy
@@ -23,6 +23,7 @@ pub struct Args {
     check: bool,
 }
 
+/// What `--json` prints.
 #[derive(Serialize)]
 struct Report {
     #[serde(flatten)]
@@ -32,7 +33,7 @@ struct Report {
     forecast: Option<Forecast>,
 }
 
-pub async fn run(Args { operator, check }: Args) -> Result<()> {
+pub(crate) async fn run(Args { operator, check }: Args) -> Result<()> {
     let admin = operator.admin()?;
     let status = Status::gather(&admin).await?;
     let forecast =

@@ -1,4 +1,5 @@
-//! `splitsum task`.
+//! `splitsum task`: agreeing on new tasks with the other operator. The commands for running tasks are in
+//! [`manage`].
 
 mod manage;
 
@@ -20,11 +21,11 @@ use state::control::{ChangePolicy, Policy};
 use super::{CommandGroup, Operator};
 use crate::print;
 
-pub type Args = CommandGroup<Command>;
+pub(crate) type Args = CommandGroup<Command>;
 
 /// Agree on tasks with the other operator, and look after them.
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// List the tasks. This is the default.
     List,
     /// As the Leader, add the tasks in a task file, and write an offer of each for the Helper.
@@ -66,14 +67,14 @@ pub enum Command {
 }
 
 #[derive(clap::Args)]
-pub struct Floor {
+pub(crate) struct Floor {
     /// As the Helper, refuse a task whose minimum batch size is below this [default: the policy's, or else 100]
     #[arg(long, value_name = "N")]
     floor: Option<u64>,
 }
 
 #[derive(clap::Args)]
-pub struct Propose {
+pub(crate) struct Propose {
     /// The task file
     file: PathBuf,
     /// The URL that the Helper's cluster was founded with
@@ -93,7 +94,7 @@ pub struct Propose {
     out: PathBuf,
 }
 
-pub async fn run(Args { operator, command }: Args) -> Result<()> {
+pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
     match command.unwrap_or(Command::List) {
         Command::List => list(&operator).await,
         Command::Propose(args) => propose(&operator, args).await,
@@ -172,6 +173,8 @@ async fn propose(operator: &Operator, args: Propose) -> Result<()> {
     })
 }
 
+/// Reads a PEM file of certificates, and refuses one that also holds a private key, which would be sent to
+/// the cluster.
 fn read_authority(path: &Path) -> Result<String> {
     let pem = files::read_text(path)?;
     ensure!(
@@ -262,7 +265,7 @@ fn describe(
 }
 
 #[derive(clap::Args)]
-pub struct PolicyArgs {
+pub(crate) struct PolicyArgs {
     /// The least min_batch_size. Once this is set, --floor cannot go below it
     #[arg(long, value_name = "N")]
     min_batch_size: Option<u64>,

@@ -1,7 +1,7 @@
 //! `splitsum bench`: what a report costs, from upload to an exact result, on two clusters of three nodes.
 //!
 //! The measured run starts and ends with no backlog, and its time and CPU include the draining. So every
-//! report that it counts was settled by both operators, and is checked in the collection that follows.
+//! report that it counts was finished by both operators, and is checked in the collection that follows.
 
 mod backlog;
 mod baselines;
@@ -40,15 +40,18 @@ use crate::print;
 /// A rate is sustained if no report is ever pending for longer. The gauge subtracts whole seconds, so only a
 /// lower reading proves it.
 const MAX_PENDING_SECS: f64 = 5.0;
+/// How many tasks are collected at the same time.
 const COLLECTIONS_AT_ONCE: usize = 16;
+/// How long the search for the sustained rate runs, before the measured run.
 const SEARCH_DURATION: Duration = Duration::from_secs(10);
+/// The time between two readings of the backlog.
 const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 /// The longest wait for the backlog to drain, and for a result.
 const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Measure rate, CPU, latency, memory and disk on this machine. Fails if a total is wrong.
 #[derive(clap::Args)]
-pub struct Args {
+pub(crate) struct Args {
     /// Cores for the six nodes together [default: 8, or all if there are fewer]
     #[arg(long, value_name = "N")]
     cores: Option<usize>,
@@ -78,7 +81,7 @@ pub struct Args {
     json: bool,
 }
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     let cores = Cores::divide(args.cores, args.share_cores)?;
     let options = Options { tasks: Some(args.task_specs()?), ..Options::default() };
     machine::pin(&cores.nodes)?;
@@ -133,6 +136,7 @@ impl Args {
     }
 }
 
+/// One benchmark, on clusters that are running.
 struct Bench<'a> {
     args: &'a Args,
     local: &'a Local,
@@ -148,7 +152,7 @@ struct Load {
     summary: Summary,
     seconds: f64,
     oldest_pending_secs: f64,
-    /// What was being settled each second when the schedule ended.
+    /// The reports that were being finished each second when the schedule ended.
     final_throughput: f64,
 }
 
@@ -190,6 +194,8 @@ impl Bench<'_> {
         Ok(Plan { rate, duration: Some(duration), when: When::At(time), ..plan })
     }
 
+    /// Runs a fleet until its schedule has ended and the backlog is gone. Without `--rate`, a throttle steers
+    /// its rate.
     async fn load(&self, fleet: &Fleet, plan: &Plan) -> anyhow::Result<Load> {
         let duration = plan.duration.context("a run needs an end")?;
         let urls: Vec<_> = self.local.leader.nodes.iter().map(|node| node.metrics_url.clone()).collect();
@@ -285,7 +291,7 @@ impl Bench<'_> {
         Ok(waited)
     }
 
-    /// Of the Leader, the Helper and the fleet.
+    /// What the Leader, the Helper and the fleet have used so far.
     fn usage(&self) -> anyhow::Result<[Usage; 3]> {
         let [leader, helper] = [&self.local.leader, &self.local.helper].map(|operator| {
             Usage::of(&operator.nodes.iter().filter_map(|node| node.pid).collect::<Vec<_>>())

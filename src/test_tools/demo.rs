@@ -1,4 +1,4 @@
-//! `splitsum demo`: the main job from end to end, with a crash on each side.
+//! `splitsum demo`: uploads, a crash on each side, and a collection, with the result shown beside the truth.
 
 use std::time::Duration;
 
@@ -13,17 +13,20 @@ use lab::{
 use super::with_clusters;
 use crate::clients::collect::output::cells;
 
-/// Enough for Larkspur's minimum batch of 10,000, once the invalid reports are gone.
+/// Enough for the stock tasks' minimum batch of 10,000, once the invalid reports are gone.
 const INSTALLS: u64 = 12_000;
+/// The stock tasks that each install reports for.
 const TASKS: [&str; 2] = ["page-load", "errors"];
+/// Reports a second. At this rate the uploads take eight seconds.
 const RATE: f64 = 3000.0;
+/// The longest wait for a result.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Start both clusters, run a fleet, kill a node on each side, and compare the result with the truth.
 #[derive(clap::Args)]
-pub struct Args {}
+pub(crate) struct Args {}
 
-pub async fn run(Args {}: Args) -> anyhow::Result<()> {
+pub(crate) async fn run(Args {}: Args) -> anyhow::Result<()> {
     eprintln!("Starting a Leader cluster and a Helper cluster, of three nodes each.");
     with_clusters(&std::env::temp_dir(), &Options::default(), demonstrate).await?;
     println!("Every total is exact, with a node dead on each side.");

@@ -24,7 +24,7 @@ const MAX_FAULTS_SHOWN: usize = 12;
 /// Run clusters, fleets and faults from one file, and check every promise.
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
-pub struct Args {
+pub(crate) struct Args {
     #[command(subcommand)]
     command: Option<Command>,
     #[arg(value_name = "SCENARIO.toml", required = true)]
@@ -68,7 +68,7 @@ enum Command {
     Relay,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub(crate) async fn run(args: Args) -> Result<()> {
     let (mut histories, settle, patience, fault) = match args.command {
         None => return drill(&args).await,
         Some(Command::Relay) => return lab::faults::serve_relay().await,

@@ -1,4 +1,4 @@
-//! `splitsum fleet`: simulated installs.
+//! `splitsum fleet`: runs the load generator against running clusters, and prints its summary.
 
 use std::{fmt::Write, path::PathBuf, time::Duration};
 
@@ -16,7 +16,7 @@ const MAX_BUCKETS_LISTED: usize = 4;
 
 /// Send fresh reports at a fixed rate, and say what the totals must be.
 #[derive(clap::Args)]
-pub struct Args {
+pub(crate) struct Args {
     /// The folder of `local up`, or any file shaped like its local.json
     #[arg(long, value_name = "D")]
     dir: PathBuf,
@@ -46,7 +46,7 @@ pub struct Args {
 
 /// The options that `fleet` and `bench` share.
 #[derive(clap::Args)]
-pub struct Traffic {
+pub(crate) struct Traffic {
     #[arg(long, value_enum, default_value_t)]
     pub mode: Mode,
     /// Each install waits as on a network with a round trip in this range, such as 30ms..300ms, 50ms or 0
@@ -77,7 +77,8 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub fn apply(&self, mut plan: Plan, peak_rate: f64) -> anyhow::Result<Plan> {
+    /// Changes `plan` as these options say. `peak_rate` decides the default number of threads.
+    pub(crate) fn apply(&self, mut plan: Plan, peak_rate: f64) -> anyhow::Result<Plan> {
         if self.uneven {
             (1..).zip(&mut plan.targets).for_each(|(rank, target)| target.share /= f64::from(rank));
         }
@@ -96,7 +97,7 @@ impl Traffic {
     }
 }
 
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     let seconds = args.seconds.or(args.installs.is_none().then_some(10));
     let plan = Plan {
         rate: args.rate,
@@ -119,7 +120,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// Shows progress on standard error until the fleet has finished.
-pub async fn watch(fleet: &Fleet) -> anyhow::Result<Summary> {
+pub(crate) async fn watch(fleet: &Fleet) -> anyhow::Result<Summary> {
     let style = ProgressStyle::with_template("{spinner} {elapsed:>3} {human_pos} accepted, {msg}")?;
     let bar = ProgressBar::no_length().with_style(style).with_finish(indicatif::ProgressFinish::AndClear);
     loop {

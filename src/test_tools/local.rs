@@ -1,4 +1,4 @@
-//! `splitsum local`.
+//! `splitsum local`: starts and stops both operators' clusters on this machine.
 
 use std::path::PathBuf;
 
@@ -10,7 +10,7 @@ use crate::{node::SettingArgs, print, signals::interruptible};
 
 /// Run both operators' clusters on this machine.
 #[derive(clap::Args)]
-pub struct Args {
+pub(crate) struct Args {
     #[command(subcommand)]
     command: Command,
 }
@@ -51,7 +51,7 @@ struct Up {
     json: bool,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub(crate) async fn run(args: Args) -> Result<()> {
     match args.command {
         Command::Up(args) => up(args).await,
         Command::Down { dir } if Local::stop_unfinished(&dir) => Ok(()),

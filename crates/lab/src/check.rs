@@ -1,8 +1,11 @@
-//! Judges histories against the five promises.
+//! The checker, which judges the histories of a drill against the five promises.
 //!
-//! It demands equality. Only a report whose every try ended without a final answer, or whose batch closed
-//! after such a try, may count or not. Only the check that no batch closes before its end compares the
-//! clocks of two machines.
+//! Counts and totals must equal what clients sent, with one exception. A report may count or not if none of
+//! its tries got a final answer, or if its batch closed after such a try. Only one check compares the clocks
+//! of two machines: that no batch closes before its end.
+//!
+//! `truth` folds the histories into what each bucket must hold, `promises` compares that with the results and
+//! ledgers, and `service` sums up availability and latency.
 
 mod promises;
 mod service;
@@ -19,27 +22,34 @@ pub use self::service::{FaultService, NodeService};
 use self::{service::Service, truth::Truth};
 use crate::history::{Event, Promise, Reader};
 
-/// Breaches of one promise past this many are only counted.
+/// The most breaches of one promise that are described. Further ones are only counted.
 const MAX_LISTED: usize = 20;
 
+/// What the checker found.
 #[derive(Debug, Default, Serialize)]
 pub struct Verdict {
+    /// The promises that were broken, and how.
     pub breaches: BTreeMap<Promise, Breaches>,
-    /// How much each check had to go on.
+    /// How many reports, results, faults and so on were seen, which shows that each check had something to
+    /// check.
     pub counts: BTreeMap<String, u64>,
-    /// First tries over the whole run.
+    /// How each Leader node served first tries over the whole drill.
     pub nodes: Vec<NodeService>,
-    /// First tries in the ten seconds after each fault began.
+    /// The same for the ten seconds after each fault began.
     pub faults: Vec<FaultService>,
 }
 
+/// The times that one promise was broken.
 #[derive(Debug, Default, Serialize)]
 pub struct Breaches {
+    /// How many there were.
     pub count: u64,
+    /// Descriptions of the first few.
     pub first: Vec<String>,
 }
 
 impl Verdict {
+    /// Whether every promise was kept.
     pub fn holds(&self) -> bool {
         self.breaches.is_empty()
     }
@@ -57,8 +67,10 @@ impl Verdict {
     }
 }
 
-/// Judges the histories of one drill together. `outside_faults` are faults that came from elsewhere, each with its
-/// time in microseconds since the Unix epoch.
+/// Judges the histories of one drill together.
+///
+/// `outside_faults` are faults that the drill did not inject itself, each with its time in microseconds since
+/// the Unix epoch and a description. They affect only the figures for service.
 pub fn judge(histories: &[PathBuf], outside_faults: &[(u64, String)]) -> Result<Verdict> {
     let mut verdict = Verdict::default();
     let mut truth = Truth::default();

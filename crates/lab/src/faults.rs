@@ -33,9 +33,12 @@ use crate::{
     scenario::{Fault, Kind, Scenario},
 };
 
+/// How often the injector looks for nodes that have ended by themselves.
 const WATCH_EVERY: Duration = Duration::from_millis(500);
+/// How often a full disk is filled again, since its node frees space.
 const FILL_EVERY: Duration = Duration::from_millis(250);
 
+/// Carries out a schedule of faults, and records each in the history.
 pub struct Injector<'a> {
     scenario: &'a Scenario,
     rig: Option<&'a Rig>,
@@ -49,7 +52,7 @@ pub struct Injector<'a> {
     rate: Mutex<()>,
 }
 
-/// A fault that may begin.
+/// A fault that may begin, with the locks that keep conflicting faults waiting.
 struct Admitted<'a> {
     fault: &'a Fault,
     during: Vec<MutexGuard<'a, ()>>,
@@ -57,6 +60,8 @@ struct Admitted<'a> {
 }
 
 impl<'a> Injector<'a> {
+    /// An injector that tells `progress` of each fault. Without a `rig`, it can cause only bursts and run
+    /// commands.
     pub fn new(
         scenario: &'a Scenario,
         rig: Option<&'a Rig>,
@@ -107,6 +112,7 @@ impl<'a> Injector<'a> {
         self.recorder.breach(Promise::P5, format!("at {:.1} s: {what}", self.recorder.now() as f64 / 1e6));
     }
 
+    /// Waits until no other fault conflicts with this one.
     async fn admit<'t>(&'t self, fault: &'t Fault) -> Admitted<'t> {
         let mut admitted = Admitted { fault, during: Vec::new(), until_recovered: Vec::new() };
         for (role, minority) in self.minority.iter().filter(|_| fault.kind.is_minority_only()) {

@@ -1,13 +1,13 @@
-//! Simulated installs: a load generator that knows the true totals.
+//! A fleet of simulated installs: a load generator that knows the true totals.
 //!
-//! The load is open-loop. Each upload has a scheduled time that does not depend on earlier replies, and
-//! its latency counts from that time, so a slow server cannot hide a stall by slowing the fleet. Every
-//! report is fresh. An upload without an outcome is sent again, byte for byte, until it has one,
-//! except by a browser, which tries once.
+//! The load is open-loop. Each upload has a scheduled time that does not depend on earlier replies, and its
+//! latency counts from that time, so a slow server cannot hide a stall by slowing the fleet (coordinated
+//! omission). Every report is fresh. An upload without an outcome is sent again, byte for byte, until it has
+//! one, except by a browser, which tries once.
 //!
-//! The work is split between workers that share nothing on the per-report path. Each has some threads
-//! that make reports ahead of their time (`make`), and one that sends them (`send`) over its own
-//! connections (`link`), or through child processes (`browsers`), and keeps its own counts (`tally`).
+//! The work is split between workers that share nothing on the path of a report. Each has some threads that
+//! make reports ahead of their time (`make`), and one that sends them (`send`), either over its own
+//! connections (`link`) or through child processes (`browsers`). Each keeps its own `counters`.
 
 mod browsers;
 mod counters;
@@ -58,14 +58,16 @@ pub struct Fleet {
     _key_refresh: AbortOnDropHandle<()>,
 }
 
+/// What a fleet's threads share.
 struct Shared {
     plan: Plan,
-    /// One for each task.
+    /// The maker of reports for each task, which is replaced when an operator's key changes.
     sharders: Vec<ArcSwap<Sharder>>,
-    /// The bits of an `f64`.
+    /// The current rate in reports a second, as the bits of an `f64`.
     rate: AtomicU64,
-    /// One for each worker, here and below.
+    /// For each worker, how many installs have yet to report.
     installs_left: Vec<AtomicU64>,
+    /// For each worker, what it has counted.
     counters: Vec<Mutex<Counters>>,
     /// Ends the schedule.
     stop: CancellationToken,
@@ -124,6 +126,7 @@ impl Fleet {
         Ok(Self { shared, began, failures: failures.into(), _key_refresh: key_refresh })
     }
 
+    /// The counts so far, over all workers.
     pub fn progress(&self) -> Progress {
         Progress::of(&self.shared.counters, self.began)
     }
@@ -159,6 +162,7 @@ impl Drop for Fleet {
     }
 }
 
+/// Starts a thread, whose error or panic is sent to `fail`.
 fn spawn(
     name: &'static str,
     shared: &Arc<Shared>,
@@ -176,7 +180,8 @@ fn spawn(
     thread.map(drop)
 }
 
-/// An operator that does not answer leaves its last keys in use, as a real install's cache would.
+/// Follows key rotations. If an operator does not answer, its last keys stay in use, as in a real install's
+/// cache.
 async fn refresh_keys(shared: Arc<Shared>, clients: Vec<Client>) {
     loop {
         tokio::time::sleep(KEY_REFRESH).await;

@@ -1,8 +1,9 @@
-//! What clients and collectors sent and got back, as one file for each machine.
+//! The record of a drill: what clients and collectors sent and got back, as one file for each machine.
 //!
-//! A file is a magic string, a version, a [`Header`] and events, each behind its length. It ends in
-//! [`Event::End`]: without that, uploads may be missing, and nothing can be judged exactly. A history holds
-//! the measurements of simulated installs, and no key or token.
+//! A file holds a magic string, a version, a [`Header`] and [`Event`]s. The header and each event are in
+//! postcard, after their length. The last event is [`Event::End`]: without it, uploads may be missing, and
+//! nothing can be judged exactly. A history holds the measurements of simulated installs, but no key or
+//! token.
 
 mod record;
 
@@ -22,72 +23,108 @@ pub use self::record::{FleetRecorder, Recorder};
 
 const MAGIC: &[u8; 16] = b"splitsum history";
 const VERSION: u8 = 1;
+/// A longer event is taken for damage, instead of being allocated.
 const MAX_EVENT_BYTES: usize = 256 << 20;
 
 /// Microseconds since the history began.
 pub type Moment = u64;
 
+/// What a history says before its events.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Header {
+    /// When the history began, by the recording machine's clock.
     pub began_unix_us: u64,
-    /// Events name the Leader's nodes and the tasks by their positions here.
+    /// The names of the Leader's nodes. Events refer to them by their positions here.
     pub nodes: Vec<String>,
+    /// The clusters' tasks. Events refer to them by their positions here.
     pub tasks: Vec<Task>,
 }
 
+/// One thing that happened in a drill.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
+    /// A request to store reports has ended.
     Upload(Upload),
+    /// A request for a batch has ended.
     Collection(Collection),
+    /// An operator's ledger was read.
     Ledger {
+        /// When it was read.
         at: Moment,
+        /// Whose ledger it is.
         role: Role,
+        /// The task's position in the header.
         task: usize,
+        /// The state and counts of each bucket.
         rows: Vec<(Bucket, BucketState, Counts)>,
     },
+    /// A fault began.
     Fault {
+        /// When it began.
         at: Moment,
+        /// Its description.
         what: String,
     },
-    /// Something that the drill saw for itself, such as a node that ended or a leaked share.
+    /// The drill saw a promise broken for itself, as by a node that ended or a share that leaked.
     Breach {
+        /// The promise that was broken.
         promise: Promise,
+        /// What was seen.
         what: String,
     },
-    /// How much of something was done, to show that a check had work to do.
+    /// Some work was done. Counts show that a check had something to check.
     Count {
+        /// The heading under which the verdict adds it up.
         what: String,
+        /// How much was done.
         amount: u64,
     },
+    /// The drill ended in good order, so no upload is missing.
     End,
 }
 
+/// One of the five promises of `docs/promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
+    /// An acknowledged report is counted or accounted for, exactly once.
     P1,
+    /// A result is the exact sum of the valid reports in its batch.
     P2,
+    /// A batch is never released below its minimum size, and never changes once it is.
     P3,
+    /// Neither cluster holds an individual measurement.
     P4,
+    /// Trouble leads only to delays, and to refusals with a signal to retry.
     P5,
 }
 
 /// One request to store reports.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Upload {
+    /// The task's position in the header.
     pub task: usize,
+    /// The position of the node that was asked. `None` if the client library chose the nodes.
     pub node: Option<usize>,
+    /// Whether these reports had been sent before.
     pub kind: TryKind,
+    /// When the load generator's schedule wanted the first try sent.
     pub scheduled: Moment,
-    /// From its scheduled time until it began, and from then until it ended.
+    /// From `scheduled` until this try began.
     pub waited_us: u64,
+    /// From when this try began until it ended.
     pub took_us: u64,
+    /// The response's HTTP status, if one was seen.
     pub status: Option<u16>,
+    /// Whether a refusal said when to try again.
     pub has_retry_after: bool,
+    /// The reports in the request, each with its answer.
     pub reports: Vec<Sent>,
 }
 
+/// Why a request was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TryKind {
+    /// Its reports are new.
     First,
     /// Sent again, because no try has had a final answer.
     Resend,
@@ -95,60 +132,84 @@ pub enum TryKind {
     Repeat,
 }
 
+/// One report in one request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sent {
-    /// The start of the report's ID.
+    /// The first half of the report's ID, which is enough to tell reports apart.
     pub id: [u8; 8],
+    /// The time bucket of its timestamp.
     pub bucket: Bucket,
+    /// What it should add to the totals.
     pub value: Value,
+    /// What this request did with it.
     pub answer: Answer,
 }
 
+/// What a report should do to its batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Value {
     /// What the report adds to the totals, by position, without the zeros.
     Valid(Vec<(u32, u64)>),
+    /// The report is forged, and must be rejected for this reason.
     Invalid(Reason),
 }
 
+/// What a client learned about one report from one try.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
+    /// It is stored durably.
     Accepted,
     /// Refused, because its batch is closed.
     Closed,
+    /// Refused for good, for the other cause given.
     Refused(String),
     /// It certainly stored nothing, and may be sent again.
     NotTaken,
+    /// It may or may not have been stored.
     Unknown,
 }
 
 /// One request for a batch, from when it was made until it was answered or given up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Collection {
+    /// The task's position in the header.
     pub task: usize,
+    /// The buckets that were asked for.
     pub interval: Interval,
+    /// When the request was first sent.
     pub began: Moment,
+    /// When it was answered or given up.
     pub ended: Moment,
+    /// How it ended.
     pub reply: Reply,
 }
 
+/// How a request for a batch ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
+    /// The collector got a result.
     Released(Released),
+    /// The collector gave up before there was a result.
     Waiting,
+    /// The Leader refused for good, for this cause.
     Refused(String),
     /// A result that the collector could not use.
     Unusable(String),
 }
 
+/// A decrypted result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Released {
+    /// How many reports it covers.
     pub count: u64,
+    /// The smallest interval that holds those reports, as the Leader gave it.
     pub span: Interval,
+    /// The sum of their measurements, by position.
     pub totals: Vec<u128>,
 }
 
 impl Event {
+    /// The event for rows from the admin API. `position` is that of `task` in the header.
     pub fn ledger(at: Moment, role: Role, position: usize, task: &Task, rows: Vec<LedgerRow>) -> Self {
         let rows = rows.into_iter().map(|row| (task.bucket_of(row.start), row.state, row.counts));
         Self::Ledger { at, role, task: position, rows: rows.collect() }
@@ -157,12 +218,14 @@ impl Event {
 
 /// Reads a history's events in order.
 pub struct Reader {
+    /// The nodes and tasks to which the events refer.
     pub header: Header,
     path: PathBuf,
     file: BufReader<File>,
 }
 
 impl Reader {
+    /// Opens a history, and reads its header. It fails for any other file, and for another version.
     pub fn open(path: &Path) -> Result<Self> {
         let open = || {
             let mut file = BufReader::with_capacity(1 << 20, File::open(path)?);

@@ -1,7 +1,9 @@
-//! P4: searches what each operator stores, logs and is sent, for what it must not be able to read.
+//! The check of P4: a search of what each operator stores, logs and is sent, for what it must not be able to
+//! read.
 //!
-//! The drill knows both operators' keys, so it knows every share of the reports that it plants. Each is
-//! alone in its bucket, which makes that bucket's sum the report's own share.
+//! The drill reads both operators' keys from their disks, so it knows every share of the reports that it
+//! *plants*. Each planted report is alone in its bucket, so the sum of that bucket is the report's own share.
+//! The secrets become *needles*: byte patterns in each encoding that a program is likely to write.
 //!
 //! | | In the clear | Under the operator's storage key |
 //! |---|---|---|
@@ -38,19 +40,22 @@ use crate::{
 };
 
 const ROLES: [Role; 2] = [Role::Leader, Role::Helper];
-/// Enough of a secret that it cannot turn up by chance, and one element of Prio3's larger field.
+/// The length of the part of a secret that is searched for. That much cannot turn up by chance, and is one
+/// element of Prio3's larger field.
 const PIECE_BYTES: usize = 16;
 /// Where the private scalar starts in a PKCS #8 file of an elliptic-curve key, at the latest.
 const PKCS8_HEAD_BYTES: usize = 36;
 
 /// Both operators' secrets, read from their disks.
 pub struct Secrets {
+    /// The patterns for every secret that is known so far.
     pub needles: Needles,
     metadata: [ClusterMetadata; 2],
     keyrings: [Keyring; 2],
 }
 
 impl Secrets {
+    /// Reads the keys and tokens of both clusters and of their collectors.
     pub fn read(local: &Local) -> Result<Self> {
         let both = [metadata_of(&local.leader.nodes)?, metadata_of(&local.helper.nodes)?];
         let mut needles = Needles::default();
@@ -87,11 +92,13 @@ impl Secrets {
         Ok(Self { needles, metadata: both, keyrings })
     }
 
+    /// An operator's cluster metadata, as its disks held it.
     pub fn metadata(&self, role: Role) -> &ClusterMetadata {
         &self.metadata[usize::from(role == Role::Helper)]
     }
 
-    /// Adds the shares of a report. Returns whether either operator's keys open the other's.
+    /// Decrypts a report, and adds needles for its shares. Returns whether either operator's keys decrypt the
+    /// other's share.
     pub fn plant(&mut self, task: &Task, report: &[u8]) -> Result<bool> {
         let report = Report::decode_all(task, report)?.pop().context("a planted report is empty")?;
         let mut aad = task.aad_prefix();
@@ -128,7 +135,7 @@ impl Secrets {
     }
 }
 
-/// Searches a node's log and its files, first as they lie and then opened with its storage key.
+/// Searches a node's log and its files, first as they are and then decrypted with its storage key.
 pub fn search_node(searcher: &Searcher, role: Role, node: &LocalNode) -> Result<Findings> {
     let mut findings = Findings::default();
     let config = Config::load(&node.config)?.cluster()?;
@@ -145,7 +152,7 @@ pub fn search_node(searcher: &Searcher, role: Role, node: &LocalNode) -> Result<
     Ok(findings)
 }
 
-/// The newest view that any of an operator's disks holds.
+/// The newest cluster metadata that any of an operator's disks holds.
 fn metadata_of(nodes: &[LocalNode]) -> Result<ClusterMetadata> {
     let mut copies = Vec::new();
     for node in nodes {
@@ -156,6 +163,7 @@ fn metadata_of(nodes: &[LocalNode]) -> Result<ClusterMetadata> {
     copies.into_iter().max_by_key(|metadata| metadata.version).context("no disk holds control")
 }
 
+/// Rebuilds the control group's state from one replica's newest checkpoint and the log after it.
 fn replay_control(storage_key: &[u8; 32], group: &Path) -> Result<Option<ClusterMetadata>> {
     let decrypt = |folder| -> BTreeMap<_, _> {
         let mut files = files_within(&group.join(folder));
@@ -173,6 +181,7 @@ fn replay_control(storage_key: &[u8; 32], group: &Path) -> Result<Option<Cluster
     Ok(ReadMetadata::decode_reply(&control.query(&query.encode())?)?)
 }
 
+/// The byte patterns to search for, each with the secret that it stands for.
 #[derive(Default)]
 pub struct Needles {
     patterns: Vec<Vec<u8>>,
@@ -180,21 +189,27 @@ pub struct Needles {
     meanings: Vec<(String, Vec<Role>)>,
 }
 
+/// [`Needles`] compiled into an Aho-Corasick automaton, which finds them all in one pass.
 pub struct Searcher {
     automaton: AhoCorasick,
     meanings: Vec<(String, Vec<Role>)>,
 }
 
+/// The outcome of some searches.
 #[derive(Debug, Default)]
 pub struct Findings {
+    /// A description of each secret that was found where it must not be.
     pub leaks: BTreeSet<String>,
+    /// How many bytes were searched.
     pub bytes: u64,
-    /// What was found where it belongs. Without any, the search is blind.
+    /// The secrets that were found where they belong. If there are none, the search cannot be seeing the real
+    /// data.
     pub in_place: BTreeSet<String>,
 }
 
 impl Needles {
-    /// Adds the start and the end of a secret. `keepers` may store it under their storage keys.
+    /// Adds the start and the end of a secret, in every encoding. `keepers` may store it under their storage
+    /// keys.
     pub fn add(&mut self, what: String, secret: &[u8], keepers: &[Role]) {
         let pieces = secret.first_chunk::<PIECE_BYTES>().into_iter().chain(secret.last_chunk());
         for pattern in pieces.flat_map(encodings) {
@@ -202,11 +217,13 @@ impl Needles {
         }
     }
 
+    /// Adds one pattern as it is, in no other encoding.
     pub fn add_exactly(&mut self, what: String, pattern: Vec<u8>, keepers: &[Role]) {
         self.patterns.push(pattern);
         self.meanings.push((what, keepers.into()));
     }
 
+    /// Adds the private key in a PEM file, which nobody may store elsewhere.
     pub fn add_pem(&mut self, what: String, path: &Path) -> Result<()> {
         let key = PrivateKeyDer::from_pem_file(path)?;
         let scalar = key.secret_der().iter().skip(PKCS8_HEAD_BYTES).take(PIECE_BYTES).copied();
@@ -230,6 +247,7 @@ impl Needles {
         }
     }
 
+    /// Compiles the patterns that have been added so far.
     pub fn searcher(&self) -> Result<Searcher> {
         Ok(Searcher { automaton: AhoCorasick::new(&self.patterns)?, meanings: self.meanings.clone() })
     }
@@ -257,7 +275,8 @@ fn encodings(piece: &[u8; PIECE_BYTES]) -> Vec<Vec<u8>> {
 }
 
 impl Searcher {
-    /// `decrypted_by` is the operator whose storage key it took to read `bytes`, if it took one.
+    /// Adds what `bytes` hold to `findings`, which name them as `place`. `decrypted_by` is the operator whose
+    /// storage key it took to read them, if it took one.
     pub fn search(&self, bytes: &[u8], decrypted_by: Option<Role>, place: &str, findings: &mut Findings) {
         findings.bytes += bytes.len() as u64;
         let hits: BTreeSet<_> =
@@ -273,6 +292,7 @@ impl Searcher {
 }
 
 impl Findings {
+    /// Takes in the findings of another search.
     pub fn add(&mut self, other: Self) {
         self.bytes += other.bytes;
         self.leaks.extend(other.leaks);

@@ -1,7 +1,7 @@
-//! Both operators' clusters on this machine, and `local.json`, which describes them.
+//! Both operators' clusters on this machine, and `local.json`, the file that describes them.
 //!
-//! It takes the same steps as a real deployment, so the nodes cannot tell the difference. The same file
-//! can describe clusters elsewhere, if it leaves out each node's process and files.
+//! The clusters are set up with the same steps as a real deployment, so the nodes cannot tell the difference.
+//! The file can also describe clusters on other machines, if it leaves out each node's process and files.
 
 mod ports;
 mod process;
@@ -20,39 +20,57 @@ use serde::{Deserialize, Serialize};
 
 pub use self::up::{Advertise, DEFAULT_TASKS, Listener, MAX_NODES, Options};
 
+/// A Leader cluster, a Helper cluster and their tasks: the contents of `local.json`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Local {
+    /// The cluster that takes uploads and answers collectors.
     pub leader: Operator,
+    /// The cluster that verifies reports together with the Leader.
     pub helper: Operator,
+    /// The tasks that the two have agreed on.
     pub tasks: Vec<LocalTask>,
     /// The folder that holds `local.json`.
     #[serde(skip)]
     pub dir: PathBuf,
 }
 
+/// One operator's cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Operator {
+    /// The cluster's public URL, with which its tasks' URLs begin.
     pub url: String,
+    /// The PEM file of the authority that signs its nodes' certificates.
     pub ca: PathBuf,
+    /// Its `admin.toml`, which holds the administrator's credential.
     pub profile: PathBuf,
+    /// Its nodes, with the founder first.
     pub nodes: Vec<LocalNode>,
 }
 
+/// One node: where it listens and, if it is on this machine, its process and files.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LocalNode {
+    /// Its name in its cluster, such as `leader-1`.
     pub name: String,
+    /// Where it serves DAP.
     pub url: String,
+    /// Where it serves metrics. The health checks are on the same port.
     #[serde(default)]
     pub metrics_url: String,
-    /// The process that was last started. Signals go by [`LocalNode::running`], which never trusts it.
+    /// The process that was last started for it. The ID may be stale, so use [`LocalNode::running`] for
+    /// signals.
     pub pid: Option<u32>,
+    /// Its `node.toml`.
     #[serde(default)]
     pub config: PathBuf,
+    /// The folder with its logs, checkpoints and report IDs.
     #[serde(default)]
     pub data_dir: PathBuf,
-    /// Deleting this while the node is down has the effect of a reboot.
+    /// The folder in shared memory with its marks. Emptying it while the node is down has the effect of a
+    /// reboot.
     #[serde(default)]
     pub mark_dir: PathBuf,
+    /// The file that gets its standard output and standard error.
     #[serde(default)]
     pub log: PathBuf,
 }
@@ -64,6 +82,7 @@ impl Local {
         Ok(Self { dir, ..local })
     }
 
+    /// The path of `local.json`.
     pub fn file(&self) -> PathBuf {
         self.dir.join(FILE_NAME)
     }
@@ -72,6 +91,7 @@ impl Local {
         files::write_json(&self.file(), self, files::Access::Public)
     }
 
+    /// The cluster that plays `role`.
     pub fn operator(&self, role: Role) -> &Operator {
         match role {
             Role::Leader => &self.leader,
@@ -79,10 +99,12 @@ impl Local {
         }
     }
 
+    /// The Leader's nodes, and then the Helper's.
     pub fn nodes(&self) -> impl Iterator<Item = &LocalNode> {
         self.leader.nodes.iter().chain(&self.helper.nodes)
     }
 
+    /// Finds a node of either cluster by its name.
     pub fn node(&self, name: &str) -> Result<&LocalNode> {
         self.nodes().find(|node| node.name == name).with_context(|| format!("no node is named {name:?}"))
     }
@@ -126,10 +148,12 @@ impl Local {
 }
 
 impl Operator {
+    /// A client for this cluster's admin API.
     pub fn admin(&self) -> Result<Admin> {
         Admin::open(&self.profile)
     }
 
+    /// Reads the certificate of this cluster's authority.
     pub fn ca_pem(&self) -> Result<String> {
         files::read_text(&self.ca)
     }
@@ -156,6 +180,7 @@ pub(crate) fn role_of(name: &str) -> Role {
 pub struct Guard(PathBuf);
 
 impl Guard {
+    /// Guards the folder that [`Local::up`] is, or will be, given.
     pub fn new(dir: &Path) -> Self {
         Self(dir.into())
     }

@@ -1,4 +1,5 @@
-//! Runs a scenario, and leaves its history.
+//! Running a drill: its fleets, collectors, faults and search for leaks, side by side. It leaves a history to
+//! be judged.
 
 mod collectors;
 mod leak_search;
@@ -27,24 +28,30 @@ use crate::{
     scenario::{Fault, Load, Scenario},
 };
 
-/// The longest batch that a drill waits to end.
+/// The longest bucket whose end a drill waits for.
 const MAX_PRECISION_SECS: u64 = 600;
+/// The rate for which a fleet gets one more sending thread, unless the scenario gives their number.
 const REPORTS_PER_WORKER_SEC: f64 = 4000.0;
 
+/// One scenario, and where to run it.
 pub struct Drill<'a> {
+    /// The load and the faults.
     pub scenario: &'a Scenario,
     /// The `splitsum` command, to run nodes and browsers with.
     pub binary: &'a Path,
     /// Where clusters of the drill's own go.
     pub dir: &'a Path,
+    /// The file to record in, which must not exist yet.
     pub history: &'a Path,
     /// Whether it collects what is left and reads the ledgers. With several machines, [`settle`] does that.
     pub settles: bool,
+    /// Is given a line of text as each fault begins and each fleet ends.
     pub progress: &'a dyn Fn(&str),
 }
 
 impl Drill<'_> {
-    /// Dropping the future kills the nodes that it started.
+    /// Runs the drill to its end. A broken promise is no error here: [`crate::check::judge`] finds it in the
+    /// history. Dropping the future kills the nodes that it started.
     pub async fn run(&self) -> Result<()> {
         let running = self.scenario.clusters.running.as_deref();
         let schedule = faults::schedule(self.scenario, running.is_some())?;

@@ -16,6 +16,7 @@ use crate::fleet::{LATE_SPAN, Mode, RoundTrip};
 /// Short batches under both drafts, for a scenario that has no tasks of its own.
 const DEFAULT_TASKS: &str = include_str!("../../../scenarios/tasks.toml");
 
+/// A drill's description, as its TOML file gives it.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
@@ -25,53 +26,71 @@ pub struct Scenario {
     /// How long the clusters get to recover from a bad disk, and to catch up at the end.
     #[serde(with = "files::duration", default = "secs::<180>")]
     pub patience: Duration,
+    /// The clusters to start, or to use.
     #[serde(default)]
     pub clusters: Clusters,
+    /// The tasks of clusters that the drill starts. Without any, they get short batches under both drafts.
     #[serde(default, alias = "tasks")]
     pub task: Vec<TaskSpec>,
+    /// The fleets, which run side by side.
     #[serde(default, alias = "fleets")]
     pub fleet: Vec<Load>,
+    /// When batches are collected.
     #[serde(default)]
     pub collectors: Collectors,
+    /// Faults at fixed times.
     #[serde(default, alias = "faults")]
     pub fault: Vec<Fault>,
+    /// Further faults, drawn from a seed.
     pub random: Option<Random>,
 }
 
+/// The table `[clusters]`: either running clusters, or the shape of those to start.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Clusters {
     /// The `local.json` of clusters that are already running. A relative path starts at the scenario.
     pub running: Option<PathBuf>,
+    /// How many nodes the Leader has. Three by default.
     pub leaders: Option<usize>,
+    /// How many nodes the Helper has. Three by default.
     pub helpers: Option<usize>,
+    /// How many groups share each cluster's report IDs.
     pub shards: Option<u16>,
+    /// The `[settings]` of every node.
     pub settings: toml::Table,
     /// Nodes whose data lies on a file system of its own, which can be filled.
     pub own_disks: Vec<String>,
 }
 
-/// One fleet.
+/// One `[[fleet]]`: a load on the clusters.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Load {
-    /// Larkspur's two by default, or else all.
+    /// The tasks to report for. By default `page-load` and `errors` if both exist, or else all.
     #[serde(default)]
     pub tasks: Vec<String>,
+    /// Fresh reports a second, over those tasks.
     pub rate: f64,
+    /// How the installs use connections.
     #[serde(default, deserialize_with = "word")]
     pub mode: Mode,
+    /// The simulated network. By default only browsers have one.
     pub round_trip: Option<RoundTrip>,
+    /// Connections over all nodes. By default there are enough for the rate.
     pub connections: Option<usize>,
+    /// Threads that send. By default there are enough for the rate.
     pub workers: Option<usize>,
-    /// The shares of reports that are forged, and that are sent again after they were accepted.
+    /// The share of reports that are forged.
     #[serde(default = "one_percent")]
     pub invalid: f64,
+    /// The share of reports that are sent again after they were accepted.
     #[serde(default = "one_percent")]
     pub repeat: f64,
     /// The share of reports that are dated in the past, evenly over the last `late_span`.
     #[serde(default)]
     pub late: f64,
+    /// How far back late reports are dated.
     #[serde(with = "files::duration", default = "secs::<{ LATE_SPAN.as_secs() }>")]
     pub late_span: Duration,
     /// Stamps the reports that are not late this far in the past, for a task whose batches are longer than the drill.
@@ -79,6 +98,7 @@ pub struct Load {
     pub backdate: Duration,
 }
 
+/// The table `[collectors]`.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Collectors {
@@ -94,13 +114,17 @@ impl Default for Collectors {
     }
 }
 
+/// One fault. Which of the optional fields it takes depends on its kind.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Fault {
+    /// When it begins, from the start of the load. Faults that have to wait put off those after them.
     #[serde(with = "files::duration")]
     pub at: Duration,
+    /// What happens.
     #[serde(deserialize_with = "word")]
     pub kind: Kind,
+    /// How long it goes on.
     #[serde(rename = "for", with = "files::duration", default)]
     pub lasts: Duration,
     /// Nodes by name. `leader` and `helper` stand for a whole cluster.
@@ -117,30 +141,49 @@ pub struct Fault {
     pub reboot: bool,
     /// What a burst multiplies each fleet's rate by.
     pub times: Option<f64>,
-    /// Shell commands that begin and end a fault.
+    /// The shell command that begins a fault of the kind `command`.
     pub run: Option<String>,
+    /// The shell command that ends it.
     pub undo: Option<String>,
 }
 
+/// What a fault does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Kind {
+    /// SIGKILL, and a restart.
     #[default]
     Crash,
+    /// SIGINT, and a restart.
     Stop,
+    /// A crash that also deletes the node's marks.
     Reboot,
+    /// A reboot of the node's whole cluster.
     PowerCut,
+    /// SIGSTOP, and then SIGCONT.
     Pause,
+    /// Nothing passes between `nodes` and `others`. What was held back arrives afterwards.
     Partition,
+    /// Calls from `nodes` to `others` are held, and calls the other way work.
     OneWay,
+    /// Calls from `nodes` to `others` are carried out, and their replies are lost.
     LostReplies,
+    /// Round trips between `nodes` and `others` take `by` longer.
     Delay,
+    /// The node crashes, and starts with no data.
     EmptyDisk,
+    /// The node's data is copied. At the end it crashes, and starts from the copy.
     OldDisk,
+    /// The node crashes, and starts with a flipped bit, noise or zeros in some files.
     DamagedDisk,
+    /// The node's file system shrinks to what it holds.
     FullDisk,
+    /// The node restarts with its wall clock ahead `by` so much, and at the end with it right.
     FastClock,
+    /// The same, with its clock behind.
     SlowClock,
+    /// Every fleet's rate is multiplied by `times`.
     Burst,
+    /// The shell runs `run`, and `undo` at the end.
     Command,
 }
 
@@ -148,20 +191,24 @@ pub enum Kind {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Random {
+    /// How many are drawn.
     pub faults: usize,
+    /// The same seed draws the same faults.
     #[serde(default)]
     pub seed: u64,
     /// The mean time from the start of one fault to the start of the next. They may overlap.
     #[serde(with = "files::duration", default = "secs::<3>")]
     pub gap: Duration,
+    /// The longest that one lasts.
     #[serde(with = "files::duration", default = "secs::<6>")]
     pub longest: Duration,
-    /// Every kind but `command` by default.
+    /// The kinds to draw from. Every kind but `command` by default.
     #[serde(default = "Kind::drawable", deserialize_with = "words")]
     pub kinds: Vec<Kind>,
 }
 
 impl Scenario {
+    /// Reads and checks a scenario's file.
     pub fn read(path: &Path) -> Result<Self> {
         let mut scenario = Self::parse(&files::read_text(path)?, &path.display().to_string())?;
         let folder = path.parent().unwrap_or(path);
@@ -243,6 +290,7 @@ impl Kind {
         matches!(self, Self::Burst | Self::Command)
     }
 
+    /// Whether it acts on the calls between nodes, and leaves their processes alone.
     pub fn is_network(self) -> bool {
         matches!(self, Self::Partition | Self::OneWay | Self::LostReplies | Self::Delay)
     }

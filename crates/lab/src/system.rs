@@ -13,7 +13,8 @@ pub(crate) fn files_within(dir: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| if path.is_dir() { files_within(&path) } else { vec![path] }).collect()
 }
 
-/// The usual soft limit of 1,024 files is fewer than a fleet's connections.
+/// Lets this process open as many files as the hard limit allows. The usual soft limit of 1,024 is too few
+/// for a fleet.
 pub(crate) fn raise_file_limit() -> io::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)

@@ -23,6 +23,7 @@ use crate::print;
 
 /// How long a Leader that does not say what it waits for gets to release a batch, unless `--timeout` is given.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
+/// The reason given for a batch that has too few reports.
 const BELOW_MINIMUM: &str = "is below the minimum";
 
 /// What became of one request.
@@ -46,7 +47,7 @@ enum Search {
 }
 
 /// Follows one task.
-pub struct Follower<'a> {
+pub(super) struct Follower<'a> {
     pub collector: &'a Collector,
     pub position: PositionFile<'a>,
     pub format: Format,
@@ -57,7 +58,7 @@ pub struct Follower<'a> {
 
 impl Follower<'_> {
     /// Goes on from the position file, or else from the bucket `first`. It ends only with an error.
-    pub async fn run(mut self, path: &Path, first: Bucket) -> Result<()> {
+    pub(super) async fn run(mut self, path: &Path, first: Bucket) -> Result<()> {
         let mut job = if path.exists() {
             self.position.load()?
         } else {

@@ -9,8 +9,9 @@ use serde::Serialize;
 
 use crate::print;
 
+/// How batches are printed.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-pub enum Format {
+pub(crate) enum Format {
     /// Totals with bars
     Table,
     /// One object a line, for each batch
@@ -19,8 +20,10 @@ pub enum Format {
     Csv,
 }
 
-pub const CSV_HEADER: &str = "start,end,count,index,total";
+/// The first line of CSV output.
+pub(crate) const CSV_HEADER: &str = "start,end,count,index,total";
 
+/// One batch in JSON.
 #[derive(Serialize)]
 struct Row<'a> {
     task: &'a str,
@@ -30,7 +33,8 @@ struct Row<'a> {
     totals: &'a [u128],
 }
 
-pub fn batch(
+/// Writes the result that the request for `query` got.
+pub(crate) fn batch(
     out: &mut impl Write,
     format: Format,
     task: &Task,
@@ -61,7 +65,7 @@ pub fn batch(
 }
 
 /// Each total with its bar, all of one width. The largest bar is `columns` long.
-pub fn cells(totals: &[u128], columns: usize) -> Vec<String> {
+pub(crate) fn cells(totals: &[u128], columns: usize) -> Vec<String> {
     const EIGHTHS: [&str; 8] = ["", "▏", "▎", "▍", "▌", "▋", "▊", "▉"];
     let largest = totals.iter().copied().max().unwrap_or(0).max(1);
     let digits = largest.to_string().len();

@@ -1,7 +1,8 @@
-//! The file in which `collect --follow` keeps its place.
+//! The file in which `collect --follow` keeps its place, and printing that survives a crash.
 //!
-//! The position moves after a batch is printed, so a crash never skips one. To repeat none either, the file first
-//! records how long the output was, and a restarted follower looks there for what it was printing.
+//! The position moves after a batch is printed, so a crash never skips one. To repeat none either, the file
+//! first records how long the output was, and a restarted follower looks there for what it was printing. That
+//! works only if standard output is a regular file.
 
 use std::{
     fs::{self, File},
@@ -16,8 +17,10 @@ use client::CollectionJob;
 use dap::TaskId;
 use serde::{Deserialize, Serialize};
 
+/// The version of the file's layout.
 const VERSION: u32 = 1;
 
+/// The file's contents.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Position {
     version: u32,
@@ -29,7 +32,7 @@ struct Position {
 }
 
 /// A follower's position file.
-pub struct PositionFile<'a> {
+pub(super) struct PositionFile<'a> {
     path: &'a Path,
     task: TaskId,
     /// What the file is known to hold durably.
@@ -37,12 +40,12 @@ pub struct PositionFile<'a> {
 }
 
 impl<'a> PositionFile<'a> {
-    pub fn new(path: &'a Path, task: TaskId) -> Self {
+    pub(super) fn new(path: &'a Path, task: TaskId) -> Self {
         Self { path, task, saved: None }
     }
 
     /// The request that the last follower was at.
-    pub fn load(&mut self) -> Result<CollectionJob> {
+    pub(super) fn load(&mut self) -> Result<CollectionJob> {
         let json: serde_json::Value = files::read_json(self.path)?;
         let file = self.path.display();
         let version = &json["version"];
@@ -56,13 +59,13 @@ impl<'a> PositionFile<'a> {
     }
 
     /// Records the present request, if it has changed.
-    pub fn save(&mut self, job: &CollectionJob) -> Result<()> {
+    pub(super) fn save(&mut self, job: &CollectionJob) -> Result<()> {
         let same_batch = self.saved.as_ref().filter(|saved| saved.job.query == job.query);
         self.write(self.at(job, same_batch.and_then(|saved| saved.printing_at)))
     }
 
     /// Prints `text`, which is the batch of the saved request, and moves on to `next`.
-    pub fn print_and_advance(&mut self, text: &[u8], next: &CollectionJob) -> Result<()> {
+    pub(super) fn print_and_advance(&mut self, text: &[u8], next: &CollectionJob) -> Result<()> {
         let current = self.saved.clone().expect("a request is saved before it is made");
         let begun_at = current.printing_at;
         self.write(Position { printing_at: begun_at.or(output_len()?), ..current })?;
@@ -115,11 +118,11 @@ fn print_durably(text: &[u8], begun_at: Option<u64>) -> io::Result<()> {
 }
 
 /// Prints `text`, unless standard output is a file that ends with it.
-pub fn print_unless_last(text: &[u8]) -> io::Result<()> {
+pub(super) fn print_unless_last(text: &[u8]) -> io::Result<()> {
     print_durably(text, output_len()?.map(|len| len.saturating_sub(text.len() as u64)))
 }
 
-/// A shell opens the file for writing only, so it is opened again.
+/// Reads standard output's file from `offset` on. A shell opens it for writing only, so it is opened again.
 fn read_output_from(offset: u64) -> io::Result<Vec<u8>> {
     let mut file = File::open("/proc/self/fd/1")?;
     let mut tail = Vec::new();

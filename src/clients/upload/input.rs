@@ -1,4 +1,4 @@
-//! Measurements as people and spreadsheets write them.
+//! Parsing measurements, as people and spreadsheets write them.
 
 use std::path::Path;
 
@@ -7,7 +7,7 @@ use client::Measurement;
 use dap::Vdaf;
 
 /// Reads a file, or standard input for `-`.
-pub fn read(vdaf: Vdaf, path: &Path) -> anyhow::Result<Vec<Measurement>> {
+pub(super) fn read(vdaf: Vdaf, path: &Path) -> anyhow::Result<Vec<Measurement>> {
     let mut bytes = Vec::new();
     let read = match path.to_str() {
         Some("-") => std::io::copy(&mut std::io::stdin(), &mut bytes),
@@ -18,7 +18,7 @@ pub fn read(vdaf: Vdaf, path: &Path) -> anyhow::Result<Vec<Measurement>> {
 }
 
 /// Reads all lines before anything is sent, so that a slip does not leave half a file uploaded.
-pub fn parse_lines(vdaf: Vdaf, text: &str, place: &str) -> anyhow::Result<Vec<Measurement>> {
+pub(super) fn parse_lines(vdaf: Vdaf, text: &str, place: &str) -> anyhow::Result<Vec<Measurement>> {
     let lines = (1..).zip(text.lines()).filter(|(_, line)| !entries(line).is_empty());
     let parsed = lines.map(|(number, line)| parse(vdaf, line).with_context(|| format!("{place} {number}")));
     let measurements: Vec<_> = parsed.collect::<Result<_, _>>()?;
@@ -26,7 +26,8 @@ pub fn parse_lines(vdaf: Vdaf, text: &str, place: &str) -> anyhow::Result<Vec<Me
     Ok(measurements)
 }
 
-/// A line has one kind of separator, so that the decimal comma in `1,5;2` splits nothing.
+/// Splits a line into its numbers. A line has one kind of separator, so that the decimal comma in `1,5;2`
+/// splits nothing.
 fn entries(line: &str) -> Vec<&str> {
     let list = line.trim().trim_matches(['[', ']']);
     let words: Vec<_> = match [';', ','].into_iter().find(|&mark| list.contains(mark)) {

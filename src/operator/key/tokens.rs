@@ -24,7 +24,7 @@ use state::control::TokenHash;
 use crate::{operator::Operator, print};
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// Replace the admin token, and write the new one into the profile.
     RotateAdmin {
         /// How long the old token still works
@@ -58,8 +58,9 @@ pub enum Command {
     },
 }
 
+/// The options of the commands that replace a token of one task.
 #[derive(clap::Args)]
-pub struct TaskToken {
+pub(crate) struct TaskToken {
     /// The task's name or ID
     #[arg(allow_hyphen_values = true)]
     task: String,
@@ -68,7 +69,7 @@ pub struct TaskToken {
     overlap: Duration,
 }
 
-pub async fn run(operator: &Operator, command: Command) -> Result<()> {
+pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
     let (file, overlap) = match command {
         Command::RotateAdmin { overlap } => {
             rotate_admin(operator.profile()?, overlap).await?;
@@ -138,6 +139,7 @@ async fn rotate_admin(path: &Path, overlap: Duration) -> Result<()> {
     .await
 }
 
+/// Sets a new admin token on the strength of a node's own keys, and writes it into the profile at `path`.
 async fn reset_admin(path: &Path, config: &Config) -> Result<()> {
     let node = Admin::new(config.reset_profile()?)?;
     let contents = |token: &Secret| {

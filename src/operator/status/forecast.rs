@@ -1,4 +1,4 @@
-//! When a backlog will be gone, or the first disk full, if it goes on changing as it does now.
+//! A linear forecast of the Leader's backlog: when it will be gone, or when the first disk will be full.
 
 use std::{
     collections::BTreeMap,
@@ -14,13 +14,14 @@ use state::GroupId;
 
 use super::{GroupStatus, NodeStatus, megabytes};
 
-/// Reports that have waited less than this are only on their way through.
+/// A lane is behind if a report has waited this long in it. Younger ones are only on their way through.
 const BEHIND_SECS: u64 = 10;
 /// The time between the two readings of the backlog.
 const WATCH: Duration = Duration::from_secs(2);
 
+/// Where the backlog is heading, if it goes on changing as it does now.
 #[derive(Debug, PartialEq, Serialize)]
-pub struct Forecast {
+pub(super) struct Forecast {
     /// Negative while the backlog shrinks.
     growth_bytes_per_sec: f64,
     /// When the slowest lane that is behind will have caught up. Absent unless they all shrink.
@@ -29,12 +30,14 @@ pub struct Forecast {
     first_full: Option<Full>,
 }
 
+/// When a node's disk will be full.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 struct Full {
     in_secs: u64,
     node: String,
 }
 
+/// One lane's backlog, and how fast it changes.
 struct Trend {
     bytes: u64,
     growth_bytes_per_sec: f64,
@@ -45,6 +48,8 @@ struct Trend {
 type Disk = (String, u64, Vec<GroupId>);
 
 impl Forecast {
+    /// Reads the backlog twice, and extrapolates. Returns `None` at once if `before` shows no lane that is
+    /// behind.
     pub(super) async fn measure(
         admin: &Admin,
         now: Option<dap::Time>,

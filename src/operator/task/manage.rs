@@ -1,4 +1,4 @@
-//! The `task` commands that look after a running task.
+//! The `task` commands that manage a running task: its link to the Helper, its jobs and its end.
 
 use std::{path::PathBuf, time::Duration};
 
@@ -10,7 +10,7 @@ use super::{list, read_authority};
 use crate::{operator::Operator, print};
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub(crate) enum Command {
     /// As the Leader, test the Helper's address, keys, clock and credential.
     Check(Named),
     /// As the Leader, change how the Helper is reached. What is not given stays as it is.
@@ -46,7 +46,7 @@ pub enum Command {
 }
 
 #[derive(clap::Args)]
-pub struct Named {
+pub(crate) struct Named {
     /// The task's name or ID
     #[arg(allow_hyphen_values = true)]
     task: String,
@@ -54,7 +54,7 @@ pub struct Named {
 
 #[derive(clap::Args)]
 #[group(required = true)]
-pub struct LinkChanges {
+pub(crate) struct LinkChanges {
     /// The file that the Helper's `key rotate-peer` wrote
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
@@ -69,7 +69,7 @@ pub struct LinkChanges {
     helper_address: Vec<String>,
 }
 
-pub async fn run(operator: &Operator, command: Command) -> Result<()> {
+pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
     let admin = operator.admin()?;
     match command {
         Command::Check(Named { task }) => check(operator, task).await,

@@ -14,17 +14,19 @@ const CORRECTION_SECS: f64 = 2.0;
 const UPLOAD_WEIGHT: f64 = 5.0;
 /// Throughput is averaged over this time.
 const WINDOW: Duration = Duration::from_millis(1500);
+/// The lowest throughput that the throttle assumes, so that it starts again after a stall.
 const LEAST_RATE: f64 = 200.0;
 
-/// Reports that the Leader has stored and not yet finished.
+/// The reports that are pending at the Leader: stored, and not yet finished.
 #[derive(Clone, Copy, Default)]
-pub struct Backlog {
+pub(super) struct Backlog {
     pub reports: f64,
     pub oldest_secs: f64,
 }
 
 impl Backlog {
-    pub async fn read(http: &Http, metrics_urls: &[String]) -> anyhow::Result<Self> {
+    /// Adds up the gauges of the Leader's nodes.
+    pub(super) async fn read(http: &Http, metrics_urls: &[String]) -> anyhow::Result<Self> {
         let mut backlog = Self::default();
         for url in metrics_urls {
             let request = http::Request::get(url).body(Default::default())?;
@@ -46,8 +48,9 @@ fn series(page: &str, name: &str) -> anyhow::Result<Vec<f64>> {
     samples.map(|rest| rest.rsplit(' ').next().unwrap_or(rest).parse().context(name.to_owned())).collect()
 }
 
-/// Offers what the clusters have lately finished, plus or minus what brings the queue to its target.
-pub struct Throttle {
+/// A proportional controller for the fleet's rate. It offers what the clusters have lately finished, plus or
+/// minus what brings the queue to its target.
+pub(super) struct Throttle {
     rate: f64,
     /// An upload's mean time on the simulated network. Those that are on it are in no queue.
     network_delay: Duration,
@@ -57,16 +60,17 @@ pub struct Throttle {
 }
 
 impl Throttle {
-    pub fn new(rate: f64, network_delay: Duration) -> Self {
+    pub(super) fn new(rate: f64, network_delay: Duration) -> Self {
         Self { rate, network_delay, samples: VecDeque::new(), throughput: rate }
     }
 
     /// The reports finished a second, lately.
-    pub fn throughput(&self) -> f64 {
+    pub(super) fn throughput(&self) -> f64 {
         self.throughput.max(LEAST_RATE)
     }
 
-    pub fn next_rate(&mut self, progress: &Progress, backlog: Backlog) -> f64 {
+    /// Takes one reading, and returns the rate to offer until the next.
+    pub(super) fn next_rate(&mut self, progress: &Progress, backlog: Backlog) -> f64 {
         let now = progress.elapsed;
         let finished = progress.accepted as f64 - backlog.reports;
         self.samples.push_back((now, finished));

@@ -1,5 +1,9 @@
-//! What a connection costs a server that does nothing else: stock `rustls` over loopback, with one request
-//! and one reply. Its one thread is kept busy, so the figure is a floor, with no waking up in it.
+//! Two measurements of this machine with stock libraries alone, against which the benchmark's figures are
+//! read.
+//!
+//! The *yardstick* shows how fast the processor is, so that figures from different processors can be
+//! compared. The *bare connection* is the least that any server pays for an install that opens its own
+//! connection.
 
 use std::{
     hint::black_box,
@@ -24,16 +28,24 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+/// How many clients connect at the same time, which keeps the server's thread busy.
 const CLIENTS: u32 = 50;
+/// How many connections each client makes, one after the other.
 const CONNECTIONS_EACH: u32 = 100;
+/// About the size of an upload with its headers.
 const REQUEST_BYTES: usize = 1400;
+/// About the size of the reply to one.
 const REPLY_BYTES: usize = 100;
+/// The context string for both HPKE and Prio3.
 const CONTEXT: &[u8] = b"yardstick";
+/// How many reports one round of the yardstick verifies.
 const REPORTS: u32 = 200;
+/// How many rounds the yardstick is the median of.
 const ROUNDS: usize = 9;
 
-/// The server's CPU time for one connection.
-pub async fn bare_connection() -> anyhow::Result<Duration> {
+/// The CPU time that a stock `rustls` server takes for one connection over loopback, with one request and one
+/// reply. Its one thread is kept busy, so the figure is a floor that includes no waking up.
+pub(super) async fn bare_connection() -> anyhow::Result<Duration> {
     let (acceptor, connector) = configure()?;
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let address = listener.local_addr()?;
@@ -57,7 +69,7 @@ pub async fn bare_connection() -> anyhow::Result<Duration> {
     Ok(server.await?? / (CLIENTS * CONNECTIONS_EACH))
 }
 
-/// As with a browser and a node: P-256 certificate, X25519MLKEM768, AES-128-GCM and no tickets.
+/// TLS as between a browser and a node: a P-256 certificate, X25519MLKEM768, AES-128-GCM and no tickets.
 fn configure() -> anyhow::Result<(TlsAcceptor, TlsConnector)> {
     let mut provider = default_provider();
     provider.cipher_suites.retain(|suite| suite.suite() == CipherSuite::TLS13_AES_128_GCM_SHA256);
@@ -105,8 +117,9 @@ async fn visit(address: std::net::SocketAddr, connector: TlsConnector) -> anyhow
     Ok(())
 }
 
-/// The median over a few rounds.
-pub fn yardstick() -> anyhow::Result<Duration> {
+/// The time for both sides' cryptography for one Histogram(32) report, on one thread, with the stock `hpke`
+/// and `prio` crates.
+pub(super) fn yardstick() -> anyhow::Result<Duration> {
     let vdaf = Prio3::new_histogram(2, 32, 6)?;
     let (private, public) = X25519::gen_keypair();
     let verify_key = rand::random();

@@ -5,8 +5,9 @@ use std::fmt;
 use lab::fleet::{Latency, Mode};
 use serde::Serialize;
 
+/// The benchmark's results. The fields' names are those of `--json`.
 #[derive(Serialize)]
-pub struct Figures {
+pub(super) struct Figures {
     pub processor: String,
     pub workload: String,
     pub mode: Mode,
@@ -15,7 +16,7 @@ pub struct Figures {
     pub queued_share: f64,
     pub cores: usize,
     pub fleet_shares_cores: bool,
-    /// Settled by both operators, invalid ones included.
+    /// The reports that both operators finished, invalid ones included.
     pub reports: u64,
     /// From the first upload until the backlog was gone.
     pub seconds: f64,

@@ -1,17 +1,18 @@
-//! Cores, and what the kernel has counted for a process.
+//! Dividing the machine's cores between the nodes and the fleet, and reading what processes have used.
 
 use anyhow::{Context, ensure};
 use procfs::{CpuInfo, Current, process::Process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-pub struct Cores {
+/// The numbers of the cores that each side runs on.
+pub(super) struct Cores {
     pub nodes: Vec<usize>,
     pub fleet: Vec<usize>,
 }
 
 impl Cores {
     /// The fleet gets the cores that the nodes leave, or shares theirs if they leave none.
-    pub fn divide(wanted: Option<usize>, share: bool) -> anyhow::Result<Self> {
+    pub(super) fn divide(wanted: Option<usize>, share: bool) -> anyhow::Result<Self> {
         let allowed = sched_getaffinity(None)?;
         let mut nodes: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         let wanted = wanted.unwrap_or(nodes.len().min(8));
@@ -22,7 +23,7 @@ impl Cores {
 }
 
 /// Confines every thread of this process. Threads and processes that it starts later inherit that.
-pub fn pin(cores: &[usize]) -> anyhow::Result<()> {
+pub(super) fn pin(cores: &[usize]) -> anyhow::Result<()> {
     let mut set = CpuSet::new();
     cores.iter().for_each(|&core| set.set(core));
     for thread in Process::myself()?.tasks()?.flatten() {
@@ -34,7 +35,8 @@ pub fn pin(cores: &[usize]) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub fn processor() -> anyhow::Result<String> {
+/// The processor's name and model.
+pub(super) fn processor() -> anyhow::Result<String> {
     let info = CpuInfo::current()?;
     let field = |name| info.get_field(0, name).unwrap_or("unknown");
     Ok(format!("{} (family {}, model {})", field("model name"), field("cpu family"), field("model")))
@@ -42,7 +44,7 @@ pub fn processor() -> anyhow::Result<String> {
 
 /// Totals over some processes, since they started.
 #[derive(Clone, Copy, Default)]
-pub struct Usage {
+pub(super) struct Usage {
     pub cpu_secs: f64,
     pub written_bytes: u64,
     /// The most that any one of them has had resident.
@@ -50,7 +52,7 @@ pub struct Usage {
 }
 
 impl Usage {
-    pub fn of(pids: &[u32]) -> anyhow::Result<Self> {
+    pub(super) fn of(pids: &[u32]) -> anyhow::Result<Self> {
         let mut usage = Self::default();
         for &pid in pids {
             let process = Process::new(pid.try_into()?).with_context(|| format!("process {pid} has died"))?;
@@ -66,7 +68,8 @@ impl Usage {
         Ok(usage)
     }
 
-    pub fn since(self, earlier: Self) -> Self {
+    /// What was used after `earlier`. The peak of memory stays that of the whole time.
+    pub(super) fn since(self, earlier: Self) -> Self {
         Self {
             cpu_secs: self.cpu_secs - earlier.cpu_secs,
             written_bytes: self.written_bytes - earlier.written_bytes,

@@ -13,15 +13,15 @@ use hyper_util::{
 use tokio::net::TcpListener;
 
 /// No response closes the connection without one.
-pub type Scripted = Option<Response<Bytes>>;
+pub(super) type Scripted = Option<Response<Bytes>>;
 
-pub struct StandIn {
+pub(super) struct StandIn {
     pub url: String,
     pub seen: Arc<Mutex<Seen>>,
 }
 
 #[derive(Default)]
-pub struct Seen {
+pub(super) struct Seen {
     pub connections: usize,
     /// Each fetch gets keys with a new configuration ID.
     pub key_fetches: u8,
@@ -33,7 +33,9 @@ pub struct Seen {
 
 impl StandIn {
     /// `script` gets each request, and how many came before it.
-    pub async fn start(script: impl Fn(usize, &Request<Bytes>) -> Scripted + Send + Sync + 'static) -> Self {
+    pub(super) async fn start(
+        script: impl Fn(usize, &Request<Bytes>) -> Scripted + Send + Sync + 'static,
+    ) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let this = Self { url: format!("http://{}/", listener.local_addr().unwrap()), seen: Arc::default() };
         let (seen, script) = (this.seen.clone(), Arc::new(script));
@@ -61,7 +63,7 @@ impl StandIn {
         this
     }
 
-    pub fn task(&self, draft: Draft) -> Task {
+    pub(super) fn task(&self, draft: Draft) -> Task {
         Task {
             id: TaskId([draft.into(); 32]),
             name: format!("{draft:?}"),
@@ -74,7 +76,7 @@ impl StandIn {
         }
     }
 
-    pub fn bodies(&self) -> Vec<Bytes> {
+    pub(super) fn bodies(&self) -> Vec<Bytes> {
         self.seen.lock().unwrap().requests.iter().map(|request| request.body().clone()).collect()
     }
 }
@@ -99,12 +101,12 @@ impl Seen {
     }
 }
 
-pub fn reply(status: u16, body: impl Into<Bytes>) -> Scripted {
+pub(super) fn reply(status: u16, body: impl Into<Bytes>) -> Scripted {
     Some(Response::builder().status(status).body(body.into()).unwrap())
 }
 
 /// An address of ours that refuses connections for as long as the socket is kept.
-pub fn dead_url() -> (String, tokio::net::TcpSocket) {
+pub(super) fn dead_url() -> (String, tokio::net::TcpSocket) {
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     (format!("http://{}/", socket.local_addr().unwrap()), socket)

@@ -1,4 +1,4 @@
-//! Compares one task's results and ledgers with what its clients know.
+//! Compares one task's results and ledgers with what its clients know that they sent.
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
@@ -12,8 +12,10 @@ use super::{
 };
 use crate::history::{Promise, Promise::*, Released, Reply, Value};
 
+/// One bucket in a ledger.
 type Row = (BucketState, Counts);
 
+/// Adds to `verdict` every way in which this task broke P1, P2, P3 or P5.
 pub(super) fn check(truth: &TaskTruth, verdict: &mut Verdict) -> Result<()> {
     let Some((&first, &last)) = truth.buckets.keys().next().zip(truth.buckets.keys().next_back()) else {
         return Ok(());
@@ -52,6 +54,7 @@ pub(super) fn check(truth: &TaskTruth, verdict: &mut Verdict) -> Result<()> {
     Ok(())
 }
 
+/// The checks of one task.
 struct Judge<'a> {
     truth: &'a TaskTruth,
     released: &'a [(Interval, &'a Released)],
@@ -59,7 +62,8 @@ struct Judge<'a> {
 }
 
 impl Judge<'_> {
-    /// Every request for one interval has the same result, and is refused only for overlapping another.
+    /// Checks that every request for one interval got the same result, and was refused only for overlapping
+    /// another.
     fn replies(&mut self, interval: Interval, replies: &[Reply]) {
         let overlaps = self.released.iter().any(|(other, _)| *other != interval && other.overlaps(&interval));
         let first = self.truth.result(interval);
@@ -83,6 +87,7 @@ impl Judge<'_> {
         }
     }
 
+    /// Checks a released batch's size, count and totals.
     fn result(&mut self, interval: Interval, result: &Released) {
         let mut expected = Expected::default();
         let at = interval.start;
@@ -110,7 +115,7 @@ impl Judge<'_> {
         self.verdict.count(if is_exact { "batches held to equality" } else { "batches held to bounds" }, 1);
     }
 
-    /// The ledger balances, and accounts for every accepted report under its right heading.
+    /// Checks that a bucket's row balances, and accounts for every accepted report under the right heading.
     fn counts(&mut self, at: Bucket, expected: &Expected, counts: &Counts) {
         let Counts { stored, aggregated, duplicate, expired, pending, .. } = *counts;
         let rejected: u64 = counts.rejected.values().sum();
@@ -140,7 +145,7 @@ impl Judge<'_> {
         self.verdict.count("invalid reports rejected", rejected);
     }
 
-    /// A bucket closes only on request and at its minimum, and one that can be released is.
+    /// Checks that a bucket closed only on request and at its minimum size, and was released if it could be.
     fn state(&mut self, at: Bucket, expected: &Expected, (state, counts): &Row) {
         let was_asked = self.truth.replies.keys().any(|interval| interval.contains(at));
         let is_released = self.released.iter().any(|(interval, _)| interval.contains(at));

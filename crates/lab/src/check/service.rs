@@ -1,4 +1,4 @@
-//! How well each of the Leader's nodes served first tries: overall, and just after each fault.
+//! Availability and latency: how well each Leader node served first tries, overall and just after each fault.
 
 use std::collections::BTreeMap;
 
@@ -8,43 +8,57 @@ use serde::Serialize;
 
 use crate::history::{Answer, Event, Reader, TryKind};
 
+/// How long after its start a fault is held responsible for the service.
 const WINDOW_US: u64 = 10_000_000;
 
+/// The service in the ten seconds after one fault began.
 #[derive(Debug, Serialize)]
 pub struct FaultService {
+    /// When the fault began.
     pub unix_secs: f64,
+    /// A description of the fault.
     pub what: String,
+    /// The figures of each Leader node that was tried in that time.
     pub nodes: Vec<NodeService>,
 }
 
-/// Reports that came too late for their batch are left out. Latency counts from the scheduled time.
+/// How one node answered first tries. Latency counts from an upload's scheduled time. Reports that came too
+/// late for their batch are left out.
 #[derive(Debug, Serialize)]
 pub struct NodeService {
+    /// The node's name.
     pub node: String,
+    /// The reports whose first try went to this node.
     pub first_tries: u64,
+    /// How many of those it accepted.
     pub accepted: u64,
+    /// The median latency.
     pub p50_ms: f64,
+    /// The 99th percentile of latency.
     pub p99_ms: f64,
+    /// The longest latency.
     pub max_ms: f64,
 }
 
+/// The figures so far, while histories are read.
 pub(super) struct Service {
     overall: Nodes,
-    /// In order of time.
+    /// Each fault's time, description and figures, in order of time.
     faults: Vec<(u64, String, Nodes)>,
 }
 
+/// By node name: the reports accepted, and the latencies of all first tries in microseconds.
 #[derive(Default)]
 struct Nodes(BTreeMap<String, (u64, Histogram<u64>)>);
 
 impl Service {
-    pub fn new(mut faults: Vec<(u64, String)>) -> Self {
+    pub(super) fn new(mut faults: Vec<(u64, String)>) -> Self {
         faults.sort();
         let faults = faults.into_iter().map(|(at, what)| (at, what, Nodes::default())).collect();
         Self { overall: Nodes::default(), faults }
     }
 
-    pub fn read(&mut self, mut reader: Reader) -> Result<()> {
+    pub(super) fn read(&mut self, mut reader: Reader) -> Result<()> {
         while let Some(event) = reader.next_event()? {
             let Event::Upload(upload) = event else { continue };
             let (Some(node), TryKind::First) = (upload.node, upload.kind) else { continue };
@@ -61,7 +75,7 @@ impl Service {
         Ok(())
     }
 
-    pub fn summary(self) -> (Vec<NodeService>, Vec<FaultService>) {
+    pub(super) fn summary(self) -> (Vec<NodeService>, Vec<FaultService>) {
         let fault = |(at, what, nodes): (u64, _, Nodes)| FaultService {
             unix_secs: at as f64 / 1e6,
             what,

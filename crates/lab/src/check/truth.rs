@@ -11,11 +11,13 @@ use crate::history::{Answer, Collection, Header, Moment, Promise, Reply, Sent, T
 /// How far a client's clock may be behind the cluster's.
 const CLOCK_SLACK_SECS: u64 = 2;
 
+/// Everything that the histories say, by task.
 #[derive(Default)]
 pub(super) struct Truth {
     pub tasks: BTreeMap<TaskId, TaskTruth>,
 }
 
+/// What clients sent to one task, and what collectors and administrators were told of it.
 pub(super) struct TaskTruth {
     pub task: Task,
     pub buckets: BTreeMap<Bucket, Expected>,
@@ -24,17 +26,20 @@ pub(super) struct TaskTruth {
     pub ledgers: BTreeMap<Role, Ledger>,
 }
 
+/// One reading of one operator's ledger.
 pub(super) struct Ledger {
     read_unix_us: u64,
     pub rows: BTreeMap<Bucket, (BucketState, Counts)>,
 }
 
-/// What clients know of some buckets.
+/// What one or more buckets must hold, by what their clients sent and were answered.
 #[derive(Clone, Default)]
 pub(super) struct Expected {
-    /// Accepted reports, and what the valid ones add up to.
+    /// The valid reports that were accepted.
     pub valid: u64,
+    /// What those add up to, by position.
     pub totals: BTreeMap<u32, u128>,
+    /// The forged reports that were accepted, by the reason for which they must be rejected.
     pub invalid: BTreeMap<Reason, u64>,
     /// Accepted copies of reports that had been accepted before.
     pub repeats: u64,
@@ -45,7 +50,7 @@ pub(super) struct Expected {
 }
 
 impl Expected {
-    pub fn add(&mut self, other: &Self) {
+    pub(super) fn add(&mut self, other: &Self) {
         self.valid += other.valid;
         self.repeats += other.repeats;
         self.closed += other.closed;
@@ -67,7 +72,7 @@ impl Expected {
     }
 }
 
-/// One history, while it is read.
+/// One history that is being folded into the [`Truth`]. Its times can be compared only with each other.
 pub(super) struct Source<'a> {
     truth: &'a mut Truth,
     header: &'a Header,
@@ -80,7 +85,7 @@ pub(super) struct Source<'a> {
 }
 
 impl Truth {
-    pub fn source<'a>(&'a mut self, header: &'a Header) -> Source<'a> {
+    pub(super) fn source<'a>(&'a mut self, header: &'a Header) -> Source<'a> {
         for task in &header.tasks {
             self.tasks.entry(task.id).or_insert_with(|| TaskTruth {
                 task: task.clone(),
@@ -101,7 +106,7 @@ impl Truth {
 }
 
 impl Source<'_> {
-    pub fn upload(&mut self, upload: Upload, verdict: &mut Verdict) {
+    pub(super) fn upload(&mut self, upload: Upload, verdict: &mut Verdict) {
         let header = self.header;
         let began = upload.scheduled + upload.waited_us;
         let place = || {
@@ -159,14 +164,20 @@ impl Source<'_> {
         }
     }
 
-    pub fn collection(&mut self, Collection { task, interval, ended, reply, .. }: Collection) {
+    pub(super) fn collection(&mut self, Collection { task, interval, ended, reply, .. }: Collection) {
         if matches!(reply, Reply::Released(_)) && interval.start < interval.end {
             self.releases.push((task, interval, ended));
         }
         self.task(task).replies.entry(interval).or_default().push(reply);
     }
 
-    pub fn ledger(&mut self, at: Moment, role: Role, task: usize, rows: Vec<(Bucket, BucketState, Counts)>) {
+    pub(super) fn ledger(
+        &mut self,
+        at: Moment,
+        role: Role,
+        task: usize,
+        rows: Vec<(Bucket, BucketState, Counts)>,
+    ) {
         let read_unix_us = self.header.began_unix_us + at;
         let ledgers = &mut self.task(task).ledgers;
         if ledgers.get(&role).is_none_or(|earlier| earlier.read_unix_us <= read_unix_us) {
@@ -175,7 +186,9 @@ impl Source<'_> {
         }
     }
 
-    pub fn finish(mut self, verdict: &mut Verdict) {
+    /// Checks that nothing was accepted after its batch's result, and hands over the reports that are still
+    /// in doubt.
+    pub(super) fn finish(mut self, verdict: &mut Verdict) {
         for &(task, interval, released) in &self.releases {
             let accepted = self.last_accepted.range((task, interval.start)..(task, interval.end));
             for (&(_, bucket), &began) in accepted.filter(|&(_, &began)| began > released) {

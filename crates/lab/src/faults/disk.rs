@@ -1,4 +1,4 @@
-//! Empty, old, damaged and full disks.
+//! Disk faults: a data directory that is emptied, restored from an old copy, damaged or full.
 
 use std::{
     fmt, fs,
@@ -15,6 +15,7 @@ use crate::system::files_within;
 
 /// What a file system of a node's own may take of this machine's memory.
 const OWN_DISK_SIZE: &str = "size=4g";
+/// How many files one fault damages.
 const DAMAGED_FILES: usize = 6;
 
 /// Deletes what a folder holds. The folder stays, since it may be a mount point.
@@ -33,13 +34,13 @@ pub(super) struct Backup {
 }
 
 impl Backup {
-    pub async fn of(dir: &Path) -> Result<Self> {
+    pub(super) async fn of(dir: &Path) -> Result<Self> {
         let copy = dir.with_extension("copy");
         run(Command::new("cp").arg("-aT").arg(dir).arg(&copy)).await?;
         Ok(Self { original: dir.into(), copy })
     }
 
-    pub async fn restore(self) -> Result<()> {
+    pub(super) async fn restore(self) -> Result<()> {
         empty(&self.original)?;
         run(Command::new("cp").arg("-aT").arg(&self.copy).arg(&self.original)).await?;
         Ok(fs::remove_dir_all(&self.copy)?)
@@ -59,7 +60,7 @@ struct Spot {
 
 impl Damage {
     /// Each spot is one flipped bit, or a block of noise or zeros. Large files are likelier to be hit.
-    pub fn inflict(dir: &Path) -> Result<Self> {
+    pub(super) fn inflict(dir: &Path) -> Result<Self> {
         let sized = |path: PathBuf| Some((path.metadata().ok()?.len(), path)).filter(|(size, _)| *size > 0);
         let files: Vec<_> = files_within(dir).into_iter().filter_map(sized).collect();
         let mut rng = rand::rng();
@@ -83,7 +84,7 @@ impl Damage {
     }
 
     /// Mends the spots that the node has not cut off or written over.
-    pub fn undo(self) -> Result<()> {
+    pub(super) fn undo(self) -> Result<()> {
         for Spot { file, offset, before, after, .. } in self.0.into_iter().rev() {
             let mut found = vec![0; after.len()];
             if file.read_exact_at(&mut found, offset).is_ok() && found == after {
@@ -106,7 +107,7 @@ impl fmt::Display for Damage {
 pub(super) struct OwnDisk(PathBuf);
 
 impl OwnDisk {
-    pub async fn mount(dir: &Path) -> Result<Self> {
+    pub(super) async fn mount(dir: &Path) -> Result<Self> {
         let contents = Backup::of(dir).await?;
         empty(dir)?;
         let mounted =
@@ -138,6 +139,7 @@ pub(super) async fn fill(dir: &Path) -> Result<()> {
     outcome
 }
 
+/// Gives a file system that was filled its full size again.
 pub(super) async fn release(dir: &Path) -> Result<()> {
     resize(dir, OWN_DISK_SIZE).await
 }

@@ -15,9 +15,12 @@ use crate::{
     scenario::{Fault, Kind, Random, Scenario},
 };
 
-/// From just past the five minutes that a timestamp may be ahead, to past every expiry.
+/// How wrong a random clock is: from just past the five minutes that a timestamp may be ahead, to past every
+/// expiry.
 const CLOCK_ERROR_SECS: [u64; 4] = [600, 3 * 3600, 9 * 86_400, 400 * 86_400];
 
+/// Lists a scenario's faults, and checks that each can be injected. `is_remote` means that the drill did not
+/// start the clusters.
 pub fn schedule(scenario: &Scenario, is_remote: bool) -> Result<Vec<Fault>> {
     let sizes = [(Role::Leader, scenario.clusters.leaders), (Role::Helper, scenario.clusters.helpers)];
     let names = |(role, count): (Role, Option<usize>)| {
@@ -39,6 +42,7 @@ pub fn schedule(scenario: &Scenario, is_remote: bool) -> Result<Vec<Fault>> {
     Ok(faults)
 }
 
+/// The names of all nodes of both clusters.
 struct Names(Vec<String>);
 
 impl Names {
@@ -93,7 +97,8 @@ impl Names {
     }
 }
 
-/// Deals the kinds like cards, so that each comes up equally often.
+/// Draws random faults. The kinds are dealt like a shuffled deck of cards, so that each comes up equally
+/// often.
 fn draw(random: &Random, names: &Names, own_disks: &[String]) -> Vec<Fault> {
     let mut rng = StdRng::seed_from_u64(random.seed);
     let mut at = Duration::ZERO;

@@ -1,4 +1,4 @@
-//! The network's faults, and what they do to the calls from one node to another.
+//! Network faults: which are in force, and what they do to the calls from one node to another.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,9 +19,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::scenario::{Fault, Kind};
 
+/// The pause after a failure to accept a connection, as when files have run out.
 const ACCEPT_AGAIN: Duration = Duration::from_millis(100);
 
-/// The drill and each of its relays keep one, and make the same changes to it.
+/// The network faults that are in force. The drill and each of its relays keep a copy, and make the same
+/// changes to it.
 #[derive(Default)]
 pub(super) struct Network {
     state: watch::Sender<State>,
@@ -35,6 +37,7 @@ struct State {
     faults: Vec<Impairment>,
 }
 
+/// An update to a [`Network`].
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Change {
     /// Each node's name, by its operator and its number.
@@ -43,12 +46,14 @@ pub(super) enum Change {
     End(Impairment),
 }
 
+/// One fault between two sets of nodes.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Impairment {
     nodes: BTreeSet<String>,
     others: BTreeSet<String>,
-    /// To calls from `nodes` to `others`.
+    /// What it does to calls from `nodes` to `others`.
     outward: Condition,
+    /// What it does to calls the other way.
     inward: Condition,
 }
 
@@ -60,6 +65,7 @@ pub(super) struct Condition {
     pub delay: Duration,
 }
 
+/// A live view of the faults between one caller and one callee.
 #[derive(Clone)]
 pub(super) struct Route {
     state: watch::Receiver<State>,
@@ -67,6 +73,7 @@ pub(super) struct Route {
     callee: Arc<str>,
 }
 
+/// The node that opened a connection.
 #[derive(Clone)]
 pub(super) enum Caller {
     Named(String),
@@ -95,7 +102,7 @@ impl Impairment {
 }
 
 impl Network {
-    pub fn apply(&self, change: Change) {
+    pub(super) fn apply(&self, change: Change) {
         self.state.send_modify(|state| match change {
             Change::Name(names) => state.names.extend(names),
             Change::Begin(fault) => state.faults.push(fault),
@@ -103,12 +110,12 @@ impl Network {
         });
     }
 
-    pub fn route(&self, caller: Caller, callee: &str) -> Route {
+    pub(super) fn route(&self, caller: Caller, callee: &str) -> Route {
         Route { state: self.state.subscribe(), caller, callee: callee.into() }
     }
 
     /// Serves each connection to a new port, until the network is closed.
-    pub fn listen<F>(&self, serve: impl Fn(TcpStream) -> F + Send + 'static) -> io::Result<SocketAddr>
+    pub(super) fn listen<F>(&self, serve: impl Fn(TcpStream) -> F + Send + 'static) -> io::Result<SocketAddr>
     where
         F: Future<Output: Send> + Send + 'static,
     {
@@ -137,7 +144,7 @@ impl Network {
 }
 
 impl Route {
-    pub fn condition(&self) -> Condition {
+    pub(super) fn condition(&self) -> Condition {
         let state = self.state.borrow();
         let mut condition = Condition::default();
         let caller = match &self.caller {
@@ -152,7 +159,7 @@ impl Route {
         condition
     }
 
-    pub async fn until(&mut self, is_met: impl Fn(Condition) -> bool) {
+    pub(super) async fn until(&mut self, is_met: impl Fn(Condition) -> bool) {
         while !is_met(self.condition()) && self.state.changed().await.is_ok() {}
     }
 }

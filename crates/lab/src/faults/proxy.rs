@@ -1,4 +1,9 @@
-//! A proxy on loopback between one node and the others of its cluster, which can hold, lose and delay calls.
+//! TCP proxies on loopback, one in front of each node, which can hold, lose and delay the calls from its
+//! cluster.
+//!
+//! The proxies run in child processes, called *relays*: a proxy takes two files for each connection, and one
+//! process may not open enough for a thousand nodes. A relay takes orders on standard input, one line of JSON
+//! each, and ends when that closes.
 
 use std::{
     cell::RefCell,
@@ -29,12 +34,16 @@ use tokio::{
 use super::net::{Caller, Change, Network, Route};
 use crate::local::role_of;
 
-/// A node opens a connection with a magic string, its protocol version and its number.
+/// The length of the greeting with which a node opens a connection: a magic string, its protocol version and
+/// its number.
 const HELLO_BYTES: usize = 16;
-/// A connection that loses its replies is first left to finish its handshake.
+/// How long a new connection keeps its replies while they are being lost, so that its handshake can finish.
 const HANDSHAKE: Duration = Duration::from_millis(100);
+/// The most that is read from a socket at once.
 const CHUNK_BYTES: usize = 64 << 10;
+/// How many chunks a proxy holds in one direction before it stops reading.
 const CHUNKS_IN_FLIGHT: usize = 1024;
+/// How many proxies share one process, and so one limit on open files.
 const PROXIES_PER_RELAY: usize = 128;
 
 fn open(network: &Arc<Network>, callee: String, target: SocketAddr) -> io::Result<SocketAddr> {
@@ -113,6 +122,7 @@ async fn next_chunk(from: &mut OwnedReadHalf) -> Option<Bytes> {
     read.await.ok().filter(|chunk| !chunk.is_empty())
 }
 
+/// What the drill tells a relay.
 #[derive(Serialize, Deserialize)]
 enum Order {
     /// Answered with a line that holds the proxy's address.
@@ -123,7 +133,7 @@ enum Order {
     Apply(Change),
 }
 
-/// What `splitsum drill relay` does.
+/// Runs a relay until its standard input closes. This is the hidden command `splitsum drill relay`.
 pub async fn serve_relay() -> Result<()> {
     crate::system::raise_file_limit()?;
     let network = Arc::<Network>::default();
@@ -137,7 +147,7 @@ pub async fn serve_relay() -> Result<()> {
     Ok(())
 }
 
-/// Dropping it ends them.
+/// The relays of one drill, which are started as proxies are needed. Dropping this ends them.
 pub(super) struct Relays {
     binary: PathBuf,
     threads_each: usize,
@@ -152,14 +162,14 @@ struct Relay {
 }
 
 impl Relays {
-    pub fn new(binary: &Path, nodes: usize) -> Self {
+    pub(super) fn new(binary: &Path, nodes: usize) -> Self {
         let threads_each =
             aggregator::Settings::default().cores().div_ceil(nodes.div_ceil(PROXIES_PER_RELAY));
         Self { binary: binary.into(), threads_each, running: Mutex::default() }
     }
 
     /// Puts a proxy between `callee` and the other nodes of its cluster. It knows only of later changes.
-    pub fn proxy(&self, callee: &str, target: SocketAddr) -> Result<SocketAddr> {
+    pub(super) fn proxy(&self, callee: &str, target: SocketAddr) -> Result<SocketAddr> {
         let mut running = self.running.lock();
         if running.last().is_none_or(|relay| relay.proxies == PROXIES_PER_RELAY) {
             running.push(self.start().context("cannot start a relay")?);
@@ -172,7 +182,7 @@ impl Relays {
         answer.trim().parse().context("a relay did not open a proxy")
     }
 
-    pub fn apply(&self, change: Change) -> Result<()> {
+    pub(super) fn apply(&self, change: Change) -> Result<()> {
         let order = Order::Apply(change);
         self.running.lock().iter_mut().try_for_each(|relay| relay.send(&order))
     }

@@ -25,13 +25,18 @@ use crate::{
     scenario::{Fault, Scenario},
 };
 
+/// How many nodes are asked at the same time whether they have recovered.
 const ASKED_AT_ONCE: usize = 64;
+/// The time between two such questions to one node.
 const POLL: Duration = Duration::from_millis(200);
-/// A replica that was replaced counts as faulty until control has recorded it, which its node cannot show.
+/// How long a node must look healthy to count as recovered. A replica that was replaced is faulty until
+/// control has recorded the replacement, which its node cannot show.
 const STEADY: Duration = Duration::from_secs(1);
 
-/// Dropping it kills the nodes.
+/// The clusters that a drill starts for itself, with their proxies and file systems. Dropping it kills the
+/// nodes.
 pub struct Rig {
+    /// The clusters' description. Its addresses between nodes lead through the proxies.
     pub local: Local,
     pub(super) binary: PathBuf,
     network: Arc<Network>,
@@ -43,7 +48,8 @@ pub struct Rig {
 }
 
 impl Rig {
-    /// `planted` are further tasks, whose messages between the operators are kept.
+    /// Starts the clusters in `dir`, and waits until they have formed. `planted` are further tasks, whose
+    /// messages between the operators are kept.
     pub async fn up(scenario: &Scenario, planted: &[TaskSpec], binary: &Path, dir: &Path) -> Result<Self> {
         let network = Arc::<Network>::default();
         let traffic = Arc::<Traffic>::default();
@@ -106,7 +112,7 @@ impl Rig {
         Ok(rig)
     }
 
-    /// Returns once a network fault has ended.
+    /// Begins a network fault, and returns once it has ended.
     pub async fn impose(&self, fault: &Fault) -> Result<()> {
         let apply = |change: Change| {
             self.network.apply(change.clone());
@@ -151,6 +157,7 @@ impl Rig {
         }
     }
 
+    /// The bodies that passed between the operators for the planted tasks.
     pub fn kept_messages(&self) -> Vec<Bytes> {
         self.traffic.kept()
     }

@@ -1,4 +1,8 @@
-//! The link from the Leader to one Helper node. It holds that node's key, so it sees each request and reply.
+//! An HTTPS proxy between the Leader and one Helper node, which injects network faults and checks what
+//! passes.
+//!
+//! It holds that node's TLS key, so it sees each request and reply. That shows whether a job that is sent
+//! again has the same bytes, and gets the same answer.
 
 use std::{
     collections::HashMap,
@@ -23,9 +27,11 @@ use tokio_rustls::TlsAcceptor;
 use super::net::{Caller, Network, Route};
 use crate::history::{Promise, Recorder};
 
+/// The longest wait for the Helper's reply.
 const TIMEOUT: Duration = Duration::from_secs(120);
 /// Jobs are remembered in two generations of this many.
 const REMEMBERED_JOBS: usize = 200_000;
+/// The most bodies that are kept for the search for leaks.
 const KEPT_MESSAGES: usize = 50_000;
 
 /// What has passed between the operators.
@@ -108,11 +114,11 @@ impl Tap {
 }
 
 impl Traffic {
-    pub fn keep(&self, paths: Vec<String>) {
+    pub(super) fn keep(&self, paths: Vec<String>) {
         self.0.lock().kept_paths = paths;
     }
 
-    pub fn kept(&self) -> Vec<Bytes> {
+    pub(super) fn kept(&self) -> Vec<Bytes> {
         self.0.lock().kept.clone()
     }
 
@@ -139,7 +145,7 @@ impl Traffic {
         }
     }
 
-    pub fn report(&self, recorder: &Recorder) {
+    pub(super) fn report(&self, recorder: &Recorder) {
         let seen = self.0.lock();
         recorder.count("jobs", seen.jobs);
         recorder.count("jobs answered again", seen.answered_again);

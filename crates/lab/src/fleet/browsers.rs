@@ -44,6 +44,7 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// The files that a process keeps for other uses than connections.
 const FILES_KEPT_BACK: u64 = 32;
 
+/// One worker's child processes.
 pub(super) struct Browsers {
     binary: PathBuf,
     setup: Setup,
@@ -68,7 +69,7 @@ type Waiting = Arc<Mutex<HashMap<u64, oneshot::Sender<Answer>>>>;
 
 impl Browsers {
     /// Starts the first processes. It must be called inside the worker's runtime.
-    pub fn start(plan: &Plan, endpoints: &[&Endpoint]) -> Result<Self> {
+    pub(super) fn start(plan: &Plan, endpoints: &[&Endpoint]) -> Result<Self> {
         let files = getrlimit(Nofile).current.unwrap_or(u64::MAX);
         ensure!(files > FILES_KEPT_BACK, "the fleet may open only {files} files; raise `ulimit -n`");
         let addresses: Vec<_> = endpoints.iter().map(|node| resolve(node)).collect::<Result<_>>()?;
@@ -93,7 +94,7 @@ impl Browsers {
     }
 
     /// Makes a browser's one try.
-    pub async fn send(&self, node: usize, upload: &Upload, trip: &mut Trip) -> Outcome {
+    pub(super) async fn send(&self, node: usize, upload: &Upload, trip: &mut Trip) -> Outcome {
         let answer = match self.order(node, upload, *trip) {
             Ok(answer) => answer.await,
             Err(error) => return Outcome::Unsent(format!("{error:#}")),
@@ -153,7 +154,7 @@ impl Browsers {
     }
 
     /// Ends the processes, and with them the connections that are still open. Fails if one of them did.
-    pub async fn finish(&self) -> Result<()> {
+    pub(super) async fn finish(&self) -> Result<()> {
         self.current.take();
         self.spare.take();
         self.finished.cancel();

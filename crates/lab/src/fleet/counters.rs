@@ -1,4 +1,5 @@
-//! What each worker counts, and the summary of them all. Everything is counted in reports.
+//! What each worker counts while a fleet runs, and the summary that adds it all up. The unit is always the
+//! report.
 
 use std::{
     collections::BTreeMap,
@@ -15,17 +16,20 @@ use super::{Attempt, Content, Delays, Plan, Report};
 
 /// The most kinds of failure that are told apart. A server chooses their text.
 const MAX_FAILURE_KINDS: usize = 16;
-/// A try that gets no response is put down to the fleet if that was this late with it, since nodes close
-/// connections that stall.
+/// If the fleet was this late with a try that then got no response, the failure counts as the fleet's own,
+/// since nodes close connections that stall.
 const OWN_FAULT_DELAY: Duration = Duration::from_secs(1);
 /// A fleet says that it fell behind if one upload in a hundred was held up for this many milliseconds.
 const NOTABLE_DELAY_MS: f64 = 100.0;
 
+/// One worker's counts, latencies and true totals.
 pub(super) struct Counters {
     /// When the next upload is scheduled.
     pub due: Option<Instant>,
+    /// How long the worker has waited for reports to be made.
     pub starved: Duration,
     pub sent: u64,
+    /// First tries that had to wait for a free connection.
     pub queued: u64,
     accepted: u64,
     finished: u64,
@@ -48,7 +52,7 @@ struct NodeCounters {
 }
 
 impl Counters {
-    pub fn new(plan: &Plan) -> Self {
+    pub(super) fn new(plan: &Plan) -> Self {
         Self {
             due: None,
             starved: Duration::ZERO,
@@ -69,11 +73,12 @@ impl Counters {
         }
     }
 
-    pub fn end_schedule(&mut self) {
+    pub(super) fn end_schedule(&mut self) {
         self.due = None;
     }
 
-    pub fn attempted(&mut self, attempt: &Attempt<'_>) {
+    /// Counts one try.
+    pub(super) fn attempted(&mut self, attempt: &Attempt<'_>) {
         let reports = attempt.reports.len() as u64;
         match attempt.reply {
             Ok(rejected) => rejected.values().for_each(|&reason| self.failed(&Error::Rejected(reason), 1)),
@@ -101,11 +106,12 @@ impl Counters {
     }
 
     /// Counts tries that failed through the fleet's own fault.
-    pub fn ran_short(&mut self, cause: &str, reports: usize) {
+    pub(super) fn ran_short(&mut self, cause: &str, reports: usize) {
         *self.shortages.entry(cause.into()).or_default() += reports as u64;
     }
 
-    pub fn finish(
+    /// Counts the final outcome of a fresh report.
+    pub(super) fn finish(
         &mut self,
         task: usize,
         report: &Report,
@@ -137,7 +143,8 @@ impl Counters {
         }
     }
 
-    pub fn repeated(&mut self, task: usize, report: &Report) {
+    /// Counts a deliberate repeat that was accepted.
+    pub(super) fn repeated(&mut self, task: usize, report: &Report) {
         self.truth.entry((task, report.bucket)).or_default().repeated += 1;
     }
 
@@ -148,14 +155,18 @@ impl Counters {
     }
 }
 
-/// The state of a run so far.
+/// A running fleet's counts so far.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
+    /// The time since the schedule began.
     pub elapsed: Duration,
+    /// Fresh reports whose first try has begun.
     pub sent: u64,
+    /// Those that the Leader has accepted.
     pub accepted: u64,
     /// Sent, and still without an outcome.
     pub in_flight: u64,
+    /// Tries after the first.
     pub resent: u64,
     /// How far the slowest worker is behind its schedule.
     pub lag: Duration,
@@ -175,13 +186,16 @@ impl Progress {
     }
 }
 
-/// A finished run.
+/// The figures and the true totals of a fleet that has finished.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
     /// From the start of the schedule to the last outcome.
     pub seconds: f64,
+    /// Fresh reports that were sent, however many tries each took.
     pub sent: u64,
+    /// Those that the Leader accepted in the end, forged ones included.
     pub accepted: u64,
+    /// `accepted` over `seconds`.
     pub accepted_per_sec: f64,
     /// The share of fresh reports that their first try got accepted.
     pub first_try_acceptance: f64,
@@ -207,41 +221,57 @@ pub struct Summary {
     pub queued_share: f64,
     /// All other failed tries, by cause.
     pub failures: BTreeMap<String, u64>,
+    /// The figures of each Leader node, in the plan's order.
     pub nodes: Vec<NodeSummary>,
+    /// What each task's totals must be, in the plan's order.
     pub tasks: Vec<TaskTruth>,
 }
 
 /// The first tries that went to one node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeSummary {
+    /// The node's URL in the plan.
     pub url: String,
+    /// How many reports went there first.
     pub first_tries: u64,
+    /// The share of them that this try got accepted.
     pub first_try_acceptance: f64,
     /// From the scheduled time to the end of the first try.
     pub latency: Latency,
 }
 
+/// Percentiles of some delays, each to within 1%.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Latency {
+    /// The median.
     pub p50_ms: f64,
+    /// The 99th percentile.
     pub p99_ms: f64,
+    /// The 99.9th percentile.
     pub p999_ms: f64,
+    /// The longest.
     pub max_ms: f64,
 }
 
+/// What became of one task's reports, as the installs saw it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TaskTruth {
+    /// The task's name, for people.
     pub name: String,
+    /// The task's ID, by which [`Summary::buckets`] finds it.
     pub id: TaskId,
+    /// Each bucket that the fleet sent to, oldest first.
     pub buckets: Vec<BucketTruth>,
 }
 
 /// What became of the reports of one bucket, as the installs saw it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BucketTruth {
+    /// When the bucket begins.
     pub start: Time,
-    /// Valid reports that were accepted, and their totals.
+    /// Valid reports that were accepted.
     pub valid: u64,
+    /// The sum of their measurements, by position.
     pub totals: Vec<u128>,
     /// Forged reports that were accepted, by the reason for which the aggregators must reject them.
     pub invalid: BTreeMap<Reason, u64>,
@@ -405,7 +435,7 @@ impl std::fmt::Display for Latency {
     }
 }
 
-/// Values are kept to within 1%.
+/// An empty histogram that keeps values to within 1%.
 fn histogram() -> Histogram<u64> {
     Histogram::new(2).expect("two digits are allowed")
 }
@@ -426,6 +456,7 @@ fn ratio(part: f64, whole: f64) -> f64 {
     if whole > 0.0 { part / whole } else { 0.0 }
 }
 
+/// How many totals a result of this type has.
 fn output_len(vdaf: dap::Vdaf) -> usize {
     use dap::Vdaf::*;
     match vdaf {
@@ -434,7 +465,7 @@ fn output_len(vdaf: dap::Vdaf) -> usize {
     }
 }
 
-/// Adds in plain integers, with none of the code whose results it checks.
+/// Adds a measurement to the totals in plain integers, with none of the code whose results the fleet checks.
 fn add(totals: &mut Vec<u128>, measurement: &Measurement) {
     match measurement {
         Measurement::Count(flag) => add_each(totals, [u128::from(*flag)].into_iter()),

@@ -1,4 +1,6 @@
-//! One node as an install sees it: how to shake hands with it, and what an upload to it looks like.
+//! One node as an install sees it: the TLS and HTTP handshakes with it, and the form of an upload to it.
+//!
+//! Every TLS handshake is a full one, as with installs that report once and so have no session to resume.
 
 use std::sync::Arc;
 
@@ -31,6 +33,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use super::{Mode, Plan, network::Trip};
 
+/// The longest response body that is read.
 const MAX_REPLY_BYTES: usize = 1 << 20;
 /// Room for a TLS alert. A socket that is closed with bytes unread is reset, which a browser does not do.
 const MAX_FAREWELL_BYTES: usize = 64;
@@ -56,7 +59,7 @@ pub(super) struct Resource {
 
 impl Resource {
     /// One for each of the plan's tasks.
-    pub fn all(plan: &Plan) -> Vec<Self> {
+    pub(super) fn all(plan: &Plan) -> Vec<Self> {
         let resource = |target: &super::Target| Self {
             draft: target.task.draft,
             path: format!("{}{}", target.path, client::upload::resource(&target.task)),
@@ -65,6 +68,7 @@ impl Resource {
     }
 }
 
+/// How to reach one node, with every URL parsed beforehand.
 pub(super) struct Endpoint {
     mode: Mode,
     pub host: String,
@@ -75,6 +79,7 @@ pub(super) struct Endpoint {
     resources: Vec<(Draft, Uri, Uri)>,
 }
 
+/// The sending half of an HTTP/1.1 or an HTTP/2 connection.
 pub(super) enum Connection {
     One(http1::SendRequest<Full<Bytes>>),
     Two(http2::SendRequest<Full<Bytes>>),
@@ -85,7 +90,7 @@ pub(super) enum Connection {
 pub(super) type Driver = JoinHandle<hyper::Result<()>>;
 
 impl Endpoint {
-    pub fn new(
+    pub(super) fn new(
         mode: Mode,
         url: &str,
         resources: &[Resource],
@@ -109,7 +114,11 @@ impl Endpoint {
     }
 
     /// Begins TLS and HTTP on a new connection.
-    pub async fn handshake(&self, tcp: TcpStream, trip: &mut Trip) -> anyhow::Result<(Connection, Driver)> {
+    pub(super) async fn handshake(
+        &self,
+        tcp: TcpStream,
+        trip: &mut Trip,
+    ) -> anyhow::Result<(Connection, Driver)> {
         tcp.set_nodelay(true)?;
         let must_be_http2 = self.mode == Mode::Http2;
         let Some(connector) = &self.tls else { return self.begin_http(tcp, must_be_http2, |tcp| tcp).await };
@@ -164,7 +173,7 @@ impl Endpoint {
     }
 
     /// Sends one request at once, and returns when its reply has crossed the network.
-    pub async fn upload(
+    pub(super) async fn upload(
         &self,
         connection: &mut Connection,
         task: usize,

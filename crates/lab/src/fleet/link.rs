@@ -1,4 +1,4 @@
-//! One worker's connections to one node.
+//! One worker's pool of connections to one node, with a circuit breaker for when the node is down.
 
 use std::{
     cell::{Cell, RefCell},
@@ -24,11 +24,14 @@ use super::{
     network::Trip,
 };
 
+/// The longest wait for the TCP and TLS handshakes, on top of the simulated network's delay.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node that gave no response gets one try in this time, until it answers again.
 const PROBE_PERIOD: Duration = Duration::from_millis(500);
+/// The most requests that one HTTP/2 connection carries at once.
 const STREAMS_PER_CONNECTION: usize = 100;
 
+/// The connections to one node, and whether that node is fit for more uploads.
 pub(super) struct Link {
     mode: Mode,
     pub endpoint: Endpoint,
@@ -40,6 +43,7 @@ pub(super) struct Link {
     /// HTTP/2 connections.
     shared: Vec<Mutex<Option<http2::SendRequest<Full<Bytes>>>>>,
     next_shared: Cell<usize>,
+    /// While the node gives no response, when it may be tried again.
     next_probe: Cell<Option<Instant>>,
     /// The reports that are waiting for this node.
     load: Cell<usize>,
@@ -49,7 +53,7 @@ pub(super) struct Link {
 pub(super) struct OwnConnection(Connection, OwnedSemaphorePermit);
 
 impl Link {
-    pub fn new(plan: &Plan, url: &str, roots: &Arc<rustls::RootCertStore>) -> anyhow::Result<Self> {
+    pub(super) fn new(plan: &Plan, url: &str, roots: &Arc<rustls::RootCertStore>) -> anyhow::Result<Self> {
         let connections = plan.connections.div_ceil(plan.workers * plan.leader.urls.len());
         let (shared, streams) =
             if plan.mode == Mode::Http2 { (connections, STREAMS_PER_CONNECTION) } else { (0, 1) };
@@ -67,7 +71,7 @@ impl Link {
     }
 
     /// Opens the connections that are kept, so that their handshakes are not part of the run.
-    pub async fn warm_up(&self) {
+    pub(super) async fn warm_up(&self) {
         let trip = &mut Trip::default();
         for _ in 0..self.connections {
             let opened = match self.mode {
@@ -84,7 +88,7 @@ impl Link {
     }
 
     /// Whether the next upload should come here: the node is not swamped, and is up or due for a probe.
-    pub fn is_available(&self, now: Instant, max_load: usize) -> bool {
+    pub(super) fn is_available(&self, now: Instant, max_load: usize) -> bool {
         match self.next_probe.get() {
             _ if self.load.get() >= max_load => false,
             None => true,
@@ -97,12 +101,12 @@ impl Link {
     }
 
     /// Whether a request would have to wait for a connection.
-    pub fn is_full(&self) -> bool {
+    pub(super) fn is_full(&self) -> bool {
         self.slots.available_permits() == 0
     }
 
     /// Makes one try. `own` holds the connection of an install that opens its own, between its requests.
-    pub async fn send(
+    pub(super) async fn send(
         &self,
         upload: &Upload,
         own: &mut Option<OwnConnection>,

@@ -1,4 +1,4 @@
-//! Making reports ahead of their time, in batches.
+//! Making reports ahead of their scheduled time, many at once, with random measurements.
 
 use std::{ops::RangeInclusive, sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 
 use super::{Content, Mode, Report, Shared, When};
 
+/// The most installs whose reports are made in one go.
 const MAX_BATCH_INSTALLS: usize = 128;
 
 /// One request.
@@ -21,7 +22,7 @@ pub(super) struct Upload {
 }
 
 impl Upload {
-    pub fn new(task: usize, reports: Vec<Report>) -> Self {
+    pub(super) fn new(task: usize, reports: Vec<Report>) -> Self {
         let body = match &reports[..] {
             [only] => only.sealed.bytes.clone(),
             many => client::upload::join(many.iter().map(|report| &report.sealed)),
@@ -60,7 +61,8 @@ pub(super) fn run(shared: &Shared, worker: usize, made: &mpsc::Sender<Vec<Visit>
     Ok(())
 }
 
-/// A slow fleet takes small batches, so that reports stamped "now" are not made long before they are sent.
+/// Takes the next installs that report. A slow fleet takes few at once, so that reports stamped "now" are not
+/// made long before they are sent.
 fn take_installs(shared: &Shared, worker: usize) -> usize {
     let plan = &shared.plan;
     let per_worker_sec = f64::from_bits(shared.rate.load(Relaxed)) / plan.workers as f64;

@@ -84,7 +84,7 @@ pub(super) struct Trip {
 
 impl Trip {
     /// Waits while packets cross the network, one after the other. Two crossings are a round trip.
-    pub async fn cross(&mut self, crossings: u32) {
+    pub(super) async fn cross(&mut self, crossings: u32) {
         if self.round_trip.is_zero() {
             return;
         }

@@ -12,23 +12,32 @@ use crate::local::{self, Local};
 
 /// How far back late reports are dated by default: six days, a day inside the default `max_report_age`.
 pub const LATE_SPAN: Duration = Duration::from_secs(6 * 86_400);
+/// The two stock tasks under the newer draft, which a fleet reports for unless it is told otherwise.
 const USUAL_TASKS: [&str; 2] = ["page-load", "errors"];
 
+/// Everything that a fleet is to do. Start from [`Plan::new`] or [`Local::plan`], and change some fields.
 #[derive(Clone)]
 pub struct Plan {
+    /// The nodes that get the uploads.
     pub leader: Operator,
-    /// Asked only for its keys.
+    /// The nodes that are asked only for their keys.
     pub helper: Operator,
+    /// The tasks to report for.
     pub targets: Vec<Target>,
     /// Fresh reports a second, over all tasks.
     pub rate: f64,
-    /// The run ends with the first of `duration`, `installs` and [`super::Fleet::stop`].
+    /// How long the schedule lasts. It ends with the first of `duration`, `installs` and
+    /// [`super::Fleet::stop`].
     pub duration: Option<Duration>,
+    /// How many installs report in all.
     pub installs: Option<u64>,
+    /// The timestamp of the reports that are not late.
     pub when: When,
     /// The share of reports that ignore `when`, and are dated evenly over the last `late_span`.
     pub late_share: f64,
+    /// How far back late reports are dated.
     pub late_span: Duration,
+    /// How the installs use connections.
     pub mode: Mode,
     /// The simulated network. Without one it is [`Mode::default_round_trip`].
     pub round_trip: Option<RoundTrip>,
@@ -43,7 +52,9 @@ pub struct Plan {
     pub bulk_size: usize,
     /// The share of reports that are forged, each in one of the ways that its task allows.
     pub invalid_share: f64,
-    /// Leaves out the forgery that only splitsum's Helper rejects (R9), and that costs another Helper the batch.
+    /// Whether the Helper runs other software. The fleet then sends no report with false joint randomness,
+    /// which only splitsum's Helper rejects (rule R9 of the promises), and which would cost any other Helper
+    /// the batch.
     pub foreign_helper: bool,
     /// The share of reports that are sent once more after they were accepted, on top of the rate.
     pub repeat_share: f64,
@@ -53,22 +64,25 @@ pub struct Plan {
     pub patience: Duration,
     /// Threads that send. Reports are made on as many more as there are cores.
     pub workers: usize,
-    /// How many batches of reports a worker makes ahead. Each makes a stamp of "now" about 0.1 s older.
+    /// How many lots of reports a worker makes ahead. Each lot makes a timestamp of "now" about 0.1 s older.
     pub batches_ahead: usize,
+    /// A hook that sees every report and request.
     pub observer: Option<Arc<dyn Observer>>,
 }
 
 /// One operator's nodes.
 #[derive(Clone, Debug)]
 pub struct Operator {
-    /// Each ends in a slash. A task's path follows it.
+    /// The nodes' URLs. Each ends in a slash, and a task's path follows it.
     pub urls: Vec<String>,
-    /// The system's authorities are used without one.
+    /// The authority that signs their certificates. Without one, the system's are trusted.
     pub ca_pem: Option<String>,
 }
 
+/// A task that the fleet reports for.
 #[derive(Clone, Debug)]
 pub struct Target {
+    /// Its public parameters.
     pub task: Task,
     /// What follows a node's URL for this task.
     pub path: String,
@@ -79,10 +93,13 @@ pub struct Target {
 /// The time that reports carry. Only a bucket that has ended can be collected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum When {
+    /// The time at which each is made.
     Now,
+    /// One fixed time.
     At(Time),
 }
 
+/// How installs use connections. The variants' comments are also the help text of `--mode`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Mode {
@@ -100,6 +117,7 @@ pub enum Mode {
 }
 
 impl Mode {
+    /// How many connections this mode opens over all nodes, unless it is told otherwise.
     pub fn default_connections(self) -> usize {
         match self {
             Self::Pooled | Self::NewConnection | Self::Browser => 2048,
@@ -107,12 +125,13 @@ impl Mode {
         }
     }
 
-    /// Browsers are on the internet, and the other modes have no simulated network.
+    /// The simulated network of this mode: the internet for browsers, and none for the others.
     pub fn default_round_trip(self) -> RoundTrip {
         if self == Self::Browser { RoundTrip::INTERNET } else { RoundTrip::NONE }
     }
 
-    /// Enough for `rate` and no more, since a thread that wakes for one upload at a time costs more.
+    /// Enough sending threads for `rate` and no more, since a thread that wakes for one upload at a time
+    /// costs more.
     pub fn default_workers(self, rate: f64) -> usize {
         let (each, most) = match self {
             // Browsers cannot catch up by trying again, so they get room for a machine that is busy.
@@ -225,7 +244,8 @@ impl Plan {
 }
 
 impl Local {
-    /// The default plan for the named tasks. Without names it takes Larkspur's two, or else all.
+    /// The default plan for the named tasks. Without names it takes `page-load` and `errors` if both exist,
+    /// or else all.
     pub fn plan(&self, tasks: &[impl AsRef<str>]) -> anyhow::Result<Plan> {
         let names: Vec<&str> = match tasks {
             [] if USUAL_TASKS.iter().all(|name| self.entry(name).is_ok()) => USUAL_TASKS.into(),

@@ -44,6 +44,7 @@ pub(super) struct Start {
     pub began: watch::Receiver<Option<Instant>>,
 }
 
+/// One sending thread's state.
 struct Worker {
     shared: Arc<Shared>,
     index: usize,
@@ -61,6 +62,7 @@ struct Session {
     connection: Option<OwnConnection>,
 }
 
+/// The body of a sending thread: it opens its connections, follows the schedule, and waits for every outcome.
 pub(super) fn run(
     shared: Arc<Shared>,
     index: usize,
@@ -177,6 +179,8 @@ impl Worker {
         }
     }
 
+    /// Tries one request until it has an outcome or is given up. Returns what its tries showed, and the last
+    /// reply.
     async fn deliver(
         &self,
         upload: &Upload,
@@ -257,8 +261,8 @@ impl Worker {
         Box::pin(self.shared.abandon.run_until_cancelled(backoff.wait(error))).await == Some(true)
     }
 
-    /// Takes nodes in turn, and steps around those that are down or hold more than their part. Browsers
-    /// know nothing of each other, so they leave no mark on the links, and every node keeps its turn.
+    /// Picks nodes round-robin, and skips those that are down or hold more than their part of the load.
+    /// Browsers know nothing of each other and do not use the links, so for them no node is ever skipped.
     fn choose_node(&self, now: Instant) -> usize {
         let nodes = self.links.len();
         let mut rotation =

@@ -18,7 +18,10 @@ use serde::Serialize;
 use super::{Answer, Event, Header, MAGIC, Moment, Promise, Sent, TryKind, Upload, VERSION, Value};
 use crate::fleet::{Attempt, Content, Observer, Report};
 
+/// Appends events to a history, from any thread. It also tracks which buckets have uploads under way, for the
+/// collectors.
 pub struct Recorder {
+    /// The nodes and tasks to which events must refer.
     pub header: Header,
     began: Instant,
     /// After a failed write it holds the error, and takes no more.
@@ -28,6 +31,7 @@ pub struct Recorder {
 }
 
 impl Recorder {
+    /// Begins a history in a file that does not exist yet.
     pub fn create(path: &Path, nodes: Vec<String>, tasks: Vec<Task>) -> Result<Arc<Self>> {
         let file = File::create_new(path).with_context(|| format!("cannot create {}", path.display()))?;
         let mut file = BufWriter::with_capacity(256 << 10, file);
@@ -39,22 +43,27 @@ impl Recorder {
         Ok(Arc::new(recorder))
     }
 
+    /// An instant as the history's events give it.
     pub fn moment(&self, instant: Instant) -> Moment {
         instant.saturating_duration_since(self.began).as_micros() as u64
     }
 
+    /// The present, as the history's events give it.
     pub fn now(&self) -> Moment {
         self.moment(Instant::now())
     }
 
+    /// Appends an event. If that fails, [`Self::finish`] says so.
     pub fn record(&self, event: Event) {
         self.write(&event);
     }
 
+    /// Records an [`Event::Breach`].
     pub fn breach(&self, promise: Promise, what: String) {
         self.record(Event::Breach { promise, what });
     }
 
+    /// Records an [`Event::Count`].
     pub fn count(&self, what: &str, amount: u64) {
         self.record(Event::Count { what: what.into(), amount });
     }
@@ -70,6 +79,7 @@ impl Recorder {
         under_way.range((task, first)..(task + 1, Bucket(0))).map(|(&(_, bucket), _)| bucket).collect()
     }
 
+    /// Whether a fleet has reports for this bucket that have no outcome yet.
     pub fn has_uploads_under_way(&self, task: usize, bucket: Bucket) -> bool {
         self.under_way.lock().get(&(task, bucket)) > Some(&0)
     }
@@ -94,8 +104,9 @@ impl Recorder {
     }
 }
 
-/// Records one fleet.
+/// The observer that writes a fleet's requests into a history.
 pub struct FleetRecorder {
+    /// The history, which other fleets may share.
     pub recorder: Arc<Recorder>,
     /// The position in the history of each of the fleet's tasks.
     pub tasks: Vec<usize>,
@@ -137,6 +148,7 @@ impl Observer for FleetRecorder {
 }
 
 impl Sent {
+    /// Describes a report and its answer. No `error` means that it was accepted.
     pub fn new(id: ReportId, bucket: Bucket, content: &Content, error: Option<&Error>) -> Self {
         let answer = match error {
             None => Answer::Accepted,

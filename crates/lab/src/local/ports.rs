@@ -17,24 +17,29 @@ use anyhow::{Context, Result, ensure};
 use rand::seq::SliceRandom;
 use server::config::Config;
 
+/// The first port that a node may get, above those of most services.
 const FIRST: u16 = 10_001;
+/// Where Linux's default range of ports for outgoing connections begins.
 const END: u16 = 32_768;
+/// The ports that a node needs, in a row: for DAP, admin, metrics and node traffic.
 const BLOCK: u16 = 4;
+/// The file in which Linux gives its actual range for outgoing connections.
 const OUTGOING_PORTS: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 
-pub struct Reservation {
+/// One node's block of ports, given by the first, and the folder for its marks.
+pub(super) struct Reservation {
     pub port: u16,
     pub mark_dir: PathBuf,
 }
 
 /// Holds the lock on this user's reservations.
-pub struct Ports {
+pub(super) struct Ports {
     dir: PathBuf,
     _lock: fs::File,
 }
 
 impl Ports {
-    pub fn lock() -> Result<Self> {
+    pub(super) fn lock() -> Result<Self> {
         let user = rustix::process::geteuid().as_raw();
         let dir = PathBuf::from(format!("/dev/shm/splitsum-local-{user}"));
         files::create_private_dir(&dir)?;
@@ -48,7 +53,7 @@ impl Ports {
     ///
     /// A `local up` that was killed may have told its cluster a node's ports. So a node that has its configuration keeps
     /// them, and any other gets its earlier block again if that is free.
-    pub fn reserve(&self, owners: &[PathBuf]) -> Result<Vec<Reservation>> {
+    pub(super) fn reserve(&self, owners: &[PathBuf]) -> Result<Vec<Reservation>> {
         let config_of = |owner: &Path| Config::load(&owner.join("node.toml")).ok();
         let mut earlier = BTreeMap::new();
         for entry in fs::read_dir(&self.dir)? {
@@ -83,7 +88,7 @@ impl Ports {
     }
 
     /// Reserves a node's own block again, since a reboot clears reservations.
-    pub fn keep(&self, port: u16, owner: &Path) -> Result<Reservation> {
+    pub(super) fn keep(&self, port: u16, owner: &Path) -> Result<Reservation> {
         let dir = self.dir.join(port.to_string());
         fs::create_dir_all(owner).with_context(|| format!("cannot create {}", owner.display()))?;
         fs::create_dir_all(&dir)?;

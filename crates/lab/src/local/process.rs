@@ -1,4 +1,4 @@
-//! A local node's process.
+//! Starting, finding, signalling and stopping the process of a local node.
 //!
 //! A recorded process ID may have been reused, and a node may have been restarted by hand. So a node's
 //! process is always checked or found afresh, as the one that runs `node --config` on that node's own file.
@@ -20,9 +20,13 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::LocalNode;
 
+/// The time between two looks at a process that is starting or ending.
 const POLL: Duration = Duration::from_millis(20);
+/// How long a node gets to stop by itself before it is killed.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a killed process may take to end, as when it waits for the disk.
 const KILL_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a node gets to become ready. It allows for a thousand nodes on one machine.
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl LocalNode {
@@ -100,16 +104,19 @@ impl LocalNode {
         Ok(())
     }
 
+    /// The last lines of the node's log, for an error message.
     pub fn log_tail(&self) -> String {
         let log = fs::read_to_string(&self.log).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
         format!("{} ends:\n{}", self.log.display(), lines[lines.len().saturating_sub(8)..].join("\n"))
     }
 
+    /// Freezes the node with SIGSTOP. Its connections stay open.
     pub fn pause(&self) -> Result<()> {
         self.signal(Signal::STOP).map(drop)
     }
 
+    /// Lets a paused node go on.
     pub fn resume(&self) -> Result<()> {
         self.signal(Signal::CONT).map(drop)
     }

@@ -1,4 +1,7 @@
-//! Setting up and starting both clusters.
+//! `local up`: founding both clusters, joining their nodes, and agreeing on their tasks.
+//!
+//! It can be run again on the same folder, to restart nodes or to add nodes and tasks, also after it was
+//! killed.
 
 use std::{
     collections::BTreeMap,
@@ -37,45 +40,55 @@ use super::{
     process::running_nodes,
 };
 
-/// Larkspur's two tasks, under each draft.
+/// The stock task file: a histogram of page-load times and a vector of error counts, each under both drafts.
 pub const DEFAULT_TASKS: &str = include_str!("tasks.toml");
 /// This file exists while a first `local up` has made folders that `local.json` does not describe yet.
 const UNFINISHED: &str = "local.unfinished";
+/// The longest wait for one step of the set-up.
 const SETUP_TIMEOUT: Duration = Duration::from_secs(120);
-/// In each cluster.
+/// The most nodes that one local cluster may have.
 pub const MAX_NODES: usize = 1000;
+/// How many nodes of a large cluster join at the same time.
 const JOINS_AT_ONCE: usize = 32;
-/// More nodes than this to a core are given a longer tick, so that idling leaves the cores free for work.
+/// With more nodes than this on each core, the nodes get a longer tick, so that their heartbeats leave time
+/// for work.
 const NODES_PER_CORE: usize = 12;
 
-/// A way into a node, in front of which a drill can put a proxy.
+/// One of a node's listening addresses, by who connects to it. A drill can put a proxy in front of each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Listener {
-    /// From the other nodes of its cluster.
+    /// For the other nodes of its cluster.
     Cluster,
-    /// From clients and collectors.
+    /// For clients and collectors.
     Dap,
-    /// From the Leader's nodes, to a Helper node.
+    /// On a Helper node, for the Leader's nodes. It is the DAP port, but may be advertised at another
+    /// address.
     Peer,
 }
 
-/// Given a new node's name, a listener and where the node listens, returns the address that others are told.
-/// The address must be on 127.0.0.1. Each is asked for once, but `Peer` again when tasks or Helpers are added.
+/// A hook that chooses the address that others are told for a listener, so that a proxy can stand in front of
+/// it.
+///
+/// It is given a new node's name, the listener and its real address, and must return an address on 127.0.0.1.
+/// It is called once for each listener, but for `Peer` again when tasks or Helper nodes are added.
 pub type Advertise = Arc<dyn Fn(&str, Listener, SocketAddr) -> Result<SocketAddr> + Send + Sync>;
 
 /// What to set up. On an existing folder, nodes and tasks that are missing are added.
 #[derive(Clone, Default)]
 pub struct Options {
-    /// Three by default.
+    /// How many nodes the Leader has. Three by default.
     pub leaders: Option<usize>,
+    /// How many nodes the Helper has. Three by default.
     pub helpers: Option<usize>,
-    /// [`DEFAULT_TASKS`] by default.
+    /// The tasks to agree on. A new folder gets [`DEFAULT_TASKS`] by default.
     pub tasks: Option<Vec<TaskSpec>>,
+    /// How many groups share each new cluster's report IDs.
     pub shards: Option<u16>,
     /// The `[settings]` of each new node.
     pub settings: toml::Table,
     /// Further settings, by node name.
     pub node_settings: BTreeMap<String, toml::Table>,
+    /// Without this hook, each node is reached where it listens.
     pub advertise: Option<Advertise>,
 }
 
@@ -161,6 +174,7 @@ impl Operator {
     }
 }
 
+/// One run of [`Local::up`].
 struct Builder<'a> {
     binary: &'a Path,
     dir: &'a Path,
@@ -168,6 +182,7 @@ struct Builder<'a> {
 }
 
 impl Builder<'_> {
+    /// Sets up a folder that has no `local.json` yet.
     async fn create(&self) -> Result<Local> {
         let is_repeat = Local::stop_unfinished(self.dir);
         for folder in ["leader", "helper", "collector"].map(|name| self.dir.join(name)) {
@@ -197,6 +212,7 @@ impl Builder<'_> {
         Ok(local)
     }
 
+    /// Starts the nodes, adds those that are missing, and agrees on `tasks`.
     async fn complete(&self, local: &mut Local, tasks: &[TaskSpec]) -> Result<()> {
         let helpers_before = local.helper.nodes.len();
         let leader = self.run(Role::Leader, &mut local.leader, self.options.leaders);
@@ -220,6 +236,7 @@ impl Builder<'_> {
         Ok(())
     }
 
+    /// Writes the files of a new cluster and its first node, as `init` does.
     async fn found(&self, role: Role) -> Result<Operator> {
         let (plan, node) = self.plans(role, 1..=1, None)?.remove(0);
         let cluster = ClusterPlan {
@@ -350,6 +367,7 @@ impl Builder<'_> {
         Ok(HelperPlan { url: helper.url.clone(), addresses, ca_pem: Some(helper.ca_pem()?) })
     }
 
+    /// Has the Leader propose a task, and the Helper accept it.
     async fn agree(
         &self,
         local: &Local,

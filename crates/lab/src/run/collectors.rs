@@ -1,4 +1,5 @@
-//! Collectors: they race the uploads, collect again, ask for overlapping batches and send late reports.
+//! A drill's collectors. They race the uploads, collect again, ask for overlapping batches and send late
+//! reports.
 
 use std::{
     sync::Arc,
@@ -21,17 +22,21 @@ use crate::{
     local::Local,
 };
 
+/// The time between two looks for new buckets, or at the ledger.
 const POLL: Duration = Duration::from_millis(200);
-/// A batch that takes longer during the run is left for the end.
+/// How long a batch is waited for while the fleets run. One that takes longer is left for the end.
 const LIVE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Some batches below their minimum are asked for this long at the end.
+/// How long a batch that should not be released is asked for: one below its minimum size, or one that
+/// overlaps another.
 const SHORT_TIMEOUT: Duration = Duration::from_secs(3);
-/// Fleets make their reports ahead of time, so a bucket's last are sent after its end.
+/// How long after a bucket's end its last reports may be sent, since fleets make them ahead of time.
 const STRAGGLER_SECS: u64 = 2;
+/// How many batches are collected at the same time at the end.
 const AT_ONCE: usize = 32;
 
-/// Collects one task.
+/// The collectors of one task.
 pub(super) struct Collectors {
+    /// The task's position in the history.
     pub position: usize,
     task: Task,
     /// Each begins at another node.
@@ -41,7 +46,7 @@ pub(super) struct Collectors {
 }
 
 impl Collectors {
-    pub async fn new(local: &Local, position: usize, recorder: Arc<Recorder>) -> Result<Arc<Self>> {
+    pub(super) async fn new(local: &Local, position: usize, recorder: Arc<Recorder>) -> Result<Arc<Self>> {
         let task = recorder.header.tasks[position].clone();
         let entry = local.entry(&task.name)?;
         let http = Http::new(Some(&local.leader.ca_pem()?))?;
@@ -58,7 +63,7 @@ impl Collectors {
     }
 
     /// Collects each bucket that the fleets send to, until `stop`.
-    pub async fn follow(self: Arc<Self>, race: f64, stop: CancellationToken) {
+    pub(super) async fn follow(self: Arc<Self>, race: f64, stop: CancellationToken) {
         let mut next = Bucket(0);
         let mut batches = JoinSet::new();
         while stop.run_until_cancelled(sleep(POLL)).await.is_some() {
@@ -86,7 +91,7 @@ impl Collectors {
     }
 
     /// Once the clusters are whole: waits for `buckets` to drain, collects each, and records the ledgers.
-    pub async fn settle(&self, local: &Local, buckets: Interval, patience: Duration) -> Result<()> {
+    pub(super) async fn settle(&self, local: &Local, buckets: Interval, patience: Duration) -> Result<()> {
         let deadline = Instant::now() + patience;
         let never = CancellationToken::new();
         let ledger = async |role| {
@@ -177,7 +182,7 @@ impl Collectors {
     }
 
     /// Uploads one report, and records its outcome over all tries.
-    pub async fn send(&self, report: SealedReport, bucket: Bucket, content: &Content) {
+    pub(super) async fn send(&self, report: SealedReport, bucket: Bucket, content: &Content) {
         let scheduled = self.recorder.now();
         let id = report.id;
         let outcome = self.client.send(&[report]).await.remove(0);

@@ -21,7 +21,8 @@ use crate::{
     local::LocalNode,
 };
 
-/// A measurement of these tasks is 128 random bits, and no batch of theirs is ever released.
+/// The tasks for planted reports. A measurement of theirs is 128 random bits, and no batch of theirs is ever
+/// released.
 const TASKS: &str = r#"
 [[task]]
 name = "planted-09"
@@ -37,10 +38,12 @@ vdaf = { type = "sumvec", length = 16, max = 255 }
 time_precision = "1s"
 min_batch_size = 1000000
 "#;
-/// More than a time precision, so that each report has a bucket to itself.
+/// The time between two planted reports. It is longer than a bucket, so that each has one to itself.
 const PLANT_EVERY: Duration = Duration::from_millis(1100);
+/// The most reports that are planted, since each adds patterns to every search.
 const MAX_PLANTED: usize = 1000;
-/// Settled reports leave the disks, so one node is searched this often. All are searched at the end.
+/// How often one node is searched during the drill, since finished reports leave the disks. All are searched
+/// at the end.
 const SEARCH_EVERY: Duration = Duration::from_secs(20);
 
 pub(super) fn tasks() -> Result<Vec<TaskSpec>> {
@@ -51,6 +54,7 @@ pub(super) fn is_planted(task: &Task) -> bool {
     task.name.starts_with("planted-")
 }
 
+/// A drill's search for leaks, with what it has found so far.
 pub(super) struct LeakSearch<'a> {
     rig: &'a Rig,
     recorder: &'a Recorder,
@@ -59,11 +63,12 @@ pub(super) struct LeakSearch<'a> {
 }
 
 impl<'a> LeakSearch<'a> {
-    pub fn new(rig: &'a Rig, recorder: &'a Recorder) -> Result<Self> {
+    pub(super) fn new(rig: &'a Rig, recorder: &'a Recorder) -> Result<Self> {
         Ok(Self { rig, recorder, secrets: Secrets::read(&rig.local)?.into(), findings: Mutex::default() })
     }
 
-    pub async fn follow(&self, tasks: &[Arc<Collectors>], stop: &CancellationToken) -> Result<()> {
+    /// Plants reports and searches nodes, until `stop`.
+    pub(super) async fn follow(&self, tasks: &[Arc<Collectors>], stop: &CancellationToken) -> Result<()> {
         let planting = async {
             for (task, number) in tasks.iter().cycle().zip(0..MAX_PLANTED) {
                 self.plant(task, number % 3 == 2).await?;
@@ -87,7 +92,7 @@ impl<'a> LeakSearch<'a> {
     }
 
     /// Searches every node, and what passed between the operators, and records what was found.
-    pub async fn finish(&self) -> Result<()> {
+    pub(super) async fn finish(&self) -> Result<()> {
         let searcher = Arc::new(self.secrets.lock().needles.searcher()?);
         try_join_all(self.nodes().into_iter().map(|(role, node)| self.search(&searcher, role, node))).await?;
         let mut findings = std::mem::take(&mut *self.findings.lock());
@@ -112,7 +117,8 @@ impl<'a> LeakSearch<'a> {
         Ok(())
     }
 
-    /// A forged report takes its shares through the code that rejects them.
+    /// Uploads one report whose shares are known. A forged one takes its shares through the code that rejects
+    /// them.
     async fn plant(&self, to: &Collectors, is_forged: bool) -> Result<()> {
         let task = to.client.task();
         let sharder = crypto::Sharder::for_keys(task, to.client.sharder().await?.keys())?;

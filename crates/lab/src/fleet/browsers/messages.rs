@@ -22,8 +22,9 @@ use crate::fleet::{
     network::{Delays, Trip},
 };
 
+/// The first message to a process: what all of its uploads have in common.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Setup {
+pub(super) struct Setup {
     /// Each node's URL, and its address, which is looked up only once.
     pub nodes: Vec<(String, SocketAddr)>,
     pub ca_pem: Option<String>,
@@ -34,7 +35,7 @@ pub struct Setup {
 
 /// One upload to make. Nodes and tasks are positions in the [`Setup`].
 #[derive(Serialize, Deserialize)]
-pub struct Order {
+pub(super) struct Order {
     pub number: u64,
     pub node: usize,
     pub task: usize,
@@ -44,8 +45,9 @@ pub struct Order {
     pub given_at: Duration,
 }
 
+/// What became of the order with this number.
 #[derive(Serialize, Deserialize)]
-pub struct Answer {
+pub(super) struct Answer {
     pub number: u64,
     pub outcome: Outcome,
     pub delays: Delays,
@@ -53,7 +55,7 @@ pub struct Answer {
 
 /// How a browser's try ended.
 #[derive(Serialize, Deserialize)]
-pub enum Outcome {
+pub(crate) enum Outcome {
     Response {
         status: u16,
         retry_after: Option<Bytes>,
@@ -74,7 +76,7 @@ impl Outcome {
     }
 
     /// The result of the request, or else why the fleet could not make one.
-    pub fn into_result(self) -> Result<Result<Response<Bytes>, Error>, String> {
+    pub(crate) fn into_result(self) -> Result<Result<Response<Bytes>, Error>, String> {
         Ok(match self {
             Self::Response { status, retry_after, body } => {
                 let mut head = Response::builder().status(status);
@@ -92,23 +94,25 @@ impl Outcome {
 }
 
 /// The time on a clock that all of this machine's processes share.
-pub fn now() -> Duration {
+pub(super) fn now() -> Duration {
     clock_gettime(ClockId::Monotonic).try_into().expect("the clock counts up from zero")
 }
 
-pub type Reader = FramedRead<OwnedReadHalf, LengthDelimitedCodec>;
-pub type Writer = FramedWrite<OwnedWriteHalf, LengthDelimitedCodec>;
+pub(super) type Reader = FramedRead<OwnedReadHalf, LengthDelimitedCodec>;
+pub(super) type Writer = FramedWrite<OwnedWriteHalf, LengthDelimitedCodec>;
 
-pub fn split(socket: UnixStream) -> (Reader, Writer) {
+pub(super) fn split(socket: UnixStream) -> (Reader, Writer) {
     let (reader, writer) = socket.into_split();
     (FramedRead::new(reader, Default::default()), FramedWrite::new(writer, Default::default()))
 }
 
-pub fn encode(message: impl Serialize) -> io::Result<Bytes> {
+pub(super) fn encode(message: impl Serialize) -> io::Result<Bytes> {
     postcard::to_stdvec(&message).map(Bytes::from).map_err(io::Error::other)
 }
 
 /// The messages that arrive, until the other end closes.
-pub fn incoming<T: DeserializeOwned>(reader: &mut Reader) -> impl Stream<Item = io::Result<T>> + Unpin {
+pub(super) fn incoming<T: DeserializeOwned>(
+    reader: &mut Reader,
+) -> impl Stream<Item = io::Result<T>> + Unpin {
     reader.map(|frame| postcard::from_bytes(&frame?).map_err(io::Error::other))
 }

@@ -66,6 +66,7 @@ pub async fn serve() -> Result<()> {
     }
 }
 
+/// One browser: it uploads, answers the order, and keeps its connection until the node closes it.
 async fn browse(node: Arc<Node>, mut order: Order, answered: mpsc::UnboundedSender<Answer>) {
     order.trip.delays.fleet += messages::now().saturating_sub(order.given_at);
     // Boxed, so that an idle connection does not hold the memory of its handshake.
