@@ -1,10 +1,12 @@
 //! HPKE keys that clients have built in, over days of cluster time.
 
 use dap::Draft;
+use futures::future::join_all;
 use state::{
     Format,
-    control::{CloseKey, KeyState},
+    control::{CloseKey, KeyState, ReopenKey},
 };
+use tokio::time::sleep;
 
 use crate::harness::*;
 
@@ -68,6 +70,20 @@ fn reports_that_were_stored_before_their_keys_closed_are_counted_after_an_outage
         sim.skip(secs(DAY_SECS - 3600)).await;
         sim.heal();
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn every_node_takes_uploads_under_a_key_as_soon_as_it_is_reopened() {
+    each_draft(async |sim, task| {
+        rotate_both(sim).await;
+        let close = CloseKey { id: 1, force: true, now: sim.leader.time() };
+        until("the key closes", async || sim.leader.order(&close).await.is_ok()).await;
+        sleep(secs(5)).await;
+        sim.leader.order(&ReopenKey { id: 1, now: sim.leader.time() }).await.unwrap();
+        let upload = async |node| sim.upload(node, &sim.reports(task, sim.past(task).0, 1)).await;
+        assert_eq!(join_all(sim.leader.ids().into_iter().map(upload)).await, [[Upload::Stored]; 3]);
         sim.finish().await;
     });
 }

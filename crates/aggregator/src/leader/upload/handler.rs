@@ -189,8 +189,9 @@ impl Uploads {
         body: &Bytes,
         reports: &[Report<'_>],
     ) -> Result<Vec<Result<(), Reason>>, TransientError> {
-        let cache =
-            self.core.cache_for_keys(reports.iter().map(|report| report.leader_share.config_id)).await?;
+        // A key that the cache lacks may be new, and one that it calls closed may have been reopened.
+        let mut key_ids = reports.iter().map(|report| report.leader_share.config_id);
+        let cache = self.core.cache_with(|cache| key_ids.all(|id| cache.metadata.admits_key(id))).await?;
         self.core.catch_up_with(reports.iter().map(|report| report.metadata.time)).await?;
         let now = self.core.now().ok_or(TransientError::Starting)?;
         let queues: Vec<_> = reports.iter().map(|report| admit(&cache, task, now, report)).collect();
