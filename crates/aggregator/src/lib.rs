@@ -21,7 +21,7 @@
 //!
 //! To follow one report from upload to sum, start at [`leader`].
 
-#![warn(unreachable_pub)]
+#![warn(missing_docs, unreachable_pub)]
 
 mod background;
 mod batching;
