@@ -22,6 +22,8 @@ const RENEWAL_CHECK_GAP: Duration = Duration::from_secs(86_400);
 const RENEWAL_RETRY_GAP: Duration = Duration::from_secs(15);
 /// How often the cached metadata is compared with what has been recorded, in a small cluster.
 const RECORDS_CHECK_GAP: Duration = Duration::from_millis(250);
+/// In a cluster with more members than this, that gap grows in proportion.
+const SMALL_CLUSTER: u32 = 48;
 
 /// Saves the members' keys whenever they change. It also marks the data directory with the cluster's format
 /// version, which a node that joined or lost its disk after the version was raised has not yet done.
@@ -37,7 +39,7 @@ pub(crate) async fn keep_records(node: Arc<Node>, host: Host, keys_dir: Arc<Path
         {
             recorded = cache.metadata.pins.clone();
         }
-        tokio::time::sleep(node.spaced(node.settings.paced(RECORDS_CHECK_GAP), 48)).await;
+        tokio::time::sleep(node.spaced(node.settings.paced(RECORDS_CHECK_GAP), SMALL_CLUSTER)).await;
     }
 }
 
