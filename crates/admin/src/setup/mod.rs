@@ -3,7 +3,7 @@
 //! An operator [`invite`]s nodes to its cluster. The collector makes its key with [`make_collector`]. The
 //! Leader's operator describes a task in a [`TaskSpec`] and [`propose`]s it, which writes an [`Offer`], and
 //! the Helper's operator [`accept`]s that. If the other operator runs another implementation, the two agree
-//! on the parameters by hand, and each [`import`]s them.
+//! on the parameters by hand, and each [`import()`]s them.
 
 mod collector;
 mod import;
