@@ -7,8 +7,8 @@ This review is model-made. The model wrote none of the code before it began; nob
 | | Against | Result |
 |---|---|---|
 | `dap`, and the Leader's and Helper's handlers | Each MUST for an aggregator in DAP-09 and DAP-18 | Mismatches are below. [Conformance](../docs/conformance.md) has the deliberate ones. |
-| `verify` | Each MUST in VDAF-08 and VDAF-18 | None |
-| Every `unsafe` block | All are in `lanes/`: intrinsics behind feature detection, casts between vectors and arrays, one `asm!` | Sound |
+| `crypto` | Each MUST in VDAF-08 and VDAF-18 | None |
+| Every `unsafe` block | All are in `simd/`: intrinsics behind feature detection, casts between vectors and arrays, one `asm!` | Sound |
 | Every endpoint: DAP, admin, join, metrics, and between nodes | Who may call it, and whether that is checked before a body is read | No missing check; two gaps in revocation |
 | Keys and tokens | Files and modes, logs, errors, command lines, core dumps | Four leaks closed |
 | What the code assumes of its libraries | The source of hyper 1.13.1, h2 0.4.21, hyper-util 0.1.23 and rustls 0.23.49 | One limit missing |
@@ -65,7 +65,7 @@ address. It caught a planted table look-up.
 | AVX2 | 2 pairs, about 3.6 million steps each | No difference |
 | Portable | 1 pair, 0.7 million steps: instructions only, and only splitsum's own | No difference. This back end leaves X25519 to AWS-LC, whose trace differs where it parses the client's public key. |
 
-`crates/verify/tests/branches.rs` keeps the comparison of instructions. Removing the branch also cut the adding of a 32-bucket
+`crates/crypto/tests/branches.rs` keeps the comparison of instructions. Removing the branch also cut the adding of a 32-bucket
 histogram from 147 to 53 ns a report (the best of 30 runs, alternated three times, on a shared machine).
 
 ## Choices

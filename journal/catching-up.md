@@ -3,12 +3,12 @@
 ## The problem
 On [separate machines](separate-machines.md) a node's return cost the others more than its death, and a second failure
 stalled commits for 8 s. A leader kept its log for a silent follower, and then sent it all: at 60,000 reports/s, 780 MB
-for ten seconds away, with 32 MB in flight for each lane. Nearly all of that was already settled.
+for ten seconds away, with 32 MB in flight for each lane. Nearly all of that was already finished.
 
 | Option | |
 |---|---|
 | Pace the catch-up | Spares the others, but lengthens the time in which a second failure stops the group. Not built. |
-| Take a checkpoint when the follower returns | The least to send, but the stream must be held until the lane has settled past it. Not built. |
+| Take a checkpoint when the follower returns | The least to send, but the stream must be held until the lane has finished the reports before it. Not built. |
 | Hold the log only while it is smaller than the snapshot, and keep the snapshot fresh while a follower is far behind | Kept. It costs a lane one checkpoint a second while a node is away. |
 
 `a_second_failure_just_as_the_first_node_returns` puts 26 MB/s on one group. A follower is away for 12 to 14 s, and the other
@@ -20,7 +20,7 @@ dies as it starts. On loopback, on 16 cores with a load average above 30:
 | After | 233 to 465 ms in six runs, with 4 to 15 MB of log sent in the three where that was noted |
 
 Up to 300 ms of what remains is Raft's pause between attempts. The machine was too busy to show the effect on upload
-latency, and the limit of 4 MB in flight was set by reasoning, not measured. During a backlog nothing is settled, so a
+latency, and the limit of 4 MB in flight was set by reasoning, not measured. During a backlog nothing is finished, so a
 returning node still reads all that it missed.
 
 `scenarios/disks.toml` and a variant of `churn.toml`, with 250 faults between them, broke no promise afterwards.

@@ -10,7 +10,7 @@ nothing was freed until 85% had gone, and 143,417 uploads got 503 ([the run](sep
 |---|---|---|
 | Drain in log order | at the pace of the drain | An hour that is asked for waits for everything before it, and a cheap task for a costly one. |
 | Move the later hour's reports to the end | at that pace, less what is moved | Three more copies are written just when the disks are fullest. With two equal hours, that is half the backlog. |
-| Punch holes in segments | only where an entry is wholly settled | Entries mix queues, and a follower that is behind needs whole entries. |
+| Punch holes in segments | only where an entry is wholly finished | Entries mix queues, and a follower that is behind needs whole entries. |
 | **Give a third of the work to what lies furthest back** | at a third of that pace, or more | An urgent hour that lies elsewhere takes up to 1.5 times as long. |
 
 A third is about what a drain needs to outrun uploads: 100 million in 15 minutes, with 60,000/s arriving, is 171,000/s. Where

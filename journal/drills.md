@@ -20,7 +20,7 @@ little.
 | No disk, log or message between operators holds a measurement or the other's share | P4, R17 | Planted reports, searched for in the clear and under the storage key | held |
 | Keys and sums are encrypted at rest | R18 | The same search | held |
 | No share, key, token or client address is logged, at any level | R17 | `tests/drills/logging.rs` | held |
-| A settled report leaves the disk within about a minute | replication.md | Once, by hand, before segments were reused: 130 MB of lane logs fell to 36 KB within 30 s of a drill | held |
+| A finished report leaves the disk within about a minute | replication.md | Once, by hand, before segments were reused: 130 MB of lane logs fell to 36 KB within 30 s of a drill | held |
 | Overload gives 503 with `Retry-After`, in bounded memory, while `hpke_config` answers | P5 | Every status in each history; `tests/drills/overload.rs` (peaks of 95 to 204 MB) | held |
 | Uploads go on while the Helper is gone | operation.md | `helper-outage.toml`: 2,998 of 3,000 a second, over a run with five minutes of outage | held |
 | A node with an empty, old, damaged or full disk recovers, and a power cut heals | replication.md | Within three minutes, under further faults. The longest seen took 26 s | held, but see finding 3 |

@@ -18,7 +18,7 @@ design: one timeout covered both the wait for a connection and the reply, so beh
 being sent, and took their connections with them. Each wait now has its own limit.
 
 Finding the most that is sustained by bisection would take a 30 s run for each step. A throttle that offers what was lately
-settled, corrected towards one second of queue, needs one search of 10 s. Bisection was not built.
+finished, corrected towards one second of queue, needs one search of 10 s. Bisection was not built.
 
 ## Where the fleet's CPU goes
 | Pooled, Histogram(32) | µs a report |

@@ -8,7 +8,7 @@ release needs a new command, so this had to come first.
 ## When a group switches
 The first idea was an explicit entry that every proposer waits for. That needs each node to know each group's version as well as
 the cluster's, and leaves a race in which a new command arrives just before the entry. Instead, **any** command of the new version
-switches the group. It is safe because no node sends one before its view says that control has raised the version, and that check is
+switches the group. It is safe because no node sends one before its metadata says that control has raised the version, and that check is
 in one place, `Node::encode`. `Switch` exists only for groups that would otherwise get no new command.
 
 ## Writing the old checkpoint layout
@@ -21,8 +21,8 @@ considered, and only the last was built:
 | A wrapper for new fields that encodes as nothing under a thread-local version | Least code, but only for added fields. The lanes' queues change shape, and the encoding would depend on hidden state. |
 | Frozen copies of the released layouts, with conversions both ways | Chosen. The live types are free, and the copies can go one release later, apart from reading. |
 
-The view needed more, because it is how a node learns of the raise: it must be asked for in the same way before and after. Version
-1's view begins with a number that is never zero, so later layouts begin with a zero.
+The cluster metadata needed more, because it is how a node learns of the raise: it must be asked for in the same way before and after. Version
+1's metadata begins with a number that is never zero, so later layouts begin with a zero.
 
 ## Holding the version back
 The hold cannot be a command, since no new command may be written before the raise. It cannot be a key in `node.toml` either, since

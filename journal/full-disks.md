@@ -9,14 +9,14 @@ had returned. With one larger disk it did the same.
 ## Who judges the room
 | Option | For | Against |
 |---|---|---|
-| Nodes report their room to control, and the view lists full lanes | One place to look | A second or more behind, at 110 MB/s. It needs a new command, so a mixed cluster could not use it. Control must take entries while disks are full. |
+| Nodes report their room to control, and the cluster metadata lists full lanes | One place to look | A second or more behind, at 110 MB/s. It needs a new command, so a mixed cluster could not use it. Control must take entries while disks are full. |
 | The lane's leader, from its followers' answers to beats | One tick behind, no new message, and it covers uploads that a 0.1.0 spare forwards | The refusal has to travel as a known string in `Refusal::Failed`, since the enum is frozen. |
 
 Only the second was built. The room travels as a blob of the beat's reply, which 0.1.0 drops unread. Free space is measured each
 second and counted down with each append in between. In the tests, uploads stop within about 20 MB of the reserve.
 
 ## What a drain needs
-- **Space that grows with the backlog.** A log is freed one checkpoint at a time, 32 are kept, and settling stores about 60 bytes a
+- **Space that grows with the backlog.** A log is freed one checkpoint at a time, 32 are kept, and finishing stores about 60 bytes a
   report before anything is freed. By calculation, not measurement, a fixed gigabyte is too little from a few hundred gigabytes of
   backlog. So the reserve includes a twentieth of the logs.
 - **Entries on a disk that is already full,** as 0.1.0 leaves it. Lowering the one out-of-service level was the first idea. But a

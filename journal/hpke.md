@@ -6,7 +6,7 @@ whole product. The load generator seals two shares a report, at 25 µs each.
 
 ## Results
 µs an item, for 1 KB messages, on a shared AMD Zen 5 machine: the best of five runs of
-`cargo run --release -p splitsum-verify --example hpke_speed`.
+`cargo run --release -p splitsum-crypto --example hpke_speed`.
 
 | Back end | Batch | Open | Seal | Agree | Generate a key |
 |---|---|---|---|---|---|

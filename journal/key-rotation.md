@@ -1,5 +1,5 @@
 # When an old HPKE key may be deleted
-**The problem.** A fixed job must be resent with the same bytes until it settles or its bucket expires, and the Leader
+**The problem.** A recorded job must be resent with the same bytes until it finishes or its bucket expires, and the Leader
 rebuilds those bytes by decrypting. So a key that is deleted early changes a job, and the two sides disagree. The options
 differ in safety and not in speed, so only the chosen one was built.
 

@@ -1,6 +1,6 @@
 # What a lane remembers about its queue
 
-**Problem.** Reports stay in the Raft log until they settle, so the lane's state has to say where the unsettled ones are.
+**Problem.** Reports stay in the Raft log until they finish, so the lane's state has to say where the pending ones are.
 That state is in memory on three nodes and in every checkpoint. A backlog of 100 million reports must not show in either.
 
 **Options.** These were compared by arithmetic, not built. An entry holds about 50 reports of one task at 60,000/s, and a
@@ -17,7 +17,7 @@ A single cursor cannot serve an asked-for hour first, or let one task pass anoth
 is that reading one reads every entry between its ends. A run therefore stops at a gap of 16 foreign entries, which bounds
 that waste and makes a sparse task cost one run for each entry instead.
 
-**The trap.** A driver claims the IDs of a run while uploads keep extending it. So `Fix` names the run *as the driver saw
+**The trap.** A driver claims the IDs of a run while uploads keep extending it. So `CreateJob` names the run *as the driver saw
 it*, and the state keeps the remainder. The first sketch let the newest run of a queue grow whenever it was small. If a
 later run had just been taken into a job, the older one would grow across it and its reports would be sent twice. Only a
 run that ends at the queue's last upload may grow.
@@ -27,6 +27,6 @@ draining, expiry and priority then each look at one key, and a job's outcome is 
 bucket that late reports trickle into: with 168 open hours and a linger of 2 s, at most 84 small jobs a second for each
 task and lane.
 
-**Claim, then fix.** Fixing first would save a step, since claims are repeatable. But they stop being repeatable when the
+**Claim, then record the job.** Recording first would save a step, since claims are repeatable. But they stop being repeatable when the
 watermark passes: a claim that won becomes "too old", and the resent job would differ. So the claims' outcomes are recorded
 in the job.

@@ -54,8 +54,8 @@ an entry, with a checksum for each part.
 Both drafts let the Leader put such a report in a later job, and forbid it after any other error. The others would not be safe
 either: anyone can upload a report under an unknown key, and retrying it would hold its batch open for eight days.
 
-Putting the reports back in a queue would need their positions there, and new claims. Instead the entry that settles a job opens
-a successor over the same runs, which skips the settled positions as a job already skips lost claims.
+Putting the reports back in a queue would need their positions there, and new claims. Instead the entry that finishes a job opens
+a successor over the same runs, which skips the finished positions as a job already skips lost claims.
 
 A DAP-18 job is named by its body, so a successor with the same reports would get the stored verdict for ever.
 

@@ -5,7 +5,7 @@ between runs, so decisions rest on counts and on runs side by side.
 
 ## Entries for small jobs
 
-**Problem.** 500 tasks of uneven load at 20,000 reports/s make 700 jobs a second. Each cost a `Fix`, a `Settle` and the Helper's
+**Problem.** 500 tasks of uneven load at 20,000 reports/s make 700 jobs a second. Each cost a `CreateJob`, a `FinishJob` and the Helper's
 `Commit`, and an entry costs about the same whatever it holds.
 
 | Entries a second, Leader and Helper | Before | Now |

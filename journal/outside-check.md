@@ -2,7 +2,7 @@
 
 The [drills](drills.md) build their reports with the product's own encoders and vector kernels, and judge with its own
 types. A misreading of a draft would be on both sides of them, and DAP-18 has no other implementation to test against. So
-`audit/` was written from the drafts and the manual, by a model that wrote none of the product and did not read its source.
+`tools/audit/` was written from the drafts and the manual, by a model that wrote none of the product and did not read its source.
 [docs/testing.md](../docs/testing.md#the-outside-check) describes it.
 
 ## Every promise, and what checks it
@@ -50,30 +50,30 @@ types. A misreading of a draft would be on both sides of them, and DAP-18 has no
 | Promises, Threat model | Each credential opens only its own door | Here for a missing collector's token and a wrong Leader's. `tests/operators/access.rs` |
 | Promises, Threat model | Client addresses are never stored or logged | `tests/drills/logging.rs` |
 | Promises, Operation | The ledger balances, and counts copies | Here, for both operators |
-| Promises, Replication | Settled reports leave the disk within minutes | Not judged here |
+| Promises, Replication | Finished reports leave the disk within minutes | Not judged here |
 | Conformance, Clients | Uploads, keys and collections follow each draft | Here, by a second reading of both. Jobs between the operators are not seen. |
 | Conformance | Repeated or undecryptable uploads get success; too early or too old ones are refused | Here, six weeks either way. The exact edges are not checked. |
 | Conformance | Limits on connections, headers, bodies and time | `tests/drills/limits.rs` |
-| Conformance, Clients | Janus, `@divviup/dap` and a browser work unmodified | `tests/interop/janus.rs`, `interop/run.sh`. **Firefox itself is never run.** |
-| Prio3 | Count, Sum and Multihot match `prio` and the vectors | `crates/verify`. Here only Histogram and SumVec |
-| Prio3 | No branch or address depends on a secret | `crates/verify/tests/branches.rs` for branches. Addresses were [traced once](audit.md#constant-time), and **no test repeats that**. |
+| Conformance, Clients | Janus, `@divviup/dap` and a browser work unmodified | `tests/interop/janus.rs`, `tools/interop/run.sh`. **Firefox itself is never run.** |
+| Prio3 | Count, Sum and Multihot match `prio` and the vectors | `crates/crypto`. Here only Histogram and SumVec |
+| Prio3 | No branch or address depends on a secret | `crates/crypto/tests/branches.rs` for branches. Addresses were [traced once](audit.md#constant-time), and **no test repeats that**. |
 | Clients | The client resends the same bytes, `--follow` skips no batch, and a collection that is given up closes nothing | `tests/interop/commands.rs` |
 | Clients, Threat model | Each operator's authority vouches for that operator alone | `tests/operators/access.rs` |
 | Deployment | The steps give a first total, and any node serves any request | Here: its clusters are made by `init`, `join`, `propose` and `accept` |
 | Deployment | Private files, no core dumps, and admin and metrics off public addresses | `tests/operators/files.rs` |
 | Deployment | The systemd unit and the image work | **Not run**, as the page says |
-| Deployment | TLS versions, groups and no resumption | `crates/node/src/runtime/tls/tests.rs` |
+| Deployment | TLS versions, groups and no resumption | `crates/server/src/tls/tests.rs` |
 | Tasks, Configuration | Files are read as described, mistakes are named, and tasks can be imported and ended | `tests/operators/{files,tasks}.rs` |
 | Operation | Uploads go on while the Helper is gone | Here for seconds. `scenarios/helper-outage.toml` for minutes |
 | Operation | Overload gets 503 in bounded memory | `tests/drills/overload.rs` |
 | Operation | Keys and tokens rotate without loss | `tests/operators/{rotation,loaded}.rs` |
 | Operation | `key reset-admin` ends the old token and its invitations | `tests/operators/access.rs` |
 | Operation | A node renews its certificates | `tests/operators/rotation.rs` |
-| Operation, Replication | A removed node is neither answered nor called | `crates/cluster/tests/hosts/access.rs` |
+| Operation, Replication | A removed node is neither answered nor called | `crates/multiraft/tests/hosts/access.rs` |
 | Operation | Nodes are added, drained, replaced and recovered; a zone can be lost | `tests/operators/{elastic,local}.rs` |
-| Operation, Monitoring | Alarms, metrics, alerts and the dashboard | `interop/run.sh`, `tests/operators/files.rs`. Grafana is not run. |
+| Operation, Monitoring | Alarms, metrics, alerts and the dashboard | `tools/interop/run.sh`, `tests/operators/files.rs`. Grafana is not run. |
 | Upgrades | A stored cluster carries on, and a newer format is left alone | `tests/operators/upgrade.rs`. **No test mixes two releases.** |
-| Replication | Failover within a second | `crates/cluster/tests/hosts`. Not timed here |
+| Replication | Failover within a second | `crates/multiraft/tests/hosts`. Not timed here |
 
 ## Choices
 

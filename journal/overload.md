@@ -12,9 +12,9 @@ fill. Bulk uploads did not. The Leader stored 85,000/s and aggregated 37,000/s o
 | Leave it to the disk budget | Throughput returns only once the disks are full, which may be hours of results running late. |
 | Refuse when the backlog is old | A Helper's outage also makes it old, and must refuse nothing. So does the drain after one. |
 | Give verification a higher priority than uploads | Every upload then waits behind jobs, at any load. It helps nothing when the network is the limit. |
-| Pace bulk uploads by settled bytes, only while jobs succeed and are late | Chosen. |
+| Pace bulk uploads by finished bytes, only while jobs succeed and are late | Chosen. |
 
-In an outage no job succeeds, so nothing is paced. In a drain more settles than arrives, so there is always credit. A lone
+In an outage no job succeeds, so nothing is paced. In a drain more finishes than arrives, so there is always credit. A lone
 report is never paced. The wait comes before the body is read, so a paced upload costs almost nothing.
 
 **What it gives up.** A Helper that is slow but working now slows bulk senders too, where the Leader's disk could have taken

@@ -30,7 +30,7 @@ With HPKE, in batches of 64 on IFMA, each aggregator takes about 4 µs and the c
   all the weights take two products each.
 - **VDAF-18's missing value.** Its proof leaves out one of the gadget polynomial's values. That the top coefficient is
   zero gives it in one weighted sum. Sum(32 bits) takes 4.9 µs in one lane, against 71 in `prio`.
-- **The checksum** hashes a tally's IDs together, on HPKE's SHA-256 lanes. The library took 59 ns an ID.
+- **The checksum** hashes a sum's report IDs together, on HPKE's SHA-256 lanes. The library took 59 ns an ID.
 
 ## Wrong guesses
 - **That long vectors need blocking for the cache.** A wire reads every `chunk_length`-th element of what may be 10 MB.
@@ -46,7 +46,7 @@ With HPKE, in batches of 64 on IFMA, each aggregator takes about 4 µs and the c
 - A search found a real seed whose stream leaves Field64. Field128 skips one draw in 2^59, so its test plants the words.
 - Valgrind's memcheck ran a release build once, with the digits, the client's randomness and the verify key marked
   undefined. On the portable and AVX2 back ends it found no dependent address, and dependent branches only at the
-  check for a skipped draw and at the verdicts. Valgrind cannot run AVX-512, and the run left out the tally's additions.
+  check for a skipped draw and at the verdicts. Valgrind cannot run AVX-512, and the run left out the additions to the sum.
 
 ## What is left
 - The prover spends a full product on every butterfly of its transforms. For vectors of 1,000 or more, a client that

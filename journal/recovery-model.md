@@ -5,7 +5,7 @@ A disk restored from an old copy looks valid from inside. The first recovery rul
 for a fixed group of three, with no membership changes or empty disks. They also told a peer to void a replica's earlier
 lives and forget their progress, and `openraft` 0.10.2 has no call for that: `matching` falls only on a conflict.
 
-`crates/cluster/tests/recovery_model` is a `stateright` model of Raft as `openraft` runs it, with the rules on top. It
+`crates/multiraft/tests/recovery_model` is a `stateright` model of Raft as `openraft` runs it, with the rules on top. It
 checks three promises: no committed entry is lost or changed, no term has two leaders, and a fair schedule from any state
 ends in a new commit with every member recovered.
 
@@ -78,7 +78,7 @@ A star marks a clause that the first rules lacked.
 | The same for replacements and founding, under control's own rules | 100 million |
 | The same from each of the 21 openings | 42 million |
 
-Walks count repeated states, and test for dead ends at every tenth. `cargo test -p splitsum-cluster --test recovery_model`
+Walks count repeated states, and test for dead ends at every tenth. `cargo test -p splitsum-multiraft --test recovery_model`
 takes about 2 s on two cores. With `-- --ignored` it runs every search on this page, which takes minutes. CI runs all but those
 named `long_`.
 

@@ -1,4 +1,4 @@
-# Elections from one pulse a node
+# Elections from one heartbeat a node
 
 ## The problem
 With its own timers, `openraft` took 3.1 to 3.5 s to fail over at timeouts of 1 to 2 s, and 500 idle groups of three cost 11
@@ -6,7 +6,7 @@ to 19% of a core. Failover in under a second would need several times as many he
 
 ## The choice
 Raft's timers are off. Each node sends each peer one beat every 100 ms, naming the groups that it leads there. A follower
-that misses six asks Raft for a pre-vote. A Raft heartbeat goes out only for a read, for a follower whose echo shows that it is
+that misses six asks Raft for a pre-vote. A Raft heartbeat goes out only for a read, for a follower whose acknowledgement shows that it is
 in another term or stuck, or before a write to a group whose lease lapsed while it was idle. That write pays one more round trip.
 The figures above are from the trial that chose the library; the timers were not rebuilt here for comparison.
 

@@ -20,7 +20,7 @@ In the `cost` example, with 500 KB entries and the `O_DIRECT` flag as the only c
 1,990 and 1,710 µs an entry with it, and 3,630, 3,940 and 2,270 without.
 
 `fallocate` gains nothing, since each write still converts an extent. Overwriting saves about 20 µs a sync, or 60 of an entry's
-400. It needs either zeroing first, which doubles the bytes written, or reused segments, which keep settled reports on disk.
+400. It needs either zeroing first, which doubles the bytes written, or reused segments, which keep finished reports on disk.
 It was not built at first, and then was, for another reason.
 
 ## Reusing segments
@@ -36,7 +36,7 @@ A busy log now writes over its purged segments. On three 8-core Zen 5 machines, 
 | Delete | 375 | 173 | 54 |
 | Write over | 36 | 18 | 16 |
 
-CPU did not change measurably, though the table above promised 60 µs an entry. The price is that settled reports, still
+CPU did not change measurably, though the table above promised 60 µs an entry. The price is that finished reports, still
 encrypted as their clients sent them, stay on disk until they are overwritten or the log goes quiet. Segments went from
 64 MB to 16, so that a lane at 1,000 reports/s counts as busy.
 

@@ -33,7 +33,7 @@ A first draft doubted only empty voters. A voter that was restored, and replaced
 
 ## What a model-made review found
 - A leader with a directory from before its group grew shrank the group to the founder alone. Groups no longer shrink.
-- A busy log reused its newest purged segment first, and only up to the new segment's end. So after a burst, settled reports
+- A busy log reused its newest purged segment first, and only up to the new segment's end. So after a burst, finished reports
   stayed in the older spares, and in the ends of files, for as long as the load lasted.
 - A leader dropped a learner once every *other* voter had synced the repeated membership. The model includes the leader.
 - Opening a replica synced its log, but not a rename of its vote or a checkpoint that a killed process had left unsynced.

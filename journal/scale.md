@@ -1,6 +1,6 @@
 # Elastic membership, and a thousand nodes on one machine
 
-Except under "A tree for the view" and "On a machine of its own", every figure is from one run, on 8 cores and a disk that other heavy work shared (load average 65 to 340). The kernel
+Except under "A tree for the metadata" and "On a machine of its own", every figure is from one run, on 8 cores and a disk that other heavy work shared (load average 65 to 340). The kernel
 shared those cores by session, so a compiler could take most of them from a thousand nodes. CPU and counts of sockets are
 fair; latencies and peak rates are not.
 
@@ -24,7 +24,7 @@ one. The Helper's part, which neither of those touches much, is the cleanest sig
 
 - **One tick paces every idle loop.** Replication's beats are most of an idle node's cost, and they set the time to fail
   over. So the trade is a setting, which only a crowded `local up` changes.
-- **The view and the time come down a tree.** See [below](#a-tree-for-the-view).
+- **The cluster metadata and the time come down a tree.** See [below](#a-tree-for-the-metadata).
 - **Light traffic shares a lane within a neighbourhood.** One shared lane for the whole cluster would have every node dial
   every other in time. Neighbourhoods of 16 triples bound that, and a turn of 10 s reaches all 48 lanes in 8 minutes. After
   10 minutes every lane had made jobs. Each upload is still an entry of its own, and that is most of the Leader's CPU here.
@@ -39,15 +39,15 @@ one. The Helper's part, which neither of those touches much, is the cleanest sig
 
 - The first start of a thousand nodes took 167 s. Joining took 35 s, since one task synced every node's key files in turn.
   Then six groups were never founded, and were scrapped only after 120 s. The likely cause is that their orders timed out
-  while 499 nodes with no view polled the founder ten times a second. With joins in parallel, those polls at the tick, and
+  while 499 nodes with no metadata polled the founder ten times a second. With joins in parallel, those polls at the tick, and
   the timeout at 15 ticks, two starts took 18 and 20 s. A lost order still costs 120 s.
 - After a lost zone was replaced, its nodes stayed spares for good when they returned. A spare now takes the place of any
   node that shares a zone within its triple, or is in two.
 
-## A tree for the view
+## A tree for the metadata
 
 At first every member read control and its voters' clocks, less often the larger the cluster was. That bounded the reads, but
-at 500 members control's leader had 1,250 to 1,800 sockets, sent the whole view to each, and a change took 10 s to spread.
+at 500 members control's leader had 1,250 to 1,800 sockets, sent the whole metadata to each, and a change took 10 s to spread.
 
 | Option | |
 |---|---|

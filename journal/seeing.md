@@ -32,7 +32,7 @@ key from its cache. It trusts the nodes by their public keys, since Chromium cac
 A key closes by the watermark, which cannot be hurried, so the test gives the page an unknown key in its place.
 
 ## The stored clusters
-Opening one node's files would check that they decode. Starting all six checks that they mean the same: a fixed job is
+Opening one node's files would check that they decode. Starting all six checks that they mean the same: a recorded job is
 resent and accepted, a result is repeated, and a replay is known. Members' addresses are part of the state, so the fixture
 has fixed loopback addresses, and a lock. Its tasks take reports for 41 years, so it does not age with the calendar.
 

@@ -79,28 +79,28 @@ offered than the clusters took. Machines differ by a third, so the same 96 ran a
 | 12 | 16 | 625,000 (610,000 to 642,000) | 52,000 | 100% |
 | 48 | 48 | 2,103,000 | 43,800 | **85%**, against a target of 80% |
 
-An earlier build with the same second offers gave 53,100, 53,800 and 43,600 (82%). Against the best small pair, 48 nodes reach 74%.
+An earlier build with the same hedged writes gave 53,100, 53,800 and 43,600 (82%). Against the best small pair, 48 nodes reach 74%.
 
 **What limits it is the Leader machines' CPU, and mostly their network.** They were 75 to 96% busy, of which the node had
 0.5 to 0.7 of a core. The rest went to the tunnel, the virtual disk and the host. Helper machines were a third busy. At 48 nodes each
 round of claims makes three times as many entries and waits for the slowest of 48 shards, and 2.7% of reports were stored
 twice, where the earlier build had under 2% in small clusters. These were not measured apart.
 
-**Second offers were the largest cost, at every size.** The first runs gave 90,000, 365,000 and 1,120,000 a second (78%), and
-10 to 12% stored twice at 48 nodes, which was put down to size. In fact it is the whole budget for second offers, and any saturated cluster spent
+**Hedged writes were the largest cost, at every size.** The first runs gave 90,000, 365,000 and 1,120,000 a second (78%), and
+10 to 12% stored twice at 48 nodes, which was put down to size. In fact it is the whole budget for hedged writes, and any saturated cluster spent
 it: once every entry takes over 60 ms, each looks slow. A win by the second lane also sends the next second's entries there,
 over one more hop. Now a lane gets four times what entries have lately taken.
 
 | The same machines, one after the other | 3 nodes a side | 12 | Stored twice, at 12 |
 |---|--:|--:|--:|
-| A second offer after 60 ms | 120,000/s | 453,000/s | 10.5% |
+| A hedged write after 60 ms | 120,000/s | 453,000/s | 10.5% |
 | After four usual waits | 170,000/s | 703,000/s, nearly all that was offered | 0.6% |
 
 The second build also had other changes, so not all of the gain need be this one's.
 
 ## Five billion IDs
 
-`cargo run --release -p splitsum-drill --example preload` claims IDs through the shards' own logs, from a spare node, so they pass through
+`cargo run --release -p splitsum-lab --example preload` claims IDs through the shards' own logs, from a spare node, so they pass through
 every table, checkpoint and merge. Each operator had 27 nodes and 27 shards, which is 556 million IDs a node. Filling took 7.4
 minutes, and no new ID was refused. A second pair of clusters on the same machines had none, and the two took turns under the bulk load above.
 
@@ -167,7 +167,7 @@ which fits jobs that kept whole entries.
 | `status` blamed control when the node that it asked was the one cut off. | It says which is meant. |
 | Bulk uploads starved the jobs. | They are throttled. |
 | `fleet` panicked when its reader closed the pipe. | It stops quietly. |
-| A drain freed no disk while another bucket's reports lay among the settled ones. | A third of a lane's work goes to the start of its log. |
+| A drain freed no disk while another bucket's reports lay among the finished ones. | A third of a lane's work goes to the start of its log. |
 | Leads go back to a node that is still catching up on its lanes. With its link full the hand-over fails, the groups have no leader for 1.5 s, and this repeats every 3 s. | A lead now returns only when its node has caught up in every group that the leader leads. That has not been run on these machines. |
 | A node below `disk_reserve_mb` refuses uploads, and is still ready. | Kept: disks fill together, and collectors still need the nodes. |
 | `member remove` failed just after `member drain` had returned, as another round of moves had begun. | It waits. |

@@ -20,7 +20,7 @@ on other cores, which adds up to a tenth. Compare along a row.
 
 An upload waits several milliseconds for its entry anyway, so it may as well wait in its socket. A thread therefore sleeps
 between turns, and is woken early only for replies. A turn reads every socket with news, makes one batch of X25519, and hands
-the intake one buffer. It only ever admits: whatever it would refuse goes to the general handler, so no rule is written twice.
+the report writer one buffer. It only ever admits: whatever it would refuse goes to the general handler, so no rule is written twice.
 
 ## Steps
 

@@ -6,15 +6,15 @@ machines (a proposal that commits after its sender gave up, a former leader's ou
 forgotten after eight). A failure that cannot be repeated is hard to fix.
 
 ## What runs
-`crates/drill/tests/sim` starts the production `Node` of every member of both operators, and the production `Control`,
+`crates/lab/tests/sim` starts the production `Node` of every member of both operators, and the production `Control`,
 `Lane` and `Shard`, on one thread with Tokio's clock paused. The node's three seams (`Groups`, `Peer`, `Platform`) are
 simulated. A seed draws the clusters, tasks, traffic and faults. Named scenarios use the same harness and checks, and
 can hold chosen messages to force an order.
 
 | Command | Runs |
 |---|---|
-| `cargo test -p splitsum-drill --test sim` | the scenarios and 200 seeds |
-| `SPLITSUM_SEEDS=0..10000 cargo test -p splitsum-drill --test sim -- --ignored --nocapture` | a range, and demands every coverage mark |
+| `cargo test -p splitsum-lab --test sim` | the scenarios and 200 seeds |
+| `SPLITSUM_SEEDS=0..10000 cargo test -p splitsum-lab --test sim -- --ignored --nocapture` | a range, and demands every coverage mark |
 | the same with `SPLITSUM_SEEDS=17..18 RUST_LOG=sim=trace,splitsum=debug` | one seed, with each entry, answer and fault |
 | `cargo test -p splitsum-state --test machines` | the model of jobs racing a collection (3,616 states, six flaws that it must catch) |
 
@@ -26,9 +26,9 @@ that machine's cores.
 ## Choices
 **Raft is not simulated.** A group is a committed log, a tail that an election cuts at random, and replicas that lag,
 purge as much as they may and restart from checkpoints. That is all that a driver may assume. `openraft` and the
-recovery rules have their own tests and model. The price: if `cluster` breaks that contract, the simulator cannot tell.
+recovery rules have their own tests and model. The price: if `multiraft` breaks that contract, the simulator cannot tell.
 
-**It lives under `tests/`.** Paused time is Tokio's `test-util` feature. As a dependency of the `drill` library it would
+**It lives under `tests/`.** Paused time is Tokio's `test-util` feature. As a dependency of the `lab` library it would
 be compiled into the `splitsum` binary.
 
 **The judge listens at the seams.** The Helper's replies say which reports were accepted. A result must equal their sum
