@@ -85,10 +85,11 @@ impl Driver {
         let buckets = (reports / (4 * min)).min(BUSY_HOURS.end - BUSY_HOURS.start);
         ensure!(buckets >= 4, "too few reports for four batches of four times the minimum");
         let plant = (reports / 500).max(1) as u32;
+        // Any fault leaves some strays unanswered, and their batches are held to bounds. So most batches get none.
+        let others = Vec::from_iter(BUSY_HOURS.step_by(3).map(|hours| self.present - hours));
         let busy = BUSY_HOURS.rev().take(buckets as usize).map(|hours| {
             let bucket = self.present - hours;
-            let others = self.present + 1 - BUSY_HOURS.end..self.present + 1 - BUSY_HOURS.start;
-            Ok((bucket, self.maker.traffic(bucket, others, reports / buckets, plant)?))
+            Ok((bucket, self.maker.traffic(bucket, &others, reports / buckets, plant)?))
         });
         let mut background = self.maker.exactly(self.present - SHORT_HOUR, min - 1, min / 20)?;
         background.extend(self.maker.exactly(self.present, min + 1, 0)?);

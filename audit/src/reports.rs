@@ -1,6 +1,5 @@
 //! Makes a task's reports, sound and unsound, and notes the secrets of a sample for the leak search.
 
-use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
@@ -63,15 +62,10 @@ impl Maker {
     /// `size` reports, of which 2% are invalid and a few untimely. On top, 1% are sent again later, and 0.5% race a
     /// twin with the same ID and other shares. One in `plant` is searched for. One in [`STRAY`] is dated in any of
     /// `others` instead of `bucket`.
-    pub fn traffic(
-        &self,
-        bucket: Bucket,
-        others: Range<Bucket>,
-        size: u64,
-        plant: u32,
-    ) -> Result<Vec<Upload>> {
+    pub fn traffic(&self, bucket: Bucket, others: &[Bucket], size: u64, plant: u32) -> Result<Vec<Upload>> {
         let make = |_| {
-            let bucket = if random_ratio(1, STRAY) { random_range(others.clone()) } else { bucket };
+            let bucket =
+                *others.choose(&mut rand::rng()).filter(|_| random_ratio(1, STRAY)).unwrap_or(&bucket);
             let (id, measurement) = (random(), self.task.shape.draw());
             let valid = |planted| self.make(id, bucket, Kind::Valid, measurement, planted);
             Ok(match random_range(0..1000) {
