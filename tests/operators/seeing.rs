@@ -70,6 +70,25 @@ async fn refused_uploads_fail_the_status_check_and_are_in_the_ledger_after_a_sto
     assert!(succeeds(dir, "ledger sums --profile leader/admin.toml").await.contains("67 batch_collected"));
 }
 
+#[tokio::test]
+async fn an_upload_whose_client_goes_away_is_not_counted_as_malformed() {
+    let clusters = Clusters::up_with(serving(&sum_task("sums", 18))).await;
+    let local = &clusters.local;
+    let head = format!(
+        "POST /v18/tasks/{}/reports HTTP/1.1\r\nhost: leader\r\ncontent-type: {}\r\ncontent-length: 100000\r\n\r\n",
+        local.tasks[0].id,
+        dap::Media::Upload.name(dap::Draft::V18)
+    );
+    let socket = tokio::net::TcpStream::connect(address_of(&local.leader.nodes[0].url)).await.unwrap();
+    let mut stream = clusters.handshake(socket, "http/1.1").await.unwrap();
+    stream.write_all(format!("{head}the start of a body").as_bytes()).await.unwrap();
+    stream.shutdown().await.unwrap();
+
+    let refused = async || clusters.json(&local.leader, "ledger sums").await[0]["refused"].clone();
+    eventually("the upload is in the ledger", async || !refused().await.is_null()).await;
+    assert_eq!(refused().await, json!({ "too_slow": 1 }));
+}
+
 /// A lone report over HTTP/1.1 takes the fast path, which the simulator does not have.
 #[tokio::test]
 #[ignore = "waits out an upload's ten seconds"]

@@ -191,7 +191,8 @@ async fn collect<B: Body<Data = Bytes> + Unpin>(
             () = stalled, if permit.all.is_some() => return Err(STALLED.into()),
         };
         let Some(frame) = frame else { return Ok((bytes.into(), permit)) };
-        let frame = frame.map_err(|_| Problem::plain(400, "the body broke off"))?;
+        // Not 400: the request may have been sound, and can be sent again.
+        let frame = frame.map_err(|_| Problem::plain(408, "the body broke off"))?;
         let Ok(data) = frame.into_data() else { continue };
         progress.note_arrival(data.len(), covered);
         let len = bytes.len() + data.len();
