@@ -27,7 +27,7 @@ types. A misreading of a draft would be on both sides of them, and DAP-18 has no
 | P4: messages | Here, indirectly: each operator's memory is sampled for the other's shares. Drills read the jobs between operators. |
 | P5: only retry signals and delays | Here: every status, every refusal's reason, and progress within three minutes of the last fault |
 | They hold through crashes, power cuts, pauses, partitions, and one empty or old disk | Here |
-| They hold with one damaged disk or wrong clock | Not here. Drills |
+| They hold with one damaged disk or wrong clock | Not here. Drills, whose clocks [were not really wrong](#wrong-clocks-that-never-ran) in 0.1.0 |
 | They hold with another operator's software | Not here. Runs with Janus under DAP-09; **nothing under DAP-18** |
 | Exact hourly totals, in batches of 10,000 or more | Here: those are its tasks, with reports dated in past hours |
 | 3,000 reports/s, and 60,000/s | Here at 64,000/s, for five minutes. Drills also run at 3,000/s. |
@@ -54,7 +54,7 @@ types. A misreading of a draft would be on both sides of them, and DAP-18 has no
 | Conformance, Clients | Uploads, keys and collections follow each draft | Here, by a second reading of both. Jobs between the operators are not seen. |
 | Conformance | Repeated or undecryptable uploads get success; too early or too old ones are refused | Here, six weeks either way. The exact edges are not checked. |
 | Conformance | Limits on connections, headers, bodies and time | `tests/drills/limits.rs` |
-| Conformance, Clients | Janus, `@divviup/dap` and a browser work unmodified | `tests/interop/janus.rs`, `interop/run.sh`. **Firefox itself is never run.** |
+| Conformance, Clients | Janus, `@divviup/dap` and a browser work unmodified | `tests/interop/janus.rs`, `interop/run.sh`. |
 | Prio3 | Count, Sum and Multihot match `prio` and the vectors | `crates/verify`. Here only Histogram and SumVec |
 | Prio3 | No branch or address depends on a secret | `crates/verify/tests/branches.rs` for branches. Addresses were [traced once](audit.md#constant-time), and **no test repeats that**. |
 | Clients | The client resends the same bytes, `--follow` skips no batch, and a collection that is given up closes nothing | `tests/interop/commands.rs` |
@@ -72,8 +72,32 @@ types. A misreading of a draft would be on both sides of them, and DAP-18 has no
 | Operation, Replication | A removed node is neither answered nor called | `crates/cluster/tests/hosts/access.rs` |
 | Operation | Nodes are added, drained, replaced and recovered; a zone can be lost | `tests/operators/{elastic,local}.rs` |
 | Operation, Monitoring | Alarms, metrics, alerts and the dashboard | `interop/run.sh`, `tests/operators/files.rs`. Grafana is not run. |
-| Upgrades | A stored cluster carries on, and a newer format is left alone | `tests/operators/upgrade.rs`. **No test mixes two releases.** |
+| Upgrades | A stored cluster carries on, and a newer format is left alone | `tests/operators/upgrade.rs`. Here with `--upgrade-from` |
 | Replication | Failover within a second | `crates/cluster/tests/hosts`. Not timed here |
+
+### New with format version 2
+
+A third model, which also wrote none of these features, listed them from the manual and the changelog at 4e9c2bd. `sim` is
+`crates/drill/tests/sim`. As above, a test that is only named was found by its name.
+
+| Promise | Check |
+|---|---|
+| Old and new nodes mix under load, and the version rises once all are new | Here, under faults and with bad disks |
+| A cluster can go back until then, or be held; old logs keep their meaning | `tests/operators/upgrade/rolling.rs`, `crates/state/tests/released.rs`. **Going back is not tried here.** |
+| R7a: a job may span buckets, and no refused report joins it | Here: strays into open and closed hours share requests with the main stream |
+| Late reports do not slow a drain | `sim/late.rs`. Not timed here |
+| No refusal counts twice, and only a crash loses one | Here, for closed batches and both wrong times; 503s only from above. Other reasons and the 10 s under faults: `sim/losses.rs` |
+| R7b: a report that is too early is sent again; wrong clocks raise alarms | `tests/operators/peer.rs`, on real processes; `sim/too_early.rs` |
+| R2a: full disks drain by themselves | `tests/full_disks`. One full disk: the drills `random` and `churn` |
+| R2b: no data on tmpfs; `/readyz`, and the notice before a stop | `tests/operators/deployment`. Stops with the notice are among the faults here. |
+| R5, R5a: test jobs, paused and repaired tasks, and jobs that fit a proxy | `sim/foreign_helper`, `tests/operators/peer.rs`. Here only that no test report is in a ledger |
+| R11: a short batch fails only when it can take no more | `sim/waiting.rs`. Here only that one which can is left waiting |
+| R4: retired keys stay open, and can be imported | `tests/operators/keys.rs`, `sim/keys.rs` |
+| R18: task IDs are hashes, the Helper has a policy, and removal revokes a node | `tests/operators/agreeing.rs`, `crates/cluster/tests/hosts` |
+| Idle and stalled clients keep no one out | `tests/drills/connections.rs`, the drill `browsers` |
+| Lost reports fail `status`, and a node never waits for its log | `tests/operators/seeing.rs` |
+| Set-up commands can race or be killed | `tests/operators/races.rs` |
+| `--follow` repeats nothing, `upload` needs no Helper, and Firefox uploads | `tests/main_job/{following,saved_keys}.rs`, `interop/run.sh` |
 
 ## Choices
 
@@ -108,7 +132,61 @@ a leak. On running clusters, once:
 
 On separate machines, at 1073b46, the second of these was repeated and found the same three.
 
+## Wrong clocks that never ran
+
+From e075ba3 on, the binary exported `jemalloc` as `malloc`, and hung before `main` under libfaketime. The drill never asked
+whether the node had come up. So each clock fault only kept a node down, in the drills of 1073b46 below too. The
+[export is gone](upload-path.md), and a clock fault now fails unless the node's `Date` shows the wrong time. With the export, that
+check was seen to fail.
+
+## Results at format version 2
+
+**No count or total was wrong. One run found a wrong reason in the ledger, which was fixed.** Unless noted, the nodes were a release
+build of 4e9c2bd without that export. The machine's 32 cores were shared with compilers, at a load average of up to 210. So many runs
+fell well short of the rate that they offered, and none says anything about speed.
+
+| The outside check | Upgrade, seed 1 | Upgrade, seed 2 | Seed 3 | Seed 3 at 60209ff, debug build |
+|---|--:|--:|--:|--:|
+| Seconds of load, and faults | 120, 26 | 90, 25 | 75, 24 | 75, 24 |
+| Offered a second | 24,000 | 32,000 | 24,000 | 24,000 |
+| Accepted a second during the load, with repeats | 8,611 | 23,889 | 24,002 | 23,890 |
+| Reports sent | 2,948,016 | 2,963,971 | 1,855,492 | 1,855,332 |
+| The Helper's and the Leader's raise, in seconds | 44, 71 | 45, 66 | | |
+| Batches held to equality | 77 | 63 | 171 | 174 |
+| Batches held to bounds | 291 | 121 | 13 | 10 |
+| Final refusals that clients saw | 135,162 | 145,564 | 46,201 | 55,322 |
+| Of those, demanded of the ledger | 120,038 | 114,037 | 27,192 | 30,506 |
+| In the ledger | 126,258 | 119,332 | 45,966 | 55,092 |
+| Findings | 0 | 0 | **1** | 0 |
+
+- **The finding.** The ledger had three `invalid_message` refusals, though every request was sound. A body that broke off got 400, and was
+  counted so. A test reproduced that, and such a body now gets 408 and counts as `too_slow`. The three requests themselves were not traced.
+- **Strays at first went into every hour.** Each fault leaves a few unanswered, so in the two upgrades most batches were held only to
+  bounds. Strays now go into a third of the hours. An unanswered try that was sent after its batch's result no longer widens the bounds.
+
+| Drill, with its file unchanged | Faults | Reports accepted | A second | Batches held to equality | To bounds |
+|---|--:|--:|--:|--:|--:|
+| `ci` | 26 | 33,137 | 640 | 45 | 0 |
+| `ci-browsers` | 16 | 11,536 | 340 | 150 | 3 |
+| `browsers` | 6 | 306,073 | 1,900 | 152 | 9 |
+| `burst` | 2 | 1,559,555 | 31,000 | 24 | 1 |
+| `mid-job` | 7 | 132,983 | 1,600 | 30 | 1 |
+| `helper-outage` | 3 | 988,300 | 3,000 | 151 | 0 |
+| `one-node` | 6 | 1,755,321 | 19,000 | 41 | 0 |
+| `running` | 0 | 590,082 | 9,800 | 44 | 0 |
+| `random`, with 16 wrong clocks | 128 | 2,298,389 | 4,200 | 403 | 7 |
+| `churn`, with 16 wrong clocks | 128 | 2,077,029 | 4,400 | 335 | 11 |
+| `disks` | 150 | 1,326,093 | 3,100 | 287 | 13 |
+
+The last three offer 12,000 a second, and accepted about twice as many reports at 1073b46 on idle machines. No control run tells the busy
+machine from a slower product. `large` was not run. No node ended by itself.
+
+`tests/drills/overload.rs` passed in a debug build, and no node took over 86 MB. But its throttled Leader shared its core with the compilers, and
+accepted 43 reports a second after a measured capacity of 430. The test sets no floor for that.
+
 ## Results
+
+These are for format version 1.
 
 **At 1073b46, in release builds, no promise was broken** in the outside check, the drills or 10,000 new seeds. No run failed,
 so none was repeated. All machines were virtual AMD EPYC (Zen 5).
