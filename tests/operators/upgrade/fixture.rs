@@ -155,6 +155,7 @@ impl Stored {
         fs::write(dir.join("tasks.toml"), tasks).unwrap();
         let helper = format!("--helper-url {} --helper-ca helper/ca.pem", self.nodes[3].url);
         self.admin("leader", &format!("task propose tasks.toml {helper}")).await;
+        self.admin("helper", "task policy --max-report-age 16000d --max-expire-after 16000d").await;
         for task in TASKS {
             self.admin("helper", &format!("task accept {task}.offer.json --floor 3")).await;
         }
