@@ -184,7 +184,7 @@ impl Site {
                 let request = client::upload::head(dap::Draft::V09).uri(&url).body(body).unwrap();
                 common::http(self.local()).send(request, PATIENCE).await.unwrap()
             };
-            // What was settled before the outage is still being freed.
+            // What was finished before the outage is still being freed.
             eventually("an upload gets 503", async || upload().await.status() == 503).await;
         }
         let free: Vec<_> = self.disks.iter().map(|disk| disk.free_bytes() / MB).collect();

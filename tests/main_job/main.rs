@@ -74,7 +74,7 @@ impl Clusters {
         assert_eq!(state, BucketState::Collected, "{name}");
         assert_eq!((counts.aggregated, counts.pending, counts.expired), (truth.valid, 0, 0), "{name}");
         assert_eq!(counts.rejected, truth.invalid, "{name}");
-        // Resent uploads and second offers also leave copies.
+        // Resent uploads and hedged writes also leave copies.
         assert!(counts.duplicate >= truth.repeated, "{name}: {counts:?}");
         assert_eq!(
             counts.stored,

@@ -427,7 +427,7 @@ pub struct HalveJob {
     pub task: String,
     /// The job, as [`ListJobs`] gave it.
     pub job: JobId,
-    /// Halve it even if it is in doubt.
+    /// Split it even if it is in doubt.
     #[serde(default)]
     pub accept_risk: bool,
 }

@@ -46,7 +46,7 @@ impl Verifier {
             && report.leader_share.payload.len() == shape.payload_bytes(Role::Leader)
     }
 
-    /// About how many bytes one report takes in a [`Leading`] or a [`Verified`].
+    /// About how many bytes of memory one report takes in a [`Leading`] or a [`Verified`].
     pub fn work(&self) -> usize {
         let shape = self.prio3.shape();
         shape.output_bytes() + shape.verifier_share_bytes() + shape.part_bytes() + 32

@@ -1,12 +1,15 @@
 //! The drafts of DAP, and the table of everything in which they differ.
 //!
-//! No other code asks which draft it has. It asks [`Draft::rules`] for a named property, such as whether an upload
-//! may hold many reports. To add a draft:
+//! The protocol code never asks which draft it has. It asks [`Draft::rules`] for a named property, such as whether an
+//! upload may hold many reports. To add a draft:
 //!
 //! 1. Add a variant to [`Draft`] and to [`Draft::ALL`]. The match in [`Draft::rules`] then fails to compile until the
 //!    draft has a row, and a row must give every property a value.
 //! 2. If the draft differs in a way that no property names, add one to [`Rules`], and read it where it matters.
 //! 3. If it uses another version of Prio3, add a [`VdafVersion`]. The compiler then lists the places to mend.
+//! 4. Stored tasks name their draft, and an older build cannot read a number that it does not know. So let a cluster
+//!    take the draft's tasks only from a new format version on.
+//! 5. Search for `Draft::V` and `/v18/`, for the few checks and messages outside this crate that name a draft.
 
 use serde::{Deserialize, Serialize};
 

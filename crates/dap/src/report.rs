@@ -9,9 +9,10 @@
 //! | Public | [`Metadata::encode`] | `Metadata::read`, which sets [`Metadata::has_extensions`] |
 //! | Private | [`encode_input_share`] | [`decode_input_share`] |
 //!
-//! The Leader refuses public extensions at upload, and both aggregators' verifiers reject either kind. The Leader also
-//! expects its share to have the length that [`input_share_len`] gives, and [`crate::Shape::report_bytes`] assumes
-//! empty lists, so both must allow for the new extension.
+//! The Leader refuses public extensions at upload (`admit`, in the `aggregator` crate), and both aggregators reject
+//! either kind after decryption (`Verifier`, in `crypto`). At upload the Leader also expects its share to have the
+//! length that [`input_share_len`] gives, and [`crate::Shape::report_bytes`] assumes empty lists. All of these must
+//! allow for the new extension.
 
 use crate::{
     Ciphertext, ReportId, Role, Task, Time,

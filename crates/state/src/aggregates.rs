@@ -1,7 +1,8 @@
 //! Sums and counts by task and bucket, as the Leader's lanes and the Helper's shards keep them.
 //!
-//! For every account, `stored = aggregated + rejected + duplicate + expired + pending`. A sum is
-//! kept until its bucket is collected or expires, and asking for it after that is an error.
+//! An *account* holds the counts and the sum of one bucket of one task. For every account,
+//! `stored = aggregated + rejected + duplicate + expired + pending`. A sum is kept until its bucket is collected or
+//! expires, and asking for it after that is an error.
 
 use std::{collections::BTreeMap, io};
 

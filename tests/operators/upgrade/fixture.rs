@@ -199,7 +199,7 @@ async fn write_the_fixture() {
     }
     eventually("the shards take a checkpoint", async || stored.has_checkpoints()).await;
 
-    // What follows is only in the logs: a second key, and jobs that are fixed but not answered.
+    // What follows is only in the logs: a second key, and jobs that are recorded but not answered.
     let late = [stored.seal(TASKS[0], 100, PENDING).await, stored.seal(TASKS[1], 100, PENDING).await];
     stored.admin("leader", "key rotate").await;
     eventually("the key retires", async || {

@@ -205,7 +205,7 @@ fn run(site: &Site, load: &Load, dir: &Path, seed: u64) -> Result<Vec<Finding>> 
             }
             faults.push(scope.spawn(move || faults::inflict(site, role, seed, start, end)));
         }
-        // Reports are deleted once settled, so the search cannot wait for the end.
+        // Reports are deleted once finished, so the search cannot wait for the end.
         scope.spawn(|| {
             while !loaded.load(Ordering::Relaxed) {
                 std::thread::sleep(Duration::from_secs(5));

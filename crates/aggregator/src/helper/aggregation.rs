@@ -1,7 +1,7 @@
 //! Answers an aggregation job: verify, claim the IDs of the reports that pass, commit, reply.
 //!
-//! Any node may do this any number of times for one job. The first entry in the job's home shard
-//! decides, and every reply is built from that entry and the request.
+//! Any node may do this any number of times for one job. A hash of the job picks its *home shard*. The first
+//! entry for it there decides, and every reply is built from that entry and the request.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -40,7 +40,7 @@ fn a_job_that_the_helper_calls_invalid_is_halved_down_to_the_report() {
 fn a_helper_that_calls_everything_invalid_costs_no_report() {
     each_draft(async |sim, task| {
         let (time, batch) = sim.past(task);
-        // Neither a job accepted before the refusals nor one settled locally shows that the Helper works.
+        // Neither a job accepted before the refusals nor one finished locally shows that the Helper works.
         sim.upload(NodeId(1), &sim.reports(task, time, 1)).await;
         sim.drain(task).await;
         sim.wire.script(|_| Act::Refuse(invalid_message()));

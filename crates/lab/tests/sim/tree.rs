@@ -1,4 +1,4 @@
-//! How control's view reaches the members of a large cluster.
+//! How the cluster metadata reaches the members of a large cluster.
 
 use dap::Draft;
 use state::{GroupId, NodeId};

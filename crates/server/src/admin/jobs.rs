@@ -1,4 +1,4 @@
-//! The calls that list a task's open jobs, and halve one.
+//! The calls that list a task's open jobs, and split one.
 
 use admin::api;
 use aggregator::{

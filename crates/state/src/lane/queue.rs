@@ -18,7 +18,7 @@ use crate::TaskKey;
 /// The most entries of other queues that a run reaches across, since reading a run reads every entry in it.
 const MAX_GAP: u64 = 16;
 
-/// What the reports of one section of an entry have in common.
+/// What the reports of one section of an entry have in common. The lane picks their queue ([`QueueName`]) by it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct QueueKey {
     /// The task that they were uploaded to.
@@ -35,7 +35,7 @@ impl QueueKey {
     }
 }
 
-/// A moment in a lane's life.
+/// A point in a lane's log, by time and by bytes written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     /// Cluster time, as the entry gave it.

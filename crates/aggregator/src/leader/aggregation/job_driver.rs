@@ -38,7 +38,8 @@ pub(super) struct JobDriver {
 }
 
 impl JobDriver {
-    /// Makes the job of `stretches` if they are given, and otherwise takes up the open job.
+    /// Creates a job from the runs in `stretches` or, given none, takes up the open one. Then it sends the job, and
+    /// finishes it.
     pub(super) async fn run(&self, stretches: Option<Vec<Stretch>>) -> Result<(), Failure> {
         let Attempt { ref core, ref context, lane, id, .. } = self.attempt;
         let task = core.task(self.attempt.task).await?;

@@ -26,7 +26,7 @@ const LINGER: Duration = Duration::from_secs(1);
 const LISTS_PER_SLOWDOWN: usize = 16;
 /// The most that those waits are multiplied by.
 const MAX_SLOWDOWN: usize = 4;
-/// While this many of a task's jobs wait to be resent, the only new ones are probes.
+/// While this many of a task's jobs wait to be resent, it makes only an occasional new one, as a *probe*.
 const MAX_WAITING_JOBS: usize = 256;
 /// A task makes no new job while this many of its reports, or of its jobs, wait to be retried. The new reports would be
 /// too early as well, and in their queues they cost nothing until they are old enough for the Helper.

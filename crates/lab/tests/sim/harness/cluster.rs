@@ -230,7 +230,7 @@ impl Cluster {
         Time(self.env.true_time().as_secs().saturating_add_signed(self.machines.lock().clock_error_secs))
     }
 
-    /// Control's view, at its commit point.
+    /// The cluster metadata, as control has it at its commit point.
     pub fn metadata(&self) -> ClusterMetadata {
         self.group(GroupId::CONTROL, |control| control.ask(&ReadMetadata { known: 0 }))
             .expect("control is founded")

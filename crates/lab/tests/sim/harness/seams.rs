@@ -1,4 +1,4 @@
-//! The world as one node sees it.
+//! The simulated `Groups`, `Peer` and `Platform` of one node: the seams through which it reaches the outside.
 
 use std::{
     collections::BTreeSet,
@@ -131,7 +131,7 @@ enum Errand {
 
 enum Outcome {
     Answered(Bytes),
-    /// No leader took the errand, so it is safe to look for one again.
+    /// No leader took the request, so it is safe to look for one again.
     NotTaken,
     LeaderChanged,
     NoRoom,
