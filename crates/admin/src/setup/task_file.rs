@@ -128,7 +128,11 @@ impl TaskSpec {
             self.expire_after.as_secs() / 86_400
         );
         // The batch is closed before anybody can tell that its total has passed the field's modulus.
-        let can_overflow = self.dap == Draft::V18 && self.agreed.is_none();
+        let sums_in_64_bits = match self.dap.rules().vdaf {
+            dap::VdafVersion::V08 => false,
+            dap::VdafVersion::V18 => true,
+        };
+        let can_overflow = sums_in_64_bits && self.agreed.is_none();
         ensure!(
             !(can_overflow && matches!(self.vdaf.0, Vdaf::Sum { max } if max > 1 << 32)),
             "vdaf.max: above 4294967296, a DAP-18 sum can overflow its 64 bits and lose its batch; \

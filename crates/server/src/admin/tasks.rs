@@ -160,7 +160,7 @@ impl Session<'_> {
             Some(job) => Err(ApiError(
                 StatusCode::CONFLICT,
                 format!(
-                    "job {} is open, and the Helper may have counted it: try again once it has settled",
+                    "job {} is open, and the Helper may have counted it: try again once it has finished",
                     job.id
                 ),
             )),

@@ -111,7 +111,7 @@ impl JobDriver {
         // A job that was split or finished elsewhere must not be sent from a replica that is behind.
         let Some(job) = self.attempt.open_job().await? else { return Ok(None) };
         if job.encoding != ENCODING {
-            return Err(TransientError::local("a newer version of splitsum fixed this job"));
+            return Err(TransientError::local("a newer version of splitsum created this job"));
         }
         let reports = self.reader.load(&self.attempt.core, job.task, &job.stretches).await?;
         let cache = self.cache_for(&reports.decode(task.dap())).await?;
