@@ -182,7 +182,17 @@ The last three offer 12,000 a second, and accepted about twice as many reports a
 machine from a slower product. `large` was not run. No node ended by itself.
 
 `tests/drills/overload.rs` passed in a debug build, and no node took over 86 MB. But its throttled Leader shared its core with the compilers, and
-accepted 43 reports a second after a measured capacity of 430. The test sets no floor for that.
+accepted 43 reports a second after a measured capacity of 430. The test sets no floor for that. A second run, on a machine that grew quiet, was as
+slow, and was stopped after four minutes. So its set-up was tried on both releases side by side, each with its own fleet: bulk uploads on
+192 connections for 45 s, to a Leader with an eighth of a core and `requests_memory_mb = 1`.
+
+| Two runs each | Reports stored | Aggregated | Requests that got 503 |
+|---|--:|--:|--:|
+| 0.1.0 | 9,728 and 9,728 | 7,276 and 6,177 | 4,786 and 5,437 |
+| 4e9c2bd | 2,816 and 3,328 | 2,816 and 3,328 | 590 and 573 |
+
+**So under this overload the Leader gets through about half of what 0.1.0 did, and that is not fixed.** The cause was not traced. A body now
+waits up to 10 s for memory, so its client may give up just as it is served.
 
 ## Results
 
