@@ -139,7 +139,7 @@ pub(crate) fn unsupported(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::Unsupported, message)
 }
 
-/// The machine's own state contradicts itself. The replica halts, as for [`unsupported`], since going on could give
+/// The machine's own state contradicts itself. The replica halts and keeps its files, since going on could give
 /// a wrong total.
 pub fn broken_invariant(what: impl fmt::Display) -> io::Error {
     unsupported(format!("an invariant is broken, which is a bug in splitsum: {what}"))
