@@ -281,3 +281,11 @@ counted for 5,000 seeds of each, which shows that every seed ran.
 | 5e60add | One machine, `--rate 64000 --seconds 90` | No promise was broken: 5.9 million reports, through 30 faults. |
 | 1a95487 | A rehearsal on separate machines, with 15.7 million reports | None was broken. A mistake in the fault script left a Leader node down for 89 s, so the old disk was never put in. |
 | 1a95487 | The eight drills, the overload test, and seeds 40,000 to 41,999 | All passed. |
+
+## After the crates were split
+
+The same checker ran once more on the new layout, in a release build of the code at 0f80856 with two messages reworded:
+`splitsum-audit run --upgrade-from` a build of 0.1.0, `--rate 24000 --seconds 90 --seed 4`. No promise was broken in 2.3 million
+reports, through 25 faults and the upgrade of all six nodes. 43 batches were held to equality, and 13 to bounds.
+
+Simulator seeds 100,000 to 109,999 passed at 05931e7, in three ranges that each reached every coverage mark.
