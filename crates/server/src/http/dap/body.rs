@@ -91,7 +91,11 @@ impl BodyBudget {
     async fn grow(&self, permit: &mut BodyPermit, bytes: usize, whole: usize) -> usize {
         let part = bytes as u64;
         let is_first = permit.all.is_none();
-        if bytes < whole && part <= self.growing.size() {
+        if whole as u64 > self.all.size() - self.growing.size() {
+            // The parts could leave too little for this body, while their own bodies wait behind it for the rest.
+            // So it takes no part, and queues for the whole only when no other body holds one.
+            self.wait(pin!(self.growing.grow(&mut permit.growing, self.growing.size()))).await;
+        } else if bytes < whole {
             let mut growth = pin!(async {
                 self.growing.grow(&mut permit.growing, part).await;
                 self.all.grow(&mut permit.all, part).await;
@@ -293,5 +297,26 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_body_larger_than_the_whole_budget_is_read_alone() {
         assert_eq!(upload(&BodyBudget::megabytes(1), NEARBY, stream::empty()).await, Some(3 * MB));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bodies_larger_than_half_the_budget_never_wait_for_parts_that_wait_for_them() {
+        const LARGE: usize = 50 * CHUNK;
+        const SMALL: usize = 20 * CHUNK;
+        for sizes in [[LARGE, LARGE], [LARGE, SMALL]] {
+            let budget = BodyBudget::megabytes(1);
+            let sizes = sizes.repeat(16);
+            let began = Instant::now();
+            let uploads = sizes.iter().map(async |&size| {
+                let frames = stream::iter(0..size / CHUNK).then(async |_| {
+                    sleep(Duration::from_millis(1)).await;
+                    Ok::<_, Infallible>(Frame::data(Bytes::from_static(&[0; CHUNK])))
+                });
+                let body = StreamBody::new(Box::pin(frames));
+                read(&budget, body, size, Sender::Anyone).await.is_ok()
+            });
+            assert_eq!(join_all(uploads).await, [true; 32]);
+            assert!(began.elapsed() < UPLOAD_WAIT / 2);
+        }
     }
 }
