@@ -183,16 +183,25 @@ machine from a slower product. `large` was not run. No node ended by itself.
 
 `tests/drills/overload.rs` passed in a debug build, and no node took over 86 MB. But its throttled Leader shared its core with the compilers, and
 accepted 43 reports a second after a measured capacity of 430. The test sets no floor for that. A second run, on a machine that grew quiet, was as
-slow, and was stopped after four minutes. So its set-up was tried on both releases side by side, each with its own fleet: bulk uploads on
-192 connections for 45 s, to a Leader with an eighth of a core and `requests_memory_mb = 1`.
+slow, and was stopped after four minutes. So its set-up was tried on release builds side by side, all under one fleet: bulk uploads of 800 KB on
+192 connections for 45 s, to a Leader with an eighth of a core. The machine was busy, and each figure is one run.
 
-| Two runs each | Reports stored | Aggregated | Requests that got 503 |
-|---|--:|--:|--:|
-| 0.1.0 | 9,728 and 9,728 | 7,276 and 6,177 | 4,786 and 5,437 |
-| 4e9c2bd | 2,816 and 3,328 | 2,816 and 3,328 | 590 and 573 |
+| `requests_memory_mb` | Build | Reports aggregated | Requests that got 503 |
+|--:|---|--:|--:|
+| 1 | 0.1.0 | 9,472, 9,083 and 9,984 | 5,178 to 5,627 |
+| 1 | Before the fix | 3,328 | 549 |
+| 1 | After the fix | 33,253 and 34,560 | 329 and 447 |
+| 2 | 0.1.0 | 26,112 | 5,014 |
+| 2 | Before the fix | 62,720 | 202 |
+| 64, the default | 0.1.0 | 8,113 to 50,142 in four runs | 1 to 59 |
+| 64, the default | Before the fix | 13,765 to 33,772 in four runs | 0 to 7 |
 
-**So under this overload the Leader gets through about half of what 0.1.0 did, and that is not fixed.** The cause was not traced. A body now
-waits up to 10 s for memory, so its client may give up just as it is served.
+**The loss was real, and is fixed. It was a deadlock among bodies larger than half of `requests_memory_mb`.** Bodies that are
+still arriving may hold half of that memory in parts. The other half was too little for any of them to finish, so they waited for each
+other until their 10 s ran out. Such a body now takes no part, and queues for the whole only when no other holds one. A unit test in
+`crates/server/src/http/dap/body.rs` fails without that. Bulk uploads are too small to meet this at the default, where the runs
+vary too much to tell the releases apart. With the fix, the overload test passed unchanged in a debug build, and its Leader
+accepted 479 reports a second after a measured capacity of 578. The fix's author made these runs.
 
 ## Results
 
