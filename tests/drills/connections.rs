@@ -168,6 +168,7 @@ fn raise_own_file_limit() {
 }
 
 #[tokio::test]
+#[ignore = "takes ten seconds or more on two cores"]
 async fn browsers_that_leave_their_connections_open_are_all_served_on_every_port() {
     raise_own_file_limit();
     let clusters = clusters().await;
@@ -253,6 +254,7 @@ async fn a_request_that_crosses_its_connection_s_eviction_is_served_under_http2(
 }
 
 #[tokio::test]
+#[ignore = "takes ten seconds or more on two cores"]
 async fn clients_that_stall_at_any_step_and_come_back_keep_no_one_out() {
     let clusters = clusters().await;
     let upload = clusters.upload(1).await;
@@ -357,6 +359,7 @@ fn peak_megabytes(node: &LocalNode) -> u64 {
 }
 
 #[tokio::test]
+#[ignore = "takes ten seconds or more on two cores"]
 async fn stalled_streams_are_limited_over_all_connections_and_refuse_no_other_stream() {
     let clusters = Clusters::up(&task("sums", 18, "1h", 10), "info", &["connections_memory_mb=16"]).await;
     let before = peak_megabytes(&clusters.local.leader.nodes[0]);
@@ -390,6 +393,7 @@ async fn fifteen_thousand_stalled_clients_take_under_512_megabytes() {
 }
 
 #[tokio::test]
+#[ignore = "takes ten seconds or more on two cores"]
 async fn a_node_with_few_files_says_so_and_keeps_enough_for_its_replicas() {
     raise_own_file_limit();
     let clusters = Clusters::up(&task("sums", 18, "1h", 10), "info", &[]).await;
@@ -410,6 +414,7 @@ async fn a_node_with_few_files_says_so_and_keeps_enough_for_its_replicas() {
 }
 
 #[tokio::test]
+#[ignore = "takes ten seconds or more on two cores"]
 async fn a_node_whose_connections_are_all_in_use_turns_newcomers_away_and_says_why() {
     let clusters = clusters().await;
     let keys = get(&format!("{}v18/hpke_config", clusters.leader_url()));

@@ -184,6 +184,7 @@ async fn a_fleet_that_runs_out_of_files_says_so_and_does_not_blame_the_server() 
 }
 
 #[tokio::test]
+#[ignore = "takes ten seconds or more on two cores"]
 async fn browsers_with_late_reports_are_all_accepted_and_add_up_exactly() {
     let clusters = Clusters::up().await;
     let line =

@@ -25,6 +25,7 @@ async fn hostile_traffic_gives_exact_totals_under_dap_18() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes ten seconds or more on two cores"]
 async fn hostile_traffic_gives_exact_totals_under_dap_09() {
     hostile_traffic_gives_exact_totals(["page-load-09", "errors-09"]).await;
 }

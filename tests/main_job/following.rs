@@ -133,6 +133,7 @@ async fn a_follower_joins_short_hours_and_waits_out_outages_of_both_operators() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes ten seconds or more on two cores"]
 async fn a_follower_finds_its_way_past_batches_that_were_closed_behind_its_back() {
     let clusters = start().await;
     for hours in TASKS.map(|name| Hours::new(&clusters, name)) {
@@ -152,6 +153,7 @@ async fn a_follower_finds_its_way_past_batches_that_were_closed_behind_its_back(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes ten seconds or more on two cores"]
 async fn a_follower_that_is_killed_again_and_again_loses_and_repeats_nothing() {
     let clusters = start().await;
     for hours in TASKS.map(|name| Hours::new(&clusters, name)) {

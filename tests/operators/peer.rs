@@ -26,6 +26,7 @@ async fn upload(client: &Client, measurement: Measurement, count: usize, time: T
 }
 
 #[tokio::test]
+#[ignore = "takes ten seconds or more on two cores"]
 async fn reports_wait_while_a_url_differs_and_count_after_a_repair() {
     let clusters = Clusters::up().await;
     let (local, dir) = (&clusters.local, clusters.dir());

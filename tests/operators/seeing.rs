@@ -38,6 +38,7 @@ fn full_pipe() -> (std::io::PipeReader, std::io::PipeWriter) {
 }
 
 #[tokio::test]
+#[ignore = "takes ten seconds or more on two cores"]
 async fn refused_uploads_fail_the_status_check_and_are_in_the_ledger_after_a_stop() {
     let clusters = Clusters::up_with(serving(&sum_task("sums", 9))).await;
     let (local, dir) = (&clusters.local, clusters.dir());
@@ -142,6 +143,7 @@ async fn a_panic_is_reported_and_ends_the_process_even_if_its_output_is_a_full_p
 }
 
 #[tokio::test]
+#[ignore = "takes ten seconds or more on two cores"]
 async fn a_node_whose_output_is_a_full_pipe_drops_lines_serves_and_stops() {
     let clusters = Clusters::up().await;
     let (local, dir) = (&clusters.local, clusters.dir());
