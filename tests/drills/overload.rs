@@ -84,9 +84,19 @@ async fn capacity(local: &Local) -> f64 {
         ..plan
     };
     Fleet::run(plan).await.unwrap();
-    let aggregated = async || metric(local, Role::Leader, "reports_aggregated_total").await;
-    eventually("the reports are aggregated", async || aggregated().await >= REPORTS).await;
+    // The ledger is read only at the end, since reading it costs the throttled nodes more than their metrics do.
+    eventually("the reports are aggregated", async || {
+        metric(local, Role::Leader, "pending_reports").await == 0 && aggregated(local).await >= Some(REPORTS)
+    })
+    .await;
     REPORTS as f64 / began.elapsed().as_secs_f64()
+}
+
+/// The Leader's count of aggregated reports, if it answers. The metric would miss a job whose `FinishJob` committed
+/// without its driver hearing so.
+async fn aggregated(local: &Local) -> Option<u64> {
+    let rows = local.leader.admin().unwrap().call(&admin::api::Ledger { task: "sums".into() }).await.ok()?;
+    Some(rows.iter().map(|row| row.counts.aggregated).sum())
 }
 
 /// Gives some processes an eighth of one core between them, as a container's quota would. So even a small
