@@ -21,3 +21,11 @@ report is never paced. The wait comes before the body is read, so a paced upload
 their reports. They get 503 with `Retry-After`, and are servers that retry.
 
 `separate-machines.md` has the runs.
+
+## A wait on the wrong counter
+
+The overload test once failed while it measured the throttled Leader's capacity: `reports_aggregated_total` never reached the
+20,000 reports that were sent. That run's ledger was gone, so a stall could not be ruled out for it. Five repeats of that phase alone
+all drained within 78 s. In eight more, with the nodes also paused for 6 s at a time, the ledger had 20,000 every time, while the
+metric stopped short in three (18,795, 19,080 and 19,874). A driver counts a job only if it hears that its `FinishJob` applied. The
+test now waits on the ledger, with the same limits. A second model read the change and found it as strict.

@@ -85,11 +85,14 @@ async fn capacity(local: &Local) -> f64 {
     };
     Fleet::run(plan).await.unwrap();
     // The ledger is read only at the end, since reading it costs the throttled nodes more than their metrics do.
+    let mut elapsed = Duration::ZERO;
     eventually("the reports are aggregated", async || {
-        metric(local, Role::Leader, "pending_reports").await == 0 && aggregated(local).await >= Some(REPORTS)
+        let is_drained = metric(local, Role::Leader, "pending_reports").await == 0;
+        elapsed = began.elapsed();
+        is_drained && aggregated(local).await >= Some(REPORTS)
     })
     .await;
-    REPORTS as f64 / began.elapsed().as_secs_f64()
+    REPORTS as f64 / elapsed.as_secs_f64()
 }
 
 /// The Leader's count of aggregated reports, if it answers. The metric would miss a job whose `FinishJob` committed
