@@ -216,7 +216,7 @@ pub struct Health {
     pub node: NodeId,
     /// The release of splitsum that it runs.
     pub version: String,
-    /// What its `/readyz` tells the load balancer.
+    /// Whether it can take uploads or jobs.
     pub ready: bool,
     /// False while its disk is full, failing or hung.
     pub disk_healthy: bool,

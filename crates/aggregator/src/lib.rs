@@ -52,5 +52,6 @@ pub use self::{
     ledger::LedgerRow,
     limits::memory,
     node::Node,
+    readiness::Readiness,
     settings::Settings,
 };

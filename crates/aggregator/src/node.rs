@@ -29,7 +29,7 @@ use crate::{
     helper::Helper,
     leader::Leader,
     ledger::{self, LedgerRow},
-    readiness::VERDICT_LASTS,
+    readiness::{Readiness, VERDICT_LASTS},
     settings::Settings,
 };
 
@@ -43,7 +43,7 @@ pub struct Node {
     core: Arc<Core>,
     role: OnceLock<RoleState>,
     /// The last answer of [`Self::can_take_work`], and when it was reached. Held while the groups are probed.
-    readiness: Mutex<Option<(bool, Instant)>>,
+    readiness: Mutex<Option<(Readiness, Instant)>>,
 }
 
 enum RoleState {
@@ -99,9 +99,9 @@ impl Node {
     /// Whether this node can now get an upload into a lane or, on a Helper, a job into the shards.
     ///
     /// It asks the groups' leaders, and writes nothing. So the answer changes without any traffic.
-    pub async fn can_take_work(&self) -> bool {
+    pub async fn readiness(&self) -> Readiness {
         let Some((cache, role)) = self.cache().filter(|_| self.is_ready()).zip(self.role()) else {
-            return false;
+            return Readiness::Unready;
         };
         let asked = Instant::now();
         let mut last = self.readiness.lock().await;
@@ -109,8 +109,8 @@ impl Node {
             return verdict;
         }
         let verdict = match role {
-            RoleState::Leader(leader) => leader.uploads.can_store(&cache).await,
-            RoleState::Helper(helper) => helper.can_commit(&cache).await,
+            RoleState::Leader(leader) => leader.uploads.readiness(&cache).await,
+            RoleState::Helper(helper) => helper.readiness(&cache).await,
         };
         *last = Some((verdict, Instant::now()));
         verdict

@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use aggregator::{AlarmKind, Node, failure_watch::FailureWatch, metrics::Series};
+use aggregator::{AlarmKind, Node, Readiness, failure_watch::FailureWatch, metrics::Series};
 use anyhow::Result;
 use bytes::Bytes;
 use http::{HeaderValue, Request, Response, StatusCode, header::CONTENT_TYPE};
@@ -29,7 +29,11 @@ pub(crate) async fn handle(node: Arc<Node>, host: Host, request: Request<Incomin
         |is_good| dap::empty(if is_good { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE });
     match request.uri().path() {
         "/healthz" => verdict(host.healthy()),
-        "/readyz" => verdict(can_serve(&node, &host).await),
+        "/readyz" => match readiness(&node, &host).await {
+            // Taking every node out of the balancer would only hide the keys, the results and the 503s.
+            Readiness::Full => Response::new("full\n".into()),
+            readiness => verdict(readiness == Readiness::Ready),
+        },
         "/metrics" => {
             let mut reply = Response::new(render(&node, &host).await.into());
             let format = HeaderValue::from_static(prometheus::TEXT_FORMAT);
@@ -40,10 +44,16 @@ pub(crate) async fn handle(node: Arc<Node>, host: Host, request: Request<Incomin
     }
 }
 
-/// Whether the load balancer should send requests here. Many clients never retry, so the answer is no for a
-/// node that cannot store an upload, or is about to close its port.
-pub(crate) async fn can_serve(node: &Node, host: &Host) -> bool {
-    !node.leaving.is_cancelled() && host.healthy() && !host.is_cut_off() && node.can_take_work().await
+/// Whether this node can take uploads or jobs, and goes on doing so. Many clients never retry, so a node that is about
+/// to close its port is not ready.
+pub(crate) async fn readiness(node: &Node, host: &Host) -> Readiness {
+    if node.leaving.is_cancelled() || host.is_cut_off() {
+        return Readiness::Unready;
+    }
+    match node.readiness().await {
+        Readiness::Ready if !host.healthy() => Readiness::Unready,
+        readiness => readiness,
+    }
 }
 
 /// The metrics page, in Prometheus's text format.
@@ -73,7 +83,11 @@ async fn gauges(node: &Node, host: &Host) -> [(&'static str, &'static str, u64);
     let count = |holds: fn(&&multiraft::ReplicaStatus) -> bool| replicas.iter().filter(holds).count() as u64;
     let age = waiting.since.zip(node.now()).map_or(0, |(since, now)| now.minus(since.0).0);
     [
-        ("ready", "Whether this node can take reports", can_serve(node, host).await.into()),
+        (
+            "ready",
+            "Whether this node can take reports",
+            (readiness(node, host).await == Readiness::Ready).into(),
+        ),
         ("disk_healthy", "0 while the data disk is full, failing or hung", host.healthy().into()),
         (
             "disk_reserve_bytes",

@@ -30,8 +30,13 @@ impl Clusters {
     async fn upload_status(&self, node: &LocalNode) -> u16 {
         let client = self.local.client("sums").unwrap();
         let report = client.seal(&[Measurement::Sum(1)], self.time).await.unwrap();
-        let url = format!("{}v18/{}", node.url, client::upload::resource(client.task()));
-        let request = client::upload::head(dap::Draft::V18).uri(url).body(client::upload::join(&report));
+        self.status_of(&node.url, &report).await
+    }
+
+    /// The status of an upload of `reports` to the Leader at `url`.
+    async fn status_of(&self, url: &str, reports: &[client::SealedReport]) -> u16 {
+        let url = format!("{url}v18/{}", client::upload::resource(self.local.client("sums").unwrap().task()));
+        let request = client::upload::head(dap::Draft::V18).uri(url).body(client::upload::join(reports));
         common::http(&self.local).send(request.unwrap(), PATIENCE).await.unwrap().status().as_u16()
     }
 }
@@ -105,23 +110,68 @@ fn haproxy_config(address: &str, stats: &str, nodes: &[LocalNode]) -> String {
     )
 }
 
+/// haproxy, in front of the Leader's nodes, until it is dropped.
+struct Haproxy {
+    address: String,
+    stats: String,
+    _process: tokio::process::Child,
+}
+
+impl Haproxy {
+    async fn start(clusters: &Clusters) -> Self {
+        let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let [address, stats] = listeners.map(|listener| listener.local_addr().unwrap().to_string());
+        let config = clusters.dir().join("haproxy.cfg");
+        fs::write(&config, haproxy_config(&address, &stats, &clusters.local.leader.nodes)).unwrap();
+        let mut haproxy = tokio::process::Command::new("haproxy");
+        let _process = haproxy.arg("-f").arg(config).kill_on_drop(true).spawn().unwrap();
+        eventually("haproxy listens", async || TcpStream::connect(&address).await.is_ok()).await;
+        Self { address, stats, _process }
+    }
+
+    /// Whether haproxy has checked `node`, and sends it clients.
+    async fn is_using(&self, clusters: &Clusters, node: &LocalNode) -> bool {
+        let request = http::Request::get(format!("http://{}/;csv", self.stats)).body(Default::default());
+        let page = common::http(&clusters.local).send(request.unwrap(), PATIENCE).await.unwrap().into_body();
+        let is_up = |row: &str| row.contains(",UP,") && row.contains(",L7OK,");
+        let name = format!("dap,{},", node.name);
+        String::from_utf8_lossy(&page).lines().any(|row| row.starts_with(&name) && is_up(row))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy"]
+async fn a_full_leader_behind_haproxy_serves_collectors_and_tells_clients_to_come_back() {
+    let clusters = Clusters::up().await;
+    let local = &clusters.local;
+    let client = local.client("sums").unwrap();
+    let count = client.task().min_batch_size as usize;
+    let reports = client.seal(&vec![Measurement::Sum(1); count], clusters.time).await.unwrap();
+    assert_eq!(clusters.status_of(&local.leader.nodes[0].url, &reports).await, 200);
+    for node in &local.leader.nodes {
+        set_reserve(node, u32::MAX).await;
+    }
+    let haproxy = Haproxy::start(&clusters).await;
+    for node in &local.leader.nodes {
+        eventually("the node is full", async || clusters.upload_status(node).await == 503).await;
+        eventually("haproxy uses the node", async || haproxy.is_using(&clusters, node).await).await;
+    }
+    let url = format!("https://{}/", haproxy.address);
+    assert_eq!(clusters.status_of(&url, &reports[..1]).await, 503);
+    let mut behind = local.clone();
+    behind.leader.nodes.iter_mut().for_each(|node| node.url = url.clone());
+    let collector = behind.collector("sums").unwrap();
+    let batch = Interval::of(collector.task().bucket_of(clusters.time));
+    assert_eq!(collector.collect(batch, PATIENCE).await.unwrap().count, count as u64);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs haproxy, and waits out each node's notice"]
 async fn no_upload_fails_behind_haproxy_while_each_node_is_restarted_in_turn() {
     let clusters = Clusters::up().await;
-    let (local, http) = (&clusters.local, common::http(&clusters.local));
-    let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let [address, stats] = listeners.map(|listener| listener.local_addr().unwrap().to_string());
-    let config = clusters.dir().join("haproxy.cfg");
-    fs::write(&config, haproxy_config(&address, &stats, &local.leader.nodes)).unwrap();
-    let mut haproxy = tokio::process::Command::new("haproxy");
-    let _haproxy = haproxy.arg("-f").arg(config).kill_on_drop(true).spawn().unwrap();
-    eventually("haproxy listens", async || TcpStream::connect(&address).await.is_ok()).await;
-    let is_in_rotation = async |node: &LocalNode| {
-        let request = http::Request::get(format!("http://{stats}/;csv")).body(Default::default()).unwrap();
-        let page = String::from_utf8(http.send(request, PATIENCE).await.unwrap().into_body().into()).unwrap();
-        page.lines().any(|row| row.starts_with(&format!("dap,{},", node.name)) && row.contains(",UP,"))
-    };
+    let local = &clusters.local;
+    let haproxy = Haproxy::start(&clusters).await;
+    let address = &haproxy.address;
 
     let mut fleets = Vec::new();
     // A fleet that runs out of connections fails uploads by itself, so these have the usual number.
@@ -138,7 +188,7 @@ async fn no_upload_fails_behind_haproxy_while_each_node_is_restarted_in_turn() {
         node.terminate().await.unwrap();
         assert!(told.elapsed() >= Duration::from_secs(10), "the notice lasted {:?}", told.elapsed());
         node.start(SPLITSUM.as_ref()).await.unwrap();
-        eventually("haproxy takes the node back", async || is_in_rotation(node).await).await;
+        eventually("haproxy takes the node back", async || haproxy.is_using(&clusters, node).await).await;
     }
 
     let collector = local.collector("sums").unwrap();

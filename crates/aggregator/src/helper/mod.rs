@@ -21,7 +21,7 @@ use crate::{
         metadata::{KnownTask, MetadataCache},
     },
     error::RequestError,
-    readiness::ShardProbes,
+    readiness::{Readiness, ShardProbes},
 };
 
 pub use self::{
@@ -52,7 +52,7 @@ impl Helper {
     }
 
     /// Whether the shards would take a job's entries now.
-    pub(crate) async fn can_commit(&self, cache: &MetadataCache) -> bool {
-        self.probes.lock().await.all_have_room(&self.core, cache).await
+    pub(crate) async fn readiness(&self, cache: &MetadataCache) -> Readiness {
+        self.probes.lock().await.readiness(&self.core, cache).await
     }
 }

@@ -86,7 +86,8 @@ impl LocalNode {
     pub async fn is_ready(&self, http: &Http) -> bool {
         let url = format!("{}readyz", self.metrics_url.trim_end_matches("metrics"));
         let Ok(request) = http::Request::get(url).body(Default::default()) else { return false };
-        http.send(request, Duration::from_secs(2)).await.is_ok_and(|response| response.status().is_success())
+        let reply = http.send(request, Duration::from_secs(2)).await;
+        reply.is_ok_and(|reply| reply.status().is_success() && reply.body() != "full\n")
     }
 
     /// Waits for [`Self::is_ready`], and fails at once if the node's process ends.

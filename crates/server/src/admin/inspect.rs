@@ -68,7 +68,8 @@ impl Session<'_> {
         Ok(api::Health {
             node: self.node.id,
             version: env!("CARGO_PKG_VERSION").into(),
-            ready: crate::metrics::can_serve(self.node, &self.endpoint.host).await,
+            ready: crate::metrics::readiness(self.node, &self.endpoint.host).await
+                == aggregator::Readiness::Ready,
             disk_healthy: self.endpoint.host.healthy(),
             room_bytes: Some(self.endpoint.host.room_bytes()),
             replicas: self.endpoint.host.replicas(),

@@ -21,7 +21,7 @@ use crate::{
     },
     error::TransientError,
     limits::throttle::{Throttle, UploadCredit},
-    readiness::{VERDICT_LASTS, lane_with_room},
+    readiness::{Readiness, VERDICT_LASTS, lane_with_room},
 };
 
 /// The most that a DAP-18 upload may hold, unless one report of the task is larger.
@@ -172,14 +172,15 @@ impl Uploads {
     }
 
     /// Whether some lane near this node would take an entry now.
-    pub(crate) async fn can_store(&self, cache: &MetadataCache) -> bool {
+    pub(crate) async fn readiness(&self, cache: &MetadataCache) -> Readiness {
         // Under overload a probe can be slow, though uploads still succeed.
-        if self.writer.has_stored_within(VERDICT_LASTS) {
-            return true;
+        if !self.writer.has_stored_within(VERDICT_LASTS) {
+            match lane_with_room(&self.core, cache).await {
+                Ok(lane) => self.writer.note_room_in(lane),
+                Err(readiness) => return readiness,
+            }
         }
-        let Some(lane) = lane_with_room(&self.core, cache).await else { return false };
-        self.writer.note_room_in(lane);
-        true
+        Readiness::Ready
     }
 
     /// Stores those of `reports` that are admitted, and returns the fate of each.

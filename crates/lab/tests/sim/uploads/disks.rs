@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use aggregator::Readiness::{self, Full, Ready};
 use dap::Draft;
 use state::{NodeId, lane::Store};
 use tokio::time::{Instant, sleep};
@@ -16,10 +17,10 @@ fn set_full(sim: &Sim, nodes: impl IntoIterator<Item = u32>, is_full: bool) {
     nodes.into_iter().for_each(|id| sim.leader.host(NodeId(id), |host| host.disk_is_full = is_full));
 }
 
-async fn readiness(sim: &Sim) -> Vec<bool> {
+async fn readiness(sim: &Sim) -> Vec<Readiness> {
     // A verdict is reused for a moment.
     sleep(Duration::from_secs(1)).await;
-    futures::future::join_all(sim.leader.nodes().iter().map(|node| node.can_take_work())).await
+    futures::future::join_all(sim.leader.nodes().iter().map(|node| node.readiness())).await
 }
 
 #[test]
@@ -31,7 +32,7 @@ fn one_full_disk_stops_no_upload_even_on_its_own_node() {
         for id in sim.leader.ids() {
             assert_eq!(sim.upload(id, &sim.reports(&task, time, 1)).await, [Upload::Stored]);
         }
-        assert_eq!(readiness(sim).await, [true; 3]);
+        assert_eq!(readiness(sim).await, [Ready; 3]);
         assert_eq!(sim.collect(&task, batch).await.unwrap().count, 3);
         sim.finish().await;
     });
@@ -50,13 +51,13 @@ fn two_full_disks_defer_uploads_at_once_on_every_node_while_the_backlog_drains()
             assert_eq!(sim.upload(id, &sim.reports(&task, time, 1)).await, [Upload::Unknown]);
             assert!(sent.elapsed() < Duration::from_secs(1), "{id:?} kept its client waiting");
         }
-        assert_eq!(readiness(sim).await, [false; 4]);
+        assert_eq!(readiness(sim).await, [Full; 4]);
         sim.wire.script(|_| Act::Pass);
         assert_eq!(sim.collect(&task, batch).await.unwrap().count, 3);
 
         let offers = sim.leader.sent::<Store>();
         set_full(sim, [2], false);
-        assert_eq!(readiness(sim).await, [true; 4]);
+        assert_eq!(readiness(sim).await, [Ready; 4]);
         assert_eq!(sim.leader.sent::<Store>(), offers, "readiness needs no upload, and writes nothing");
         sim.finish().await;
     });
@@ -78,7 +79,7 @@ fn uploads_to_a_full_triple_go_to_the_lanes_of_another() {
             }
             sleep(Duration::from_secs(10)).await;
         }
-        assert_eq!(readiness(sim).await, [true; 6]);
+        assert_eq!(readiness(sim).await, [Ready; 6]);
         assert_eq!(sim.collect(&task, batch).await.unwrap().count, 36);
         sim.finish().await;
     });
