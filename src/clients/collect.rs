@@ -3,6 +3,7 @@
 mod follow;
 pub(crate) mod output;
 mod position;
+mod rush;
 
 use std::{
     io::{Write, stdout},
@@ -56,6 +57,9 @@ pub(crate) struct Args {
     /// [default: 10m]
     #[arg(long, value_name = "SPAN", value_parser = files::duration::parse)]
     timeout: Option<Duration>,
+    /// With --follow, the longest that a batch is held back while late reports rush into it
+    #[arg(long, value_name = "SPAN", value_parser = files::duration::parse, default_value = "10m")]
+    settle: Duration,
     #[arg(long, value_enum, default_value = "table", default_value_if("json", "true", "json"))]
     format: Format,
     /// Short for --format json
@@ -145,7 +149,8 @@ impl Session {
         let task = collector.task();
         let latest_ended = task.bucket_of(client::now().minus(task.time_precision_secs));
         let position = PositionFile::new(path, task.id);
-        let follower = Follower { collector, position, format: args.format, timeout: args.timeout, waiting };
+        let Args { format, timeout, settle, .. } = *args;
+        let follower = Follower { collector, position, format, timeout, settle, waiting };
         follower.run(path, from.map_or(latest_ended, |from| from.start)).await
     }
 
@@ -183,7 +188,7 @@ impl Session {
     /// Withdraws the request that is waiting, if any. It would otherwise close its interval later, when
     /// nobody wants that.
     async fn withdraw(&mut self) {
-        let Some(job) = &mut self.waiting else { return };
+        let Some(job) = self.waiting.as_mut().filter(|job| job.may_stand()) else { return };
         let withdrawal = tokio::time::timeout(WITHDRAWAL_TIMEOUT, self.collector.withdraw(job)).await;
         if let Err(error) = withdrawal.context("no answer").and_then(|outcome| Ok(outcome?)) {
             eprintln!("warning: the request may still stand, and close its interval later: {error:#}");

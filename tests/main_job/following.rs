@@ -172,3 +172,27 @@ async fn a_follower_that_is_killed_again_and_again_loses_and_repeats_nothing() {
         hours.assert_prints(&mut hours.follow(""), &batches).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes ten seconds or more on two cores"]
+async fn a_follower_lets_a_rush_of_late_reports_pass_before_it_closes_their_hour() {
+    let clusters = start().await;
+    let follow = async |name| {
+        // It is the hour that ended last, so the follower has nothing to join it to.
+        let hours = Hours { first: client::now().0 / 3600 - 1, ..Hours::new(&clusters, name) };
+        hours.upload(0, &[1]).await;
+        let mut follower = hours.follow("");
+        eventually("the follower waits", async || hours.said().contains("waiting")).await;
+        for burst in 0..40 {
+            hours.upload(0, &[10]).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            if burst == 20 {
+                // One that starts in mid-rush has never seen the hour short.
+                follower.kill().await.unwrap();
+                follower = hours.follow("");
+            }
+        }
+        hours.assert_prints(&mut follower, &[[0, 1, 401]]).await;
+    };
+    futures::future::join_all(TASKS.map(follow)).await;
+}

@@ -12,7 +12,8 @@ use http::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aggregator, Backoff, CollectorCredential, Error, Stage, hpke, http::Http, prio3::Prio3, retry_after,
+    Aggregator, Backoff, CollectorCredential, Error, Preview, Stage, hpke, http::Http, prio3::Prio3,
+    retry_after,
 };
 
 /// The header in which a splitsum Leader says why it withholds a result.
@@ -38,6 +39,9 @@ pub struct CollectionJob {
     /// The Leader has said that it has no such job, and has not been asked since.
     #[serde(skip)]
     is_gone: bool,
+    /// A poll has begun, so the Leader may have the job even if its path is unknown.
+    #[serde(skip)]
+    was_sent: bool,
     #[serde(skip)]
     stage: Option<Stage>,
 }
@@ -45,13 +49,18 @@ pub struct CollectionJob {
 impl CollectionJob {
     /// A request for the reports in `query`. Nothing is sent until the job is polled.
     pub fn new(query: Interval) -> Self {
-        Self { query, id: JobId(rand::random()), path: None, is_gone: false, stage: None }
+        Self { query, id: JobId(rand::random()), path: None, is_gone: false, was_sent: false, stage: None }
     }
 
     /// What the job waits for, if the Leader said so in its reply to the last poll. With `invalidBatchSize`,
     /// [`Stage::Closed`] means that the Leader has enough reports, and it is the Helper that refuses the batch.
     pub fn stage(&self) -> Option<Stage> {
         self.stage
+    }
+
+    /// Whether the job has been polled and not withdrawn, so that the Leader may have it.
+    pub fn may_stand(&self) -> bool {
+        self.path.is_some() || (self.was_sent && !self.is_gone)
     }
 
     /// Makes the next poll ask afresh.
@@ -146,7 +155,7 @@ impl Collector {
             return Err(Error::input("an interval must end after it starts"));
         }
         let jobs = self.jobs_path();
-        job.is_gone = false;
+        (job.is_gone, job.was_sent) = (false, true);
         job.stage = None;
         let naming = self.task.draft.rules().job_naming;
         let response = match (naming, job.path.clone()) {
@@ -187,6 +196,17 @@ impl Collector {
         }
         let reason = response.headers().get(WAITING).and_then(|text| text.to_str().ok()).map(String::from);
         Ok(Progress::Waiting { reason, retry_after: retry_after(response.headers()) })
+    }
+
+    /// How an interval stands, without asking for its batch. It is `None` if the Leader does not say, and only a
+    /// splitsum Leader later than 0.2.0 does.
+    pub async fn preview(&self, query: Interval) -> Result<Option<Preview>, Error> {
+        let path = self.leader.path(&format!("tasks/{}/{}", self.task.id, Preview::RESOURCE));
+        match self.create(Method::POST, &path, &mut CollectionJob::new(query)).await {
+            Ok(response) => Ok(Preview::of(response.headers())),
+            Err(Error::Refused(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     /// Takes back a request, which would otherwise close its interval once that has enough reports. A batch

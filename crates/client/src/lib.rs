@@ -16,7 +16,7 @@ pub use dap::{self, Bucket, Interval, Measurement, ReportId, Task, Time};
 pub use error::Error;
 pub use keys::SavedKeys;
 pub use sharder::Sharder;
-pub use transport::{CollectorCredential, Stage, http, retry_after};
+pub use transport::{CollectorCredential, Preview, Stage, http, retry_after};
 pub use upload::{Client, SealedReport};
 
 /// This machine's wall clock.

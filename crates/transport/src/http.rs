@@ -1,19 +1,22 @@
 //! A pooled HTTPS client whose errors say whether the request can have reached the server.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+#[cfg(test)]
+mod tests;
+
+use std::{fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http::{Request, Response, Uri};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::{
-    client::legacy::{Client, connect::HttpConnector},
+    client::legacy::{Client, connect::capture_connection},
     rt::{TokioExecutor, TokioTimer},
 };
+use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
-/// How long a TCP connection may take. It is short, so that a dead address is soon passed over.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+use crate::dial::{Dialer, literal_address, system_resolver};
+
 /// How long an unused connection is kept: less than the minute after which most servers and proxies close an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(25);
 /// The most that a server can make this side hold in memory for one response.
@@ -51,40 +54,78 @@ impl Error {
 
 /// An HTTP/1.1 client with keep-alive, which trusts one set of certificate authorities.
 ///
-/// Clones share one pool of connections.
-#[derive(Clone, Debug)]
-pub struct Http(Client<HttpsConnector<HttpConnector>, Full<Bytes>>);
+/// Clones share one pool of connections. If a name has several addresses, one that hangs or fails is passed over.
+#[derive(Clone)]
+pub struct Http(Arc<Shared>);
+
+struct Shared {
+    dialer: Dialer,
+    pool: Mutex<Arc<Pool>>,
+}
+
+type Pool = Client<Dialer, Full<Bytes>>;
+
+fn new_pool(dialer: &Dialer) -> Arc<Pool> {
+    let mut pool = Client::builder(TokioExecutor::new());
+    pool.pool_idle_timeout(IDLE_TIMEOUT).pool_timer(TokioTimer::new()).build(dialer.clone()).into()
+}
+
+impl fmt::Debug for Http {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Http").finish_non_exhaustive()
+    }
+}
 
 impl Http {
     /// Trusts only the authorities in `ca_pem`, or else the system's.
     pub fn new(ca_pem: Option<&str>) -> Result<Self, Error> {
-        let mut tcp = HttpConnector::new();
-        tcp.enforce_http(false);
-        tcp.set_nodelay(true);
-        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        let connector = HttpsConnectorBuilder::new()
-            .with_tls_config(tls_config(ca_pem)?)
-            .https_or_http()
-            .enable_http1()
-            .wrap_connector(tcp);
-        let mut pool = Client::builder(TokioExecutor::new());
-        Ok(Self(pool.pool_idle_timeout(IDLE_TIMEOUT).pool_timer(TokioTimer::new()).build(connector)))
+        Ok(Self::with_dialer(Dialer { tls: tls_config(ca_pem)?.into(), resolve: system_resolver() }))
+    }
+
+    fn with_dialer(dialer: Dialer) -> Self {
+        Self(Arc::new(Shared { pool: Mutex::new(new_pool(&dialer)), dialer }))
     }
 
     /// Sends `request` once, and reads the whole response within `timeout`. Redirects are not followed.
-    pub async fn send(&self, request: Request<Bytes>, timeout: Duration) -> Result<Response<Bytes>, Error> {
+    pub async fn send(
+        &self,
+        mut request: Request<Bytes>,
+        timeout: Duration,
+    ) -> Result<Response<Bytes>, Error> {
         check_url(request.uri())?;
+        let is_named = request.uri().host().and_then(literal_address).is_none();
+        let connection = capture_connection(&mut request);
+        let pool = self.0.pool.lock().clone();
         let exchange = async {
-            let response = self.0.request(request.map(Full::new)).await.map_err(|error| {
+            let response = pool.request(request.map(Full::new)).await.map_err(|error| {
                 if error.is_connect() { Error::Connect(cause(&error)) } else { Error::Broken(cause(&error)) }
             })?;
+            // The name may have a healthier address, which only a new connection can reach.
+            if is_named
+                && response.status().is_server_error()
+                && let Some(connection) = &*connection.connection_metadata()
+            {
+                connection.poison();
+            }
             let (head, body) = response.into_parts();
             let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await.map_err(|error| {
                 if error.is::<LengthLimitError>() { Error::TooLarge } else { Error::Broken(cause(&*error)) }
             })?;
             Ok(Response::from_parts(head, body.to_bytes()))
         };
-        tokio::time::timeout(timeout, exchange).await.unwrap_or(Err(Error::Timeout(timeout)))
+        let outcome = tokio::time::timeout(timeout, exchange).await;
+        if outcome.is_err() && is_named {
+            self.retire(&pool);
+        }
+        outcome.unwrap_or(Err(Error::Timeout(timeout)))
+    }
+
+    /// Starts a new pool, because each kept connection to an address that hangs would cost a timeout of its own.
+    fn retire(&self, pool: &Arc<Pool>) {
+        let mut current = self.0.pool.lock();
+        if Arc::ptr_eq(&current, pool) {
+            *current = new_pool(&self.0.dialer);
+        }
     }
 }
 
@@ -131,7 +172,7 @@ pub fn roots(ca_pem: Option<&str>) -> Result<Arc<rustls::RootCertStore>, Error> 
 pub fn check_url(url: &Uri) -> Result<(), Error> {
     let is_loopback = |host: &str| {
         host.eq_ignore_ascii_case("localhost")
-            || host.trim_matches(['[', ']']).parse().is_ok_and(|address: IpAddr| address.is_loopback())
+            || literal_address(host).is_some_and(|address| address.is_loopback())
     };
     match (url.scheme_str(), url.host()) {
         (Some("https"), Some(_)) => Ok(()),

@@ -2,6 +2,7 @@
 #![warn(missing_docs, unreachable_pub)]
 
 mod credential;
+mod dial;
 mod headers;
 pub mod http;
 mod stage;
@@ -9,5 +10,5 @@ mod stage;
 pub use self::{
     credential::CollectorCredential,
     headers::{BadLocation, resolve_location, retry_after},
-    stage::Stage,
+    stage::{Preview, Stage},
 };

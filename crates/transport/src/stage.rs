@@ -35,3 +35,25 @@ impl Stage {
         [Self::Open, Self::Short, Self::Filling, Self::Closed].into_iter().find(|stage| name == stage.name())
     }
 }
+
+/// How an interval stands, in the words of a splitsum Leader. Asking for this closes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Preview {
+    /// What a collection job for the interval would wait for.
+    pub stage: Stage,
+    /// How many reports the Leader holds, verified or not. It says so only at the stage [`Stage::Filling`].
+    pub reports: Option<u64>,
+}
+
+impl Preview {
+    /// The resource of a task that answers with a preview.
+    pub const RESOURCE: &str = "collection_preview";
+    /// The header that gives the number of reports.
+    pub const REPORTS_HEADER: &str = "splitsum-reports";
+
+    /// The preview in a reply's headers, if there is one.
+    pub fn of(headers: &HeaderMap) -> Option<Self> {
+        let reports = headers.get(Self::REPORTS_HEADER).and_then(|count| count.to_str().ok()?.parse().ok());
+        Some(Self { stage: Stage::of(headers)?, reports })
+    }
+}

@@ -4,6 +4,9 @@
 //! - It grows by a bucket when the batch is short and that bucket has ended.
 //! - It is searched for when the request overlaps a closed batch. That may be the follower's own, since a request can
 //!   be sealed just before its withdrawal arrives, or one that an earlier follower or another collector closed.
+//!
+//! A standing request is sealed the moment that its batch has the minimum. So none stands while late reports are
+//! awaited or arriving: the follower then only looks at previews.
 
 use std::{
     path::Path,
@@ -11,18 +14,21 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use client::{Backoff, Batch, CollectionJob, Collector, Error, Progress, Stage};
+use client::{Backoff, Batch, CollectionJob, Collector, Error, Preview, Progress, Stage};
 use dap::{Bucket, Interval, ProblemType};
 
 use super::{
     Narrator,
     output::{self, Format},
     position::{self, PositionFile},
+    rush::Rush,
 };
 use crate::print;
 
 /// How long a Leader that does not say what it waits for gets to release a batch, unless `--timeout` is given.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
+/// The wait between two previews of an interval that is short, or has not ended.
+const PREVIEW_GAP: Duration = Duration::from_secs(1);
 /// The reason given for a batch that has too few reports.
 const BELOW_MINIMUM: &str = "is below the minimum";
 
@@ -52,6 +58,8 @@ pub(super) struct Follower<'a> {
     pub position: PositionFile<'a>,
     pub format: Format,
     pub timeout: Option<Duration>,
+    /// The longest wait for a rush of late reports to pass.
+    pub settle: Duration,
     /// The request that may stand at the Leader, for the caller to withdraw when the follower is stopped.
     pub waiting: &'a mut Option<CollectionJob>,
 }
@@ -130,12 +138,27 @@ impl Follower<'_> {
         let mut narrator = Narrator::new(self.collector.task(), query);
         let mut backoff = Backoff::new(Duration::MAX);
         let mut unexplained_since = None;
+        let mut rush = Rush::new(Duration::from_secs(self.collector.task().time_precision_secs), self.settle);
         *self.waiting = Some(job);
         loop {
             // Until the next bucket has ended there is nothing to join, and late reports may still fill this one.
             let may_give_up = !may_grow || self.has_ended(query.end.next());
             let job = self.waiting.as_mut().expect("it was set above");
-            let progress = self.collector.poll(job).await;
+            let progress = match self.collector.preview(query).await {
+                Ok(preview) => match preview.and_then(|preview| hold_back(preview, may_give_up, &mut rush)) {
+                    Some((reason, wait)) => {
+                        if job.may_stand() {
+                            withdraw(self.collector, job, &mut narrator).await;
+                            self.position.save(job)?;
+                        }
+                        reason.inspect(|reason| narrator.say(reason));
+                        tokio::time::sleep(wait).await;
+                        continue;
+                    }
+                    None => self.collector.poll(job).await,
+                },
+                Err(error) => Err(error),
+            };
             self.position.save(job)?;
             let (reason, retry_after) = match progress {
                 Ok(Progress::Ready(batch)) => return Ok(Outcome::Released(batch)),
@@ -194,6 +217,27 @@ impl Follower<'_> {
         let [start, end] =
             [interval.start, interval.end].map(|edge| print::time(self.collector.task().start_of(edge)));
         format!("the interval from {start} to {end}")
+    }
+}
+
+/// Whether no request should stand for now. If so, gives any reason worth saying, and the time until the next look.
+fn hold_back(
+    preview: Preview,
+    may_give_up: bool,
+    rush: &mut Rush,
+) -> Option<(Option<&'static str>, Duration)> {
+    match (preview.stage, preview.reports) {
+        (Stage::Open, _) => Some((Some("the interval has not ended"), PREVIEW_GAP)),
+        (Stage::Short, _) => {
+            rush.saw_short(Instant::now());
+            let reason = "the batch does not yet hold the minimum number of valid reports";
+            if may_give_up { None } else { Some((Some(reason), PREVIEW_GAP)) }
+        }
+        (Stage::Filling, Some(reports)) => {
+            let wait = rush.saw(reports, Instant::now())?;
+            Some((rush.has_grown().then_some("late reports are still arriving"), wait))
+        }
+        (Stage::Filling, None) | (Stage::Closed, _) => None,
     }
 }
 

@@ -15,7 +15,7 @@ use state::{
     },
 };
 use tokio::time::{Instant, sleep, timeout_at};
-use transport::Stage;
+use transport::{Preview, Stage};
 
 use super::census::{Censuses, last_report_at};
 use crate::{
@@ -81,6 +81,25 @@ impl CollectionJobs {
         self.look(task, job).await?.ok_or(RequestError::UnknownCollectionJob)
     }
 
+    /// How the interval in a collection request stands. No job is made, so nothing is sealed.
+    pub async fn preview(&self, task: &KnownTask, body: &[u8]) -> Result<Preview, RequestError> {
+        let interval = dap::collect::decode_request(task.dap(), body)?;
+        let only = |stage| Ok(Preview { stage, reports: None });
+        if !task.closed.is_open(interval.start) {
+            return only(Stage::Closed);
+        }
+        if !self.has_ended(task, interval)? {
+            return only(Stage::Open);
+        }
+        let census = self.censuses.take(task.key).await?;
+        census.check_complete(&self.core).await?;
+        let fill = census.fill(interval);
+        if fill.is_short(task) {
+            return only(Stage::Short);
+        }
+        Ok(Preview { stage: Stage::Filling, reports: Some(fill.aggregated + fill.pending) })
+    }
+
     /// Forgets the job. A batch that it has sealed is still finished, and its result kept.
     pub async fn delete(&self, task: &KnownTask, job: JobId) -> Result<(), TransientError> {
         self.core.propose_idempotent(GroupId::CONTROL, &DeleteCollectionJob { task: task.key, job }).await
@@ -128,8 +147,7 @@ impl CollectionJobs {
         interval: Interval,
         deadline: Instant,
     ) -> Result<Stage, TransientError> {
-        let (_, now) = self.core.metadata_and_time()?;
-        if now < task.settings.seals_at(interval).max(task.dap().start_of(interval.end)) {
+        if !self.has_ended(task, interval)? {
             return Ok(Stage::Open);
         }
         let is_short = async {
@@ -137,6 +155,11 @@ impl CollectionJobs {
             Some(census.fill(interval).is_short(task) && census.check_complete(&self.core).await.is_ok())
         };
         Ok(if timeout_at(deadline, is_short).await == Ok(Some(true)) { Stage::Short } else { Stage::Filling })
+    }
+
+    fn has_ended(&self, task: &KnownTask, interval: Interval) -> Result<bool, TransientError> {
+        let (_, now) = self.core.metadata_and_time()?;
+        Ok(now >= task.settings.seals_at(interval).max(task.dap().start_of(interval.end)))
     }
 
     /// Keeps a job that somebody still polls from being evicted by a flood of others.

@@ -6,7 +6,7 @@ use aggregator::{KnownTask, leader::CollectionState};
 use dap::{JobNaming, Media, Role};
 use http::{HeaderValue, StatusCode, header::RETRY_AFTER};
 use state::control::BatchError;
-use transport::Stage;
+use transport::{Preview, Stage};
 
 use super::reply::{Refusal, Reply, batch_problem, empty, message};
 
@@ -20,6 +20,15 @@ pub(super) fn answer(task: &KnownTask, state: CollectionState) -> Reply {
         CollectionState::Waiting { stage, secs_until_due } => not_yet(task, stage, secs_until_due),
         CollectionState::TooSmall(according_to) => too_small(task, according_to),
     }
+}
+
+/// The reply to a request for a preview.
+pub(super) fn preview(Preview { stage, reports }: Preview) -> Reply {
+    let mut reply = with_stage(empty(StatusCode::OK), stage);
+    if let Some(reports) = reports {
+        reply.headers_mut().insert(Preview::REPORTS_HEADER, reports.into());
+    }
+    reply
 }
 
 fn not_yet(task: &KnownTask, stage: Stage, secs_until_due: u64) -> Reply {

@@ -1,0 +1,101 @@
+//! Connects to whichever of a name's addresses answers.
+//!
+//! The kernel of a machine whose server hangs still accepts TCP connections. So the addresses race through the TLS
+//! handshake too, each starting a little after the last (Happy Eyeballs, RFC 8305).
+
+use std::{
+    future::ready,
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use http::Uri;
+use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
+use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
+use rand::seq::SliceRandom;
+use tokio::{net::TcpStream, time::timeout};
+use tower::{BoxError, Service, ServiceExt, service_fn};
+
+/// How long a TCP connection may take. It is short, so that a dead address is soon passed over.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a TCP connection and its TLS handshake may take together. An overloaded server is slow to shake hands.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long an address has before the next is tried beside it. RFC 8305 recommends this value.
+const HEAD_START: Duration = Duration::from_millis(250);
+
+type Stream = MaybeHttpsStream<TokioIo<TcpStream>>;
+
+/// Finds a name's addresses. A port of 0 stands for the URL's.
+pub(crate) type Resolve =
+    Arc<dyn Fn(String) -> BoxFuture<'static, io::Result<Vec<SocketAddr>>> + Send + Sync>;
+
+/// The system's resolver.
+pub(crate) fn system_resolver() -> Resolve {
+    Arc::new(|name| async move { Ok(tokio::net::lookup_host((name, 0)).await?.collect()) }.boxed())
+}
+
+/// The address that `host` spells out, unless it is a name.
+pub(crate) fn literal_address(host: &str) -> Option<IpAddr> {
+    host.trim_matches(['[', ']']).parse().ok()
+}
+
+/// Makes the connections of a pool.
+#[derive(Clone)]
+pub(crate) struct Dialer {
+    pub tls: Arc<rustls::ClientConfig>,
+    pub resolve: Resolve,
+}
+
+impl Dialer {
+    async fn dial(self, url: Uri) -> Result<Stream, BoxError> {
+        let host = url.host().unwrap_or_default();
+        let mut addresses = match literal_address(host) {
+            Some(address) => vec![SocketAddr::new(address, 0)],
+            None => (self.resolve)(host.into()).await?,
+        };
+        // A random order spreads connections over the nodes, and lets a retry reach another one.
+        addresses.shuffle(&mut rand::rng());
+        let mut attempts = FuturesUnordered::new();
+        let mut failure = BoxError::from("the name has no address");
+        loop {
+            attempts.extend(addresses.pop().map(|address| self.dial_address(url.clone(), address)));
+            let wait = if addresses.is_empty() { Duration::MAX } else { HEAD_START };
+            match timeout(wait, attempts.next()).await {
+                Ok(Some(Ok(stream))) => return Ok(stream),
+                // That a certificate is wrong says more than that another address has no server.
+                Ok(Some(Err(_))) if failure.is::<io::Error>() => {}
+                Ok(Some(Err(error))) => failure = error,
+                Ok(None) => return Err(failure),
+                Err(_head_start_is_over) => {}
+            }
+        }
+    }
+
+    async fn dial_address(&self, url: Uri, address: SocketAddr) -> Result<Stream, BoxError> {
+        let only_address = service_fn(move |_| ready(io::Result::Ok(std::iter::once(address))));
+        let mut tcp = HttpConnector::new_with_resolver(only_address);
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        let connecting = HttpsConnector::from((tcp, self.tls.clone())).oneshot(url);
+        timeout(HANDSHAKE_TIMEOUT, connecting).await.map_err(|_| "the TLS handshake got no answer")?
+    }
+}
+
+impl Service<Uri> for Dialer {
+    type Response = Stream;
+    type Error = BoxError;
+    type Future = BoxFuture<'static, Result<Stream, BoxError>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, url: Uri) -> Self::Future {
+        self.clone().dial(url).boxed()
+    }
+}

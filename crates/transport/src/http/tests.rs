@@ -1,0 +1,117 @@
+//! A name with three addresses, of which one fails.
+
+use std::{
+    net::SocketAddr,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use futures::{FutureExt, future::join_all};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    net::TcpListener,
+};
+use tokio_rustls::TlsAcceptor;
+
+use super::*;
+
+const NAME: &str = "helper.test";
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// One server behind the name.
+#[derive(Default)]
+struct Node {
+    /// It accepts TCP connections and says nothing, as after SIGSTOP.
+    hangs: AtomicBool,
+    is_unavailable: AtomicBool,
+}
+
+impl Node {
+    async fn serve(self: Arc<Self>, number: usize, listener: TcpListener, tls: TlsAcceptor) {
+        while let Ok((socket, _)) = listener.accept().await {
+            let (node, tls) = (self.clone(), tls.clone());
+            tokio::spawn(async move {
+                node.hang_if_told().await;
+                let mut lines = BufReader::new(tls.accept(socket).await?).lines();
+                while let Some(line) = lines.next_line().await? {
+                    if line.is_empty() {
+                        node.hang_if_told().await;
+                        let status = if node.is_unavailable.load(Relaxed) { 503 } else { 200 };
+                        let reply = format!("HTTP/1.1 {status} \r\ncontent-length: 1\r\n\r\n{number}");
+                        lines.get_mut().write_all(reply.as_bytes()).await?;
+                    }
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    }
+
+    async fn hang_if_told(&self) {
+        if self.hangs.load(Relaxed) {
+            std::future::pending().await
+        }
+    }
+}
+
+async fn start() -> (Http, [Arc<Node>; 3]) {
+    let identity = rcgen::generate_simple_self_signed([NAME.to_owned()]).unwrap();
+    let key = identity.signing_key.serialize_der().try_into().unwrap();
+    let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+    let tls = rustls::ServerConfig::builder_with_provider(provider);
+    let tls = tls.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+    let tls =
+        TlsAcceptor::from(Arc::new(tls.with_single_cert(vec![identity.cert.der().clone()], key).unwrap()));
+    let nodes = [(); 3].map(|()| Arc::new(Node::default()));
+    let mut addresses = Vec::<SocketAddr>::new();
+    for (number, node) in nodes.iter().enumerate() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        addresses.push(listener.local_addr().unwrap());
+        tokio::spawn(node.clone().serve(number, listener, tls.clone()));
+    }
+    let resolve = Arc::new(move |_| std::future::ready(Ok(addresses.clone())).boxed());
+    let tls = tls_config(Some(&identity.cert.pem())).unwrap().into();
+    (Http::with_dialer(Dialer { tls, resolve }), nodes)
+}
+
+/// The status of one request, and the number of the node that answered it.
+async fn get(http: &Http, timeout: Duration) -> Result<(u16, usize), Error> {
+    let request = Request::get(format!("https://{NAME}/")).body(Bytes::new()).unwrap();
+    let response = http.send(request, timeout).await?;
+    Ok((response.status().as_u16(), usize::from(response.body()[0] - b'0')))
+}
+
+#[tokio::test]
+async fn an_address_that_hangs_fails_no_new_connection() {
+    let (http, nodes) = start().await;
+    nodes[0].hangs.store(true, Relaxed);
+    let fresh = Vec::from_iter((0..60).map(|_| Http::with_dialer(http.0.dialer.clone())));
+    let answers = join_all(fresh.iter().map(|http| get(http, PATIENCE))).await;
+    let used = std::collections::BTreeSet::from_iter(answers.into_iter().map(Result::unwrap));
+    assert_eq!(Vec::from_iter(used), [(200, 1), (200, 2)]);
+}
+
+#[tokio::test]
+async fn one_timeout_ends_all_kept_connections_to_an_address_that_hangs() {
+    let (http, nodes) = start().await;
+    join_all((0..60).map(|_| get(&http, PATIENCE))).await;
+    nodes[0].hangs.store(true, Relaxed);
+    nodes[1].hangs.store(true, Relaxed);
+    nodes[2].hangs.store(true, Relaxed);
+    assert!(matches!(get(&http, Duration::from_millis(50)).await, Err(Error::Timeout(_))));
+    nodes[2].hangs.store(false, Relaxed);
+    for answer in join_all((0..60).map(|_| get(&http, PATIENCE))).await {
+        assert_eq!(answer, Ok((200, 2)));
+    }
+}
+
+#[tokio::test]
+async fn retries_leave_an_address_that_is_unavailable() {
+    let (http, nodes) = start().await;
+    let (_, first) = get(&http, PATIENCE).await.unwrap();
+    nodes[first].is_unavailable.store(true, Relaxed);
+    for _ in 0..40 {
+        if get(&http, PATIENCE).await.unwrap().0 == 200 {
+            return;
+        }
+    }
+    panic!("every try went to the same node");
+}
