@@ -23,13 +23,23 @@ pub(crate) async fn with_clusters<T>(
     options: &Options,
     work: impl AsyncFnOnce(&Local) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
+    let start = async |folder: &Path| Local::up(&std::env::current_exe()?, folder, options).await;
+    Box::pin(with_clusters_from(parent, start, work)).await
+}
+
+/// As [`with_clusters`], for clusters that `start` sets up in the folder that it is given.
+pub(crate) async fn with_clusters_from<T>(
+    parent: &Path,
+    start: impl AsyncFnOnce(&Path) -> anyhow::Result<Local>,
+    work: impl AsyncFnOnce(&Local) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
     let folder = tempfile::Builder::new().prefix("splitsum-").tempdir_in(parent);
     let folder = folder.with_context(|| format!("cannot make a folder in {}", parent.display()))?;
     // Dropped before the folder, so the nodes end before their files go.
     let _nodes = Guard::new(folder.path());
 
     interruptible(async {
-        let local = Local::up(&std::env::current_exe()?, folder.path(), options).await?;
+        let local = start(folder.path()).await?;
         let result = work(&local).await;
         if result.is_err() {
             let logs = tempfile::Builder::new().prefix("splitsum-logs-").tempdir_in(parent)?.keep();

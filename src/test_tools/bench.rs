@@ -1,4 +1,4 @@
-//! `splitsum bench`: what a report costs, from upload to an exact result, on two clusters of three nodes.
+//! `splitsum bench`: what a report costs, from upload to an exact result, on two local clusters.
 //!
 //! The measured run starts and ends with no backlog, and its time and CPU include the draining. So every
 //! report that it counts was finished by both operators, and is checked in the collection that follows.
@@ -7,17 +7,19 @@ mod backlog;
 mod baselines;
 mod figures;
 mod machine;
+mod metrics;
 
 use std::{
     collections::BTreeMap,
-    path::PathBuf,
+    path::{Path, PathBuf},
+    process::Stdio,
     time::{Duration, Instant},
 };
 
 use admin::{
     Admin,
     api::{Ledger, LedgerRow},
-    setup::TaskSpec,
+    files,
 };
 use anyhow::{Context, ensure};
 use client::{CollectionJob, Collector, Progress, http::Http};
@@ -25,23 +27,29 @@ use dap::{Bucket, Interval, Task, Time};
 use futures::{StreamExt, TryStreamExt, stream};
 use lab::{
     fleet::{BucketTruth, Fleet, Mode, Plan, Summary, When},
-    local::{Local, Options},
+    local::Local,
 };
 use tokio::time::sleep;
 
 use self::{
-    backlog::{Backlog, Throttle},
+    backlog::{BacklogWatch, Throttle},
     figures::Figures,
     machine::{Cores, Usage},
+    metrics::Appended,
 };
-use super::{fleet::Traffic, with_clusters};
+use super::{fleet::Traffic, with_clusters_from};
 use crate::print;
 
 /// A rate is sustained if no report is ever pending for longer. The gauge subtracts whole seconds, so only a
 /// lower reading proves it.
 const MAX_PENDING_SECS: f64 = 5.0;
-/// How many tasks are collected at the same time.
-const COLLECTIONS_AT_ONCE: usize = 16;
+/// How many tasks are collected, or have their ledgers read, at the same time.
+const TASKS_AT_ONCE: usize = 16;
+/// The kept connections of a pooled run that has no `--connections`. With fewer, uploads wait for a connection
+/// while the nodes have cores to spare.
+const POOLED_CONNECTIONS: usize = 8192;
+/// If over this share of uploads waited for a connection, then the fleet set the rate.
+const NOTABLE_QUEUED_SHARE: f64 = 0.1;
 /// How long the search for the sustained rate runs, before the measured run.
 const SEARCH_DURATION: Duration = Duration::from_secs(10);
 /// The time between two readings of the backlog.
@@ -52,7 +60,13 @@ const TIMEOUT: Duration = Duration::from_secs(300);
 /// Measure rate, CPU, latency, memory and disk on this machine. Fails if a total is wrong.
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// Cores for the six nodes together [default: 8, or all if there are fewer]
+    /// How many nodes the two clusters have together
+    #[arg(long, value_name = "N", default_value_t = 6)]
+    nodes: usize,
+    /// Run the nodes from this `splitsum` command, to compare two builds under one fleet [default: this one]
+    #[arg(long, value_name = "FILE")]
+    binary: Option<PathBuf>,
+    /// Cores for all nodes together [default: 8, or all if there are fewer]
     #[arg(long, value_name = "N")]
     cores: Option<usize>,
     /// Run the fleet on the nodes' cores, instead of on the others
@@ -83,7 +97,6 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     let cores = Cores::divide(args.cores, args.share_cores)?;
-    let options = Options { tasks: Some(args.task_specs()?), ..Options::default() };
     machine::pin(&cores.nodes)?;
     let yardstick = baselines::yardstick()?;
     let bare_connection = match args.traffic.mode {
@@ -92,8 +105,9 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
         }
         _ => None,
     };
-    eprintln!("Starting 3 + 3 nodes on cores {:?}.", cores.nodes);
-    let figures = with_clusters(&args.dir, &options, async |local| {
+    eprintln!("Starting {} nodes on cores {:?}.", args.nodes, cores.nodes);
+    let start = async |folder: &Path| args.start_clusters(folder).await;
+    let figures = with_clusters_from(&args.dir, start, async |local| {
         machine::pin(&cores.fleet)?;
         Bench {
             args: &args,
@@ -117,10 +131,30 @@ fn task_choice(text: &str) -> anyhow::Result<String> {
 }
 
 impl Args {
-    fn task_specs(&self) -> anyhow::Result<Vec<TaskSpec>> {
-        if let Some(path) = &self.tasks {
-            return TaskSpec::read(path);
-        }
+    /// Has the nodes' own build set them up, since it alone knows what they accept.
+    async fn start_clusters(&self, folder: &Path) -> anyhow::Result<Local> {
+        let binary = self.binary.clone().map_or_else(std::env::current_exe, Ok)?;
+        let chosen = folder.join("tasks.toml");
+        files::write(&chosen, self.task_file(), files::Access::Public)?;
+        let mut up = tokio::process::Command::new(&binary);
+        up.args(["local", "up", "--dir"])
+            .arg(folder)
+            .arg("--tasks")
+            .arg(self.tasks.as_ref().unwrap_or(&chosen));
+        up.args([
+            "--leaders",
+            &self.nodes.div_ceil(2).to_string(),
+            "--helpers",
+            &(self.nodes / 2).to_string(),
+        ]);
+        let status = up.stdout(Stdio::null()).kill_on_drop(true).status().await;
+        let status = status.with_context(|| format!("cannot run {}", binary.display()))?;
+        ensure!(status.success(), "the clusters did not start");
+        Local::load(folder)
+    }
+
+    /// The text of a task file for `--task` and `--dap`.
+    fn task_file(&self) -> String {
         let entry = |(index, task): (usize, &String)| {
             let (name, vdaf) = match task.as_str() {
                 "page-load" => (task.clone(), r#"{ type = "histogram", length = 32, chunk_length = 6 }"#),
@@ -132,7 +166,7 @@ impl Args {
             let rest = "time_precision = \"1h\"\nmin_batch_size = 100";
             format!("[[task]]\nname = \"{name}\"\ndap = {}\nvdaf = {vdaf}\n{rest}\n", self.dap)
         };
-        TaskSpec::parse(&self.task.iter().enumerate().map(entry).collect::<String>(), "--task")
+        self.task.iter().enumerate().map(entry).collect()
     }
 }
 
@@ -156,6 +190,15 @@ struct Load {
     final_throughput: f64,
 }
 
+/// What the measured run used.
+struct Used {
+    /// By the Leader, the Helper and the fleet.
+    processes: [Usage; 3],
+    network_bytes: u64,
+    /// Unknown for nodes of a build that does not count it.
+    appended: Option<Appended>,
+}
+
 impl Bench<'_> {
     async fn run(&self) -> anyhow::Result<Figures> {
         let (rate, search) = match self.args.rate {
@@ -167,11 +210,21 @@ impl Bench<'_> {
         let duration = Duration::from_secs(self.args.seconds.into());
         let plan = self.plan(rate, duration, time)?;
         let fleet = Fleet::start(plan.clone()).await?;
+        let appended_before = Appended::read(&self.http, self.local).await?;
         let before = self.usage()?;
+        let sent_before = machine::loopback_bytes()?;
         let load = self.load(&fleet, &plan).await?;
         let after = self.usage()?;
+        let used = Used {
+            processes: std::array::from_fn(|i| after[i].since(before[i])),
+            network_bytes: machine::loopback_bytes()? - sent_before,
+            appended: Appended::read(&self.http, self.local)
+                .await?
+                .zip(appended_before)
+                .map(|(now, before)| now.since(before)),
+        };
         let seal_to_result = self.collect(&plan, &load.summary, search.as_ref()).await?;
-        self.figures(&plan, &load, std::array::from_fn(|i| after[i].since(before[i])), seal_to_result)
+        self.figures(&plan, &load, used, seal_to_result)
     }
 
     /// Finds the rate to start from. Its punctual reports have a bucket of their own.
@@ -191,14 +244,18 @@ impl Bench<'_> {
         let names: Vec<_> = self.local.tasks.iter().map(|task| &task.name).collect();
         let plan =
             self.args.traffic.apply(self.local.plan(&names)?, self.args.rate.unwrap_or(f64::INFINITY))?;
-        Ok(Plan { rate, duration: Some(duration), when: When::At(time), ..plan })
+        let connections = match plan.mode {
+            Mode::Pooled => self.args.traffic.connections.unwrap_or(POOLED_CONNECTIONS),
+            _ => plan.connections,
+        };
+        Ok(Plan { rate, duration: Some(duration), when: When::At(time), connections, ..plan })
     }
 
     /// Runs a fleet until its schedule has ended and the backlog is gone. Without `--rate`, a throttle steers
     /// its rate.
     async fn load(&self, fleet: &Fleet, plan: &Plan) -> anyhow::Result<Load> {
         let duration = plan.duration.context("a run needs an end")?;
-        let urls: Vec<_> = self.local.leader.nodes.iter().map(|node| node.metrics_url.clone()).collect();
+        let mut watch = BacklogWatch::new(&self.http, self.local);
         let mut throttle = Throttle::new(plan.rate, plan.mean_network_delay());
         let mut oldest_pending_secs = 0.0_f64;
         let mut finished = None;
@@ -209,7 +266,7 @@ impl Bench<'_> {
                 }
                 Some(_) => sleep(SAMPLE_PERIOD / 5).await,
             }
-            let backlog = Backlog::read(&self.http, &urls).await?;
+            let backlog = watch.read().await?;
             let progress = fleet.progress();
             oldest_pending_secs = oldest_pending_secs.max(backlog.oldest_secs);
             if self.args.rate.is_none() && progress.elapsed < duration {
@@ -230,12 +287,10 @@ impl Bench<'_> {
     }
 
     async fn is_drained(&self) -> anyhow::Result<bool> {
-        for task in &self.local.tasks {
-            if self.ledger(&task.name).await?.iter().any(|row| row.counts.pending > 0) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        let ledgers = stream::iter(&self.local.tasks).map(|task| self.ledger(&task.name));
+        let is_drained =
+            |rows: Vec<LedgerRow>| std::future::ready(rows.iter().all(|row| row.counts.pending == 0));
+        ledgers.buffer_unordered(TASKS_AT_ONCE).try_all(is_drained).await
     }
 
     async fn ledger(&self, task: &str) -> anyhow::Result<Vec<LedgerRow>> {
@@ -252,7 +307,7 @@ impl Bench<'_> {
         run.check_shortages()?;
         ensure!(run.accepted == run.sent, "not every upload was accepted: {:?}", run.failures);
         let checks = stream::iter(&plan.targets).map(|target| self.check(&target.task, run, search));
-        let waits = checks.buffer_unordered(COLLECTIONS_AT_ONCE);
+        let waits = checks.buffer_unordered(TASKS_AT_ONCE);
         waits.try_fold(Duration::ZERO, async |longest, waited| Ok(waited.max(longest))).await
     }
 
@@ -299,14 +354,8 @@ impl Bench<'_> {
         Ok([leader?, helper?, Usage::of(&[std::process::id()])?])
     }
 
-    fn figures(
-        &self,
-        plan: &Plan,
-        load: &Load,
-        usage: [Usage; 3],
-        seal: Duration,
-    ) -> anyhow::Result<Figures> {
-        let [leader, helper, fleet] = usage;
+    fn figures(&self, plan: &Plan, load: &Load, used: Used, seal: Duration) -> anyhow::Result<Figures> {
+        let [leader, helper, fleet] = used.processes;
         let summary = &load.summary;
         let reports = summary.accepted as f64;
         let cores = self.cores.nodes.len();
@@ -329,6 +378,7 @@ impl Bench<'_> {
             mode: plan.mode,
             connections: if plan.mode == Mode::Browser { summary.sent as usize } else { plan.connections },
             queued_share: summary.queued_share,
+            nodes: [self.local.leader.nodes.len(), self.local.helper.nodes.len()],
             cores,
             fleet_shares_cores: self.cores.fleet == self.cores.nodes,
             reports: summary.accepted,
@@ -345,6 +395,7 @@ impl Bench<'_> {
             fleet_cpu_us_per_report: per_report_us(fleet.cpu_secs),
             busy_share: (leader.cpu_secs + helper.cpu_secs) / load.seconds / cores as f64,
             fleet_was_the_limit: summary.is_starved()
+                || summary.queued_share > NOTABLE_QUEUED_SHARE
                 || (plan.mode == Mode::Browser && summary.fell_behind()),
             yardstick_us: 1e6 * self.yardstick.as_secs_f64(),
             bare_connection_us: self.bare_connection.map(|cpu| 1e6 * cpu.as_secs_f64()),
@@ -356,6 +407,10 @@ impl Bench<'_> {
             oldest_pending_secs: load.oldest_pending_secs,
             peak_memory_bytes: leader.peak_memory_bytes.max(helper.peak_memory_bytes),
             disk_bytes_per_report: (leader.written_bytes + helper.written_bytes) as f64 / reports,
+            network_bytes_per_report: used.network_bytes as f64 / reports,
+            wake_ups_per_report: (leader.wake_ups + helper.wake_ups) as f64 / reports,
+            entries_per_report: used.appended.map(|appended| appended.entries / reports),
+            syncs_per_report: used.appended.map(|appended| appended.syncs / reports),
             seal_to_result_secs: seal.as_secs_f64(),
         })
     }

@@ -53,9 +53,10 @@ pub(crate) struct Traffic {
     /// [default: 30ms..300ms for browsers, or else 0]
     #[arg(long, value_name = "TIMES")]
     round_trip: Option<RoundTrip>,
-    /// Connections over all nodes; browsers ignore it [default: 2048, or 96 for http2 and bulk]
+    /// Connections over all nodes; browsers ignore it [default: 2048, or 8192 for a pooled bench, or 96 for http2
+    /// and bulk]
     #[arg(long, value_name = "N")]
-    connections: Option<usize>,
+    pub connections: Option<usize>,
     /// Reports a request, with --mode bulk
     #[arg(long, value_name = "N", default_value_t = 256)]
     bulk_size: usize,

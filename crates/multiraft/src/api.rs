@@ -258,3 +258,19 @@ pub enum Need {
     /// For an entry that adds to a backlog.
     AboveReserve,
 }
+
+/// What a node has appended to its logs since it started. Entries and syncs cost the same whatever they hold.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Appended {
+    /// The entries, of all groups.
+    pub entries: u64,
+    /// The write batches that held them. Each takes one sync.
+    pub syncs: u64,
+}
+
+impl Appended {
+    pub(crate) fn add_batch(&mut self, entries: usize) {
+        self.entries += entries as u64;
+        self.syncs += 1;
+    }
+}

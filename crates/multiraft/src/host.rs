@@ -13,7 +13,8 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use crate::api::{
-    Config, Directory, Entry, Error, GroupId, KeyPin, MAX_ENTRY_BYTES, Machines, Need, NodeId, ReplicaStatus,
+    Appended, Config, Directory, Entry, Error, GroupId, KeyPin, MAX_ENTRY_BYTES, Machines, Need, NodeId,
+    ReplicaStatus,
 };
 use crate::disk::{Disk, files};
 use crate::message::{self, Refusal, Request};
@@ -133,6 +134,11 @@ impl Host {
     /// The groups that this node leads with a quorum, having applied its term's first entry.
     pub fn leading(&self) -> watch::Receiver<BTreeSet<GroupId>> {
         self.context().replicas.watch_leading()
+    }
+
+    /// What this node has appended to its logs since it started.
+    pub fn appended(&self) -> Appended {
+        *self.context().disk.appended.lock()
     }
 
     /// The status of each replica on this node's disk, running or not.

@@ -52,8 +52,8 @@ mod router;
 mod supervisor;
 
 pub use api::{
-    Checkpointer, Config, Directory, Entry, Error, GroupId, KeyPin, MAX_ENTRY_BYTES, Machine, Machines,
-    NO_ROOM, Need, NodeId, Pins, ReplicaStatus, Timing, node_name,
+    Appended, Checkpointer, Config, Directory, Entry, Error, GroupId, KeyPin, MAX_ENTRY_BYTES, Machine,
+    Machines, NO_ROOM, Need, NodeId, Pins, ReplicaStatus, Timing, node_name,
 };
 pub use host::Host;
 pub use inspect::decrypt_file;

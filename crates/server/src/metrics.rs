@@ -68,8 +68,14 @@ async fn render(node: &Node, host: &Host) -> String {
         let count = raised.iter().filter(|alarm| alarm.kind == kind).count();
         alarms.with_label_values(&[kind.name()]).set(count as i64);
     }
-    let dropped = IntCounter::new("log_lines_dropped_total", "Log lines that could not be written");
-    current.add(dropped).inc_by(crate::logging::dropped_lines());
+    let appended = host.appended();
+    for (name, help, value) in [
+        ("log_lines_dropped_total", "Log lines that could not be written", crate::logging::dropped_lines()),
+        ("entries_appended_total", "Entries that this node's replicas have written", appended.entries),
+        ("append_syncs_total", "The syncs that those entries took", appended.syncs),
+    ] {
+        current.add(IntCounter::new(name, help)).inc_by(value);
+    }
     let version = current.gauges("build_info", "The version that this node runs", &["version"]);
     version.with_label_values(&[env!("CARGO_PKG_VERSION")]).set(1);
     let families = [node.metrics.series.0.gather(), current.0.gather()].concat();

@@ -2,12 +2,20 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use client::http::Http;
-use lab::fleet::Progress;
+use lab::{
+    fleet::Progress,
+    local::{Local, LocalNode},
+};
 
-/// The queue that the throttle aims for, in seconds of work: enough that no node waits for work.
-const TARGET_QUEUE_SECS: f64 = 1.0;
+use super::metrics::Page;
+
+/// How many nodes one sample reads. A larger cluster's nodes take turns, so that watching them costs no more.
+const NODES_A_SAMPLE: usize = 3;
+/// The queue that the throttle aims for, in seconds of work. The reports of running jobs count towards it, so with
+/// less a node would wait for work.
+const TARGET_QUEUE_SECS: f64 = 2.0;
 /// The time over which a queue of the wrong length is put right.
 const CORRECTION_SECS: f64 = 2.0;
 /// A report that waits for its reply counts this many times, so that the queue forms after the reply.
@@ -24,28 +32,35 @@ pub(super) struct Backlog {
     pub oldest_secs: f64,
 }
 
-impl Backlog {
-    /// Adds up the gauges of the Leader's nodes.
-    pub(super) async fn read(http: &Http, metrics_urls: &[String]) -> anyhow::Result<Self> {
-        let mut backlog = Self::default();
-        for url in metrics_urls {
-            let request = http::Request::get(url).body(Default::default())?;
-            let response = http.send(request, Duration::from_secs(10)).await.with_context(|| url.clone())?;
-            let page = String::from_utf8_lossy(response.body());
-            backlog.reports += series(&page, "splitsum_pending_reports")?.iter().sum::<f64>();
-            let ages = series(&page, "splitsum_oldest_pending_seconds")?;
-            backlog.oldest_secs = ages.into_iter().fold(backlog.oldest_secs, f64::max);
-        }
-        Ok(backlog)
-    }
+/// Follows the backlog through the gauges of the Leader's nodes.
+pub(super) struct BacklogWatch<'a> {
+    http: &'a Http,
+    /// Each node with its last reading, the stalest first.
+    nodes: VecDeque<(&'a LocalNode, Backlog)>,
 }
 
-/// The values of one metric, whatever their labels. A metric that is missing must not read as no backlog.
-fn series(page: &str, name: &str) -> anyhow::Result<Vec<f64>> {
-    ensure!(page.contains(&format!("# TYPE {name} ")), "a Leader node has no metric {name}");
-    let samples =
-        page.lines().filter_map(|line| line.strip_prefix(name)).filter(|rest| rest.starts_with([' ', '{']));
-    samples.map(|rest| rest.rsplit(' ').next().unwrap_or(rest).parse().context(name.to_owned())).collect()
+impl<'a> BacklogWatch<'a> {
+    pub(super) fn new(http: &'a Http, local: &'a Local) -> Self {
+        Self { http, nodes: local.leader.nodes.iter().map(|node| (node, Backlog::default())).collect() }
+    }
+
+    /// Reads the next few nodes, and adds up the last readings of all.
+    pub(super) async fn read(&mut self) -> anyhow::Result<Backlog> {
+        for _ in 0..NODES_A_SAMPLE {
+            let (node, backlog) = &mut self.nodes[0];
+            let page = Page::read(self.http, node).await?;
+            let gauge =
+                |name| page.value(name).with_context(|| format!("{} has no metric {name}", node.name));
+            backlog.reports = gauge("splitsum_pending_reports")?;
+            backlog.oldest_secs = gauge("splitsum_oldest_pending_seconds")?;
+            self.nodes.rotate_left(1);
+        }
+        let add = |all: Backlog, (_, one): &(_, Backlog)| Backlog {
+            reports: all.reports + one.reports,
+            oldest_secs: all.oldest_secs.max(one.oldest_secs),
+        };
+        Ok(self.nodes.iter().fold(Backlog::default(), add))
+    }
 }
 
 /// A proportional controller for the fleet's rate. It offers what the clusters have lately finished, plus or
@@ -122,12 +137,5 @@ mod tests {
                 "{rate} for {capacity}, {network_ticks} ticks away"
             );
         }
-    }
-
-    #[test]
-    fn a_missing_metric_is_an_error_and_labels_are_ignored() {
-        let page = "# TYPE queue gauge\nqueue{lane=\"a b\"} 2\nqueue 3.5\nqueue_bytes 9\n";
-        assert_eq!(series(page, "queue").unwrap(), [2.0, 3.5]);
-        assert!(series(page, "other").is_err());
     }
 }

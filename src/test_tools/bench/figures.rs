@@ -14,6 +14,8 @@ pub(super) struct Figures {
     pub connections: usize,
     /// The share of uploads that waited for a free connection.
     pub queued_share: f64,
+    /// The Leader's, and the Helper's.
+    pub nodes: [usize; 2],
     pub cores: usize,
     pub fleet_shares_cores: bool,
     /// The reports that both operators finished, invalid ones included.
@@ -44,6 +46,14 @@ pub(super) struct Figures {
     pub oldest_pending_secs: f64,
     pub peak_memory_bytes: u64,
     pub disk_bytes_per_report: f64,
+    /// All that the machine's loopback interface carried, the fleet's traffic included.
+    pub network_bytes_per_report: f64,
+    /// How often a node's thread went to sleep.
+    pub wake_ups_per_report: f64,
+    /// The entries that all replicas wrote.
+    pub entries_per_report: Option<f64>,
+    /// The syncs that those took.
+    pub syncs_per_report: Option<f64>,
     /// From asking for the drained batch, which seals it, to holding the result.
     pub seal_to_result_secs: f64,
 }
@@ -52,7 +62,7 @@ impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut row = |name: &str, value: fmt::Arguments<'_>| writeln!(f, "{name:<16}{value}");
         let fleet = if self.fleet_shares_cores { "on the same cores" } else { "on other cores" };
-        let limit = if self.fleet_was_the_limit { ", and could not keep up" } else { "" };
+        let limit = if self.fleet_was_the_limit { ", and was itself the limit" } else { "" };
         let sustained = if self.sustained { "sustained" } else { "NOT SUSTAINED" };
         let leader = self.leader_cpu_us_per_report;
         let helper = self.helper_cpu_us_per_report;
@@ -60,7 +70,8 @@ impl fmt::Display for Figures {
         row("workload", format_args!("{}; {:?}", self.workload, self.mode))?;
         let waited = 100.0 * self.queued_share;
         row("connections", format_args!("{}; {waited:.0}% of uploads waited for one", self.connections))?;
-        row("nodes", format_args!("3 + 3 on {} cores, {:.0}% busy", self.cores, 100.0 * self.busy_share))?;
+        let ([leaders, helpers], busy) = (self.nodes, 100.0 * self.busy_share);
+        row("nodes", format_args!("{leaders} + {helpers} on {} cores, {busy:.0}% busy", self.cores))?;
         row("fleet", format_args!("{:.1} µs a report {fleet}{limit}", self.fleet_cpu_us_per_report))?;
         row("total", format_args!("exact, after {} reports in {:.1} s", self.reports, self.seconds))?;
         row("rate", format_args!("{:.0} reports/s, {sustained}", self.reports_per_sec))?;
@@ -93,6 +104,11 @@ impl fmt::Display for Figures {
             format_args!("{:.0} MB in the largest node", self.peak_memory_bytes as f64 / 1e6),
         )?;
         row("disk written", format_args!("{:.0} bytes a report, all copies", self.disk_bytes_per_report))?;
+        row("network", format_args!("{:.0} bytes a report", self.network_bytes_per_report))?;
+        row("wake-ups", format_args!("{:.3} a report", self.wake_ups_per_report))?;
+        if let Some((entries, syncs)) = self.entries_per_report.zip(self.syncs_per_report) {
+            row("log", format_args!("{entries:.4} entries and {syncs:.4} syncs a report, all copies"))?;
+        }
         row("seal to result", format_args!("{:.2} s", self.seal_to_result_secs))
     }
 }

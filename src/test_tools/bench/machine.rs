@@ -42,11 +42,18 @@ pub(super) fn processor() -> anyhow::Result<String> {
     Ok(format!("{} (family {}, model {})", field("model name"), field("cpu family"), field("model")))
 }
 
+/// The bytes that this machine has sent to itself.
+pub(super) fn loopback_bytes() -> anyhow::Result<u64> {
+    Ok(procfs::net::dev_status()?.get("lo").context("there is no loopback interface")?.sent_bytes)
+}
+
 /// Totals over some processes, since they started.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Usage {
     pub cpu_secs: f64,
     pub written_bytes: u64,
+    /// How often the threads that are still alive have gone to sleep.
+    pub wake_ups: u64,
     /// The most that any one of them has had resident.
     pub peak_memory_bytes: u64,
 }
@@ -62,6 +69,8 @@ impl Usage {
             let ticks = (stat.utime + stat.stime) as f64 + (stat.cutime + stat.cstime) as f64;
             usage.cpu_secs += ticks / procfs::ticks_per_second() as f64;
             usage.written_bytes += process.io()?.write_bytes;
+            let threads = process.tasks()?.flatten().flat_map(|thread| thread.status());
+            usage.wake_ups += threads.filter_map(|status| status.voluntary_ctxt_switches).sum::<u64>();
             let peak_kib = peak_kib.with_context(|| format!("process {pid} has died"))?;
             usage.peak_memory_bytes = usage.peak_memory_bytes.max(peak_kib * 1024);
         }
@@ -73,6 +82,7 @@ impl Usage {
         Self {
             cpu_secs: self.cpu_secs - earlier.cpu_secs,
             written_bytes: self.written_bytes - earlier.written_bytes,
+            wake_ups: self.wake_ups.saturating_sub(earlier.wake_ups),
             ..self
         }
     }

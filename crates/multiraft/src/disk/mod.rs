@@ -20,7 +20,7 @@ pub(crate) use fault::{Fault, FaultLatch, Stranded};
 pub(crate) use pool::Pool;
 pub(crate) use space::{Room, Space};
 
-use crate::api::{Config, GroupId, NodeId};
+use crate::api::{Appended, Config, GroupId, NodeId};
 
 /// The most logs that write and sync at once.
 const SYNC_THREADS: usize = 3;
@@ -49,6 +49,8 @@ pub(crate) struct Disk {
     pub background: Pool,
     /// Bytes of entries that all logs together hold in memory.
     pub cached_bytes: AtomicUsize,
+    /// What all logs together have written since the start.
+    pub appended: parking_lot::Mutex<Appended>,
     /// Whether an operation has failed, and no test write has succeeded since.
     failing: AtomicBool,
     pub space: Space,
@@ -75,6 +77,7 @@ impl Disk {
             reads: Pool::new("disk-read", READ_THREADS)?,
             background: Pool::new("disk-chore", BACKGROUND_THREADS)?,
             cached_bytes: AtomicUsize::new(0),
+            appended: Default::default(),
             failing: AtomicBool::new(false),
             space: Space::default(),
             timeout: config.timing.disk_timeout,

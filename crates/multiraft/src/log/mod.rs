@@ -245,6 +245,7 @@ impl Log {
                 Write::Append(entries, done) => {
                     let result = self.with_store(|store| store.append(&entries));
                     self.state.lock().queued_bytes -= entries.iter().map(weight).sum::<usize>();
+                    self.disk.appended.lock().add_batch(entries.len());
                     done.io_completed(result);
                 }
                 Write::Other(job) => job(&self),
