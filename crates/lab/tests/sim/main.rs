@@ -12,6 +12,7 @@ mod jobs;
 mod keys;
 mod late;
 mod losses;
+mod operators;
 mod requests;
 mod seeds;
 mod time;

@@ -17,7 +17,7 @@ use state::{
 };
 use tokio::{sync::oneshot, time::Instant};
 
-use super::{Env, Mark, marks};
+use super::{Env, Mark, marks, transcript::Recording};
 
 /// Which nodes run, and which of them reach each other.
 #[derive(Default)]
@@ -33,14 +33,14 @@ impl Links {
 }
 
 #[derive(Clone)]
-enum State {
+pub(super) enum State {
     Control(Box<Control>),
     Lane(Lane),
     Shard(Shard<Memory>),
 }
 
 impl State {
-    fn new(kind: GroupKind) -> Self {
+    pub(super) fn new(kind: GroupKind) -> Self {
         match kind {
             GroupKind::Control => Self::Control(Box::default()),
             GroupKind::Lane => Self::Lane(Lane::default()),
@@ -52,7 +52,7 @@ impl State {
         }
     }
 
-    fn machine(&mut self) -> &mut dyn Machine {
+    pub(super) fn machine(&mut self) -> &mut dyn Machine {
         match self {
             Self::Control(control) => &mut **control,
             Self::Lane(lane) => lane,
@@ -69,14 +69,22 @@ impl State {
         self.machine().query(query).expect("a replica answers every query").into()
     }
 
-    fn through_checkpoint(&self) -> Self {
+    pub(super) fn save(&self) -> Vec<u8> {
         match self {
-            Self::Control(control) => Self::Control(Box::new(state::load(&state::save(&**control)).unwrap())),
-            Self::Lane(lane) => Self::Lane(state::load(&state::save(lane)).unwrap()),
-            Self::Shard(shard) => Self::Shard(Shard {
-                accounts: state::load(&state::save(&shard.accounts)).unwrap(),
-                ..shard.clone()
-            }),
+            Self::Control(control) => state::save(&**control),
+            Self::Lane(lane) => state::save(lane),
+            Self::Shard(shard) => state::save(&shard.accounts),
+        }
+    }
+
+    fn through_checkpoint(&self) -> Self {
+        let saved = self.save();
+        match self {
+            Self::Control(_) => Self::Control(Box::new(state::load(&saved).unwrap())),
+            Self::Lane(_) => Self::Lane(state::load(&saved).unwrap()),
+            Self::Shard(shard) => {
+                Self::Shard(Shard { accounts: state::load(&saved).unwrap(), ..shard.clone() })
+            }
         }
     }
 }
@@ -128,6 +136,7 @@ pub struct Group {
     pub reads: BTreeMap<u64, u32>,
     /// Every replica's log has lost its commands.
     pub hides_entries: bool,
+    recording: Option<Recording>,
 }
 
 impl Group {
@@ -143,6 +152,7 @@ impl Group {
             steady_until: Instant::now() + env.millis(0..400),
             reads: BTreeMap::new(),
             hides_entries: false,
+            recording: Recording::start(id),
         };
         group.commit(env, None);
         group.install_snapshot(env, founder);
@@ -193,6 +203,7 @@ impl Group {
         let index = self.log.len() as u64;
         let reply = self.head.apply(index, &entry);
         if let Some(Entry { command, body }) = &entry {
+            self.recording.iter().for_each(|recording| recording.command(index, command));
             let tag = command[1];
             env.note(("commit", self.id, index, tag, body.len(), (tag != Finish::TAG).then_some(&reply[..])));
             marks::answered(command, &reply)
@@ -205,6 +216,7 @@ impl Group {
 
     /// A linearizable read, if the leader can confirm its lead.
     pub fn read(&mut self, links: &Links, query: &[u8]) -> Option<Bytes> {
+        self.recording.iter().for_each(|recording| recording.query(query));
         self.can_commit(links).then(|| self.head.query(query))
     }
 
@@ -214,6 +226,7 @@ impl Group {
     }
 
     pub fn read_stale(&mut self, env: &Env, links: &Links, node: NodeId, query: &[u8]) -> Option<Bytes> {
+        self.recording.iter().for_each(|recording| recording.query(query));
         if self.leader.is_some_and(|leader| leader != node) && self.believes_it_leads(node) {
             env.mark(Mark::StaleLeaderDrove);
         }

@@ -14,6 +14,7 @@ mod marks;
 mod refusals;
 mod seams;
 mod task;
+mod transcript;
 mod users;
 mod wire;
 
@@ -261,6 +262,7 @@ pub fn run(seed: u64, story: impl AsyncFnOnce(Arc<Env>)) -> Result<Trace, String
         Trace { digest: env.digest(), marks: env.marks() }
     });
     let trace = panic::catch_unwind(AssertUnwindSafe(|| tasks.block_on(&runtime, whole)));
+    transcript::write();
     match FAILURE.take().0 {
         Some(failure) => Err(failure),
         None => Ok(trace.ok().flatten().expect("only a panic ends a run early")),

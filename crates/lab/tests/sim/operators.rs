@@ -1,0 +1,40 @@
+//! The commands that only an operator sends. The transcript of a format takes them from here.
+
+use dap::{Draft, JobId, Secret};
+use state::{GroupId, NodeId, Request, control::*};
+
+use crate::harness::*;
+
+#[test]
+fn no_command_of_an_operator_disturbs_a_batch() {
+    let setup = Setup { nodes: [4, 3], ..Setup::new([TaskSpec::new(Draft::V09)]) };
+    scenario(setup, async |sim| {
+        let (task, leader, now) = (sim.task(0), &sim.leader, sim.leader.time());
+        let link = task.leader_settings(&sim.helper).helper.unwrap();
+        leader.order(&SetHelperLink { task: task.key, link }).await.unwrap();
+        leader.order(&ScheduleKeys { every_secs: None }).await.unwrap();
+        leader.order(&ImportKey { id: 77, secret: Secret::new([7; 32]), replace: false, now }).await.unwrap();
+        let policy = ChangePolicy { min_batch_size: Some(5), ..ChangePolicy::default() };
+        sim.helper.order(&policy).await.unwrap();
+
+        let [old, new] = [leader.metadata().admin_tokens[0], TokenHash([9; 32])];
+        let rotation = RotateToken { bearer: Bearer::Admin, token: new, now, overlap_secs: 60 };
+        assert!(leader.order(&AsAdmin { token: old, command: rotation.encode().into() }).await.is_some());
+        let node = leader.any_node().unwrap();
+        assert!(!node.read(GroupId::CONTROL, &IsInvited { token: new, now }).await.unwrap());
+
+        let (time, interval) = sim.past(&task);
+        let job = JobId([1; 16]);
+        leader.order(&CreateCollectionJob { task: task.key, job, interval }).await.unwrap();
+        leader.order(&RenewJob { task: task.key, job }).await;
+        assert!(leader.order(&Remove(NodeId(1))).await.is_err(), "it still holds groups");
+        for undo in [false, true] {
+            leader.order(&Drain { nodes: [NodeId(4)].into(), undo }).await.unwrap();
+        }
+        leader.order(&DeleteCollectionJob { task: task.key, job }).await;
+
+        sim.store(&task, time, 10).await;
+        assert_eq!(sim.collect(&task, interval).await.unwrap().count, 10);
+        sim.finish().await;
+    });
+}
