@@ -23,8 +23,16 @@ use crate::{SPLITSUM, eventually, fails, succeeds};
 const HELLOS: [&[u8; 16]; 2] = [b"splitsum\x01\0\0\0\x01\0\0\0", b"splitsum\x01\0\0\0\x02\0\0\0"];
 
 #[tokio::test]
-async fn stored_clusters_carry_on_where_they_stopped() {
-    let stored = Stored::unpack();
+async fn stored_clusters_of_format_1_carry_on_where_they_stopped() {
+    carry_on(Stored::unpack("format-1")).await;
+}
+
+#[tokio::test]
+async fn stored_clusters_of_format_2_carry_on_where_they_stopped() {
+    carry_on(Stored::unpack("format-2")).await;
+}
+
+async fn carry_on(stored: Stored) {
     stored.start(&stored.nodes).await;
     for task in TASKS {
         // These were counted before, so only a replay index that was not read lets them count again.
@@ -42,7 +50,7 @@ async fn stored_clusters_carry_on_where_they_stopped() {
 
 #[tokio::test]
 async fn a_stored_history_is_judged_and_a_newer_one_is_refused() {
-    let stored = Stored::unpack();
+    let stored = Stored::unpack("format-1");
     let verdict = succeeds(stored.dir(), "drill judge drill.history").await;
     assert!(verdict.contains("P1"), "{verdict}");
     let path = stored.dir().join("drill.history");
@@ -55,14 +63,14 @@ async fn a_stored_history_is_judged_and_a_newer_one_is_refused() {
 #[tokio::test]
 async fn a_node_refuses_data_of_a_newer_format_and_leaves_it_alone() {
     for file in ["node", "groups/0/meta"] {
-        let stored = Stored::unpack();
+        let stored = Stored::unpack("format-1");
         let path = stored.dir().join("leader/l1/data").join(file);
         let mut bytes = fs::read(&path).unwrap();
         let (contents, checksum) = bytes.split_last_chunk_mut().unwrap();
-        contents[0] = 3;
+        contents[0] = 4;
         *checksum = crc_fast::crc32_iscsi(contents).to_le_bytes();
         fs::write(&path, &bytes).unwrap();
-        let parts = [file, "is in format 3", "reads format 2", "upgrade"];
+        let parts = [file, "is in format 4", "reads format 3", "upgrade"];
         fails(stored.dir(), "node --config leader/l1/node.toml", &parts).await;
         assert_eq!(fs::read(path).unwrap(), bytes);
     }
@@ -70,7 +78,7 @@ async fn a_node_refuses_data_of_a_newer_format_and_leaves_it_alone() {
 
 #[tokio::test]
 async fn a_node_takes_the_first_protocols_handshake_and_names_a_newer_one() {
-    let stored = Stored::unpack();
+    let stored = Stored::unpack("format-1");
     let [first, second] = [0, 1].map(|at| Config::load(&stored.nodes[at].config).unwrap());
     let in_place_of_second = TcpListener::bind(second.listen.cluster).await.unwrap();
     stored.nodes[0].start(SPLITSUM.as_ref()).await.unwrap();

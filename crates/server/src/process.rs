@@ -73,9 +73,8 @@ async fn serve(config: Config) -> Result<()> {
 async fn start_node(config: &Config) -> Result<(Arc<Node>, Host)> {
     let host =
         Host::start(config.cluster()?, Arc::new(Machines)).await.context("cannot open the data directory")?;
-    if std::env::var_os(HOLD_FORMAT).is_none_or(|value| value.is_empty() || value == "0") {
-        host.offer_format(state::Format::LATEST.into());
-    }
+    let is_held = std::env::var_os(HOLD_FORMAT).is_some_and(|value| !value.is_empty() && value != "0");
+    host.offer_format(if is_held { state::Format::PREVIOUS } else { state::Format::LATEST }.into());
     let env = Env {
         groups: Arc::new(RaftGroups(host.clone())),
         peer: Arc::new(HttpsPeer::default()),

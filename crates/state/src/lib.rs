@@ -16,6 +16,6 @@ pub mod refusals;
 pub mod shard;
 
 pub use closed::{BucketState, Closed};
-pub use format::{Format, load, save};
+pub use format::{Capability, Format, load, save};
 pub use id::{GroupId, GroupKind, NodeId, TaskKey};
-pub use message::{Command, Machine, Query, Request, Several, Switch};
+pub use message::{Command, Machine, Query, Request, Several, Step, Switch};

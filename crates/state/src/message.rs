@@ -54,6 +54,14 @@ pub trait Command: Request {}
 /// A request that changes nothing.
 pub trait Query: Request {}
 
+/// A command that takes a group to another format version. Its first byte is that version.
+pub trait Step: Command {
+    /// The bytes of the step to `format`.
+    fn encode_for(&self, format: Format) -> Vec<u8> {
+        append(self, vec![format.into(), Self::TAG])
+    }
+}
+
 macro_rules! requests {
     (since $format:ident; $($tag:literal: $kind:ident $name:ty => $reply:ty;)*) => {$(
         impl crate::Request for $name {
@@ -76,9 +84,11 @@ requests! {
     180: Command Switch => ();
 }
 
-/// Switches a lane or a shard to version 2. Any other command of that version does so too.
+/// Switches a lane or a shard to a later version. Any other command of that version does so too.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Switch;
+
+impl Step for Switch {}
 
 /// Encoded requests for a lane or a shard, none of which describes the entry's body. They are answered in order,
 /// just as if each had an entry of its own.
@@ -118,6 +128,14 @@ impl<'a> Message<'a> {
         handle: impl FnOnce(R) -> io::Result<R::Reply>,
     ) -> io::Result<Vec<u8>> {
         Ok(append(&handle(self.decode()?)?, Vec::new()))
+    }
+
+    /// Answers a [`Step`], whose handler is also told the version that it leads to.
+    pub(crate) fn answer_step<S: Step>(
+        &self,
+        handle: impl FnOnce(S, Format) -> S::Reply,
+    ) -> io::Result<Vec<u8>> {
+        Self { format: self.format.min(S::FORMAT), ..*self }.answer(|step| handle(step, self.format))
     }
 
     pub(crate) fn unknown<T>(&self) -> io::Result<T> {

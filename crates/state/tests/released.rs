@@ -1,6 +1,6 @@
 //! Until a group switches format, today's machines behave exactly as the released ones did.
 //!
-//! The transcript holds what groups of release 0.1.0 were told, what they answered, and what they saved. See
+//! Each transcript holds what groups of a release were told, what they answered, and what they saved. See
 //! `tests/fixtures/README.md`.
 
 use std::io::ErrorKind;
@@ -8,16 +8,17 @@ use std::io::ErrorKind;
 use bytes::Buf;
 use replay::Memory;
 use splitsum_state::{
-    Format, GroupId, GroupKind, Machine, Request, Switch,
+    Format, GroupId, GroupKind, Machine, Request, Step as _, Switch,
     aggregates::Close,
-    control::{Control, Raise},
-    format::Checkpoint,
+    control::{Control, KeyPin, Raise, ReadMetadata},
+    format::{Checkpoint, append},
     lane::Lane,
     load, save,
     shard::Shard,
 };
 
-const TRANSCRIPT: &[u8] = include_bytes!("../../../tests/fixtures/format-1.transcript");
+const FORMAT_1: &[u8] = include_bytes!("../../../tests/fixtures/format-1.transcript");
+const FORMAT_2: &[u8] = include_bytes!("../../../tests/fixtures/format-2.transcript");
 
 /// One thing that a released group did.
 enum Step {
@@ -27,8 +28,8 @@ enum Step {
 }
 
 /// Each group's kind, with its steps from the start of its log.
-fn groups() -> Vec<(GroupKind, Vec<Step>)> {
-    let (mut rest, mut groups) = (TRANSCRIPT, Vec::new());
+fn groups(mut rest: &'static [u8]) -> Vec<(GroupKind, Vec<Step>)> {
+    let mut groups = Vec::new();
     while !rest.is_empty() {
         let (kind, number) = (rest.get_u8(), rest.get_u32_le().into());
         let lengths = [rest.get_u32_le(), rest.get_u32_le()];
@@ -48,21 +49,50 @@ fn groups() -> Vec<(GroupKind, Vec<Step>)> {
 }
 
 /// Goes on from each of the release's checkpoints, so both reading and writing them are checked.
-fn replay<M: Machine, S: Checkpoint>(mut machine: M, saved_part: fn(&mut M) -> &mut S, steps: &[Step]) {
+///
+/// Version 1's layouts are only read. What is in them is compared as `comparable` encodes it.
+fn replay<M: Machine, S: Checkpoint>(
+    mut machine: M,
+    saved_part: fn(&mut M) -> &mut S,
+    comparable: fn(&S) -> Vec<u8>,
+    steps: &[Step],
+) {
     for (at, step) in steps.iter().enumerate() {
         match *step {
             Step::Applied { index, command, reply } => {
                 assert_eq!(machine.apply(index, command).unwrap(), reply, "step {at}, tag {}", command[1]);
             }
+            Step::Answered { query, reply } if ReadMetadata::is(query) && reply.get(1) != Some(&0) => {
+                let reply = append(&ReadMetadata::decode_reply(reply).unwrap(), Vec::new());
+                assert_eq!(machine.query(query).unwrap(), reply, "the metadata at step {at}");
+            }
             Step::Answered { query, reply } => {
                 assert_eq!(machine.query(query).unwrap(), reply, "step {at}, tag {}", query[1]);
             }
             Step::Saved(checkpoint) => {
-                assert_eq!(save(saved_part(&mut machine)), checkpoint, "the checkpoint at step {at}");
-                *saved_part(&mut machine) = load(checkpoint).unwrap();
+                let (ours, theirs) = (saved_part(&mut machine), load(checkpoint).unwrap());
+                if checkpoint[0] == u8::from(Format::V1) {
+                    assert_eq!(comparable(ours), comparable(&theirs), "the state at step {at}");
+                } else {
+                    assert_eq!(save(ours), checkpoint, "the checkpoint at step {at}");
+                }
+                *ours = theirs;
             }
         }
     }
+}
+
+/// Control after the raise to version 2. Until then, replicas may differ in their collection jobs' order of use.
+fn raised(control: &Control) -> Vec<u8> {
+    let mut control = control.clone();
+    let reply = control.query(&ReadMetadata { known: 0 }.encode()).unwrap();
+    if let Some(metadata) = ReadMetadata::decode_reply(&reply).unwrap() {
+        let before = append(&metadata, Vec::new());
+        let marked = metadata.members.keys().map(|&node| (node, KeyPin([0; 32]))).collect();
+        control.apply(u64::MAX, &Raise { marked }.encode()).unwrap();
+        return [before, save(&control)].concat();
+    }
+    save(&control)
 }
 
 fn empty_shard() -> Shard<Memory> {
@@ -70,25 +100,30 @@ fn empty_shard() -> Shard<Memory> {
 }
 
 #[test]
-fn every_reply_and_checkpoint_is_the_releases_byte_for_byte() {
-    let groups = groups();
-    assert_eq!(groups.len(), 32);
-    for (kind, steps) in groups {
-        match kind {
-            GroupKind::Control => replay(Control::default(), |control| control, &steps),
-            GroupKind::Lane => replay(Lane::default(), |lane| lane, &steps),
-            GroupKind::Shard => replay(empty_shard(), |shard| &mut shard.accounts, &steps),
+fn every_reply_and_checkpoint_is_the_releases() {
+    for (transcript, count) in [(FORMAT_1, 32), (FORMAT_2, 60)] {
+        let groups = groups(transcript);
+        assert_eq!(groups.len(), count);
+        for (kind, steps) in groups {
+            match kind {
+                GroupKind::Control => replay(Control::default(), |control| control, raised, &steps),
+                GroupKind::Lane => replay(Lane::default(), |lane| lane, save, &steps),
+                GroupKind::Shard => replay(empty_shard(), |shard| &mut shard.accounts, save, &steps),
+            }
         }
     }
 }
 
 #[test]
-fn a_group_saves_the_new_layout_from_its_first_new_command() {
+fn a_group_saves_the_last_releases_layout_until_its_first_new_command() {
     let mut lane = Lane::default();
-    assert_eq!(save(&lane)[0], 1);
-    lane.apply(1, &Switch.encode()).unwrap();
-    assert_eq!(save(&lane)[0], 2);
-    assert_eq!(load::<Lane>(&save(&lane)).unwrap().format(), Format::V2);
+    for format in Format::ALL {
+        if format > Format::V1 {
+            lane.apply(1, &Switch.encode_for(format)).unwrap();
+        }
+        assert_eq!(save(&lane)[0], u8::from(format.max(Format::PREVIOUS)));
+        assert_eq!(load::<Lane>(&save(&lane)).unwrap().format(), format);
+    }
 }
 
 #[test]
@@ -98,7 +133,7 @@ fn trailing_bytes_and_unknown_formats_are_refused_as_unsupported() {
     empty_shard().apply(1, &close).unwrap();
     for (command, cause) in [
         ([&close[..], &[0]].concat(), "follow the last known field"),
-        ([&[3], &close[1..]].concat(), "state format 3"),
+        ([&[4], &close[1..]].concat(), "state format 4"),
         ([&[2], &close[1..]].concat(), "request 1 of format 2 is unknown"),
         (Raise { marked: Default::default() }.encode(), "is unknown"),
     ] {

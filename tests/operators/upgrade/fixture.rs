@@ -33,8 +33,8 @@ pub const PENDING: u64 = AGGREGATED + 3600;
 const DRILL: &str = "duration = '3s'\n[clusters]\nshards = 1\n[[fleet]]\nrate = 20\ninvalid = 0.1\nconnections = 3\n\
     [[fault]]\nat = '1s'\nkind = 'crash'\nnodes = ['helper-2']\nfor = '1s'\n";
 
-fn archive(format: Format) -> String {
-    format!("{}/tests/fixtures/format-{format}.tar.gz", env!("CARGO_MANIFEST_DIR"))
+fn archive(name: &str) -> String {
+    format!("{}/tests/fixtures/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"))
 }
 
 pub struct Stored {
@@ -70,9 +70,9 @@ impl Stored {
     }
 
     /// The archive has no marks, so the nodes start as they would after a reboot.
-    pub fn unpack() -> Self {
+    pub fn unpack(name: &str) -> Self {
         let stored = Self::empty();
-        stored.tar(&["-xzf", &archive(Format::V1)]);
+        stored.tar(&["-xzf", &archive(name)]);
         stored
     }
 
@@ -224,6 +224,6 @@ async fn write_the_fixture() {
     stored.tar(&[&left_out[..], &["--owner=0", "--group=0", "-czf", made.to_str().unwrap(), "."]].concat());
     assert!(fs::metadata(&made).unwrap().len() <= MAX_ARCHIVE_BYTES);
     if std::env::var_os("SPLITSUM_WRITE_FIXTURE").is_some() {
-        fs::copy(made, archive(Format::LATEST)).unwrap();
+        fs::copy(made, archive(&format!("format-{}", Format::LATEST))).unwrap();
     }
 }

@@ -20,8 +20,8 @@ use state::{Format, GroupKind};
 
 use crate::{Clusters, PATIENCE, SPLITSUM, common, eventually};
 
-/// The commit of release 0.1.0.
-const RELEASE: &str = "03869b1";
+/// The commit of release 0.2.0.
+const RELEASE: &str = "926003d";
 const TASKS: [&str; 2] = ["page-load", "errors-09"];
 
 /// What a node runs.
@@ -70,10 +70,10 @@ async fn both_clusters_go_forward_back_and_forward_again_under_load_and_lose_not
             eventually("every task has open jobs", async || has_open_jobs(side).await).await;
         }
         for node in &side.nodes {
-            assert_eq!(status(side).await.format, Format::V1);
+            assert_eq!(status(side).await.format, Format::PREVIOUS);
             upgrade.restart(side, node, Build::Current).await;
         }
-        eventually("the version is raised", async || status(side).await.format == Format::V2).await;
+        eventually("the version is raised", async || status(side).await.format == Format::LATEST).await;
         if is_leader {
             assert!(has_open_jobs(side).await);
             other.nodes.iter().for_each(|node| node.resume().unwrap());
@@ -132,7 +132,7 @@ impl Upgrade {
         start.args(["node", "--config"]).arg(&node.config);
         let refusal = tokio::time::timeout(PATIENCE, common::output(start)).await.expect("it does not run");
         let said = String::from_utf8_lossy(&refusal.stderr);
-        assert!(said.contains("is in format 2, and this release reads format 1"), "{said}");
+        assert!(said.contains("is in format 3, and this release reads format 2"), "{said}");
         self.restart(side, node, Build::Current).await;
     }
 }

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use state::{
-    Format, GroupId, Switch,
+    Format, GroupId, Step, Switch,
     aggregates::{Close, ReadFormat, ReadRevisions},
     control::{Settled, Stage, TakeOrder},
 };
@@ -15,6 +15,7 @@ use tokio::time::sleep;
 
 use crate::{
     core::{Core, metadata::MetadataCache},
+    env::Entry,
     error::TransientError,
     failure_watch::FailureWatch,
     settings::STARTUP_POLL,
@@ -80,10 +81,10 @@ async fn step(core: &Core, cache: &MetadataCache, group: GroupId) -> Result<bool
 /// A new lane takes reports only after the first of these entries. That comes from metadata in which the lane
 /// already serves, so it holds every seal that control made without waiting for this lane.
 async fn close(core: &Core, cache: &MetadataCache, group: GroupId) -> Result<(), TransientError> {
-    if cache.metadata.format > Format::V1
-        && core.read_stale(group, &ReadFormat).await? < cache.metadata.format
-    {
-        core.propose(group, &Switch).await?;
+    let format = cache.metadata.format;
+    if format > Format::V1 && core.read_stale(group, &ReadFormat).await? < format {
+        let entry = Entry { command: Switch.encode_for(format).into(), ..Entry::default() };
+        core.propose_entry::<Switch>(group, entry).await?;
     }
     let known = core.read_stale(group, &ReadRevisions).await?;
     let tasks = cache.metadata.tasks.iter().map(|(&key, record)| (key, &record.closed));

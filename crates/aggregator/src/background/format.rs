@@ -1,10 +1,10 @@
-//! Raises the cluster's format version once every member can read the next one.
+//! Raises the cluster's format version, a step at a time, once every member can read the next one.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use state::{
-    Format, GroupId, NodeId, Request,
+    Format, GroupId, NodeId, Step,
     control::{KeyPin, Raise},
 };
 use tokio::time::sleep;
@@ -20,9 +20,9 @@ const ASKED_AT_ONCE: usize = 16;
 
 /// Runs on control's leader.
 pub(super) async fn raise_format(core: Arc<Core>) {
-    while core.format() < Format::LATEST {
-        match try_to_raise(&core).await {
-            Ok(true) => tracing::info!(format = %Format::LATEST, "raised the cluster's format version"),
+    while let Some(next) = core.format().next() {
+        match try_to_raise(&core, next).await {
+            Ok(true) => tracing::info!(format = %next, "raised the cluster's format version"),
             Ok(false) => {}
             Err(error) => tracing::warn!(%error, "cannot raise the cluster's format version yet"),
         }
@@ -32,23 +32,28 @@ pub(super) async fn raise_format(core: Arc<Core>) {
 
 /// One round of a two-phase commit, which returns whether the version was raised. A node that has marked its data
 /// directory cannot go back to an older release, so none does until all have agreed.
-async fn try_to_raise(core: &Core) -> Result<bool, TransientError> {
+async fn try_to_raise(core: &Core, to: Format) -> Result<bool, TransientError> {
     let members =
         Vec::from_iter(core.cache().ok_or(TransientError::Starting)?.metadata.members.keys().copied());
-    if ask_all(core, &members, false).await.is_none() {
+    if ask_all(core, &members, to, false).await.is_none() {
         return Ok(false);
     }
-    let Some(marked) = ask_all(core, &members, true).await else { return Ok(false) };
-    let entry = Entry { command: Raise { marked }.encode().into(), ..Entry::default() };
+    let Some(marked) = ask_all(core, &members, to, true).await else { return Ok(false) };
+    let entry = Entry { command: Raise { marked }.encode_for(to).into(), ..Entry::default() };
     let is_raised = core.propose_entry::<Raise>(GroupId::CONTROL, entry).await?;
     core.refresh().await?;
     Ok(is_raised)
 }
 
 /// Every member's key, if all of them agree.
-async fn ask_all(core: &Core, members: &[NodeId], mark: bool) -> Option<BTreeMap<NodeId, KeyPin>> {
+async fn ask_all(
+    core: &Core,
+    members: &[NodeId],
+    to: Format,
+    mark: bool,
+) -> Option<BTreeMap<NodeId, KeyPin>> {
     let ask = |member| async move {
-        let key = core.env.groups.agrees_to(member, Format::LATEST, mark, ANSWER_WITHIN).await;
+        let key = core.env.groups.agrees_to(member, to, mark, ANSWER_WITHIN).await;
         key.map(|key| (member, key)).ok_or(())
     };
     stream::iter(members.to_vec()).map(ask).buffered(ASKED_AT_ONCE).try_collect().await.ok()

@@ -56,7 +56,7 @@ impl Flush for PendingClaims {
             }
             for (&shard, places) in shards.iter().zip(by_shard).filter(|(_, places)| !places.is_empty()) {
                 let packed: Claims = places.iter().map(|&at| claims[at]).collect();
-                tickets.push((proposals.add(shard, packed.encode()), places));
+                tickets.push((proposals.add(shard, core.encode(&packed)?), places));
             }
             Ok(())
         });
@@ -76,6 +76,7 @@ impl Flush for PendingClaims {
 
 /// Claims report IDs in the shards, for all of a node's jobs together.
 pub(crate) struct ClaimBatcher {
+    core: Arc<Core>,
     batcher: Batcher<PendingClaims>,
     /// Claims for reports of this [`weight`] are flushed at once, since their jobs hold memory while they wait.
     heavy_weight: u64,
@@ -83,7 +84,7 @@ pub(crate) struct ClaimBatcher {
 
 impl ClaimBatcher {
     pub(crate) fn new(core: &Arc<Core>, job_memory: &Budget) -> Self {
-        Self { batcher: Batcher::new(core, ()), heavy_weight: job_memory.size() / 4 }
+        Self { core: core.clone(), batcher: Batcher::new(core, ()), heavy_weight: job_memory.size() / 4 }
     }
 
     /// The outcome of each claim. Asking again with the same owners gives the same winners.
@@ -112,7 +113,7 @@ impl ClaimBatcher {
         shard: GroupId,
         request: &R,
     ) -> Result<R::Reply, TransientError> {
-        let request = request.encode();
+        let request = self.core.encode(request)?;
         let (ticket, _) = self.batcher.add(|pending| pending.piggybacked.add(shard, request));
         ticket.reply::<R>().await
     }

@@ -25,7 +25,7 @@ use bytes::Bytes;
 use dap::Time;
 use futures::future::join_all;
 use state::{
-    Command, Format, GroupId, NodeId, Query, Request, TaskKey,
+    Capability, Command, Format, GroupId, NodeId, Query, Request, TaskKey,
     control::{ClusterMetadata, ReadMetadata, TaskSettings},
 };
 use tokio::{
@@ -258,6 +258,11 @@ impl Core {
     /// The cluster's format version, as far as this node has heard.
     pub fn format(&self) -> Format {
         self.cache.load().as_ref().map_or(Format::V1, |cache| cache.metadata.format)
+    }
+
+    /// Whether the cluster has reached a version with `capability`, as far as this node has heard.
+    pub fn can(&self, capability: Capability) -> bool {
+        self.format().has(capability)
     }
 
     /// The cached metadata and cluster time, once the node has both.

@@ -45,15 +45,18 @@ fn the_raise_waits_for_a_node_that_is_down_and_then_every_group_switches() {
         sim.store(&task, time, 10).await;
         let holder = leader.ids()[0];
         leader.crash(holder);
-        leader.host(holder, |host| host.holds_format = false);
+        leader.host(holder, |host| host.holds_format = None);
         sleep(secs(60)).await;
         assert_eq!((leader.metadata().format, marks(leader)), (Format::V1, vec![Format::V1; 3]));
 
         leader.start(holder);
         for cluster in [leader, &sim.helper] {
             cluster.raise_format().await;
-            assert_eq!(marks(cluster), [Format::V2; 3]);
-            until("every group has switched", async || !formats(cluster).contains(&Format::V1)).await;
+            assert_eq!(marks(cluster), [Format::LATEST; 3]);
+            until("every group has switched", async || {
+                formats(cluster).iter().all(|&it| it == Format::LATEST)
+            })
+            .await;
         }
         sim.store(&task, time, 5).await;
         assert_eq!(sim.collect(&task, batch).await.unwrap().count, 15);

@@ -16,9 +16,9 @@ use super::Cipher;
 
 /// The version in which files are written. A replica's `meta` file speaks for its segments.
 pub(crate) const FIRST_FORMAT: u8 = 1;
-/// The newest version that is read. Version 2 changes only what the machines store, so only the data directory's
-/// `node` file carries it, which keeps older builds from starting.
-const LATEST_FORMAT: u8 = 2;
+/// The newest version that is read. Later versions change only what the machines store, so only the data directory's
+/// `node` file carries them, which keeps older builds from starting.
+const LATEST_FORMAT: u8 = 3;
 
 /// CRC-32C.
 pub(crate) fn checksum(bytes: &[u8]) -> u32 {

@@ -83,7 +83,9 @@ impl Session<'_> {
         let command = control::Join { token: self.token, now: self.now()?, member };
         let id = match metadata.format {
             Format::V1 => self.node.propose(GroupId::CONTROL, &command).await??,
-            Format::V2 => self.node.propose(GroupId::CONTROL, &control::JoinWithKey(command, key)).await??,
+            Format::V2 | Format::V3 => {
+                self.node.propose(GroupId::CONTROL, &control::JoinWithKey(command, key)).await??
+            }
         };
         tracing::info!(name, id = id.0, "a node joined");
         let certificates = request.sign(&metadata.authority, id).map_err(ApiError::invalid)?;

@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use dap::{Role, Secret};
 use serde::Serialize;
 use state::{
-    Format, GroupId, NodeId, Request,
+    Format, GroupId, NodeId, Request, Step,
     control::{Found, Identity, KeyPin, Raise, ReadMetadata},
 };
 
@@ -99,7 +99,9 @@ async fn found_control(config: &Config, command: &Found) -> Result<()> {
         let control = multiraft::GroupId(GroupId::CONTROL.0);
         host.found(control).await?;
         let key = KeyPin(host.mark_format(Format::LATEST.into()).await?);
-        for command in [command.encode(), Raise { marked: [(NodeId(1), key)].into() }.encode()] {
+        let raise = Raise { marked: [(NodeId(1), key)].into() };
+        let raises = Format::ALL.into_iter().filter_map(Format::next).map(|to| raise.encode_for(to));
+        for command in [command.encode()].into_iter().chain(raises) {
             let entry = multiraft::Entry { head: command.into(), ..Default::default() };
             host.propose(control, entry, FOUNDING_TIMEOUT).await?;
         }

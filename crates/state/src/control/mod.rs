@@ -41,7 +41,7 @@ pub use self::{
     tokens::{AsAdmin, Bearer, RotateToken},
 };
 use crate::{
-    Format, Machine, NodeId, Request, TaskKey,
+    Format, Machine, NodeId, Request, Step, TaskKey,
     format::{StoredLayout, damaged, unsupported},
     message::{Message, requests},
 };
@@ -80,15 +80,17 @@ pub struct Found {
     pub hpke_key: Secret,
 }
 
-/// Raises the cluster to version 2. The reply is false if the members are no longer exactly these.
+/// Raises the cluster's format version by one. The reply is false if the members are no longer exactly these.
 ///
-/// This is the first entry that release 0.1.0 cannot read, so it is proposed only when every node that it names has
+/// This is the first entry that the earlier release cannot read, so it is proposed only when every node that it names has
 /// marked its data directory.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Raise {
     /// Each member, with the key that it holds.
     pub marked: BTreeMap<NodeId, KeyPin>,
 }
+
+impl Step for Raise {}
 
 /// What never changes about a cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -121,7 +123,7 @@ pub struct ReadMetadata {
 
 /// The part of control that every node caches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-// `format::metadata` chooses between this layout and the released one.
+// `format::metadata` chooses between this layout and the released ones.
 #[serde(remote = "Self")]
 pub struct ClusterMetadata {
     /// The index of the last entry that changed the metadata.
@@ -184,7 +186,7 @@ impl Machine for Control {
         }
         state.index = index;
         match message.tag {
-            Raise::TAG => message.answer(|command| state.raise(command)),
+            Raise::TAG => message.answer_step(|command, to| state.raise(command, to)),
             AsAdmin::TAG => {
                 let is_admin = state.metadata.admin_tokens.contains(&message.decode::<AsAdmin>()?.token);
                 message.try_answer(|AsAdmin { command, .. }| {
@@ -287,19 +289,20 @@ impl Control {
 }
 
 impl Founded {
-    fn raise(&mut self, Raise { marked }: Raise) -> bool {
-        if self.metadata.format == Format::V1 && marked.keys().eq(self.metadata.members.keys()) {
-            self.change_metadata().pins = marked;
-            self.enter_v2();
+    fn raise(&mut self, Raise { marked }: Raise, to: Format) -> bool {
+        if self.metadata.format.next() == Some(to) && marked.keys().eq(self.metadata.members.keys()) {
+            self.change_metadata().format = to;
+            // The one-time changes that each version brings.
+            match to {
+                Format::V1 | Format::V3 => {}
+                Format::V2 => {
+                    self.metadata.pins = marked;
+                    self.batches.enter_v2();
+                    self.reopen_all_keys();
+                }
+            }
         }
-        self.metadata.format >= Format::V2
-    }
-
-    /// Makes the one-time changes that version 2 brings.
-    fn enter_v2(&mut self) {
-        self.change_metadata().format = Format::V2;
-        self.batches.enter_v2();
-        self.reopen_all_keys();
+        self.metadata.format >= to
     }
 
     /// The metadata, for a change that nodes must hear of.

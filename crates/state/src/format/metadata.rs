@@ -1,103 +1,20 @@
-//! How control's metadata is encoded: always in the layout of the format that it names.
+//! How control's metadata is encoded: in a layout that its first bytes name.
 //!
-//! That is how a node hears of a raise, since it asks for the metadata in the same way before and after. Version 1's
-//! layout begins with the metadata's own version number, which is never zero. Later layouts begin with a zero.
+//! That is how a node hears of a raise, since it asks for the metadata in the same way before and after. The
+//! metadata's own version number is never zero. It comes first in format 1, and after one zero in format 2. Every
+//! later layout begins with two zeros and its format.
 
-use std::{collections::BTreeMap, fmt};
+use std::fmt;
 
-use dap::{Secret, Time};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{Error, SeqAccess, Visitor},
 };
 
-use super::Format;
-use crate::{
-    Closed, NodeId, TaskKey,
-    control::{
-        Authority, ClusterMetadata, Identity, Key, KeyState, Member, Placement, TaskRecord, TaskSettings,
-        TokenHash,
-    },
-};
+use super::{Format, v1::metadata::MetadataV1, v2::metadata::MetadataV2};
+use crate::control::ClusterMetadata;
 
-/// What follows the version number in version 1.
-#[derive(Serialize, Deserialize)]
-struct MetadataV1 {
-    identity: Identity,
-    admin_tokens: Vec<TokenHash>,
-    authority: Authority,
-    members: BTreeMap<NodeId, Member>,
-    last_node: NodeId,
-    placement: Placement,
-    tasks: BTreeMap<TaskKey, TaskRecordV1>,
-    keys: Vec<KeyV1>,
-    rotate_keys_every_secs: Option<u64>,
-    watermark: Option<Time>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct TaskRecordV1 {
-    settings: TaskSettings,
-    closed: Closed,
-    ends_at: Option<Time>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct KeyV1 {
-    id: u8,
-    secret: Secret,
-    state: KeyState,
-    since: Option<Time>,
-}
-
-impl From<ClusterMetadata> for MetadataV1 {
-    fn from(metadata: ClusterMetadata) -> Self {
-        let task = |(key, record): (_, TaskRecord)| {
-            (key, TaskRecordV1 { settings: record.settings, closed: record.closed, ends_at: record.ends_at })
-        };
-        let key = |key: Key| KeyV1 { id: key.id, secret: key.secret, state: key.state, since: key.since };
-        Self {
-            identity: metadata.identity,
-            admin_tokens: metadata.admin_tokens,
-            authority: metadata.authority,
-            members: metadata.members,
-            last_node: metadata.last_node,
-            placement: metadata.placement,
-            tasks: metadata.tasks.into_iter().map(task).collect(),
-            keys: metadata.keys.into_iter().map(key).collect(),
-            rotate_keys_every_secs: metadata.rotate_keys_every_secs,
-            watermark: metadata.watermark,
-        }
-    }
-}
-
-impl MetadataV1 {
-    fn into_metadata(self, version: u64) -> ClusterMetadata {
-        let task = |(key, TaskRecordV1 { settings, closed, ends_at })| {
-            (key, TaskRecord { settings, closed, ends_at })
-        };
-        let key =
-            |KeyV1 { id, secret, state, since }| Key { id, secret, state, since, usage: Default::default() };
-        ClusterMetadata {
-            version,
-            format: Format::V1,
-            identity: self.identity,
-            admin_tokens: self.admin_tokens,
-            authority: self.authority,
-            members: self.members,
-            pins: BTreeMap::new(),
-            last_node: self.last_node,
-            placement: self.placement,
-            tasks: self.tasks.into_iter().map(task).collect(),
-            keys: self.keys.into_iter().map(key).collect(),
-            policy: Default::default(),
-            rotate_keys_every_secs: self.rotate_keys_every_secs,
-            watermark: self.watermark,
-        }
-    }
-}
-
-/// What follows the zero: the metadata's fields as they are declared.
+/// The metadata's fields as they are declared.
 #[derive(Serialize)]
 struct LatestRef<'a>(#[serde(with = "ClusterMetadata")] &'a ClusterMetadata);
 
@@ -107,35 +24,41 @@ struct Latest(#[serde(with = "ClusterMetadata")] ClusterMetadata);
 impl Serialize for ClusterMetadata {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         match self.format {
-            Format::V1 => (self.version, MetadataV1::from(self.clone())).serialize(to),
-            Format::V2 => (0_u64, LatestRef(self)).serialize(to),
+            Format::V1 | Format::V2 => (0_u64, self.version, MetadataV2::from(self.clone())).serialize(to),
+            Format::V3 => (0_u64, 0_u64, self.format, LatestRef(self)).serialize(to),
         }
     }
 }
 
 impl<'de> Deserialize<'de> for ClusterMetadata {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_tuple(2, EitherLayout)
+        from.deserialize_tuple(4, AnyLayout)
     }
 }
 
-struct EitherLayout;
+struct AnyLayout;
 
-impl<'de> Visitor<'de> for EitherLayout {
+impl<'de> Visitor<'de> for AnyLayout {
     type Value = ClusterMetadata;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("a number, and then the metadata")
+        f.write_str("numbers that name a layout, and then the metadata")
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<ClusterMetadata, A::Error> {
-        let metadata = match parts.next_element::<u64>()? {
-            Some(0) => parts.next_element()?.map(|Latest(metadata)| metadata),
-            Some(version) => {
-                parts.next_element()?.map(|metadata: MetadataV1| metadata.into_metadata(version))
-            }
-            None => None,
-        };
-        metadata.ok_or_else(|| A::Error::custom("the metadata is cut short"))
+        if let version @ 1_u64.. = next(&mut parts)? {
+            return Ok(MetadataV2::from(next::<MetadataV1, _>(&mut parts)?).into_metadata(version));
+        }
+        if let version @ 1_u64.. = next(&mut parts)? {
+            return Ok(next::<MetadataV2, _>(&mut parts)?.into_metadata(version));
+        }
+        match next(&mut parts)? {
+            Format::V1 | Format::V2 => Err(A::Error::custom("the metadata has no version number")),
+            Format::V3 => next(&mut parts).map(|Latest(metadata)| metadata),
+        }
     }
+}
+
+fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(parts: &mut A) -> Result<T, A::Error> {
+    parts.next_element()?.ok_or_else(|| A::Error::custom("the metadata is cut short"))
 }

@@ -4,35 +4,63 @@
 //! then switches at the first command of the new version in its own log. Until that entry it gives old commands
 //! their old meaning and writes its checkpoints in the old layout, so that a node can still go back.
 //!
-//! The requests of a released version never change, nor do the types inside them. The machines' own types do,
-//! so the modules below keep a frozen copy of each released layout, with conversions both ways.
+//! The requests of a released version never change, nor do the types inside them. The machines' own types do, so
+//! each released version has a folder here with a frozen copy of its layouts. A build *serves* the latest version and
+//! the one before, which means that it writes them. It only *reads* older ones, and raises such a cluster a step at a
+//! time before it takes any work.
 
-mod aggregates_v1;
-mod control_v1;
-mod lane_v1;
+mod checkpoint;
 mod metadata;
 mod stored;
+mod v1;
+mod v2;
 
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+pub use self::checkpoint::{Checkpoint, load, save};
 pub(crate) use self::stored::StoredLayout;
 
 /// A format version. It is the first byte of every request and checkpoint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "u8", into = "u8")]
 pub enum Format {
-    /// What release 0.1.0 reads and writes. An empty group starts here.
+    /// That of release 0.1.0. An empty group starts here.
     #[default]
     V1 = 1,
-    /// What this build adds.
+    /// That of release 0.2.0.
     V2 = 2,
+    /// What this build adds.
+    V3 = 3,
+}
+
+/// Something that a cluster can do only from some version on. Code asks for one of these, never for a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Capability {
+    /// A task can have a start, before which it takes and releases nothing.
+    TaskStart,
 }
 
 impl Format {
     /// The newest version that this build reads.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
+    /// The last release's version, which is the oldest that this build serves.
+    pub const PREVIOUS: Self = Self::V2;
+    /// Every version, the oldest first.
+    pub const ALL: [Self; 3] = [Self::V1, Self::V2, Self::V3];
+
+    /// Whether a cluster or a group at this version has `capability`.
+    pub fn has(self, capability: Capability) -> bool {
+        self >= match capability {
+            Capability::TaskStart => Self::V3,
+        }
+    }
+
+    /// The version that this one is raised to, unless it is the latest.
+    pub fn next(self) -> Option<Self> {
+        Self::ALL.into_iter().find(|&later| later > self)
+    }
 
     /// Splits encoded data into its version and the rest.
     pub(crate) fn split(bytes: &[u8]) -> io::Result<(Self, &[u8])> {
@@ -51,7 +79,7 @@ impl TryFrom<u8> for Format {
     type Error = io::Error;
 
     fn try_from(number: u8) -> io::Result<Self> {
-        [Self::V1, Self::V2].into_iter().find(|&format| u8::from(format) == number).ok_or_else(|| {
+        Self::ALL.into_iter().find(|&format| u8::from(format) == number).ok_or_else(|| {
             unsupported(format!(
                 "this data has state format {number}, and this splitsum reads formats up to {}: run a newer version",
                 Self::LATEST
@@ -63,53 +91,6 @@ impl TryFrom<u8> for Format {
 impl fmt::Display for Format {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         u8::from(*self).fmt(f)
-    }
-}
-
-/// A state that is saved in the layout of the version that its group has reached.
-pub trait Checkpoint: Serialize + DeserializeOwned {
-    /// Its layout in version 1.
-    type V1: Serialize + DeserializeOwned;
-
-    /// The version that the group has switched to.
-    fn format(&self) -> Format;
-    /// The same state in version 1's layout. It is called only before the switch, so nothing is lost.
-    fn to_v1(&self) -> Self::V1;
-    /// The state that a checkpoint of version 1 holds.
-    fn from_v1(stored: Self::V1) -> Self;
-}
-
-/// A state, followed by something whose layout is the same in every version.
-impl<T: Checkpoint, Extra: Clone + Serialize + DeserializeOwned> Checkpoint for (T, Extra) {
-    type V1 = (T::V1, Extra);
-
-    fn format(&self) -> Format {
-        self.0.format()
-    }
-
-    fn to_v1(&self) -> Self::V1 {
-        (self.0.to_v1(), self.1.clone())
-    }
-
-    fn from_v1((stored, extra): Self::V1) -> Self {
-        (T::from_v1(stored), extra)
-    }
-}
-
-/// Encodes a checkpoint. It holds keys and sums in the clear, so storage encrypts it.
-pub fn save(state: &impl Checkpoint) -> Vec<u8> {
-    let header = vec![state.format().into()];
-    match state.format() {
-        Format::V1 => append(&state.to_v1(), header),
-        Format::V2 => append(state, header),
-    }
-}
-
-/// Decodes a checkpoint of any version.
-pub fn load<T: Checkpoint>(bytes: &[u8]) -> io::Result<T> {
-    match Format::split(bytes)? {
-        (Format::V1, rest) => decode(rest).map(T::from_v1),
-        (Format::V2, rest) => decode(rest),
     }
 }
 

@@ -206,7 +206,7 @@ impl Machine for Lane {
         let message = Message::parse(command)?;
         self.aggregates.note_format(message.format);
         match message.tag {
-            Switch::TAG => message.answer(|Switch| ()),
+            Switch::TAG => message.answer_step(|Switch, _| ()),
             Store::TAG => message.answer(|command| self.store(index, command)),
             CreateJob::TAG => message.try_answer(|command| self.create_job(command)),
             FinishJob::TAG => message.try_answer(|command| self.finish_job(command)),

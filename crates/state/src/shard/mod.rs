@@ -179,7 +179,7 @@ impl<S: Store> Machine for Shard<S> {
         let message = Message::parse(command)?;
         self.accounts.0.note_format(message.format);
         match message.tag {
-            Switch::TAG => message.answer(|Switch| ()),
+            Switch::TAG => message.answer_step(|Switch, _| ()),
             Claims::TAG => message.try_answer(|command| self.claim(command)),
             Commit::TAG => message.try_answer(|command| self.commit(command)),
             Several::TAG => message.try_answer(|several: Several| {

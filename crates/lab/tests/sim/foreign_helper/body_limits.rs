@@ -64,7 +64,7 @@ fn a_job_that_is_too_large_drains_although_its_driver_stopped_as_it_was_fixed() 
             limit_bodies(sim, 40_000, too_large);
             let fix = match format {
                 Format::V1 => sim.leader.hold_next::<v1::CreateJob>(Leg::Reply),
-                Format::V2 => sim.leader.hold_next::<CreateJob>(Leg::Reply),
+                Format::V2 | Format::V3 => sim.leader.hold_next::<CreateJob>(Leg::Reply),
             };
             sim.upload(NodeId(1), &sim.reports(&task, time, BACKLOG)).await;
             fix.caught().await;

@@ -55,8 +55,8 @@ pub struct Host {
     pub paused_until: Option<Instant>,
     pub clock_error_secs: i64,
     pub disk_is_full: bool,
-    /// It keeps the cluster at format version 1.
-    pub holds_format: bool,
+    /// The version at which it keeps the cluster, if any.
+    pub holds_format: Option<Format>,
     /// The version that its data directory is marked with.
     pub marked_format: Format,
     /// Where control wanted each group, when this node last heard.
@@ -99,7 +99,7 @@ impl Cluster {
         let first = self.boot();
         self.host(first, |host| {
             host.clock_error_secs = founder_error_secs;
-            host.holds_format = format < Format::LATEST;
+            host.holds_format = Some(format);
         });
         let control = Group::found(&self.env, GroupId::CONTROL, first);
         self.machines.lock().groups.insert(GroupId::CONTROL, control);
@@ -124,7 +124,7 @@ impl Cluster {
 
     /// Lets the format version rise, and waits until control has raised it. Other nodes and groups follow.
     pub async fn raise_format(&self) {
-        self.ids().into_iter().for_each(|id| self.host(id, |host| host.holds_format = false));
+        self.ids().into_iter().for_each(|id| self.host(id, |host| host.holds_format = None));
         until("the format version is raised", async || self.metadata().format == Format::LATEST).await;
     }
 
@@ -136,7 +136,7 @@ impl Cluster {
             let join = Join { token: token_hash(INVITATION), now: self.time(), member: self.member(id) };
             let joined = match format {
                 Format::V1 => self.order(&join).await,
-                Format::V2 => self.order(&JoinWithKey(join, KeyPin([id.0 as u8; 32]))).await,
+                Format::V2 | Format::V3 => self.order(&JoinWithKey(join, KeyPin([id.0 as u8; 32]))).await,
             };
             if joined.is_ok() || self.metadata().format == format {
                 return assert_eq!(joined, Ok(id));

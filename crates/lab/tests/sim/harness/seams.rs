@@ -345,7 +345,7 @@ impl Groups for Seams {
         let exchange = async move {
             let (cluster, env) = (&self.cluster, &self.cluster.env);
             (env.transit().await && cluster.machines.lock().links.joins(self.me, node)).then_some(())?;
-            cluster.host(node, |host| !host.holds_format).then_some(())?;
+            cluster.host(node, |host| host.holds_format.is_none_or(|held| format <= held)).then_some(())?;
             if mark {
                 cluster.host(node, |host| host.marked_format = format);
             }

@@ -25,7 +25,10 @@ const CHECKPOINT_EVERY: usize = 40;
 /// What makes a step new: the group's kind, the request's version and tag, and the shape of the reply.
 type Novelty = (u8, [u8; 2], Option<u8>, bool);
 
-static OUTPUT: LazyLock<Option<Mutex<(File, BTreeSet<Novelty>)>>> = LazyLock::new(|| {
+/// The transcript, and what its steps have shown.
+type Output = (File, BTreeSet<Novelty>);
+
+static OUTPUT: LazyLock<Option<Mutex<Output>>> = LazyLock::new(|| {
     let file = File::create(std::env::var_os("SPLITSUM_TRANSCRIPT")?).unwrap();
     Some(Mutex::new((file, BTreeSet::new())))
 });

@@ -17,11 +17,10 @@ fn cluster() -> Founded {
 }
 
 fn raise(state: &mut Founded) {
-    assert!(
-        state.raise(Raise {
-            marked: state.metadata.members.keys().map(|&id| (id, KeyPin([0; 32]))).collect()
-        })
-    );
+    assert!(state.raise(
+        Raise { marked: state.metadata.members.keys().map(|&id| (id, KeyPin([0; 32]))).collect() },
+        Format::V2
+    ));
 }
 
 /// A Helper of two nodes in format version 1, with one task whose hourly buckets expire after 10 days.

@@ -1,0 +1,132 @@
+//! Saving a machine's state in the layout that its group has reached, and loading any layout.
+
+use std::io;
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{
+    Format, append, decode,
+    v1::{aggregates::AggregatesV1, control::ControlV1, lane::LaneV1},
+    v2::{aggregates::AggregatesV2, control::ControlV2, lane::LaneV2},
+};
+use crate::{control::Control, lane::Lane, shard::Accounts};
+
+/// Encodes a checkpoint. It holds keys and sums in the clear, so storage encrypts it.
+pub fn save(state: &impl Checkpoint) -> Vec<u8> {
+    match state.format() {
+        // The state itself says which of the two its group has reached.
+        Format::V1 | Format::V2 => append(&state.to_v2(), vec![Format::V2.into()]),
+        Format::V3 => append(state, vec![Format::V3.into()]),
+    }
+}
+
+/// Decodes a checkpoint of any version.
+pub fn load<T: Checkpoint>(bytes: &[u8]) -> io::Result<T> {
+    match Format::split(bytes)? {
+        (Format::V1, rest) => decode(rest).map(T::v1_to_v2).map(T::from_v2),
+        (Format::V2, rest) => decode(rest).map(T::from_v2),
+        (Format::V3, rest) => decode(rest),
+    }
+}
+
+/// A state with a layout for each version. The latest is that of its own fields.
+pub trait Checkpoint: Serialize + DeserializeOwned {
+    /// Its layout in version 1.
+    type V1: DeserializeOwned;
+    /// Its layout in version 2.
+    type V2: Serialize + DeserializeOwned;
+
+    /// The version that the group has switched to.
+    fn format(&self) -> Format;
+    /// Converts a checkpoint of version 1 to the next layout.
+    fn v1_to_v2(stored: Self::V1) -> Self::V2;
+    /// The state that a checkpoint of version 2 holds.
+    fn from_v2(stored: Self::V2) -> Self;
+    /// The same state in version 2's layout. It is called only before the switch, so nothing is lost.
+    fn to_v2(&self) -> Self::V2;
+}
+
+impl Checkpoint for Control {
+    type V1 = Option<ControlV1>;
+    type V2 = Option<ControlV2>;
+
+    fn format(&self) -> Format {
+        self.0.as_ref().map_or(Format::V1, |state| state.metadata.format)
+    }
+
+    fn v1_to_v2(stored: Self::V1) -> Self::V2 {
+        stored.map(Into::into)
+    }
+
+    fn from_v2(stored: Self::V2) -> Self {
+        Self(stored.map(Into::into))
+    }
+
+    fn to_v2(&self) -> Self::V2 {
+        self.0.clone().map(Into::into)
+    }
+}
+
+impl Checkpoint for Lane {
+    type V1 = LaneV1;
+    type V2 = LaneV2;
+
+    fn format(&self) -> Format {
+        self.aggregates.format
+    }
+
+    fn v1_to_v2(stored: LaneV1) -> LaneV2 {
+        stored.into()
+    }
+
+    fn from_v2(stored: LaneV2) -> Self {
+        stored.into()
+    }
+
+    fn to_v2(&self) -> LaneV2 {
+        self.clone().into()
+    }
+}
+
+impl Checkpoint for Accounts {
+    type V1 = AggregatesV1;
+    type V2 = AggregatesV2;
+
+    fn format(&self) -> Format {
+        self.0.format
+    }
+
+    fn v1_to_v2(stored: AggregatesV1) -> AggregatesV2 {
+        stored.into()
+    }
+
+    fn from_v2(stored: AggregatesV2) -> Self {
+        Self(stored.into())
+    }
+
+    fn to_v2(&self) -> AggregatesV2 {
+        self.0.clone().into()
+    }
+}
+
+/// A state, followed by something whose layout is the same in every version.
+impl<T: Checkpoint, Extra: Clone + Serialize + DeserializeOwned> Checkpoint for (T, Extra) {
+    type V1 = (T::V1, Extra);
+    type V2 = (T::V2, Extra);
+
+    fn format(&self) -> Format {
+        self.0.format()
+    }
+
+    fn v1_to_v2((stored, extra): Self::V1) -> Self::V2 {
+        (T::v1_to_v2(stored), extra)
+    }
+
+    fn from_v2((stored, extra): Self::V2) -> Self {
+        (T::from_v2(stored), extra)
+    }
+
+    fn to_v2(&self) -> Self::V2 {
+        (self.0.to_v2(), self.1.clone())
+    }
+}

@@ -1,0 +1,53 @@
+//! Sums and counts, as version 2 stores them in lanes and shards.
+
+use std::collections::BTreeMap;
+
+use crypto::BatchAggregation;
+use dap::{Bucket, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Closed, Format, TaskKey,
+    aggregates::{Account, Aggregates, Counts, TaskAggregates},
+    refusals::Refusals,
+};
+
+#[derive(Serialize, Deserialize)]
+pub struct AggregatesV2 {
+    pub(crate) format: Format,
+    pub(crate) tasks: BTreeMap<TaskKey, TaskAggregatesV2>,
+    pub(crate) watermark: Option<Time>,
+    pub(crate) refusals: Refusals,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TaskAggregatesV2 {
+    closed: Closed,
+    accounts: BTreeMap<Bucket, (Counts, BatchAggregation)>,
+}
+
+impl From<Aggregates> for AggregatesV2 {
+    fn from(live: Aggregates) -> Self {
+        let account = |(bucket, one): (_, Account)| (bucket, (one.counts, one.aggregation));
+        let of_task = |(task, live): (_, TaskAggregates)| {
+            let accounts = live.accounts.into_iter().map(account).collect();
+            (task, TaskAggregatesV2 { closed: live.closed, accounts })
+        };
+        Self {
+            format: live.format,
+            tasks: live.tasks.into_iter().map(of_task).collect(),
+            watermark: live.watermark,
+            refusals: live.refusals,
+        }
+    }
+}
+
+impl From<AggregatesV2> for Aggregates {
+    fn from(AggregatesV2 { format, tasks, watermark, refusals }: AggregatesV2) -> Self {
+        let account = |(bucket, (counts, aggregation))| (bucket, Account { counts, aggregation });
+        let of_task = |(task, TaskAggregatesV2 { closed, accounts })| {
+            (task, TaskAggregates { closed, accounts: accounts.into_iter().map(account).collect() })
+        };
+        Self { format, tasks: tasks.into_iter().map(of_task).collect(), watermark, refusals }
+    }
+}
