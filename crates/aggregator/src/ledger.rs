@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use state::{
     BucketState, Request, TaskKey,
     aggregates::{Counts, ReadLedger},
+    lane::ReadAccepted,
     refusals::ReadRefusals,
 };
 
@@ -62,4 +63,12 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
         LedgerRow { start: task.dap().start_of(bucket), state, counts, refused }
     };
     Ok(buckets.into_iter().map(row).collect())
+}
+
+/// How many jobs of the task the Helper has answered, over all lanes.
+pub(crate) async fn jobs_answered(core: &Core, task: TaskKey) -> Result<u64, TransientError> {
+    let lanes = Vec::from_iter(core.refresh().await?.metadata.placement.lanes());
+    let query = ReadAccepted(task);
+    let counts = try_join_all(lanes.into_iter().map(|lane| core.read(lane, &query))).await?;
+    Ok(counts.into_iter().sum())
 }

@@ -35,6 +35,7 @@ mod ledger;
 mod limits;
 mod node;
 mod readiness;
+mod repair;
 mod settings;
 mod share;
 pub mod test_job;

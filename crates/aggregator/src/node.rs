@@ -13,7 +13,11 @@ use std::{
 
 use bytes::Bytes;
 use dap::Role;
-use state::{GroupId, GroupKind, NodeId, TaskKey, control::Declined, lane::ReadBacklog};
+use state::{
+    GroupId, GroupKind, NodeId, TaskKey,
+    control::{Declined, TaskSettings},
+    lane::ReadBacklog,
+};
 use tokio::{
     sync::Mutex,
     task::JoinSet,
@@ -30,6 +34,7 @@ use crate::{
     leader::Leader,
     ledger::{self, LedgerRow},
     readiness::{Readiness, VERDICT_LASTS},
+    repair,
     settings::Settings,
 };
 
@@ -119,6 +124,11 @@ impl Node {
     /// What has become of a task's reports, bucket by bucket, over the whole cluster.
     pub async fn ledger(&self, task: TaskKey) -> Result<Vec<LedgerRow>, TransientError> {
         ledger::read(self, task).await
+    }
+
+    /// Whether the task with the ID in `new` may be given these settings. Ask before proposing the repair.
+    pub async fn check_repair(&self, new: &TaskSettings) -> Result<Result<(), Declined>, TransientError> {
+        repair::check(self, new).await
     }
 
     /// Makes the HPKE key that follows the one with the ID `after`, unless that has been done.

@@ -18,48 +18,83 @@ pub const TIME_HEADER: &str = "splitsum-time";
 /// How far apart the operators' times may be. It is well within the five minutes by which a report may be early.
 const MAX_SKEW_SECS: u64 = 60;
 
-/// `name=digest` for each parameter that must be the same on both sides, or else no report counts or no result
-/// can be read. Digests keep the header short, and the verify key secret.
-fn digests(settings: &TaskSettings) -> Vec<String> {
-    let TaskSettings { task, verify_key, collector, .. } = settings;
-    let mut digests = vec![
-        digest("vdaf", &task.vdaf),
-        digest("verify_key", verify_key),
-        digest("collector_hpke_config", collector),
-    ];
-    if task.draft.rules().binds_configuration {
-        digests.extend([
-            digest("name", &task.name),
-            digest("leader_url", &task.leader_url),
-            digest("helper_url", &task.helper_url),
-            digest("time_precision", &task.time_precision_secs),
-            digest("min_batch_size", &task.min_batch_size),
-        ]);
+/// The parameter whose value the Leader needs, so that it can refuse the uploads that the Helper would drop.
+const MAX_REPORT_AGE: &str = "max_report_age";
+/// The one parameter that only the Leader can repair.
+pub const VERIFY_KEY: &str = "verify_key";
+
+/// What it costs if the operators hold different values of a parameter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Harm {
+    /// Nothing: under DAP-09, the name and the URLs are only labels.
+    None,
+    /// Some reports are dropped, or some batches are refused.
+    Partial,
+    /// No report counts, or no result can be read.
+    Total,
+}
+
+/// Each parameter's name, its value in the header, and what a difference costs. Most values are digests, which keep
+/// the header short and the verify key secret.
+fn parameters(settings: &TaskSettings) -> [(&'static str, String, Harm); 10] {
+    fn hashed(name: &'static str, value: &impl Serialize, harm: Harm) -> (&'static str, String, Harm) {
+        (name, digest(name, value), harm)
     }
-    digests
+    let TaskSettings { task, verify_key, collector, .. } = settings;
+    let unless_bound = |harm| if task.draft.rules().binds_configuration { Harm::Total } else { harm };
+    [
+        hashed("vdaf", &task.vdaf, Harm::Total),
+        hashed(VERIFY_KEY, verify_key, Harm::Total),
+        hashed("collector_hpke_config", collector, Harm::Total),
+        hashed("name", &task.name, unless_bound(Harm::None)),
+        hashed("leader_url", &task.leader_url, unless_bound(Harm::None)),
+        hashed("helper_url", &task.helper_url, unless_bound(Harm::None)),
+        hashed("time_precision", &task.time_precision_secs, unless_bound(Harm::Partial)),
+        hashed("min_batch_size", &task.min_batch_size, unless_bound(Harm::Partial)),
+        (MAX_REPORT_AGE, settings.max_report_age_secs.to_string(), Harm::Partial),
+        ("expire_after", settings.expire_after_secs.to_string(), Harm::Partial),
+    ]
 }
 
 /// Both operators must compute this alike, whichever release each runs. A new encoding needs a new `name`.
 fn digest(name: &str, value: &impl Serialize) -> String {
     let encoded = postcard::to_stdvec(&(name, value)).expect("a task is plain data");
-    format!("{name}={}", hex::encode(&blake3::derive_key("splitsum test job, format 1", &encoded)[..8]))
+    hex::encode(&blake3::derive_key("splitsum test job, format 1", &encoded)[..8])
 }
 
-/// The Helper's value for the [`TEST_HEADER`].
+/// The Helper's value for the [`TEST_HEADER`]: `name=value` for each parameter.
 pub fn describe(settings: &TaskSettings) -> HeaderValue {
-    digests(settings).join(", ").try_into().expect("names and hexadecimal digits fit a header")
+    let pairs = parameters(settings).map(|(name, value, _)| format!("{name}={value}"));
+    pairs.join(", ").try_into().expect("names and digits fit a header")
 }
 
-/// The names of the parameters that the Helper holds otherwise, or `None` if its reply does not say.
-pub fn differences(settings: &TaskSettings, reply: &HeaderMap) -> Option<Vec<String>> {
-    let theirs = reply.get(TEST_HEADER)?.to_str().ok()?;
-    let ours = digests(settings);
-    let differing = |theirs: &str| {
-        let (name, _) = theirs.split_once('=')?;
-        let ours = ours.iter().find(|ours| ours.split('=').next() == Some(name))?;
-        (ours != theirs).then(|| name.to_owned())
+/// How the Helper's description of a task compares with the Leader's settings.
+#[derive(Clone, Debug, Default)]
+pub struct Comparison {
+    /// The parameters that the Helper holds otherwise, with what each costs.
+    pub differing: Vec<(&'static str, Harm)>,
+    /// Those that it does not describe, because it runs an earlier release.
+    pub undescribed: Vec<&'static str>,
+    /// Its `max_report_age`, if it says.
+    pub max_report_age_secs: Option<u64>,
+}
+
+/// Compares the description in a Helper's reply, if it has one, with `settings`.
+pub fn compare(settings: &TaskSettings, reply: &HeaderMap) -> Option<Comparison> {
+    let header = reply.get(TEST_HEADER)?.to_str().ok()?;
+    let theirs = |wanted| {
+        header.split(',').filter_map(|pair| pair.trim().split_once('=')).find(|(name, _)| *name == wanted)
     };
-    Some(theirs.split(',').map(str::trim).filter_map(differing).collect())
+    let max_report_age_secs = theirs(MAX_REPORT_AGE).and_then(|(_, secs)| secs.parse().ok());
+    let mut comparison = Comparison { max_report_age_secs, ..Comparison::default() };
+    for (name, ours, harm) in parameters(settings) {
+        match theirs(name) {
+            None => comparison.undescribed.push(name),
+            Some((_, theirs)) if theirs != ours => comparison.differing.push((name, harm)),
+            Some(_) => {}
+        }
+    }
+    Some(comparison)
 }
 
 /// The Helper's time when it made this reply, if the reply says.

@@ -40,6 +40,8 @@ pub enum AlarmKind {
     LogIncomplete,
     /// A test has shown that the Helper holds the task with other parameters. Its reports wait.
     TaskPaused,
+    /// The Helper holds a working task with other parameters, which costs some reports or batches.
+    TaskDiffers,
     /// Clients spell an operator's URL otherwise than the task does. Their reports wait.
     ReportsHeld,
     /// The Helper's time is over a minute from this cluster's.
@@ -65,6 +67,7 @@ impl AlarmKind {
         Self::ReportsRetried,
         Self::LogIncomplete,
         Self::TaskPaused,
+        Self::TaskDiffers,
         Self::ReportsHeld,
         Self::HelperClock,
         Self::ClocksDisagree,

@@ -31,7 +31,7 @@ pub use self::{
     collection::jobs::{CollectionJobs, CollectionState},
     peer::{
         client::{Call, CallResult, HelperClient, PeerError, Purpose, addresses_of},
-        prober::{Agreement, Finding, Prober, usable_key},
+        prober::{Agreement, Difference, Finding, Prober, usable_key},
     },
     upload::{
         handler::{AdmittedReport, PendingWrite, UploadOutcome, Uploads},

@@ -13,7 +13,7 @@ use std::{
 use aggregator::Settings;
 use bytes::Bytes;
 use crypto::Forgery;
-use dap::{Bucket, Draft, Interval, Problem, ProblemType, ReportId, Time};
+use dap::{Bucket, Draft, Interval, Problem, ProblemType, Reason, ReportId, Time};
 use parking_lot::Mutex;
 use state::{
     Format, GroupId,
@@ -93,7 +93,12 @@ async fn tell(env: Arc<Env>, is_stormy: bool) {
             cluster.raise_format().await;
         });
     }
-    with_faults(&sim, traffic.run(&mut users, env.millis(5000..25_000))).await;
+    let time = env.millis(5000..25_000);
+    if env.chance(0.2) {
+        let liar = Liar::add(&sim, &setup.tasks[0]).await;
+        users.spawn_local(deceive(sim.clone(), liar, time));
+    }
+    with_faults(&sim, traffic.run(&mut users, time)).await;
     if is_stormy || env.chance(if setup.clock_error_secs[1] > 0 { 0.3 } else { 0.05 }) {
         let storm = is_stormy.then(|| spawn_local(storm(sim.clone())));
         age(&traffic, &mut users).await;
@@ -121,6 +126,27 @@ async fn with_faults(sim: &Arc<Sim>, work: impl Future<Output = ()>) {
     work.await;
     faults.abort();
     sim.heal();
+}
+
+/// A Helper that lies gets reports and asks for repairs, in any order and at the same time. In the end it rejects all.
+async fn deceive(sim: Arc<Sim>, liar: Arc<Liar>, time: Duration) {
+    let (env, end, mut steps) = (&sim.env, Instant::now() + time, JoinSet::new());
+    while Instant::now() < end {
+        let (sim, liar) = (sim.clone(), liar.clone());
+        match env.number(0..8) {
+            0..3 => _ = steps.spawn_local(async move { liar.upload(&sim).await }),
+            3..6 => _ = steps.spawn_local(async move { _ = liar.ask_for_repair(&sim).await }),
+            6 => liar.fall_silent(),
+            _ => {
+                let too_early = Lie::Reject(Reason::ReportTooEarly);
+                *liar.lie.lock() = env.one_of([too_early, too_early, Lie::Refuse(403), Lie::Refuse(503)]);
+            }
+        }
+        sleep(env.millis(0..env.one_of([30, 1000, 3000]))).await;
+    }
+    liar.fall_silent();
+    *liar.lie.lock() = Lie::Reject(Reason::VdafVerifyError);
+    steps.join_all().await;
 }
 
 /// Lets IDs be forgotten and buckets expire, with work outstanding.

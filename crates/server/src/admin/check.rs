@@ -98,11 +98,23 @@ async fn send_empty_job(Prober { client, task, .. }: Prober<'_>, url: &str) -> R
 
 fn check_parameters(agreement: Agreement) -> Result<String> {
     match agreement {
-        Agreement::Confirmed => Ok("it holds the task as we do".into()),
+        Agreement::Confirmed(comparison) => Ok(describe_agreement(&comparison)),
         Agreement::Decrypted => Ok("it decrypts a test report; the verify keys cannot be compared".into()),
         Agreement::Unknown(why) => Ok(format!("not compared: {why}")),
-        Agreement::Differs(what) => bail!("{what}"),
+        Agreement::Differs(difference) => bail!("{}", difference.what),
     }
+}
+
+fn describe_agreement(test_job::Comparison { differing, undescribed, .. }: &test_job::Comparison) -> String {
+    let mut text = String::from("it holds the task as we do");
+    if !differing.is_empty() {
+        let names = Vec::from_iter(differing.iter().map(|&(name, _)| name));
+        text += &format!(", apart from {}, which DAP-09 does not use", names.join(" and "));
+    }
+    if !undescribed.is_empty() {
+        text += &format!("; not compared, since it runs an earlier release: {}", undescribed.join(", "));
+    }
+    text
 }
 
 fn check_clock(helper_time: Option<Time>, now: Time) -> Result<String> {

@@ -23,23 +23,19 @@ impl Session<'_> {
 
     pub(super) async fn jobs(&self, api::ListJobs { task }: api::ListJobs) -> Outcome<Vec<api::JobInfo>> {
         let (task, _) = self.led_task(&task)?;
-        self.open_jobs(task, LISTED_A_LANE).await
-    }
-
-    /// Up to `limit` of the task's open jobs from each lane, oldest first.
-    pub(super) async fn open_jobs(&self, task: TaskKey, limit: usize) -> Outcome<Vec<api::JobInfo>> {
         let lanes: Vec<_> = self.cache.metadata.placement.lanes().collect();
         let mut jobs: Vec<_> =
-            try_join_all(lanes.into_iter().map(|lane| self.jobs_in(lane, task, limit))).await?.concat();
+            try_join_all(lanes.into_iter().map(|lane| self.jobs_in(lane, task))).await?.concat();
         jobs.sort_by_key(|job| job.since);
         Ok(jobs)
     }
 
-    async fn jobs_in(&self, lane: GroupId, task: TaskKey, limit: usize) -> Outcome<Vec<api::JobInfo>> {
+    async fn jobs_in(&self, lane: GroupId, task: TaskKey) -> Outcome<Vec<api::JobInfo>> {
         let query = lane::ReadWork { now: self.now()?, runs_per_task: 0, asked: Default::default() };
         let mut work = self.leader()?.lanes().work(Replica::Current, lane, query).await?;
         let jobs = work.remove(&task).unwrap_or_default().jobs;
-        let jobs = try_join_all(jobs.into_iter().take(limit).map(|job| self.job(lane, job.id))).await?;
+        let jobs =
+            try_join_all(jobs.into_iter().take(LISTED_A_LANE).map(|job| self.job(lane, job.id))).await?;
         Ok(jobs.into_iter().flatten().map(|(_, info)| info).collect())
     }
 

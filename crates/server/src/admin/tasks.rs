@@ -132,40 +132,18 @@ impl Session<'_> {
     pub(super) async fn repair_task(&self, api::RepairTask(call): api::RepairTask) -> Outcome<()> {
         self.require_fresh()?;
         let api::AddTask { mut settings, terms } = call;
-        let (key, record) = self.task(&settings.task.id.to_string())?;
+        let (_, record) = self.task(&settings.task.id.to_string())?;
         let old = &record.settings;
-        if old.has_same_parameters(&settings) {
+        if old.has_same_parameters(&settings) && old.has_same_ages(&settings) {
             return Ok(());
         }
         let others = self.cache.metadata.tasks.values().map(|record| &record.settings.task);
         self.check_task(&settings, terms, others.filter(|other| other.id != old.task.id))?;
         if self.cache.role() == Role::Leader {
-            self.require_no_job_in_doubt(key).await?;
             settings.helper = Some(link_after_repair(old, &settings).map_err(ApiError::invalid)?);
         }
-        // Jobs are looked at first, so one that finishes meanwhile shows here.
-        let ledger = self.node.ledger(key).await?;
-        if ledger.iter().any(|row| row.counts.aggregated + row.counts.expired > 0) {
-            let cause = format!("task {:?} has counted reports, so it can no longer change", old.task.name);
-            return Err(ApiError(StatusCode::CONFLICT, cause));
-        }
+        self.node.check_repair(&settings).await??;
         Ok(self.propose_as_admin(&control::RepairTask(settings)).await??)
-    }
-
-    /// Fails if the Helper may have taken one of the task's open jobs. A repair changes the bytes of every
-    /// open job, which is harmless only for one that the Helper has never taken.
-    async fn require_no_job_in_doubt(&self, task: TaskKey) -> Outcome<()> {
-        let jobs = self.open_jobs(task, usize::MAX).await?;
-        match jobs.iter().find(|job| job.in_doubt) {
-            Some(job) => Err(ApiError(
-                StatusCode::CONFLICT,
-                format!(
-                    "job {} is open, and the Helper may have counted it: try again once it has finished",
-                    job.id
-                ),
-            )),
-            None => Ok(()),
-        }
     }
 }
 

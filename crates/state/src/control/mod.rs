@@ -9,6 +9,7 @@ mod keys;
 mod members;
 mod placement;
 mod policy;
+mod repair;
 mod tasks;
 mod tokens;
 

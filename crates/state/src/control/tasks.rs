@@ -153,8 +153,14 @@ impl TaskSettings {
             && self.verify_key.expose() == other.verify_key.expose()
     }
 
+    /// Whether both would take, remember and keep a bucket's reports for equally long.
+    pub fn has_same_ages(&self, other: &Self) -> bool {
+        self.max_report_age_secs == other.max_report_age_secs
+            && self.expire_after_secs == other.expire_after_secs
+    }
+
     /// Whether buckets and sums that were made under one can be used under the other.
-    fn has_same_aggregates(&self, other: &Self) -> bool {
+    pub(super) fn has_same_aggregates(&self, other: &Self) -> bool {
         let is_same_sum = match (self.task.vdaf, other.task.vdaf) {
             (Vdaf::Count, Vdaf::Count) | (Vdaf::Sum { .. }, Vdaf::Sum { .. }) => true,
             (Vdaf::SumVec { length, .. }, Vdaf::SumVec { length: other, .. })
@@ -165,11 +171,10 @@ impl TaskSettings {
         is_same_sum && self.task.time_precision_secs == other.task.time_precision_secs
     }
 
-    fn check_repair(&self, new: &Self, role: Role) -> Result<(), &'static str> {
+    pub(super) fn check_repair(&self, new: &Self, role: Role) -> Result<(), &'static str> {
         new.check(role)?;
         new.task.check_id()?;
-        let ages = |settings: &Self| [settings.max_report_age_secs, settings.expire_after_secs];
-        if new.task.draft != self.task.draft || ages(new) != ages(self) {
+        if new.task.draft != self.task.draft || !self.has_same_ages(new) {
             Err("dap, max_report_age and expire_after cannot be repaired")
         } else if role == Role::Helper && new.verify_key.expose() != self.verify_key.expose() {
             // Prio3 is private only if the key was fixed before its chooser saw the reports.

@@ -4,10 +4,9 @@
 use std::{sync::Arc, time::Duration};
 
 use dap::JobId;
-use futures::future::try_join_all;
 use state::{
     GroupId, TaskKey,
-    lane::{FinishJob, Job, NoteInvalid, NoteRefusal, ReadAccepted, SplitJob},
+    lane::{FinishJob, Job, NoteInvalid, NoteRefusal, SplitJob},
 };
 
 use super::lane_client::{LaneClient, Replica};
@@ -20,6 +19,7 @@ use crate::{
         contact::Contacts,
         prober::Prober,
     },
+    ledger::jobs_answered,
     limits::{memory::Budget, throttle::Throttle, verify::VerifyLimiter},
 };
 
@@ -130,16 +130,8 @@ impl Attempt {
     /// Notes that the Helper called the job invalid. Returns whether it has accepted a job of the task, in any
     /// lane, since this one's first refusal.
     pub(super) async fn note_invalid(&self) -> Result<bool, TransientError> {
-        let accepted = self.jobs_answered().await?;
+        let accepted = jobs_answered(&self.core, self.task).await?;
         self.core.propose(self.lane, &NoteInvalid { id: self.id, accepted }).await
-    }
-
-    /// How many jobs of the task the Helper has answered, over all lanes.
-    pub(super) async fn jobs_answered(&self) -> Result<u64, TransientError> {
-        let lanes = Vec::from_iter(self.core.refresh().await?.metadata.placement.lanes());
-        let query = ReadAccepted(self.task);
-        let counts = try_join_all(lanes.into_iter().map(|lane| self.core.read(lane, &query))).await?;
-        Ok(counts.into_iter().sum())
     }
 }
 

@@ -23,6 +23,7 @@ use super::{
 use crate::{
     core::metadata::{KnownTask, MetadataCache},
     error::TransientError,
+    ledger::jobs_answered,
     limits::memory::Permit,
 };
 
@@ -120,7 +121,7 @@ impl JobDriver {
 
     /// Fails, and so keeps a job that the Leader cannot decrypt, if the task can still be repaired to suit `urls`.
     async fn hold_for_repair(&self, task: &KnownTask, urls: String, is_counted: bool) -> Result<(), Failure> {
-        let is_in_use = self.attempt.jobs_answered().await? > 0;
+        let is_in_use = jobs_answered(&self.attempt.core, task.key).await? > 0;
         // The job that was answered may have followed a repair, which this attempt began too early to know of.
         let is_repaired = is_in_use && self.attempt.core.is_repaired(task).await?;
         if is_in_use && !is_repaired {

@@ -24,4 +24,5 @@ mod prepare;
 pub(crate) mod relocate;
 
 mod retry;
+pub(crate) mod sample;
 mod scheduler;

@@ -28,8 +28,13 @@ pub(super) struct Preflight<'a> {
 impl<'a> Preflight<'a> {
     /// Tests the Helper, unless an earlier test stands. It fails if the task is paused, so that no job is made.
     pub(super) async fn test_helper(attempt: &'a Attempt, task: &'a Arc<KnownTask>) -> Result<Self, Failure> {
-        match attempt.context.contacts.of(task).finding(attempt.prober(task)?).await {
-            Ok(Finding { agreement: Agreement::Differs(what), .. }) => Err(Failure::Paused(what)),
+        let contact = attempt.context.contacts.of(task);
+        match contact.finding(attempt.prober(task)?).await {
+            Ok(Finding { agreement: Agreement::Differs(difference), .. })
+                if contact.pauses_for(&difference) =>
+            {
+                Err(Failure::Paused(difference.what))
+            }
             tested => Ok(Self { attempt, task, tested }),
         }
     }

@@ -18,11 +18,13 @@ use tokio::time::{Instant, sleep};
 use super::{
     body_limit::BodyLimit,
     client::{HelperClient, PeerError, link_of},
-    prober::{Agreement, Finding, Prober},
+    prober::{Agreement, Difference, Finding, Prober},
+    remedy::Remedy,
 };
 use crate::{
     core::{alarms::AlarmKind, metadata::KnownTask},
-    test_job,
+    ledger::jobs_answered,
+    test_job::{self, Harm},
 };
 
 /// The least time between two tests of a Helper that answers, and the time between tests while an alarm lasts.
@@ -52,6 +54,10 @@ struct Knowledge {
     tested: Option<(Result<Finding, PeerError>, Instant)>,
     /// Most reports of a job have been rejected since that test.
     is_doubted: bool,
+    /// The Helper has answered a real job. This is looked up only when a test shows a difference.
+    is_working: bool,
+    /// Which side to mend, once the waiting reports have shown it.
+    remedy: Remedy,
     is_clock_wrong: bool,
     /// A task is running that tests again until the alarms end.
     is_watched: bool,
@@ -75,7 +81,7 @@ impl Contacts {
         match contacts.get(&task.key) {
             Some(contact) if contact.holds_for(task) => return contact.clone(),
             Some(outdated) => {
-                for kind in [AlarmKind::TaskPaused, AlarmKind::HelperClock] {
+                for kind in [AlarmKind::TaskPaused, AlarmKind::TaskDiffers, AlarmKind::HelperClock] {
                     self.client.core.alarms.clear(kind, outdated.task_name());
                 }
             }
@@ -98,6 +104,7 @@ impl Contacts {
 impl Contact {
     fn holds_for(&self, task: &KnownTask) -> bool {
         self.task.settings.has_same_parameters(&task.settings)
+            && self.task.settings.has_same_ages(&task.settings)
             && link_of(&self.task).urls == link_of(task).urls
     }
 
@@ -116,8 +123,31 @@ impl Contact {
             return outcome;
         }
         let (called, _) = self.client.at_any_address(prober.task, |base| prober.examine(base)).await;
+        if let Ok(Finding { agreement: Agreement::Differs(difference), .. }) = &called.outcome {
+            self.look_into(difference).await;
+        }
         self.record(called.outcome.clone());
         called.outcome
+    }
+
+    /// Finds out whether a difference pauses the task, and which side must mend it. What cannot be read now is asked
+    /// for again after the next test.
+    async fn look_into(&self, difference: &Difference) {
+        let core = &self.client.core;
+        if difference.harm < Harm::Total && self.pauses_for(difference) {
+            let answered = jobs_answered(core, self.task.key).await;
+            self.knowledge.lock().is_working = answered.is_ok_and(|jobs| jobs > 0);
+        }
+        let known = self.knowledge.lock().remedy;
+        if self.pauses_for(difference) {
+            let remedy = known.review(core, &self.task, difference).await;
+            self.knowledge.lock().remedy = remedy;
+        }
+    }
+
+    /// Whether no job may be sent. A task that already works is stopped only by a difference that fails every report.
+    pub(crate) fn pauses_for(&self, difference: &Difference) -> bool {
+        difference.harm == Harm::Total || !self.knowledge.lock().is_working
     }
 
     /// The last test's outcome, if it will do for a caller that has waited since `asked`.
@@ -132,12 +162,27 @@ impl Contact {
     }
 
     fn record(self: &Arc<Self>, outcome: Result<Finding, PeerError>) {
-        match &outcome {
-            Ok(Finding { agreement: Agreement::Differs(what), .. }) => {
-                let detail = format!("{what}. Reports wait until `splitsum task repair` mends either side");
-                self.client.core.alarms.raise(AlarmKind::TaskPaused, self.task_name(), detail);
+        let alarm = match &outcome {
+            Ok(Finding { agreement: Agreement::Differs(difference), .. }) if self.pauses_for(difference) => {
+                let remedy = self.knowledge.lock().remedy;
+                Some((AlarmKind::TaskPaused, format!("{}. {remedy}", difference.what)))
             }
-            _ => self.client.core.alarms.clear(AlarmKind::TaskPaused, self.task_name()),
+            Ok(Finding { agreement: Agreement::Differs(difference), .. }) => {
+                let cost = "The task goes on, but the Helper may drop late reports or refuse batches";
+                Some((
+                    AlarmKind::TaskDiffers,
+                    format!("{}. {cost}: move its clients to a new task", difference.what),
+                ))
+            }
+            _ => None,
+        };
+        for kind in [AlarmKind::TaskPaused, AlarmKind::TaskDiffers] {
+            match &alarm {
+                Some((raised, detail)) if *raised == kind => {
+                    self.client.core.alarms.raise(kind, self.task_name(), detail)
+                }
+                _ => self.client.core.alarms.clear(kind, self.task_name()),
+            }
         }
         let helper_time = outcome.as_ref().ok().and_then(|finding| finding.helper_time);
         {

@@ -1,9 +1,10 @@
 //! The Leader's dealings with the other operator.
 //!
 //! [`client`] sends requests to a task's Helper. [`prober`] sends it test jobs, which risk no report, and
-//! [`contact`] and [`body_limit`] remember what those have shown.
+//! [`contact`] and [`body_limit`] remember what those have shown. [`remedy`] says who must mend a difference.
 
 pub(crate) mod body_limit;
 pub(crate) mod client;
 pub(crate) mod contact;
 pub(crate) mod prober;
+mod remedy;

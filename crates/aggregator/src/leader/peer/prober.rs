@@ -17,19 +17,45 @@ use dap::{
 use http::{Request, Response, header::CACHE_CONTROL};
 
 use super::client::{Call, CallResult, HelperClient, PeerError, Purpose, link_of};
-use crate::{core::metadata::KnownTask, test_job};
+use crate::{
+    core::metadata::KnownTask,
+    test_job::{self, Comparison, Harm},
+};
 
 /// Whether the Helper holds the task as the Leader does.
 #[derive(Clone, Debug)]
 pub enum Agreement {
-    /// It has described the task, and nothing differs.
-    Confirmed,
+    /// It has described the task, and nothing that it describes differs in a way that matters.
+    Confirmed(Comparison),
     /// It has decrypted the report, which under DAP-18 vouches for all but the verify key and the collector's key.
     Decrypted,
     /// Its answer shows nothing either way, for this reason.
     Unknown(&'static str),
-    /// Every report would be rejected, or no result could be read. This says what differs.
-    Differs(String),
+    /// Reports would be rejected, or results could not be had.
+    Differs(Difference),
+}
+
+/// How the Helper's copy of a task differs from the Leader's.
+#[derive(Clone, Debug)]
+pub struct Difference {
+    /// What differs, for a person to read.
+    pub what: String,
+    /// What the worst of it costs.
+    pub harm: Harm,
+    /// The Helper's description, which is empty if it gave none.
+    pub comparison: Comparison,
+}
+
+impl Agreement {
+    fn of(comparison: Comparison) -> Self {
+        let harmful = comparison.differing.iter().filter(|(_, harm)| *harm > Harm::None);
+        let Some(harm) = harmful.clone().map(|&(_, harm)| harm).max() else {
+            return Self::Confirmed(comparison);
+        };
+        let names = Vec::from_iter(harmful.map(|&(name, _)| name));
+        let what = format!("the Helper's {} differs from ours", names.join(" and "));
+        Self::Differs(Difference { what, harm, comparison })
+    }
 }
 
 /// What a test job has shown.
@@ -98,24 +124,21 @@ impl Prober<'_> {
         reply: &Response<Bytes>,
     ) -> Result<Agreement, PeerError> {
         let answer = self.answer(job, reply)?;
-        if let Some(names) = test_job::differences(&self.task.settings, reply.headers()) {
-            return Ok(if names.is_empty() {
-                Agreement::Confirmed
-            } else {
-                Agreement::Differs(format!("the Helper's {} differs from ours", names.join(" and ")))
-            });
+        if let Some(comparison) = test_job::compare(&self.task.settings, reply.headers()) {
+            return Ok(Agreement::of(comparison));
         }
         let is_bound = self.task.dap().draft.rules().binds_configuration;
-        Ok(match answer { Answer::Continue(_) | Answer::Finish => {
+        Ok(match answer {
+            Answer::Continue(_) | Answer::Finish => {
                 Agreement::Unknown("it has accepted a report whose proof is broken")
             }
             _ if !is_bound => Agreement::Unknown("DAP-09 binds no parameter to a report"),
             _ if !has_key => Agreement::Unknown(NO_KEY),
-            Answer::Reject(Reason::HpkeDecryptError) => Agreement::Differs(
-                "the Helper cannot decrypt a test report, so its name, leader_url, helper_url, time_precision, \
-                 min_batch_size or vdaf differs from ours, if only by a trailing slash"
-                    .into(),
-            ),
+            Answer::Reject(Reason::HpkeDecryptError) => Agreement::Differs(Difference {
+                what: UNREADABLE.into(),
+                harm: Harm::Total,
+                comparison: Comparison::default(),
+            }),
             Answer::Reject(Reason::VdafVerifyError) => Agreement::Decrypted,
             _ => Agreement::Unknown("it rejects the test report for another reason than its proof"),
         })
@@ -183,6 +206,10 @@ impl Prober<'_> {
         }
     }
 }
+
+/// What a DAP-18 Helper shows by failing to decrypt the test report.
+const UNREADABLE: &str = "the Helper cannot decrypt a test report, so its name, leader_url, helper_url, \
+                          time_precision, min_batch_size or vdaf differs from ours, if only by a trailing slash";
 
 /// Why a test shows nothing when the Helper's keys cannot be used.
 const NO_KEY: &str = "it offers no key that a test report can be encrypted to";

@@ -20,6 +20,9 @@ const SLASH: Mistake = |settings| _ = settings.task.helper_url.pop();
 const CHUNK_LENGTH: Mistake = |settings| settings.task.vdaf = Vdaf::Histogram { length: 48, chunk_length: 6 };
 const LENGTH: Mistake = |settings| settings.task.vdaf = Vdaf::Histogram { length: 49, chunk_length: 7 };
 const PRECISION: Mistake = |settings| settings.task.time_precision_secs = 3600;
+const MINIMUM: Mistake = |settings| settings.task.min_batch_size += 1;
+const AGE: Mistake = |settings| settings.max_report_age_secs = 3600;
+const EXPIRY: Mistake = |settings| settings.expire_after_secs += DAY_SECS;
 const VERIFY_KEY: Mistake =
     |settings| settings.verify_key = Secret::new(vec![7; settings.verify_key.expose().len()]);
 
@@ -267,5 +270,86 @@ fn a_repair_changes_nothing_that_stored_reports_or_privacy_rest_on() {
             change(&mut settings);
             assert!(cluster(sim, role).order(&RepairTask(settings)).await.is_err());
         }
+    });
+}
+
+#[test]
+fn no_lie_gets_a_report_verified_under_a_second_key() {
+    for (draft, lie) in [(Draft::V09, Lie::Reject(Reason::ReportTooEarly)), (Draft::V18, Lie::Refuse(403))] {
+        scenario(Setup::new([]), async |sim| {
+            let liar = Liar::add(sim, &TaskSpec::new(draft)).await;
+            *liar.lie.lock() = lie;
+            liar.upload(sim).await;
+            until("a job is sent", async || *liar.jobs.lock() > 0).await;
+            sleep(secs(1)).await;
+            let outcome = liar.ask_for_repair(sim).await;
+            liar.fall_silent();
+            let jobs = *liar.jobs.lock();
+            until("the report is sent again", async || *liar.jobs.lock() > jobs).await;
+            assert!(outcome.unwrap_err().0.contains("new task"));
+        });
+    }
+}
+
+#[test]
+fn a_repair_that_would_lose_the_waiting_reports_is_refused() {
+    scenario(Setup::new([]), async |sim| {
+        let task = add_task(sim, Draft::V18, &[Role::Helper], MINIMUM).await;
+        let (time, batch) = sim.past(&task);
+        sim.store(&task, time, 4).await;
+        until("the task is paused", async || sim.leader.has_alarm(AlarmKind::TaskPaused)).await;
+        assert!(details(sim, AlarmKind::TaskPaused).contains("repair the Helper's"));
+        let mut like_the_helper = right_settings(sim, &task, Role::Leader);
+        MINIMUM(&mut like_the_helper);
+        assert!(sim.leader.repair(like_the_helper).await.unwrap_err().0.contains("would be lost"));
+        repair(sim, &task, Role::Helper).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+    });
+}
+
+#[test]
+fn the_alarm_blames_the_leader_when_the_waiting_reports_do_not_fit_it() {
+    scenario(Setup::new([]), async |sim| {
+        let task = add_task(sim, Draft::V18, &[Role::Leader], MINIMUM).await;
+        sim.store(&task, sim.past(&task).0, 4).await;
+        until("the task is paused", async || sim.leader.has_alarm(AlarmKind::TaskPaused)).await;
+        assert!(details(sim, AlarmKind::TaskPaused).contains("repair the Leader's"));
+    });
+}
+
+#[test]
+fn differences_that_spare_most_reports_pause_a_new_task_too() {
+    let cases = [
+        (Draft::V18, AGE, "max_report_age"),
+        (Draft::V18, EXPIRY, "expire_after"),
+        (Draft::V09, PRECISION, "time_precision"),
+        (Draft::V09, MINIMUM, "min_batch_size"),
+    ];
+    for (draft, mistake, parameter) in cases {
+        scenario(Setup::new([]), async |sim| {
+            let task = add_task(sim, draft, &[Role::Helper], mistake).await;
+            sim.store(&task, sim.past(&task).0, 4).await;
+            sleep(secs(20)).await;
+            assert!(details(sim, AlarmKind::TaskPaused).contains(parameter));
+            assert_eq!(sim.counts(&sim.leader, &task).await.pending, 4);
+        });
+    }
+}
+
+#[test]
+fn a_working_task_gets_an_alarm_for_such_a_difference_and_goes_on() {
+    scenario(Setup::new([]), async |sim| {
+        sim.wire.is_foreign.store(true, Ordering::Relaxed);
+        let task = add_task(sim, Draft::V09, &[Role::Helper], AGE).await;
+        let (time, batch) = sim.past(&task);
+        sim.store(&task, time, 2).await;
+        sim.drain(&task).await;
+        // Both operators upgrade, so the Helper now describes the task.
+        sim.wire.is_foreign.store(false, Ordering::Relaxed);
+        sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
+        sim.store(&task, time, 2).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+        assert!(details(sim, AlarmKind::TaskDiffers).contains("max_report_age"));
+        assert!(!sim.leader.has_alarm(AlarmKind::TaskPaused));
     });
 }

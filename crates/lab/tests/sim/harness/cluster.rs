@@ -17,8 +17,8 @@ use server::DapEndpoint;
 use state::{
     Command, Format, GroupId, NodeId,
     control::{
-        Authority, ClusterMetadata, Found, Identity, Invite, Join, JoinWithKey, KeyPin, Member, Placement,
-        ReadMetadata,
+        Authority, ClusterMetadata, Declined, Found, Identity, Invite, Join, JoinWithKey, KeyPin, Member,
+        Placement, ReadMetadata, RepairTask, TaskSettings,
     },
 };
 use tokio::time::{Instant, sleep};
@@ -166,6 +166,12 @@ impl Cluster {
             self.any_node()?.propose(GroupId::CONTROL, command).await.ok()
         })
         .await
+    }
+
+    /// Does what `task repair` does.
+    pub async fn repair(&self, settings: TaskSettings) -> Result<(), Declined> {
+        until("a repair is judged", async || self.any_node()?.check_repair(&settings).await.ok()).await?;
+        self.order(&RepairTask(settings)).await
     }
 
     async fn replicate(self: Arc<Self>) {

@@ -111,6 +111,8 @@ impl Record {
 pub struct History {
     env: Arc<Env>,
     pub record: Mutex<Record>,
+    /// The verifier share that each report left the Leader with, by the Helper's ciphertext.
+    verifier_shares: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
 }
 
 fn job_key(request: &Request<Bytes>) -> JobKey {
@@ -119,7 +121,7 @@ fn job_key(request: &Request<Bytes>) -> JobKey {
 
 impl History {
     pub fn new(env: &Arc<Env>) -> Arc<Self> {
-        Arc::new(Self { env: env.clone(), record: Mutex::default() })
+        Arc::new(Self { env: env.clone(), record: Mutex::default(), verifier_shares: Mutex::default() })
     }
 
     pub fn report_made(&self, report: &Arc<Report>) {
@@ -136,6 +138,16 @@ impl History {
         assert!(self.record.lock().fates.insert(key, fate).is_none(), "a run makes each report once");
     }
 
+    /// Two verifier shares of one report would show the Helper its measurement.
+    pub fn check_verifier_shares(&self, task: &TaskInfo, job: &[u8]) {
+        let mut shares = self.verifier_shares.lock();
+        for init in decode_request(&task.dap, job).expect("the Leader's jobs are well formed") {
+            let (id, ciphertext) = (init.share.metadata.id, init.share.ciphertext.payload);
+            let first = shares.entry([&id.0, ciphertext].concat()).or_insert_with(|| init.message.to_vec());
+            assert!(first == init.message, "P4: report {id} leaves the Leader with two verifier shares");
+        }
+    }
+
     /// `times` are the Leader's and the Helper's.
     pub fn leader_sent(&self, from: NodeId, times: [Time; 2], request: Request<Bytes>) -> Sent {
         let record = &mut *self.record.lock();
@@ -149,6 +161,7 @@ impl History {
             assert!(count >= task.dap.min_batch_size, "P3: the Leader asks for a share of {count} reports");
             return Sent { task, reports: Vec::new(), request };
         }
+        self.check_verifier_shares(&task, &body);
         if task.dap.draft == Draft::V09 {
             let first = record.bodies.entry(path).or_insert(body.clone());
             assert!(*first == body, "R4: two sends of one job differ");

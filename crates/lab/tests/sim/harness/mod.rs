@@ -10,6 +10,7 @@ mod env;
 mod foreign;
 mod group;
 mod history;
+mod liar;
 mod marks;
 mod refusals;
 mod seams;
@@ -41,6 +42,7 @@ pub use self::{
     cluster::Cluster,
     env::{Env, Weather},
     foreign::{ForeignLeader, Verdicts},
+    liar::{Liar, Lie},
     marks::Mark,
     seams::{Hold, Leg},
     task::{COLLECTOR_TOKEN, LEADER_TOKEN, Report, TaskInfo, TaskSpec},

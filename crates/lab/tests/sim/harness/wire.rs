@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use state::NodeId;
 use tokio::sync::oneshot;
 
-use super::{Cluster, History, Mark, TaskInfo, seams::or_never};
+use super::{Cluster, History, Liar, Mark, TaskInfo, seams::or_never};
 
 /// A request of the Leader's.
 pub struct Sent {
@@ -69,6 +69,8 @@ pub struct Wire {
     pub is_foreign: AtomicBool,
     /// The Helper calls every job that holds one of these invalid. That depends on the bytes alone, so never heals.
     pub poison: Mutex<BTreeSet<ReportId>>,
+    /// It answers for its own task, in place of the Helper.
+    pub(super) liar: Mutex<Option<Arc<Liar>>>,
     /// Deferred answers by their path, once they are ready.
     deferred: Mutex<BTreeMap<String, Option<Reply>>>,
 }
@@ -76,8 +78,8 @@ pub struct Wire {
 impl Wire {
     pub fn new(helper: &Arc<Cluster>, history: &Arc<History>) -> Arc<Self> {
         let (helper, history) = (helper.clone(), history.clone());
-        let (script, scripts_tests, is_foreign, poison, deferred) = Default::default();
-        Arc::new(Self { helper, history, script, scripts_tests, is_foreign, poison, deferred })
+        let (script, scripts_tests, is_foreign, poison, liar, deferred) = Default::default();
+        Arc::new(Self { helper, history, script, scripts_tests, is_foreign, poison, liar, deferred })
     }
 
     /// Decides the fate of each real job, and of each request for a share.
@@ -118,6 +120,11 @@ impl Wire {
         if request.uri().path().ends_with("/hpke_config") {
             let reply = if env.transit().await { self.helper.serve(to, request).await } else { None };
             return reply.ok_or_else(broken);
+        }
+        let liar = self.liar.lock().clone();
+        if let Some(liar) = liar.filter(|liar| request.uri().path().contains(&liar.task.dap.id.to_string())) {
+            self.history.check_verifier_shares(&liar.task, request.body());
+            return if env.transit().await { Ok(liar.answer(&request)) } else { Err(broken()) };
         }
         let sent = Arc::new(self.history.leader_sent(from, [now, self.helper.time()], request));
         let act = if sent.reports.iter().any(|id| self.poison.lock().contains(id)) {

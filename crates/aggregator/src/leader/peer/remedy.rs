@@ -1,0 +1,48 @@
+//! Which operator must mend a difference that has paused a task.
+//!
+//! A test shows only that the two differ. The waiting reports show which of them differs from the clients.
+
+use std::sync::Arc;
+
+use super::prober::Difference;
+use crate::{
+    core::{Core, metadata::KnownTask},
+    leader::aggregation::sample::count_readable,
+    test_job::VERIFY_KEY,
+};
+
+/// What the alarm tells the operator to do.
+#[derive(Clone, Copy, Default, PartialEq, Eq, thiserror::Error, Debug)]
+pub(super) enum Remedy {
+    #[default]
+    #[error("Reports wait until `splitsum task repair` mends the side that differs from the clients")]
+    Unknown,
+    #[error("The waiting reports fit our parameters, so repair the Helper's with `splitsum task repair`")]
+    RepairHelper,
+    #[error(
+        "The waiting reports do not fit our parameters, so repair the Leader's with `splitsum task repair`"
+    )]
+    RepairLeader,
+    #[error(
+        "Reports may have been sent under our key, so it can no longer change: the Helper would learn their \
+         measurements. Unless the Helper can take our key, this needs a new task"
+    )]
+    NewTask,
+}
+
+impl Remedy {
+    /// The remedy for `difference`, given that this was the last one. The reports are sampled until some are found.
+    pub(super) async fn review(self, core: &Core, task: &Arc<KnownTask>, difference: &Difference) -> Self {
+        if difference.comparison.differing.iter().any(|&(name, _)| name == VERIFY_KEY) {
+            return Self::NewTask;
+        }
+        if matches!(self, Self::RepairHelper | Self::RepairLeader) {
+            return self;
+        }
+        match count_readable(core, task, [task.verifier.clone()]).await {
+            Ok((_, 0)) | Err(_) => Self::Unknown,
+            Ok(([readable], total)) if 2 * readable >= total => Self::RepairHelper,
+            Ok(_) => Self::RepairLeader,
+        }
+    }
+}

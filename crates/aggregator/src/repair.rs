@@ -1,0 +1,71 @@
+//! The checks before an operator's repair of a task is proposed to control.
+//!
+//! Control's own [rule](state::control::TaskRecord::check_repair) comes first. The others look at what control cannot
+//! see: the task's jobs, its counts and its waiting reports.
+
+use std::sync::Arc;
+
+use crypto::Verifier;
+use dap::{Role, Time};
+use state::{
+    TaskKey,
+    control::{Declined, TaskSettings},
+    lane::{ReadJob, ReadWork},
+};
+
+use crate::{
+    core::{Core, metadata::KnownTask},
+    error::TransientError,
+    leader::aggregation::sample::count_readable,
+    ledger,
+};
+
+/// Refuses a repair that could show the other operator a measurement, spoil a batch, or lose the waiting reports.
+pub(crate) async fn check(core: &Core, new: &TaskSettings) -> Result<Result<(), Declined>, TransientError> {
+    let decline = |cause: &str| Ok(Err(Declined(cause.into())));
+    let cache = core.refresh().await?;
+    let Some(task) = cache.task(&new.task.id) else { return decline("no task has that ID") };
+    let is_leader = cache.role() == Role::Leader;
+    if let Err(cause) = cache.metadata.tasks[&task.key].check_repair(new, cache.role()) {
+        return decline(cause);
+    }
+    if is_leader && has_job_in_doubt(core, task.key).await? {
+        return decline("a job is open, and the Helper may have counted it: try again once it has finished");
+    }
+    // Jobs are looked at first, so one that finishes meanwhile shows here.
+    let ledger = ledger::read(core, task.key).await?;
+    if ledger.iter().any(|row| row.counts.aggregated + row.counts.expired > 0) {
+        return decline("it has counted reports, so it can no longer change");
+    }
+    if is_leader && loses_waiting_reports(core, task, new).await? {
+        return decline(
+            "the waiting reports were made for the parameters that this cluster has, and would be lost under these: \
+             repair the Helper's instead",
+        );
+    }
+    Ok(Ok(()))
+}
+
+/// A repair can change the bytes of every open job, which is harmless only for one that the Helper has never taken.
+async fn has_job_in_doubt(core: &Core, task: TaskKey) -> Result<bool, TransientError> {
+    let query = ReadWork { now: Time(0), runs_per_task: 0, asked: Default::default() };
+    for lane in core.refresh().await?.metadata.placement.lanes() {
+        for job in core.read(lane, &query).await?.remove(&task).unwrap_or_default().jobs {
+            if core.read(lane, &ReadJob(job.id)).await?.is_some_and(|job| job.sends_in_doubt > 0) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// Whether fewer of the waiting reports open under `new` than do now.
+async fn loses_waiting_reports(
+    core: &Core,
+    task: &Arc<KnownTask>,
+    new: &TaskSettings,
+) -> Result<bool, TransientError> {
+    let repaired = Verifier::new(&new.task, &new.verify_key).map_err(TransientError::local)?;
+    let ([before, after], _) = count_readable(core, task, [task.verifier.clone(), repaired.into()]).await?;
+    Ok(after < before)
+}
