@@ -17,7 +17,7 @@
 //! | Roles | [`leader`], [`helper`] | the two halves of DAP |
 //! | Shared work | `background`, `batching`, `limits`, `ledger`, `share`, `readiness`, [`test_job`] | what both roles need |
 //! | Core | `core` | typed access to the groups, the metadata cache, cluster time, alarms and metrics |
-//! | Base | [`env`](mod@env), `error`, `settings` | the way out, and plain types |
+//! | Base | [`env`](mod@env), `error`, `pace`, `settings` | the way out, and plain types |
 //!
 //! To follow one report from upload to sum, start at [`leader`].
 
@@ -34,6 +34,7 @@ pub mod leader;
 mod ledger;
 mod limits;
 mod node;
+mod pace;
 mod readiness;
 mod repair;
 mod settings;
@@ -53,6 +54,7 @@ pub use self::{
     ledger::LedgerRow,
     limits::memory,
     node::Node,
+    pace::{Pace, Sender},
     readiness::Readiness,
     settings::Settings,
 };

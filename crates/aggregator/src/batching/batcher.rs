@@ -86,6 +86,13 @@ impl<B: Flush> Batcher<B> {
         }
         (added, receipt)
     }
+
+    /// Flushes the open buffer, if there is one, without waiting for its period to end.
+    pub(crate) fn flush_now(&self) {
+        if let Some(open) = self.0.state.lock().close_if(|_, _| true) {
+            self.0.core.spawn(self.0.clone().flush(open));
+        }
+    }
 }
 
 impl<B: Flush> Shared<B> {

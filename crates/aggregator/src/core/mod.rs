@@ -44,6 +44,7 @@ use self::{
 use crate::{
     env::{Entry, Env, GroupError},
     error::TransientError,
+    pace::Pace,
     settings::Settings,
 };
 
@@ -78,6 +79,8 @@ pub struct Core {
     pub metrics: Arc<Metrics>,
     /// Recent successes and failures, which raise an alarm when too many are failures.
     pub losses: Losses,
+    /// How long uploads gather before they are read and written.
+    pub pace: parking_lot::Mutex<Pace>,
     /// Cancelled once the node has told its load balancer that it is going.
     pub leaving: CancellationToken,
     pub(crate) clock: ClusterClock,
@@ -112,6 +115,7 @@ impl Core {
         let metrics = Arc::new(Metrics::default());
         Self {
             id,
+            pace: Pace::new(&settings, Instant::now()).into(),
             settings,
             env,
             alarms: Alarms::default(),

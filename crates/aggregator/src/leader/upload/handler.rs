@@ -149,6 +149,12 @@ impl Uploads {
         PendingWrite(self.writer.submit(buffer, reports))
     }
 
+    /// Writes what has been submitted at once. It is for a caller whose uploads have already gathered, in their
+    /// sockets, for a [period](crate::Pace::period).
+    pub fn cut(&self) {
+        self.writer.cut();
+    }
+
     /// The third step. Gives one report's outcome, from that of [its entry](PendingWrite::applied).
     #[inline]
     pub fn conclude_lone(

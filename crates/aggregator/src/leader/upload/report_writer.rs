@@ -83,8 +83,6 @@ struct Routing {
     detour: Option<(GroupId, Instant)>,
     /// A token bucket of bytes that may be spent on hedged writes.
     hedge_budget_bytes: usize,
-    /// A moving average of how long lanes took to store recent entries.
-    usual_wait: Duration,
     /// The bytes stored, decaying exponentially over a second, and when that was last updated.
     recent_bytes: (f64, Instant),
     /// When each lane that lately had no room said so.
@@ -94,14 +92,6 @@ struct Routing {
 }
 
 impl Routing {
-    /// Notes an entry that took `wait`. The usual wait rises slowly, so that one stall leaves it nearly where it was.
-    fn note_stored(&mut self, wait: Duration) {
-        self.last_stored = Some(Instant::now());
-        let usual = self.usual_wait;
-        let weight = if wait < self.usual_wait { 8 } else { 32 };
-        self.usual_wait = usual - usual / weight + wait.min(2 * usual + MIN_HEDGE_DELAY) / weight;
-    }
-
     /// Counts `bytes` as stored, and returns whether this node's traffic is still light.
     fn is_light_after(&mut self, bytes: usize) -> bool {
         let (before, at) = self.recent_bytes;
@@ -145,7 +135,6 @@ impl ReportWriteBatcher {
         let routing = Mutex::new(Routing {
             detour: None,
             hedge_budget_bytes: HEDGE_BURST_BYTES,
-            usual_wait: Duration::ZERO,
             recent_bytes: (0.0, Instant::now()),
             full_lanes: BTreeMap::new(),
             last_stored: None,
@@ -183,6 +172,11 @@ impl ReportWriteBatcher {
             }
         });
         Ok(Some(receipt))
+    }
+
+    /// Writes the open entry now.
+    pub(super) fn cut(&self) {
+        self.batcher.flush_now();
     }
 
     /// Whether a lane has taken an entry from this node within `span`.
@@ -240,7 +234,7 @@ impl LaneRouter {
         command: &Store,
         body: Bytes,
     ) -> Result<Applied, TransientError> {
-        let usual = (USUAL_WAITS * self.routing.lock().usual_wait).min(MAX_HEDGE_DELAY);
+        let usual = (USUAL_WAITS * core.pace.lock().usual_wait()).min(MAX_HEDGE_DELAY);
         let deadline = Instant::now() + STORE_TIMEOUT;
         let hedge_delay = core.settings.paced(MIN_HEDGE_DELAY).max(usual);
         let mut candidates = VecDeque::from_iter(lanes.iter().copied());
@@ -262,7 +256,8 @@ impl LaneRouter {
                 Some((lane, offered, outcome)) = attempts.next() => {
                     match outcome {
                         Ok(Ok(states)) => {
-                            self.routing.lock().note_stored(offered.elapsed());
+                            core.pace.lock().note_stored(Instant::now(), offered.elapsed());
+                            self.routing.lock().last_stored = Some(Instant::now());
                             if lane != lanes[0] {
                                 self.routing.lock().detour = Some((lane, Instant::now() + core.settings.paced(DETOUR)));
                             }
