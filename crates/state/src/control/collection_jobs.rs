@@ -55,6 +55,10 @@ struct Pool {
     by_age: BTreeMap<Sequence, JobId>,
     by_interval: BTreeMap<Interval, BTreeSet<Sequence>>,
     next: Sequence,
+    /// The intervals with more than [`FLOOD_JOBS`] jobs, which are ten at most. One entry can evict thousands of jobs,
+    /// so an eviction must not search `by_interval`. This index is not stored: the first eviction builds it.
+    #[serde(skip)]
+    floods: Option<BTreeSet<Interval>>,
 }
 
 impl Pool {
@@ -62,7 +66,13 @@ impl Pool {
         let sequence = self.next;
         self.next.0 += 1;
         self.by_age.insert(sequence, id);
-        self.by_interval.entry(interval).or_default().insert(sequence);
+        let siblings = self.by_interval.entry(interval).or_default();
+        siblings.insert(sequence);
+        if let Some(floods) = &mut self.floods
+            && siblings.len() > FLOOD_JOBS
+        {
+            floods.insert(interval);
+        }
         sequence
     }
 
@@ -70,18 +80,27 @@ impl Pool {
         self.by_age.remove(&job.sequence);
         let siblings = self.by_interval.entry(job.interval).or_default();
         siblings.remove(&job.sequence);
+        if let Some(floods) = &mut self.floods
+            && siblings.len() <= FLOOD_JOBS
+        {
+            floods.remove(&job.interval);
+        }
         if siblings.is_empty() {
             self.by_interval.remove(&job.interval);
         }
     }
 
     /// The job to evict, if the pool is over its limit.
-    fn surplus(&self) -> Option<JobId> {
+    fn surplus(&mut self) -> Option<JobId> {
         if self.by_age.len() <= MAX_JOBS {
             return None;
         }
-        let largest = self.by_interval.values().max_by_key(|jobs| jobs.len())?;
-        let oldest = if largest.len() > FLOOD_JOBS { largest.first() } else { self.by_age.keys().next() };
+        let floods = self.floods.get_or_insert_with(|| {
+            let flooded = self.by_interval.iter().filter(|(_, jobs)| jobs.len() > FLOOD_JOBS);
+            flooded.map(|(&interval, _)| interval).collect()
+        });
+        let largest = floods.iter().map(|interval| &self.by_interval[interval]).max_by_key(|jobs| jobs.len());
+        let oldest = largest.map_or(self.by_age.keys().next(), BTreeSet::first);
         Some(self.by_age[oldest?])
     }
 }

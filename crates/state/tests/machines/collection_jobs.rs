@@ -1,6 +1,6 @@
 //! Control's memory stays bounded, when collectors never delete their jobs and invitations go unused.
 
-use std::ops::Range;
+use std::{ops::Range, time::Instant};
 
 use dap::{Bucket, Interval, JobId, Role};
 use splitsum_state::{control::*, load, save};
@@ -99,6 +99,27 @@ fn a_waiting_job_that_is_polled_outlives_any_flood_and_an_evicted_one_leaves_the
     }
     let pending = control.ask(&ReadPendingCollections);
     assert!(pending.len() == LIMIT as usize && !pending.contains(&(TASK, LATER)));
+}
+
+#[test]
+fn an_entry_that_answers_many_jobs_costs_less_than_asking_for_them_did() {
+    let mut control = control(Role::Leader, 1);
+    raise(&mut control);
+    let began = Instant::now();
+    let intervals = Vec::from_iter((0..LIMIT as u64).map(|number| Interval::of(Bucket(LATER.start.0 + number))));
+    for (number, &interval) in (0..).zip(&intervals) {
+        ask(&mut control, number..number + 1, interval).unwrap();
+    }
+    control.run(&GiveUp { task: TASK, intervals });
+    ask(&mut control, LIMIT..LIMIT + 3000, BATCH).unwrap();
+    let asking = began.elapsed();
+
+    // Each of these evicts a job. That takes a fiftieth of the time so far, and far more if each searches the table.
+    control.run(&finish(&aggregation(1), RESULT)).unwrap();
+    let answering = began.elapsed() - asking;
+    assert!(answering < asking, "{answering:?} to answer, and {asking:?} to ask");
+    assert_eq!((progress(&control, 2999), progress(&control, 3000)), (None, Some(Err(BatchError::TooSmall))));
+    assert_eq!(progress(&control, LIMIT), Some(Ok(Progress::Finished(RESULT.into()))));
 }
 
 #[test]
