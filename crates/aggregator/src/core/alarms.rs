@@ -34,7 +34,7 @@ pub enum AlarmKind {
     UploadsRefused,
     /// Most of a task's reports are rejected when they are verified.
     ReportsRejected,
-    /// The Helper called reports too early, so the operators' clocks disagree. They are kept, and sent again.
+    /// The Helper calls reports too early, so the operators' clocks disagree. They are kept, and sent later.
     ReportsRetried,
     /// This node's log of a lane lacks reports that the lane's state lists.
     LogIncomplete,

@@ -66,6 +66,11 @@ impl AimdWindow {
         self.backoff.failures = 0;
     }
 
+    /// Ends a job that was not sent, and so shows nothing of the Helper's load.
+    pub(crate) fn withdraw(&mut self, bytes: u64) {
+        self.in_flight -= bytes;
+    }
+
     pub(crate) fn fail(&mut self, bytes: u64, at_least: Duration) {
         self.in_flight -= bytes;
         // Jobs that were in flight together fail together, so they halve the window only once.

@@ -1,8 +1,10 @@
 //! Reports that the Helper calls too early. The history checks that no other verdict puts a report in a second job.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use aggregator::AlarmKind;
-use dap::{Draft, Reason};
-use state::{Format, lane::FinishJob};
+use dap::{Draft, Problem, ProblemType, Reason};
+use state::{Format, NodeId, lane::{CreateJob, FinishJob}, shard::{Claims, Commit}};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -24,6 +26,87 @@ fn retries(sim: &Sim) -> usize {
         .count()
 }
 
+/// Has the Helper call test jobs invalid. They then show nothing of its clock, so real reports are called too early.
+fn refuse_tests(sim: &Sim) {
+    sim.wire.proxy(|sent| match sent.request.headers().contains_key(aggregator::test_job::TEST_HEADER) {
+        true => Act::Refuse(Problem::new(sent.task.dap.draft, ProblemType::InvalidMessage, "no")),
+        false => Act::Pass,
+    });
+}
+
+#[test]
+fn a_report_waits_while_a_test_of_its_date_is_too_early_and_older_ones_go_ahead() {
+    for is_foreign in [false, true] {
+        for draft in Draft::ALL {
+            scenario(Setup { clock_error_secs: [0, -600], ..Setup::new([TaskSpec::new(draft)]) }, async |sim| {
+                sim.wire.is_foreign.store(is_foreign, Relaxed);
+                let (task, now) = (sim.task(0), sim.leader.time());
+                sim.deliver(&[sim.reports(&task, now, 2), sim.reports(&task, now.minus(900), 3)].concat()).await;
+                sleep(secs(20)).await;
+                let counts = sim.counts(&sim.leader, &task).await;
+                assert_eq!((counts.aggregated, counts.pending), (3, 2));
+                assert!(sim.leader.has_alarm(AlarmKind::ReportsRetried));
+                sim.drain(&task).await;
+                assert_eq!((sim.counts(&sim.leader, &task).await.aggregated, retries(sim)), (5, 0));
+                until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::ReportsRetried)).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn a_foreign_helper_whose_clock_falls_behind_is_tested_again_before_the_next_job() {
+    each_draft(async |sim, task| {
+        sim.wire.is_foreign.store(true, Relaxed);
+        let now = sim.leader.time();
+        sim.upload(NodeId(1), &sim.reports(task, now, 2)).await;
+        sim.drain(task).await;
+        set_helpers_clocks(sim, -600).await;
+        sleep(secs(5)).await;
+        sim.upload(NodeId(1), &sim.reports(task, now, 2)).await;
+        sim.drain(task).await;
+        assert_eq!((sim.counts(&sim.leader, task).await.aggregated, retries(sim)), (4, 0));
+    });
+}
+
+#[test]
+fn a_wrong_time_in_a_foreign_helpers_headers_holds_nothing_back() {
+    scenario(Setup { clock_error_secs: [0, -200], ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
+        sim.wire.is_foreign.store(true, Relaxed);
+        let task = sim.task(0);
+        sim.store(&task, sim.leader.time(), 2).await;
+        sleep(secs(4)).await;
+        assert!(sim.leader.has_alarm(AlarmKind::HelperClock));
+        assert_eq!(sim.counts(&sim.leader, &task).await.aggregated, 2);
+    });
+}
+
+#[test]
+fn neither_side_stores_a_job_while_the_helpers_clock_is_twenty_minutes_behind() {
+    each_draft(async |sim, task| {
+        let upload = async || sim.upload(NodeId(1), &sim.reports(task, sim.leader.time(), 2)).await;
+        let entries = || {
+            let on_leader = [sim.leader.committed::<CreateJob>().len(), sim.leader.committed::<FinishJob>().len()];
+            (on_leader, sim.leader.committed::<Claims>().len(), sim.helper.committed::<Commit>().len())
+        };
+        upload().await;
+        sim.drain(task).await;
+        // The last test still stands, so one job meets the wrong clock.
+        set_helpers_clocks(sim, -1200).await;
+        upload().await;
+        until("it has a successor", async || retries(sim) == 1).await;
+        let before = entries();
+        for _ in 0..10 {
+            upload().await;
+            sleep(secs(30)).await;
+        }
+        assert_eq!(entries(), before);
+        set_helpers_clocks(sim, 0).await;
+        sim.finish().await;
+        assert_eq!(sim.counts(&sim.leader, task).await.aggregated, 24);
+    });
+}
+
 #[test]
 fn no_report_is_lost_while_the_helpers_clock_is_behind_and_an_alarm_says_so() {
     // A job of one report cannot differ from the last by its order or its members. The Helper may run either format.
@@ -35,6 +118,7 @@ fn no_report_is_lost_while_the_helpers_clock_is_behind_and_an_alarm_says_so() {
                 if helpers_format == Format::V2 {
                     sim.helper.raise_format().await;
                 }
+                refuse_tests(sim);
                 set_helpers_clocks(sim, -3600).await;
                 sleep(secs(5)).await;
                 sim.store(&task, sim.leader.time(), count).await;
@@ -58,6 +142,7 @@ fn the_other_reports_of_a_job_settle_at_once_and_the_retried_ones_keep_their_cla
     for draft in Draft::ALL {
         scenario(Setup { clock_error_secs: [0, -600], ..Setup::new([TaskSpec::new(draft)]) }, async |sim| {
             let (task, now) = (sim.task(0), sim.leader.time());
+            refuse_tests(sim);
             let early = sim.reports(&task, now, 2);
             sim.deliver(&[sim.reports(&task, now.minus(900), 3), early.clone()].concat()).await;
             sleep(secs(10)).await;
@@ -73,18 +158,22 @@ fn the_other_reports_of_a_job_settle_at_once_and_the_retried_ones_keep_their_cla
 }
 
 #[test]
-fn retries_end_when_the_ids_expire() {
-    for draft in Draft::ALL {
+fn retries_and_waits_end_when_the_ids_expire() {
+    let cases = [(true, Reason::ReportTooEarly), (false, Reason::ReportDropped)];
+    for (draft, (is_sent, reason)) in Draft::ALL.into_iter().flat_map(|draft| cases.map(|case| (draft, case))) {
         let mut task = TaskSpec::new(draft);
         short_lived(&mut task);
         scenario(Setup { clock_error_secs: [0, -30 * DAY_SECS as i64], ..Setup::new([task]) }, async |sim| {
             let task = sim.task(0);
+            if is_sent {
+                refuse_tests(sim);
+            }
             sim.store(&task, sim.leader.time(), 2).await;
             sim.skip(secs(DAY_SECS)).await;
             assert_eq!(sim.counts(&sim.leader, &task).await.pending, 2);
             sim.skip(secs(2 * 3600)).await;
             sim.drain(&task).await;
-            assert_eq!(sim.counts(&sim.leader, &task).await.rejected, [(Reason::ReportTooEarly, 2)].into());
+            assert_eq!(sim.counts(&sim.leader, &task).await.rejected, [(reason, 2)].into());
         });
     }
 }

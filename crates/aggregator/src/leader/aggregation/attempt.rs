@@ -9,7 +9,7 @@ use state::{
     lane::{FinishJob, Job, NoteInvalid, NoteRefusal, SplitJob},
 };
 
-use super::lane_client::{LaneClient, Replica};
+use super::{dates::{DateTests, Hold}, lane_client::{LaneClient, Replica}};
 use crate::{
     batching::claims::ClaimBatcher,
     core::{Core, alarms::AlarmKind, metadata::KnownTask},
@@ -32,6 +32,7 @@ pub(crate) struct JobContext {
     pub lanes: LaneClient,
     pub helper: Arc<HelperClient>,
     pub(super) contacts: Arc<Contacts>,
+    pub(super) dates: DateTests,
     pub(super) claims: ClaimBatcher,
     pub(super) verify_limiter: VerifyLimiter,
     /// The memory for the reports of all jobs under way.
@@ -48,6 +49,7 @@ impl JobContext {
             lanes: LaneClient::new(core),
             helper: helper.clone(),
             contacts: Arc::new(Contacts::new(helper)),
+            dates: DateTests::default(),
             claims: ClaimBatcher::new(core, &memory),
             verify_limiter: VerifyLimiter::new(&core.settings),
             memory,
@@ -85,7 +87,7 @@ impl Attempt {
     /// Raises the alarm that `failure` calls for, if any.
     pub(super) fn raise_alarm(&self, task: &KnownTask, failure: &Failure) {
         let (kind, cause) = match failure {
-            Failure::Own(_) | Failure::Paused(_) => return,
+            Failure::Own(_) | Failure::Paused(_) | Failure::TooEarly(_) => return,
             Failure::Peer(error @ PeerError::Unavailable { .. }) => {
                 (AlarmKind::HelperUnavailable, error.to_string())
             }
@@ -147,6 +149,8 @@ pub(super) enum Failure {
     Peer(#[from] PeerError),
     #[error("the task is paused: {0}")]
     Paused(String),
+    #[error("the Helper would call its reports too early")]
+    TooEarly(Hold),
     #[error("its reports were made for {0}, and wait for `splitsum task repair` on both sides")]
     Mistyped(String),
     #[error("{0} answers in the Helper's reply are missing, extra or impossible")]

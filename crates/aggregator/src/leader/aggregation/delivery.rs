@@ -119,6 +119,9 @@ impl Delivery<'_> {
             );
             core.alarms.raise(AlarmKind::HelperDisagrees, Some(&self.task.dap().name), detail);
         }
+        if verdicts.rejected.iter().any(|&(_, reason)| reason == Reason::ReportTooEarly) {
+            self.attempt.context.dates.forget(self.task.key);
+        }
         if verdicts.rejected.len() > verdicts.accepted.len() {
             self.contact.doubt();
         }

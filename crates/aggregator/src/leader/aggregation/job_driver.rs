@@ -14,8 +14,9 @@ use state::{
 
 use super::{
     attempt::{Attempt, Failure},
+    dates::Hold,
     delivery::deliver,
-    log_reader::LogReader,
+    log_reader::{LogReader, Reports},
     preflight::Preflight,
     prepare::{LoadedJob, PreparedJob, Verdicts},
     retry::RetryPolicy,
@@ -44,14 +45,17 @@ impl JobDriver {
     pub(super) async fn run(&self, stretches: Option<Vec<Stretch>>) -> Result<(), Failure> {
         let Attempt { ref core, ref context, lane, id, .. } = self.attempt;
         let task = core.task(self.attempt.task).await?;
-        let preflight = Preflight::test_helper(&self.attempt, &task).await?;
+        let mut preflight = Preflight::test_helper(&self.attempt, &task).await?;
         // Whether the lane has counted the send that this attempt may make.
         let (loaded, is_counted) = match stretches {
             Some(stretches) => {
+                let reports = self.reader.load(core, task.key, &stretches).await?;
+                let timestamps = reports.decode(task.dap()).into_iter().map(|report| report.metadata.time);
+                preflight.test_dates(timestamps, |bucket| Hold::of_runs(&stretches, bucket)).await?;
                 let expects_send = preflight.expects_send(&stretches).await?;
-                (self.create(&task, stretches, expects_send).await?, expects_send)
+                (self.create(&task, stretches, reports, expects_send).await?, expects_send)
             }
-            None => (self.reopen(&task).await?, false),
+            None => (self.reopen(&task, &mut preflight).await?, false),
         };
         let Some(loaded) = loaded else { return Ok(()) };
         if !preflight.may_send(&loaded.job, is_counted).await? {
@@ -85,10 +89,10 @@ impl JobDriver {
         &self,
         task: &KnownTask,
         stretches: Vec<Stretch>,
+        reports: Reports,
         expects_send: bool,
     ) -> Result<Option<LoadedJob>, TransientError> {
-        let Attempt { ref core, ref context, lane, id, .. } = self.attempt;
-        let reports = self.reader.load(core, task.key, &stretches).await?;
+        let Attempt { ref context, lane, id, .. } = self.attempt;
         let decoded = reports.decode(task.dap());
         let cache = self.cache_for(&decoded).await?;
         let copies = reports.0.iter().flat_map(|section| {
@@ -108,14 +112,17 @@ impl JobDriver {
     }
 
     /// Loads a job that an earlier attempt created, unless it is no longer open.
-    async fn reopen(&self, task: &KnownTask) -> Result<Option<LoadedJob>, TransientError> {
+    async fn reopen(&self, task: &KnownTask, preflight: &mut Preflight<'_>) -> Result<Option<LoadedJob>, Failure> {
         // A job that was split or finished elsewhere must not be sent from a replica that is behind.
         let Some(job) = self.attempt.open_job().await? else { return Ok(None) };
         if job.encoding != ENCODING {
-            return Err(TransientError::local("a newer version of splitsum created this job"));
+            return Err(TransientError::local("a newer version of splitsum created this job").into());
         }
         let reports = self.reader.load(&self.attempt.core, job.task, &job.stretches).await?;
-        let cache = self.cache_for(&reports.decode(task.dap())).await?;
+        let decoded = reports.decode(task.dap());
+        let timestamps = job.members().map(|position| decoded[position as usize].metadata.time);
+        preflight.test_dates(timestamps, |_| Hold::Job(self.attempt.id)).await?;
+        let cache = self.cache_for(&decoded).await?;
         Ok(Some(LoadedJob { job, reports, cache }))
     }
 

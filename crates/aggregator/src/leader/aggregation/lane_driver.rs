@@ -22,6 +22,7 @@ use tokio::{
 
 use super::{
     attempt::{Attempt, Failure, JobContext},
+    dates::Holds,
     job_driver::JobDriver,
     lane_client::Replica,
     log_reader::{LogReader, Unreadable},
@@ -97,7 +98,7 @@ impl LaneDriver {
         let query = ReadWork { now, runs_per_task: RUNS_PER_TASK, asked: self.asked.current() };
         let failed_reads = self.reader.failures();
         let work = self.context.lanes.work(Replica::Local, self.lane, query).await?;
-        self.alarms.update(&work, &self.reader.still_needed(failed_reads, &work));
+        self.alarms.update(&work, &self.planner.holds, &self.reader.still_needed(failed_reads, &work));
         let is_failing = |task: &TaskKey| {
             work.get(task)
                 .into_iter()
@@ -162,6 +163,7 @@ impl LaneDriver {
                 let waited = since.zip(self.core.now()).map_or(0, |(since, now)| now.minus(since.0).0);
                 self.context.throttle.note_finished(plan.bytes, waited);
             }
+            Err(Failure::TooEarly(_)) => window.withdraw(plan.charge()),
             Err(failure) => {
                 tracing::debug!(lane = %self.lane, job = %plan.id, %failure, "a job must be attempted again");
                 self.core.metrics.job_attempts_failed.inc();
@@ -240,7 +242,7 @@ impl WorkAlarms {
     }
 
     /// Raises the alarms that have cause, and ends the others.
-    fn update(&mut self, work: &BTreeMap<TaskKey, TaskWork>, unreadable: &Unreadable) {
+    fn update(&mut self, work: &BTreeMap<TaskKey, TaskWork>, holds: &Holds, unreadable: &Unreadable) {
         let lane = self.lane;
         let mut causes = Vec::new();
         for (&task, work) in work {
@@ -250,6 +252,11 @@ impl WorkAlarms {
                 let detail = format!(
                     "the Helper called {retried} reports of {lane} too early, so they will be sent again: check \
                      both operators' clocks"
+                );
+                causes.push((AlarmKind::ReportsRetried, task, detail));
+            } else if holds.has_task(task) {
+                let detail = format!(
+                    "the Helper would call reports of {lane} too early, so they wait: check both operators' clocks"
                 );
                 causes.push((AlarmKind::ReportsRetried, task, detail));
             }

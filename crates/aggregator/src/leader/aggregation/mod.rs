@@ -8,10 +8,12 @@
 //! 3. [`prepare`] decrypts the Leader's shares, begins to verify them, and encodes the request.
 //! 4. [`delivery`] sends it, and finishes the job in the lane with its sums, or splits it, or fails.
 //!
-//! Reports that the Helper calls too early go into a later job ([`retry`]). Reports that are stuck are moved to the
+//! Reports wait while the Helper would call them too early ([`dates`]), and go into a later job if it does
+//! ([`retry`]). Reports that are stuck are moved to the
 //! end of the log ([`relocate`]). All of these talk to the lane through the [`lane_client`].
 
 pub(crate) mod attempt;
+mod dates;
 mod delivery;
 
 mod job_driver;

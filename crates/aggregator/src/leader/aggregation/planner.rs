@@ -13,7 +13,7 @@ use state::{
 };
 use tokio::time::Instant;
 
-use super::{attempt::Failure, retry::MAX_WAIT_SECS};
+use super::{attempt::Failure, dates::Holds, retry::MAX_WAIT_SECS};
 use crate::{
     core::Core,
     limits::{aimd::Backoff, verify::weight},
@@ -90,6 +90,7 @@ pub(super) struct Planner {
     failed: BTreeMap<JobId, Failed>,
     probes: BTreeMap<TaskKey, Probe>,
     lingering: BTreeMap<RunName, Instant>,
+    pub holds: Holds,
     /// How many lists of runs the lane last gave.
     lists: usize,
 }
@@ -105,6 +106,7 @@ impl Planner {
         let open: BTreeSet<_> = work.values().flat_map(|work| &work.jobs).map(|job| job.id).collect();
         self.failed.retain(|id, _| open.contains(id));
         self.probes.retain(|task, _| work.get(task).is_some_and(|work| work.jobs.len() >= MAX_WAITING_JOBS));
+        self.holds.expire(Instant::now());
         self.lists = work.values().map(|work| work.ready.len()).sum();
         let lingered = std::mem::take(&mut self.lingering);
         work.iter().map(|(&task, work)| (task, self.plan_task(core, now, task, work, &lingered))).collect()
@@ -130,7 +132,9 @@ impl Planner {
     pub(super) fn end(&mut self, plan: &Plan, failure: Option<&Failure>) {
         self.busy_jobs.remove(&plan.id);
         plan.run_names().for_each(|name| _ = self.busy_runs.remove(&name));
-        if let Some(failure) = failure {
+        if let Some(&Failure::TooEarly(hold)) = failure {
+            self.holds.add(plan.task, hold, Instant::now());
+        } else if let Some(failure) = failure {
             let failed = self.failed.entry(plan.id).or_default();
             failed.backoff.fail(failure.job_wait());
             failed.is_refused = failure.is_refusal();
@@ -160,6 +164,7 @@ impl Planner {
             usize::from(probe.due <= Instant::now() && waiting.iter().any(|job| is_refused(job.id)))
         };
         waiting.retain(|job| self.failed.get(&job.id).is_none_or(|failed| failed.backoff.is_over()));
+        waiting.retain(|job| !self.holds.has_job(job.id));
         waiting.sort_by_cached_key(|job| self.failures(job.id));
         let resend = |&OpenJob { id, count, bytes, first, .. }| Plan {
             task,
@@ -188,8 +193,10 @@ impl Planner {
         lingered: &BTreeMap<RunName, Instant>,
     ) -> Vec<Plan> {
         let linger = core.settings.paced(LINGER / 2).max(LINGER).max(LINGER / 2 * self.slowdown());
-        let mut free =
-            stretches.iter().filter(|stretch| !self.busy_runs.contains(&name_of(task, stretch))).peekable();
+        let is_free = |stretch: &&Stretch| {
+            !self.busy_runs.contains(&name_of(task, stretch)) && !self.holds.has_run(task, stretch)
+        };
+        let mut free = stretches.iter().filter(is_free).peekable();
         let mut plans = Vec::new();
         while let Some(first) = free.next() {
             let mut taken = vec![first.clone()];

@@ -1,20 +1,21 @@
-//! The checks before a job is sent: that the Helper holds the task as we do, and that a request of this size
-//! reaches it.
+//! The checks before a job is sent: that the Helper holds the task as we do, that it takes reports of this date, and
+//! that a request of this size reaches it.
 //!
 //! Once a job may have reached the Helper it is [in doubt](super::delivery), and can no longer be changed safely.
 //! So whatever a test job can show is found out first.
 
 use std::sync::Arc;
 
+use dap::{Bucket, Time};
 use state::lane::{Job, Stretch};
 
-use super::attempt::{Attempt, Failure};
+use super::{attempt::{Attempt, Failure}, dates::Hold};
 use crate::{
     core::metadata::KnownTask,
     error::TransientError,
     leader::peer::{
         client::PeerError,
-        prober::{Agreement, Finding},
+        prober::{Agreement, Finding, Prober},
     },
 };
 
@@ -37,6 +38,28 @@ impl<'a> Preflight<'a> {
             }
             tested => Ok(Self { attempt, task, tested }),
         }
+    }
+
+    /// Fails with a `hold` if the Helper would call the latest of `timestamps` [too early](super::dates). A report
+    /// whose ID has expired holds nothing back, or it would wait for ever.
+    pub(super) async fn test_dates(
+        &mut self,
+        timestamps: impl Iterator<Item = Time>,
+        hold: impl FnOnce(Bucket) -> Hold,
+    ) -> Result<(), Failure> {
+        let (Ok(_), Some(latest)) = (&self.tested, timestamps.max()) else { return Ok(()) };
+        let bucket = self.task.dap().bucket_of(latest);
+        let (cache, _) = self.attempt.core.metadata_and_time()?;
+        if cache.metadata.watermark >= Some(self.task.settings.remembers_until(bucket)) {
+            return Ok(());
+        }
+        let prober = Prober { now: latest, ..self.attempt.prober(self.task)? };
+        match self.attempt.context.dates.is_too_early(prober).await {
+            Ok(false) => {}
+            Ok(true) => return Err(Failure::TooEarly(hold(bucket))),
+            Err(error) => self.tested = Err(error),
+        }
+        Ok(())
     }
 
     /// Whether a job of `stretches` could be sent as it is. If not, it is created with no send counted. Otherwise a

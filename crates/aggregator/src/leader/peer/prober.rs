@@ -15,6 +15,7 @@ use dap::{
     job::{Answer, Init},
 };
 use http::{Request, Response, header::CACHE_CONTROL};
+use state::control::TaskSettings;
 
 use super::client::{Call, CallResult, HelperClient, PeerError, Purpose, link_of};
 use crate::{
@@ -67,6 +68,17 @@ pub struct Finding {
     pub helper_time: Option<Time>,
     /// What each well-formed report adds to a job's request.
     pub report_bytes: usize,
+}
+
+/// What a test job has shown of the timestamps that the Helper takes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum DateVerdict {
+    /// It has not called the test report too early.
+    Passed,
+    /// It has.
+    TooEarly,
+    /// It is splitsum, which gives its cluster time in place of a verdict. It takes timestamps up to this one.
+    TakesUpTo(Time),
 }
 
 /// Sends test jobs of one task.
@@ -142,6 +154,29 @@ impl Prober<'_> {
             Answer::Reject(Reason::VdafVerifyError) => Agreement::Decrypted,
             _ => Agreement::Unknown("it rejects the test report for another reason than its proof"),
         })
+    }
+
+    /// Tests whether the Helper calls a report with this timestamp too early. Some Helpers decrypt a report before they
+    /// look at its timestamp, so it is made for the Helper's key.
+    pub(crate) async fn test_date(self, base: &str) -> CallResult<DateVerdict> {
+        let test = async {
+            let keys = self.fetch_keys(base).await.map_err(PeerError::unavailable)?;
+            if keys.status().is_server_error() {
+                return Err(PeerError::unavailable(format!("hpke_config answers {}", keys.status())));
+            }
+            let job = self.make(usable_key(&keys).ok(), 0).await;
+            let reply = match self.send(base, &job).await.outcome {
+                Err(error) if error.is_invalid_body() => return Ok(DateVerdict::Passed),
+                outcome => outcome?,
+            };
+            let is_splitsum = reply.headers().contains_key(test_job::TEST_HEADER);
+            Ok(match (self.answer(&job, &reply)?, test_job::helper_time(reply.headers())) {
+                (Answer::Reject(Reason::ReportTooEarly), _) => DateVerdict::TooEarly,
+                (_, Some(time)) if is_splitsum => DateVerdict::TakesUpTo(time.plus(TaskSettings::MAX_LEAD_SECS)),
+                _ => DateVerdict::Passed,
+            })
+        };
+        CallResult { outcome: test.await, may_have_acted: false, connection_failed: false }
     }
 
     /// Sends a test job that is padded to `bytes`, and succeeds if the Helper answers it.
