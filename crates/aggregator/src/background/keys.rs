@@ -56,7 +56,7 @@ pub(super) async fn rotate_on_schedule(core: Arc<Core>) {
     let mut watch = FailureWatch::new(&core, "rotate the HPKE key on schedule");
     loop {
         sleep(CHECK_SCHEDULE_EVERY).await;
-        if let Ok((cache, now)) = core.metadata_and_time()
+        if let Some((cache, now)) = core.cache().zip(core.clock.proven())
             && cache.metadata.is_rotation_due(now)
         {
             let outcome = rotate_key(&core, cache.metadata.newest_key().id).await;

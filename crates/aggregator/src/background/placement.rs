@@ -86,8 +86,8 @@ async fn arrange_once(core: &Core, detector: &mut FailureDetector) -> Result<boo
     Ok(!next.is_steady())
 }
 
-/// Moves control's watermark towards cluster time. Each step is bounded and each wait is on the monotonic clock, so
-/// a jump of the wall clocks cannot make anything expire at once.
+/// Moves control's watermark towards proven time, so a brief jump of the wall clocks makes nothing expire. Each step
+/// is bounded and each wait is on the monotonic clock, so a lasting one makes little expire at once.
 pub(super) async fn advance_watermark(core: Arc<Core>) {
     let mut watch = FailureWatch::new(&core, "move the watermark");
     loop {
@@ -97,7 +97,7 @@ pub(super) async fn advance_watermark(core: Arc<Core>) {
         if !core.refresh().await.is_ok_and(|cache| cache.metadata.placement.serves(GroupId::CONTROL)) {
             continue;
         }
-        if let Some(now) = core.read_clocks().await {
+        if let Some(now) = core.read_clocks().await.min(core.clock.proven()) {
             watch.note(core.propose(GroupId::CONTROL, &Advance { now }).await);
         }
     }

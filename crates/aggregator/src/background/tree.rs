@@ -93,7 +93,8 @@ async fn poll_parent(core: &Core, parent: NodeId) -> Option<()> {
     let update: Update<ClusterMetadata> = decode(&core.env.groups.call(parent, call, timeout).await?)?;
     // The reading is dated from the answer and the metadata from the call, so neither is overstated.
     if asked.elapsed() < ANSWER_WITHIN {
-        core.clock.hear(update.reading, Instant::now().checked_sub(update.reading_age)?);
+        let at = Instant::now().checked_sub(update.reading_age)?;
+        core.clock.hear(update.reading, at, core.cache()?.metadata.watermark);
     }
     core.hear_of_metadata(update.version, update.metadata, asked.checked_sub(update.metadata_age)?).await;
     (update.metadata_age < 3 * poll_gap(core)).then_some(())

@@ -391,7 +391,7 @@ impl Core {
         }
         let answered = voters.iter().zip(&readings).filter_map(|(&voter, &reading)| Some((voter, reading?)));
         let mut clocks = BTreeMap::from_iter(answered);
-        let time = self.clock.set(readings);
+        let time = self.clock.set(readings, cache.metadata.watermark);
         if !clocks.contains_key(&self.id) {
             clocks.extend(self.wall_clock(self.id).await.map(|own| (self.id, own)));
         }

@@ -150,10 +150,14 @@ fn one_wrong_clock_or_a_wild_timestamp_moves_nothing() {
 }
 
 #[test]
-fn even_when_every_clock_leaps_the_watermark_keeps_its_pace() {
+fn when_every_clock_leaps_the_watermark_ignores_it_for_ten_minutes_and_then_keeps_its_pace() {
     scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
-        let before = sim.leader.watermark();
+        let leapt_at = sim.leader.time();
         sim.set_clocks(&sim.leader, 400 * DAY_SECS as i64);
+        sleep(secs(590)).await;
+        assert!(sim.leader.watermark() <= leapt_at.plus(590));
+        sleep(secs(2 * Advance::EVERY_SECS)).await;
+        let before = sim.leader.watermark();
         sleep(secs(3 * Advance::EVERY_SECS)).await;
         assert_eq!(sim.leader.watermark(), before.plus(3 * Advance::MAX_STEP_SECS));
     });

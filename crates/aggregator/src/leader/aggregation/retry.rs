@@ -42,7 +42,8 @@ impl RetryPolicy {
         task: &Arc<KnownTask>,
         job: &Job,
     ) -> Result<Self, TransientError> {
-        let now = core.now().ok_or(TransientError::Starting)?;
+        // A time that had stepped forward would keep the successor waiting long after the step.
+        let now = core.clock.steady().ok_or(TransientError::Starting)?;
         let waited = now.minus(job.waiting_since().0).0;
         Ok(Self {
             successor: JobId(core.env.platform.random()),

@@ -129,7 +129,7 @@ impl CollectionJobs {
                 (Progress::Waiting, None) => *judged.insert(self.judge(task, interval, began + HOLD).await?),
             };
             // A short batch has no answer nearly there, unless it is about to be given up.
-            let may_grow = || self.core.now().is_none_or(|now| now < last_report_at(task, interval));
+            let may_grow = || self.core.clock.proven().is_none_or(|now| now < last_report_at(task, interval));
             let held = began.elapsed();
             if held >= HOLD || (stage == Stage::Short && (may_grow() || self.core.format() < Format::V2)) {
                 break (interval, stage);

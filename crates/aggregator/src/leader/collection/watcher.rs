@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use dap::Interval;
+use dap::{Interval, Time};
 use state::{
     Format, GroupId, TaskKey,
     control::{GiveUp, ReadPendingCollections},
@@ -25,7 +25,7 @@ use super::{
     batch_driver::{BatchContext, BatchDriver, Limits, wait_since},
     census::last_report_at,
 };
-use crate::{error::TransientError, failure_watch::FailureWatch};
+use crate::{core::metadata::KnownTask, error::TransientError, failure_watch::FailureWatch, leader::peer::prober::Prober};
 
 /// How often the list of pending collections is read, while it is short.
 const PENDING_TICK: Duration = Duration::from_millis(100);
@@ -33,6 +33,8 @@ const PENDING_TICK: Duration = Duration::from_millis(100);
 const TICK_PER_INTERVAL: Duration = Duration::from_micros(50);
 /// How often a watcher looks at the time while none of its intervals has ended.
 const CLOCK_TICK: Duration = Duration::from_millis(500);
+/// The time between two readings of the Helper's clock, and the time that each has.
+const ASK_TIME_EVERY: Duration = Duration::from_secs(2);
 /// How many batches, of all tasks, may be sealing or reading their lanes at once.
 const LANE_STEPS_AT_ONCE: usize = 32;
 
@@ -75,6 +77,8 @@ struct Watcher {
     due: BTreeSet<Interval>,
     /// When the latest of them fell due.
     since: Instant,
+    /// A time that both operators' clocks have passed, and when the Helper was last asked.
+    agreed: Option<(Time, Instant)>,
 }
 
 impl Watcher {
@@ -91,6 +95,7 @@ impl Watcher {
             drivers: BTreeMap::new(),
             due: BTreeSet::new(),
             since: Instant::now(),
+            agreed: None,
         };
         (sender, AbortOnDropHandle::new(tokio::spawn(watcher.run(receiver))))
     }
@@ -115,9 +120,10 @@ impl Watcher {
         let task = self.context.core.task(self.task).await?;
         // The time is read before the census, so that the census holds every report stored until then.
         let (_, now) = self.context.core.metadata_and_time()?;
+        let proven = self.context.core.clock.proven().ok_or(TransientError::Starting)?;
         let has_ended = |interval| now >= task.settings.seals_at(interval);
         let may_give_up = self.context.core.format() >= Format::V2;
-        let is_final = |interval| may_give_up && now >= last_report_at(&task, interval);
+        let is_final = |interval| may_give_up && proven >= last_report_at(&task, interval);
 
         let mut due = Vec::new();
         for &interval in asked {
@@ -142,7 +148,11 @@ impl Watcher {
         for interval in due {
             let fill = census.fill(interval);
             if fill.aggregated >= task.dap().min_batch_size && has_ended(interval) {
-                self.drive(interval, Some(fill.aggregated));
+                // A seal cannot be undone, so a step of this cluster's clocks needs the Helper's word.
+                let seals_at = task.settings.seals_at(interval);
+                if proven >= seals_at || self.agreed_time(&task, now).await >= seals_at {
+                    self.drive(interval, Some(fill.aggregated));
+                }
             } else if fill.is_short(&task) && is_final(interval) {
                 hopeless.push(interval);
             }
@@ -157,6 +167,22 @@ impl Watcher {
             self.since = Instant::now();
         }
         Ok(())
+    }
+
+    /// A time that both operators' clocks have passed. It is zero if the Helper does not give its own.
+    async fn agreed_time(&mut self, task: &KnownTask, now: Time) -> Time {
+        if let Some((agreed, at)) = self.agreed
+            && at.elapsed() < ASK_TIME_EVERY
+        {
+            return agreed;
+        }
+        let client = &*self.context.helper;
+        let prober = Prober { client, task, now, timeout: ASK_TIME_EVERY };
+        let (called, _) = client.at_any_address(task, |base| prober.examine(base)).await;
+        let helper_time = called.outcome.ok().and_then(|finding| finding.helper_time);
+        let agreed = helper_time.unwrap_or_default().min(now);
+        self.agreed = Some((agreed, Instant::now()));
+        agreed
     }
 
     fn drive(&mut self, interval: Interval, aggregated: Option<u64>) {

@@ -136,7 +136,7 @@ impl Uploads {
         body: &[u8],
     ) -> Option<AdmittedReport> {
         let [report] = dap::upload::decode_request(task.dap(), body).ok()?[..] else { return None };
-        let queue = admit(cache, task, now, &report).ok()?;
+        let queue = admit(cache, task, now, now, &report).ok()?;
         Some(AdmittedReport { queue, id: report.metadata.id })
     }
 
@@ -201,7 +201,8 @@ impl Uploads {
         let cache = self.core.cache_with(|cache| key_ids.all(|id| cache.metadata.admits_key(id))).await?;
         self.core.catch_up_with(reports.iter().map(|report| report.metadata.time)).await?;
         let now = self.core.now().ok_or(TransientError::Starting)?;
-        let queues: Vec<_> = reports.iter().map(|report| admit(&cache, task, now, report)).collect();
+        let steady = self.core.clock.steady().ok_or(TransientError::Starting)?;
+        let queues: Vec<_> = reports.iter().map(|report| admit(&cache, task, now, steady, report)).collect();
         let admitted =
             queues.iter().zip(reports).filter_map(|(queue, report)| Some((queue.ok()?, report.bytes)));
         let mut fates: Vec<_> = queues.iter().map(|queue| queue.map(drop)).collect();
@@ -232,11 +233,12 @@ fn max_report_bytes(task: &KnownTask) -> usize {
     task.verifier.report_len() + MAX_ENCAPSULATED_KEY_BYTES + HELPER_EXTENSIONS_BYTES
 }
 
-/// The queue that a report belongs in, or why it is refused.
+/// The queue that a report belongs in, or why it is refused. Only `steady` time makes a report too late.
 fn admit(
     cache: &MetadataCache,
     task: &KnownTask,
     now: Time,
+    steady: Time,
     report: &Report<'_>,
 ) -> Result<QueueKey, Reason> {
     let time = report.metadata.time;
@@ -246,13 +248,13 @@ fn admit(
     let fits = lengths.contains(&report.bytes.len()) && task.verifier.has_right_lengths(report);
     if report.metadata.has_extensions || !fits {
         Err(Reason::InvalidMessage)
-    } else if task.ends_at.is_some_and(|end| time.max(now) >= end) {
+    } else if task.ends_at.is_some_and(|end| time.max(steady) >= end) {
         Err(Reason::TaskExpired)
     } else if !cache.metadata.admits_key(report.leader_share.config_id) {
         Err(Reason::OutdatedConfig)
     } else if time > now.plus(TaskSettings::MAX_LEAD_SECS) {
         Err(Reason::ReportTooEarly)
-    } else if task.settings.admits_until(bucket) <= now {
+    } else if task.settings.admits_until(bucket) <= steady {
         Err(Reason::ReportDropped)
     } else {
         check_open(task.closed.state(bucket))?;

@@ -1,7 +1,8 @@
 //! Clocks that are wrong or are stepped: what the operators are told, and that cluster time keeps up.
 
 use aggregator::AlarmKind;
-use state::NodeId;
+use dap::{Draft, Interval};
+use state::{NodeId, control::{GiveUp, Seal}};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -42,6 +43,69 @@ fn a_cluster_raises_an_alarm_while_its_clocks_disagree() {
             until("it ends", async || !sim.helper.has_alarm(AlarmKind::ClocksDisagree)).await;
         });
     }
+}
+
+/// Runs `test` on a task of hourly buckets, once a collector waits for the present hour, which has enough reports.
+fn with_this_hour_awaited(test: impl AsyncFn(&Sim, &std::sync::Arc<TaskInfo>)) {
+    for draft in Draft::ALL {
+        let spec = TaskSpec { precision_secs: 3600, max_age_secs: 3600, ..TaskSpec::new(draft) };
+        scenario(Setup::new([spec]), async |sim| {
+            let task = sim.task(0);
+            sim.skip(secs(3600 - sim.leader.time().0 % 3600)).await;
+            let hour = Interval::of(task.dap.bucket_of(sim.leader.time()));
+            sim.store(&task, sim.leader.time(), 2).await;
+            sim.drain(&task).await;
+            // The next hour is empty, so a step could have it given up.
+            for interval in [hour, Interval::of(hour.end)] {
+                sim.keeps_waiting(&mut sim.collection(&task, interval), secs(1)).await;
+            }
+            test(sim, &task).await;
+        });
+    }
+}
+
+fn is_sealed(sim: &Sim) -> bool {
+    !sim.leader.committed::<Seal>().is_empty()
+}
+
+#[test]
+fn a_brief_step_of_all_the_leaders_clocks_closes_nothing_even_if_its_nodes_restart() {
+    for restarts in [false, true] {
+        with_this_hour_awaited(async |sim, task| {
+            let time = sim.leader.time();
+            sim.set_clocks(&sim.leader, 4 * 3600);
+            sim.leader.ids().into_iter().filter(|_| restarts).for_each(|id| sim.leader.restart(id));
+            sleep(secs(300)).await;
+            if !restarts {
+                assert_eq!(sim.deliver(&sim.reports(task, time, 1)).await, [Upload::Stored]);
+            }
+            sim.set_clocks(&sim.leader, 0);
+            sleep(secs(6)).await;
+            assert!(!is_sealed(sim) && sim.leader.committed::<GiveUp>().is_empty());
+            assert!(sim.leader.watermark() <= sim.leader.time());
+            assert_eq!(sim.deliver(&sim.reports(task, time, 1)).await, [Upload::Stored]);
+        });
+    }
+}
+
+#[test]
+fn a_step_seals_once_it_has_lasted_ten_minutes() {
+    with_this_hour_awaited(async |sim, _| {
+        sim.set_clocks(&sim.leader, 7200);
+        sleep(secs(590)).await;
+        assert!(!is_sealed(sim));
+        sleep(secs(30)).await;
+        assert!(is_sealed(sim));
+    });
+}
+
+#[test]
+fn a_step_seals_at_once_if_the_helpers_clock_agrees() {
+    with_this_hour_awaited(async |sim, _| {
+        [&sim.leader, &sim.helper].into_iter().for_each(|cluster| sim.set_clocks(cluster, 7200));
+        sleep(secs(15)).await;
+        assert!(is_sealed(sim));
+    });
 }
 
 #[test]
