@@ -156,7 +156,9 @@ mod tests {
 
     fn after(rounds: &[[Option<u64>; 3]]) -> Option<u64> {
         let clock = ClusterClock::default();
-        rounds.iter().for_each(|round| _ = clock.set(round.map(|secs| secs.map(Duration::from_secs)).into(), None));
+        rounds
+            .iter()
+            .for_each(|round| _ = clock.set(round.map(|secs| secs.map(Duration::from_secs)).into(), None));
         clock.now().map(|time| time.0)
     }
 

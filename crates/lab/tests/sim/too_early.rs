@@ -4,7 +4,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use aggregator::AlarmKind;
 use dap::{Draft, Problem, ProblemType, Reason};
-use state::{Format, NodeId, lane::{CreateJob, FinishJob}, shard::{Claims, Commit}};
+use state::{
+    Format, NodeId,
+    lane::{CreateJob, FinishJob},
+    shard::{Claims, Commit},
+};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -38,18 +42,24 @@ fn refuse_tests(sim: &Sim) {
 fn a_report_waits_while_a_test_of_its_date_is_too_early_and_older_ones_go_ahead() {
     for is_foreign in [false, true] {
         for draft in Draft::ALL {
-            scenario(Setup { clock_error_secs: [0, -600], ..Setup::new([TaskSpec::new(draft)]) }, async |sim| {
-                sim.wire.is_foreign.store(is_foreign, Relaxed);
-                let (task, now) = (sim.task(0), sim.leader.time());
-                sim.deliver(&[sim.reports(&task, now, 2), sim.reports(&task, now.minus(900), 3)].concat()).await;
-                sleep(secs(20)).await;
-                let counts = sim.counts(&sim.leader, &task).await;
-                assert_eq!((counts.aggregated, counts.pending), (3, 2));
-                assert!(sim.leader.has_alarm(AlarmKind::ReportsRetried));
-                sim.drain(&task).await;
-                assert_eq!((sim.counts(&sim.leader, &task).await.aggregated, retries(sim)), (5, 0));
-                until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::ReportsRetried)).await;
-            });
+            scenario(
+                Setup { clock_error_secs: [0, -600], ..Setup::new([TaskSpec::new(draft)]) },
+                async |sim| {
+                    sim.wire.is_foreign.store(is_foreign, Relaxed);
+                    let (task, now) = (sim.task(0), sim.leader.time());
+                    sim.deliver(
+                        &[sim.reports(&task, now, 2), sim.reports(&task, now.minus(900), 3)].concat(),
+                    )
+                    .await;
+                    sleep(secs(20)).await;
+                    let counts = sim.counts(&sim.leader, &task).await;
+                    assert_eq!((counts.aggregated, counts.pending), (3, 2));
+                    assert!(sim.leader.has_alarm(AlarmKind::ReportsRetried));
+                    sim.drain(&task).await;
+                    assert_eq!((sim.counts(&sim.leader, &task).await.aggregated, retries(sim)), (5, 0));
+                    until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::ReportsRetried)).await;
+                },
+            );
         }
     }
 }
@@ -86,7 +96,8 @@ fn neither_side_stores_a_job_while_the_helpers_clock_is_twenty_minutes_behind() 
     each_draft(async |sim, task| {
         let upload = async || sim.upload(NodeId(1), &sim.reports(task, sim.leader.time(), 2)).await;
         let entries = || {
-            let on_leader = [sim.leader.committed::<CreateJob>().len(), sim.leader.committed::<FinishJob>().len()];
+            let on_leader =
+                [sim.leader.committed::<CreateJob>().len(), sim.leader.committed::<FinishJob>().len()];
             (on_leader, sim.leader.committed::<Claims>().len(), sim.helper.committed::<Commit>().len())
         };
         upload().await;
@@ -160,7 +171,8 @@ fn the_other_reports_of_a_job_settle_at_once_and_the_retried_ones_keep_their_cla
 #[test]
 fn retries_and_waits_end_when_the_ids_expire() {
     let cases = [(true, Reason::ReportTooEarly), (false, Reason::ReportDropped)];
-    for (draft, (is_sent, reason)) in Draft::ALL.into_iter().flat_map(|draft| cases.map(|case| (draft, case))) {
+    for (draft, (is_sent, reason)) in Draft::ALL.into_iter().flat_map(|draft| cases.map(|case| (draft, case)))
+    {
         let mut task = TaskSpec::new(draft);
         short_lived(&mut task);
         scenario(Setup { clock_error_secs: [0, -30 * DAY_SECS as i64], ..Setup::new([task]) }, async |sim| {

@@ -106,7 +106,8 @@ fn an_entry_that_answers_many_jobs_costs_less_than_asking_for_them_did() {
     let mut control = control(Role::Leader, 1);
     raise(&mut control);
     let began = Instant::now();
-    let intervals = Vec::from_iter((0..LIMIT as u64).map(|number| Interval::of(Bucket(LATER.start.0 + number))));
+    let intervals =
+        Vec::from_iter((0..LIMIT as u64).map(|number| Interval::of(Bucket(LATER.start.0 + number))));
     for (number, &interval) in (0..).zip(&intervals) {
         ask(&mut control, number..number + 1, interval).unwrap();
     }

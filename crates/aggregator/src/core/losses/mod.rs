@@ -142,7 +142,9 @@ fn advice(reason: RefusalReason) -> &'static str {
             Reason::BatchCollected => {
                 "their batches are closed, so collect later, or check the clients' clocks"
             }
-            Reason::ReportReplayed => "their IDs were used before: check how clients make them, and whether the Helper had called them too early",
+            Reason::ReportReplayed => {
+                "their IDs were used before: check how clients make them, and whether the Helper had called them too early"
+            }
             Reason::ReportDropped => {
                 "they are too old, so check the clients' clocks and what holds reports up"
             }

@@ -9,7 +9,10 @@ use state::{
     lane::{FinishJob, Job, NoteInvalid, NoteRefusal, SplitJob},
 };
 
-use super::{dates::{DateTests, Hold}, lane_client::{LaneClient, Replica}};
+use super::{
+    dates::{DateTests, Hold},
+    lane_client::{LaneClient, Replica},
+};
 use crate::{
     batching::claims::ClaimBatcher,
     core::{Core, alarms::AlarmKind, metadata::KnownTask},

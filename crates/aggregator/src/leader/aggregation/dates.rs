@@ -82,7 +82,12 @@ impl KnownDates {
     }
 
     /// Takes the outcome of a test of `date`, and returns whether that date is too early.
-    fn note(&mut self, date: Time, test: Result<DateVerdict, PeerError>, now: Instant) -> Result<bool, PeerError> {
+    fn note(
+        &mut self,
+        date: Time,
+        test: Result<DateVerdict, PeerError>,
+        now: Instant,
+    ) -> Result<bool, PeerError> {
         match test.inspect_err(|error| self.failed = Some((error.clone(), now)))? {
             DateVerdict::Passed => self.passed = Some((date, now)),
             DateVerdict::TooEarly => self.too_early = Some((date, now)),

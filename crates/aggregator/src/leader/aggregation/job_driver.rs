@@ -112,7 +112,11 @@ impl JobDriver {
     }
 
     /// Loads a job that an earlier attempt created, unless it is no longer open.
-    async fn reopen(&self, task: &KnownTask, preflight: &mut Preflight<'_>) -> Result<Option<LoadedJob>, Failure> {
+    async fn reopen(
+        &self,
+        task: &KnownTask,
+        preflight: &mut Preflight<'_>,
+    ) -> Result<Option<LoadedJob>, Failure> {
         // A job that was split or finished elsewhere must not be sent from a replica that is behind.
         let Some(job) = self.attempt.open_job().await? else { return Ok(None) };
         if job.encoding != ENCODING {

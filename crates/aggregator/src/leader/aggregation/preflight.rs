@@ -9,7 +9,10 @@ use std::sync::Arc;
 use dap::{Bucket, Time};
 use state::lane::{Job, Stretch};
 
-use super::{attempt::{Attempt, Failure}, dates::Hold};
+use super::{
+    attempt::{Attempt, Failure},
+    dates::Hold,
+};
 use crate::{
     core::metadata::KnownTask,
     error::TransientError,

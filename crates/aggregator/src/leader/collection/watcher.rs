@@ -25,7 +25,10 @@ use super::{
     batch_driver::{BatchContext, BatchDriver, Limits, wait_since},
     census::last_report_at,
 };
-use crate::{core::metadata::KnownTask, error::TransientError, failure_watch::FailureWatch, leader::peer::prober::Prober};
+use crate::{
+    core::metadata::KnownTask, error::TransientError, failure_watch::FailureWatch,
+    leader::peer::prober::Prober,
+};
 
 /// How often the list of pending collections is read, while it is short.
 const PENDING_TICK: Duration = Duration::from_millis(100);

@@ -172,7 +172,9 @@ impl Prober<'_> {
             let is_splitsum = reply.headers().contains_key(test_job::TEST_HEADER);
             Ok(match (self.answer(&job, &reply)?, test_job::helper_time(reply.headers())) {
                 (Answer::Reject(Reason::ReportTooEarly), _) => DateVerdict::TooEarly,
-                (_, Some(time)) if is_splitsum => DateVerdict::TakesUpTo(time.plus(TaskSettings::MAX_LEAD_SECS)),
+                (_, Some(time)) if is_splitsum => {
+                    DateVerdict::TakesUpTo(time.plus(TaskSettings::MAX_LEAD_SECS))
+                }
                 _ => DateVerdict::Passed,
             })
         };

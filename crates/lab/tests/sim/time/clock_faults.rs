@@ -2,7 +2,10 @@
 
 use aggregator::AlarmKind;
 use dap::{Draft, Interval};
-use state::{NodeId, control::{GiveUp, Seal}};
+use state::{
+    NodeId,
+    control::{GiveUp, Seal},
+};
 use tokio::time::sleep;
 
 use crate::harness::*;
