@@ -16,6 +16,7 @@ mod link;
 mod make;
 mod network;
 mod observe;
+mod open_keys;
 mod plan;
 mod send;
 #[cfg(test)]

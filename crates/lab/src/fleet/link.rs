@@ -188,7 +188,7 @@ impl Link {
         };
         // Boxed, so that the handshake's state is not part of every upload's future.
         match Box::pin(tokio::time::timeout(timeout, connect)).await {
-            Ok(Ok((connection, _driver))) => Ok(connection),
+            Ok(Ok(connection)) => Ok(connection),
             Ok(Err(error)) => Err(Error::Connect(error.to_string())),
             Err(elapsed) => Err(Error::Connect(elapsed.to_string())),
         }

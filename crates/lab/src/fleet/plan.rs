@@ -135,7 +135,7 @@ impl Mode {
     pub fn default_workers(self, rate: f64) -> usize {
         let (each, most) = match self {
             // Browsers cannot catch up by trying again, so they get room for a machine that is busy.
-            Self::Browser => (1000.0, cores()),
+            Self::Browser => (2500.0, cores()),
             Self::NewConnection => (1500.0, cores()),
             Self::Pooled | Self::Http2 | Self::Bulk => (10_000.0, (3 * cores()).div_ceil(4).min(8)),
         };

@@ -8,31 +8,46 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use client::http::Error;
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, channel::mpsc};
 use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
 use rustix::io::Errno;
 use tokio::{
+    io::AsyncReadExt,
     net::{TcpSocket, TcpStream, UnixStream},
-    time::{Instant, timeout_at},
+    time::timeout,
 };
+use tokio_util::{either::Either, task::AbortOnDropHandle};
 
 use super::{
     UPLOAD_TIMEOUT,
+    exchange::exchange,
     messages::{self, Answer, Order, Outcome, Setup},
 };
 use crate::fleet::{
     Mode,
-    endpoint::{Connection, Driver, Endpoint},
+    endpoint::{Connection, Endpoint, Stream},
+    network::Trip,
 };
 
 /// What `connect` says when this machine is short of ports or memory.
 const SHORTAGES: [Errno; 5] =
     [Errno::ADDRNOTAVAIL, Errno::ADDRINUSE, Errno::AGAIN, Errno::NOBUFS, Errno::NOMEM];
+/// Room for a TLS alert. A socket that is closed with bytes unread is reset, which a browser does not do.
+const MAX_FAREWELL_BYTES: usize = 64;
 
 struct Node {
     endpoint: Endpoint,
     address: SocketAddr,
+    /// For each task, the start of an HTTP/1.1 upload.
+    heads: Vec<String>,
+}
+
+/// A connection that has had its response.
+enum Open {
+    Socket(TcpStream),
+    /// Only HTTP/2 needs more than its socket to stay open, since it has to answer pings.
+    Http2(Connection, AbortOnDropHandle<hyper::Result<()>>),
 }
 
 /// Serves the fleet at the other end of standard input, until that ends or all work is done. It needs a
@@ -47,7 +62,7 @@ pub async fn serve() -> Result<()> {
     let mut nodes = Vec::new();
     for (url, address) in setup.nodes {
         let endpoint = Endpoint::new(Mode::Browser, &url, &setup.resources, &roots)?;
-        nodes.push(Arc::new(Node { endpoint, address }));
+        nodes.push(Arc::new(Node::new(endpoint, address, setup.resources.len())?));
     }
 
     // Each browser holds a sender for as long as its connection is open, so the stream ends after the last.
@@ -75,35 +90,74 @@ async fn browse(node: Arc<Node>, mut order: Order, answered: mpsc::UnboundedSend
         Err(outcome) => (outcome, None),
     };
     _ = answered.unbounded_send(Answer { number: order.number, outcome, delays: order.trip.delays });
-    if let Some((connection, driver)) = open {
-        // Only HTTP/2 needs more than its socket to stay open, since it has to answer pings.
-        let _kept = matches!(connection, Connection::Two(_)).then_some(connection);
-        _ = driver.await;
+    match open {
+        // All that a node can still say is that it is closing.
+        Some(Open::Socket(mut socket)) => _ = socket.read(&mut [0; MAX_FAREWELL_BYTES]).await,
+        Some(Open::Http2(_connection, driver)) => _ = driver.await,
+        None => {}
     }
 }
 
 impl Node {
-    /// Returns the node's response with the connection, which is still open.
-    async fn upload(&self, order: &mut Order) -> Result<(Outcome, (Connection, Driver)), Outcome> {
-        let deadline = Instant::now() + UPLOAD_TIMEOUT;
-        let trip = &mut order.trip;
-        let connecting = async {
-            trip.cross(3).await;
-            let handshake = self.endpoint.handshake(self.connect().await?, trip).await;
-            handshake.map_err(|error| Outcome::NoConnection(error.to_string()))
+    fn new(endpoint: Endpoint, address: SocketAddr, tasks: usize) -> Result<Self> {
+        let head = |task| {
+            let request = endpoint.head(task, false).body(())?;
+            let mut head = format!("{} {} HTTP/1.1\r\n", request.method(), request.uri());
+            for (name, value) in request.headers() {
+                head += &format!("{name}: {}\r\n", value.to_str()?);
+            }
+            Ok(head)
         };
-        let connected = timeout_at(deadline, connecting).await;
-        let (mut connection, driver) = connected
-            .map_err(|_| Outcome::NoConnection(format!("no handshake within {UPLOAD_TIMEOUT:?}")))??;
-        let body = std::mem::take(&mut order.body);
-        let failure =
-            match timeout_at(deadline, self.endpoint.upload(&mut connection, order.task, body, trip)).await {
-                Ok(Ok(response)) => return Ok((Outcome::of(response), (connection, driver))),
-                Ok(Err(Error::Broken(cause))) => Outcome::Broken(cause),
-                Ok(Err(_)) | Err(_) => Outcome::TimedOut,
-            };
-        driver.abort();
-        Err(failure)
+        Ok(Self { heads: (0..tasks).map(head).collect::<Result<_>>()?, endpoint, address })
+    }
+
+    /// Returns the node's response with the connection, which is still open.
+    async fn upload(&self, order: &mut Order) -> Result<(Outcome, Open), Outcome> {
+        let mut is_connected = false;
+        match timeout(UPLOAD_TIMEOUT, self.upload_whenever(order, &mut is_connected)).await {
+            Ok(ended) => ended,
+            Err(_) if is_connected => Err(Outcome::TimedOut),
+            Err(_) => Err(Outcome::NoConnection(format!("no handshake within {UPLOAD_TIMEOUT:?}"))),
+        }
+    }
+
+    async fn upload_whenever(
+        &self,
+        order: &mut Order,
+        is_connected: &mut bool,
+    ) -> Result<(Outcome, Open), Outcome> {
+        let Order { task, body, trip, .. } = order;
+        let body = std::mem::take(body);
+        trip.cross(3).await;
+        let handshake = self.endpoint.secure(self.connect().await?, trip).await;
+        let mut stream = handshake.map_err(|error| Outcome::NoConnection(error.to_string()))?;
+        *is_connected = true;
+        if matches!(&stream, Either::Left(tls) if tls.get_ref().1.alpn_protocol() == Some(b"h2")) {
+            return Box::pin(self.upload_over_http2(stream, *task, body, trip)).await;
+        }
+        let outcome = exchange(&mut stream, self.heads[*task].as_bytes(), &body).await;
+        // An idle connection needs none of the memory that TLS holds.
+        let socket = match stream {
+            Either::Left(tls) => tls.into_inner().0,
+            Either::Right(socket) => socket,
+        };
+        trip.cross(1).await;
+        Ok((outcome.map_err(|error| Outcome::Broken(error.to_string()))?, Open::Socket(socket)))
+    }
+
+    async fn upload_over_http2(
+        &self,
+        stream: Stream,
+        task: usize,
+        body: Bytes,
+        trip: &mut Trip,
+    ) -> Result<(Outcome, Open), Outcome> {
+        let begun = Connection::begin(stream, true).await;
+        let (mut connection, driver) = begun.map_err(|error| Outcome::NoConnection(error.to_string()))?;
+        let driver = AbortOnDropHandle::new(driver);
+        let response = self.endpoint.upload(&mut connection, task, body, trip).await;
+        let response = response.map_err(|error| Outcome::Broken(error.to_string()))?;
+        Ok((Outcome::of(response), Open::Http2(connection, driver)))
     }
 
     async fn connect(&self) -> Result<TcpStream, Outcome> {
