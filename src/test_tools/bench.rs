@@ -48,7 +48,8 @@ const TASKS_AT_ONCE: usize = 16;
 /// The kept connections of a pooled run that has no `--connections`. With fewer, uploads wait for a connection
 /// while the nodes have cores to spare.
 const POOLED_CONNECTIONS: usize = 8192;
-/// If over this share of uploads waited for a connection, then the fleet set the rate.
+/// If over this share of uploads waited for a connection, then the fleet set the rate. Bulk uploads are left
+/// out, since the nodes hold those back on purpose.
 const NOTABLE_QUEUED_SHARE: f64 = 0.1;
 /// How long the search for the sustained rate runs, before the measured run.
 const SEARCH_DURATION: Duration = Duration::from_secs(10);
@@ -190,13 +191,23 @@ struct Load {
     final_throughput: f64,
 }
 
-/// What the measured run used.
+/// What the clusters and the fleet have used.
 struct Used {
     /// By the Leader, the Helper and the fleet.
     processes: [Usage; 3],
     network_bytes: u64,
     /// Unknown for nodes of a build that does not count it.
     appended: Option<Appended>,
+}
+
+impl Used {
+    fn since(self, earlier: Self) -> Self {
+        Self {
+            processes: std::array::from_fn(|i| self.processes[i].since(earlier.processes[i])),
+            network_bytes: self.network_bytes - earlier.network_bytes,
+            appended: self.appended.zip(earlier.appended).map(|(now, before)| now.since(before)),
+        }
+    }
 }
 
 impl Bench<'_> {
@@ -209,20 +220,9 @@ impl Bench<'_> {
         let time = self.buckets_ago(2);
         let duration = Duration::from_secs(self.args.seconds.into());
         let plan = self.plan(rate, duration, time)?;
-        let fleet = Fleet::start(plan.clone()).await?;
-        let appended_before = Appended::read(&self.http, self.local).await?;
-        let before = self.usage()?;
-        let sent_before = machine::loopback_bytes()?;
+        let (fleet, before) = Fleet::start_after(plan.clone(), self.used()).await?;
         let load = self.load(&fleet, &plan).await?;
-        let after = self.usage()?;
-        let used = Used {
-            processes: std::array::from_fn(|i| after[i].since(before[i])),
-            network_bytes: machine::loopback_bytes()? - sent_before,
-            appended: Appended::read(&self.http, self.local)
-                .await?
-                .zip(appended_before)
-                .map(|(now, before)| now.since(before)),
-        };
+        let used = self.used().await?.since(before?);
         let seal_to_result = self.collect(&plan, &load.summary, search.as_ref()).await?;
         self.figures(&plan, &load, used, seal_to_result)
     }
@@ -346,12 +346,16 @@ impl Bench<'_> {
         Ok(waited)
     }
 
-    /// What the Leader, the Helper and the fleet have used so far.
-    fn usage(&self) -> anyhow::Result<[Usage; 3]> {
+    /// What has been used so far.
+    async fn used(&self) -> anyhow::Result<Used> {
         let [leader, helper] = [&self.local.leader, &self.local.helper].map(|operator| {
             Usage::of(&operator.nodes.iter().filter_map(|node| node.pid).collect::<Vec<_>>())
         });
-        Ok([leader?, helper?, Usage::of(&[std::process::id()])?])
+        Ok(Used {
+            processes: [leader?, helper?, Usage::of(&[std::process::id()])?],
+            network_bytes: machine::loopback_bytes()?,
+            appended: Appended::read(&self.http, self.local).await?,
+        })
     }
 
     fn figures(&self, plan: &Plan, load: &Load, used: Used, seal: Duration) -> anyhow::Result<Figures> {
@@ -395,7 +399,7 @@ impl Bench<'_> {
             fleet_cpu_us_per_report: per_report_us(fleet.cpu_secs),
             busy_share: (leader.cpu_secs + helper.cpu_secs) / load.seconds / cores as f64,
             fleet_was_the_limit: summary.is_starved()
-                || summary.queued_share > NOTABLE_QUEUED_SHARE
+                || (plan.mode != Mode::Bulk && summary.queued_share > NOTABLE_QUEUED_SHARE)
                 || (plan.mode == Mode::Browser && summary.fell_behind()),
             yardstick_us: 1e6 * self.yardstick.as_secs_f64(),
             bare_connection_us: self.bare_connection.map(|cpu| 1e6 * cpu.as_secs_f64()),

@@ -84,6 +84,11 @@ impl Fleet {
 
     /// Fetches keys and opens the connections, then starts the schedule and returns.
     pub async fn start(plan: Plan) -> anyhow::Result<Self> {
+        Ok(Self::start_after(plan, async {}).await?.0)
+    }
+
+    /// As [`Self::start`], but awaits `first` between opening the connections and starting the schedule.
+    pub async fn start_after<T>(plan: Plan, first: impl Future<Output = T>) -> anyhow::Result<(Self, T)> {
         plan.check()?;
         crate::system::raise_file_limit()?;
         let clients = plan.clients()?;
@@ -121,10 +126,11 @@ impl Fleet {
         }
         drop(connecting);
         connected.recv().await;
+        let output = first.await;
         let began = Instant::now();
         begin.send_replace(Some(began));
         let key_refresh = AbortOnDropHandle::new(tokio::spawn(refresh_keys(shared.clone(), clients)));
-        Ok(Self { shared, began, failures: failures.into(), _key_refresh: key_refresh })
+        Ok((Self { shared, began, failures: failures.into(), _key_refresh: key_refresh }, output))
     }
 
     /// The counts so far, over all workers.
