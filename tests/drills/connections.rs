@@ -90,12 +90,12 @@ impl Kept {
 }
 
 impl Clusters {
-    fn leader_url(&self) -> &str {
+    pub fn leader_url(&self) -> &str {
         &self.local.leader.nodes[0].url
     }
 
     /// An upload of this many reports to the first Leader node.
-    async fn upload(&self, reports: usize) -> Request<Bytes> {
+    pub async fn upload(&self, reports: usize) -> Request<Bytes> {
         let client = self.local.client("sums").unwrap();
         let reports =
             client.seal(&vec![Measurement::SumVec(vec![1; 16]); reports], client::now()).await.unwrap();
@@ -156,7 +156,7 @@ impl Clusters {
         metric(&self.local, Role::Leader, &format!("{name}{{port=\"dap\"}}")).await
     }
 
-    async fn status(&self) -> serde_json::Value {
+    pub async fn status(&self) -> serde_json::Value {
         let line = format!("status --json --profile {}", self.local.leader.profile.display());
         serde_json::from_str(&succeeds(self.dir(), &line).await).unwrap()
     }
@@ -366,6 +366,37 @@ async fn stalled_streams_are_limited_over_all_connections_and_refuse_no_other_st
     // Their bodies come to 128 MB.
     let peak = serve_beside_stalled_streams(clusters, 200, MAX_CONNECTIONS).await;
     assert!(peak - before < 64, "the node grew from {before} MB to {peak} MB");
+}
+
+#[tokio::test]
+#[ignore = "takes ten seconds or more on two cores"]
+async fn slow_bodies_are_served_while_idle_connections_fill_the_memory() {
+    let clusters = Clusters::up(&task("sums", 18, "1h", 10), "info", &["connections_memory_mb=16"]).await;
+    let upload = clusters.upload(1).await;
+    let _idle = clusters.browse("h2", &upload, 200).await;
+    let slow = async |protocol| {
+        let pieces =
+            Vec::from_iter(upload.body().chunks(upload.body().len().div_ceil(6)).map(Bytes::copy_from_slice));
+        let frames = stream::iter(pieces).then(async |piece| {
+            sleep(Duration::from_secs(1)).await;
+            Ok::<_, Infallible>(Frame::data(piece))
+        });
+        let request = upload.clone().map(|_| StreamBody::new(Box::pin(frames)));
+        ensure!(clusters.send_body(protocol, request).await?.status() == 200);
+        Ok(())
+    };
+    let more_idle = async {
+        let mut idle = Vec::new();
+        loop {
+            idle.extend(clusters.browse("h2", &upload, 4).await);
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        served = try_join_all(PROTOCOLS.repeat(10).into_iter().map(slow)) => drop(served.unwrap()),
+        never = more_idle => never,
+    }
+    assert!(clusters.leader_metric("connections_evicted_total").await > 0);
 }
 
 #[tokio::test]

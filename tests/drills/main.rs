@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod connections;
+mod front_ends;
 mod limits;
 mod logging;
 mod overload;
@@ -43,15 +44,23 @@ impl Clusters {
 
     /// One request from [`CLIENT`], on a connection of its own. `protocol` is `h2` or `http/1.1`.
     async fn send(&self, protocol: &str, request: Request<Bytes>) -> anyhow::Result<Response<Bytes>> {
+        self.send_body(protocol, request.map(Full::new)).await
+    }
+
+    /// The same, with any kind of body.
+    async fn send_body<B>(&self, protocol: &str, request: Request<B>) -> anyhow::Result<Response<Bytes>>
+    where
+        B: hyper::body::Body<Data = Bytes, Error = std::convert::Infallible> + Send + Unpin + 'static,
+    {
         let stream = TokioIo::new(self.connect(&request.uri().to_string(), protocol).await?);
         let response = if protocol == "h2" {
             let (mut sender, driver) = http2::handshake(TokioExecutor::new(), stream).await?;
             tokio::spawn(driver);
-            sender.send_request(request.map(Full::new)).await?
+            sender.send_request(request).await?
         } else {
             let (mut sender, driver) = http1::handshake(stream).await?;
             tokio::spawn(driver);
-            sender.send_request(request.map(Full::new)).await?
+            sender.send_request(request).await?
         };
         let (head, body) = response.into_parts();
         Ok(Response::from_parts(head, body.collect().await?.to_bytes()))

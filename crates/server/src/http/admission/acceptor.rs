@@ -8,7 +8,7 @@ use std::{
 
 use rustix::io::Errno;
 
-use super::{ConnectionPermit, ConnectionTable, MAX_IDLE_PATIENCE, Shortage};
+use super::{ConnectionPermit, ConnectionTable, MAX_IDLE_PATIENCE, Room, Shortage};
 
 /// When no slot has come free for this long, every connection is in use. Newcomers are then closed, so that
 /// their clients can try another node.
@@ -84,7 +84,8 @@ impl<S> Acceptor<S> {
     fn recover_from(&self, error: &io::Error, now: Instant) {
         if matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE)) {
             self.table.note_shortage(Shortage::Files, now);
-            self.table.evict(self.table.open.load(Relaxed).div_ceil(8), 0, now);
+            let room = Room { slots: self.table.open.load(Relaxed).div_ceil(8), bytes: 0 };
+            self.table.evict(room, room, now);
         } else {
             tracing::debug!(%error, "cannot accept a connection");
         }

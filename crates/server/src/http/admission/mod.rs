@@ -2,24 +2,25 @@
 //!
 //! Every open connection holds a [`ConnectionPermit`] from its port's [`ConnectionTable`], through which it
 //! reports its memory and whether the node is waiting for its client. Nothing is evicted while there is room.
-//! When slots or memory run short, the table picks the connections that have kept the node waiting longest,
-//! and wakes their owners to close them.
+//! When slots or memory run short, the table picks connections, and wakes their owners to close them.
 //!
-//! Each wait has a *patience*: the grace period during which it cannot cost the connection its slot. Two
-//! invariants follow.
+//! Each wait has a *patience*: the grace period during which it cannot cost the connection its slot. One rule evicts:
+//! only past the patience, idle before under way, and the most overdue first. Three invariants follow.
 //!
 //! - A connection to which the node owes a reply is never picked.
+//! - Idle connections make room ahead of need. One that is under way is picked only if that is not enough.
 //! - While every connection is within its patience, newcomers queue in the kernel, in order. So stalled
 //!   clients cannot push a live one out by reconnecting.
 
 mod acceptor;
+mod handshakes;
 mod limits;
 mod monitor;
 #[cfg(test)]
 pub(super) mod tests;
 
 use std::{
-    cmp::Reverse,
+    collections::BinaryHeap,
     future::poll_fn,
     sync::{
         Arc,
@@ -36,17 +37,19 @@ use slab::Slab;
 
 use crate::http::dap::min_rate::MAX_TIME;
 
+use self::handshakes::HandshakeCounts;
+
 pub(crate) use self::{
     acceptor::{Acceptor, Next},
     limits::{CONNECTION_BYTES, Limits, PortLimits},
     monitor::ConnectionMetrics,
 };
 
-/// An idle connection is closed after this long. Proxies commonly give theirs up after a minute, and the side that
-/// closes first avoids the race with a request.
-pub(crate) const MAX_IDLE: Duration = Duration::from_secs(80);
+/// An idle connection is closed after this long. The side that closes first avoids the race with a request, so this
+/// outlasts the balancers that keep theirs for ten minutes.
+pub(crate) const MAX_IDLE: Duration = Duration::from_secs(11 * 60);
 /// A stalled connection is closed after this long, which leaves time to answer a late body with 408.
-const MAX_STALL: Duration = MAX_TIME.saturating_add(Duration::from_secs(5));
+pub(crate) const MAX_STALL: Duration = MAX_TIME.saturating_add(Duration::from_secs(5));
 /// The patience for a handshake, a request or a reply under way: three round trips of 300 ms and a lost packet.
 const BUSY_PATIENCE: Duration = Duration::from_secs(2);
 /// The patience for an idle connection is this times the square of the requests that it has had served, up to the
@@ -54,13 +57,8 @@ const BUSY_PATIENCE: Duration = Duration::from_secs(2);
 const IDLE_PATIENCE_UNIT: Duration = Duration::from_millis(50);
 /// The most patience that an idle connection can earn.
 const MAX_IDLE_PATIENCE: Duration = Duration::from_secs(3);
-/// When memory is short, a connection that holds more than this has less patience, in proportion. So whatever size
-/// stalled clients choose, thousands of them can be cleared away in a second.
-const SMALL_BUFFERS_BYTES: usize = 2 * CONNECTION_BYTES;
-/// The least patience, which the largest connections get when memory is short.
+/// The least patience of a connection that [shares it](Wait::shared_by) among many requests.
 const MIN_PATIENCE: Duration = Duration::from_millis(50);
-/// The same for a connection that has had a request served, and so may be a distant proxy's.
-const MIN_POOLED_PATIENCE: Duration = Duration::from_millis(500);
 /// The least time between two scans of the table, and so how often anyone who waits for room looks again.
 pub(crate) const SCAN_GAP: Duration = Duration::from_millis(10);
 /// A wait for memory that lasts this long raises the alarm.
@@ -85,6 +83,8 @@ pub(crate) struct ConnectionTable {
     evicted: IntCounter,
     cut_off: IntCounter,
     turned_away: IntCounter,
+    /// How many handshakes have begun, and how many have failed.
+    pub handshakes: HandshakeCounts,
 }
 
 /// What a port has run out of.
@@ -118,26 +118,38 @@ pub(crate) struct Wait {
     patience: Duration,
     /// Whether the connection is between requests.
     pub is_idle: bool,
-    /// Whether the connection has had a request served, and so may belong to a proxy's pool.
-    is_pooled: bool,
 }
 
 impl Wait {
     /// A wait for the rest of a handshake or a request, or for the client to read a reply.
-    pub(crate) fn busy(since: Instant, usage: Usage) -> Self {
-        Self { since, patience: BUSY_PATIENCE, is_idle: false, is_pooled: usage.served > 0 }
+    pub(crate) fn busy(since: Instant) -> Self {
+        Self { since, patience: BUSY_PATIENCE, is_idle: false }
+    }
+
+    /// The same, for a connection that has this many unfinished requests and has not yet had one served. It holds
+    /// the memory of many clients, so its patience is divided by the square of their number. Thousands of such
+    /// connections can then be cleared away in a second, whatever number they choose.
+    pub(crate) fn shared_by(since: Instant, requests: usize) -> Self {
+        let patience = BUSY_PATIENCE / (requests as u32).max(1).saturating_pow(2);
+        Self { patience: patience.max(MIN_PATIENCE), ..Self::busy(since) }
     }
 
     /// A wait for the next request.
     pub(crate) fn idle(since: Instant, usage: Usage) -> Self {
         let earned = IDLE_PATIENCE_UNIT * u32::from(usage.served.max(1)).pow(2);
         let patience = if usage.expects_request { BUSY_PATIENCE } else { earned.min(MAX_IDLE_PATIENCE) };
-        Self { patience, is_idle: true, ..Self::busy(since, usage) }
+        Self { since, patience, is_idle: true }
     }
 
     /// How long it has lasted.
     pub(crate) fn length(&self, now: Instant) -> Duration {
         now.saturating_duration_since(self.since)
+    }
+
+    /// The connection's priority for eviction, the highest first. It has none within its patience.
+    fn rank(&self, now: Instant) -> Option<(bool, u64)> {
+        let millionths = (self.length(now).div_duration_f64(self.patience) * 1e6) as u64;
+        (millionths >= 1_000_000).then_some((self.is_idle, millionths))
     }
 
     /// Whether the connection should be closed even though there is room.
@@ -182,6 +194,7 @@ impl ConnectionTable {
             evicted: metrics.evicted.with_label_values(&[port]),
             cut_off: metrics.cut_off.with_label_values(&[port]),
             turned_away: metrics.turned_away.with_label_values(&[port]),
+            handshakes: HandshakeCounts::new(&metrics.handshakes_failed),
         })
     }
 
@@ -199,13 +212,10 @@ impl ConnectionTable {
         if self.bytes.load(Relaxed) + CONNECTION_BYTES > self.limits.bytes {
             return Err(Shortage::Memory);
         }
-        let entry = Entry {
-            wait: Some(Wait::busy(now, Usage::NEW)),
-            bytes: CONNECTION_BYTES,
-            is_evicted: false,
-            owner: None,
-        };
+        let entry =
+            Entry { wait: Some(Wait::busy(now)), bytes: CONNECTION_BYTES, is_evicted: false, owner: None };
         let entry = Arc::new(Mutex::new(entry));
+        self.handshakes.note_begun();
         self.open.fetch_add(1, Relaxed);
         self.bytes.fetch_add(CONNECTION_BYTES, Relaxed);
         let key = self.entries.lock().insert(entry.clone());
@@ -244,47 +254,55 @@ impl ConnectionTable {
         holds_more
     }
 
-    /// Starts to evict at fifteen sixteenths of the slots or three quarters of the memory, since closing
-    /// takes time. It frees an extra thirty-second, so that one scan serves many newcomers.
+    /// Evicts idle connections from fifteen sixteenths of the slots or three quarters of the memory, since closing
+    /// takes time. Stalled ones go only if that does not stop the slots from running out, or the memory from
+    /// filling further.
     fn evict_if_crowded(&self, now: Instant) {
-        let excess = |used: usize, crowded: usize| used.checked_sub(crowded).map(|over| over + 1 + used / 32);
         let PortLimits { connections, bytes, .. } = self.limits;
-        let slots = excess(self.open.load(Relaxed), connections - connections / 16);
-        let bytes = excess(self.bytes.load(Relaxed), bytes / 4 * 3);
-        if slots.is_some() || bytes.is_some() {
-            self.evict(slots.unwrap_or(0), bytes.unwrap_or(0), now);
+        let by_idle = self.excess_over(Room { slots: connections - connections / 16, bytes: bytes / 4 * 3 });
+        if by_idle != Room::default() {
+            self.evict(by_idle, self.excess_over(Room { slots: connections, bytes: bytes / 32 * 25 }), now);
         }
     }
 
-    /// Tries to free this many slots and bytes, counting the connections that are already leaving.
-    fn evict(&self, mut slots: usize, mut bytes: usize, now: Instant) {
+    /// What must be freed to get below `level`, and an extra thirty-second, so that one scan serves many newcomers.
+    fn excess_over(&self, level: Room) -> Room {
+        let excess = |used: usize, level| used.checked_sub(level).map_or(0, |over| over + 1 + used / 32);
+        Room {
+            slots: excess(self.open.load(Relaxed), level.slots),
+            bytes: excess(self.bytes.load(Relaxed), level.bytes),
+        }
+    }
+
+    /// Tries to free `by_idle` from idle connections, and then the rest of `by_any` from stalled ones. Connections
+    /// that are already leaving count towards both.
+    fn evict(&self, by_idle: Room, by_any: Room, now: Instant) {
         let Some(mut next_scan) = self.next_scan.try_lock().filter(|next| **next <= now) else { return };
         *next_scan = now + SCAN_GAP;
         let entries = self.entries.lock();
+        let mut freed = Room::default();
         let mut candidates = Vec::new();
         for (key, entry) in entries.iter() {
             let entry = entry.lock();
             if entry.is_evicted {
-                slots = slots.saturating_sub(1);
-                bytes = bytes.saturating_sub(entry.bytes);
-            } else if let Some(rank) = entry.rank(now, bytes > 0) {
-                candidates.push((Reverse(rank), key));
+                freed.add_connection(entry.bytes);
+            } else if let Some(rank) = entry.wait.and_then(|wait| wait.rank(now)) {
+                candidates.push((rank, key));
             }
         }
-        candidates.sort_unstable();
+        let mut candidates = BinaryHeap::from(candidates);
         let mut owners = Vec::new();
-        for (_, key) in candidates {
-            if slots == 0 && bytes == 0 {
+        while let Some(((is_idle, _), key)) = candidates.pop() {
+            if freed.covers(if is_idle { by_idle } else { by_any }) {
                 break;
             }
             let mut entry = entries[key].lock();
             // Its client may have been heard from since it was ranked.
-            let Some(wait) = entry.rank(now, bytes > 0).and(entry.wait) else { continue };
-            slots = slots.saturating_sub(1);
-            bytes = bytes.saturating_sub(entry.bytes);
+            let Some(wait) = entry.wait.filter(|wait| wait.rank(now).is_some()) else { continue };
+            freed.add_connection(entry.bytes);
             entry.is_evicted = true;
             owners.extend(entry.owner.clone());
-            if !wait.is_idle && wait.length(now) < wait.patience {
+            if !wait.is_idle && wait.length(now) < BUSY_PATIENCE {
                 self.turn_away(Shortage::Memory, now);
             }
         }
@@ -303,22 +321,21 @@ impl ConnectionTable {
     }
 }
 
-impl Entry {
-    /// The connection's priority for eviction: the length of its wait, in millionths of its patience. The
-    /// highest goes first, and one that is within its patience has none. When memory is short, the patience
-    /// depends on the connection's size, and not on whether it is idle.
-    fn rank(&self, now: Instant, is_for_memory: bool) -> Option<u64> {
-        let wait = self.wait?;
-        let length = wait.length(now);
-        let (patience, unit) = if is_for_memory {
-            let scale = SMALL_BUFFERS_BYTES as f64 / self.bytes.max(SMALL_BUFFERS_BYTES) as f64;
-            let least = if wait.is_pooled { MIN_POOLED_PATIENCE } else { MIN_PATIENCE };
-            let scaled = wait.patience.max(BUSY_PATIENCE).mul_f64(scale).max(least);
-            (scaled.min(wait.patience), scaled)
-        } else {
-            (wait.patience, wait.patience)
-        };
-        (length >= patience).then(|| (length.div_duration_f64(unit) * 1e6) as u64)
+/// An amount of what connections hold.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Room {
+    slots: usize,
+    bytes: usize,
+}
+
+impl Room {
+    fn add_connection(&mut self, bytes: usize) {
+        self.slots += 1;
+        self.bytes += bytes;
+    }
+
+    fn covers(self, needed: Self) -> bool {
+        self.slots >= needed.slots && self.bytes >= needed.bytes
     }
 }
 
@@ -335,11 +352,11 @@ impl ConnectionPermit {
         &self.table
     }
 
-    /// Records what the node waits for, if anything, and all the memory that the connection holds. Beginning or
-    /// finishing a request cancels an eviction, but merely sending more bytes does not.
+    /// Records what the node waits for, if anything, and all the memory that the connection holds. An eviction is
+    /// cancelled if that puts the connection back within its patience.
     pub(crate) fn update(&self, wait: Option<Wait>, bytes: usize, now: Instant) {
         let mut entry = self.entry.lock();
-        entry.is_evicted &= entry.wait.map(|old| old.is_idle) == wait.map(|new| new.is_idle);
+        entry.is_evicted = entry.is_evicted && wait.is_some_and(|wait| wait.rank(now).is_some());
         entry.wait = wait;
         let before = std::mem::replace(&mut entry.bytes, bytes);
         drop(entry);
@@ -357,7 +374,7 @@ impl ConnectionPermit {
         let began = Instant::now();
         let held = self.entry.lock().bytes;
         let shelter = self.table.sheltered_bytes.try_acquire_many(held as u32);
-        self.update(shelter.is_err().then(|| Wait::busy(began, Usage::NEW)), held, began);
+        self.update(shelter.is_err().then(|| Wait::busy(began)), held, began);
         let _first = self.table.memory_queue.lock().await;
         while self.table.is_short_of_memory() {
             tokio::time::sleep(SCAN_GAP).await;
@@ -366,7 +383,7 @@ impl ConnectionPermit {
         if now - began > LONG_WAIT {
             self.table.note_shortage(Shortage::Memory, now);
         }
-        self.update(Some(Wait::busy(now, Usage::NEW)), bytes, now);
+        self.update(Some(Wait::busy(now)), bytes, now);
     }
 
     /// What the node waits for, if anything.

@@ -8,14 +8,14 @@ use std::{
 use aggregator::{AlarmKind, Node, metrics::Series};
 use prometheus::{IntCounterVec, IntGaugeVec};
 
-use super::{ConnectionTable, PortLimits, Shortage};
+use super::{ConnectionTable, PortLimits, Shortage, handshakes::HandshakeWatch};
 
 /// How often the gauges and the alarm are brought up to date.
 const REPORT_GAP: Duration = Duration::from_millis(500);
 /// How long the alarm outlasts a shortage, so that a check every half minute sees it.
 const ALARM_FOR: Duration = Duration::from_secs(30);
 
-/// The metrics about connections, which all ports share. Each is labelled with its port.
+/// The metrics about connections, which all ports share.
 #[derive(Clone)]
 pub(crate) struct ConnectionMetrics {
     open: IntGaugeVec,
@@ -24,6 +24,7 @@ pub(crate) struct ConnectionMetrics {
     pub(super) evicted: IntCounterVec,
     pub(super) cut_off: IntCounterVec,
     pub(super) turned_away: IntCounterVec,
+    pub(super) handshakes_failed: IntCounterVec,
 }
 
 impl ConnectionMetrics {
@@ -50,6 +51,12 @@ impl ConnectionMetrics {
                 "connections_turned_away",
                 "Connections that were closed unserved, for lack of room",
             ),
+            handshakes_failed: series.counters(
+                "handshakes_failed",
+                "TLS handshakes that failed",
+                "cause",
+                &[],
+            ),
         }
     }
 }
@@ -70,13 +77,23 @@ impl ConnectionTable {
     async fn report(self: Arc<Self>, metrics: ConnectionMetrics, node: Arc<Node>) {
         let port = self.port;
         metrics.limit.with_label_values(&[port]).set(self.limits.connections as i64);
+        let mut handshakes = HandshakeWatch::default();
         loop {
             metrics.open.with_label_values(&[port]).set(self.open.load(Relaxed) as i64);
             metrics.memory_bytes.with_label_values(&[port]).set(self.bytes.load(Relaxed) as i64);
             let recent = self.last_shortage.lock().filter(|(at, _)| at.elapsed() < ALARM_FOR);
             let kind = AlarmKind::ClientsTurnedAway;
-            match recent {
-                Some((_, shortage)) => node.alarms.raise_for(kind, None, port, self.explain(shortage)),
+            let failing = handshakes.read(&self.handshakes, ALARM_FOR.div_duration_f64(REPORT_GAP) as usize);
+            // The failures are counted for the DAP port alone.
+            match recent.map(|(_, shortage)| self.explain(shortage)).or(failing.filter(|_| port == "dap")) {
+                Some(reason) => {
+                    node.alarms.raise_for(
+                        kind,
+                        None,
+                        port,
+                        format!("the {port} port turns clients away: {reason}"),
+                    );
+                }
                 None => node.alarms.clear_for(kind, None, port),
             }
             tokio::time::sleep(REPORT_GAP).await;
@@ -85,13 +102,12 @@ impl ConnectionTable {
 
     fn explain(&self, shortage: Shortage) -> String {
         let PortLimits { connections, bytes, cause } = &self.limits;
-        let reason = match shortage {
+        match shortage {
             Shortage::Slots => {
                 format!("all of its {connections} connections are in use, a limit set by {cause}")
             }
             Shortage::Memory => format!("its connections have filled their {} MB of memory", bytes >> 20),
             Shortage::Files => "the process has run out of open files (ulimit -n)".into(),
-        };
-        format!("the {} port turns clients away: {reason}", self.port)
+        }
     }
 }

@@ -48,20 +48,20 @@ fn eviction_order(start: Instant, waits: &[Option<Wait>], now: Instant) -> Vec<u
 }
 
 #[test]
-fn the_longest_idle_go_first_then_the_stalled_and_a_pool_and_never_the_live() {
+fn the_longest_idle_go_first_then_a_pool_then_the_stalled_and_never_the_live() {
     let table_made = Instant::now() + ms(1000);
     let now = table_made + ms(20_000);
     let waits = [
         None,
         idle_after(1000, now - ms(4000)),
         idle_after(1, now - ms(500)),
-        Some(Wait::busy(now - ms(900), Usage::NEW)),
+        Some(Wait::busy(now - ms(900))),
         idle_after(1000, now - ms(2000)),
         idle_after(1, now - ms(1000)),
-        Some(Wait::busy(now - ms(5000), Usage::NEW)),
+        Some(Wait::busy(now - ms(5000))),
         idle_after(0, now - ms(900)),
     ];
-    assert_eq!(eviction_order(table_made, &waits, now), [5, 2, 6, 1]);
+    assert_eq!(eviction_order(table_made, &waits, now), [5, 2, 1, 6]);
 }
 
 #[test]
@@ -70,23 +70,40 @@ fn a_request_that_begins_cancels_an_eviction_and_a_trickle_does_not() {
     let (start, now) = (Instant::now(), Instant::now() + ms(3000));
     let [idle, stalled] = [(); 2].map(|()| table.admit(start).unwrap());
     idle.update(idle_after(1, start), CONNECTION_BYTES, start);
-    table.evict(2, 0, now);
+    let both = Room { slots: 2, bytes: 0 };
+    table.evict(both, both, now);
     assert!(idle.is_evicted() && stalled.is_evicted());
-    idle.update(Some(Wait::busy(now, Usage::NEW)), CONNECTION_BYTES, now);
-    stalled.update(Some(Wait::busy(start + ms(1), Usage::NEW)), CONNECTION_BYTES, now);
+    idle.update(Some(Wait::busy(now)), CONNECTION_BYTES, now);
+    stalled.update(Some(Wait::busy(start + ms(1))), CONNECTION_BYTES, now);
     assert!(!idle.is_evicted() && stalled.is_evicted());
 }
 
 #[test]
-fn large_buffers_make_way_before_a_newcomer_s_handshake_and_all_memory_comes_back() {
+fn many_stalled_requests_make_way_before_a_newcomer_s_handshake_and_all_memory_comes_back() {
     let table = table(100, 8 * MB);
     let start = Instant::now();
     let [newcomer, large, working] = [(); 3].map(|()| table.admit(start).unwrap());
-    large.update(Some(Wait::busy(start + ms(500), Usage::NEW)), 2 * MB, start);
+    large.update(Some(Wait::shared_by(start + ms(500), 100)), 2 * MB, start);
     working.update(None, 5 * MB, start + ms(1000));
     assert_eq!([&newcomer, &large, &working].map(ConnectionPermit::is_evicted), [false, true, false]);
     drop((newcomer, large, working));
     assert_eq!((table.open.load(Relaxed), table.bytes.load(Relaxed)), (0, 0));
+}
+
+#[test]
+fn a_slow_request_outlasts_the_idle_and_goes_only_past_its_patience_when_that_is_not_enough() {
+    let table = table(100, 8 * MB);
+    let start = Instant::now();
+    let [slow, idle, working] = [(); 3].map(|()| table.admit(start).unwrap());
+    slow.update(Some(Wait::busy(start)), MB, start);
+    working.update(None, 6 * MB, start + ms(1900));
+    assert!(!slow.is_evicted(), "it is within its patience");
+    working.update(None, 5 * MB, start + ms(1900));
+    idle.update(idle_after(1, start + ms(5000)), MB / 8, start + ms(6000));
+    assert_eq!([&slow, &idle].map(ConnectionPermit::is_evicted), [false, true]);
+    drop(idle);
+    working.update(None, 6 * MB, start + ms(7000));
+    assert!(slow.is_evicted());
 }
 
 #[tokio::test]

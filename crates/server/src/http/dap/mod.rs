@@ -276,8 +276,12 @@ async fn hpke_config(node: &Node, route: &Route) -> Result<Reply, Refusal> {
 
 /// Only hashes are compared, so the time that this takes says nothing about a token.
 fn is_authorized(task: &KnownTask, headers: &HeaderMap) -> bool {
-    let token = bearer_token(headers).or_else(|| Some(headers.get("dap-auth-token")?.as_bytes()));
-    token.is_some_and(|token| task.settings.tokens.contains(&token_hash(token)))
+    token(headers).is_some_and(|token| task.settings.tokens.contains(&token_hash(token)))
+}
+
+/// The token that a request carries, in either of the headers that DAP allows.
+pub(crate) fn token(headers: &HeaderMap) -> Option<&[u8]> {
+    bearer_token(headers).or_else(|| Some(headers.get("dap-auth-token")?.as_bytes()))
 }
 
 /// The token in an `Authorization: Bearer` header.
@@ -291,7 +295,8 @@ fn preflight() -> Reply {
     let mut reply = empty(StatusCode::NO_CONTENT);
     for (name, value) in [
         (ACCESS_CONTROL_ALLOW_METHODS, "GET, PUT, POST"),
-        (ACCESS_CONTROL_ALLOW_HEADERS, "content-type"),
+        // Tracing libraries add headers to a page's requests. The wildcard covers no credential.
+        (ACCESS_CONTROL_ALLOW_HEADERS, "content-type, *"),
         (ACCESS_CONTROL_MAX_AGE, "86400"),
     ] {
         reply.headers_mut().insert(name, HeaderValue::from_static(value));

@@ -99,6 +99,12 @@ impl Connection {
         }
     }
 
+    /// Notes that the client's hello has been read. The time until now may have been the node's own delay, so the
+    /// client's patience starts afresh.
+    pub(super) fn note_hello(&mut self, now: Instant) {
+        (self.awaits, self.since, self.paid_until) = (Awaits::FirstHead, now, now);
+    }
+
     /// Tells the port's table where the connection stands after [`Self::advance`].
     pub(super) fn update_permit(&mut self, now: Instant) {
         let read_bytes = self.session.read_bytes();
@@ -120,7 +126,7 @@ impl Connection {
             _ => {
                 let fresh_bytes = read_bytes - std::mem::replace(&mut self.credited_bytes, read_bytes);
                 self.paid_until = now.min(self.paid_until + time_bought(fresh_bytes, self.bytes));
-                Some(Wait::busy(self.paid_until, self.usage))
+                Some(Wait::busy(self.paid_until))
             }
         };
         self.permit.update(wait, self.bytes, now);

@@ -95,7 +95,7 @@ impl Session {
             && let Err(error) = tls::with_agreement(agreement, || self.tls.process_new_packets())
         {
             // The alert tells the client why.
-            self.flush()?;
+            _ = self.flush();
             return Err(io::Error::new(ErrorKind::InvalidData, error));
         }
         Ok(())

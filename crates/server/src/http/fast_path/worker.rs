@@ -200,6 +200,7 @@ impl Worker {
         let is_evicted = |connection: &&mut Connection| connection.permit.is_evicted();
         let Some(connection) = self.connections.get_mut(key).filter(is_evicted) else { return };
         connection.session.assume_readable();
+        self.answer_hellos(&[key]);
         self.advance(key);
         if self.connections.get_mut(key).filter(is_evicted).is_some() {
             self.take_step(key, Ok(Step::Close));
@@ -217,7 +218,7 @@ impl Worker {
             };
             let mut share = None;
             match connection.session.read(|start| share = tls::x25519_share(start)) {
-                Ok(true) => connection.awaits = Awaits::FirstHead,
+                Ok(true) => connection.note_hello(Instant::now()),
                 Ok(false) => {}
                 Err(error) => self.take_step(key, Err(error)),
             }
@@ -238,7 +239,7 @@ impl Worker {
         let take = |head: &Head<'_>, body: &[u8]| self.requests.take(key, start, head, body);
         let step = connection.advance(&mut self.buffer, self.now, take);
         if step.is_ok() {
-            connection.update_permit(self.now);
+            connection.update_permit(Instant::now());
         }
         self.take_step(key, step);
         if self.buffer.len() >= BUFFER_BYTES {
@@ -251,6 +252,11 @@ impl Worker {
     fn take_step(&mut self, key: usize, step: io::Result<Step>) {
         let connection = &mut self.connections[key];
         let registry = self.poll.registry();
+        if let Err(error) = &step
+            && connection.session.is_handshaking()
+        {
+            connection.permit.table().handshakes.note_error(error);
+        }
         match step {
             Ok(Step::Wait) if connection.awaits == Awaits::Reply => {}
             Ok(Step::Wait) if connection.watch_writes_if_full(registry, key).is_ok() => {}

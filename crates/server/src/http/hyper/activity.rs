@@ -150,7 +150,8 @@ impl Activity {
         }
         let wait = match state.awaits_client() {
             _ if state.working > 0 => None,
-            true => Some(Wait::busy(state.paid_until, state.usage)),
+            true if state.usage.served == 0 => Some(Wait::shared_by(state.paid_until, state.receiving)),
+            true => Some(Wait::busy(state.paid_until)),
             false => Some(Wait::idle(state.paid_until, state.usage)),
         };
         let window_bytes = state.declared_bytes.min(self.window_bytes.unwrap_or(0));

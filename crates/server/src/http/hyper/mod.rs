@@ -2,6 +2,7 @@
 //! connection's permit.
 
 mod activity;
+mod detached;
 #[cfg(test)]
 mod tests;
 
@@ -16,7 +17,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::FutureExt;
 use http::{HeaderValue, Request, Response, Version, header::CONNECTION};
 use http_body_util::Full;
 use hyper::service::service_fn;
@@ -33,8 +33,14 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use self::activity::{ADVANCE_BYTES, Activity, Exchange, WatchedSocket};
-use super::admission::{ConnectionPermit, MAX_IDLE, PortLimits};
+use self::{
+    activity::{ADVANCE_BYTES, Activity, Exchange, WatchedSocket},
+    detached::DetachOnDrop,
+};
+use super::{
+    admission::{ConnectionPermit, MAX_STALL, PortLimits},
+    dap::token,
+};
 use crate::tls;
 
 pub(super) use self::activity::RequestBody;
@@ -53,6 +59,9 @@ const HTTP1_BYTES: usize = 112 << 10;
 const HTTP2_BYTES: usize = 80 << 10;
 /// The most requests that one HTTP/2 connection may have under way.
 const MAX_STREAMS: u32 = 256;
+/// The most requests that a client may cancel before the node has looked at them. A proxy passes on its clients'
+/// cancellations, and they pile up while the node is paused.
+const MAX_UNSEEN_RESETS: usize = 4 * MAX_STREAMS as usize;
 /// The larger of the two HTTP/2 flow-control windows. It lets a job cross a long link at speed.
 const WIDE_WINDOW_BYTES: u32 = 1 << 20;
 /// One connection in this many may have a wide window, and together those take at most an eighth of their
@@ -97,10 +106,11 @@ pub(super) struct Server<H> {
 /// `hyper`'s settings for a connection with this HTTP/2 window.
 fn protocols(window_bytes: u32) -> Builder<TokioExecutor> {
     let mut http = Builder::new(TokioExecutor::new());
-    http.http1().max_buf_size(READ_BUFFER_BYTES).header_read_timeout(None).writev(false);
+    http.http1().max_buf_size(READ_BUFFER_BYTES).header_read_timeout(None).writev(false).half_close(true);
     http.http2()
         .timer(TokioTimer::new())
         .max_concurrent_streams(MAX_STREAMS)
+        .max_pending_accept_reset_streams(MAX_UNSEEN_RESETS)
         .max_header_list_size(MAX_HEADER_BYTES)
         .initial_stream_window_size(window_bytes)
         .initial_connection_window_size(window_bytes);
@@ -167,6 +177,7 @@ impl<H: Handler> Server<H> {
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
+        let streams = Arc::new(Semaphore::new(MAX_STREAMS as usize));
         let service = service_fn(|request| {
             let (exchange, request) = Exchange::begin(&activity, request);
             let is_shed = self.shedding.load(Relaxed);
@@ -174,12 +185,27 @@ impl<H: Handler> Server<H> {
             if is_shed && is_http2 {
                 draining.cancel();
             }
-            self.handler.handle(request).map(move |mut reply| {
-                if is_shed && !is_http2 {
-                    reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-                }
-                Ok::<_, Infallible>(exchange.reply(reply).map(Full::new))
-            })
+            // An upload is stored even if its client has gone, and counts as a stream until then. The peer and the
+            // collector ask again, so their work ends with their request.
+            let is_public = token(request.headers()).is_none();
+            let work = self.handler.handle(request);
+            let streams = streams.clone();
+            async move {
+                let stream = streams.acquire_owned().await;
+                let work = async move {
+                    let mut reply = work.await;
+                    drop(stream);
+                    if is_shed && !is_http2 {
+                        reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                    }
+                    exchange.reply(reply).map(Full::new)
+                };
+                Ok::<_, Infallible>(if is_public {
+                    DetachOnDrop::new(work).await
+                } else {
+                    Box::pin(work).await
+                })
+            }
         });
         let http = protocols(window_bytes.unwrap_or(NARROW_WINDOW_BYTES));
         let socket = TokioIo::new(WatchedSocket::new(stream, activity.clone()));
@@ -194,7 +220,7 @@ impl<H: Handler> Server<H> {
         connection.as_mut().graceful_shutdown();
         tokio::select! {
             biased;
-            ended = timeout(MAX_IDLE, connection) => ended.ok()?.ok(),
+            ended = timeout(2 * MAX_STALL, connection) => ended.ok()?.ok(),
             () = activity.lingered(), if !draining.is_cancelled() => None,
         }
     }

@@ -17,11 +17,11 @@ async fn is_answered_by_a_slow_node(is_whole: bool) -> bool {
         panic!("the table is empty")
     };
     let handler = async |request: Request<RequestBody>| {
-        sleep(Duration::from_millis(400)).await;
+        sleep(Duration::from_millis(2400)).await;
         Response::new(request.into_body().collect().await.map(|body| body.to_bytes()).unwrap_or_default())
     };
     let server = Server::new(None, table.limits(), Arc::default(), handler);
-    let activity = Activity::new(permit, 800 << 10, Some(NARROW_WINDOW_BYTES as usize));
+    let activity = Activity::new(permit, 900 << 10, Some(NARROW_WINDOW_BYTES as usize));
     tokio::spawn(async move { server.serve_http(socket, activity, None, &CancellationToken::new()).await });
     tokio::spawn(async move {
         loop {

@@ -7,17 +7,21 @@ use std::{
 };
 
 use bytes::Bytes;
-use http::{Request, Response};
+use http::{Request, Response, header::EXPECT};
+use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use super::{Activity, State};
-use crate::http::dap::SMALL_BYTES;
+use crate::http::dap::{SMALL_BYTES, min_rate::MAX_TIME};
 
 /// The memory of a request apart from its head and body: its task, and its stream's state.
 const REQUEST_BYTES: usize = 4 << 10;
 /// The memory of a header apart from its text.
 const HEADER_BYTES: usize = 128;
+/// The longest body that is read only to be thrown away: twice the longest that any request may have.
+const MAX_DISCARDED_BYTES: usize = 32 << 20;
 
 /// One request on a connection, from its head until its reply has been sent.
 pub(crate) struct Exchange {
@@ -66,7 +70,9 @@ impl Exchange {
         });
         let exchange = Arc::new(Self { activity: activity.clone(), state: Mutex::new((phase, bytes)) });
         let guard = ReceivingGuard { exchange: exchange.clone(), declared_bytes, small_key };
-        (exchange, request.map(|body| RequestBody { body, guard, received: 0 }))
+        let awaits_continue = request.headers().contains_key(EXPECT);
+        let watch = |body| Some(WatchedBody { body, guard, received: 0, has_ended: false });
+        (exchange, request.map(|body| RequestBody { body: watch(body), awaits_continue }))
     }
 
     /// Counts `reply`. The exchange ends when `hyper` drops its body, which a client can put off by not reading.
@@ -102,11 +108,21 @@ impl Drop for Exchange {
     }
 }
 
-/// A request's body, which reports its progress. Once it is dropped, the node is no longer waiting for it.
+/// A request's body. If its handler drops it unfinished, the rest is read and thrown away. Closing on it instead would
+/// reset the connection, so the sender would never read the refusal, and a proxy would take the node for dead.
 pub(crate) struct RequestBody {
+    /// It is `None` only while it is dropped.
+    body: Option<WatchedBody>,
+    /// The client may send nothing until it is asked to.
+    awaits_continue: bool,
+}
+
+/// A body that reports its progress. Once it is dropped, the node is no longer waiting for it.
+struct WatchedBody {
     body: Incoming,
     guard: ReceivingGuard,
     received: usize,
+    has_ended: bool,
 }
 
 /// Ends an exchange's [`Phase::Receiving`] when it is dropped.
@@ -131,12 +147,43 @@ impl Drop for ReceivingGuard {
 
 impl RequestBody {
     /// The bare body, for a handler that reads it only from a client that it trusts, and within a time limit.
-    pub(crate) fn into_trusted(self) -> Incoming {
-        self.body
+    pub(crate) fn into_trusted(mut self) -> Incoming {
+        self.body.take().expect("it has not been dropped").body
+    }
+}
+
+impl Drop for RequestBody {
+    fn drop(&mut self) {
+        let Some(mut body) = self.body.take() else { return };
+        let is_unsent = self.awaits_continue && body.received == 0;
+        if body.has_ended || body.is_end_stream() || is_unsent {
+            return;
+        }
+        // Nothing is kept from now on, so nothing more is charged.
+        body.received = body.received.max(SMALL_BYTES);
+        tokio::spawn(timeout(MAX_TIME, async move {
+            while body.received < MAX_DISCARDED_BYTES && matches!(body.frame().await, Some(Ok(_))) {}
+        }));
     }
 }
 
 impl Body for RequestBody {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        self.body.as_mut().map_or(Poll::Ready(None), |body| Pin::new(body).poll_frame(context))
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.as_ref().map(Body::size_hint).unwrap_or_default()
+    }
+}
+
+impl Body for WatchedBody {
     type Data = Bytes;
     type Error = hyper::Error;
 
@@ -150,6 +197,7 @@ impl Body for RequestBody {
             }
             return Poll::Pending;
         };
+        self.has_ended = !matches!(frame, Some(Ok(_)));
         if let Some(data) = frame.as_ref().and_then(|frame| frame.as_ref().ok()?.data_ref()) {
             // Past this size, the budget for bodies is charged instead.
             let more = data.len().min(SMALL_BYTES.saturating_sub(self.received));
