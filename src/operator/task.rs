@@ -48,8 +48,12 @@ pub(crate) enum Command {
     },
     /// Add tasks whose parameters were agreed with another implementation.
     Import {
-        /// A task file with a [task.agreed] table for each task
+        /// A task file with a [task.agreed] table for each task. Each starts at its next bucket's edge, unless
+        /// `starts_at` there says otherwise
         file: PathBuf,
+        /// Let `starts_at` move the start of a task that has begun. Its earlier uncollected buckets are lost
+        #[arg(long)]
+        expire_earlier: bool,
         #[command(flatten)]
         floor: Floor,
     },
@@ -107,7 +111,9 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
             )
             .await
         }
-        Command::Import { file, floor } => import(&operator, &file, floor.floor).await,
+        Command::Import { file, floor, expire_earlier } => {
+            import(&operator, &file, floor.floor, expire_earlier).await
+        }
         Command::Repair { file, floor } => repair(&operator, &file, floor.floor).await,
         Command::Policy(args) => policy(&operator, args).await,
         Command::Manage(command) => manage::run(&operator, command).await,
@@ -117,19 +123,23 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
 async fn list(operator: &Operator) -> Result<()> {
     let tasks = operator.admin()?.call(&api::Describe {}).await?.tasks;
     operator.report(&tasks, |tasks| {
-        let rows = tasks.iter().map(|api::TaskInfo { task, fingerprint, ends_at, .. }| {
+        let rows = tasks.iter().map(|api::TaskInfo { task, fingerprint, starts_at, ends_at, .. }| {
             [
                 task.name.clone(),
                 u8::from(task.draft).to_string(),
                 VdafSpec(task.vdaf).to_string(),
                 print::span(task.time_precision_secs),
                 task.min_batch_size.to_string(),
+                starts_at.map_or("-".into(), print::time),
                 ends_at.map_or("-".into(), print::time),
                 task.id.to_string(),
                 fingerprint.clone(),
             ]
         });
-        print::table(["name", "dap", "measurement", "bucket", "min batch", "ends", "id", "fingerprint"], rows)
+        print::table(
+            ["name", "dap", "measurement", "bucket", "min batch", "starts", "ends", "id", "fingerprint"],
+            rows,
+        )
     })
 }
 
@@ -220,17 +230,34 @@ async fn accept(operator: &Operator, offers: &[Offer], terms: Terms) -> Result<(
         setup::accept(&admin, offer, terms).await?;
         eprintln!("accepted {}", offer.task.name);
     }
+    tell_starts(&admin, &Vec::from_iter(offers.iter().map(|offer| offer.task.id))).await?;
     operator.learn_members(&admin).await?;
     review(operator, offers)
 }
 
-async fn import(operator: &Operator, file: &Path, floor: Option<u64>) -> Result<()> {
+async fn import(operator: &Operator, file: &Path, floor: Option<u64>, may_expire: bool) -> Result<()> {
     let admin = operator.admin()?;
+    let mut ids = Vec::new();
     for spec in TaskSpec::read(file)? {
-        let imported = setup::import(&admin, &spec, file.parent().unwrap_or(file), floor).await;
-        imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
+        let imported = setup::import(&admin, &spec, file.parent().unwrap_or(file), floor, may_expire).await;
+        ids.push(imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?.id);
     }
+    tell_starts(&admin, &ids).await?;
     list(operator).await
+}
+
+/// Says when each of these tasks starts, if it has a start.
+async fn tell_starts(admin: &admin::Admin, ids: &[dap::TaskId]) -> Result<()> {
+    for api::TaskInfo { task, starts_at, .. } in admin.call(&api::Describe {}).await?.tasks {
+        if let Some(start) = starts_at.filter(|_| ids.contains(&task.id)) {
+            eprintln!(
+                "{} starts at {}. Earlier reports are refused, since another server may have released their buckets",
+                task.name,
+                print::time(start)
+            );
+        }
+    }
+    Ok(())
 }
 
 async fn repair(operator: &Operator, file: &Path, floor: Option<u64>) -> Result<()> {

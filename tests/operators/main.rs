@@ -10,6 +10,7 @@ mod files;
 mod keys;
 mod loaded;
 mod local;
+mod moving;
 mod peer;
 mod races;
 mod rotation;

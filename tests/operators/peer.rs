@@ -38,7 +38,7 @@ async fn reports_wait_while_a_url_differs_and_count_after_a_repair() {
         let text = format!(
             "{}[task.agreed]\nid = '{}'\nleader_url = '{}v18/'\nhelper_url = '{}v18/'\nverify_key = '{}'\n\
              collector_hpke_config = '{}'\naggregator_token = 'a-token-from-elsewhere'\ncollector_token = '{}'\n\
-             helper_ca = 'helper/ca.pem'\n",
+             helper_ca = 'helper/ca.pem'\nstarts_at = '1970-01-01T00:00:00Z'\n",
             sum_task(&name, 18),
             TaskId([number; 32]),
             local.leader.url,

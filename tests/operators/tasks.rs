@@ -70,7 +70,7 @@ async fn an_imported_task_sums_and_an_ended_one_can_still_be_collected() {
     let text = format!(
         "{}[task.agreed]\nid = '{id}'\nleader_url = '{}v09'\nhelper_url = '{}v09'\nverify_key = 'AAAAAAAAAAAAAAAAAAAAAA'\n\
          collector_hpke_config = '{}'\naggregator_token = 'a-token-from-elsewhere'\ncollector_token = '{}'\n\
-         helper_ca = 'helper/ca.pem'\n",
+         helper_ca = 'helper/ca.pem'\nstarts_at = '1970-01-01T00:00:00Z'\n",
         sum_task("foreign", 9),
         local.leader.url,
         local.helper.url,

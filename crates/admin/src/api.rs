@@ -48,6 +48,7 @@ calls! {
     "invite": Invite => ();
     "join": Join => Joined;
     "add-task": AddTask => ();
+    "import-task": ImportTask => ();
     "drain-members": DrainMembers => ();
     "remove-member": RemoveMember => ();
     "check-task": CheckTask => Vec<Finding>;
@@ -201,6 +202,8 @@ pub struct TaskInfo {
     pub max_report_age_secs: u64,
     /// How long after its end a bucket expires, if it has not been collected.
     pub expire_after_secs: u64,
+    /// When it starts, if it was imported.
+    pub starts_at: Option<Time>,
     /// The time that [`EndTask`] set, if any.
     pub ends_at: Option<Time>,
 }
@@ -330,6 +333,15 @@ pub struct AddTask {
     /// The operator's conditions for accepting it. Only a Helper looks at them.
     #[serde(default)]
     pub terms: Terms,
+}
+
+/// Adds a task that may have run elsewhere, so that it takes no report from before its start.
+#[derive(Serialize, Deserialize)]
+pub struct ImportTask {
+    /// The task.
+    pub task: AddTask,
+    /// When it starts.
+    pub start: state::control::Start,
 }
 
 /// Corrects the parameters of the task that has this one's ID, unless it has counted a report.

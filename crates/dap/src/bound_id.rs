@@ -8,37 +8,67 @@
 //! Here the flag is a fixed start of the ID itself. Removing the flag changes the ID, and the Helper's copy of the
 //! task then no longer decrypts the client's reports.
 
-use aws_lc_rs::digest::{SHA256, digest};
+use std::num::NonZeroU32;
+
+use aws_lc_rs::{
+    digest::{SHA256, digest},
+    pbkdf2,
+};
 
 use crate::{Task, TaskId};
 
-/// How a bound ID starts: `bound_1_` in base64url. One random ID in 2^48 starts so. The other 26 bytes are the hash,
-/// so two tasks with one ID take about 2^104 steps to find.
-const MARKER: [u8; 6] = [0x6e, 0x8b, 0xa7, 0x77, 0xfd, 0x7f];
+/// How a bound ID starts: `bound_2_` in base64url. One random ID in 2^48 starts so. A salt follows, so that two
+/// proposals of one task differ, and then the hash.
+const SALTED: [u8; 6] = [0x6e, 0x8b, 0xa7, 0x77, 0xfd, 0xbf];
+/// `bound_1_`, which release 0.2.0 proposed. The other 26 bytes are a hash of the parameters alone.
+const UNSALTED: [u8; 6] = [0x6e, 0x8b, 0xa7, 0x77, 0xfd, 0x7f];
+const SALT_BYTES: usize = 5;
+/// The salt leaves 21 bytes of hash, so finding two tasks with one ID takes 2^84 tries. Each is made to cost 2^13
+/// blocks of SHA-256, which is about a millisecond.
+const HASH_ROUNDS: NonZeroU32 = NonZeroU32::new(4096).unwrap();
 
 impl TaskId {
     /// Whether this ID claims to be a hash of its task's parameters. [`Task::check_id`] tests the claim.
     pub fn is_bound(&self) -> bool {
-        self.0.starts_with(&MARKER)
+        self.0.starts_with(&SALTED) || self.0.starts_with(&UNSALTED)
     }
 }
 
 impl Task {
-    /// The ID that binds every other field of this task, which must have passed [`Task::check`].
+    /// An ID that binds every other field of this task, which must have passed [`Task::check`]. Each proposal draws
+    /// its own `salt`.
+    pub fn salted_id(&self, salt: [u8; SALT_BYTES]) -> TaskId {
+        let mut id = [0; 32];
+        let (head, hash) = id.split_at_mut(SALTED.len() + SALT_BYTES);
+        head.copy_from_slice(&[&SALTED[..], &salt].concat());
+        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, HASH_ROUNDS, head, &self.hashed_parameters(), hash);
+        TaskId(id)
+    }
+
+    /// The ID that release 0.2.0 gave to every proposal of this task. For a new task, use [`Task::salted_id`].
     pub fn bound_id(&self) -> TaskId {
+        let mut id = [0; 32];
+        let (marker, hash) = id.split_at_mut(UNSALTED.len());
+        marker.copy_from_slice(&UNSALTED);
+        hash.copy_from_slice(&digest(&SHA256, &self.hashed_parameters()).as_ref()[..hash.len()]);
+        TaskId(id)
+    }
+
+    fn hashed_parameters(&self) -> Vec<u8> {
         let mut input = [b"splitsum task id", &[u8::from(self.draft)][..]].concat();
         self.encode_configuration(&mut input);
-        let mut id = [0; 32];
-        let (marker, hash) = id.split_at_mut(MARKER.len());
-        marker.copy_from_slice(&MARKER);
-        hash.copy_from_slice(&digest(&SHA256, &input).as_ref()[..hash.len()]);
-        TaskId(id)
+        input
     }
 
     /// Does [`Task::check`], and refuses a bound ID that was made for other parameters. Any other ID passes.
     pub fn check_id(&self) -> Result<(), &'static str> {
         self.check()?;
-        if self.id.is_bound() && self.id != self.bound_id() {
+        let expected = match self.id.0.split_first_chunk() {
+            Some((&SALTED, rest)) => self.salted_id(*rest.first_chunk().expect("an ID has 32 bytes")),
+            Some((&UNSALTED, _)) => self.bound_id(),
+            _ => return Ok(()),
+        };
+        if self.id != expected {
             return Err("the task's ID is a hash of other parameters than these, so they have been changed \
                         since it was proposed: ask for the task's original file");
         }

@@ -6,18 +6,30 @@ use std::path::Path;
 use aggregator::token_hash;
 use anyhow::{Context, Result, ensure};
 use dap::{HpkeConfig, Role, Task};
+use state::control::Start;
 
-use super::{Offer, TaskSpec, Terms, accept, base_url, offer::check_helper_url, task_file::Token};
+use super::{
+    Offer, TaskSpec, Terms, base_url,
+    offer::{check_helper_url, check_offer},
+    task_file::Token,
+};
 use crate::{Admin, api, files};
 
 /// Adds a task in this cluster's role. A relative `helper_ca` starts at `folder`. On a Helper, `floor` is the
-/// least `min_batch_size` to accept, as in [`Terms::floor`].
-pub async fn import(admin: &Admin, spec: &TaskSpec, folder: &Path, floor: Option<u64>) -> Result<Task> {
-    let (offer, call) = prepare(admin, spec, folder, floor).await?;
-    match call.settings.helper {
-        Some(_) => admin.call(&call).await?,
-        None => accept(admin, &offer, call.terms).await?,
+/// least `min_batch_size` to accept, as in [`Terms::floor`]. `may_expire` is [`Start::may_expire`].
+pub async fn import(
+    admin: &Admin,
+    spec: &TaskSpec,
+    folder: &Path,
+    floor: Option<u64>,
+    may_expire: bool,
+) -> Result<Task> {
+    let (offer, task) = prepare(admin, spec, folder, floor).await?;
+    if task.settings.helper.is_none() {
+        check_offer(admin, &offer, task.terms).await?;
     }
+    let start = Start { at: spec.agreed.as_ref().and_then(|agreed| agreed.starts_at), may_expire };
+    admin.call(&api::ImportTask { task, start }).await?;
     Ok(offer.task)
 }
 

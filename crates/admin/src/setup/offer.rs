@@ -154,7 +154,8 @@ impl Offer {
 ///
 /// The offer's secrets are on disk before the cluster hears of them, and a second run takes them up again. So a run
 /// that was cut short can be repeated. The offer gets its proper name only once the cluster has taken the task, so an
-/// offer that lost a race is never sent to the Helper.
+/// offer that lost a race is never sent to the Helper. The files of a proposal that this cluster does not hold are
+/// set aside, with its ID added to their names.
 pub async fn propose(
     admin: &Admin,
     spec: &TaskSpec,
@@ -187,10 +188,13 @@ pub async fn propose(
         ["task", "offer"].map(|kind| out.path().join(format!("{}.{kind}.json", spec.file_stem())));
     let staged_file = offer_file.with_added_extension("new");
     let read = |path: &Path| path.exists().then(|| Offer::read(path)).transpose();
-    let published = read(&offer_file)?;
+    let mut published = read(&offer_file)?;
     let staged = read(&staged_file)?;
-    let earlier = published.as_ref().or(staged.as_ref());
     let existing = cluster.tasks.iter().find(|other| other.task.name == spec.name);
+    // Such an offer was for another cluster, or was withdrawn. Its ID may have had reports and results.
+    let outdated =
+        published.take_if(|offer| existing.is_none_or(|existing| existing.task.id != offer.task.id));
+    let earlier = published.as_ref().or(staged.as_ref());
     let taken = || format!("the cluster already has a task named {:?}, and a task never changes", spec.name);
     ensure!(earlier.is_some() || existing.is_none(), taken());
 
@@ -204,9 +208,9 @@ pub async fn propose(
     };
     let mut task = spec.task(TaskId([0; 32]), leader_url, helper_url);
     check_task(&task)?;
-    // An offer that 0.1.0 wrote has a random ID.
-    task.id =
-        published.as_ref().map(|offer| offer.task.id).filter(|id| !id.is_bound()).unwrap_or(task.bound_id());
+    let earlier_id =
+        earlier.map(|offer| offer.task.id).filter(|&id| Task { id, ..task.clone() }.check_id().is_ok());
+    task.id = earlier_id.unwrap_or_else(|| task.salted_id(rand::random()));
     let (verify_key, token) = match earlier.filter(|offer| offer.task.draft == spec.dap) {
         Some(offer) => (offer.verify_key.clone(), offer.aggregator_token.clone()),
         None => (Secret::new(&rand::random::<[u8; 32]>()[..crypto::verify_key_len(spec.dap)]), new_token()),
@@ -224,6 +228,11 @@ pub async fn propose(
     files::write_json(&staged_file, &offer, Access::Private)?;
     let settings = offer.for_leader(spec, collector.token_sha256, addresses, helper.ca_pem.clone());
     admin.call(&api::AddTask { settings, terms: Terms::default() }).await?;
+    if let Some(Offer { task: Task { id, .. }, .. }) = outdated {
+        for file in [&task_file, &offer_file].into_iter().filter(|file| file.exists()) {
+            files::rename(file, &file.with_added_extension(id.to_string()))?;
+        }
+    }
     files::write_json(&task_file, &offer.task, Access::Public)?;
     files::rename(&staged_file, &offer_file)?;
     Ok(Proposal { fingerprint, task: offer.task, task_file, offer_file, collector_credential })
@@ -231,6 +240,12 @@ pub async fn propose(
 
 /// Adds an offered task to the Helper, if it meets the `terms` and the Helper's policy.
 pub async fn accept(admin: &Admin, offer: &Offer, terms: Terms) -> Result<()> {
+    check_offer(admin, offer, terms).await?;
+    admin.call(&api::AddTask { settings: offer.for_helper(), terms }).await
+}
+
+/// Refuses an offer that the Helper's cluster should not take.
+pub(super) async fn check_offer(admin: &Admin, offer: &Offer, terms: Terms) -> Result<()> {
     let name = &offer.task.name;
     let cluster = admin.call(&api::Describe {}).await?;
     ensure!(cluster.role == Role::Helper, "this profile is a Leader's, and only the Helper accepts a task");
@@ -250,7 +265,7 @@ pub async fn accept(admin: &Admin, offer: &Offer, terms: Terms) -> Result<()> {
         !cluster.tasks.iter().any(differs),
         "the cluster has task {name:?} with another max_report_age or expire_after, and those never change"
     );
-    admin.call(&api::AddTask { settings, terms }).await
+    Ok(())
 }
 
 /// Refuses a task that names another Helper than the cluster at `cluster_url`.

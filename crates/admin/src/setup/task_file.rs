@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use dap::{Draft, Secret, Task, TaskId, Vdaf};
+use dap::{Draft, Secret, Task, TaskId, Time, Vdaf};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use state::control::TaskSettings;
 
@@ -62,6 +62,8 @@ pub(super) struct Agreed {
     pub aggregator_token: Token,
     pub collector_token: Option<Token>,
     pub helper_ca: Option<PathBuf>,
+    #[serde(default, deserialize_with = "read_time")]
+    pub starts_at: Option<Time>,
 }
 
 /// A bearer token, written as its own text.
@@ -81,6 +83,19 @@ fn read_draft<'de, D: Deserializer<'de>>(from: D) -> Result<Draft, D::Error> {
         _ => None,
     };
     Draft::try_from(number.unwrap_or(0)).map_err(D::Error::custom)
+}
+
+/// Reads a time with its offset from UTC, whether it is a string or one of TOML's own.
+fn read_time<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Time>, D::Error> {
+    let text = match toml::Value::deserialize(from)? {
+        toml::Value::String(text) => text,
+        other => other.to_string(),
+    };
+    let time: jiff::Timestamp = text.trim().parse().map_err(|_| {
+        D::Error::custom(format!("{text} is not a time with its offset, such as \"2027-01-05T14:00:00Z\""))
+    })?;
+    let secs = time.as_second().try_into().map_err(|_| D::Error::custom("it is before 1970"))?;
+    Ok(Some(Time(secs)))
 }
 
 impl TaskSpec {

@@ -12,7 +12,7 @@ use crypto::{
     Verifier,
     hpke::{Keyring, PrivateKey},
 };
-use dap::{HpkeConfig, Role, Task, TaskId, Time};
+use dap::{Bucket, HpkeConfig, Role, Task, TaskId, Time};
 use state::{
     Closed, GroupId, NodeId, TaskKey,
     control::{ClusterMetadata, KeyState, TaskSettings},
@@ -48,6 +48,8 @@ pub struct KnownTask {
     /// Its closed buckets, as of this version. Buckets never reopen, so "closed" is certain and "open" is only a
     /// hint.
     pub closed: Closed,
+    /// When it starts, if it was imported.
+    pub starts_at: Option<Time>,
     /// When it stops taking reports, if an operator has ended it.
     pub ends_at: Option<Time>,
     /// Decrypts and verifies its reports.
@@ -58,6 +60,11 @@ impl KnownTask {
     /// The parameters that DAP defines.
     pub fn dap(&self) -> &Task {
         &self.settings.task
+    }
+
+    /// Whether `bucket` begins before the task starts, so that another server may have released it.
+    pub(crate) fn precedes_start(&self, bucket: Bucket) -> bool {
+        self.starts_at.is_some_and(|start| self.dap().start_of(bucket) < start)
     }
 }
 
@@ -83,6 +90,7 @@ impl MetadataCache {
                     key,
                     settings,
                     closed: record.closed.clone(),
+                    starts_at: record.starts_at,
                     ends_at: record.ends_at,
                     verifier,
                 }),

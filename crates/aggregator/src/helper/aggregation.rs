@@ -259,6 +259,7 @@ impl Findings {
             let bucket = task.dap().bucket_of(time);
             let verdict = match task.closed.state(bucket) {
                 _ if time > now.plus(TaskSettings::MAX_LEAD_SECS) => Err(Reason::ReportTooEarly),
+                _ if task.precedes_start(bucket) => Err(Reason::TaskNotStarted),
                 _ if task.ends_at.is_some_and(|end| time >= end) => Err(Reason::TaskExpired),
                 BucketState::Expired => Err(Reason::ReportDropped),
                 state => {

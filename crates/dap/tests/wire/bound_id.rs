@@ -4,13 +4,28 @@ use splitsum_dap::{Draft, Task, Vdaf};
 
 fn bound() -> Task {
     let task = crate::task(Draft::V09);
-    Task { id: task.bound_id(), ..task }
+    Task { id: task.salted_id(*b"salty"), ..task }
 }
 
 /// The expected ID was computed with Python's `hashlib`, from the formula in docs/tasks.md.
 #[test]
 fn a_bound_id_follows_the_manuals_formula() {
-    assert_eq!(bound().id.to_string(), "bound_1_UjeobrsTHjQ82C_SD_bxJ9iB-wh5dZpdgjM");
+    assert_eq!(bound().id.to_string(), "bound_2_c2FsdHmIVwveSn4mSjR-2Awt-ABBP2CLuaE");
+}
+
+#[test]
+fn an_id_of_release_0_2_0_still_binds_its_parameters() {
+    let task = Task { id: "bound_1_UjeobrsTHjQ82C_SD_bxJ9iB-wh5dZpdgjM".parse().unwrap(), ..bound() };
+    assert!(task.check_id().is_ok() && task.binds_parameters());
+    assert!(Task { min_batch_size: 100, ..task }.check_id().is_err());
+}
+
+#[test]
+fn each_salt_gives_another_id_and_none_fits_anothers_hash() {
+    let mut task = bound();
+    assert_ne!(task.salted_id(*b"sandy").0[11..], task.id.0[11..]);
+    task.id.0[6] ^= 1;
+    assert!(task.check_id().is_err());
 }
 
 #[test]

@@ -45,6 +45,7 @@ impl Session<'_> {
             collector: Some(record.settings.collector.clone()),
             max_report_age_secs: record.settings.max_report_age_secs,
             expire_after_secs: record.settings.expire_after_secs,
+            starts_at: record.starts_at,
             ends_at: record.ends_at,
         });
         Ok(api::Cluster {

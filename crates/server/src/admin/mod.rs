@@ -151,6 +151,7 @@ impl<'a> Session<'a> {
         tracing::info!(call = name, "admin call");
         match name {
             api::Invite::NAME => answer(body, |call| self.invite(call)).await,
+            api::ImportTask::NAME => answer(body, |call| self.import_task(call)).await,
             api::AddTask::NAME => answer(body, |call| self.add_task(call)).await,
             api::DrainMembers::NAME => answer(body, |call| self.drain(call)).await,
             api::RemoveMember::NAME => answer(body, |call| self.remove(call)).await,

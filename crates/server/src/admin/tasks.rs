@@ -84,17 +84,39 @@ impl Session<'_> {
             .map_err(ApiError::invalid)
     }
 
-    pub(super) async fn add_task(&self, api::AddTask { settings, terms }: api::AddTask) -> Outcome<()> {
+    pub(super) async fn add_task(&self, task: api::AddTask) -> Outcome<()> {
+        // A random ID was not drawn by a proposal, so the task may have run elsewhere. With an imported key, its
+        // old reports would decrypt here.
+        let has_imported_key = self.cache.metadata.keys.iter().any(|key| key.usage.is_imported);
+        if has_imported_key && !task.settings.task.id.is_bound() {
+            return self.import_task(api::ImportTask { task, start: Default::default() }).await;
+        }
+        self.check_addition(&task)?;
+        self.propose_as_admin(&control::AddTask(task.settings)).await??;
+        Ok(())
+    }
+
+    pub(super) async fn import_task(&self, api::ImportTask { task, start }: api::ImportTask) -> Outcome<()> {
+        self.check_addition(&task)?;
+        let settings = task.settings;
+        // A repeat needs no start, so it works before the cluster's format version is raised.
+        if start.at.is_none() && self.cache.task(&settings.task.id).is_some() {
+            self.propose_as_admin(&control::AddTask(settings)).await??;
+            return Ok(());
+        }
+        Ok(self.propose_as_admin(&control::ImportTask { settings, start, now: self.now()? }).await??)
+    }
+
+    fn check_addition(&self, api::AddTask { settings, terms }: &api::AddTask) -> Outcome<()> {
         let metadata = &self.cache.metadata;
         let others = metadata.tasks.values().map(|record| &record.settings.task);
-        self.check_task(&settings, terms, others)?;
+        self.check_task(settings, *terms, others)?;
         if metadata.watermark.is_none() {
             let joined = metadata.members.len();
             return Err(ApiError::unavailable(format!(
                 "the cluster takes tasks once three nodes run, and {joined} have joined"
             )));
         }
-        self.propose_as_admin(&control::AddTask(settings)).await??;
         Ok(())
     }
 }

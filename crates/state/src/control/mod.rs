@@ -10,6 +10,7 @@ mod members;
 mod placement;
 mod policy;
 mod repair;
+mod start;
 mod tasks;
 mod tokens;
 
@@ -38,6 +39,7 @@ pub use self::{
     },
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
     policy::{ChangePolicy, Policy},
+    start::{ImportTask, Start},
     tasks::{AddTask, Advance, EndTask, HelperLink, RepairTask, SetHelperLink, TaskRecord, TaskSettings},
     tokens::{AsAdmin, Bearer, RotateToken},
 };
@@ -203,6 +205,7 @@ impl Machine for Control {
             TakeOrder::TAG => message.answer(|command| state.take_order(command)),
             Settled::TAG => message.answer(|command| state.settled(command)),
             AddTask::TAG => message.answer(|command| state.add_task(command)),
+            ImportTask::TAG => message.answer(|command| state.import_task(command)),
             SetHelperLink::TAG => message.answer(|command| state.set_helper_link(command)),
             RepairTask::TAG => message.answer(|command| state.repair_task(command)),
             EndTask::TAG => message.answer(|command| state.end_task(command)),

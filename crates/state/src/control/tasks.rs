@@ -197,6 +197,8 @@ pub struct TaskRecord {
     pub settings: TaskSettings,
     /// The buckets that take no more reports.
     pub closed: Closed,
+    /// When an imported task starts. Reports of a bucket that begins earlier are refused.
+    pub starts_at: Option<Time>,
     /// When the task ends. From then the Leader refuses uploads, and the Helper rejects later timestamps.
     pub ends_at: Option<Time>,
 }
@@ -222,7 +224,9 @@ impl Founded {
         let key = self.next_task_key();
         let mut closed = Closed::default();
         closed.expire_before(settings.expired_before(watermark));
-        self.change_metadata().tasks.insert(key, TaskRecord { settings, closed, ends_at: None });
+        self.change_metadata()
+            .tasks
+            .insert(key, TaskRecord { settings, closed, starts_at: None, ends_at: None });
         Ok(key)
     }
 

@@ -5,3 +5,4 @@ mod fixture;
 mod guards;
 mod late;
 mod race;
+mod start;

@@ -248,6 +248,8 @@ fn admit(
     let fits = lengths.contains(&report.bytes.len()) && task.verifier.has_right_lengths(report);
     if report.metadata.has_extensions || !fits {
         Err(Reason::InvalidMessage)
+    } else if task.precedes_start(bucket) {
+        Err(Reason::TaskNotStarted)
     } else if task.ends_at.is_some_and(|end| time.max(steady) >= end) {
         Err(Reason::TaskExpired)
     } else if !cache.metadata.admits_key(report.leader_share.config_id) {

@@ -45,6 +45,7 @@ export interface Task {
   helper_url: string;
   time_precision_secs: number;
   min_batch_size: number;
+  starts_at: number | null;
   ends_at: number | null;
 }
 

@@ -134,9 +134,10 @@ function showTask() {
   taskDue = Date.now() + TASK_REFRESH_MS;
   const task = latest?.tasks.find((task) => task.id === taskField.value);
   if (!task) return show("about", "The cluster has no tasks yet.");
+  const starts = task.starts_at ? ` Starts ${utc(task.starts_at)} UTC.` : "";
   const ends = task.ends_at ? ` Ends ${utc(task.ends_at)} UTC.` : "";
   const batches = `Buckets of ${duration(task.time_precision_secs)}, batches of ${count(task.min_batch_size)} or more.`;
-  show("about", `${batches} Fingerprint ${task.fingerprint}.${ends}`);
+  show("about", `${batches} Fingerprint ${task.fingerprint}.${starts}${ends}`);
   const fill = async (/** @type {string} */ id, /** @type {Promise<(Node | string)[]>} */ contents) => {
     const children = await contents.catch((error) => [html("p", "bad", cause(error))]);
     if (taskField.value === task.id) show(id, ...children);

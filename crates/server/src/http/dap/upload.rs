@@ -89,6 +89,7 @@ fn problem(draft: Draft, reason: Reason) -> Problem {
         Reason::ReportTooEarly => {
             (ProblemType::ReportTooEarly, "the timestamp is more than five minutes ahead")
         }
+        Reason::TaskNotStarted => (ProblemType::ReportRejected, "the report is from before the task's start"),
         Reason::TaskExpired => (ProblemType::ReportRejected, "the task has ended"),
         Reason::BatchCollected => (ProblemType::ReportRejected, "the report's batch is closed"),
         Reason::ReportDropped => (ProblemType::ReportRejected, "the report is older than the task allows"),

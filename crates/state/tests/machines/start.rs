@@ -1,0 +1,65 @@
+//! An imported task's start.
+
+use dap::{Role, Task, TaskId, Time};
+use splitsum_state::{BucketState, Format, Machine, Step, TaskKey, control::*};
+
+use crate::fixture::*;
+
+const MOVED: TaskKey = TaskKey(2);
+const NEXT_EDGE: Time = Time((BATCH.end.0 + 1) * 3600);
+
+fn raised() -> Control {
+    let mut control = control(Role::Helper, 1);
+    let raise =
+        Raise { marked: metadata(&control).members.keys().map(|&id| (id, KeyPin([0; 32]))).collect() };
+    for format in Format::ALL.into_iter().filter_map(Format::next) {
+        control.apply(1, &raise.encode_for(format)).unwrap();
+    }
+    control
+}
+
+/// Imports the fixture's own task, or another, and returns its start afterwards.
+fn import(control: &mut Control, key: TaskKey, start: Start, now: Time) -> Result<Option<Time>, String> {
+    let mut settings = metadata(control).tasks[&TASK].settings.clone();
+    if key != TASK {
+        settings.task = Task { id: TaskId([2; 32]), name: "moved".into(), ..settings.task };
+    }
+    control.run(&ImportTask { settings, start, now }).map_err(|declined| declined.0)?;
+    Ok(metadata(control).tasks[&key].starts_at)
+}
+
+fn at(time: Time) -> Start {
+    Start { at: Some(time), may_expire: false }
+}
+
+#[test]
+fn a_new_task_starts_at_the_next_edge_even_by_a_slow_clock_and_a_repeat_leaves_it_there() {
+    for now in [NOW, NOW.minus(60), NOW.minus(86_400)] {
+        let mut control = raised();
+        assert_eq!(import(&mut control, MOVED, Start::default(), now), Ok(Some(NEXT_EDGE)));
+        assert_eq!(import(&mut control, MOVED, Start::default(), NOW.plus(86_400)), Ok(Some(NEXT_EDGE)));
+    }
+}
+
+#[test]
+fn a_start_is_rounded_up_and_can_be_put_off_but_never_brought_forward() {
+    let control = &mut raised();
+    assert_eq!(import(control, MOVED, at(NOW), NOW), Ok(Some(NEXT_EDGE)));
+    let later = NEXT_EDGE.plus(7200);
+    assert_eq!(import(control, MOVED, at(later), NOW), Ok(Some(later)));
+    let earlier = Start { may_expire: true, ..at(NEXT_EDGE) };
+    assert!(import(control, MOVED, earlier, NOW).unwrap_err().contains("never moves earlier"));
+}
+
+#[test]
+fn a_task_that_has_begun_gets_a_start_only_on_request_and_then_releases_no_earlier_bucket() {
+    let control = &mut raised();
+    assert_eq!(import(control, TASK, Start::default(), NOW), Ok(None));
+    assert!(import(control, TASK, at(NOW), NOW).unwrap_err().contains("--expire-earlier"));
+    let far = Start { may_expire: true, ..at(NEXT_EDGE.plus(1)) };
+    assert!(import(control, TASK, far, NOW).unwrap_err().contains("only as far as"));
+    assert_eq!(metadata(control).tasks[&TASK].closed.state(BUCKET), BucketState::Open);
+
+    assert_eq!(import(control, TASK, Start { may_expire: true, ..at(NOW) }, NOW), Ok(Some(NEXT_EDGE)));
+    assert_eq!(control.run(&finish(&aggregation(1), b"share")), Err(BatchError::Expired));
+}

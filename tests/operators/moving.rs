@@ -1,0 +1,101 @@
+//! A task that comes from another server, or is proposed again, releases no bucket a second time.
+
+use std::fs;
+
+use admin::files::read_json;
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use client::{Client, CollectorCredential, Measurement};
+use dap::{HpkeConfig, Task, TaskId, Time};
+use lab::local::Operator;
+
+use crate::{Clusters, common, eventually, fails, run, sum_task};
+
+impl Clusters {
+    /// Writes `moved.toml`, whose task is the same each time but for the line `start`.
+    fn write_moved(&self, credential: &CollectorCredential, start: &str) {
+        let text = format!(
+            "{}[task.agreed]\nid = '{}'\nleader_url = '{}v09'\nhelper_url = '{}v09'\n\
+             verify_key = 'AAAAAAAAAAAAAAAAAAAAAA'\ncollector_hpke_config = '{}'\naggregator_token = 'a-token-from-elsewhere'\n\
+             collector_token = '{}'\nhelper_ca = 'helper/ca.pem'\n{start}\n",
+            sum_task("moved", 9),
+            TaskId([5; 32]),
+            self.local.leader.url,
+            self.local.helper.url,
+            BASE64_URL_SAFE_NO_PAD.encode(&HpkeConfig::encode_list(&[credential.hpke_config()])[2..]),
+            str::from_utf8(credential.token().expose()).unwrap(),
+        );
+        fs::write(self.dir().join("moved.toml"), text).unwrap();
+    }
+
+    /// Imports `moved.toml`, and returns the task with its start.
+    async fn import_moved(&self, operator: &Operator) -> (Client, Time) {
+        let listed = self.json(operator, "task import moved.toml --floor 10").await[1].take();
+        let start = Time(listed["starts_at"].as_u64().unwrap());
+        let task: Task = serde_json::from_value(listed).unwrap();
+        (Client::new(task, common::http(&self.local), common::http(&self.local)).unwrap(), start)
+    }
+
+    async fn is_before_the_start(&self, client: &Client) -> bool {
+        let outcome = client.upload_all(&[Measurement::Sum(1)], self.time).await.unwrap().remove(0);
+        outcome.is_err_and(|error| error.to_string().contains("before the task's start"))
+    }
+}
+
+#[tokio::test]
+async fn an_imported_task_takes_no_report_of_an_hour_that_has_begun() {
+    let (clusters, credential) = (Clusters::up().await, CollectorCredential::generate());
+    let (leader, dir) = (&clusters.local.leader, clusters.dir());
+    let import = "task import moved.toml --profile leader/admin.toml";
+    clusters.write_moved(&credential, "");
+    let before = client::now();
+    let said = String::from_utf8(run(dir, import).await.stderr).unwrap();
+    assert!(said.contains("moved starts at"), "{said}");
+    let (client, start) = clusters.import_moved(leader).await;
+    assert!(start.0 % 3600 == 0 && before < start && start <= client::now().plus(3600), "{start:?}");
+    assert!(clusters.is_before_the_start(&client).await);
+
+    for (line, cause) in [
+        ("starts_at = 2020-01-01T00:00:00+02:00", "never moves earlier"),
+        ("starts_at = '2200-01-01T00:00:00Z'", "31 days ahead"),
+        ("starts_at = '2020-01-01T00:00:00'", "with its offset"),
+    ] {
+        clusters.write_moved(&credential, line);
+        fails(dir, import, &[cause]).await;
+    }
+    assert!(clusters.is_before_the_start(&client).await);
+}
+
+#[tokio::test]
+async fn a_helper_counts_nothing_from_before_its_start_whatever_the_leader_sends() {
+    let (clusters, credential) = (Clusters::up().await, CollectorCredential::generate());
+    let (leader, helper) = (&clusters.local.leader, &clusters.local.helper);
+    clusters.write_moved(&credential, "starts_at = '1970-01-01T00:00:00Z'");
+    let (client, _) = clusters.import_moved(leader).await;
+    clusters.upload(&client, 1).await;
+    clusters.write_moved(&credential, "");
+    clusters.import_moved(helper).await;
+    eventually("the Helper has rejected them", async || {
+        clusters.json(leader, "ledger moved").await[0]["rejected"]["report_dropped"] == 10
+    })
+    .await;
+    assert!(clusters.json(helper, "ledger moved").await[0].is_null());
+}
+
+#[tokio::test]
+async fn a_proposal_to_another_cluster_from_the_same_folder_shares_nothing_with_the_first() {
+    let (first, second) = tokio::join!(Clusters::up(), Clusters::up());
+    let dir = first.dir();
+    fs::write(dir.join("tasks.toml"), sum_task("again", 9)).unwrap();
+    let propose = format!("task propose tasks.toml --helper-url {}", first.local.helper.url);
+    let offer = || read_json::<serde_json::Value>(&dir.join("again.offer.json")).unwrap();
+    first.json(&first.local.leader, &propose).await;
+    let old = offer();
+    first.json(&second.local.leader, &propose).await;
+    assert!(old["task"]["id"] != offer()["task"]["id"] && old["verify_key"] != offer()["verify_key"]);
+    let aside = dir.join(format!("again.offer.json.{}", old["task"]["id"].as_str().unwrap()));
+    assert_eq!(read_json::<serde_json::Value>(&aside).unwrap(), old);
+
+    // The first cluster's own URL again, as when it is founded anew: only the salt differs.
+    let task: Task = serde_json::from_value(old["task"].clone()).unwrap();
+    assert!(task.binds_parameters() && task.check_id().is_ok() && task.id != task.bound_id());
+}
