@@ -50,6 +50,7 @@ async fn an_imported_task_takes_no_report_of_an_hour_that_has_begun() {
     let before = client::now();
     let said = String::from_utf8(run(dir, import).await.stderr).unwrap();
     assert!(said.contains("moved starts at"), "{said}");
+    clusters.import_moved(&clusters.local.helper).await;
     let (client, start) = clusters.import_moved(leader).await;
     assert!(start.0 % 3600 == 0 && before < start && start <= client::now().plus(3600), "{start:?}");
     assert!(clusters.is_before_the_start(&client).await);
@@ -69,11 +70,11 @@ async fn an_imported_task_takes_no_report_of_an_hour_that_has_begun() {
 async fn a_helper_counts_nothing_from_before_its_start_whatever_the_leader_sends() {
     let (clusters, credential) = (Clusters::up().await, CollectorCredential::generate());
     let (leader, helper) = (&clusters.local.leader, &clusters.local.helper);
+    clusters.write_moved(&credential, "");
+    clusters.import_moved(helper).await;
     clusters.write_moved(&credential, "starts_at = '1970-01-01T00:00:00Z'");
     let (client, _) = clusters.import_moved(leader).await;
     clusters.upload(&client, 1).await;
-    clusters.write_moved(&credential, "");
-    clusters.import_moved(helper).await;
     eventually("the Helper has rejected them", async || {
         clusters.json(leader, "ledger moved").await[0]["rejected"]["report_dropped"] == 10
     })
