@@ -3,13 +3,11 @@
 //! Control's own [rule](state::control::TaskRecord::check_repair) comes first. The others look at what control cannot
 //! see: the task's jobs, its counts and its waiting reports.
 
-use std::sync::Arc;
-
 use crypto::Verifier;
 use dap::{Role, Time};
 use state::{
     TaskKey,
-    control::{Declined, TaskSettings},
+    control::{Declined, Phase, TaskSettings},
     lane::{ReadJob, ReadWork},
 };
 
@@ -17,7 +15,7 @@ use crate::{
     core::{Core, metadata::KnownTask},
     error::TransientError,
     leader::aggregation::sample::count_readable,
-    ledger,
+    ledger::{self, LedgerRow},
 };
 
 /// Refuses a repair that could show the other operator a measurement, spoil a batch, or lose the waiting reports.
@@ -29,13 +27,21 @@ pub(crate) async fn check(core: &Core, new: &TaskSettings) -> Result<Result<(), 
     if let Err(cause) = cache.metadata.tasks[&task.key].check_repair(new, cache.role()) {
         return decline(cause);
     }
-    if is_leader && has_job_in_doubt(core, task.key).await? {
+    if is_leader && task.standing.phase == Phase::Inherited && has_job_in_doubt(core, task.key).await? {
         return decline("a job is open, and the Helper may have counted it: try again once it has finished");
     }
     // Jobs are looked at first, so one that finishes meanwhile shows here.
     let ledger = ledger::read(core, task.key).await?;
     if ledger.iter().any(|row| row.counts.aggregated + row.counts.expired > 0) {
         return decline("it has counted reports, so it can no longer change");
+    }
+    let now = core.now().ok_or(TransientError::Starting)?;
+    let is_too_old =
+        |row: &LedgerRow| row.counts.pending > 0 && new.admits_until(new.task.bucket_of(row.start)) <= now;
+    if new.max_report_age_secs < task.settings.max_report_age_secs && ledger.iter().any(is_too_old) {
+        return decline(
+            "some waiting reports are older than that max_report_age: repair the Helper's instead",
+        );
     }
     if is_leader && loses_waiting_reports(core, task, new).await? {
         return decline(
@@ -62,7 +68,7 @@ async fn has_job_in_doubt(core: &Core, task: TaskKey) -> Result<bool, TransientE
 /// Whether fewer of the waiting reports open under `new` than do now.
 async fn loses_waiting_reports(
     core: &Core,
-    task: &Arc<KnownTask>,
+    task: &KnownTask,
     new: &TaskSettings,
 ) -> Result<bool, TransientError> {
     let repaired = Verifier::new(&new.task, &new.verify_key).map_err(TransientError::local)?;

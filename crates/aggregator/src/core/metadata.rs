@@ -15,7 +15,7 @@ use crypto::{
 use dap::{Bucket, HpkeConfig, Role, Task, TaskId, Time};
 use state::{
     Closed, GroupId, NodeId, TaskKey,
-    control::{ClusterMetadata, KeyState, TaskSettings},
+    control::{ClusterMetadata, KeyState, Standing, TaskSettings},
 };
 
 use super::hash::Hasher;
@@ -52,6 +52,8 @@ pub struct KnownTask {
     pub starts_at: Option<Time>,
     /// When it stops taking reports, if an operator has ended it.
     pub ends_at: Option<Time>,
+    /// Whether it is in use, in dispute, paused or withdrawn.
+    pub standing: Standing,
     /// Decrypts and verifies its reports.
     pub verifier: Arc<Verifier>,
 }
@@ -65,6 +67,13 @@ impl KnownTask {
     /// Whether `bucket` begins before the task starts, so that another server may have released it.
     pub(crate) fn precedes_start(&self, bucket: Bucket) -> bool {
         self.starts_at.is_some_and(|start| self.dap().start_of(bucket) < start)
+    }
+
+    /// When the Leader stops taking uploads for `bucket`, by the shorter of the two operators' ages.
+    pub(crate) fn takes_uploads_until(&self, bucket: Bucket) -> Time {
+        let own = self.settings.admits_until(bucket);
+        let helpers = self.standing.helper_max_report_age_secs;
+        helpers.map_or(own, |age| own.min(self.dap().start_of(bucket.next()).plus(age)))
     }
 }
 
@@ -92,6 +101,7 @@ impl MetadataCache {
                     closed: record.closed.clone(),
                     starts_at: record.starts_at,
                     ends_at: record.ends_at,
+                    standing: record.standing,
                     verifier,
                 }),
             );
@@ -125,7 +135,7 @@ impl MetadataCache {
         self.by_id.get(id)
     }
 
-    pub(super) fn task_by_key(&self, key: TaskKey) -> Option<&Arc<KnownTask>> {
+    pub(crate) fn task_by_key(&self, key: TaskKey) -> Option<&Arc<KnownTask>> {
         self.by_key.get(&key)
     }
 

@@ -26,7 +26,7 @@ use dap::Time;
 use futures::future::join_all;
 use state::{
     Capability, Command, Format, GroupId, NodeId, Query, Request, TaskKey,
-    control::{ClusterMetadata, ReadMetadata, TaskSettings},
+    control::{ClusterMetadata, FixTask, Phase, ReadMetadata, TaskSettings},
 };
 use tokio::{
     sync::{Mutex, oneshot},
@@ -64,6 +64,9 @@ const CATCH_UP_GAP: Duration = Duration::from_millis(100);
 
 /// Adding up more bytes of shares than this is worth handing over to a compute thread.
 const MAX_INLINE_BYTES: usize = 128 << 10;
+
+/// Why work that began under a task's earlier settings must begin again.
+const JUST_REPAIRED: TransientError = TransientError::Busy("the task has just been repaired or withdrawn");
 
 /// What the Leader and the Helper both stand on. It holds nothing that a crash could lose.
 pub struct Core {
@@ -355,10 +358,30 @@ impl Core {
         self.cache_with(|cache| ids.all(|id| cache.keys.contains(id))).await
     }
 
-    /// Whether control now holds `task` with other parameters, because an operator has repaired it.
-    pub(crate) async fn is_repaired(&self, task: &KnownTask) -> Result<bool, TransientError> {
-        let current = self.refresh().await?;
-        Ok(!current.task(&task.dap().id).is_some_and(|now| now.settings.has_same_parameters(&task.settings)))
+    /// `task` as control holds it now. It fails if an operator has repaired the task, since the caller must then
+    /// begin again. Nothing is read for a task that can no longer change.
+    pub(crate) async fn confirm(&self, task: &Arc<KnownTask>) -> Result<Arc<KnownTask>, TransientError> {
+        if !task.standing.is_open_to_repair() {
+            return Ok(task.clone());
+        }
+        match self.refresh().await?.task_by_key(task.key) {
+            Some(now) if now.settings.has_same_parameters(&task.settings) => Ok(now.clone()),
+            _ => Err(JUST_REPAIRED),
+        }
+    }
+
+    /// Ends all repairs of `task`, before the caller sends or accepts a report under its settings. It fails if a
+    /// repair came first. Before format 3, no repair changes what such a report depends on.
+    pub(crate) async fn fix(&self, task: &KnownTask) -> Result<(), TransientError> {
+        if task.standing.phase == Phase::Fixed || !self.can(Capability::TaskStanding) {
+            return Ok(());
+        }
+        let command = FixTask { task: task.key, repairs: task.standing.repairs };
+        if self.propose_idempotent(GroupId::CONTROL, &command).await? {
+            return Ok(());
+        }
+        self.refresh().await?;
+        Err(JUST_REPAIRED)
     }
 
     /// A task that a group has named, and that therefore exists.

@@ -17,7 +17,7 @@ use dap::{
 };
 use state::{
     BucketState, GroupId, TaskKey,
-    control::TaskSettings,
+    control::{Phase, TaskSettings},
     shard::{Claim, Claimed, Commit, Committed, Decided, Expiry, JobKey, Part, ReadDecided},
 };
 
@@ -193,8 +193,10 @@ impl AggregationJobs {
         let passed: Vec<_> =
             (0..inits.len() as u32).filter(|at| !findings.rejected.contains_key(at)).collect();
         // Other parameters fail every report, and the task may have been repaired since this node last read control.
-        if passed.is_empty() && self.core.is_repaired(task).await? {
-            return Err(TransientError::Busy("the task has just been repaired"));
+        if passed.is_empty() {
+            self.core.confirm(task).await?;
+        } else {
+            self.core.fix(task).await?;
         }
         let mut outcomes = self.claims.claim(task, claims).await?;
         claim_released(&self.core, &self.claims, task, key, inits, &passed, &mut outcomes).await?;
@@ -261,6 +263,7 @@ impl Findings {
                 _ if time > now.plus(TaskSettings::MAX_LEAD_SECS) => Err(Reason::ReportTooEarly),
                 _ if task.precedes_start(bucket) => Err(Reason::TaskNotStarted),
                 _ if task.ends_at.is_some_and(|end| time >= end) => Err(Reason::TaskExpired),
+                _ if task.standing.phase == Phase::Withdrawn => Err(Reason::TaskExpired),
                 BucketState::Expired => Err(Reason::ReportDropped),
                 state => {
                     buckets.entry(bucket).or_default().push(at);

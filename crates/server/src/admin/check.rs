@@ -62,6 +62,10 @@ async fn check_address(prober: Prober<'_>, url: &str) -> Vec<api::Finding> {
         Err(error) => return vec![finding("address", Err(error))],
     };
     let tested = tested.map_err(PeerError::unavailable).and_then(|called| called.outcome);
+    if let Ok(finding) = &tested {
+        // The lanes' own tests do the same, so a failure here costs nothing.
+        _ = prober.record(&finding.agreement).await;
+    }
     let stated_time = tested.as_ref().ok().and_then(|finding| finding.helper_time);
     let helper_time = stated_time.or_else(|| test_job::helper_time(keys.headers()));
     let is_known = job.is_ok();

@@ -10,6 +10,7 @@ mod members;
 mod placement;
 mod policy;
 mod repair;
+mod standing;
 mod start;
 mod tasks;
 mod tokens;
@@ -39,6 +40,7 @@ pub use self::{
     },
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
     policy::{ChangePolicy, Policy},
+    standing::{FixTask, NoteTest, PauseTask, Phase, Standing, WithdrawTask},
     start::{ImportTask, Start},
     tasks::{AddTask, Advance, EndTask, HelperLink, RepairTask, SetHelperLink, TaskRecord, TaskSettings},
     tokens::{AsAdmin, Bearer, RotateToken},
@@ -208,6 +210,10 @@ impl Machine for Control {
             ImportTask::TAG => message.answer(|command| state.import_task(command)),
             SetHelperLink::TAG => message.answer(|command| state.set_helper_link(command)),
             RepairTask::TAG => message.answer(|command| state.repair_task(command)),
+            FixTask::TAG => message.answer(|command| state.fix_task(command)),
+            NoteTest::TAG => message.answer(|command| state.note_test(command)),
+            PauseTask::TAG => message.answer(|command| state.pause_task(command)),
+            WithdrawTask::TAG => message.answer(|command| state.withdraw_task(command)),
             EndTask::TAG => message.answer(|command| state.end_task(command)),
             RotateKey::TAG => message.answer(|command| state.rotate_key(command)),
             HoldKey::TAG => message.answer(|command| state.hold_key(command)),

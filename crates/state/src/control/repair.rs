@@ -2,30 +2,43 @@
 //!
 //! A report's verifier share is its measurement share under a mask that follows from the verify key and the VDAF. A
 //! Helper that has seen two such shares of one report can cancel the mask. So those two never change at a Leader that
-//! may have sent a report, whatever the Helper then said of it.
+//! may have sent a report, whatever the Helper then said of it. The task's [`Phase`] tells whether it may have.
 
 use dap::Role;
 
-use super::{TaskRecord, TaskSettings};
+use super::{Phase, TaskRecord, TaskSettings};
 
 impl TaskRecord {
     /// Refuses `new` in place of this task's settings, at an operator that has this `role`.
     pub fn check_repair(&self, new: &TaskSettings, role: Role) -> Result<(), &'static str> {
         let old = &self.settings;
-        old.check_repair(new, role)?;
         let keeps_key = new.verify_key.expose() == old.verify_key.expose();
-        if role == Role::Leader && !(keeps_key && new.task.vdaf == old.task.vdaf) {
-            Err(
-                "reports may have been sent, and verifying one under a second verify_key or vdaf would show the \
-                 Helper its measurement: have the Helper take ours, or add a new task",
-            )
-        } else if !old.has_same_aggregates(new) {
-            Err(
-                "a job may be adding to its sums, so its time_precision and its vdaf's type and length cannot \
-                 change: add a new task",
-            )
-        } else {
-            Ok(())
+        let keeps_shares = keeps_key && new.task.vdaf == old.task.vdaf;
+        match (self.standing.phase, role) {
+            (Phase::Withdrawn, _) => return Err("it has been withdrawn"),
+            (Phase::Fixed | Phase::Inherited, Role::Leader) if !keeps_shares => {
+                return Err(
+                    "reports may have been sent, so its verify_key and vdaf can no longer change: a report \
+                            that is verified twice shows the Helper its measurement. Stop losing reports with \
+                            `task pause`, then have the Helper take our values, or add a new task",
+                );
+            }
+            (Phase::Fixed, Role::Leader) => {
+                return Err("it has counted reports or sent them to the Helper, so it can no longer change");
+            }
+            (Phase::Fixed, Role::Helper) => return Err("it has counted reports, so it can no longer change"),
+            (Phase::Inherited, _) if !(old.has_same_aggregates(new) && old.has_same_ages(new)) => {
+                return Err(
+                    "it was added before format version 3, so its ages, its time_precision and its vdaf's \
+                            type and length cannot change: add a new task",
+                );
+            }
+            (Phase::Inherited | Phase::Unused, _) => {}
         }
+        // The IDs of waiting reports may have been claimed, and would be forgotten while a replay is still taken.
+        if role == Role::Leader && new.max_report_age_secs > old.max_report_age_secs {
+            return Err("the Leader's max_report_age can only be shortened: repair the Helper's");
+        }
+        old.check_repair(new, role)
     }
 }

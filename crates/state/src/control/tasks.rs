@@ -4,8 +4,12 @@ use dap::{Bucket, HpkeConfig, Interval, Role, Secret, Task, Time, Vdaf};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
-use super::{Bearer, Declined, Founded, TokenHash};
-use crate::{Closed, TaskKey, format::StoredLayout, message::requests};
+use super::{Bearer, Declined, Founded, Phase, Standing, TokenHash};
+use crate::{
+    Closed, TaskKey,
+    format::{Capability, StoredLayout},
+    message::requests,
+};
 
 requests! {
     70: Command AddTask => Result<TaskKey, Declined>;
@@ -34,7 +38,8 @@ pub struct SetHelperLink {
 
 /// Replaces the parameters and the Helper link of the task that has this ID. Its tokens stay.
 ///
-/// The proposer must have seen that the task has aggregated nothing, and that no job of it may have been counted.
+/// The proposer must have made [the checks](TaskRecord::check_repair) that control makes from format 3 on. For an
+/// [inherited](Phase::Inherited) task it must also have seen that nothing is counted, or may have been.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RepairTask(pub TaskSettings);
 
@@ -171,11 +176,12 @@ impl TaskSettings {
         is_same_sum && self.task.time_precision_secs == other.task.time_precision_secs
     }
 
+    /// The limits of every repair, however new the task is.
     pub(super) fn check_repair(&self, new: &Self, role: Role) -> Result<(), &'static str> {
         new.check(role)?;
         new.task.check_id()?;
-        if new.task.draft != self.task.draft || !self.has_same_ages(new) {
-            Err("dap, max_report_age and expire_after cannot be repaired")
+        if new.task.draft != self.task.draft {
+            Err("dap cannot be repaired")
         } else if role == Role::Helper && new.verify_key.expose() != self.verify_key.expose() {
             // Prio3 is private only if the key was fixed before its chooser saw the reports.
             Err("a Helper's verify_key never changes, since the Leader has seen reports: repair the Leader's")
@@ -201,6 +207,15 @@ pub struct TaskRecord {
     pub starts_at: Option<Time>,
     /// When the task ends. From then the Leader refuses uploads, and the Helper rejects later timestamps.
     pub ends_at: Option<Time>,
+    /// Whether it is in use, in dispute, paused or withdrawn.
+    pub standing: Standing,
+}
+
+impl TaskRecord {
+    /// Whether it answers to `name`. A withdrawn task has given its name up.
+    fn holds_name(&self, name: &str) -> bool {
+        self.settings.task.name == name && self.standing.phase != Phase::Withdrawn
+    }
 }
 
 impl Founded {
@@ -211,10 +226,15 @@ impl Founded {
                 "the cluster takes tasks once three nodes have joined and caught up".into(),
             ));
         };
-        let clashes = |other: &Task| other.id == settings.task.id || other.name == settings.task.name;
-        if let Some((&key, other)) =
-            self.metadata.tasks.iter().find(|(_, other)| clashes(&other.settings.task))
-        {
+        let clashes = |other: &TaskRecord| {
+            other.settings.task.id == settings.task.id || other.holds_name(&settings.task.name)
+        };
+        if let Some((&key, other)) = self.metadata.tasks.iter().find(|(_, other)| clashes(other)) {
+            if other.standing.phase == Phase::Withdrawn {
+                return Err(Declined(
+                    "a task with that ID has been withdrawn, and an ID is never used twice".into(),
+                ));
+            }
             let other = &other.settings;
             let taken = || {
                 Declined(format!("task {:?} has that name or ID, and a task never changes", other.task.name))
@@ -224,9 +244,12 @@ impl Founded {
         let key = self.next_task_key();
         let mut closed = Closed::default();
         closed.expire_before(settings.expired_before(watermark));
+        let phase =
+            if self.metadata.format.has(Capability::TaskStanding) { Phase::Unused } else { Phase::Inherited };
+        let standing = Standing { phase, ..Standing::default() };
         self.change_metadata()
             .tasks
-            .insert(key, TaskRecord { settings, closed, starts_at: None, ends_at: None });
+            .insert(key, TaskRecord { settings, closed, starts_at: None, ends_at: None, standing });
         Ok(key)
     }
 
@@ -255,15 +278,24 @@ impl Founded {
         let tasks = &self.metadata.tasks;
         let found = tasks.iter().find(|(_, record)| record.settings.task.id == new.task.id);
         let (&key, old) = found.ok_or_else(|| Declined("no task has that ID".into()))?;
-        old.settings
-            .check_repair(&new, self.metadata.identity.role)
-            .map_err(|cause| Declined(cause.into()))?;
-        if tasks.iter().any(|(&other, record)| other != key && record.settings.task.name == new.task.name) {
+        let role = self.metadata.identity.role;
+        let mut standing = old.standing;
+        let checked = if self.metadata.format.has(Capability::TaskStanding) {
+            standing = Standing { repairs: standing.repairs + 1, is_disputed: true, ..standing };
+            old.check_repair(&new, role)
+        } else if old.settings.has_same_ages(&new) {
+            old.settings.check_repair(&new, role)
+        } else {
+            Err("dap, max_report_age and expire_after cannot be repaired")
+        };
+        checked.map_err(|cause| Declined(cause.into()))?;
+        if tasks.iter().any(|(&other, record)| other != key && record.holds_name(&new.task.name)) {
             return Err(Declined("another task has that name".into()));
         }
         let settings = TaskSettings { tokens: old.settings.tokens.clone(), ..new };
-        let keeps_aggregates = old.settings.has_same_aggregates(&settings);
-        let record = TaskRecord { settings, ..old.clone() };
+        let keeps_aggregates = old.settings.has_same_aggregates(&settings)
+            && (role == Role::Leader || old.settings.has_same_ages(&settings));
+        let record = TaskRecord { settings, standing, ..old.clone() };
         if keeps_aggregates {
             self.change_metadata().tasks.insert(key, record);
         } else {

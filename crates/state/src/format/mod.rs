@@ -40,6 +40,8 @@ pub enum Format {
 pub enum Capability {
     /// A task can have a start, before which it takes and releases nothing.
     TaskStart,
+    /// Control knows whether a task is in use, and checks each repair against that.
+    TaskStanding,
 }
 
 impl Format {
@@ -53,7 +55,7 @@ impl Format {
     /// Whether a cluster or a group at this version has `capability`.
     pub fn has(self, capability: Capability) -> bool {
         self >= match capability {
-            Capability::TaskStart => Self::V3,
+            Capability::TaskStart | Capability::TaskStanding => Self::V3,
         }
     }
 

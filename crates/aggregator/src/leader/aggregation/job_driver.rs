@@ -4,11 +4,12 @@
 //! the lane, and from then on its request follows from the stored job alone. So the Helper sees the same bytes
 //! however often the job is sent.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use dap::Report;
+use dap::{Reason, Report};
 use state::{
-    lane::{CreateJob, Resend, Stretch},
+    control::Phase,
+    lane::{BucketOutcome, CreateJob, FinishJob, Resend, Stretch},
     shard::{Claim, Claimed, Expiry},
 };
 
@@ -45,6 +46,9 @@ impl JobDriver {
     pub(super) async fn run(&self, stretches: Option<Vec<Stretch>>) -> Result<(), Failure> {
         let Attempt { ref core, ref context, lane, id, .. } = self.attempt;
         let task = core.task(self.attempt.task).await?;
+        if task.standing.phase == Phase::Withdrawn {
+            return self.discard(&task, stretches).await;
+        }
         let mut preflight = Preflight::test_helper(&self.attempt, &task).await?;
         // Whether the lane has counted the send that this attempt may make.
         let (loaded, is_counted) = match stretches {
@@ -71,10 +75,16 @@ impl JobDriver {
         };
         let permit = context.verify_limiter.acquire(self.attempt.task).await;
         let prepared = permit.run(core, prepare).await;
+        let cleared = if prepared.sent.is_empty() {
+            self.hold_for_repair(&task, prepared.urls_of_clients.clone()).await
+        } else {
+            core.fix(&task).await.map_err(Failure::from)
+        };
+        if cleared.is_err() && is_counted {
+            self.attempt.note_refusal(false).await?;
+        }
+        cleared?;
         if prepared.sent.is_empty() {
-            if let Some(urls) = prepared.urls_of_clients.clone() {
-                self.hold_for_repair(&task, urls, is_counted).await?;
-            }
             return self.attempt.finish(prepared.outcome(id, Verdicts::default(), false)).await;
         }
         if !is_counted && !core.propose(lane, &Resend(id)).await? {
@@ -130,23 +140,41 @@ impl JobDriver {
         Ok(Some(LoadedJob { job, reports, cache }))
     }
 
-    /// Fails, and so keeps a job that the Leader cannot decrypt, if the task can still be repaired to suit `urls`.
-    async fn hold_for_repair(&self, task: &KnownTask, urls: String, is_counted: bool) -> Result<(), Failure> {
-        let is_in_use = jobs_answered(&self.attempt.core, task.key).await? > 0;
-        // The job that was answered may have followed a repair, which this attempt began too early to know of.
-        let is_repaired = is_in_use && self.attempt.core.is_repaired(task).await?;
-        if is_in_use && !is_repaired {
+    /// Fails, and so keeps a job of which the Leader can read nothing, if a repair may yet save its reports. That is
+    /// so if they were made for other `urls`, or the task is in dispute. Otherwise they are junk.
+    async fn hold_for_repair(&self, task: &Arc<KnownTask>, urls: Option<String>) -> Result<(), Failure> {
+        let core = &self.attempt.core;
+        let standing = core.confirm(task).await?.standing;
+        let disputed = standing.is_disputed.then(|| "other parameters".into());
+        let Some(made_for) = urls.or(disputed) else { return Ok(()) };
+        if !standing.is_open_to_repair() {
             return Ok(());
         }
-        if is_counted {
-            self.attempt.note_refusal(false).await?;
+        if standing.phase == Phase::Inherited && jobs_answered(core, task.key).await? > 0 {
+            // The job that was answered may have followed a repair, which this attempt began too early to know of.
+            core.confirm(task).await?;
+            return Ok(());
         }
-        if is_repaired {
-            return Err(TransientError::Busy("the task has just been repaired").into());
-        }
-        let failure = Failure::Mistyped(urls);
+        let failure = Failure::Mistyped(made_for);
         self.attempt.raise_alarm(task, &failure);
         Err(failure)
+    }
+
+    /// Rejects the reports of a withdrawn task, without verifying or sending them.
+    async fn discard(&self, task: &KnownTask, stretches: Option<Vec<Stretch>>) -> Result<(), Failure> {
+        let core = &self.attempt.core;
+        if let Some(stretches) = stretches {
+            let reports = self.reader.load(core, task.key, &stretches).await?;
+            self.create(task, stretches, reports, false).await?;
+        }
+        let Some(job) = self.attempt.open_job().await? else { return Ok(()) };
+        let reports = self.reader.load(core, task.key, &job.stretches).await?;
+        let bucket_at = Vec::from_iter(reports.buckets());
+        let mut buckets = BTreeMap::<_, BucketOutcome>::new();
+        for position in job.members() {
+            buckets.entry(bucket_at[position as usize]).or_default().rejected.push(Reason::TaskExpired);
+        }
+        self.attempt.finish(FinishJob { id: self.attempt.id, buckets, retry: None, answered: false }).await
     }
 
     async fn cache_for(&self, reports: &[Report<'_>]) -> Result<Arc<MetadataCache>, TransientError> {

@@ -246,6 +246,14 @@ impl WorkAlarms {
         let lane = self.lane;
         let mut causes = Vec::new();
         for (&task, work) in work {
+            if self
+                .core
+                .cache()
+                .is_some_and(|cache| cache.task_by_key(task).is_some_and(|it| it.standing.is_paused))
+            {
+                let detail = "an operator has paused it, and its reports wait for `splitsum task resume`";
+                causes.push((AlarmKind::TaskPaused, task, detail.into()));
+            }
             let retried: u64 =
                 work.jobs.iter().filter(|job| job.retry_at.is_some()).map(|job| job.count).sum();
             if retried > 0 {

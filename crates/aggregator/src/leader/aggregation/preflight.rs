@@ -32,6 +32,9 @@ pub(super) struct Preflight<'a> {
 impl<'a> Preflight<'a> {
     /// Tests the Helper, unless an earlier test stands. It fails if the task is paused, so that no job is made.
     pub(super) async fn test_helper(attempt: &'a Attempt, task: &'a Arc<KnownTask>) -> Result<Self, Failure> {
+        if task.standing.is_paused {
+            return Err(Failure::Paused("an operator has paused it".into()));
+        }
         let contact = attempt.context.contacts.of(task);
         match contact.finding(attempt.prober(task)?).await {
             Ok(Finding { agreement: Agreement::Differs(difference), .. })

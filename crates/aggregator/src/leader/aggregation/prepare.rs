@@ -135,7 +135,7 @@ const TRIED_REPORTS: usize = 8;
 /// DAP-18 binds both URLs into each report byte for byte, and the commonest slip is a trailing slash. When both
 /// operators have made it, no test of the Helper shows it: the Leader merely cannot decrypt anything. Junk looks the
 /// same, so a job is held only if one of its reports does decrypt with the other spelling. Anybody can make such a
-/// report. So only its own job waits, never the task, and only until the Helper has answered any job of the task.
+/// report. So only its own job waits, never the task, and only until any report of the task has been sent.
 fn urls_of_clients(task: &KnownTask, keys: &Keyring, reports: &[Report<'_>]) -> Option<String> {
     let ours = task.dap();
     if !ours.draft.rules().binds_configuration {

@@ -25,7 +25,7 @@ const TRIED_PER_PART: usize = 16;
 /// Estimates for each of `verifiers` how many of the sampled reports it can open. Also returns the size of the sample.
 pub(crate) async fn count_readable<const N: usize>(
     core: &Core,
-    task: &Arc<KnownTask>,
+    task: &KnownTask,
     verifiers: [Arc<Verifier>; N],
 ) -> Result<([usize; N], usize), TransientError> {
     let (cache, _) = core.metadata_and_time()?;

@@ -2,7 +2,7 @@
 //! right, and how large a job gets through to it.
 //!
 //! All of it comes from [test jobs](super::prober) and from the Helper's replies, so nothing that a client sends can
-//! pause a task. None of it is stored: a node that restarts asks again.
+//! pause a task. A node that restarts asks again.
 
 use std::{
     collections::BTreeMap,
@@ -12,7 +12,7 @@ use std::{
 
 use dap::Time;
 use parking_lot::Mutex;
-use state::TaskKey;
+use state::{TaskKey, control::Phase};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -103,7 +103,8 @@ impl Contacts {
 
 impl Contact {
     fn holds_for(&self, task: &KnownTask) -> bool {
-        self.task.settings.has_same_parameters(&task.settings)
+        (self.task.standing.phase == Phase::Withdrawn) == (task.standing.phase == Phase::Withdrawn)
+            && self.task.settings.has_same_parameters(&task.settings)
             && self.task.settings.has_same_ages(&task.settings)
             && link_of(&self.task).urls == link_of(task).urls
     }
@@ -124,15 +125,22 @@ impl Contact {
         }
         let (called, _) = self.client.at_any_address(prober.task, |base| prober.examine(base)).await;
         if let Ok(Finding { agreement: Agreement::Differs(difference), .. }) = &called.outcome {
-            self.look_into(difference).await;
+            self.look_into(prober.task, difference).await;
         }
+        let is_shared = match &called.outcome {
+            Ok(finding) => prober.record(&finding.agreement).await.is_ok(),
+            Err(_) => true,
+        };
         self.record(called.outcome.clone());
+        if !is_shared {
+            self.doubt();
+        }
         called.outcome
     }
 
     /// Finds out whether a difference pauses the task, and which side must mend it. What cannot be read now is asked
     /// for again after the next test.
-    async fn look_into(&self, difference: &Difference) {
+    async fn look_into(&self, task: &KnownTask, difference: &Difference) {
         let core = &self.client.core;
         if difference.harm < Harm::Total && self.pauses_for(difference) {
             let answered = jobs_answered(core, self.task.key).await;
@@ -140,7 +148,7 @@ impl Contact {
         }
         let known = self.knowledge.lock().remedy;
         if self.pauses_for(difference) {
-            let remedy = known.review(core, &self.task, difference).await;
+            let remedy = known.review(core, task, difference).await;
             self.knowledge.lock().remedy = remedy;
         }
     }

@@ -15,11 +15,15 @@ use dap::{
     job::{Answer, Init},
 };
 use http::{Request, Response, header::CACHE_CONTROL};
-use state::control::TaskSettings;
+use state::{
+    Capability, GroupId,
+    control::{NoteTest, TaskSettings},
+};
 
 use super::client::{Call, CallResult, HelperClient, PeerError, Purpose, link_of};
 use crate::{
     core::metadata::KnownTask,
+    error::TransientError,
     test_job::{self, Comparison, Harm},
 };
 
@@ -108,6 +112,22 @@ impl Prober<'_> {
             outcome => outcome,
         };
         CallResult { outcome, may_have_acted: false, connection_failed: false }
+    }
+
+    /// Tells control what a test has shown, unless it knows.
+    pub async fn record(self, agreement: &Agreement) -> Result<(), TransientError> {
+        let (differs, age) = match agreement {
+            Agreement::Differs(difference) => (true, difference.comparison.max_report_age_secs),
+            Agreement::Confirmed(_) | Agreement::Decrypted | Agreement::Unknown(_) => (false, None),
+        };
+        let KnownTask { key, settings, standing, .. } = self.task;
+        let helper_max_report_age_secs = age.filter(|&age| age < settings.max_report_age_secs);
+        let note = NoteTest { task: *key, differs, helper_max_report_age_secs };
+        let core = &self.client.core;
+        if standing.after(&note) == *standing || !core.can(Capability::TaskStanding) {
+            return Ok(());
+        }
+        core.propose_idempotent(GroupId::CONTROL, &note).await
     }
 
     async fn examine_once(self, base: &str) -> Result<Finding, PeerError> {

@@ -2,7 +2,7 @@
 //!
 //! A test shows only that the two differ. The waiting reports show which of them differs from the clients.
 
-use std::sync::Arc;
+use state::control::Phase;
 
 use super::prober::Difference;
 use crate::{
@@ -23,6 +23,8 @@ pub(super) enum Remedy {
         "The waiting reports do not fit our parameters, so repair the Leader's with `splitsum task repair`"
     )]
     RepairLeader,
+    #[error("No report has been sent yet, so repair the Leader's verify_key with `splitsum task repair`")]
+    RepairKey,
     #[error(
         "Reports may have been sent under our key, so it can no longer change: the Helper would learn their \
          measurements. Unless the Helper can take our key, this needs a new task"
@@ -32,9 +34,9 @@ pub(super) enum Remedy {
 
 impl Remedy {
     /// The remedy for `difference`, given that this was the last one. The reports are sampled until some are found.
-    pub(super) async fn review(self, core: &Core, task: &Arc<KnownTask>, difference: &Difference) -> Self {
+    pub(super) async fn review(self, core: &Core, task: &KnownTask, difference: &Difference) -> Self {
         if difference.comparison.differing.iter().any(|&(name, _)| name == VERIFY_KEY) {
-            return Self::NewTask;
+            return if task.standing.phase == Phase::Unused { Self::RepairKey } else { Self::NewTask };
         }
         if matches!(self, Self::RepairHelper | Self::RepairLeader) {
             return self;

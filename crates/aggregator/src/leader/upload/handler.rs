@@ -256,7 +256,7 @@ fn admit(
         Err(Reason::OutdatedConfig)
     } else if time > now.plus(TaskSettings::MAX_LEAD_SECS) {
         Err(Reason::ReportTooEarly)
-    } else if task.settings.admits_until(bucket) <= steady {
+    } else if task.takes_uploads_until(bucket) <= steady {
         Err(Reason::ReportDropped)
     } else {
         check_open(task.closed.state(bucket))?;

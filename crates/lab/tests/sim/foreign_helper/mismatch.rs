@@ -7,8 +7,8 @@ use crypto::{Forgery, Measurement, Sharder};
 use dap::{Draft, Reason, ReportId, Role, Secret, Task, Time, Vdaf};
 use state::{
     Format, NodeId, TaskKey,
-    control::{AddTask, RepairTask, TaskSettings},
-    lane::{FinishJob, ReadAccepted},
+    control::{AddTask, FixTask, PauseTask, RepairTask, TaskSettings, WithdrawTask},
+    lane::{CreateJob, FinishJob},
 };
 use tokio::time::sleep;
 
@@ -56,7 +56,7 @@ async fn add_task(sim: &Sim, draft: Draft, mistaken: &[Role], mistake: Mistake) 
 }
 
 async fn repair(sim: &Sim, task: &TaskInfo, role: Role) {
-    cluster(sim, role).order(&RepairTask(right_settings(sim, task, role))).await.unwrap();
+    cluster(sim, role).repair(right_settings(sim, task, role)).await.unwrap();
 }
 
 /// A report from a client that holds the task as `believed`.
@@ -82,6 +82,10 @@ fn a_mismatch_pauses_the_task_and_it_resumes_once_repaired() {
         (Draft::V09, Role::Helper, CHUNK_LENGTH, "vdaf"),
         (Draft::V09, Role::Helper, LENGTH, "vdaf"),
         (Draft::V09, Role::Leader, VERIFY_KEY, "verify_key"),
+        (Draft::V18, Role::Helper, AGE, "max_report_age"),
+        (Draft::V18, Role::Leader, EXPIRY, "expire_after"),
+        (Draft::V09, Role::Helper, PRECISION, "time_precision"),
+        (Draft::V09, Role::Helper, MINIMUM, "min_batch_size"),
     ];
     for (draft, role, mistake, parameter) in cases {
         scenario(Setup::new([]), async |sim| {
@@ -178,7 +182,7 @@ fn an_attempt_that_began_before_a_repair_rejects_nothing() {
     scenario(Setup::new([]), async |sim| {
         let task = add_task(sim, Draft::V18, &[Role::Leader, Role::Helper], SLASH).await;
         let (time, batch) = sim.past(&task);
-        let reads = sim.leader.hold_from::<ReadAccepted>(Leg::Request, NodeId(1));
+        let reads = sim.leader.hold_from::<CreateJob>(Leg::Reply, NodeId(1));
         sim.upload(NodeId(1), &sim.reports(&task, time, 2)).await;
         reads.caught().await;
         for role in [Role::Helper, Role::Leader] {
@@ -261,7 +265,7 @@ fn a_report_whose_length_shows_other_parameters_is_refused_at_upload() {
 
 #[test]
 fn a_repair_changes_nothing_that_stored_reports_or_privacy_rest_on() {
-    let age: Mistake = |settings| settings.max_report_age_secs -= 1;
+    let age: Mistake = |settings| settings.max_report_age_secs += 1;
     let cases =
         [(Role::Helper, VERIFY_KEY), (Role::Leader, PRECISION), (Role::Leader, LENGTH), (Role::Leader, age)];
     scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
@@ -318,25 +322,6 @@ fn the_alarm_blames_the_leader_when_the_waiting_reports_do_not_fit_it() {
 }
 
 #[test]
-fn differences_that_spare_most_reports_pause_a_new_task_too() {
-    let cases = [
-        (Draft::V18, AGE, "max_report_age"),
-        (Draft::V18, EXPIRY, "expire_after"),
-        (Draft::V09, PRECISION, "time_precision"),
-        (Draft::V09, MINIMUM, "min_batch_size"),
-    ];
-    for (draft, mistake, parameter) in cases {
-        scenario(Setup::new([]), async |sim| {
-            let task = add_task(sim, draft, &[Role::Helper], mistake).await;
-            sim.store(&task, sim.past(&task).0, 4).await;
-            sleep(secs(20)).await;
-            assert!(details(sim, AlarmKind::TaskPaused).contains(parameter));
-            assert_eq!(sim.counts(&sim.leader, &task).await.pending, 4);
-        });
-    }
-}
-
-#[test]
 fn a_working_task_gets_an_alarm_for_such_a_difference_and_goes_on() {
     scenario(Setup::new([]), async |sim| {
         sim.wire.is_foreign.store(true, Ordering::Relaxed);
@@ -351,5 +336,106 @@ fn a_working_task_gets_an_alarm_for_such_a_difference_and_goes_on() {
         assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
         assert!(details(sim, AlarmKind::TaskDiffers).contains("max_report_age"));
         assert!(!sim.leader.has_alarm(AlarmKind::TaskPaused));
+        for node in sim.leader.nodes() {
+            node.refresh().await.unwrap();
+        }
+        for id in sim.leader.ids() {
+            let too_old_for_the_helper = sim.reports(&task, time.minus(2 * 3600), 1);
+            let reply = sim.leader.serve(id, task.upload_request(&too_old_for_the_helper)).await.unwrap();
+            assert!(problem(&reply).is(dap::ProblemType::ReportRejected));
+        }
+    });
+}
+
+#[test]
+fn a_repair_that_overtakes_the_first_send_leaves_the_old_key_unused() {
+    scenario(Setup::new([]), async |sim| {
+        let liar = Liar::add(sim, &TaskSpec::new(Draft::V09)).await;
+        let fixes = sim.leader.hold::<FixTask>(Leg::Request, None);
+        sleep(secs(3)).await;
+        liar.upload(sim).await;
+        fixes.caught().await;
+        liar.ask_for_repair(sim).await.unwrap();
+        drop(fixes);
+        until("the report is sent twice", async || *liar.jobs.lock() > 1).await;
+    });
+}
+
+#[test]
+fn a_task_from_before_the_raise_keeps_its_verify_key() {
+    scenario(Setup { format: Format::PREVIOUS, ..Setup::new([]) }, async |sim| {
+        let liar = Liar::add(sim, &TaskSpec::new(Draft::V09)).await;
+        assert!(liar.ask_for_repair(sim).await.is_err());
+        sim.leader.raise_format().await;
+        assert!(sim.leader.order(&RepairTask(liar.claim_another_key(sim))).await.is_err());
+    });
+}
+
+#[test]
+fn a_helper_is_not_repaired_under_a_job_that_it_has_begun_to_count() {
+    scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
+        let task = sim.task(0);
+        let (time, batch) = sim.past(&task);
+        let commits = sim.helper.hold::<state::shard::Commit>(Leg::Request, None);
+        sim.store(&task, time, 2).await;
+        commits.caught().await;
+        let mut settings = task.settings.clone();
+        PRECISION(&mut settings);
+        assert!(sim.helper.repair(settings).await.is_err());
+        drop(commits);
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 2);
+    });
+}
+
+#[test]
+fn reports_survive_a_repair_of_the_side_that_was_right() {
+    scenario(Setup::new([]), async |sim| {
+        let task = add_task(sim, Draft::V18, &[Role::Leader], MINIMUM).await;
+        let (time, batch) = sim.past(&task);
+        sim.store(&task, time, 4).await;
+        until("the task is paused", async || sim.leader.has_alarm(AlarmKind::TaskPaused)).await;
+        let mut like_the_leader = task.settings.clone();
+        MINIMUM(&mut like_the_leader);
+        sim.helper.repair(like_the_leader).await.unwrap();
+        until("the reports are held", async || sim.leader.has_alarm(AlarmKind::ReportsHeld)).await;
+        for role in [Role::Helper, Role::Leader] {
+            repair(sim, &task, role).await;
+        }
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+    });
+}
+
+#[test]
+fn an_operator_pauses_a_task_and_loses_nothing() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.leader.order(&PauseTask { task: task.key, is_paused: true }).await.unwrap();
+        sleep(secs(3)).await;
+        sim.store(task, time, 4).await;
+        sleep(secs(60)).await;
+        assert!(details(sim, AlarmKind::TaskPaused).contains("task resume"));
+        assert_eq!(sim.counts(&sim.leader, task).await.pending, 4);
+        sim.leader.order(&PauseTask { task: task.key, is_paused: false }).await.unwrap();
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+        until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::TaskPaused)).await;
+    });
+}
+
+#[test]
+fn a_withdrawn_task_drops_its_reports_unsent_and_frees_only_its_name() {
+    scenario(Setup::new([]), async |sim| {
+        let task = add_task(sim, Draft::V18, &[Role::Helper], SLASH).await;
+        sim.store(&task, sim.past(&task).0, 4).await;
+        until("the task is paused", async || sim.leader.has_alarm(AlarmKind::TaskPaused)).await;
+        let sends = sim.wire.always(|| Act::Pass);
+        sim.leader.order(&WithdrawTask { task: task.key, now: sim.leader.time() }).await.unwrap();
+        sim.drain(&task).await;
+        assert_eq!(sim.counts(&sim.leader, &task).await.rejected, [(Reason::TaskExpired, 4)].into());
+        until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::TaskPaused)).await;
+        assert_eq!(sends(), 0);
+        let mut settings = right_settings(sim, &task, Role::Leader);
+        assert!(sim.leader.order(&AddTask(settings.clone())).await.is_err());
+        settings.task.id = dap::TaskId(sim.env.bytes());
+        assert_eq!(sim.leader.order(&AddTask(settings)).await, Ok(TaskKey(2)));
     });
 }

@@ -46,7 +46,7 @@ impl From<TaskRecord> for TaskRecordV2 {
 
 impl From<TaskRecordV2> for TaskRecord {
     fn from(TaskRecordV2 { settings, closed, ends_at }: TaskRecordV2) -> Self {
-        Self { settings, closed, starts_at: None, ends_at }
+        Self { settings, closed, starts_at: None, ends_at, standing: Default::default() }
     }
 }
 

@@ -1,0 +1,141 @@
+//! What has happened to a task between the operators: whether it is in use, in dispute, paused or withdrawn.
+//!
+//! A node *fixes* a task here before it first acts on the task's settings in a way that cannot be undone: the Leader
+//! before it sends a report, and the Helper before it accepts one. Control orders that with every
+//! [repair](super::repair), so no report meets two sets of settings.
+
+use dap::Time;
+use serde::{Deserialize, Serialize};
+
+use super::{Declined, Founded};
+use crate::{TaskKey, message::requests};
+
+requests! {
+    since V3;
+    200: Command FixTask => bool;
+    201: Command NoteTest => ();
+    202: Command PauseTask => Result<(), Declined>;
+    203: Command WithdrawTask => Result<(), Declined>;
+}
+
+/// Ends all repairs of a task. The reply is false if it has been repaired or withdrawn since the proposer read it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FixTask {
+    /// The task to fix.
+    pub task: TaskKey,
+    /// The [`Standing::repairs`] of the settings that the proposer is about to act on.
+    pub repairs: u32,
+}
+
+/// Records what a test job has shown the Leader, so that every node acts on it, and a restart does not forget it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteTest {
+    /// The task whose Helper was tested.
+    pub task: TaskKey,
+    /// The Helper holds it with other parameters.
+    pub differs: bool,
+    /// See [`Standing::helper_max_report_age_secs`].
+    pub helper_max_report_age_secs: Option<u64>,
+}
+
+/// Stops or restarts the Leader's jobs of a task. Uploads are stored meanwhile.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PauseTask {
+    /// The task to change.
+    pub task: TaskKey,
+    /// False to resume.
+    pub is_paused: bool,
+}
+
+/// Ends a task, and frees its name. Its ID stays taken. The proposer must have seen that it has counted nothing.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WithdrawTask {
+    /// The task to withdraw.
+    pub task: TaskKey,
+    /// Cluster time when the request was made.
+    pub now: Time,
+}
+
+/// How far a task's settings have been relied on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// It was added before format 3, so nothing records whether a report has been sent or accepted.
+    #[default]
+    Inherited,
+    /// No report has left this Leader, or been accepted by this Helper.
+    Unused,
+    /// One may have. The settings never change again.
+    Fixed,
+    /// An operator has given it up. The Leader drops its waiting reports unsent.
+    Withdrawn,
+}
+
+/// The part of a task's record that these commands keep.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// Whether its settings may still change.
+    pub phase: Phase,
+    /// How often it has been repaired.
+    pub repairs: u32,
+    /// A test has found a difference, or the task has been repaired. So a report that the Leader cannot read may be
+    /// a sign of wrong settings, and not junk.
+    pub is_disputed: bool,
+    /// The Leader's operator has stopped its jobs.
+    pub is_paused: bool,
+    /// The Helper's `max_report_age`, if that is shorter than the Leader's.
+    pub helper_max_report_age_secs: Option<u64>,
+}
+
+impl Standing {
+    /// Whether a repair may still come.
+    pub fn is_open_to_repair(&self) -> bool {
+        matches!(self.phase, Phase::Inherited | Phase::Unused)
+    }
+
+    /// This standing once `test` has been noted.
+    pub fn after(self, test: &NoteTest) -> Self {
+        let is_disputed = self.is_disputed || test.differs;
+        Self { is_disputed, helper_max_report_age_secs: test.helper_max_report_age_secs, ..self }
+    }
+}
+
+impl Founded {
+    /// Changes a task's standing, and returns the new one. Nodes hear of it only if it differs.
+    fn change_standing(
+        &mut self,
+        task: TaskKey,
+        change: impl FnOnce(Standing) -> Standing,
+    ) -> Result<Standing, Declined> {
+        let record =
+            self.metadata.tasks.get_mut(&task).ok_or_else(|| Declined("there is no such task".into()))?;
+        let new = change(record.standing);
+        if std::mem::replace(&mut record.standing, new) != new {
+            self.change_metadata();
+        }
+        Ok(new)
+    }
+
+    pub(super) fn fix_task(&mut self, FixTask { task, repairs }: FixTask) -> bool {
+        let standing = self.change_standing(task, |old| {
+            if old.is_open_to_repair() && old.repairs == repairs {
+                Standing { phase: Phase::Fixed, ..old }
+            } else {
+                old
+            }
+        });
+        standing.is_ok_and(|standing| standing.phase == Phase::Fixed && standing.repairs == repairs)
+    }
+
+    pub(super) fn note_test(&mut self, test: NoteTest) {
+        _ = self.change_standing(test.task, |old| old.after(&test));
+    }
+
+    pub(super) fn pause_task(&mut self, PauseTask { task, is_paused }: PauseTask) -> Result<(), Declined> {
+        self.change_standing(task, |old| Standing { is_paused, ..old }).map(drop)
+    }
+
+    pub(super) fn withdraw_task(&mut self, WithdrawTask { task, now }: WithdrawTask) -> Result<(), Declined> {
+        self.change_standing(task, |old| Standing { phase: Phase::Withdrawn, is_paused: false, ..old })?;
+        self.end_task(super::EndTask { task, at: now })
+    }
+}
