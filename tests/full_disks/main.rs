@@ -4,6 +4,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod reserve;
 
 use std::{
     fs::{self, File},
@@ -118,13 +119,18 @@ impl Site {
         for (node, spare_bytes) in clusters.local.operator(role).nodes.iter().zip(spare_bytes) {
             disks.push(Disk::give(node, size_bytes, spare_bytes).await);
         }
+        Self::load(clusters, disks).await
+    }
+
+    /// Starts the fleet.
+    async fn load(clusters: Clusters, disks: Vec<Disk>) -> Self {
         clusters.local.ready().await.unwrap();
         let plan = Plan {
             rate: rate() as f64,
             when: When::At(clusters.time),
             late_share: 0.05,
             invalid_share: 0.01,
-            patience: 3 * PATIENCE,
+            patience: 3 * PATIENCE + 2 * reserve::hold_time(),
             workers: Mode::Pooled.default_workers(rate() as f64),
             ..clusters.local.plan(&TASKS).unwrap()
         };

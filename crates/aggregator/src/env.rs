@@ -16,10 +16,8 @@ use dap::Role;
 use futures::future::BoxFuture;
 use http::{Request, Response};
 use state::{
-    Format, GroupId, GroupKind, NodeId, Request as _, Several,
+    Format, GroupId, GroupKind, NodeId, Purpose,
     control::{ClusterMetadata, KeyPin},
-    lane::Store,
-    shard::{Claims, Commit},
 };
 
 /// One implementation of each of the three traits.
@@ -82,6 +80,8 @@ pub trait Groups: Send + Sync {
     fn read_stale(&self, group: GroupId, query: Bytes) -> GroupReply<'_>;
     /// An applied entry of this node's replica, or `None` if it holds no command.
     fn entry(&self, group: GroupId, index: u64) -> BoxFuture<'_, io::Result<Option<Entry>>>;
+    /// About how much disk this node's replica uses for the entries from `index` on.
+    fn log_bytes_from(&self, group: GroupId, index: u64) -> u64;
     /// The groups that this node believes it leads.
     fn leading(&self) -> BTreeSet<GroupId>;
     /// The committed voters of a group that this node leads.
@@ -122,22 +122,22 @@ pub trait Platform: Send + Sync {
     fn compute(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'_, ()>;
     /// Sixteen bytes from a cryptographically secure generator.
     fn random(&self) -> [u8; 16];
-    /// Whether this node's own disk is above its reserve.
-    fn has_room(&self) -> bool;
+    /// The free space above the reserve on this node's own disk.
+    fn room_bytes(&self) -> u64;
 }
 
-/// What an entry for `group` demands of that group's disks. Entries that drain a backlog demand nothing, so that a
-/// full disk can always be emptied.
-pub fn need_of(role: Role, group: GroupId, entry: &Entry) -> Option<Need> {
-    let command = &entry.command;
-    match group.kind() {
-        GroupKind::Lane if Store::is(command) => Some(Need::AboveReserve),
-        // Stuck reports are copied to the end of the log to free what lies behind them, so they may use the reserve.
-        GroupKind::Lane if !entry.body.is_empty() => Some(Need::NotFull),
-        // Jobs fill a Helper's disks, and only the watermark's entries empty them.
-        GroupKind::Shard if role == Role::Helper => {
-            (Claims::is(command) || Commit::is(command) || Several::is(command)).then_some(Need::NotFull)
-        }
-        _ => None,
+/// What an entry for `group` demands of that group's disks.
+///
+/// Control's commands and decisions demand nothing, so that an operator can always act and a batch can be collected.
+/// Nor do a Leader's jobs, so that a full disk can always be emptied.
+pub fn need_of(role: Role, group: GroupId, command: &[u8]) -> Option<Need> {
+    match (group.kind(), Purpose::of(command)) {
+        (GroupKind::Control, _) | (_, Some(Purpose::Decision)) => None,
+        (GroupKind::Lane, Some(Purpose::Intake)) | (_, None) => Some(Need::AboveReserve),
+        // No backlog keeps a shard's log, and the watermark is what empties its index.
+        (GroupKind::Shard, Some(Purpose::Intake)) => None,
+        (_, Some(Purpose::Relocation)) => Some(Need::NotFull),
+        // Jobs empty a Leader's disks, but fill a Helper's.
+        (_, Some(Purpose::Job)) => (role == Role::Helper).then_some(Need::NotFull),
     }
 }

@@ -165,7 +165,11 @@ impl Node {
         let mut watch = FailureWatch::new(&self.core, "write refused uploads to the ledger");
         loop {
             sleep(WRITE_REFUSALS_EVERY).await;
-            watch.note(self.write_refusals().await);
+            match self.write_refusals().await {
+                // The counts wait for room, and a low disk has its own alarm.
+                Err(error) if error.is_lack_of_room() => watch.reset(),
+                outcome => _ = watch.note(outcome),
+            }
         }
     }
 

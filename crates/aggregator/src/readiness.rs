@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use crate::{
     core::{Core, metadata::MetadataCache},
     env::{GroupError, NO_ROOM, Need},
+    error::TransientError,
 };
 
 /// How long a group has to answer a probe. It outlasts an election, and is less than haproxy's usual 2 s.
@@ -74,6 +75,13 @@ async fn first_with_room(core: &Core, lanes: &[GroupId]) -> Result<GroupId, Read
         best = best.max(answer);
     }
     Err(best)
+}
+
+/// Whether `lane` says that its disks are down to their reserve.
+pub(crate) async fn is_at_reserve(core: &Core, lane: GroupId) -> bool {
+    let query = ReadRevisions.encode().into();
+    let answer = core.env.groups.probe(lane, Need::AboveReserve, query, PROBE_TIMEOUT).await;
+    answer.is_err_and(|error| TransientError::Group { group: lane, error }.is_lack_of_room())
 }
 
 /// Whether `group` would take an entry with this `need`. `spent` is the part of the timeout that has already

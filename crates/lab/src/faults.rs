@@ -25,7 +25,7 @@ use tokio::{
     time::{sleep, sleep_until},
 };
 
-pub use self::{draw::schedule, proxy::serve_relay, rig::Rig};
+pub use self::{clock::start_skewed, draw::schedule, proxy::serve_relay, rig::Rig};
 use crate::{
     fleet::Fleet,
     history::{Event, Promise, Recorder},
@@ -200,7 +200,7 @@ impl<'a> Injector<'a> {
             }
             Kind::FastClock | Kind::SlowClock => {
                 kill().await?;
-                let pid = clock::start_skewed(node, &rig.binary, fault).await?;
+                let pid = start_skewed(node, &rig.binary, fault.kind == Kind::FastClock, fault.by).await?;
                 sleep(fault.lasts).await;
                 kill().await?;
                 clock::clean_up(pid);

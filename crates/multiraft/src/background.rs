@@ -43,7 +43,9 @@ async fn watch_disk(context: &Context) {
     let mut was_full = false;
     loop {
         let disk = context.disk.clone();
-        disk.space.note_log_size(context.replicas.all_open().iter().map(|one| one.log.size_bytes()).sum());
+        let replicas = context.replicas.all_open();
+        disk.space.note_log_size(replicas.iter().map(|one| one.log.size_bytes()).sum());
+        disk.space.note_state_size(replicas.into_iter().map(|one| one.applier.state_bytes()).sum());
         let check = move || {
             disk.check_health();
             Ok(())

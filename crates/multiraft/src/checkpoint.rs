@@ -19,6 +19,9 @@ use crate::disk::{Disk, Scratch};
 use crate::log::Store;
 use crate::raft::{LogId, SnapshotMeta, StoredMembership};
 
+/// What a checkpoint's two folders and its manifest take on disk, with the padding of its state.
+const FOLDER_BYTES: u64 = 16 << 10;
+
 /// The description of a checkpoint, which is stored in it and sent ahead of it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -38,6 +41,8 @@ pub(crate) struct Checkpoint {
     pub seen_at: Instant,
     /// The size of its state and files, which is what it takes to send it.
     pub bytes: u64,
+    /// The disk space that it takes besides its files, which it shares with the machine.
+    pub state_bytes: u64,
 }
 
 /// A checkpoint that is being written or received, in scratch space. It is deleted if dropped unpublished.
@@ -74,7 +79,7 @@ impl Checkpoint {
     fn new(manifest: Manifest, dir: PathBuf) -> io::Result<Self> {
         let state = fs::metadata(dir.join("state")).map_err(|error| files::at(&dir, error))?;
         let bytes = state.len() + manifest.files.iter().map(|(_, length)| length).sum::<u64>();
-        Ok(Self { manifest, dir, seen_at: Instant::now(), bytes })
+        Ok(Self { manifest, dir, seen_at: Instant::now(), bytes, state_bytes: state.len() + FOLDER_BYTES })
     }
 
     /// The index of the last entry that it includes.

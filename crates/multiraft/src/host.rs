@@ -131,6 +131,11 @@ impl Host {
         self.context().replicas.get(group).map_err(io::Error::other)?.entry(index).await
     }
 
+    /// About how much disk this node's replica uses for the entries from `index` on.
+    pub fn log_bytes_from(&self, group: GroupId, index: u64) -> u64 {
+        self.context().replicas.get(group).map_or(0, |replica| replica.log.estimate_bytes(index..u64::MAX))
+    }
+
     /// The groups that this node leads with a quorum, having applied its term's first entry.
     pub fn leading(&self) -> watch::Receiver<BTreeSet<GroupId>> {
         self.context().replicas.watch_leading()

@@ -12,6 +12,7 @@ pub mod format;
 mod id;
 pub mod lane;
 mod message;
+mod purpose;
 pub mod refusals;
 pub mod shard;
 
@@ -19,3 +20,4 @@ pub use closed::{BucketState, Closed};
 pub use format::{Capability, Format, load, save};
 pub use id::{GroupId, GroupKind, NodeId, TaskKey};
 pub use message::{Command, Machine, Query, Request, Several, Step, Switch};
+pub use purpose::Purpose;

@@ -63,11 +63,16 @@ pub(super) async fn follow(core: Arc<Core>, group: GroupId) {
 async fn step(core: &Core, cache: &MetadataCache, group: GroupId) -> Result<bool, TransientError> {
     let placement = &cache.metadata.placement;
     let Some(placed) = placement.groups.get(&group) else { return Ok(true) };
+    let mut is_current = true;
     if placed.serves() && group != GroupId::CONTROL {
-        close(core, cache, group).await?;
+        match close(core, cache, group).await {
+            // A full lane takes no entry that holds only the watermark.
+            Err(error) if error.is_lack_of_room() => is_current = false,
+            outcome => outcome?,
+        }
     }
     if placed.stage == Stage::Settled {
-        return Ok(true);
+        return Ok(is_current);
     }
     let voters = core.env.groups.voters(group);
     if voters.len() == 3 && voters == placement.nodes(group).into_iter().collect() {

@@ -52,7 +52,7 @@ pub(super) async fn watch_control(core: Arc<Core>) {
         } else {
             watch.reset();
         }
-        if core.env.platform.has_room() {
+        if core.env.platform.room_bytes() > 0 {
             core.alarms.clear(AlarmKind::DiskLow, None);
         } else {
             core.alarms.raise(AlarmKind::DiskLow, None, "the disk is down to its reserve");

@@ -8,10 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use client::http::Http;
 
-use crate::{
-    local::LocalNode,
-    scenario::{Fault, Kind},
-};
+use crate::local::LocalNode;
 
 /// How long a node may take to start and show its clock, on a busy machine.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -30,15 +27,15 @@ pub(super) fn library() -> Result<PathBuf> {
     Ok(path.into())
 }
 
-/// Starts a stopped node with the fault's clock, and returns its process ID once it has shown that time.
-pub(super) async fn start_skewed(node: &LocalNode, binary: &Path, fault: &Fault) -> Result<u32> {
-    let is_fast = fault.kind == Kind::FastClock;
+/// Starts a stopped node with a clock that is fast or slow `by` this much, and returns its process ID once it has shown
+/// that time.
+pub async fn start_skewed(node: &LocalNode, binary: &Path, is_fast: bool, by: Duration) -> Result<u32> {
     let environment = [
         ("LD_PRELOAD", library()?.display().to_string()),
-        ("FAKETIME", format!("{}{}", if is_fast { '+' } else { '-' }, fault.by.as_secs())),
+        ("FAKETIME", format!("{}{}", if is_fast { '+' } else { '-' }, by.as_secs())),
         ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
     ];
-    let skewed_now = || if is_fast { SystemTime::now() + fault.by } else { SystemTime::now() - fault.by };
+    let skewed_now = || if is_fast { SystemTime::now() + by } else { SystemTime::now() - by };
     let (http, began, earliest) = (Http::new(None)?, Instant::now(), skewed_now() - DATE_LAG);
     let pid = node.start_with(binary, &environment).await?;
     let shown = loop {

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | the reserve, which lies on top of "full" | Entries with [`Need::AboveReserve`], once a quorum is down to it. |
 //! | full | Entries with [`Need::NotFull`], likewise. The node is out of service, and leads only if no other can. |
-//! | half of that | Entries with bodies, even from a leader. Until here, a follower can finish its leader's tail. |
+//! | half of that, not counting the part for large states | Entries with bodies, even from a leader. Until here, a follower can finish its leader's tail. |
 //! | an eighth of that | Every entry. The rest is for the checkpoints and snapshots that let a log be deleted. |
 
 use std::io;
@@ -24,10 +24,15 @@ const MIN_FULL_BYTES: u64 = 16 << 20;
 const MAX_FULL_BYTES: u64 = 1 << 30;
 /// The reserve grows by one byte for this many bytes of log.
 ///
-/// A backlog is freed one checkpoint at a time, in steps of up to a sixteenth, and about three steps may be
-/// worked off before the first is freed. Working off entries stores at most a quarter of their size. Three
-/// sixteenths of a quarter is about a twentieth.
+/// A long backlog is freed one checkpoint at a time, in steps of up to a sixtieth, and about three steps may be
+/// worked off before the first is freed. Working off entries stores at most their own size again.
 const LOG_BYTES_PER_RESERVE_BYTE: u64 = 20;
+/// The reserve also holds this many times the groups' states. A large state makes for steps of eight times its
+/// size, and working off three of them seldom stores more than a quarter of that.
+const STATES_IN_RESERVE: u64 = 6;
+/// A disk is full this many times the groups' states sooner, so that each can still take a checkpoint, even if it has
+/// doubled since its last.
+const STATES_BELOW_FULL: u64 = 2;
 
 /// The state of a node's disk, as the node tells the leaders that it follows.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -54,6 +59,7 @@ pub(crate) struct Space {
     full_bytes: AtomicU64,
     configured_reserve_bytes: AtomicU64,
     log_bytes: AtomicU64,
+    state_bytes: AtomicU64,
 }
 
 impl Space {
@@ -84,15 +90,26 @@ impl Space {
         self.log_bytes.store(bytes, Relaxed);
     }
 
-    fn free_bytes(&self) -> u64 {
+    /// Sets the size of one checkpoint of every group, which the upper two levels follow.
+    pub(crate) fn note_state_size(&self, bytes: u64) {
+        self.state_bytes.store(bytes, Relaxed);
+    }
+
+    pub(crate) fn free_bytes(&self) -> u64 {
         self.free_bytes.load(Relaxed)
+    }
+
+    /// The free space at which the disk is full.
+    fn full_level_bytes(&self) -> u64 {
+        self.full_bytes.load(Relaxed) + STATES_BELOW_FULL * self.state_bytes.load(Relaxed)
     }
 
     /// The free space at which the disk is down to its reserve.
     pub(crate) fn reserve_bytes(&self) -> u64 {
-        self.full_bytes.load(Relaxed)
+        self.full_level_bytes()
             + self.configured_reserve_bytes.load(Relaxed)
             + self.log_bytes.load(Relaxed) / LOG_BYTES_PER_RESERVE_BYTE
+            + STATES_IN_RESERVE * self.state_bytes.load(Relaxed)
     }
 
     /// The free space above the reserve.
@@ -102,7 +119,7 @@ impl Space {
 
     /// Whether the node is out of service for lack of space.
     pub(crate) fn is_full(&self) -> bool {
-        self.free_bytes() < self.full_bytes.load(Relaxed)
+        self.free_bytes() < self.full_level_bytes()
     }
 
     /// Whether a follower takes entries that have bodies.
@@ -148,5 +165,16 @@ mod tests {
         assert!(space.room_bytes() > 0);
         space.note_log_size(2 << 40);
         assert_eq!(space.room_bytes(), 0);
+    }
+
+    #[test]
+    fn a_full_disk_still_has_room_for_a_checkpoint_of_each_group() {
+        let space = Space::default();
+        space.set(200 << 30, 100 << 30);
+        space.note_state_size(5 << 30);
+        while !space.is_full() {
+            space.note_written(1 << 20);
+        }
+        assert!(space.fits(5 << 30));
     }
 }

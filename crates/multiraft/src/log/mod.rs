@@ -129,12 +129,9 @@ impl Log {
         self.segments.size_bytes()
     }
 
-    /// What a range of entries would take if all in the log were of one size.
+    /// What a range of entries takes on disk, if those within each segment are of one size.
     pub(crate) fn estimate_bytes(&self, range: Range<u64>) -> u64 {
-        let first = self.segments.first_index();
-        let end = self.segments.newest().0.end;
-        let entries = range.end.min(end).saturating_sub(range.start.max(first));
-        self.size_bytes() / end.saturating_sub(first).max(1) * entries
+        self.segments.estimate_bytes(range)
     }
 
     /// Queues entries, and calls `done` once they are durable. It waits only while the queue is too long.

@@ -112,6 +112,19 @@ impl Segments {
         self.table.lock().sizes.values().sum()
     }
 
+    /// See [`Log::estimate_bytes`](super::Log::estimate_bytes).
+    pub(crate) fn estimate_bytes(&self, range: Range<u64>) -> u64 {
+        let table = self.table.lock();
+        let from = table.sizes.range(..=range.start).next_back().map_or(0, |(&first, _)| first);
+        let mut segments = table.sizes.range(from..).peekable();
+        let mut bytes = 0;
+        while let Some((&first, &size)) = segments.next_if(|&(&first, _)| first < range.end) {
+            let end = segments.peek().map_or(first + table.newest.len() as u64, |&(&next, _)| next);
+            bytes += size * end.min(range.end).saturating_sub(first.max(range.start)) / (end - first).max(1);
+        }
+        bytes
+    }
+
     /// Makes a synced write batch readable, given its records' offsets and its end.
     pub(crate) fn record_batch(&self, offsets: &[u64], end: u64) {
         let mut table = self.table.lock();

@@ -106,6 +106,11 @@ impl Applier {
         self.progress.lock().applied
     }
 
+    /// About the disk space that the next checkpoint will take.
+    pub(crate) fn state_bytes(&self) -> u64 {
+        self.progress.lock().checkpoints.last().map_or(0, |newest| newest.state_bytes)
+    }
+
     /// Queries the machine as it is, which may be stale.
     pub(crate) async fn query(self: &Arc<Self>, query: Bytes) -> io::Result<Bytes> {
         self.with_machine(move |_, machine| machine.query(&query)).await

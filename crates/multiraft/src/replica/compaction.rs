@@ -13,11 +13,11 @@ use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 
 use super::liveness::Follower;
+use super::schedule::{Step, pick_spare};
 use super::{Applier, Raft, Replica};
 use crate::checkpoint::{Checkpoint, StagedCheckpoint};
+use crate::log::Log;
 
-/// The most checkpoints that a replica keeps. During a backlog, the log is freed in about this many steps.
-const CHECKPOINTS: usize = 32;
 /// A follower that is alive but behind holds the log for this many checkpoint intervals. A silent one, which
 /// may only be restarting, holds it for half of one.
 const LAGGING_INTERVALS: u32 = 20;
@@ -46,11 +46,18 @@ pub(crate) async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
         let is_wanted = applier.progress.lock().wants_checkpoint;
         let is_short = applier.resources.disk.space.room_bytes() < SHORT_BYTES;
         let may_free_room = is_short
-            && replica.log.size_bytes() > timing.checkpoint_bytes / HELD_RATIO
+            && replica.log.size_bytes() > applier.state_bytes().max(timing.checkpoint_bytes / HELD_RATIO)
             && last_taken.elapsed() >= timing.checkpoint_interval / SHORT_SPEED_UP;
-        if is_wanted || may_free_room || Instant::now() >= due || would_shorten_catch_up(replica, raft) {
-            take_checkpoint(applier, timing.checkpoint_interval).await?;
+        let is_due = may_free_room || Instant::now() >= due;
+        let is_needed = is_wanted || would_shorten_catch_up(replica, raft) || is_due && is_of_use(applier);
+        let fits = applier.resources.disk.space.free_bytes() > applier.state_bytes();
+        let quiet = timing.checkpoint_interval;
+        if is_needed && fits {
+            take_checkpoint(applier, quiet).await?;
             (due, last_taken) = (next(), Instant::now());
+        } else if Instant::now() >= due {
+            replica.log.write(move |store| store.roll_if_quiet(quiet)).await?;
+            due = next();
         }
         advance_snapshot(replica, raft).await?;
         drop_spare_checkpoints(applier).await?;
@@ -62,6 +69,15 @@ pub(crate) async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
             delete_spares.await?;
         }
     }
+}
+
+/// Whether another checkpoint would free any log sooner. While the machine needs entries from before the newest, it
+/// would only take that one's place, unless much log lies between them.
+fn is_of_use(applier: &Applier) -> bool {
+    let progress = applier.progress.lock();
+    let Some(newest) = progress.checkpoints.last() else { return true };
+    let step = Step { log_bytes: progress.bytes_since_checkpoint, state_bytes: newest.state_bytes };
+    step.pays() || progress.oldest_needed.is_none_or(|needed| needed > newest.index())
 }
 
 /// Whether a follower that is behind the snapshot would have much of the log to read after it, and a newer
@@ -161,8 +177,7 @@ async fn advance_snapshot(replica: &Replica, raft: &Raft) -> io::Result<()> {
     Ok(())
 }
 
-/// Deletes the checkpoints from before the log's start and, if there are still too many, the one that is
-/// closest to its neighbours.
+/// Deletes the checkpoints from before the log's start, and those that are not worth keeping.
 async fn drop_spare_checkpoints(applier: &Arc<Applier>) -> io::Result<()> {
     let log = &applier.resources.log;
     let disk = &applier.resources.disk;
@@ -173,11 +188,9 @@ async fn drop_spare_checkpoints(applier: &Arc<Applier>) -> io::Result<()> {
         let checkpoints = &mut progress.checkpoints;
         let mut spare: Vec<_> =
             checkpoints.extract_if(.., |checkpoint| Some(checkpoint.index()) < purged).collect();
-        if checkpoints.len() > CHECKPOINTS {
-            let inner = (1..checkpoints.len() - 1).filter(|&at| Some(checkpoints[at].index()) > snapshot);
-            let most_crowded =
-                inner.min_by_key(|&at| checkpoints[at + 1].index() - checkpoints[at - 1].index());
-            spare.extend(most_crowded.map(|at| checkpoints.remove(at)));
+        let first = checkpoints.partition_point(|checkpoint| Some(checkpoint.index()) <= snapshot);
+        while let Some(at) = pick_spare(&steps(log, snapshot, &checkpoints[first..])) {
+            spare.push(checkpoints.remove(first + at));
         }
         spare
     };
@@ -188,4 +201,16 @@ async fn drop_spare_checkpoints(applier: &Arc<Applier>) -> io::Result<()> {
     log.write(|_| Ok(())).await?;
     let owner = disk.clone();
     disk.background.run(move || spare.iter().try_for_each(|checkpoint| owner.discard(&checkpoint.dir))).await
+}
+
+/// Measures the checkpoints that follow the one at the index `after`.
+fn steps(log: &Log, mut after: Option<u64>, checkpoints: &[Checkpoint]) -> Vec<Step> {
+    let step = |checkpoint: &Checkpoint| {
+        let start = after.replace(checkpoint.index()).map_or(0, |index| index + 1);
+        Step {
+            log_bytes: log.estimate_bytes(start..checkpoint.index() + 1),
+            state_bytes: checkpoint.state_bytes,
+        }
+    };
+    checkpoints.iter().map(step).collect()
 }

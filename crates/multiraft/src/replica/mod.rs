@@ -13,6 +13,7 @@ mod liveness;
 pub(crate) mod membership;
 mod network;
 mod requests;
+mod schedule;
 mod snapshot;
 
 use std::collections::BTreeSet;

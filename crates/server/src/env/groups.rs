@@ -55,8 +55,7 @@ pub(crate) fn keep_reserve(host: &Host, node: &Arc<Node>) {
     host.keep_reserve(reserve_bytes, move |group, entry| {
         // A node can lead before it has read control. Only a Leader has lanes, and its rule spares the shards.
         let role = node.upgrade().and_then(|node| node.cache()).map_or(Role::Leader, |known| known.role());
-        need_of(role, GroupId(group.0), &Entry { command: entry.head.clone(), body: entry.body.clone() })
-            .map(raft_need)
+        need_of(role, GroupId(group.0), &entry.head).map(raft_need)
     });
 }
 
@@ -105,6 +104,10 @@ impl Groups for RaftGroups {
     fn entry(&self, group: GroupId, index: u64) -> BoxFuture<'_, io::Result<Option<Entry>>> {
         let entry = self.0.entry(raft(group), index);
         entry.map_ok(|entry| entry.map(|entry| Entry { command: entry.head, body: entry.body })).boxed()
+    }
+
+    fn log_bytes_from(&self, group: GroupId, index: u64) -> u64 {
+        self.0.log_bytes_from(raft(group), index)
     }
 
     fn leading(&self) -> BTreeSet<GroupId> {

@@ -48,8 +48,8 @@ impl Platform for LocalPlatform {
         rand::random()
     }
 
-    fn has_room(&self) -> bool {
-        self.host.room_bytes() > 0
+    fn room_bytes(&self) -> u64 {
+        self.host.room_bytes()
     }
 }
 

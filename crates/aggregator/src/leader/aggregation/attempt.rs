@@ -12,6 +12,7 @@ use state::{
 use super::{
     dates::{DateTests, Hold},
     lane_client::{LaneClient, Replica},
+    ration::ResendRation,
 };
 use crate::{
     batching::claims::ClaimBatcher,
@@ -24,6 +25,7 @@ use crate::{
     },
     ledger::jobs_answered,
     limits::{memory::Budget, throttle::Throttle, verify::VerifyLimiter},
+    readiness::is_at_reserve,
 };
 
 /// The time that the Helper has to answer. It doubles with each failure, so that a slow one gets what it needs.
@@ -38,6 +40,7 @@ pub(crate) struct JobContext {
     pub(super) dates: DateTests,
     pub(super) claims: ClaimBatcher,
     pub(super) verify_limiter: VerifyLimiter,
+    resends: ResendRation,
     /// The memory for the reports of all jobs under way.
     pub(super) memory: Budget,
     /// Told of each finished job, so that bulk uploads keep to the pace of aggregation.
@@ -55,6 +58,7 @@ impl JobContext {
             dates: DateTests::default(),
             claims: ClaimBatcher::new(core, &memory),
             verify_limiter: VerifyLimiter::new(&core.settings),
+            resends: ResendRation::default(),
             memory,
             throttle: throttle.clone(),
         }
@@ -81,10 +85,26 @@ impl Attempt {
     /// Records the job's outcome in the lane, and counts it if this attempt was the first to do so.
     pub(super) async fn finish(&self, outcome: FinishJob) -> Result<(), Failure> {
         if self.context.lanes.finish_job(self.lane, &outcome).await? {
+            if outcome.aggregated() > 0 || outcome.rejected().next().is_some() {
+                self.context.resends.renew(self.lane, self.task);
+            }
             self.core.metrics.jobs_finished.inc();
             self.core.losses.note_verdicts(self.task, outcome.aggregated(), outcome.rejected());
         }
         Ok(())
+    }
+
+    /// Fails if the lane is down to its reserve, and the task has used up its [ration](super::ration) of resends.
+    pub(super) async fn ration_resend(&self, task: &Arc<KnownTask>) -> Result<(), TransientError> {
+        if !is_at_reserve(&self.core, self.lane).await {
+            return Ok(());
+        }
+        // A test is not logged, so an outage that one shows uses up no ration.
+        self.context.contacts.of(task).doubt();
+        if self.context.resends.take(self.lane, self.task, tokio::time::Instant::now()) {
+            return Ok(());
+        }
+        Err(TransientError::Busy("the disks are down to their reserve, so failing jobs are resent slowly"))
     }
 
     /// Raises the alarm that `failure` calls for, if any.

@@ -56,6 +56,7 @@ impl JobDriver {
                 let reports = self.reader.load(core, task.key, &stretches).await?;
                 let timestamps = reports.decode(task.dap()).into_iter().map(|report| report.metadata.time);
                 preflight.test_dates(timestamps, |bucket| Hold::of_runs(&stretches, bucket)).await?;
+                preflight.may_create(&stretches).await?;
                 let expects_send = preflight.expects_send(&stretches).await?;
                 (self.create(&task, stretches, reports, expects_send).await?, expects_send)
             }
@@ -64,6 +65,9 @@ impl JobDriver {
         let Some(loaded) = loaded else { return Ok(()) };
         if !preflight.may_send(&loaded.job, is_counted).await? {
             return Ok(());
+        }
+        if !is_counted {
+            self.attempt.ration_resend(&task).await?;
         }
         let was_invalid = loaded.job.was_called_invalid();
         let retries = RetryPolicy::new(core, &loaded.cache, &task, &loaded.job)?;

@@ -9,8 +9,8 @@
 //! 4. [`delivery`] sends it, and finishes the job in the lane with its sums, or splits it, or fails.
 //!
 //! Reports wait while the Helper would call them too early ([`dates`]), and go into a later job if it does
-//! ([`retry`]). Reports that are stuck are moved to the
-//! end of the log ([`relocate`]). All of these talk to the lane through the [`lane_client`].
+//! ([`retry`]). Reports that are stuck are moved to the end of the log ([`relocate`]), and a full disk limits how often
+//! jobs are resent ([`ration`]). All of these talk to the lane through the [`lane_client`].
 
 pub(crate) mod attempt;
 mod dates;
@@ -23,6 +23,7 @@ mod log_reader;
 mod planner;
 mod preflight;
 mod prepare;
+mod ration;
 pub(crate) mod relocate;
 
 mod retry;

@@ -20,6 +20,7 @@ use crate::{
         client::PeerError,
         prober::{Agreement, Finding, Prober},
     },
+    readiness::is_at_reserve,
 };
 
 /// The outcome of the Helper's last test, for a task that is not paused.
@@ -66,6 +67,22 @@ impl<'a> Preflight<'a> {
             Err(error) => self.tested = Err(error),
         }
         Ok(())
+    }
+
+    /// Fails if a job of `stretches` could not be sent, and the lane has no room to spare for recording it. Reports
+    /// whose IDs have expired are dropped without the Helper, which frees room.
+    pub(super) async fn may_create(&self, stretches: &[Stretch]) -> Result<(), Failure> {
+        let Err(error) = &self.tested else { return Ok(()) };
+        let Attempt { core, lane, .. } = self.attempt;
+        let watermark = core.cache().and_then(|cache| cache.metadata.watermark);
+        let has_expired =
+            |one: &Stretch| watermark >= Some(self.task.settings.remembers_until(one.buckets.start));
+        if stretches.iter().all(has_expired) || !is_at_reserve(core, *lane).await {
+            return Ok(());
+        }
+        let failure = error.clone().into();
+        self.attempt.raise_alarm(self.task, &failure);
+        Err(failure)
     }
 
     /// Whether a job of `stretches` could be sent as it is. If not, it is created with no send counted. Otherwise a

@@ -1,13 +1,13 @@
 //! Log compaction for a lane: copies stuck reports to the end of the log.
 //!
-//! The log is deleted only from its start, so a few pending reports there would keep all the finished ones after
+//! The log is deleted only from its start, so a few pending reports there would keep all that is finished after
 //! them on disk.
 
 use std::{sync::Arc, time::Duration};
 
 use state::{
     GroupId,
-    lane::{Move, ReadBacklog, Section, Source},
+    lane::{Backlog, Move, ReadBacklog, Section, Source},
 };
 
 use super::{
@@ -15,15 +15,20 @@ use super::{
     lane_client::{LaneClient, Replica},
     log_reader::LogReader,
 };
-use crate::{core::Core, error::TransientError, failure_watch::FailureWatch};
+use crate::{core::Core, error::TransientError, failure_watch::FailureWatch, readiness::is_at_reserve};
 
 /// How often the log is looked at while nothing needs moving.
 const CHECK_EVERY: Duration = Duration::from_secs(2);
-/// A move is worth it once the log holds this many times the bytes of its pending reports, and [`PINNED_JOBS`]
-/// besides. So moving adds at most a fraction to the writes, and a plain backlog never moves.
+/// With room to spare, the log may hold this many times the bytes of its pending reports, and [`PINNED_JOBS`]
+/// besides. So moving adds at most a fraction to the writes.
 const PINNED_RATIO: u64 = 4;
-/// The slack that the log may always have, in jobs of the usual size.
+/// The slack that the log may then have, in jobs of the usual size.
 const PINNED_JOBS: u64 = 128;
+/// A lane's slack is at most the room above the reserve divided by this, since several lanes share a disk.
+const ROOM_PER_SLACK: u64 = 8;
+/// What the log may spend on a pending report besides its bytes: the padded entries that store it or move it, and
+/// that record its job. A move need not free any of that.
+const OVERHEAD_BYTES: u64 = 16 << 10;
 
 /// Keeps the lane's log compact. It runs on the lane's leader.
 pub(crate) async fn relocate_stuck_reports(context: Arc<JobContext>, lane: GroupId) {
@@ -37,13 +42,19 @@ pub(crate) async fn relocate_stuck_reports(context: Arc<JobContext>, lane: Group
     }
 }
 
+/// Whether to move a backlog whose oldest report keeps `log_bytes` of log, on a disk with `room_bytes` above its
+/// reserve. It is never worth it unless it frees more than it copies, so a plain backlog stays where it is.
+fn is_worth_moving(backlog: &Backlog, log_bytes: u64, room_bytes: u64, job_bytes: u64) -> bool {
+    // The lane counts only reports. Outcomes and counts of refusals fill its log too.
+    let pinned = backlog.pinned_bytes.max(log_bytes.saturating_sub(backlog.reports * OVERHEAD_BYTES));
+    let break_even = 2 * backlog.bytes + job_bytes;
+    let with_room = PINNED_RATIO * backlog.bytes + PINNED_JOBS * job_bytes;
+    pinned > with_room.min(break_even + room_bytes / ROOM_PER_SLACK)
+}
+
 /// Moves the run or job that lies furthest back, if that is worth it. Returns whether it did.
 async fn move_oldest(core: &Core, lanes: &LaneClient, lane: GroupId) -> Result<bool, TransientError> {
     let backlog = core.read_stale(lane, &ReadBacklog).await?;
-    let allowed = PINNED_RATIO * backlog.bytes + PINNED_JOBS * core.settings.job_bytes();
-    if backlog.pinned_bytes <= allowed {
-        return Ok(false);
-    }
     let Some(source) = lanes.oldest_in(lane, &backlog).await? else { return Ok(false) };
     let (task, stretches) = match &source {
         Source::Run(task, stretch) => (*task, vec![stretch.clone()]),
@@ -52,6 +63,13 @@ async fn move_oldest(core: &Core, lanes: &LaneClient, lane: GroupId) -> Result<b
             None => return Ok(false),
         },
     };
+    let first = stretches.iter().map(|stretch| stretch.run.first).min().expect("a job has reports");
+    let log_bytes = core.env.groups.log_bytes_from(lane, first);
+    let is_worth = |room_bytes| is_worth_moving(&backlog, log_bytes, room_bytes, core.settings.job_bytes());
+    // The lane's other two disks may be smaller than this one.
+    if !(is_worth(core.env.platform.room_bytes()) || is_worth(0) && is_at_reserve(core, lane).await) {
+        return Ok(false);
+    }
     let mut sections = Vec::new();
     let mut body = Vec::new();
     for stored in LogReader::new(lane).load(core, task, &stretches).await?.0 {
@@ -60,4 +78,24 @@ async fn move_oldest(core: &Core, lanes: &LaneClient, lane: GroupId) -> Result<b
         body.extend_from_slice(&stored.reports);
     }
     lanes.move_reports(lane, Move { source, sections }, body.into()).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: u64 = 1 << 20;
+
+    #[test]
+    fn reports_move_sooner_as_room_runs_out_but_only_to_free_more_than_is_copied() {
+        let moves = |reports, bytes, pinned_bytes, log_bytes, room_bytes| {
+            let backlog = Backlog { reports, bytes, pinned_bytes, ..Backlog::default() };
+            is_worth_moving(&backlog, log_bytes, room_bytes, 2 * MB)
+        };
+        assert!(!moves(30, 60_000, 100 * MB, 110 * MB, 100_000 * MB));
+        assert!(moves(30, 60_000, 100 * MB, 110 * MB, 400 * MB));
+        assert!(moves(30, 60_000, 60_000, 110 * MB, 0), "entries that hold no reports are freed too");
+        assert!(!moves(500_000, 1000 * MB, 1900 * MB, 2000 * MB, 0));
+        assert!(!moves(10_000, 3 * MB, 3 * MB, 40 * MB, 0), "lone reports would be padded again");
+    }
 }

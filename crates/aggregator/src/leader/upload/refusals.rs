@@ -1,7 +1,7 @@
 //! Counts the uploads that this node turns away, and writes the counts to a lane for the ledger.
 //!
-//! Counts wait in memory for about a second, so a crash loses those of its last moments. None is written twice:
-//! see [`state::refusals`].
+//! Counts wait in memory for about a second, so a crash loses those of its last moments. While the lanes' disks are down
+//! to their reserve they wait for room. None is written twice: see [`state::refusals`].
 
 use std::{collections::BTreeMap, sync::Arc};
 

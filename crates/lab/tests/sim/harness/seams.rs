@@ -202,7 +202,7 @@ impl Seams {
     /// The leader's check. A simulated disk can be down to its reserve, but is never out of service.
     fn lacks_room(&self, group: GroupId, errand: &Errand) -> bool {
         let need = match errand {
-            Errand::Propose(entry) => need_of(self.cluster.role, group, entry),
+            Errand::Propose(entry) => need_of(self.cluster.role, group, &entry.command),
             Errand::Read(_, need) => *need,
         };
         let Machines { groups, links, hosts, .. } = &*self.cluster.machines.lock();
@@ -292,6 +292,11 @@ impl Groups for Seams {
                 self.with_group(group, |group, links| group.entry(&self.cluster.env, links, self.me, index));
             entry.expect("a node reads only the logs of groups that it has led")
         })
+    }
+
+    /// A simulated log has no size, so only the lane's own count of its reports makes them move.
+    fn log_bytes_from(&self, _: GroupId, _: u64) -> u64 {
+        0
     }
 
     fn leading(&self) -> BTreeSet<GroupId> {
@@ -407,7 +412,7 @@ impl Platform for Seams {
         self.cluster.env.bytes()
     }
 
-    fn has_room(&self) -> bool {
-        !self.cluster.host(self.me, |host| host.disk_is_full)
+    fn room_bytes(&self) -> u64 {
+        if self.cluster.host(self.me, |host| host.disk_is_full) { 0 } else { u64::MAX }
     }
 }

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use aggregator::Readiness::{self, Full, Ready};
 use dap::Draft;
-use state::{NodeId, lane::Store};
+use state::{
+    NodeId,
+    lane::{Resend, Store},
+};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
@@ -81,6 +84,27 @@ fn uploads_to_a_full_triple_go_to_the_lanes_of_another() {
         }
         assert_eq!(readiness(sim).await, [Ready; 6]);
         assert_eq!(sim.collect(&task, batch).await.unwrap().count, 36);
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn a_job_that_keeps_failing_is_resent_ever_more_slowly_while_the_disks_are_full() {
+    scenario(with_leaders(3), async |sim| {
+        let task = sim.add_task(&TaskSpec::new(Draft::V09)).await;
+        let (time, batch) = sim.past(&task);
+        // Test jobs still pass.
+        sim.wire.script(|_| Act::Refuse(dap::Problem::plain(400, "no")));
+        sim.store(&task, time, 3).await;
+        set_full(sim, 1..=3, true);
+        sleep(Duration::from_secs(1200)).await;
+        let resends = sim.leader.committed::<Resend>().len();
+        sleep(Duration::from_secs(600)).await;
+        let more = sim.leader.committed::<Resend>().len() - resends;
+        assert!((1..=6).contains(&more), "{more} resends in ten minutes");
+        sim.wire.heal();
+        set_full(sim, 1..=3, false);
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 3);
         sim.finish().await;
     });
 }
