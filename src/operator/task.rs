@@ -57,7 +57,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         floor: Floor,
     },
-    /// Correct the parameters of tasks that have counted no report yet, as when an alarm says that one is paused.
+    /// Correct the parameters of tasks that are not yet in use, as when an alarm says that one is paused.
     Repair {
         /// A task file as for `import`, with the right parameters. Each task is found by its ID
         file: PathBuf,
@@ -123,19 +123,20 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
 async fn list(operator: &Operator) -> Result<()> {
     let tasks = operator.admin()?.call(&api::Describe {}).await?.tasks;
     operator.report(&tasks, |tasks| {
-        let rows = tasks.iter().map(|api::TaskInfo { task, fingerprint, starts_at, ends_at, .. }| {
-            [
-                task.name.clone(),
-                u8::from(task.draft).to_string(),
-                VdafSpec(task.vdaf).to_string(),
-                print::span(task.time_precision_secs),
-                task.min_batch_size.to_string(),
-                starts_at.map_or("-".into(), print::time),
-                ends_at.map_or("-".into(), print::time),
-                task.id.to_string(),
-                fingerprint.clone(),
-            ]
-        });
+        let rows =
+            tasks.iter().map(|api::TaskInfo { task, fingerprint, starts_at, ends_at, paused, .. }| {
+                [
+                    if *paused { format!("{} (paused)", task.name) } else { task.name.clone() },
+                    u8::from(task.draft).to_string(),
+                    VdafSpec(task.vdaf).to_string(),
+                    print::span(task.time_precision_secs),
+                    task.min_batch_size.to_string(),
+                    starts_at.map_or("-".into(), print::time),
+                    ends_at.map_or("-".into(), print::time),
+                    task.id.to_string(),
+                    fingerprint.clone(),
+                ]
+            });
         print::table(
             ["name", "dap", "measurement", "bucket", "min batch", "starts", "ends", "id", "fingerprint"],
             rows,

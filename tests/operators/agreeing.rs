@@ -143,3 +143,29 @@ async fn the_helper_refuses_a_task_outside_its_policy_until_that_is_changed() {
     clusters.edit("b.offer.json", "longer.json", &[("/expire_after_secs", json!(u32::MAX))]);
     fails(dir, &format!("task accept longer.json {HELPER}"), &["never change"]).await;
 }
+
+#[tokio::test]
+#[ignore = "takes ten seconds or more on two cores"]
+async fn a_task_with_a_mistyped_helper_is_withdrawn_and_offered_again() {
+    let clusters = Clusters::up().await;
+    let (dir, leader) = (clusters.dir(), &clusters.local.leader);
+    let propose = clusters.proposing("typo", &sum_task("typo", 18));
+    let url = &clusters.local.helper.url;
+    succeeds(dir, &propose.replace(url, &format!("{url}v18/"))).await;
+    let accept = format!("task accept typo.offer.json --floor 10 {HELPER}");
+    fails(dir, &accept, &["names the Helper"]).await;
+    let first: dap::Task = read_json(&dir.join("typo.task.json")).unwrap();
+
+    succeeds(dir, "task withdraw typo --profile leader/admin.toml").await;
+    succeeds(dir, &propose).await;
+    let second: dap::Task = read_json(&dir.join("typo.task.json")).unwrap();
+    assert_ne!(first.id, second.id);
+
+    assert_eq!(clusters.json(leader, "task pause typo").await[1]["paused"], true);
+    let collect = clusters.upload_ten("typo").await + " --credential typo.collector.json";
+    fails(dir, "task withdraw typo --profile leader/admin.toml", &["(10)", "--drop-reports"]).await;
+    succeeds(dir, &accept).await;
+    succeeds(dir, "task resume typo --profile leader/admin.toml").await;
+    assert_eq!(clusters.totals(&collect).await, json!([10]));
+    fails(dir, "task withdraw typo --drop-reports --profile leader/admin.toml", &["task end"]).await;
+}

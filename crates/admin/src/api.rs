@@ -54,6 +54,8 @@ calls! {
     "check-task": CheckTask => Vec<Finding>;
     "repair-task": RepairTask => ();
     "link-task": LinkTask => ();
+    "pause-task": PauseTask => ();
+    "withdraw-task": WithdrawTask => ();
     "end-task": EndTask => ();
     "list-jobs": ListJobs => Vec<JobInfo>;
     "halve-job": HalveJob => bool;
@@ -98,7 +100,7 @@ pub struct Cluster {
     pub members: Vec<MemberInfo>,
     /// Its Raft groups: control, the lanes and the shards.
     pub groups: Vec<GroupInfo>,
-    /// Every task, including those that have ended.
+    /// Every task, including those that have ended, but not those that were withdrawn.
     pub tasks: Vec<TaskInfo>,
     /// Its HPKE keys, the oldest first.
     pub keys: Vec<KeyInfo>,
@@ -206,6 +208,9 @@ pub struct TaskInfo {
     pub starts_at: Option<Time>,
     /// The time that [`EndTask`] set, if any.
     pub ends_at: Option<Time>,
+    /// Whether an operator has [paused](PauseTask) it.
+    #[serde(default)]
+    pub paused: bool,
 }
 
 /// Asks one node about itself. It answers without the help of any other.
@@ -347,6 +352,24 @@ pub struct ImportTask {
 /// Corrects the parameters of the task that has this one's ID, unless it has counted a report.
 #[derive(Serialize, Deserialize)]
 pub struct RepairTask(pub AddTask);
+
+/// Stops or restarts the Leader's jobs of a task. Uploads are stored meanwhile.
+#[derive(Serialize, Deserialize)]
+pub struct PauseTask {
+    /// The task's name or ID.
+    pub task: String,
+    /// False to resume.
+    pub paused: bool,
+}
+
+/// Ends a task that has counted no report, and frees its name.
+#[derive(Serialize, Deserialize)]
+pub struct WithdrawTask {
+    /// The task's name or ID.
+    pub task: String,
+    /// Do so even if reports are waiting. They are rejected.
+    pub drop_reports: bool,
+}
 
 /// Moves every group off some members, so that they can be removed.
 #[derive(Serialize, Deserialize)]

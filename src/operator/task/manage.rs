@@ -1,4 +1,4 @@
-//! The `task` commands that manage a running task: its link to the Helper, its jobs and its end.
+//! The `task` commands that manage a running task: its link to the Helper, its jobs, its pause and its end.
 
 use std::{path::PathBuf, time::Duration};
 
@@ -27,6 +27,18 @@ pub(crate) enum Command {
         /// End it this long from now. An end can be brought forward, but never put off
         #[arg(long, value_name = "SPAN", value_parser = files::duration::parse, default_value = "0s")]
         after: Duration,
+    },
+    /// As the Leader, send the Helper no more reports until `resume`. Uploads are stored, and wait.
+    Pause(Named),
+    /// As the Leader, undo `pause`.
+    Resume(Named),
+    /// Give up a task that has counted no report, as after a mistake in its offer. Its name can then be used again.
+    Withdraw {
+        #[command(flatten)]
+        named: Named,
+        /// Do so even if reports are waiting. They are lost
+        #[arg(long)]
+        drop_reports: bool,
     },
     /// As the Leader, list the jobs that the Helper has not answered, oldest first.
     Jobs(Named),
@@ -88,6 +100,18 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
         }
         Command::End { named: Named { task }, after } => {
             admin.call(&api::EndTask { task, after_secs: after.as_secs() }).await?;
+            list(operator).await
+        }
+        Command::Pause(Named { task }) => {
+            admin.call(&api::PauseTask { task, paused: true }).await?;
+            list(operator).await
+        }
+        Command::Resume(Named { task }) => {
+            admin.call(&api::PauseTask { task, paused: false }).await?;
+            list(operator).await
+        }
+        Command::Withdraw { named: Named { task }, drop_reports } => {
+            admin.call(&api::WithdrawTask { task, drop_reports }).await?;
             list(operator).await
         }
         Command::Jobs(Named { task }) => {

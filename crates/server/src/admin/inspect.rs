@@ -39,7 +39,7 @@ impl Session<'_> {
                 dormant: group.dormant,
             }
         });
-        let tasks = metadata.tasks.values().map(|record| api::TaskInfo {
+        let tasks = self.tasks().map(|(_, record)| api::TaskInfo {
             task: record.settings.task.clone(),
             fingerprint: fingerprint(&record.settings),
             collector: Some(record.settings.collector.clone()),
@@ -47,6 +47,7 @@ impl Session<'_> {
             expire_after_secs: record.settings.expire_after_secs,
             starts_at: record.starts_at,
             ends_at: record.ends_at,
+            paused: record.standing.is_paused,
         });
         Ok(api::Cluster {
             role: metadata.identity.role,

@@ -155,6 +155,8 @@ impl<'a> Session<'a> {
             api::AddTask::NAME => answer(body, |call| self.add_task(call)).await,
             api::DrainMembers::NAME => answer(body, |call| self.drain(call)).await,
             api::RemoveMember::NAME => answer(body, |call| self.remove(call)).await,
+            api::PauseTask::NAME => answer(body, |call| self.pause_task(call)).await,
+            api::WithdrawTask::NAME => answer(body, |call| self.withdraw_task(call)).await,
             api::RepairTask::NAME => answer(body, |call| self.repair_task(call)).await,
             api::LinkTask::NAME => answer(body, |call| self.link_task(call)).await,
             api::EndTask::NAME => answer(body, |call| self.end_task(call)).await,

@@ -9,20 +9,27 @@ use dap::{Role, Task};
 use http::StatusCode;
 use state::{
     TaskKey,
-    control::{self, HelperLink, TaskRecord, TaskSettings},
+    control::{self, HelperLink, Phase, TaskRecord, TaskSettings},
 };
 
 use super::{ApiError, Outcome, Session};
 
 impl Session<'_> {
+    /// The tasks that have a name, which are all but the withdrawn ones.
+    pub(super) fn tasks(&self) -> impl Iterator<Item = (TaskKey, &TaskRecord)> + Clone {
+        let all = self.cache.metadata.tasks.iter().map(|(&key, record)| (key, record));
+        all.filter(|(_, record)| record.standing.phase != Phase::Withdrawn)
+    }
+
     /// Finds a task by its ID or, failing that, its name.
     pub(super) fn task(&self, word: &str) -> Outcome<(TaskKey, &TaskRecord)> {
-        let tasks = || self.cache.metadata.tasks.iter().map(|(&key, record)| (key, record));
-        let by_id = tasks().find(|(_, record)| word.parse() == Ok(record.settings.task.id));
+        let known = word.parse().ok().and_then(|id| self.cache.task(&id));
+        let by_id = known.map(|task| (task.key, &self.cache.metadata.tasks[&task.key]));
         by_id
-            .or_else(|| tasks().find(|(_, record)| task_name::is_same(&record.settings.task.name, word)))
+            .or_else(|| self.tasks().find(|(_, record)| task_name::is_same(&record.settings.task.name, word)))
             .ok_or_else(|| {
-                let names: Vec<_> = tasks().map(|(_, record)| &record.settings.task.name).take(20).collect();
+                let names: Vec<_> =
+                    self.tasks().map(|(_, record)| &record.settings.task.name).take(20).collect();
                 let unknown = ApiError(
                     StatusCode::NOT_FOUND,
                     format!("no task has the name or ID {word:?}; the tasks are {names:?}"),
@@ -60,6 +67,28 @@ impl Session<'_> {
     pub(super) async fn end_task(&self, api::EndTask { task, after_secs }: api::EndTask) -> Outcome<()> {
         let command = control::EndTask { task: self.task(&task)?.0, at: self.now()?.plus(after_secs) };
         Ok(self.propose_as_admin(&command).await??)
+    }
+
+    pub(super) async fn pause_task(&self, api::PauseTask { task, paused }: api::PauseTask) -> Outcome<()> {
+        let command = control::PauseTask { task: self.led_task(&task)?.0, is_paused: paused };
+        Ok(self.propose_as_admin(&command).await??)
+    }
+
+    pub(super) async fn withdraw_task(&self, call: api::WithdrawTask) -> Outcome<()> {
+        let (task, _) = self.task(&call.task)?;
+        let ledger = self.node.ledger(task).await?;
+        let conflict = |cause| Err(ApiError(StatusCode::CONFLICT, cause));
+        if ledger.iter().any(|row| row.counts.aggregated > 0) {
+            return conflict("it has counted reports, which can still be collected: use `task end`".into());
+        }
+        let waiting: u64 = ledger.iter().map(|row| row.counts.pending).sum();
+        if waiting > 0 && !call.drop_reports {
+            return conflict(format!(
+                "its waiting reports ({waiting}) would be lost, since no other task can count them: give \
+                 --drop-reports"
+            ));
+        }
+        Ok(self.propose_as_admin(&control::WithdrawTask { task, now: self.now()? }).await??)
     }
 
     pub(super) async fn change_policy(&self, change: control::ChangePolicy) -> Outcome<()> {
@@ -109,7 +138,7 @@ impl Session<'_> {
 
     fn check_addition(&self, api::AddTask { settings, terms }: &api::AddTask) -> Outcome<()> {
         let metadata = &self.cache.metadata;
-        let others = metadata.tasks.values().map(|record| &record.settings.task);
+        let others = self.tasks().map(|(_, record)| &record.settings.task);
         self.check_task(settings, *terms, others)?;
         if metadata.watermark.is_none() {
             let joined = metadata.members.len();
@@ -159,7 +188,7 @@ impl Session<'_> {
         if old.has_same_parameters(&settings) && old.has_same_ages(&settings) {
             return Ok(());
         }
-        let others = self.cache.metadata.tasks.values().map(|record| &record.settings.task);
+        let others = self.tasks().map(|(_, record)| &record.settings.task);
         self.check_task(&settings, terms, others.filter(|other| other.id != old.task.id))?;
         if self.cache.role() == Role::Leader {
             settings.helper = Some(link_after_repair(old, &settings).map_err(ApiError::invalid)?);
