@@ -7,6 +7,7 @@ mod head;
 mod hello;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    hello::may_be_browser(bytes);
     if let Some(share) = hello::x25519_share(bytes) {
         assert!(bytes.windows(32).any(|window| window == share));
     }

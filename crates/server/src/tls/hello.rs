@@ -1,14 +1,23 @@
-//! Finds the X25519 key in a ClientHello (RFC 8446, section 4.1.2).
+//! Looks into a ClientHello (RFC 8446, section 4.1.2) before rustls does.
 //!
-//! The answer is only a forecast of the key that rustls will choose, so nothing here is validated.
+//! The answers are only forecasts, such as of the key that rustls will choose, so nothing here is validated.
 
 use rustls::{ContentType, HandshakeType, NamedGroup};
 
+const ALPN_EXTENSION: u16 = 16;
+const ENCRYPT_THEN_MAC_EXTENSION: u16 = 22;
 const KEY_SHARE_EXTENSION: u16 = 51;
+
+/// Whether the hello offers both versions of HTTP, as every browser's does, and is not OpenSSL's, as most proxies' are.
+/// Of the common libraries only that one asks for encrypt-then-MAC.
+pub(crate) fn may_be_browser(start: &[u8]) -> bool {
+    extension(start, ALPN_EXTENSION).is_some_and(|names| names.0.ends_with(b"\x02h2\x08http/1.1"))
+        && extension(start, ENCRYPT_THEN_MAC_EXTENSION).is_none()
+}
 
 /// The hybrid share's X25519 half, or else the plain share. `start` is what has arrived of the connection.
 pub(crate) fn x25519_share(start: &[u8]) -> Option<[u8; 32]> {
-    let mut shares = key_shares(start)?;
+    let mut shares = extension(start, KEY_SHARE_EXTENSION)?.vector(2)?;
     let mut plain = None;
     while let Some((group, share)) = shares.entry() {
         match NamedGroup::from(group) {
@@ -20,7 +29,7 @@ pub(crate) fn x25519_share(start: &[u8]) -> Option<[u8; 32]> {
     plain
 }
 
-fn key_shares(start: &[u8]) -> Option<Fields<'_>> {
+fn extension(start: &[u8], wanted: u16) -> Option<Fields<'_>> {
     let mut fields = Fields(start);
     let record = fields.take(5)?;
     let message = fields.take(4)?;
@@ -32,7 +41,7 @@ fn key_shares(start: &[u8]) -> Option<Fields<'_>> {
     let _suites = fields.vector(2)?;
     let _compression = fields.vector(1)?;
     let _extensions_length = fields.take(2)?;
-    std::iter::from_fn(|| fields.entry()).find(|(kind, _)| *kind == KEY_SHARE_EXTENSION)?.1.vector(2)
+    Some(std::iter::from_fn(|| fields.entry()).find(|(kind, _)| *kind == wanted)?.1)
 }
 
 /// A cursor over fields in TLS's encoding.

@@ -26,7 +26,7 @@ use self::key_exchange::{X25519, X25519Mlkem768};
 
 pub use self::certificate::CertificateFiles;
 pub(crate) use self::{
-    hello::x25519_share,
+    hello::{may_be_browser, x25519_share},
     key_exchange::with_agreement,
     key_exchange::{Agreement, agree},
 };

@@ -2,12 +2,15 @@
 
 use std::{
     io,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
+use http::StatusCode;
 use mio::{Interest, Registry, Token};
 
 use super::{
+    cadence::Habit,
     head::{self, Head, Parsed},
     reply::ReplyEncoder,
     session::Session,
@@ -32,6 +35,8 @@ const USUAL_READ_BYTES: usize = 4 << 10;
 /// This much of a handshake and request is read however little memory is left.
 const UNPAUSED_BYTES: usize = 6 << 10;
 
+static NEXT_NUMBER: AtomicU32 = AtomicU32::new(0);
+
 /// One client's connection, and how far its current request has got.
 pub(super) struct Connection {
     pub session: Session,
@@ -41,6 +46,11 @@ pub(super) struct Connection {
     pub awaits: Awaits,
     /// It is not being read, because its request is long and its port has no memory for it.
     pub is_paused: bool,
+    pub habit: Habit,
+    /// A number that decides which worker has it, if it is kept. Connections take consecutive ones.
+    pub number: u32,
+    /// Its hello may be a browser's.
+    may_be_browser: bool,
     /// When the node began to await that.
     since: Instant,
     /// The time up to which the client has kept to the minimum rate, or at which it became idle.
@@ -89,6 +99,9 @@ impl Connection {
             unread: Vec::new(),
             awaits: Awaits::Hello,
             is_paused: false,
+            habit: Habit::default(),
+            number: NEXT_NUMBER.fetch_add(1, Relaxed),
+            may_be_browser: false,
             since: now,
             paid_until: now,
             credited_bytes: 0,
@@ -101,7 +114,8 @@ impl Connection {
 
     /// Notes that the client's hello has been read. The time until now may have been the node's own delay, so the
     /// client's patience starts afresh.
-    pub(super) fn note_hello(&mut self, now: Instant) {
+    pub(super) fn note_hello(&mut self, now: Instant, may_be_browser: bool) {
+        self.may_be_browser = may_be_browser;
         (self.awaits, self.since, self.paid_until) = (Awaits::FirstHead, now, now);
     }
 
@@ -177,7 +191,11 @@ impl Connection {
                 Parsed::Plain(head) => match buffer[start + head.len..].get(..head.body_len) {
                     Some(body) if take(&head, body) => {
                         self.awaits = Awaits::Reply;
-                        self.is_last = head.asks_to_close;
+                        // A browser never reuses the connection of a report of its own, so closing with the reply
+                        // saves a packet, an eviction and the memory meanwhile.
+                        let is_done = self.may_be_browser && head.is_browser_s_own && head.body_len > 0;
+                        self.session.ends_with_next_write = is_done;
+                        self.is_last = head.asks_to_close || is_done;
                         return Ok((Step::Wait, head.len + head.body_len));
                     }
                     Some(_) => return Ok((Step::HandOver, 0)),
@@ -210,8 +228,16 @@ impl Connection {
         self.paid_until = now;
         self.credited_bytes = 0;
         self.usage.note_reply(reply.status());
+        if reply.status() == StatusCode::OK {
+            self.habit.note_reply(now);
+        }
         self.is_last |= is_last;
         self.session.send(encoder.encode(reply, self.is_last), self.is_last)
+    }
+
+    /// Whether it is idle, so that another worker can take it over.
+    pub(super) fn can_move(&self) -> bool {
+        self.awaits == Awaits::Nothing && !self.watches_writes
     }
 
     /// Asks to be told when the socket is writable, if a reply is left unsent. Sockets nearly always take a

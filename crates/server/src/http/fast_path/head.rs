@@ -29,6 +29,8 @@ pub(super) struct Head<'a> {
     pub content_type: Option<&'a [u8]>,
     pub has_origin: bool,
     pub asks_to_close: bool,
+    /// A browser made the request itself, and not for a page, and no proxy has marked it.
+    pub is_browser_s_own: bool,
     /// The length of the head itself.
     pub len: usize,
     pub body_len: usize,
@@ -63,6 +65,8 @@ fn plain_head<'a>(parsed: &httparse::Request<'_, 'a>, len: usize) -> Option<Head
     let mut content_type = None;
     let mut has_origin = false;
     let mut asks_to_close = false;
+    let mut is_for_no_page = false;
+    let mut is_proxied = false;
     for &httparse::Header { name, value } in &*parsed.headers {
         let is = |other: &str| name.eq_ignore_ascii_case(other);
         if is("content-length") {
@@ -71,6 +75,10 @@ fn plain_head<'a>(parsed: &httparse::Request<'_, 'a>, len: usize) -> Option<Head
             body_len = Some(digits.parse().ok().filter(|&len| len <= MAX_BODY_BYTES)?);
         } else if is("content-type") {
             content_type.get_or_insert(value);
+        } else if is("sec-fetch-site") {
+            is_for_no_page = value == b"none";
+        } else if is("via") || is("forwarded") || name.starts_with("x-") || name.starts_with("X-") {
+            is_proxied = true;
         } else if is("origin") {
             has_origin = true;
         } else if is("connection") && value.eq_ignore_ascii_case(b"close") {
@@ -82,5 +90,15 @@ fn plain_head<'a>(parsed: &httparse::Request<'_, 'a>, len: usize) -> Option<Head
             return None;
         }
     }
-    Some(Head { method, target, content_type, has_origin, asks_to_close, len, body_len: body_len? })
+    let is_browser_s_own = is_for_no_page && !is_proxied;
+    Some(Head {
+        method,
+        target,
+        content_type,
+        has_origin,
+        asks_to_close,
+        is_browser_s_own,
+        len,
+        body_len: body_len?,
+    })
 }

@@ -2,15 +2,17 @@
 
 use std::{
     io,
-    sync::{Arc, OnceLock},
+    sync::Arc,
     task::Wake,
     thread::{self, Thread},
+    time::Duration,
 };
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 
-use crate::http::{admission::ConnectionPermit, dap::Reply};
+use super::connection::Connection;
+use crate::http::dap::Reply;
 
 /// The `mio` token of a worker's inbox. A connection's token is its key, which is far smaller.
 const INBOX: Token = Token(usize::MAX);
@@ -20,49 +22,70 @@ pub(super) type Replies = Vec<(usize, Reply)>;
 
 /// What a worker is told.
 pub(super) enum Message {
-    /// New connections for it to serve.
-    Accepted(Vec<(mio::net::TcpStream, ConnectionPermit)>),
+    /// It has become active, and should accept connections.
+    Activated,
+    /// An idle connection that another worker has passed on.
+    Moved(Box<Connection>),
     /// Replies to requests that it has passed to the node.
     Replied(Replies),
     /// The connection with this key may have been evicted.
     Evicted(usize),
-    /// The node is stopping, and no connection comes after this.
+    /// The node is stopping.
     Drain,
 }
 
 /// A worker's queue of messages. Sending wakes the worker, whether it is blocked in `epoll` or parked between
 /// cycles.
 pub(super) struct Inbox {
-    messages: Mutex<Vec<Message>>,
+    queue: Mutex<Queue>,
     waker: Waker,
-    thread: OnceLock<Thread>,
+}
+
+#[derive(Default)]
+struct Queue {
+    messages: Vec<Message>,
+    /// The worker's thread, while it is parked.
+    parked: Option<Thread>,
+    /// Whether the worker may be blocked in `epoll`.
+    is_polling: bool,
 }
 
 impl Inbox {
     pub(super) fn new(poll: &Poll) -> io::Result<Arc<Self>> {
-        let waker = Waker::new(poll.registry(), INBOX)?;
-        Ok(Arc::new(Self { messages: Mutex::default(), waker, thread: Default::default() }))
+        Ok(Arc::new(Self { queue: Mutex::default(), waker: Waker::new(poll.registry(), INBOX)? }))
     }
 
-    /// Makes the calling thread the one that messages wake.
-    pub(super) fn attach(&self) {
-        self.thread.get_or_init(thread::current);
-    }
-
-    /// Removes all messages, the oldest first.
+    /// Removes all messages, the oldest first. The worker is running, so new ones need not wake it.
     pub(super) fn take(&self) -> Vec<Message> {
-        std::mem::take(&mut self.messages.lock())
+        std::mem::take(&mut *self.queue.lock()).messages
+    }
+
+    /// Parks the worker for `length`, or until there is a message.
+    pub(super) fn park(&self, length: Duration) {
+        let mut queue = self.queue.lock();
+        if queue.messages.is_empty() {
+            queue.parked = Some(thread::current());
+            drop(queue);
+            thread::park_timeout(length);
+        }
+    }
+
+    /// Whether the worker may block in `epoll`, which the next message will then end.
+    pub(super) fn may_block(&self) -> bool {
+        let mut queue = self.queue.lock();
+        queue.is_polling = queue.messages.is_empty();
+        queue.is_polling
     }
 
     pub(super) fn send(&self, message: Message) {
-        let mut messages = self.messages.lock();
-        messages.push(message);
-        let is_first = messages.len() == 1;
-        drop(messages);
-        // The thread takes all messages at once, so evictions by the hundred cost one system call.
-        if is_first {
+        let mut queue = self.queue.lock();
+        queue.messages.push(message);
+        // The worker takes all messages at once, so evictions by the hundred cost one system call.
+        let (parked, was_polling) = (queue.parked.take(), std::mem::take(&mut queue.is_polling));
+        drop(queue);
+        parked.inspect(|thread| thread.unpark());
+        if was_polling {
             self.waker.wake().expect("an eventfd can be written");
-            self.thread.get().inspect(|thread| thread.unpark());
         }
     }
 }

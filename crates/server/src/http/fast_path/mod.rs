@@ -2,16 +2,19 @@
 //! work.
 //!
 //! Each [`Worker`] thread runs an event loop over its own connections, with no task for a connection and no
-//! wake-up for a request. It works in *poll cycles* of about a millisecond. The handshakes of a cycle share
-//! one batch of X25519, and its reports join a log entry together.
+//! wake-up for a request. It works in *poll cycles*, whose length its [`cadence`] sets. The handshakes of a cycle
+//! share one batch of X25519, and its reports join a log entry together. The [`crew`] keeps as few workers active
+//! as the load needs.
 //!
 //! Only the commonest requests are served here: a public resource, a small body with one `Content-Length`,
 //! and no header that changes framing. At any other, the connection is handed over to `hyper` for good.
 
+mod cadence;
 mod connection;
-mod dispatcher;
+mod crew;
 mod head;
 mod inbox;
+mod listener;
 mod reply;
 mod requests;
 mod session;
@@ -24,8 +27,9 @@ use tokio::runtime::Handle;
 use tokio_util::task::TaskTracker;
 
 use self::{
-    dispatcher::Dispatcher,
+    crew::Crew,
     inbox::{Inbox, Message},
+    listener::Listener,
     worker::Worker,
 };
 use super::admission::ConnectionTable;
@@ -44,10 +48,10 @@ pub(super) fn start(
     let polls =
         (0..shared.endpoint.node.settings.cores()).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
     let inboxes = polls.iter().map(Inbox::new).collect::<io::Result<Vec<_>>>()?;
-    let first = inboxes[0].clone();
-    let mut dispatcher = Some(Dispatcher::new(listener, polls[0].registry(), table, inboxes.clone())?);
-    for (poll, inbox) in polls.into_iter().zip(inboxes) {
-        let worker = Worker::new(shared.clone(), poll, inbox, dispatcher.take());
+    let crew = Arc::new(Crew::new(inboxes));
+    let listener = Listener::new(listener, table);
+    for (place, poll) in polls.into_iter().enumerate() {
+        let worker = Worker::new(shared.clone(), crew.clone(), place, poll, listener.clone());
         let runtime = Handle::current();
         let token = tracker.token();
         thread::Builder::new().name("serve".into()).spawn(move || {
@@ -56,5 +60,5 @@ pub(super) fn start(
             worker.run();
         })?;
     }
-    Ok(move || first.send(Message::Drain))
+    Ok(move || crew.inboxes.iter().for_each(|inbox| inbox.send(Message::Drain)))
 }

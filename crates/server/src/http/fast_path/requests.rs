@@ -65,8 +65,8 @@ impl Requests {
         true
     }
 
-    /// Puts the admitted reports in an entry, and empties `buffer`.
-    pub(super) fn submit(&mut self, buffer: &mut Vec<u8>) {
+    /// Puts the admitted reports in an entry, and empties `buffer`. With `is_whole_entry` it is written at once.
+    pub(super) fn submit(&mut self, buffer: &mut Vec<u8>, is_whole_entry: bool) {
         if self.admitted.is_empty() {
             return buffer.clear();
         }
@@ -77,6 +77,9 @@ impl Requests {
         buffer.clear();
         let reports = admitted.iter().map(|(_, report, range)| (report.queue(), &bytes[range.clone()]));
         let write = uploads_of(&endpoint.node).submit(&bytes, reports);
+        if is_whole_entry {
+            uploads_of(&endpoint.node).cut();
+        }
         tokio::spawn(async move {
             let applied = write.applied().await;
             let answers =

@@ -4,6 +4,7 @@ use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 
 use mio::{event::Event, net::TcpStream};
 use rustls::ServerConnection;
+use socket2::SockRef;
 
 use crate::tls::{self, Agreement};
 
@@ -19,6 +20,8 @@ pub(super) struct Session {
     has_records: bool,
     /// The bytes read since the last reply.
     read_bytes: usize,
+    /// The socket is closed straight after the next reply, which can then share a packet with the FIN.
+    pub ends_with_next_write: bool,
 }
 
 /// A socket with its readiness. Events are edge-triggered, so this remembers whether any bytes may be left.
@@ -27,15 +30,18 @@ struct Socket {
     is_readable: bool,
     /// The client has closed its half, which a short read does not show.
     is_ending: bool,
+    /// The flags for `send`.
+    send_flags: i32,
 }
 
 impl Session {
     pub(super) fn new(stream: TcpStream, tls: ServerConnection) -> Self {
         Self {
-            socket: Socket { stream, is_readable: true, is_ending: false },
+            socket: Socket { stream, is_readable: true, is_ending: false, send_flags: libc::MSG_NOSIGNAL },
             tls,
             has_records: false,
             read_bytes: 0,
+            ends_with_next_write: false,
         }
     }
 
@@ -136,6 +142,9 @@ impl Session {
     /// Queues `plaintext` for the next flush.
     pub(super) fn send(&mut self, plaintext: &[u8], is_last: bool) -> io::Result<()> {
         self.read_bytes = 0;
+        if self.ends_with_next_write {
+            self.socket.send_flags |= libc::MSG_MORE;
+        }
         self.tls.writer().write_all(plaintext)?;
         if is_last {
             self.tls.send_close_notify();
@@ -175,12 +184,16 @@ impl<F: FnMut(&[u8])> Read for Seen<'_, F> {
 
 impl Write for Socket {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.stream.write(bytes)
+        SockRef::from(&self.stream).send_with_flags(bytes, self.send_flags)
     }
 
-    /// `send` skips the file layer that `writev` goes through.
+    /// `send` and `sendmsg` skip the file layer that `writev` goes through.
     fn write_vectored(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
-        if let [part] = parts { self.write(part) } else { self.stream.write_vectored(parts) }
+        if let [part] = parts {
+            self.write(part)
+        } else {
+            SockRef::from(&self.stream).send_vectored_with_flags(parts, self.send_flags)
+        }
     }
 
     fn flush(&mut self) -> io::Result<()> {

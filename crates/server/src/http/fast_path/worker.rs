@@ -6,42 +6,43 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    thread,
     time::{Duration, Instant, SystemTime},
 };
 
-use mio::{Events, Interest, Poll, Token, net::TcpStream};
+use mio::{Events, Interest, Poll, Token};
 use rustls::{ServerConfig, ServerConnection};
 use slab::Slab;
 
 use super::{
+    cadence::Cadence,
     connection::{Awaits, Connection, Step},
-    dispatcher::{Dispatcher, LISTENER},
+    crew::Crew,
     head::Head,
     inbox::{EvictionWaker, Inbox, Message},
+    listener::{LISTENER, Listener},
     reply::ReplyEncoder,
     requests::Requests,
     session::Session,
 };
 use crate::{
-    http::{admission::ConnectionPermit, dap::DapEndpoint},
+    http::{
+        admission::ConnectionPermit,
+        dap::{DapEndpoint, Reply},
+    },
     tls,
 };
 
-/// The length of a poll cycle. Requests gather in their sockets meanwhile: they would wait for their log
-/// entry anyway, and a wake-up costs more than a request does. A reply cuts the cycle short.
-const CYCLE: Duration = Duration::from_millis(1);
-/// The length of a cycle while new connections are arriving. Handshakes are much cheaper in batches, and
-/// their clients are far away.
-const LONG_CYCLE: Duration = Duration::from_millis(2);
-/// How long after the last new connection the cycles stay long.
-const LONG_CYCLES_FOR: Duration = Duration::from_millis(10);
-/// The most sockets that one poll reports. After a cycle with half as many, the next starts at once.
-const EVENTS_A_CYCLE: usize = 256;
+/// The most sockets that one poll reports. If there may be more, the next cycle starts at once.
+const EVENTS_A_CYCLE: usize = 1024;
+/// The most connections that one cycle accepts. Each brings a few events, so a worker never takes on more than it can
+/// finish. If more are waiting, the next cycle starts at once.
+const ACCEPTS_A_CYCLE: usize = 192;
+/// The most handshakes that are made before the worker sends the replies that have come meanwhile.
+const HELLOS_A_BATCH: usize = 32;
 /// How often time limits are checked and the date is read.
 const SWEEP_GAP: Duration = Duration::from_secs(1);
 /// A cycle's reports are submitted early once there are this many bytes of them.
-const BUFFER_BYTES: usize = 64 << 10;
+const BUFFER_BYTES: usize = 512 << 10;
 
 /// A connection that the fast path gives up, for `hyper` to serve from now on.
 pub(crate) struct Handover {
@@ -64,71 +65,91 @@ pub(crate) struct Shared {
 /// One thread's state.
 pub(super) struct Worker {
     shared: Arc<Shared>,
+    crew: Arc<Crew>,
+    /// Its position in the crew.
+    place: usize,
     poll: Poll,
     inbox: Arc<Inbox>,
-    /// Only the first worker has one.
-    dispatcher: Option<Dispatcher>,
-    connections: Slab<Connection>,
+    /// It is `None` once the node is draining.
+    listener: Option<Listener>,
+    cadence: Cadence,
+    connections: Slab<Box<Connection>>,
     requests: Requests,
     encoder: ReplyEncoder,
     /// The bytes of the requests taken in this cycle.
     buffer: Vec<u8>,
     now: Instant,
     next_sweep: Instant,
-    long_cycles_until: Instant,
-    is_draining: bool,
 }
 
 impl Worker {
     pub(super) fn new(
         shared: Arc<Shared>,
+        crew: Arc<Crew>,
+        place: usize,
         poll: Poll,
-        inbox: Arc<Inbox>,
-        dispatcher: Option<Dispatcher>,
+        listener: Listener,
     ) -> Self {
+        let inbox = crew.inboxes[place].clone();
+        let now = Instant::now();
         Self {
             requests: Requests::new(shared.endpoint.clone(), inbox.clone()),
             shared,
+            crew,
+            place,
             poll,
             inbox,
-            dispatcher,
+            listener: Some(listener),
+            cadence: Cadence::new(now),
             connections: Slab::new(),
             encoder: ReplyEncoder::default(),
             buffer: Vec::new(),
-            now: Instant::now(),
-            next_sweep: Instant::now(),
-            long_cycles_until: Instant::now(),
-            is_draining: false,
+            now,
+            next_sweep: now,
         }
     }
 
     /// Returns once told to drain, when the last connection has gone.
     pub(super) fn run(mut self) {
-        self.inbox.attach();
         let mut events = Events::with_capacity(EVENTS_A_CYCLE);
-        while !(self.is_draining && self.connections.is_empty()) {
-            let sweep = (!self.connections.is_empty()).then_some(self.next_sweep);
-            let due =
-                sweep.into_iter().chain(self.dispatcher.as_ref().and_then(|dispatcher| dispatcher.due)).min();
-            match self.poll.poll(&mut events, due.map(|due| due.saturating_duration_since(Instant::now()))) {
-                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
-                polled => polled.expect("epoll fails only when it is misused"),
-            }
-            if self.cycle(&events) < EVENTS_A_CYCLE / 2 {
-                let cycle = if self.now < self.long_cycles_until { LONG_CYCLE } else { CYCLE };
-                thread::park_timeout(cycle.saturating_sub(self.now.elapsed()));
+        while self.listener.is_some() || !self.connections.is_empty() {
+            self.await_events(&mut events);
+            let began = Instant::now();
+            let length = self.cycle(began, &events);
+            self.crew.note_busy(began, Instant::now());
+            // Replies go out as they come, and start no cycle.
+            while let Some(left) = (began + length).checked_duration_since(Instant::now()) {
+                self.inbox.park(left);
+                let woken = Instant::now();
+                if self.handle_messages() {
+                    self.crew.note_busy(woken, Instant::now());
+                }
             }
         }
     }
 
-    /// Runs one poll cycle: accepts, handles messages, answers hellos, reads requests, and submits their
-    /// reports. Returns how many connections were ready.
-    fn cycle(&mut self, events: &Events) -> usize {
-        self.now = Instant::now();
+    /// Blocks until a socket is ready, a message has come or a timer is due.
+    fn await_events(&mut self, events: &mut Events) {
+        let mut due = (!self.connections.is_empty()).then_some(self.next_sweep);
+        if let Some(listener) = &mut self.listener {
+            listener.watch(self.poll.registry(), self.place < self.crew.active());
+            due = due.into_iter().chain(listener.due).min();
+        }
+        let left = due.map(|due| due.saturating_duration_since(Instant::now()));
+        match self.poll.poll(events, if self.inbox.may_block() { left } else { Some(Duration::ZERO) }) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
+            polled => polled.expect("epoll fails only when it is misused"),
+        }
+    }
+
+    /// Runs one poll cycle, and returns how long it should last. Requests come first, so that their entry is
+    /// replicated while the handshakes are computed.
+    fn cycle(&mut self, now: Instant, events: &Events) -> Duration {
+        self.now = now;
         self.requests.begin_cycle();
-        let is_sweep_due = self.now >= self.next_sweep;
+        let is_sweep_due = now >= self.next_sweep;
         if is_sweep_due {
-            self.next_sweep = self.now + SWEEP_GAP;
+            self.next_sweep = now + SWEEP_GAP;
             self.encoder.set_date(SystemTime::now());
         }
         let mut ready = Vec::new();
@@ -136,68 +157,131 @@ impl Worker {
             if let Some(connection) = self.connections.get_mut(event.token().0) {
                 connection.session.note(event);
                 ready.push(event.token().0);
-            } else if let Some(dispatcher) = self.dispatcher.as_mut().filter(|_| event.token() == LISTENER) {
-                dispatcher.due.get_or_insert(self.now);
+            } else if let Some(listener) = self.listener.as_mut().filter(|_| event.token() == LISTENER) {
+                listener.due.get_or_insert(now);
             }
         }
-        if let Some(dispatcher) = &mut self.dispatcher {
-            dispatcher.admit(self.now);
-        }
-        let was_draining = self.is_draining;
-        let messages = self.inbox.take();
-        messages.into_iter().for_each(|message| self.handle_message(message, &mut ready));
+        let has_more_events = ready.len() + 2 >= EVENTS_A_CYCLE;
         if is_sweep_due {
             // The kernel will not tell again of bytes that were left unread for lack of memory.
             ready.extend(self.connections.iter().filter(|(_, one)| one.is_paused).map(|(key, _)| key));
             ready.sort_unstable();
             ready.dedup();
         }
-        self.answer_hellos(&ready);
+        let (mut hellos, ready): (Vec<_>, Vec<_>) =
+            ready.into_iter().partition(|&key| self.connections[key].awaits == Awaits::Hello);
         ready.iter().for_each(|&key| self.advance(key));
-        self.requests.submit(&mut self.buffer);
-        if is_sweep_due || self.is_draining != was_draining {
-            for key in Vec::from_iter(self.connections.iter().map(|(key, _)| key)) {
-                self.take_step(key, Ok(self.connections[key].check_time(self.now, self.is_draining)));
-            }
+        self.submit();
+        self.handle_messages();
+
+        let accepted = self.accept(ACCEPTS_A_CYCLE);
+        let has_more_newcomers = accepted.len() == ACCEPTS_A_CYCLE;
+        hellos.extend(accepted);
+        for batch in hellos.chunks(HELLOS_A_BATCH) {
+            self.answer_hellos(batch);
+            batch.iter().for_each(|&key| self.advance(key));
+            self.handle_messages();
         }
-        ready.len()
+        if is_sweep_due {
+            self.sweep();
+        }
+        let pace = self.shared.endpoint.node.pace.lock();
+        let length = self.cadence.end_cycle(now, ready.len() + hellos.len(), |sender| pace.period(sender));
+        if has_more_events || has_more_newcomers { Duration::ZERO } else { length }
     }
 
-    fn handle_message(&mut self, message: Message, ready: &mut Vec<usize>) {
-        match message {
-            Message::Accepted(streams) => ready
-                .extend(streams.into_iter().filter_map(|(stream, permit)| self.open(stream, permit).ok())),
-            Message::Replied(answers) => {
-                let is_last = self.shared.shedding.load(Relaxed);
-                for (key, reply) in answers {
-                    match self.connections[key].reply(&reply, &mut self.encoder, self.now, is_last) {
-                        Ok(()) => self.advance(key),
-                        Err(error) => self.take_step(key, Err(error)),
+    /// Hands the reports that have been read to the node. If they have gathered for a whole period, and no other
+    /// worker has any to add, their entry is written at once.
+    fn submit(&mut self) {
+        let is_whole_entry = self.crew.active() == 1 && !self.cadence.is_eager(self.now);
+        self.requests.submit(&mut self.buffer, is_whole_entry);
+    }
+
+    /// Applies the time limits to every connection.
+    fn sweep(&mut self) {
+        for key in Vec::from_iter(self.connections.iter().map(|(key, _)| key)) {
+            self.take_step(key, Ok(self.connections[key].check_time(self.now, self.listener.is_none())));
+        }
+    }
+
+    /// Handles the messages that have come, and returns whether there were any.
+    fn handle_messages(&mut self) -> bool {
+        let messages = self.inbox.take();
+        let has_any = !messages.is_empty();
+        if has_any {
+            self.now = Instant::now();
+            self.requests.begin_cycle();
+        }
+        for message in messages {
+            match message {
+                Message::Activated => {}
+                Message::Moved(connection) => {
+                    if let Ok(key) = self.adopt(connection) {
+                        self.evict(key);
                     }
                 }
+                Message::Replied(replies) => replies.iter().for_each(|(key, reply)| self.reply(*key, reply)),
+                Message::Evicted(key) => self.evict(key),
+                Message::Drain => self.drain(),
             }
-            Message::Evicted(key) => self.evict(key),
-            // The dispatcher passes it on to every thread, this one included, behind its last connections.
-            Message::Drain => match self.dispatcher.take() {
-                Some(dispatcher) => dispatcher.close(self.now),
-                None => self.is_draining = true,
-            },
+        }
+        // A request may have been waiting behind a reply, or been found by an eviction's last look.
+        self.requests.submit(&mut self.buffer, false);
+        has_any
+    }
+
+    /// Sends a reply, and passes the connection on if it is kept and belongs to another worker.
+    fn reply(&mut self, key: usize, reply: &Reply) {
+        let is_last = self.shared.shedding.load(Relaxed);
+        let connection = &mut self.connections[key];
+        let home =
+            if connection.habit.is_reused() { self.crew.home_of(connection.number) } else { self.place };
+        if let Err(error) = connection.reply(reply, &mut self.encoder, self.now, is_last) {
+            return self.take_step(key, Err(error));
+        }
+        self.advance(key);
+        if home != self.place
+            && let Some(connection) = self.connections.get_mut(key)
+            && connection.can_move()
+            && self.poll.registry().deregister(connection.session.stream()).is_ok()
+        {
+            self.crew.inboxes[home].send(Message::Moved(self.connections.remove(key)));
         }
     }
 
-    fn open(&mut self, mut stream: TcpStream, permit: ConnectionPermit) -> io::Result<usize> {
-        let tls = ServerConnection::new(self.shared.tls.clone()).map_err(io::Error::other)?;
-        self.long_cycles_until = self.now + LONG_CYCLES_FOR;
+    /// Admits those who are already waiting, stops listening, and closes the idle connections.
+    fn drain(&mut self) {
+        let Some(listener) = &mut self.listener else { return };
+        listener.watch(self.poll.registry(), false);
+        listener.due = Some(self.now);
+        self.accept(usize::MAX);
+        self.listener = None;
+        self.sweep();
+    }
+
+    /// Accepts up to `most` connections, and returns their keys.
+    fn accept(&mut self, most: usize) -> Vec<usize> {
+        let now = Instant::now();
+        let accepted = self.listener.as_mut().map(|listener| listener.accept(now, most)).unwrap_or_default();
+        let open = |(stream, permit)| {
+            let tls = ServerConnection::new(self.shared.tls.clone()).ok()?;
+            self.adopt(Box::new(Connection::new(Session::new(stream, tls), permit, now))).ok()
+        };
+        accepted.into_iter().filter_map(open).collect()
+    }
+
+    /// Makes a connection this worker's, and returns its key.
+    fn adopt(&mut self, mut connection: Box<Connection>) -> io::Result<usize> {
         let key = self.connections.vacant_key();
-        self.poll.registry().register(&mut stream, Token(key), Interest::READABLE)?;
-        permit.set_owner(Arc::new(EvictionWaker { inbox: self.inbox.clone(), key }).into());
-        Ok(self.connections.insert(Connection::new(Session::new(stream, tls), permit, self.now)))
+        self.poll.registry().register(connection.session.stream(), Token(key), Interest::READABLE)?;
+        connection.permit.set_owner(Arc::new(EvictionWaker { inbox: self.inbox.clone(), key }).into());
+        Ok(self.connections.insert(connection))
     }
 
     /// Closes an evicted connection, unless a last look finds that a request has begun to arrive. HTTP/1.1 has no
     /// way to warn a client, so one that is still on the wire is left for its client to send again.
     fn evict(&mut self, key: usize) {
-        let is_evicted = |connection: &&mut Connection| connection.permit.is_evicted();
+        let is_evicted = |connection: &&mut Box<Connection>| connection.permit.is_evicted();
         let Some(connection) = self.connections.get_mut(key).filter(is_evicted) else { return };
         connection.session.assume_readable();
         self.answer_hellos(&[key]);
@@ -207,7 +291,7 @@ impl Worker {
         }
     }
 
-    /// Replies the hellos that have arrived, with one batch of X25519 for them all.
+    /// Answers the hellos that have arrived, with one batch of X25519 for them all.
     fn answer_hellos(&mut self, ready: &[usize]) {
         let mut keys = Vec::new();
         let mut shares = Vec::new();
@@ -217,8 +301,12 @@ impl Worker {
                 continue;
             };
             let mut share = None;
-            match connection.session.read(|start| share = tls::x25519_share(start)) {
-                Ok(true) => connection.note_hello(Instant::now()),
+            let mut may_be_browser = false;
+            let see = |start: &[u8]| {
+                (share, may_be_browser) = (tls::x25519_share(start), tls::may_be_browser(start))
+            };
+            match connection.session.read(see) {
+                Ok(true) => connection.note_hello(Instant::now(), may_be_browser),
                 Ok(false) => {}
                 Err(error) => self.take_step(key, Err(error)),
             }
@@ -237,13 +325,17 @@ impl Worker {
         let Some(connection) = self.connections.get_mut(key) else { return };
         let start = self.buffer.len();
         let take = |head: &Head<'_>, body: &[u8]| self.requests.take(key, start, head, body);
+        let was_waiting = connection.awaits == Awaits::Reply;
         let step = connection.advance(&mut self.buffer, self.now, take);
+        if connection.awaits == Awaits::Reply && !was_waiting {
+            self.cadence.note_request(&mut connection.habit, self.now);
+        }
         if step.is_ok() {
             connection.update_permit(Instant::now());
         }
         self.take_step(key, step);
         if self.buffer.len() >= BUFFER_BYTES {
-            self.requests.submit(&mut self.buffer);
+            self.requests.submit(&mut self.buffer, false);
         }
     }
 
@@ -261,7 +353,7 @@ impl Worker {
             Ok(Step::Wait) if connection.awaits == Awaits::Reply => {}
             Ok(Step::Wait) if connection.watch_writes_if_full(registry, key).is_ok() => {}
             Ok(Step::HandOver) if registry.deregister(connection.session.stream()).is_ok() => {
-                let Connection { session, permit, unread, .. } = self.connections.remove(key);
+                let Connection { session, permit, unread, .. } = *self.connections.remove(key);
                 let (stream, tls) = session.into_parts();
                 (self.shared.hand_over)(Handover { stream: stream.into(), tls, unread, permit });
             }

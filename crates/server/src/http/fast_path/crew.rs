@@ -1,0 +1,102 @@
+//! How many of a node's workers are *active*: as few as the load needs, since each one adds wake-ups and makes every
+//! batch smaller. Only active workers accept, and kept connections move so that they are spread evenly over them.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+
+use super::inbox::{Inbox, Message};
+
+/// The time over which the workers' load is measured.
+const WINDOW: Duration = Duration::from_millis(100);
+/// Workers are added when the active ones are busy for more than this share of the time.
+const MAX_LOAD: f64 = 0.7;
+/// One is stood down when the others would be busy for less than this share, in each of [`CALM_WINDOWS`] windows.
+const CALM_LOAD: f64 = 0.55;
+/// See [`CALM_LOAD`].
+const CALM_WINDOWS: u32 = 5;
+
+/// All of a node's workers. The first ones are the active ones.
+pub(super) struct Crew {
+    pub inboxes: Vec<Arc<Inbox>>,
+    active: AtomicUsize,
+    load: Mutex<Load>,
+}
+
+impl Crew {
+    pub(super) fn new(inboxes: Vec<Arc<Inbox>>) -> Self {
+        Self { inboxes, active: 1.into(), load: Mutex::new(Load::new(Instant::now())) }
+    }
+
+    /// How many workers are active.
+    pub(super) fn active(&self) -> usize {
+        self.active.load(Relaxed)
+    }
+
+    /// The worker that a kept connection with this `number` belongs to.
+    pub(super) fn home_of(&self, number: u32) -> usize {
+        number as usize % self.active()
+    }
+
+    /// Notes that a worker has been busy from `began` until `now`.
+    pub(super) fn note_busy(&self, began: Instant, now: Instant) {
+        let mut load = self.load.lock();
+        let before = self.active();
+        let after = load.note(now - began, now, before).clamp(1, self.inboxes.len());
+        self.active.store(after, Relaxed);
+        self.inboxes.iter().take(after).skip(before).for_each(|inbox| inbox.send(Message::Activated));
+    }
+}
+
+/// The workers' busy time in the current window.
+struct Load {
+    since: Instant,
+    busy: Duration,
+    calm_windows: u32,
+}
+
+impl Load {
+    fn new(now: Instant) -> Self {
+        Self { since: now, busy: Duration::ZERO, calm_windows: 0 }
+    }
+
+    /// Adds `busy` time, and returns how many workers are needed in place of the `active` ones.
+    fn note(&mut self, busy: Duration, now: Instant, active: usize) -> usize {
+        self.busy += busy;
+        if now < self.since + WINDOW {
+            return active;
+        }
+        let workers = self.busy.div_duration_f64(now - self.since);
+        let calm_windows = if workers < CALM_LOAD * (active - 1) as f64 { self.calm_windows + 1 } else { 0 };
+        *self = Self { calm_windows: calm_windows % CALM_WINDOWS, ..Self::new(now) };
+        if calm_windows == CALM_WINDOWS {
+            active - 1
+        } else {
+            active.max((workers / MAX_LOAD).ceil() as usize)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn workers_are_added_at_once_and_stood_down_slowly() {
+        let mut now = Instant::now();
+        let (mut load, mut active) = (Load::new(now), 1);
+        let mut after = |workers: f64| {
+            now += WINDOW;
+            active = load.note(WINDOW.mul_f64(workers), now, active);
+            active
+        };
+        assert_eq!([0.6, 1.0, 2.0, 3.0, 3.0].map(&mut after), [1, 2, 3, 5, 5]);
+        assert_eq!([0.1; 10].map(&mut after), [5, 5, 5, 5, 4, 4, 4, 4, 4, 3]);
+    }
+}
