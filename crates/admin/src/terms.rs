@@ -1,7 +1,6 @@
 //! The checks that a Helper applies to a task before it accepts it.
 //!
-//! The node that receives a task applies them. The command does so first, since a node that runs 0.1.0 would
-//! not.
+//! The node that receives a task applies them. The command does so first, to name the offer that fails them.
 
 use std::time::Duration;
 

@@ -8,7 +8,7 @@ use dap::{Bucket, Role, Time};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use state::{
-    BucketState, Request, TaskKey,
+    BucketState, TaskKey,
     aggregates::{Counts, ReadLedger},
     lane::ReadAccepted,
     refusals::ReadRefusals,
@@ -44,7 +44,7 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
         part.iter().for_each(|(bucket, counts)| buckets.entry(*bucket).or_default().add(counts));
     }
     let mut refused = BTreeMap::<Bucket, BTreeMap<String, u64>>::new();
-    if cache.role() == Role::Leader && cache.metadata.format >= ReadRefusals::FORMAT {
+    if cache.role() == Role::Leader {
         let query = ReadRefusals(task);
         let parts = try_join_all(groups.iter().map(|&lane| core.read(lane, &query))).await?;
         for (bucket, reason, count) in parts.into_iter().flatten() {

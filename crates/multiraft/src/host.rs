@@ -200,8 +200,10 @@ impl Host {
         self.node.offered_format.load(Relaxed)
     }
 
-    /// Marks the data directory, so that no build that lacks this format version starts on it. Returns this node's key.
+    /// Marks the data directory, so that no build that lacks this format version starts on it, and refuses the
+    /// traffic of such builds. It is for a version that the cluster has reached. Returns this node's key.
     pub async fn mark_format(&self, version: u8) -> io::Result<KeyPin> {
+        self.context().net.require_format(version);
         self.node.mark_format(version).await.map(|()| self.context().net.own_key())
     }
 

@@ -25,7 +25,7 @@ pub(crate) enum Request {
     /// Asks for the node's directory. Answered with a `Directory`.
     Directory,
     /// One tick's heartbeats for this node's followers. Answered with a `Result<HeartbeatAck, Refusal>` for
-    /// each. The reply's blob is the node's `Room`, which 0.1.0 neither sends nor reads.
+    /// each. The reply's blob is the node's `Room`.
     Heartbeats(Vec<Heartbeat>),
     /// Asks where the node's replica of the group stands, whatever its identity. Answered with a
     /// `RecoveryStatus`.
@@ -36,7 +36,7 @@ pub(crate) enum Request {
     /// machine's.
     Propose(Forward),
     /// A linearizable read for the group's leader. The blob is the query. The reply's blob is the machine's.
-    /// A second blob is a `Need` that the group's disks must meet, which 0.1.0 ignores.
+    /// A second blob is a `Need` that the group's disks must meet.
     Read(Forward),
     /// A message of the Raft protocol, for one replica.
     Raft { group: GroupId, to: ReplicaId, message: RaftMessage },
@@ -45,8 +45,7 @@ pub(crate) enum Request {
     /// Asks whether the node keeps any files of the group, damaged ones included. Answered with a `bool`.
     HasFiles(GroupId),
     /// Asks whether the node will use this format version. With `mark`, a node that will first marks its data
-    /// directory. Answered with the node's `KeyPin`. Release 0.1.0 refuses this as a bad request, which
-    /// counts as a no.
+    /// directory. Answered with the node's `KeyPin`.
     Format { version: u8, mark: bool },
 }
 

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow};
 use dap::Time;
 use multiraft::Host;
 use rcgen::KeyPair;
-use state::{Format, NodeId, control::ClusterMetadata};
+use state::{NodeId, control::ClusterMetadata};
 
 use crate::config::{KeyFile, pins};
 
@@ -29,15 +29,16 @@ const SMALL_CLUSTER: u32 = 48;
 /// version, which a node that joined or lost its disk after the version was raised has not yet done.
 pub(crate) async fn keep_records(node: Arc<Node>, host: Host, keys_dir: Arc<Path>) {
     let mut watch = FailureWatch::new(&node, "record the members' keys");
-    let mut recorded = pins::Pins::new();
+    let mut recorded = None;
     loop {
         let is_news = |cache: &Arc<MetadataCache>| {
-            cache.metadata.format > Format::V1 && cache.metadata.pins != recorded
+            let ClusterMetadata { format, pins, .. } = &cache.metadata;
+            format.is_served() && recorded.as_ref().is_none_or(|(at, known)| (at, known) != (format, pins))
         };
         if let Some(cache) = node.cache().filter(is_news)
             && watch.note(record(&host, keys_dir.clone(), cache.clone()).await).is_some()
         {
-            recorded = cache.metadata.pins.clone();
+            recorded = Some((cache.metadata.format, cache.metadata.pins.clone()));
         }
         tokio::time::sleep(node.spaced(node.settings.paced(RECORDS_CHECK_GAP), SMALL_CLUSTER)).await;
     }

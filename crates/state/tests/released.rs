@@ -20,6 +20,9 @@ use splitsum_state::{
 const FORMAT_1: &[u8] = include_bytes!("../../../tests/fixtures/format-1.transcript");
 const FORMAT_2: &[u8] = include_bytes!("../../../tests/fixtures/format-2.transcript");
 
+/// The tags of the queries that only nodes at format 1 asked, which no node answers any more.
+const RETIRED_QUERIES: [u8; 2] = [16, 17];
+
 /// One thing that a released group did.
 enum Step {
     Applied { index: u64, command: &'static [u8], reply: &'static [u8] },
@@ -62,6 +65,7 @@ fn replay<M: Machine, S: Checkpoint>(
             Step::Applied { index, command, reply } => {
                 assert_eq!(machine.apply(index, command).unwrap(), reply, "step {at}, tag {}", command[1]);
             }
+            Step::Answered { query, .. } if RETIRED_QUERIES.contains(&query[1]) => {}
             Step::Answered { query, reply } if ReadMetadata::is(query) && reply.get(1) != Some(&0) => {
                 let reply = append(&ReadMetadata::decode_reply(reply).unwrap(), Vec::new());
                 assert_eq!(machine.query(query).unwrap(), reply, "the metadata at step {at}");

@@ -1,6 +1,6 @@
 //! Two stopped clusters in an archive, and how it is made. See `tests/fixtures/README.md`.
 
-use std::{fs, net::TcpListener, path::Path, process::Command};
+use std::{fs, net::TcpListener, path::Path, process::Command, time::Duration};
 
 use admin::files;
 use client::{Client, Measurement, SealedReport, http::Http};
@@ -12,7 +12,7 @@ use state::Format;
 
 use crate::{SPLITSUM, eventually, succeeds, sum_task};
 
-const MAX_ARCHIVE_BYTES: u64 = 300_000;
+const MAX_ARCHIVE_BYTES: usize = 300_000;
 /// A cluster stores its members' addresses, so these are fixed, and one test at a time uses them.
 const NETWORK: &str = "127.83.51";
 const NODES: [(&str, &str); 6] = [
@@ -82,6 +82,19 @@ impl Stored {
 
     fn tar(&self, arguments: &[&str]) {
         assert!(Command::new("tar").args(arguments).current_dir(self.dir()).status().unwrap().success());
+    }
+
+    /// Makes the archive of the stopped clusters, and stores it if `SPLITSUM_WRITE_FIXTURE` is set.
+    fn pack(&self, name: &str) {
+        let made = tempfile::NamedTempFile::new().unwrap();
+        let left_out = ["--exclude=marks", "--exclude=node.log", "--exclude=work", "--exclude=scratch"];
+        let options = ["--owner=0", "--group=0", "-czf", made.path().to_str().unwrap(), "."];
+        self.tar(&[&left_out[..], &options].concat());
+        let bytes = fs::read(made).unwrap();
+        assert!(bytes.len() <= MAX_ARCHIVE_BYTES);
+        if std::env::var_os("SPLITSUM_WRITE_FIXTURE").is_some() {
+            fs::write(archive(name), bytes).unwrap();
+        }
     }
 
     fn http(&self) -> Http {
@@ -219,11 +232,25 @@ async fn write_the_fixture() {
     succeeds(drill.path(), "drill drill.toml --dir out").await;
     fs::copy(drill.path().join("out/drill.history"), stored.dir().join("drill.history")).unwrap();
 
-    let made = drill.path().join("fixture.tar.gz");
-    let left_out = ["--exclude=marks", "--exclude=node.log", "--exclude=work", "--exclude=scratch"];
-    stored.tar(&[&left_out[..], &["--owner=0", "--group=0", "-czf", made.to_str().unwrap(), "."]].concat());
-    assert!(fs::metadata(&made).unwrap().len() <= MAX_ARCHIVE_BYTES);
-    if std::env::var_os("SPLITSUM_WRITE_FIXTURE").is_some() {
-        fs::copy(made, archive(&format!("format-{}", Format::LATEST))).unwrap();
+    stored.pack(&format!("format-{}", Format::LATEST));
+}
+
+#[tokio::test]
+#[ignore = "makes a fixture; it is stored only if SPLITSUM_WRITE_FIXTURE is set"]
+async fn write_the_fixture_of_an_upgrade() {
+    let binary = std::env::var_os("SPLITSUM_RELEASED").unwrap_or(SPLITSUM.into());
+    let stored = Stored::unpack("format-1");
+    let mut format = Value::Null;
+    // One cluster runs at a time, so the Leader's jobs stay open.
+    for (role, nodes) in ["leader", "helper"].into_iter().zip(stored.nodes.chunks(3)) {
+        try_join_all(nodes.iter().map(|node| node.start(binary.as_ref()))).await.unwrap();
+        let http = stored.http();
+        try_join_all(nodes.iter().map(|node| node.ready(&http))).await.unwrap();
+        // Control has raised the version. The other groups switch at their next entry, or within a second.
+        eventually("the version is raised", async || stored.admin(role, "status").await["format"] != 1).await;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        format = stored.admin(role, "status").await["format"].take();
+        try_join_all(nodes.iter().map(LocalNode::kill)).await.unwrap();
     }
+    stored.pack(&format!("format-{format}-upgraded"));
 }

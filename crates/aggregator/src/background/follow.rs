@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use state::{
-    Format, GroupId, Step, Switch,
+    GroupId, Step, Switch,
     aggregates::{Close, ReadFormat, ReadRevisions},
     control::{Settled, Stage, TakeOrder},
 };
@@ -87,7 +87,7 @@ async fn step(core: &Core, cache: &MetadataCache, group: GroupId) -> Result<bool
 /// already serves, so it holds every seal that control made without waiting for this lane.
 async fn close(core: &Core, cache: &MetadataCache, group: GroupId) -> Result<(), TransientError> {
     let format = cache.metadata.format;
-    if format > Format::V1 && core.read_stale(group, &ReadFormat).await? < format {
+    if format.is_served() && core.read_stale(group, &ReadFormat).await? < format {
         let entry = Entry { command: Switch.encode_for(format).into(), ..Entry::default() };
         core.propose_entry::<Switch>(group, entry).await?;
     }

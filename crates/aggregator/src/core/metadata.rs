@@ -113,9 +113,11 @@ impl MetadataCache {
             advertised.extend((key.state == KeyState::Advertised).then(|| private.config(key.id)));
             keys.push((key.id, private));
         }
+        // Without lanes and shards, the node takes no work.
+        let is_served = metadata.format.is_served();
         Ok(Self {
-            is_ready: metadata.placement.is_ready(metadata.identity.role),
-            lanes: metadata.placement.lanes_near(node),
+            is_ready: metadata.placement.is_ready(metadata.identity.role) && is_served,
+            lanes: if is_served { metadata.placement.lanes_near(node) } else { Default::default() },
             keys: Keyring::from_iter(keys).succeeding(last.map(|last| &last.keys)),
             configs: HpkeConfig::encode_list(&advertised).into(),
             hasher: Hasher::new(&metadata.identity.secret),

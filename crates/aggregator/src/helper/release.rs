@@ -21,7 +21,6 @@ use std::collections::BTreeMap;
 use dap::{Reason, Time, job::Init};
 use futures::future::try_join_all;
 use state::{
-    Format,
     control::TaskSettings,
     shard::{Claim, Claimed, Expiry, JobKey, ReadOwners},
 };
@@ -74,10 +73,6 @@ pub(super) async fn claim_released(
     outcomes: &mut [Claimed],
 ) -> Result<(), TransientError> {
     if !outcomes.contains(&Claimed::Lost) {
-        return Ok(());
-    }
-    // Version 1 cannot read owners. A replay is final, so a stale cache must not decide that this is version 1.
-    if core.format() == Format::V1 && core.refresh().await?.metadata.format == Format::V1 {
         return Ok(());
     }
     let cache = core.cache_with(|cache| cache.is_ready).await?;

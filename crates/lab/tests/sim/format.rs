@@ -8,7 +8,7 @@ use crate::harness::*;
 
 fn before_the_raise(story: impl AsyncFn(&Sim)) {
     for draft in Draft::ALL {
-        let setup = Setup { format: Format::V1, ..Setup::new([TaskSpec::new(draft)]) };
+        let setup = Setup { format: Format::PREVIOUS, ..Setup::new([TaskSpec::new(draft)]) };
         scenario(setup, async |sim| story(sim).await);
     }
 }
@@ -31,8 +31,8 @@ fn one_node_holds_the_version_back_and_nothing_is_marked_or_switched_meanwhile()
         sim.store(&task, time, 10).await;
         assert_eq!(sim.collect(&task, batch).await.unwrap().count, 10);
         sleep(secs(120)).await;
-        assert_eq!(leader.metadata().format, Format::V1);
-        assert!([formats(leader), marks(leader)].concat().iter().all(|&format| format == Format::V1));
+        assert_eq!(leader.metadata().format, Format::PREVIOUS);
+        assert!([formats(leader), marks(leader)].concat().iter().all(|&format| format <= Format::PREVIOUS));
         sim.finish().await;
     });
 }
@@ -47,7 +47,8 @@ fn the_raise_waits_for_a_node_that_is_down_and_then_every_group_switches() {
         leader.crash(holder);
         leader.host(holder, |host| host.holds_format = None);
         sleep(secs(60)).await;
-        assert_eq!((leader.metadata().format, marks(leader)), (Format::V1, vec![Format::V1; 3]));
+        assert_eq!(leader.metadata().format, Format::PREVIOUS);
+        assert!(!marks(leader).contains(&Format::LATEST));
 
         leader.start(holder);
         for cluster in [leader, &sim.helper] {
@@ -60,6 +61,36 @@ fn the_raise_waits_for_a_node_that_is_down_and_then_every_group_switches() {
         }
         sim.store(&task, time, 5).await;
         assert_eq!(sim.collect(&task, batch).await.unwrap().count, 15);
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn a_cluster_of_an_older_format_takes_no_work_until_it_has_been_raised() {
+    scenario(Setup { format: Format::V1, ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
+        let task = sim.task(0);
+        let (time, batch) = sim.past(&task);
+        sleep(secs(60)).await;
+        assert_eq!(sim.upload(sim.leader.any_id(), &sim.reports(&task, time, 1)).await, [Upload::Unknown]);
+        sim.raise_formats().await;
+        sim.store(&task, time, 10).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 10);
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn jobs_whose_replies_were_lost_before_the_raise_count_once_after_it() {
+    before_the_raise(async |sim| {
+        let task = sim.task(0);
+        let (time, batch) = sim.past(&task);
+        sim.wire.script(|sent| if sent.reports.is_empty() { Act::Pass } else { Act::LoseReply });
+        sim.store(&task, time, 10).await;
+        until("the Helper has jobs", async || sim.counts(&sim.helper, &task).await.aggregated > 0).await;
+        sim.raise_formats().await;
+        sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
+        sim.heal();
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 10);
         sim.finish().await;
     });
 }

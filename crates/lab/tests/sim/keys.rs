@@ -46,8 +46,8 @@ fn raising_the_format_lets_a_client_with_a_closed_key_upload_again() {
         sim.skip(secs(2 * DAY_SECS + 3600)).await;
         for cluster in [&sim.leader, &sim.helper] {
             assert_eq!(cluster.metadata().keys[0].state, KeyState::Closed);
-            cluster.raise_format().await;
         }
+        sim.raise_formats().await;
         sim.skip(secs(2 * DAY_SECS + task.settings.expire_after_secs)).await;
         let (time, batch) = sim.past(&task);
         sim.store(&task, time, 3).await;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use aggregator::AlarmKind;
 use dap::{Draft, Interval, Reason, Time, Vdaf};
 use state::{
-    BucketState, Format, Request,
-    lane::{CreateJob, FinishJob, v1},
+    BucketState, Format, Request, Switch,
+    lane::{CreateJob, FinishJob},
     shard::{Claims, Commit},
 };
 use tokio::time::{Instant, sleep};
@@ -75,15 +75,18 @@ fn reports_from_all_over_the_near_future_make_about_one_job_a_minute() {
 
 #[test]
 fn reports_that_have_waited_do_not_linger_again_when_they_are_first_listed() {
-    // Format 1 has a run for each bucket, so the lane lists these a few hundred at a time.
+    // A lane that has not left format 1 has a run for each bucket, so it lists these a few hundred at a time.
     scenario(Setup { format: Format::V1, ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
+        let _switches = sim.leader.hold::<Switch>(Leg::Request, None);
+        sim.raise_formats().await;
         let (task, claims) = (sim.task(0), sim.leader.hold::<Claims>(Leg::Request, None));
         upload_to_one_lane(sim, &spread(sim, &task, sim.past(&task).0, 0..2000)).await;
         sleep(secs(4)).await;
         drop(claims);
         let start = Instant::now();
-        until("every report is in a job", async || sim.leader.committed::<v1::CreateJob>().len() >= 2000)
-            .await;
+        let runs =
+            || sim.leader.committed::<CreateJob>().iter().map(|(it, _)| it.stretches.len()).sum::<usize>();
+        until("every report is in a job", async || runs() >= 2000).await;
         assert!(start.elapsed() < secs(5), "{:?}", start.elapsed());
     });
 }
@@ -166,16 +169,16 @@ fn each_claim_of_a_job_expires_with_its_own_bucket() {
 }
 
 #[test]
-fn a_lane_that_switches_format_drains_its_open_jobs_and_its_queues_of_single_buckets() {
+fn a_lane_that_switches_format_drains_its_queues_of_single_buckets() {
     for draft in Draft::ALL {
         scenario(Setup { format: Format::V1, ..Setup::new([TaskSpec::new(draft)]) }, async |sim| {
             let (task, (time, batch)) = (sim.task(0), sim.past(&sim.task(0)));
-            sim.wire.script(|sent| if sent.reports.is_empty() { Act::Pass } else { Act::LoseReply });
-            upload_mixed_entries(sim, &task, time, 2).await;
-            until("the Helper has jobs", async || sim.counts(&sim.helper, &task).await.aggregated > 0).await;
+            let switches = sim.leader.hold::<Switch>(Leg::Request, None);
             let claims = sim.leader.hold::<Claims>(Leg::Request, None);
-            upload_mixed_entries(sim, &task, time, 20).await;
-            sim.leader.raise_format().await;
+            sim.raise_formats().await;
+            upload_mixed_entries(sim, &task, time, 22).await;
+            drop(switches);
+            sleep(secs(1)).await;
             upload_mixed_entries(sim, &task, time, 8).await;
             sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
             sleep(secs(1)).await;

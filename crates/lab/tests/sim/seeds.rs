@@ -47,7 +47,7 @@ fn draw_setup(env: &Env) -> Setup {
         nodes: [(); 2].map(|()| env.one_of([3, 3, 3, 4, 6])),
         clock_error_secs: env.one_of([[0, 0], [0, 0], [0, 0], [0, 0], [0, 600], [600, 0]]),
         founder_error_secs: [(); 2].map(|()| if env.chance(0.15) { clock_error(env) } else { 0 }),
-        format: env.one_of([Format::V1, Format::V2, Format::LATEST, Format::LATEST]),
+        format: env.one_of([Format::PREVIOUS, Format::PREVIOUS, Format::LATEST, Format::LATEST]),
         settings: Settings {
             cores: 2,
             job_kb: env.one_of([0, 0, 6, 2048]),
@@ -103,8 +103,8 @@ async fn tell(env: Arc<Env>, is_stormy: bool) {
         let storm = is_stormy.then(|| spawn_local(storm(sim.clone())));
         age(&traffic, &mut users).await;
         storm.inspect(|storm| storm.abort());
-        // Clients may hold on to their keys, except in format version 1, which has closed them by now.
-        if setup.format == Format::V1 || env.chance(0.5) {
+        // Clients may hold on to their keys.
+        if env.chance(0.5) {
             use_newest_keys(&sim);
         }
         with_faults(&sim, traffic.run(&mut users, secs(5))).await;

@@ -4,7 +4,7 @@ use client::Stage;
 use dap::{Bucket, Draft, Interval, JobId, ProblemType, Time};
 use futures::future::join_all;
 use state::{
-    BucketState, Format, GroupId,
+    BucketState, GroupId,
     aggregates::{ReadLedger, ReadSums},
     control::{CreateCollectionJob, EndTask, PendingCollections, ReadBatch, ReadPendingCollections},
     lane::Store,
@@ -123,19 +123,6 @@ fn no_batch_is_called_short_while_a_lane_does_not_answer() {
         assert_eq!(job.stage, Some(Stage::Filling));
         drop(silent);
         assert_eq!(sim.wait(&mut job).await.unwrap().count, 2);
-    });
-}
-
-#[test]
-fn a_short_batch_of_version_1_waits_until_the_raise() {
-    let mut spec = TaskSpec::new(Draft::V09);
-    soon_too_old(&mut spec);
-    scenario(Setup { format: Format::V1, ..Setup::new([spec]) }, async |sim| {
-        let task = sim.task(0);
-        let mut job = sim.collection(&task, sim.past(&task).1);
-        sim.keeps_waiting(&mut job, secs(240)).await;
-        sim.leader.raise_format().await;
-        assert!(sim.wait(&mut job).await.unwrap_err().is(ProblemType::InvalidBatchSize));
     });
 }
 

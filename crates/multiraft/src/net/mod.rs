@@ -94,6 +94,11 @@ impl Net {
         self.hang_up(nodes);
     }
 
+    /// Refuses new connections with builds that lack this format version.
+    pub(crate) fn require_format(&self, version: u8) {
+        self.tls.trust.lock().format = version;
+    }
+
     /// Trusts only these keys from now on. A directory from before the first pins changes nothing.
     pub(crate) fn pin(&self, pins: &Pins) {
         if pins.is_empty() {

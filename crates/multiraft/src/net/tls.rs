@@ -26,9 +26,9 @@ use crate::api::{Config, KeyPin, NodeId, Pins, node_name};
 const MAGIC: [u8; 8] = *b"splitsum";
 /// The version of the handshake and the framing. Both ends must have the same.
 const PROTOCOL_VERSION: u32 = 1;
-/// The ALPN protocol by which a build shows that it reads format version 2. Release 0.1.0 neither offers it
-/// nor minds it.
-const UPGRADED: &[u8] = b"splitsum/2";
+/// The format versions that this build works at, newest first, each with the ALPN protocol that stands for it. A
+/// handshake thus shows the newest version that both ends read.
+const FORMATS: [(u8, &[u8]); 2] = [(3, b"splitsum/3"), (2, b"splitsum/2")];
 /// The buffer through which the socket is read, since `rustls` reads only 4 KB at a time.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// How much `rustls` may encrypt ahead of the socket on an outgoing connection.
@@ -77,12 +77,12 @@ impl Tls {
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain.clone(), key.clone_key())?;
         server.send_tls13_tickets = 0;
-        server.alpn_protocols = vec![UPGRADED.into()];
+        server.alpn_protocols = FORMATS.map(|(_, name)| name.into()).into();
         let mut client = ClientConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
-        client.alpn_protocols = vec![UPGRADED.into()];
+        client.alpn_protocols = server.alpn_protocols.clone();
         let connector = Arc::new(client).into();
         let acceptor = Arc::new(server).into();
         Ok(Self {
@@ -152,8 +152,8 @@ impl Tls {
 pub(crate) struct Credential {
     pub node: NodeId,
     pub key: KeyPin,
-    /// Whether its build reads format version 2.
-    pub is_upgraded: bool,
+    /// The newest format version that both ends work at, if there is one.
+    pub format: Option<u8>,
 }
 
 /// Who is a member, as far as this node has heard.
@@ -161,18 +161,20 @@ pub(crate) struct Credential {
 pub(crate) struct Trust {
     pub removed: BTreeSet<NodeId>,
     pub pins: Pins,
+    /// The cluster's format version, once this node has heard of it.
+    pub format: u8,
 }
 
 impl Trust {
     /// Fails, with the reason, unless the credential is a member's.
-    pub(crate) fn check(&self, Credential { node, key, is_upgraded }: Credential) -> io::Result<()> {
+    pub(crate) fn check(&self, Credential { node, key, format }: Credential) -> io::Result<()> {
         use io::ErrorKind::{Other, PermissionDenied, Unsupported};
         let (kind, cause) = match self.pins.get(&node) {
             _ if self.removed.contains(&node) => (PermissionDenied, "was removed"),
+            _ if format < Some(self.format) => (Unsupported, "runs a build that is too old for this cluster"),
             _ if self.pins.is_empty() => return Ok(()),
             None => (Other, "is not among the members that this node has heard of"),
             Some(pinned) if *pinned != key => (Other, "does not hold the key that is pinned for it"),
-            Some(_) if !is_upgraded => (Unsupported, "runs a build that is older than the cluster's format"),
             Some(_) => return Ok(()),
         };
         Err(io::Error::new(kind, format!("node {node} {cause}")))
@@ -185,7 +187,8 @@ fn server_name(node: NodeId) -> ServerName<'static> {
 
 fn credential(connection: &CommonState, node: NodeId) -> io::Result<Credential> {
     let key = key_of(connection.peer_certificates(), node).map_err(io::Error::other)?;
-    Ok(Credential { node, key, is_upgraded: connection.alpn_protocol() == Some(UPGRADED) })
+    let agreed = FORMATS.into_iter().find(|&(_, name)| connection.alpn_protocol() == Some(name));
+    Ok(Credential { node, key, format: agreed.map(|(format, _)| format) })
 }
 
 /// The key in a certificate, if that is for this node.

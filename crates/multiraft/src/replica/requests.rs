@@ -37,8 +37,7 @@ impl Replica {
         let has_room = |follower: &Follower| {
             let stored = follower.matched.index().max(Some(follower.applied?)).map_or(0, |index| index + 1);
             let lacking_bytes = self.log.estimate_bytes(stored..position.last.next_index());
-            // 0.1.0 does not tell its room. It stores what this node does, so this node's is the best guess.
-            Some(follower.room.unwrap_or(own).meets(need, lacking_bytes))
+            Some(follower.room?.meets(need, lacking_bytes))
         };
         let is_quorum_of = |own_counts: bool, counts: &dyn Fn(&Follower) -> bool| {
             is_quorum(membership.membership(), |id: &ReplicaId| {

@@ -2,7 +2,7 @@
 
 use admin::api;
 use state::{
-    Format, GroupId,
+    GroupId,
     control::{self, Bearer},
 };
 
@@ -61,12 +61,6 @@ impl Session<'_> {
 
 /// What holds up the scheduled rotation of keys, in words that follow "waits for".
 pub(super) fn rotation_waits_for(metadata: &control::ClusterMetadata) -> Option<String> {
-    let what = if metadata.format == Format::V1 {
-        "every node to be upgraded: until then a key closes two days after it is retired, and its use is not recorded"
-    } else if !metadata.has_room_for_key() {
-        "a closed key to be deleted: close those that are no longer used"
-    } else {
-        return None;
-    };
-    Some(what.into())
+    let what = "a closed key to be deleted: close those that are no longer used";
+    (!metadata.has_room_for_key()).then(|| what.into())
 }

@@ -129,10 +129,7 @@ mod tests {
     use state::{
         Request, TaskKey,
         aggregates::Close,
-        lane::{
-            QueueKey, Run, Section, Stamp, Store,
-            v1::{CreateJob, FinishJob},
-        },
+        lane::{BucketOutcome, CreateJob, FinishJob, QueueKey, Run, Section, Stamp, Store, Stretch},
     };
 
     use super::*;
@@ -143,14 +140,21 @@ mod tests {
         let (id, queue) = (JobId([0; 16]), QueueKey { task: TaskKey(1), bucket: Bucket(1), due: Time(0) });
         let since = Stamp::default();
         let until = Stamp::default();
-        let runs = vec![Run { first: 2, last: 2, moved: false, count: 1, bytes: 1, since, until }];
-        let rejected = vec![Reason::InvalidMessage];
+        let run = Run { first: 2, last: 2, moved: false, count: 1, bytes: 1, since, until };
+        let outcome = BucketOutcome { rejected: vec![Reason::InvalidMessage], ..Default::default() };
         let commands = [
             Close { tasks: Vec::new(), watermark: Some(Time(0)) }.encode(),
             Store { now: Time(0), run_bytes: 0, sections: vec![Section { queue, count: 1, bytes: 1 }] }
                 .encode(),
-            CreateJob { id, queue, runs, lost: Vec::new(), encoding: 1 }.encode(),
-            FinishJob { id, aggregation: Default::default(), rejected, answered: true }.encode(),
+            CreateJob {
+                id,
+                task: queue.task,
+                stretches: vec![Stretch::of(queue, run)],
+                lost: Vec::new(),
+                encoding: 1,
+            }
+            .encode(),
+            FinishJob { id, buckets: [(queue.bucket, outcome)].into(), retry: None, answered: true }.encode(),
         ];
         let needed = (1..).zip(commands).map(|(index, command)| {
             lane.apply(index, &Entry { head: command.into(), body: Bytes::new() }).unwrap();

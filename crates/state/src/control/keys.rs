@@ -202,8 +202,7 @@ impl ClusterMetadata {
     /// Whether control should be told that this key has just decrypted a report.
     pub fn wants_use_noted(&self, id: u8) -> bool {
         let is_stale = |used: Time| Some(used.plus(NOTE_USE_EVERY_SECS)) <= self.watermark;
-        self.format >= Format::V2
-            && self.keys.iter().any(|key| key.id == id && key.usage.last_used.is_none_or(is_stale))
+        self.keys.iter().any(|key| key.id == id && key.usage.last_used.is_none_or(is_stale))
     }
 
     /// Whether another key can be made or imported.

@@ -59,6 +59,11 @@ impl Format {
         }
     }
 
+    /// Whether a cluster at this version takes work. An older one only raises its version.
+    pub fn is_served(self) -> bool {
+        self >= Self::PREVIOUS
+    }
+
     /// The version that this one is raised to, unless it is the latest.
     pub fn next(self) -> Option<Self> {
         Self::ALL.into_iter().find(|&later| later > self)

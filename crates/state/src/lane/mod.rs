@@ -241,8 +241,6 @@ impl Machine for Lane {
             ReadSums::TAG => message.answer(|query| self.aggregates.sums(query)),
             ReadRefusals::TAG => message.answer(|query| self.aggregates.refusals.read(query)),
             ReadLedger::TAG => message.answer(|query| self.aggregates.ledger(query)),
-            v1::ReadWork::TAG => message.answer(|query| self.work_v1(query)),
-            v1::ReadJob::TAG => message.answer(|v1::ReadJob(id)| self.job_v1(id)),
             _ => message.unknown(),
         }
     }

@@ -92,7 +92,7 @@ pub struct Backlog {
     pub bytes: u64,
     /// When the report that has waited longest arrived or, if it was held, fell due.
     pub waiting_since: Option<Time>,
-    /// What lies furthest back in the log, if format 1 can name it. [`ReadOldest`] always can.
+    /// What lies furthest back in the log, if format 1 can name it. The reply's layout is frozen: use [`ReadOldest`].
     pub oldest: Option<v1::Source>,
     /// The bytes of reports, finished or not, that the oldest run or job keeps on disk.
     pub pinned_bytes: u64,
@@ -205,7 +205,7 @@ impl Lane {
         }
         if let Some((stretch, source)) = self.oldest() {
             backlog.pinned_bytes = self.written - stretch.run.since.written;
-            backlog.oldest = v1::Source::try_from(source).ok();
+            backlog.oldest = v1::Source::of(source);
         }
         backlog
     }

@@ -9,8 +9,7 @@ use splitsum_state::{
     aggregates::{Gone, ReadLedger, ReadSums},
     control::*,
     lane::{
-        Contents, Lane, QueueKey, Run, Section, Stamp, Stretch,
-        v1::{CreateJob, FinishJob, ReadWork},
+        BucketOutcome, Contents, CreateJob, FinishJob, Lane, QueueKey, ReadWork, Run, Section, Stamp, Stretch,
     },
     shard::{Accounts, Commit, Decided, Expiry, JobKey, Part, Shard},
 };
@@ -41,15 +40,15 @@ fn lane_with_job(control: &Control) -> Lane {
     let mut lane = Lane::default();
     lane.run(&decisions(control));
     lane.run_at(2, &one_report()).unwrap();
-    let runs = lane.ask(&ReadWork { now: NOW, runs_per_task: 1, asked: Default::default() })[&TASK].queues[0]
-        .runs
-        .clone();
-    lane.run(&CreateJob { id: JOB, queue: QUEUE, runs, lost: Vec::new(), encoding: 1 }).unwrap();
+    let work = lane.ask(&ReadWork { now: NOW, runs_per_task: 1, asked: Default::default() });
+    let stretches = work[&TASK].ready[0].stretches.clone();
+    lane.run(&CreateJob { id: JOB, task: TASK, stretches, lost: Vec::new(), encoding: 1 }).unwrap();
     lane
 }
 
 fn finish_job(aggregation: BatchAggregation) -> FinishJob {
-    FinishJob { id: JOB, aggregation, rejected: Vec::new(), answered: true }
+    let buckets = [(BUCKET, BucketOutcome { aggregation, rejected: Vec::new() })].into();
+    FinishJob { id: JOB, buckets, retry: None, answered: true }
 }
 
 #[test]
@@ -168,7 +167,9 @@ fn a_bucket_that_is_asked_for_drains_before_an_older_one() {
     let later = BATCH.end;
     store.sections[0].queue.bucket = later;
     lane.run_at(3, &store).unwrap();
-    let first = |asked| lane.ask(&ReadWork { now: NOW, runs_per_task: 1, asked })[&TASK].queues[0].key.bucket;
+    let first = |asked| {
+        lane.ask(&ReadWork { now: NOW, runs_per_task: 1, asked })[&TASK].ready[0].stretches[0].buckets.start
+    };
     assert_eq!(first(PendingCollections::new()), BUCKET);
     assert_eq!(first([(TASK, dap::Interval::of(later))].into()), later);
 }

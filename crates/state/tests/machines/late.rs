@@ -143,16 +143,13 @@ fn a_lane_that_has_not_switched_keeps_a_queue_for_each_bucket_and_then_drains_th
     let mut logged = Logged::released();
     logged.store(&[2, 1, 0]);
     logged.lane = load(&save(&logged.lane)).unwrap();
-    let released = v1::ReadWork { now: NOW, runs_per_task: 9, asked: PendingCollections::new() };
-    assert_eq!(logged.lane.ask(&released)[&TASK].queues.len(), 3);
+    assert_eq!(logged.stretches().len(), 3);
     logged.lane.run(&Switch);
     logged.store(&[2, 1, 0]);
     let job = logged.fix_all(Vec::new());
     let mut reports = logged.reports(&job.stretches);
     reports.sort_unstable();
     assert_eq!(reports, [0, 0, 1, 1, 2, 2]);
-    // A driver that has not yet heard of the raise is not shown a job that it would send with other bytes.
-    assert!(logged.lane.ask(&released).is_empty() && logged.lane.ask(&v1::ReadJob(JOB)).is_none());
 }
 
 #[test]

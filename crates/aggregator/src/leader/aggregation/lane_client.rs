@@ -1,28 +1,15 @@
-//! Sends a lane its requests about jobs, in the newest format that the cluster has reached.
-//!
-//! Everything else in the driver works with the current types. At format 1 the lane lists each queue apart, so the
-//! jobs that are cut from its answer have one bucket, and convert to the requests of that format.
+//! Sends a lane its requests about jobs.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use dap::JobId;
 use state::{
-    Command, Format, GroupId, Several, TaskKey,
-    lane::{
-        Backlog, CreateJob, FinishJob, Job, Move, NoteRefusal, ReadJob, ReadOldest, ReadWork, Source,
-        TaskWork,
-        v1::{self, NeedsLaterFormat},
-    },
+    Command, GroupId, Several, TaskKey,
+    lane::{CreateJob, FinishJob, Job, Move, NoteRefusal, ReadJob, ReadOldest, ReadWork, Source, TaskWork},
 };
 
 use crate::{batching::proposals::ProposalBatcher, core::Core, error::TransientError};
-
-impl From<NeedsLaterFormat> for TransientError {
-    fn from(_: NeedsLaterFormat) -> Self {
-        Self::NotRaised(Format::V2)
-    }
-}
 
 /// Which replica of a lane answers.
 #[derive(Clone, Copy)]
@@ -33,7 +20,7 @@ pub enum Replica {
     Current,
 }
 
-/// Typed requests about a lane's jobs, which hide the difference between format versions.
+/// Typed requests about a lane's jobs.
 pub struct LaneClient {
     core: Arc<Core>,
     proposals: ProposalBatcher,
@@ -63,12 +50,7 @@ impl LaneClient {
         lane: GroupId,
         query: ReadWork,
     ) -> Result<BTreeMap<TaskKey, TaskWork>, TransientError> {
-        if self.core.format() > Format::V1 {
-            return self.ask_replica(replica, lane, &query).await;
-        }
-        let ReadWork { now, runs_per_task, asked } = query;
-        let work = self.ask_replica(replica, lane, &v1::ReadWork { now, runs_per_task, asked }).await?;
-        Ok(work.into_iter().map(|(task, work)| (task, work.into())).collect())
+        self.ask_replica(replica, lane, &query).await
     }
 
     /// The job with this ID, unless it is not open in `lane`.
@@ -78,22 +60,12 @@ impl LaneClient {
         lane: GroupId,
         id: JobId,
     ) -> Result<Option<Job>, TransientError> {
-        if self.core.format() > Format::V1 {
-            return self.ask_replica(replica, lane, &ReadJob(id)).await;
-        }
-        Ok(self.ask_replica(replica, lane, &v1::ReadJob(id)).await?.map(Job::from))
+        self.ask_replica(replica, lane, &ReadJob(id)).await
     }
 
-    /// What lies furthest back in the log of this node's replica, whose backlog is given.
-    pub(super) async fn oldest_in(
-        &self,
-        lane: GroupId,
-        backlog: &Backlog,
-    ) -> Result<Option<Source>, TransientError> {
-        if self.core.format() > Format::V1 {
-            return self.core.read_stale(lane, &ReadOldest).await;
-        }
-        Ok(backlog.oldest.map(Source::from))
+    /// What lies furthest back in the log of this node's replica.
+    pub(super) async fn oldest_in(&self, lane: GroupId) -> Result<Option<Source>, TransientError> {
+        self.core.read_stale(lane, &ReadOldest).await
     }
 
     /// Makes a job. The lane counts its first send only with `counts_send`.
@@ -104,10 +76,7 @@ impl LaneClient {
         counts_send: bool,
     ) -> Result<Option<Job>, TransientError> {
         let take_back = (!counts_send).then_some(NoteRefusal { id: command.id, may_have_acted: false });
-        if self.core.format() > Format::V1 {
-            return self.propose_before(lane, command, take_back).await;
-        }
-        Ok(self.propose_before(lane, &v1::CreateJob::try_from(command)?, take_back).await?.map(Job::from))
+        self.propose_before(lane, command, take_back).await
     }
 
     /// Puts `command` and any `refusal` in one entry, so that no crash can part them. A refusal is not safe to
@@ -129,10 +98,7 @@ impl LaneClient {
         lane: GroupId,
         outcome: &FinishJob,
     ) -> Result<bool, TransientError> {
-        if self.core.format() > Format::V1 {
-            return self.proposals.propose(lane, outcome).await;
-        }
-        self.proposals.propose(lane, &v1::FinishJob::try_from(outcome)?).await
+        self.proposals.propose(lane, outcome).await
     }
 
     /// Copies pending reports to the end of the log. Returns whether the lane took the copy.
@@ -142,10 +108,6 @@ impl LaneClient {
         command: Move,
         body: Bytes,
     ) -> Result<bool, TransientError> {
-        if self.core.format() > Format::V1 {
-            return self.core.propose_with(lane, &command, body).await;
-        }
-        let Move { source, sections } = command;
-        self.core.propose_with(lane, &v1::Move { source: source.try_into()?, sections }, body).await
+        self.core.propose_with(lane, &command, body).await
     }
 }

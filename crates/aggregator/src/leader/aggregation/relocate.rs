@@ -55,7 +55,7 @@ fn is_worth_moving(backlog: &Backlog, log_bytes: u64, room_bytes: u64, job_bytes
 /// Moves the run or job that lies furthest back, if that is worth it. Returns whether it did.
 async fn move_oldest(core: &Core, lanes: &LaneClient, lane: GroupId) -> Result<bool, TransientError> {
     let backlog = core.read_stale(lane, &ReadBacklog).await?;
-    let Some(source) = lanes.oldest_in(lane, &backlog).await? else { return Ok(false) };
+    let Some(source) = lanes.oldest_in(lane).await? else { return Ok(false) };
     let (task, stretches) = match &source {
         Source::Run(task, stretch) => (*task, vec![stretch.clone()]),
         Source::Job(id) => match lanes.open_job(Replica::Local, lane, *id).await? {

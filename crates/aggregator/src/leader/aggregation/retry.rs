@@ -8,7 +8,7 @@ use std::sync::Arc;
 use dap::{
     Bucket, Ciphertext, JobId, JobNaming, Metadata, Reason, ReportId, ReportShare, Task, Time, job::Init,
 };
-use state::{Format, lane::Job};
+use state::lane::Job;
 
 use crate::{
     core::{
@@ -30,7 +30,7 @@ pub(super) struct RetryPolicy {
     /// The ID of the successor, if one is needed.
     pub successor: JobId,
     task: Arc<KnownTask>,
-    /// Control's watermark, or `None` while the cluster's format has no successor jobs.
+    /// Control's watermark.
     watermark: Option<Time>,
     not_before: Time,
 }
@@ -48,7 +48,7 @@ impl RetryPolicy {
         Ok(Self {
             successor: JobId(core.env.platform.random()),
             task: task.clone(),
-            watermark: cache.metadata.watermark.filter(|_| core.format() > Format::V1),
+            watermark: cache.metadata.watermark,
             not_before: now.plus((waited / WAITED_PER_WAIT).clamp(MIN_WAIT_SECS, MAX_WAIT_SECS)),
         })
     }

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use dap::{Interval, JobId, Role};
 use state::{
-    Format, GroupId,
+    GroupId,
     control::{
         BatchError, CreateCollectionJob, DeleteCollectionJob, IsJobAging, Progress, ReadBatch, ReadProgress,
         RenewJob,
@@ -131,7 +131,7 @@ impl CollectionJobs {
             // A short batch has no answer nearly there, unless it is about to be given up.
             let may_grow = || self.core.clock.proven().is_none_or(|now| now < last_report_at(task, interval));
             let held = began.elapsed();
-            if held >= HOLD || (stage == Stage::Short && (may_grow() || self.core.format() < Format::V2)) {
+            if held >= HOLD || (stage == Stage::Short && may_grow()) {
                 break (interval, stage);
             }
             sleep(HOLD_TICK.max(held / 2).min(HOLD - held)).await;
@@ -164,9 +164,7 @@ impl CollectionJobs {
 
     /// Keeps a job that somebody still polls from being evicted by a flood of others.
     async fn keep_alive(&self, task: &KnownTask, job: JobId) -> Result<(), TransientError> {
-        if self.core.format() >= Format::V2
-            && self.core.read(GroupId::CONTROL, &IsJobAging { task: task.key, job }).await?
-        {
+        if self.core.read(GroupId::CONTROL, &IsJobAging { task: task.key, job }).await? {
             self.core.propose(GroupId::CONTROL, &RenewJob { task: task.key, job }).await?;
         }
         Ok(())

@@ -12,7 +12,7 @@ use std::{
 
 use dap::{Interval, Time};
 use state::{
-    Format, GroupId, TaskKey,
+    GroupId, TaskKey,
     control::{GiveUp, ReadPendingCollections},
 };
 use tokio::{
@@ -125,8 +125,7 @@ impl Watcher {
         let (_, now) = self.context.core.metadata_and_time()?;
         let proven = self.context.core.clock.proven().ok_or(TransientError::Starting)?;
         let has_ended = |interval| now >= task.settings.seals_at(interval);
-        let may_give_up = self.context.core.format() >= Format::V2;
-        let is_final = |interval| may_give_up && proven >= last_report_at(&task, interval);
+        let is_final = |interval| proven >= last_report_at(&task, interval);
 
         let mut due = Vec::new();
         for &interval in asked {

@@ -9,7 +9,7 @@ use dap::{Bucket, Time};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use state::{
-    GroupId, Request, TaskKey,
+    GroupId, TaskKey,
     control::TaskSettings,
     refusals::{CountRefusals, RefusalCounts, RefusalReason},
 };
@@ -92,7 +92,7 @@ impl RefusalCounter {
 
     /// Gives the unwritten counts to a lane that owes no answer, if possible one that this node leads.
     fn fill_outbox(&self, outbox: &mut Outbox) {
-        if self.unwritten.lock().is_empty() || self.core.format() < CountRefusals::FORMAT {
+        if self.unwritten.lock().is_empty() {
             return;
         }
         let Some(cache) = self.core.cache() else { return };

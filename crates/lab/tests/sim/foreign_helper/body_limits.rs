@@ -6,7 +6,7 @@ use aggregator::AlarmKind;
 use dap::{Ciphertext, Draft, Problem, Reason, Vdaf};
 use state::{
     Format, NodeId,
-    lane::{CreateJob, SplitJob, v1},
+    lane::{CreateJob, SplitJob},
 };
 use tokio::time::sleep;
 
@@ -48,7 +48,7 @@ fn a_backlog_drains_however_a_proxy_turns_large_bodies_away() {
 
 #[test]
 fn a_backlog_drains_through_a_tiny_limit_before_the_format_is_raised_too() {
-    for format in [Format::V1, Format::V2] {
+    for format in [Format::PREVIOUS, Format::LATEST] {
         scenario(Setup { format, ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
             drains_by_itself(sim, &sim.task(0), || limit_bodies(sim, 4000, too_large)).await;
         });
@@ -57,15 +57,12 @@ fn a_backlog_drains_through_a_tiny_limit_before_the_format_is_raised_too() {
 
 #[test]
 fn a_job_that_is_too_large_drains_although_its_driver_stopped_as_it_was_fixed() {
-    for format in [Format::V1, Format::V2] {
+    for format in [Format::PREVIOUS, Format::LATEST] {
         scenario(Setup { format, ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
             let task = sim.task(0);
             let (time, batch) = sim.past(&task);
             limit_bodies(sim, 40_000, too_large);
-            let fix = match format {
-                Format::V1 => sim.leader.hold_next::<v1::CreateJob>(Leg::Reply),
-                Format::V2 | Format::V3 => sim.leader.hold_next::<CreateJob>(Leg::Reply),
-            };
+            let fix = sim.leader.hold_next::<CreateJob>(Leg::Reply);
             sim.upload(NodeId(1), &sim.reports(&task, time, BACKLOG)).await;
             fix.caught().await;
             sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));

@@ -8,7 +8,7 @@ use client::Batch;
 use crypto::Forgery;
 use dap::{Bucket, Interval, Problem, ProblemType, Reason};
 use futures::future::join_all;
-use state::{BucketState, aggregates::Counts, control::TaskSettings, lane::v1};
+use state::{BucketState, aggregates::Counts, control::TaskSettings};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -180,10 +180,8 @@ impl Sim {
             || self.wire.poison.lock().contains(&report.id)
             || self.may_be_forgotten(&report.task, report.bucket())
             || record.twins(report).any(Fate::may_be_stored);
-        // "Too early" is no final verdict, except at format 1.
-        let has_verdict = verdict.is_some_and(|verdict| {
-            verdict != Err(Reason::ReportTooEarly) || !self.leader.committed::<v1::CreateJob>().is_empty()
-        });
+        // "Too early" is no final verdict.
+        let has_verdict = verdict.is_some_and(|verdict| verdict != Err(Reason::ReportTooEarly));
         assert!(!acknowledged || has_verdict || has_cause, "P1: acknowledged report {} is lost", report.id);
     }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use state::{
     BucketState, Request, Several,
     control::{Fail, Finish, Seal},
-    lane::{CreateJob, FinishJob, Move, NotStarted, NoteInvalid, QueueName, Source, SplitJob, Store, v1},
+    lane::{CreateJob, FinishJob, Move, NotStarted, NoteInvalid, QueueName, Source, SplitJob, Store},
     shard::{Claimed, Claims},
 };
 
@@ -28,7 +28,7 @@ marks! {
     // Jobs
     ClaimLost, ClaimTooOld, FixFoundReportsTaken, SettledTwice, SettledLocally, JobHalved, RefusedAlone,
     RunMoved, JobMoved, JobResent, JobResentByAnotherNode, ReplyRepeated, AnswerPolled, HelperSaidTooEarly,
-    JobRetried, JobSpannedBuckets, LateRunMoved, JobFixedAtFormat1,
+    JobRetried, JobSpannedBuckets, LateRunMoved,
     // Collection
     SealDeclined, ShareAskedTwice, SecondResultIgnored, BatchFailed, BatchOverlapped, BatchExpired,
     BatchGivenUp,
@@ -72,7 +72,6 @@ pub fn of_command(command: &[u8], reply: &[u8]) -> Option<Mark> {
         CreateJob::TAG => decode::<CreateJob>(command, reply).and_then(|(fix, job)| {
             (job.is_none() && fix.lost.is_empty()).then_some(Mark::FixFoundReportsTaken)
         }),
-        v1::CreateJob::TAG => Some(Mark::JobFixedAtFormat1),
         FinishJob::TAG => match decode::<FinishJob>(command, reply)? {
             (_, false) => Some(Mark::SettledTwice),
             (FinishJob { retry: Some(_), .. }, true) => Some(Mark::JobRetried),

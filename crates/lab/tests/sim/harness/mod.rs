@@ -119,9 +119,21 @@ impl Sim {
         for spec in &setup.tasks {
             sim.add_task(spec).await;
         }
-        until("every node is ready", async || sim.leader.is_ready() && sim.helper.is_ready()).await;
+        if setup.format.is_served() {
+            sim.await_readiness().await;
+        }
         sleep(Duration::from_secs(3)).await;
         sim
+    }
+
+    async fn await_readiness(&self) {
+        until("every node is ready", async || self.leader.is_ready() && self.helper.is_ready()).await;
+    }
+
+    /// Raises both clusters' format version, and waits until they take work.
+    pub async fn raise_formats(&self) {
+        futures::join!(self.leader.raise_format(), self.helper.raise_format());
+        self.await_readiness().await;
     }
 
     pub async fn add_task(&self, spec: &TaskSpec) -> Arc<TaskInfo> {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use aggregator::Node;
-use state::{Format, NodeId, TaskKey};
+use state::{NodeId, TaskKey};
 use tokio::time::sleep;
 
 use super::{Sim, TaskInfo, secs};
@@ -46,7 +46,7 @@ impl Sim {
         };
         let running = Vec::from_iter(self.leader.nodes().iter().map(Arc::downgrade));
         let survives = |it: &HeardRefusal| it.is_final && running.iter().any(|node| node.ptr_eq(&it.node));
-        let least = if self.leader.metadata().format == Format::V1 { 0 } else { heard(&survives) };
+        let least = heard(&survives);
         if least > 0 {
             sleep(secs(10)).await;
         }

@@ -13,9 +13,7 @@ use state::{
     control::{CloseKey, KeyState, TaskSettings},
 };
 
-use super::{
-    COLLECTOR_TOKEN, DAY_SECS, Mark, Report, Sim, TaskInfo, env::EPOCH_SECS, history::CLOCK_SLACK_SECS, until,
-};
+use super::{COLLECTOR_TOKEN, Mark, Report, Sim, TaskInfo, history::CLOCK_SLACK_SECS, until};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Upload {
@@ -159,8 +157,6 @@ impl Sim {
                 Refusal::TooLate
             }
             Reason::OutdatedConfig if self.was_key_closed_by_command(report, keys_then) => Refusal::TooLate,
-            // The key's state is the Leader's own word, so it excuses no report whose time is sound.
-            Reason::OutdatedConfig if (is_old || is_early) && self.has_closed_key(report) => Refusal::TooLate,
             _ => panic!("R8: at {sent_at:?} a report from {:?} is refused as {reason}", report.time),
         }
     }
@@ -185,12 +181,6 @@ impl Sim {
         let id = leader_key_of(report);
         let was_closed = then.commanded.contains(&id) && then.closed.contains(&id);
         was_closed || self.key_closings().commanded[then.commanded.len()..].contains(&id)
-    }
-
-    /// In format version 1 a key is closed two days after it is retired, so never in a run's first two days.
-    fn has_closed_key(&self, report: &Report) -> bool {
-        let id = leader_key_of(report);
-        !self.leader.metadata().admits_key(id) && self.leader.time() >= Time(EPOCH_SECS + 2 * DAY_SECS)
     }
 
     /// The node's reply, unless it is down or asks for the request to be sent again.
