@@ -2,26 +2,57 @@
 
 use std::fmt::Debug;
 
+use janus_client::OhttpConfig;
 use janus_collector::{Collector, ExponentialBackoff, PrivateCollectorCredential};
 use janus_messages::{self as messages, Interval, Query, Time, problem_type::DapProblemType};
 use lab::local::Local;
 use prio16::vdaf::{self, prio3::Prio3};
 
-use super::{Clusters, PATIENCE, serving};
+use super::{Clusters, PATIENCE, common::eventually, relay::Relay, serving};
 
 const INSTALLS: u128 = 40;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn janus_gets_exact_totals_of_every_type() {
     let clusters = Clusters::start(&serving(include_str!("../../tools/interop/tasks.toml"))).await;
-    let (local, installs) = (&clusters.local, || 0..INSTALLS);
+    check_every_type(&clusters.local, None).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs nginx"]
+async fn janus_gets_exact_totals_through_a_relay() {
+    let clusters = Clusters::start(&serving(include_str!("../../tools/interop/tasks.toml"))).await;
+    let relay = Relay::start(&clusters).await;
+    check_every_type(&clusters.local, Some(&relay)).await;
+    // nginx logs a request only after it has replied.
+    eventually("the relay has logged every upload", async || relay.requests() == 4 * (INSTALLS as usize + 1))
+        .await;
+}
+
+async fn check_every_type(local: &Local, relay: Option<&Relay>) {
+    let installs = || 0..INSTALLS;
     let counter = |install: u128, index: u128| (255 + install * index * 7) % 256;
     let bucket = |install: u128| ((install * install + 31) % 32) as usize;
     tokio::join!(
-        check(local, "count", Prio3::new_count(2).unwrap(), |install| install % 4 == 0, INSTALLS as u64 / 4),
-        check(local, "sum", Prio3::new_sum(2, 10).unwrap(), |i| 1023 - i, installs().map(|i| 1023 - i).sum()),
         check(
             local,
+            relay,
+            "count",
+            Prio3::new_count(2).unwrap(),
+            |install| install % 4 == 0,
+            INSTALLS as u64 / 4
+        ),
+        check(
+            local,
+            relay,
+            "sum",
+            Prio3::new_sum(2, 10).unwrap(),
+            |i| 1023 - i,
+            installs().map(|i| 1023 - i).sum()
+        ),
+        check(
+            local,
+            relay,
             "errors",
             Prio3::new_sum_vec(2, 8, 8, 10).unwrap(),
             |install| (0..8).map(|index| counter(install, index)).collect(),
@@ -29,6 +60,7 @@ async fn janus_gets_exact_totals_of_every_type() {
         ),
         check(
             local,
+            relay,
             "page-load",
             Prio3::new_histogram(2, 32, 6).unwrap(),
             bucket,
@@ -42,6 +74,7 @@ async fn janus_gets_exact_totals_of_every_type() {
 /// Uploads, collects twice, and then finds the hour closed to a late report.
 async fn check<V>(
     local: &Local,
+    relay: Option<&Relay>,
     name: &str,
     vdaf: V,
     measure: impl Fn(u128) -> V::Measurement,
@@ -55,10 +88,16 @@ async fn check<V>(
     let [leader, helper] =
         [&task.leader_url, &task.helper_url].map(|url| url.parse::<reqwest::Url>().unwrap());
     let authorities = [&local.leader.ca, &local.helper.ca]
+        .into_iter()
+        .chain(relay.map(|relay| &relay.ca))
         .map(|path| reqwest::Certificate::from_pem(&std::fs::read(path).unwrap()).unwrap());
     let http = reqwest::Client::builder().no_proxy().tls_certs_only(authorities).build().unwrap();
 
-    let client = janus_client::Client::builder(id, leader.clone(), helper, hour, vdaf.clone());
+    let mut client = janus_client::Client::builder(id, leader.clone(), helper, hour, vdaf.clone());
+    if let Some(relay) = relay {
+        let key_configs = leader.join("/.well-known/ohttp-gateway").unwrap();
+        client = client.with_ohttp_config(OhttpConfig { key_configs, relay: relay.url.parse().unwrap() });
+    }
     let client = client.with_http_client(http.clone()).build().await.unwrap();
     for install in 0..INSTALLS {
         client.upload_with_time(&measure(install), start).await.unwrap();
@@ -81,6 +120,8 @@ async fn check<V>(
     }
 
     match client.upload_with_time(&measure(0), start).await {
+        // Of an inner response, it keeps only the status.
+        Err(janus_client::Error::Http(refusal)) if relay.is_some() => assert_eq!(refusal.status(), 400),
         Err(janus_client::Error::Http(refusal)) => {
             assert_eq!(refusal.dap_problem_type(), Some(&DapProblemType::ReportRejected));
         }

@@ -5,6 +5,8 @@ mod commands;
 mod common;
 mod helper;
 mod janus;
+mod oblivious;
+mod relay;
 
 use std::time::Duration;
 

@@ -4,6 +4,7 @@
 //! decrypt. An item that fails does so alone, and leaves no plaintext behind.
 
 mod keys;
+pub mod oblivious;
 mod schedule;
 mod sha256;
 #[cfg(test)]
@@ -100,7 +101,7 @@ pub fn seal_batch_on(
     let exchanges = ephemerals.iter().zip(shared.all());
     let exchanges =
         exchanges.map(|(key, dh)| Exchange { dh, enc: key.public(), recipient: &recipient.peer.public });
-    let ciphers = schedule::derive(backend, info, &Vec::from_iter(exchanges));
+    let ciphers = schedule::derive(backend, info, None, &Vec::from_iter(exchanges));
 
     let mut payload = Vec::new();
     let seal = |((message, ephemeral), cipher): ((&Message<'_>, &KeyPair), &Cipher)| {
@@ -121,7 +122,7 @@ pub fn open_batch_on(backend: Backend, keys: &Keyring, info: &[u8], items: &[Sea
     let shared = x25519::agree(backend, &pairs);
     let exchanges = pairs.iter().zip(shared.all());
     let exchanges = exchanges.map(|((key, enc), dh)| Exchange { dh, enc, recipient: key.public() });
-    let ciphers = schedule::derive(backend, info, &Vec::from_iter(exchanges));
+    let ciphers = schedule::derive(backend, info, None, &Vec::from_iter(exchanges));
 
     let mut bytes = vec![0; parsed.iter().flatten().map(|item| item.body.len()).sum()];
     let mut ciphers = ciphers.iter().enumerate();

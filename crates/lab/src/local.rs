@@ -165,7 +165,7 @@ impl Operator {
     }
 
     /// Each node's URL, ending in one slash.
-    pub(crate) fn node_urls(&self) -> impl Iterator<Item = String> {
+    pub fn node_urls(&self) -> impl Iterator<Item = String> {
         self.nodes.iter().map(|node| format!("{}/", node.url.trim_end_matches('/')))
     }
 }

@@ -5,6 +5,7 @@ mod credential;
 mod dial;
 mod headers;
 pub mod http;
+pub mod oblivious;
 mod stage;
 
 pub use self::{

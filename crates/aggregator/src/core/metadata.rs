@@ -4,7 +4,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
@@ -18,7 +18,7 @@ use state::{
     control::{ClusterMetadata, KeyState, Standing, TaskSettings},
 };
 
-use super::hash::Hasher;
+use super::{gateway_keys::GatewayKeys, hash::Hasher};
 use crate::error::TransientError;
 
 /// One version of the cluster's metadata, and what is derived from it.
@@ -34,6 +34,7 @@ pub struct MetadataCache {
     /// The encoded list of advertised public keys, which is the body of `hpke_config`.
     pub configs: Bytes,
     pub(crate) hasher: Hasher,
+    gateway_keys: OnceLock<GatewayKeys>,
     by_key: BTreeMap<TaskKey, Arc<KnownTask>>,
     by_id: HashMap<TaskId, Arc<KnownTask>>,
 }
@@ -121,6 +122,7 @@ impl MetadataCache {
             keys: Keyring::from_iter(keys).succeeding(last.map(|last| &last.keys)),
             configs: HpkeConfig::encode_list(&advertised).into(),
             hasher: Hasher::new(&metadata.identity.secret),
+            gateway_keys: OnceLock::new(),
             by_id: by_key.values().map(|task| (task.dap().id, task.clone())).collect(),
             by_key,
             metadata,
@@ -135,6 +137,16 @@ impl MetadataCache {
     /// The task with this ID, if this version has it.
     pub fn task(&self, id: &TaskId) -> Option<&Arc<KnownTask>> {
         self.by_id.get(id)
+    }
+
+    /// Every task.
+    pub fn tasks(&self) -> impl Iterator<Item = &Arc<KnownTask>> {
+        self.by_key.values()
+    }
+
+    /// The keys of the Oblivious HTTP gateway, which are derived when they are first needed.
+    pub fn gateway_keys(&self) -> &GatewayKeys {
+        self.gateway_keys.get_or_init(|| GatewayKeys::derive(&self.metadata, &self.keys))
     }
 
     pub(crate) fn task_by_key(&self, key: TaskKey) -> Option<&Arc<KnownTask>> {

@@ -34,6 +34,7 @@ pub use self::{
         prober::{Agreement, Difference, Finding, Prober, usable_key},
     },
     upload::{
+        gateway::Gateway,
         handler::{AdmittedReport, PendingWrite, UploadOutcome, Uploads},
         refusals::RefusalCounter,
         report_writer::Applied,
@@ -45,6 +46,8 @@ pub use crate::limits::throttle::UploadCredit;
 pub struct Leader {
     /// Takes reports from clients.
     pub uploads: Uploads,
+    /// Decrypts the requests that come through a relay.
+    pub gateway: Gateway,
     /// Takes requests from collectors.
     pub collection_jobs: CollectionJobs,
     jobs: Arc<JobContext>,
@@ -58,6 +61,7 @@ impl Leader {
         let censuses = Arc::new(Censuses::new(core));
         Self {
             uploads: Uploads::new(core, &throttle),
+            gateway: Gateway::new(core),
             collection_jobs: CollectionJobs::new(core, &censuses),
             jobs: Arc::new(JobContext::new(core, &helper, &throttle)),
             batches: Arc::new(BatchContext { core: core.clone(), censuses, helper }),

@@ -5,7 +5,9 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
 use dap::{HpkeConfig, Secret};
+use zeroize::Zeroizing;
 
 use super::Error;
 use super::x25519::{self, KeyPair, Peer};
@@ -25,6 +27,16 @@ impl PrivateKey {
     pub fn from_secret(secret: &Secret) -> Result<Self, Error> {
         let secret = secret.expose().try_into().map_err(|_| Error::BadPrivateKey)?;
         Ok(Self(Arc::new(KeyPair::from_secret(secret))))
+    }
+
+    /// The key that follows from two secrets by HKDF-SHA256, for the use that `label` names. It takes both to know it.
+    pub fn derive(salt: &Secret, material: &Secret, label: &[u8]) -> Self {
+        let mut secret = Zeroizing::new([0; 32]);
+        let prk = Salt::new(HKDF_SHA256, salt.expose()).extract(material.expose());
+        prk.expand(&[label], HKDF_SHA256)
+            .and_then(|okm| okm.fill(&mut *secret))
+            .expect("it is one digest long");
+        Self(Arc::new(KeyPair::from_secret(&secret)))
     }
 
     /// The key's 32 bytes, for storing.

@@ -25,6 +25,8 @@ pub(super) struct Exchange<'a> {
 pub(super) struct Cipher {
     key: [u8; 16],
     nonce: [u8; 12],
+    /// The secret that was exported from the context, if one was asked for.
+    pub(super) exported: [u8; 16],
 }
 
 impl Cipher {
@@ -48,11 +50,18 @@ impl Cipher {
 impl Drop for Cipher {
     fn drop(&mut self) {
         self.key.zeroize();
+        self.exported.zeroize();
     }
 }
 
-pub(super) fn derive(backend: Backend, info: &[u8], exchanges: &[Exchange<'_>]) -> Vec<Cipher> {
-    let labels = &Labels::new(info);
+/// With `export`, which is the exporter context, each cipher also gets a secret (RFC 9180, section 5.3).
+pub(super) fn derive(
+    backend: Backend,
+    info: &[u8],
+    export: Option<&[u8]>,
+    exchanges: &[Exchange<'_>],
+) -> Vec<Cipher> {
+    let labels = &Labels::new(info, export);
     let mut ciphers = vec![Cipher::default(); exchanges.len()];
     if fills_lanes(backend, exchanges.len()) {
         backend.run(Derive { labels, exchanges, ciphers: &mut ciphers });
@@ -60,26 +69,32 @@ pub(super) fn derive(backend: Backend, info: &[u8], exchanges: &[Exchange<'_>]) 
     }
     let unsalted = Library::key(&[0; 32]);
     for (Exchange { dh, enc, recipient }, cipher) in exchanges.iter().zip(&mut ciphers) {
-        let (key, nonce) = labels.schedule::<Library>(&unsalted, [dh, enc, recipient]);
+        let (key, nonce, exported) = labels.schedule::<Library>(&unsalted, [dh, enc, recipient]);
         cipher.key.copy_from_slice(&key[..16]);
         cipher.nonce.copy_from_slice(&nonce[..12]);
+        if let Some(exported) = exported {
+            cipher.exported.copy_from_slice(&exported[..16]);
+        }
     }
     ciphers
 }
 
-/// The last two steps' messages, which depend on `info` alone.
+/// The last steps' messages, which are the same for a whole batch.
 struct Labels {
     key: Vec<u8>,
     nonce: Vec<u8>,
+    /// For the exporter secret, and for the secret that is exported from it.
+    export: Option<[Vec<u8>; 2]>,
 }
 
 impl Labels {
-    fn new(info: &[u8]) -> Self {
+    fn new(info: &[u8], export: Option<&[u8]>) -> Self {
         let unsalted = Library::key(&[0; 32]);
         let psk_id_hash = Library::sign(&unsalted, SUITE, &[], b"psk_id_hash");
         let info_hash = Library::sign(&unsalted, &[SUITE, b"info_hash"].concat(), &[], info);
         let label = |length, name| [&[0, length], SUITE, name, &[0], &psk_id_hash, &info_hash].concat();
-        Self { key: label(16, b"key"), nonce: label(12, b"base_nonce") }
+        let export = export.map(|context| [label(32, b"exp"), [&[0, 16], SUITE, b"sec", context].concat()]);
+        Self { key: label(16, b"key"), nonce: label(12, b"base_nonce"), export }
     }
 
     /// No output is longer than a digest, so each HKDF step is one HMAC. An expansion ends in the counter, 1.
@@ -87,12 +102,15 @@ impl Labels {
         &self,
         unsalted: &H::Key,
         [dh, enc, recipient]: [&H::Value; 3],
-    ) -> (H::Value, H::Value) {
+    ) -> (H::Value, H::Value, Option<H::Value>) {
         let prk = H::sign(unsalted, b"HPKE-v1KEM\x00\x20eae_prk", &[dh], &[]);
         let shared =
             H::sign(&H::key(&prk), b"\x00\x20HPKE-v1KEM\x00\x20shared_secret", &[enc, recipient], &[1]);
         let secret = H::key(&H::sign(&H::key(&shared), SUITE, &[], b"secret"));
-        (H::sign(&secret, &self.key, &[], &[1]), H::sign(&secret, &self.nonce, &[], &[1]))
+        let expand = |key: &H::Key, label: &[u8]| H::sign(key, label, &[], &[1]);
+        let exported =
+            self.export.as_ref().map(|[exporter, label]| expand(&H::key(&expand(&secret, exporter)), label));
+        (expand(&secret, &self.key), expand(&secret, &self.nonce), exported)
     }
 }
 
@@ -156,10 +174,14 @@ impl Kernel for Derive<'_> {
             let dh = Digests::load(|index| exchange(index).dh);
             let enc = Digests::load(|index| exchange(index).enc);
             let recipient = Digests::load(|index| exchange(index).recipient);
-            let (keys, nonces) = self.labels.schedule::<Vector<L>>(&unsalted, [&dh, &enc, &recipient]);
+            let (keys, nonces, exported) =
+                self.labels.schedule::<Vector<L>>(&unsalted, [&dh, &enc, &recipient]);
             for (index, cipher) in ciphers.iter_mut().enumerate() {
                 keys.store(index, &mut cipher.key);
                 nonces.store(index, &mut cipher.nonce);
+                if let Some(exported) = &exported {
+                    exported.store(index, &mut cipher.exported);
+                }
             }
         }
     }

@@ -77,7 +77,7 @@ fn a_low_order_sender_is_refused_even_with_a_valid_tag() {
     let keys = Keyring::from_iter([(1, key)]);
     for enc in &low_order_points() {
         let mut payload = b"share".to_vec();
-        schedule::derive(Backend::PORTABLE, b"", &[Exchange { dh: &[0; 32], enc, recipient }])[0]
+        schedule::derive(Backend::PORTABLE, b"", None, &[Exchange { dh: &[0; 32], enc, recipient }])[0]
             .seal(b"", &mut payload);
         let items = [Sealed { aad: b"", ciphertext: Ciphertext { config_id: 1, enc, payload: &payload } }; 4];
         for backend in Backend::available() {
@@ -198,4 +198,12 @@ fn keys_and_plaintexts_print_nothing_of_themselves() {
     let opened = super::Plaintexts { bytes: vec![7], items: vec![Ok(0..1)] };
     let (key, pair) = (super::PrivateKey::generate(), super::x25519::KeyPair::generate());
     assert_eq!(format!("{key:?} {pair:?} {opened:?}"), "PrivateKey(..) KeyPair(..) Plaintexts(..)");
+}
+
+/// Clients pin derived keys, so the derivation can never change. The value is from Python's `hmac`.
+#[test]
+fn a_derived_key_is_the_hkdf_of_its_two_secrets() {
+    let key = PrivateKey::derive(&dap::Secret::new(b"cluster"), &dap::Secret::new(b"key"), b"label");
+    let expected = "e27cd08145a3535675518f631fb0e0a994f2e7d5fd42f6fedddc67fa41e783c6";
+    assert_eq!(hex::encode(key.to_secret().expose()), expected);
 }

@@ -177,10 +177,15 @@ impl Uploads {
         }
     }
 
+    /// Whether this node has stored an upload a moment ago.
+    pub fn is_storing(&self) -> bool {
+        self.writer.has_stored_within(VERDICT_LASTS)
+    }
+
     /// Whether some lane near this node would take an entry now.
     pub(crate) async fn readiness(&self, cache: &MetadataCache) -> Readiness {
         // Under overload a probe can be slow, though uploads still succeed.
-        if !self.writer.has_stored_within(VERDICT_LASTS) {
+        if !self.is_storing() {
             match lane_with_room(&self.core, cache).await {
                 Ok(lane) => self.writer.note_room_in(lane),
                 Err(readiness) => return readiness,

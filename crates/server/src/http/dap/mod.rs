@@ -5,6 +5,7 @@
 
 mod body;
 mod collection;
+mod gateway;
 pub(crate) mod min_rate;
 mod reply;
 mod route;
@@ -30,9 +31,11 @@ use http::{
 };
 use hyper::body::Body;
 use state::control::Key;
+use transport::oblivious::GATEWAY_PATH;
 
 pub(crate) use self::{
     body::SMALL_BYTES,
+    gateway::{admit_encapsulated, is_encapsulated},
     reply::{Reply, empty},
     upload::{LoneReport, uploads_of},
 };
@@ -44,12 +47,20 @@ use self::{
 
 /// Requests about a batch are a few dozen bytes, and extensions could add this much.
 const SMALL_BODY_BYTES: usize = 128 << 10;
+/// The `Cache-Control` of published keys.
+const KEYS_LIFETIME: HeaderValue = {
+    assert!(Key::CACHE_SECS == 86_400);
+    HeaderValue::from_static("max-age=86400")
+};
 
 /// Answers the requests to a node's DAP address.
 pub struct DapEndpoint {
     /// The node that does the work.
     pub node: Arc<Node>,
     bodies: BodyBudget,
+    /// Answers the requests that the gateway has decrypted. Its memory is its own, since each of those requests already
+    /// holds some of this endpoint's, and they would otherwise wait for each other.
+    behind_gateway: Option<Box<Self>>,
 }
 
 /// An authorized request to one of a task's resources, whose body has not been read.
@@ -62,7 +73,9 @@ struct TaskRequest<'a, B> {
 impl DapEndpoint {
     /// An endpoint whose request bodies share the memory that the node's settings allow them.
     pub fn new(node: Arc<Node>) -> Self {
-        Self { bodies: BodyBudget::megabytes(node.settings.requests_memory_mb), node }
+        let bodies = || BodyBudget::megabytes(node.settings.requests_memory_mb);
+        let target = Self { node: node.clone(), bodies: bodies(), behind_gateway: None };
+        Self { bodies: bodies(), behind_gateway: Some(target.into()), node }
     }
 
     /// Answers one request.
@@ -70,6 +83,15 @@ impl DapEndpoint {
     where
         B: Body<Data = Bytes> + Unpin,
     {
+        match &self.behind_gateway {
+            Some(target) if request.uri().path() == GATEWAY_PATH => {
+                gateway::handle(self, target, request).await
+            }
+            _ => self.handle_dap(request).await,
+        }
+    }
+
+    async fn handle_dap<B: Body<Data = Bytes> + Unpin>(&self, request: Request<B>) -> Reply {
         let (head, body) = request.into_parts();
         let route = match Route::parse(head.uri.path(), head.uri.query()) {
             Ok(route) => route,
@@ -269,8 +291,7 @@ async fn hpke_config(node: &Node, route: &Route) -> Result<Reply, Refusal> {
         find_task(&cache, route.draft, id)?;
     }
     let mut reply = message(StatusCode::OK, route.draft, Media::HpkeConfigList, cache.configs.clone());
-    const { assert!(Key::CACHE_SECS == 86_400) };
-    reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("max-age=86400"));
+    reply.headers_mut().insert(CACHE_CONTROL, KEYS_LIFETIME);
     Ok(reply)
 }
 

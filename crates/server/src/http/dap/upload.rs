@@ -4,11 +4,13 @@ use aggregator::{
     MetadataCache, Node, TransientError,
     leader::{AdmittedReport, Applied, UploadOutcome, Uploads},
 };
+use crypto::hpke::oblivious::ResponseKey;
 use dap::{Draft, Media, Problem, ProblemType, Reason, Role, TaskId, Time};
 use http::{Method, StatusCode};
 use state::{lane::QueueKey, refusals::RefusalReason};
 
 use super::{
+    gateway::encapsulate,
     reply::{Refusal, Reply, conclude, empty, message},
     route::{Action, Resource, Route, find_task},
 };
@@ -20,6 +22,8 @@ pub(crate) struct LoneReport {
     task: TaskId,
     draft: Draft,
     has_origin: bool,
+    /// The key for the reply, if the upload came through the gateway.
+    response_key: Option<ResponseKey>,
 }
 
 impl LoneReport {
@@ -40,7 +44,12 @@ impl LoneReport {
             && cache.role() == Role::Leader
             && Media::Upload.matches(draft, content_type);
         let report = is_upload.then(|| Uploads::admit_lone(cache, task, now, body))??;
-        Some(Self { report, task: task.dap().id, draft, has_origin })
+        Some(Self { report, task: task.dap().id, draft, has_origin, response_key: None })
+    }
+
+    /// Makes the reply an encapsulated one. `has_origin` is about the outer request.
+    pub(super) fn encapsulated(self, key: ResponseKey, has_origin: bool) -> Self {
+        Self { response_key: Some(key), has_origin, ..self }
     }
 
     /// The lane's queue that the report belongs in.
@@ -51,7 +60,11 @@ impl LoneReport {
     /// The reply, given what became of the report's entry.
     pub(crate) fn reply(self, node: &Node, applied: Result<&Applied, &TransientError>) -> Reply {
         let outcome = uploads_of(node).conclude_lone(self.report, applied);
-        conclude(node, answer(self.draft, outcome), Some(self.task), self.has_origin)
+        let mut outcome = answer(self.draft, outcome);
+        if let Some(key) = &self.response_key {
+            outcome = Ok(encapsulate(key, &conclude(node, outcome, Some(self.task), false)));
+        }
+        conclude(node, outcome, Some(self.task), self.has_origin)
     }
 }
 

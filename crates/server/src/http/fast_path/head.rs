@@ -57,7 +57,7 @@ fn plain_head<'a>(parsed: &httparse::Request<'_, 'a>, len: usize) -> Option<Head
     let path = target.split_once('?').map_or(target, |(path, _)| path);
     let (method, mut body_len) = match (parsed.method?, parsed.version?, path.rsplit_once('/')?.1) {
         ("PUT", 1, "reports") => (Method::PUT, None),
-        ("POST", 1, "reports") => (Method::POST, None),
+        ("POST", 1, "reports" | "ohttp-gateway") => (Method::POST, None),
         ("OPTIONS", 1, "reports") => (Method::OPTIONS, Some(0)),
         ("GET", 1, "hpke_config") => (Method::GET, Some(0)),
         _ => return None,

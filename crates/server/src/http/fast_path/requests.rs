@@ -11,14 +11,16 @@ use dap::Time;
 use http::{
     HeaderValue, Request,
     header::{CONTENT_TYPE, ORIGIN},
+    request,
 };
 use http_body_util::Full;
+use transport::oblivious::{GATEWAY_PATH, REQUEST_TYPE};
 
 use super::{
     head::Head,
     inbox::{Inbox, Message},
 };
-use crate::http::dap::{DapEndpoint, LoneReport, uploads_of};
+use crate::http::dap::{DapEndpoint, LoneReport, admit_encapsulated, is_encapsulated, uploads_of};
 
 /// One worker's requests in the current cycle.
 pub(super) struct Requests {
@@ -28,11 +30,13 @@ pub(super) struct Requests {
     metadata_and_time: Option<(Arc<MetadataCache>, Time)>,
     /// Each report that the cycle has admitted, with its connection and its place in the cycle's buffer.
     admitted: Vec<(usize, LoneReport, Range<usize>)>,
+    /// Each request for the gateway, likewise, with whether it has an `Origin`.
+    encapsulated: Vec<(usize, bool, Range<usize>)>,
 }
 
 impl Requests {
     pub(super) fn new(endpoint: Arc<DapEndpoint>, inbox: Arc<Inbox>) -> Self {
-        Self { endpoint, inbox, metadata_and_time: None, admitted: Vec::new() }
+        Self { endpoint, inbox, metadata_and_time: None, admitted: Vec::new(), encapsulated: Vec::new() }
     }
 
     pub(super) fn begin_cycle(&mut self) {
@@ -49,11 +53,20 @@ impl Requests {
             self.admitted.push((key, report, start + len..start + len + body.len()));
             return true;
         }
+        if content_type.is_some_and(|media| is_encapsulated(method, target, media)) {
+            self.encapsulated.push((key, *has_origin, start + len..start + len + body.len()));
+            return true;
+        }
         let mut request = Request::builder().method(method).uri(*target);
         if let Some(content_type) = content_type {
             request = request.header(CONTENT_TYPE, *content_type);
         }
-        if *has_origin {
+        self.pass_on(key, request, *has_origin, body)
+    }
+
+    /// Gives a request to the general handler, unless its head is invalid.
+    fn pass_on(&self, key: usize, mut request: request::Builder, has_origin: bool, body: &[u8]) -> bool {
+        if has_origin {
             request = request.header(ORIGIN, HeaderValue::from_static("null"));
         }
         let Ok(request) = request.body(Full::new(Bytes::copy_from_slice(body))) else { return false };
@@ -65,8 +78,31 @@ impl Requests {
         true
     }
 
+    /// Decrypts the cycle's encapsulated requests together, and appends the reports that are admitted to `buffer`.
+    fn open_encapsulated(&mut self, buffer: &mut Vec<u8>) {
+        let requests = std::mem::take(&mut self.encapsulated);
+        let bodies =
+            Vec::from_iter(requests.iter().map(|(_, has_origin, at)| (&buffer[at.clone()], *has_origin)));
+        let mut opened = match &self.metadata_and_time {
+            Some((cache, now)) => admit_encapsulated(&self.endpoint.node, cache, *now, &bodies).into_iter(),
+            None => Vec::new().into_iter(),
+        };
+        for (key, has_origin, at) in requests {
+            if let Some((report, bytes)) = opened.next().flatten() {
+                self.admitted.push((key, report, buffer.len()..buffer.len() + bytes.len()));
+                buffer.extend_from_slice(&bytes);
+            } else {
+                let request = Request::post(GATEWAY_PATH).header(CONTENT_TYPE, REQUEST_TYPE);
+                self.pass_on(key, request, has_origin, &buffer[at]);
+            }
+        }
+    }
+
     /// Puts the admitted reports in an entry, and empties `buffer`. With `is_whole_entry` it is written at once.
     pub(super) fn submit(&mut self, buffer: &mut Vec<u8>, is_whole_entry: bool) {
+        if !self.encapsulated.is_empty() {
+            self.open_encapsulated(buffer);
+        }
         if self.admitted.is_empty() {
             return buffer.clear();
         }

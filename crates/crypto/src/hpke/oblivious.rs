@@ -1,0 +1,204 @@
+//! The encryption of Oblivious HTTP (RFC 9458, section 4), in batches.
+//!
+//! A request is an HPKE message. Its response is encrypted under a secret that both ends export from the same context.
+
+use aws_lc_rs::{
+    aead::{AES_128_GCM, Aad, LessSafeKey, Nonce},
+    hkdf::{HKDF_SHA256, KeyType, Salt},
+};
+use zeroize::Zeroizing;
+
+use super::{
+    Error, Keyring, Recipient, TAG_BYTES,
+    schedule::{self, Cipher, Exchange},
+    x25519,
+};
+use crate::simd::Backend;
+
+/// The IDs of X25519, HKDF-SHA256 and AES-128-GCM, which follow the key's ID at the start of a request.
+const SUITE: [u8; 6] = [0, 0x20, 0, 1, 0, 1];
+const RESPONSE_LABEL: &[u8] = b"message/bhttp response";
+
+/// What one request's response is encrypted with.
+#[derive(Clone)]
+pub struct ResponseKey {
+    enc: [u8; 32],
+    secret: Zeroizing<[u8; 16]>,
+}
+
+/// The length of an AES-GCM nonce, as HKDF wants it.
+struct NonceLength;
+
+impl KeyType for NonceLength {
+    fn len(&self) -> usize {
+        aws_lc_rs::aead::NONCE_LEN
+    }
+}
+
+impl ResponseKey {
+    fn new(enc: &[u8; 32], cipher: &Cipher) -> Self {
+        Self { enc: *enc, secret: cipher.exported.into() }
+    }
+
+    /// Encapsulates a response. `random` must be fresh, since a replayed request has the same key.
+    pub fn seal(&self, random: [u8; 16], mut response: Vec<u8>) -> Vec<u8> {
+        let (key, nonce) = self.cipher(&random);
+        key.seal_in_place_append_tag(nonce, Aad::empty(), &mut response).expect("a message is under 64 GB");
+        response.splice(..0, random);
+        response
+    }
+
+    /// Decapsulates a response.
+    pub fn open(&self, response: &[u8]) -> Result<Vec<u8>, Error> {
+        let (random, sealed) = response.split_first_chunk().ok_or(Error::BadCiphertext)?;
+        let (key, nonce) = self.cipher(random);
+        let mut text = sealed.to_vec();
+        let length =
+            key.open_in_place(nonce, Aad::empty(), &mut text).map_err(|_| Error::BadCiphertext)?.len();
+        text.truncate(length);
+        Ok(text)
+    }
+
+    fn cipher(&self, random: &[u8; 16]) -> (LessSafeKey, Nonce) {
+        let prk = Salt::new(HKDF_SHA256, &[&self.enc[..], random].concat()).extract(&*self.secret);
+        let mut nonce = [0; _];
+        prk.expand(&[b"nonce"], NonceLength).and_then(|okm| okm.fill(&mut nonce)).expect("a nonce is short");
+        let key = prk.expand(&[b"key"], &AES_128_GCM).expect("a key is short");
+        (LessSafeKey::new(key.into()), Nonce::assume_unique_for_key(nonce))
+    }
+}
+
+fn info(key_id: u8) -> Vec<u8> {
+    [&b"message/bhttp request\0"[..], &[key_id], &SUITE].concat()
+}
+
+/// Encapsulates each request under a fresh ephemeral key.
+pub fn seal_requests(gateway: &Recipient, requests: Vec<Vec<u8>>) -> Vec<(Vec<u8>, ResponseKey)> {
+    let backend = Backend::best();
+    let ephemerals = x25519::generate(backend, requests.len());
+    let shared = gateway.peer.agree(backend, &ephemerals);
+    let exchanges = ephemerals.iter().zip(shared.all());
+    let exchanges =
+        exchanges.map(|(key, dh)| Exchange { dh, enc: key.public(), recipient: &gateway.peer.public });
+    let exchanges = Vec::from_iter(exchanges);
+    let ciphers = schedule::derive(backend, &info(gateway.id), Some(RESPONSE_LABEL), &exchanges);
+    let seal = |(mut text, (Exchange { enc, .. }, cipher)): (Vec<u8>, (Exchange<'_>, &Cipher))| {
+        cipher.seal(&[], &mut text);
+        ([&[gateway.id][..], &SUITE, enc, &text].concat(), ResponseKey::new(enc, cipher))
+    };
+    requests.into_iter().zip(exchanges.into_iter().zip(&ciphers)).map(seal).collect()
+}
+
+/// Decapsulates each request with the key that it names. One that fails does so alone.
+pub fn open_requests(
+    keys: &Keyring,
+    requests: &[impl AsRef<[u8]>],
+) -> Vec<Result<(Vec<u8>, ResponseKey), Error>> {
+    let backend = Backend::best();
+    let mut outcomes = vec![Err(Error::BadCiphertext); requests.len()];
+    let parse = |(place, request)| Parsed::new(place, AsRef::as_ref(request));
+    let mut parsed = Vec::from_iter(requests.iter().enumerate().filter_map(parse));
+    // The key's ID is part of the key schedule's input, which a batch shares.
+    parsed.sort_by_key(|request| request.key_id);
+    for batch in parsed.chunk_by(|one, other| one.key_id == other.key_id) {
+        let key_id = batch[0].key_id;
+        let Some(key) = keys.get(key_id) else {
+            batch.iter().for_each(|request| outcomes[request.place] = Err(Error::UnknownKey));
+            continue;
+        };
+        let shared = x25519::agree(backend, &Vec::from_iter(batch.iter().map(|request| (key, request.enc))));
+        let exchanges = batch.iter().zip(shared.all());
+        let exchanges =
+            exchanges.map(|(request, dh)| Exchange { dh, enc: request.enc, recipient: key.public() });
+        let ciphers =
+            schedule::derive(backend, &info(key_id), Some(RESPONSE_LABEL), &Vec::from_iter(exchanges));
+        for (index, (request, cipher)) in batch.iter().zip(&ciphers).enumerate() {
+            let mut text = vec![0; request.body.len()];
+            if shared.get(index).is_some() && cipher.open(&[], request.body, request.tag, &mut text).is_ok() {
+                keys.note_use(key_id);
+                outcomes[request.place] = Ok((text, ResponseKey::new(request.enc, cipher)));
+            }
+        }
+    }
+    outcomes
+}
+
+/// An encapsulated request of the one suite that is supported.
+struct Parsed<'a> {
+    /// Its position in the batch.
+    place: usize,
+    key_id: u8,
+    enc: &'a [u8; 32],
+    body: &'a [u8],
+    tag: &'a [u8; TAG_BYTES],
+}
+
+impl<'a> Parsed<'a> {
+    fn new(place: usize, request: &'a [u8]) -> Option<Self> {
+        let (&key_id, rest) = request.split_first()?;
+        let (enc, rest) = rest.strip_prefix(&SUITE)?.split_first_chunk()?;
+        let (body, tag) = rest.split_last_chunk()?;
+        Some(Self { place, key_id, enc, body, tag })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ohttp::{
+        ClientRequest, KeyConfig, Server, SymmetricSuite,
+        hpke::{Aead, Kdf, Kem},
+    };
+
+    use super::*;
+    use crate::hpke::PrivateKey;
+
+    /// Batches for the library, and for vectors that are part full, full and more.
+    const SIZES: [u8; 4] = [1, 5, 32, 70];
+
+    #[test]
+    fn requests_of_the_ohttp_crate_are_opened_and_answered_and_a_damaged_one_fails_alone() {
+        let keys = [(3, PrivateKey::generate()), (200, PrivateKey::generate())];
+        let ring = Keyring::from_iter(keys.clone());
+        let configs = keys
+            .map(|(id, key)| [&[id, 0, 0x20], &key.config(id).public_key[..], &[0, 4, 0, 1, 0, 1]].concat());
+        for size in SIZES {
+            let seal = |n: u8| {
+                let client = ClientRequest::from_encoded_config(&configs[usize::from(n % 2)]).unwrap();
+                client.encapsulate(&vec![n; n.into()]).unwrap()
+            };
+            let (mut requests, readers): (Vec<_>, Vec<_>) = (0..size).map(seal).unzip();
+            let sound = requests[0].clone();
+            for at in 0..sound.len() {
+                requests.extend([sound[..at].to_vec(), sound.clone()]);
+                requests.last_mut().unwrap()[at] ^= 1;
+            }
+            let mut opened = open_requests(&ring, &requests);
+            assert!(opened.split_off(size.into()).iter().all(Result::is_err));
+            for ((n, outcome), reader) in (0..).zip(opened).zip(readers) {
+                let (request, key) = outcome.unwrap();
+                assert_eq!(request, vec![n; n.into()]);
+                assert_eq!(reader.decapsulate(&key.seal(rand::random(), vec![n, 1])).unwrap(), [n, 1]);
+            }
+        }
+        assert_eq!(Vec::from_iter(ring.take_used()), [3, 200]);
+    }
+
+    #[test]
+    fn a_gateway_of_the_ohttp_crate_opens_and_answers_our_requests() {
+        let suite = SymmetricSuite::new(Kdf::HkdfSha256, Aead::Aes128Gcm);
+        let server = Server::new(KeyConfig::new(9, Kem::X25519Sha256, vec![suite]).unwrap()).unwrap();
+        let public = server.config().encode().unwrap()[3..35].try_into().unwrap();
+        let gateway = Recipient::new(&dap::HpkeConfig::x25519(9, public)).unwrap();
+        for size in SIZES {
+            for (n, (request, key)) in
+                (0..).zip(seal_requests(&gateway, (0..size).map(|n| vec![n]).collect()))
+            {
+                let (request, writer) = server.decapsulate(&request).unwrap();
+                assert_eq!(request, [n]);
+                let response = writer.encapsulate(&[n, 1]).unwrap();
+                assert_eq!(key.open(&response), Ok(vec![n, 1]));
+                assert!(key.open(&response[1..]).is_err());
+            }
+        }
+    }
+}

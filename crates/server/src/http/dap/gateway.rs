@@ -1,0 +1,200 @@
+//! The Leader's Oblivious HTTP gateway (RFC 9458), through which relays pass uploads.
+//!
+//! It forwards nothing. A request is decrypted, answered by this node as if it had come directly, and the answer is
+//! encrypted again. Only uploads and the Leader's own `hpke_config` can be asked for. Whatever goes wrong before the
+//! decryption is told in the clear, and whatever goes wrong after it is encrypted.
+
+use std::{iter::once, time::Duration};
+
+use aggregator::{
+    MetadataCache, Node, Readiness, TransientError,
+    leader::{Leader, addresses_of},
+};
+use bytes::Bytes;
+use crypto::hpke::oblivious::ResponseKey;
+use dap::{Problem, TaskId, Time};
+use http::{
+    HeaderValue, Method, Request, StatusCode, Uri,
+    header::{CACHE_CONTROL, CONTENT_TYPE, EXPECT, HOST, ORIGIN},
+};
+use http_body_util::Full;
+use hyper::body::Body;
+use tokio::time::{Instant, sleep};
+use transport::oblivious::{self, GATEWAY_PATH, KEY_PROBLEM, KEYS_TYPE, REQUEST_TYPE, RESPONSE_TYPE};
+
+use super::{
+    DapEndpoint, KEYS_LIFETIME, LoneReport,
+    body::{self, Sender},
+    preflight,
+    reply::{Refusal, Reply, conclude, empty},
+    route::{Resource, Route},
+};
+
+/// The longest encapsulated request: a full bulk upload, with room for its head and some padding.
+const MAX_REQUEST_BYTES: usize = (4 << 20) + (64 << 10);
+/// How long a request waits for the node to reach a lane. That is as long as a direct upload waits for one.
+const UNREADY_WAIT: Duration = Duration::from_secs(10);
+/// The wait between two looks at whether it can.
+const UNREADY_TICK: Duration = Duration::from_millis(100);
+
+/// Answers a request to the gateway's path. `target` answers the decrypted requests.
+pub(super) async fn handle<B: Body<Data = Bytes> + Unpin>(
+    endpoint: &DapEndpoint,
+    target: &DapEndpoint,
+    request: Request<B>,
+) -> Reply {
+    let node = &endpoint.node;
+    let is_for_any_page = request.method() != Method::POST || request.headers().contains_key(ORIGIN);
+    let outcome = match (node.leader(), request.method()) {
+        (None, _) if node.cache().is_none() => Err(TransientError::Starting.into()),
+        (None, _) => Err(Problem::plain(404, "this is a Helper, which has no gateway").into()),
+        (Some(leader), &Method::POST) => exchange(endpoint, target, leader, request).await,
+        (_, &Method::GET | &Method::HEAD) => keys(node),
+        (_, &Method::OPTIONS) => Ok(preflight()),
+        _ => Err(Refusal::Method("GET, HEAD, POST")),
+    };
+    conclude(node, outcome, None, is_for_any_page)
+}
+
+fn keys(node: &Node) -> Result<Reply, Refusal> {
+    let cache = node.cache().ok_or(TransientError::Starting)?;
+    let mut reply = typed(KEYS_TYPE, oblivious::encode_keys(&cache.gateway_keys().advertised));
+    reply.headers_mut().insert(CACHE_CONTROL, KEYS_LIFETIME);
+    Ok(reply)
+}
+
+async fn exchange<B: Body<Data = Bytes> + Unpin>(
+    endpoint: &DapEndpoint,
+    target: &DapEndpoint,
+    leader: &Leader,
+    request: Request<B>,
+) -> Result<Reply, Refusal> {
+    let (head, body) = request.into_parts();
+    let media = head.headers.get(CONTENT_TYPE).map(HeaderValue::as_bytes).unwrap_or_default();
+    if !media.eq_ignore_ascii_case(REQUEST_TYPE.as_bytes()) {
+        return Err(Problem::plain(415, format!("the content type must be {REQUEST_TYPE}")).into());
+    }
+    drop(head);
+    let (body, _memory) = body::read(&endpoint.bodies, body, MAX_REQUEST_BYTES, Sender::Anyone).await?;
+    if !leader.uploads.is_storing() {
+        Box::pin(await_ready(&endpoint.node)).await?;
+    }
+    let Some((message, key)) = leader.gateway.open(body).await? else {
+        let detail = "none of the gateway's keys opens this request: fetch them again";
+        let (uri, title) = (KEY_PROBLEM.into(), "ohttp-key".into());
+        return Err(Problem { uri, title, ..Problem::plain(400, detail) }.into());
+    };
+    let reply = conclude(&endpoint.node, answer(target, leader, message).await, None, false);
+    Ok(encapsulate(&key, &reply))
+}
+
+/// The outer reply that carries `inner`.
+pub(super) fn encapsulate(key: &ResponseKey, inner: &Reply) -> Reply {
+    typed(RESPONSE_TYPE, key.seal(rand::random(), oblivious::encode_response(inner)))
+}
+
+/// Whether a request is an encapsulated one, for [`admit_encapsulated`].
+pub(crate) fn is_encapsulated(method: &Method, path: &str, content_type: &[u8]) -> bool {
+    method == Method::POST
+        && path == GATEWAY_PATH
+        && content_type.eq_ignore_ascii_case(REQUEST_TYPE.as_bytes())
+}
+
+/// [`LoneReport::admit`] for a batch of encapsulated requests, each with whether it has an `Origin`. It also returns
+/// each report's bytes. It refuses nothing: on `None`, the general handler decides.
+pub(crate) fn admit_encapsulated(
+    node: &Node,
+    cache: &MetadataCache,
+    now: Time,
+    requests: &[(&[u8], bool)],
+) -> Vec<Option<(LoneReport, Bytes)>> {
+    if !node.leader().is_some_and(|leader| leader.uploads.is_storing()) {
+        return requests.iter().map(|_| None).collect();
+    }
+    let opened = cache.gateway_keys().open(&Vec::from_iter(requests.iter().map(|(body, _)| body)));
+    let admit = |(opened, &(_, has_origin)): (Option<_>, &(&[u8], bool))| {
+        let (message, key) = opened?;
+        let request = oblivious::decode_request(message).ok()?;
+        Some((admit_lone(cache, now, &request)?.encapsulated(key, has_origin), request.into_body()))
+    };
+    opened.into_iter().zip(requests).map(admit).collect()
+}
+
+fn admit_lone(cache: &MetadataCache, now: Time, request: &Request<Bytes>) -> Option<LoneReport> {
+    if request.headers().contains_key(EXPECT) {
+        return None;
+    }
+    let media = request.headers().get(CONTENT_TYPE)?.as_bytes();
+    LoneReport::admit(cache, now, request.method(), request.uri().path(), media, false, request.body())
+}
+
+/// Fails if this node cannot store uploads. Saying so before the decryption lets a relay try another node, and reaches
+/// clients that retry only on the outer status.
+async fn await_ready(node: &Node) -> Result<(), TransientError> {
+    let began = Instant::now();
+    loop {
+        match node.readiness().await {
+            Readiness::Ready => return Ok(()),
+            Readiness::Unready if began.elapsed() < UNREADY_WAIT => sleep(UNREADY_TICK).await,
+            Readiness::Unready => return Err(TransientError::Busy("this node cannot reach a lane")),
+            Readiness::Full => return Err(TransientError::Busy("the cluster's disks are full")),
+        }
+    }
+}
+
+/// The reply to a decrypted request.
+async fn answer(target: &DapEndpoint, leader: &Leader, message: Bytes) -> Result<Reply, Refusal> {
+    let node = &target.node;
+    let mut request = oblivious::decode_request(message).map_err(|fault| Problem::plain(400, fault.0))?;
+    if request.headers().contains_key(EXPECT) {
+        return Err(Problem::plain(417, "Oblivious HTTP has no interim responses").into());
+    }
+    let (cache, now) = node.metadata_and_time()?;
+    let (path, body) = (request.uri().path(), request.body());
+    if let Some(report) = admit_lone(&cache, now, &request) {
+        let write = leader.uploads.submit(body, once((report.queue(), &body[..])));
+        drop((request, cache));
+        return Ok(report.reply(node, write.applied().await));
+    }
+    match Route::parse(path, request.uri().query()).map(|route| route.resource) {
+        Ok(Resource::Reports) => {}
+        Ok(Resource::HpkeConfig) if names_a_helper(&cache, &request) => {
+            let detail = "this gateway is the Leader's: get the Helper's key from the Helper";
+            return Err(Problem::plain(421, detail).into());
+        }
+        Ok(Resource::HpkeConfig) => {}
+        Ok(_) => return Err(Problem::plain(403, "the gateway serves only uploads and hpke_config").into()),
+        Err(problem) => *request.uri_mut() = own_path(&cache, path).ok_or(problem)?,
+    }
+    Ok(Box::pin(target.handle_dap(request.map(Full::new))).await)
+}
+
+/// Whether a request is addressed to some task's Helper. A client that took the Leader's key for the Helper's would
+/// encrypt both of its shares to the Leader.
+fn names_a_helper(cache: &MetadataCache, request: &Request<Bytes>) -> bool {
+    let host = request.headers().get(HOST).and_then(|host| host.to_str().ok());
+    let Some(authority) = request.uri().authority().cloned().or_else(|| host?.parse().ok()) else {
+        return false;
+    };
+    let is_named = |url: &String| {
+        url.parse::<Uri>().is_ok_and(|url| {
+            url.host().is_some_and(|host| host.eq_ignore_ascii_case(authority.host()))
+                && url.port_u16().unwrap_or(443) == authority.port_u16().unwrap_or(443)
+                && request.uri().path().trim_start_matches('/').starts_with(url.path().trim_matches('/'))
+        })
+    };
+    cache.tasks().any(|task| addresses_of(task).iter().chain([&task.dap().helper_url]).any(is_named))
+}
+
+/// This node's own path for an upload to a task whose published URL is rewritten by a proxy, which cannot see into an
+/// encapsulated request.
+fn own_path(cache: &MetadataCache, path: &str) -> Option<Uri> {
+    let id: TaskId = path.strip_suffix("/reports")?.rsplit_once("/tasks/")?.1.parse().ok()?;
+    format!("/{}tasks/{id}/reports", cache.task(&id)?.dap().draft.path()).parse().ok()
+}
+
+fn typed(media: &'static str, body: Vec<u8>) -> Reply {
+    let mut reply = empty(StatusCode::OK).map(|_| body.into());
+    reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(media));
+    reply
+}
