@@ -4,11 +4,12 @@ use std::fs;
 
 use admin::files::read_json;
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use client::{Client, CollectorCredential, Measurement};
-use dap::{HpkeConfig, Task, TaskId, Time};
+use client::{Client, CollectorCredential, Measurement, SealedReport};
+use crypto::Sharder;
+use dap::{HpkeConfig, ReportId, Task, TaskId, Time};
 use lab::local::Operator;
 
-use crate::{Clusters, common, eventually, fails, run, sum_task};
+use crate::{Clusters, PATIENCE, common, eventually, fails, run, sum_task};
 
 impl Clusters {
     /// Writes `moved.toml`, whose task is the same each time but for the line `start`.
@@ -67,19 +68,43 @@ async fn an_imported_task_takes_no_report_of_an_hour_that_has_begun() {
 }
 
 #[tokio::test]
-async fn a_helper_counts_nothing_from_before_its_start_whatever_the_leader_sends() {
+async fn the_later_start_holds_although_the_helper_imports_the_task_after_reports_have_come() {
     let (clusters, credential) = (Clusters::up().await, CollectorCredential::generate());
     let (leader, helper) = (&clusters.local.leader, &clusters.local.helper);
-    clusters.write_moved(&credential, "");
-    clusters.import_moved(helper).await;
     clusters.write_moved(&credential, "starts_at = '1970-01-01T00:00:00Z'");
     let (client, _) = clusters.import_moved(leader).await;
-    clusters.upload(&client, 1).await;
-    eventually("the Helper has rejected them", async || {
-        clusters.json(leader, "ledger moved").await[0]["rejected"]["report_dropped"] == 10
+    // A client with built-in keys need not wait for the Helper to know the task.
+    let keys = [leader, helper].map(async |side| {
+        let request = http::Request::get(format!("{}v18/hpke_config", side.url)).body(Default::default());
+        let reply = common::http(&clusters.local).send(request.unwrap(), PATIENCE).await.unwrap();
+        HpkeConfig::decode_list(reply.body()).unwrap().remove(0)
+    });
+    let [leader_key, helper_key] = futures::future::join_all(keys).await.try_into().unwrap();
+    let sharder = Sharder::new(client.task(), leader_key, helper_key).unwrap();
+    let item = (ReportId([1; 16]), clusters.time, Measurement::Sum(1));
+    let report = SealedReport { id: item.0, bytes: sharder.reports(&[item]).unwrap().remove(0).into() };
+    client.send(&[report]).await.remove(0).unwrap();
+
+    clusters.write_moved(&credential, "");
+    clusters.import_moved(helper).await;
+    eventually("the Helper has rejected it", async || {
+        clusters.json(leader, "ledger moved").await[0]["rejected"]["report_dropped"] == 1
     })
     .await;
     assert!(clusters.json(helper, "ledger moved").await[0].is_null());
+    eventually("the Leader refuses more", async || clusters.is_before_the_start(&client).await).await;
+}
+
+#[tokio::test]
+async fn a_leader_learns_of_the_helpers_later_start_without_any_upload() {
+    let (clusters, credential) = (Clusters::up().await, CollectorCredential::generate());
+    let (leader, helper) = (&clusters.local.leader, &clusters.local.helper);
+    clusters.write_moved(&credential, "starts_at = '1970-01-01T00:00:00Z'");
+    assert_eq!(clusters.import_moved(leader).await.1, Time(0));
+    clusters.write_moved(&credential, "");
+    let (_, start) = clusters.import_moved(helper).await;
+    eventually("it has heard", async || clusters.json(leader, "task list").await[1]["starts_at"] == start.0)
+        .await;
 }
 
 #[tokio::test]

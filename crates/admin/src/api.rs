@@ -204,7 +204,7 @@ pub struct TaskInfo {
     pub max_report_age_secs: u64,
     /// How long after its end a bucket expires, if it has not been collected.
     pub expire_after_secs: u64,
-    /// When it starts, if it was imported.
+    /// When it starts, if it was imported. A Leader that knows the Helper's start gives the later of the two.
     pub starts_at: Option<Time>,
     /// The time that [`EndTask`] set, if any.
     pub ends_at: Option<Time>,

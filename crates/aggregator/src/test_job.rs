@@ -15,6 +15,8 @@ use state::control::TaskSettings;
 pub const TEST_HEADER: &str = "splitsum-test";
 /// On a Helper's reply to any job, its cluster time in seconds. `Date` is only one machine's clock, or a proxy's.
 pub const TIME_HEADER: &str = "splitsum-time";
+/// On the reply to a test job, when the task starts at the Helper, in seconds. It is absent if the task has no start.
+pub const START_HEADER: &str = "splitsum-start";
 /// How far apart the operators' times may be. It is well within the five minutes by which a report may be early.
 const MAX_SKEW_SECS: u64 = 60;
 
@@ -107,6 +109,11 @@ pub fn helper_time(reply: &HeaderMap) -> Option<Time> {
         }
     };
     Some(Time(secs))
+}
+
+/// When the task starts at the Helper, if its reply to a test job says.
+pub fn helper_start(reply: &HeaderMap) -> Option<Time> {
+    reply.get(START_HEADER)?.to_str().ok()?.parse().ok().map(Time)
 }
 
 /// How the Helper's time differs from the Leader's, if that is by too much.

@@ -65,9 +65,11 @@ impl KnownTask {
         &self.settings.task
     }
 
-    /// Whether `bucket` begins before the task starts, so that another server may have released it.
+    /// Whether `bucket` begins before the task starts, here or at its Helper. Another server may have released it.
     pub(crate) fn precedes_start(&self, bucket: Bucket) -> bool {
-        self.starts_at.is_some_and(|start| self.dap().start_of(bucket) < start)
+        self.starts_at
+            .max(self.standing.helper_starts_at)
+            .is_some_and(|start| self.dap().start_of(bucket) < start)
     }
 
     /// When the Leader stops taking uploads for `bucket`, by the shorter of the two operators' ages.

@@ -32,6 +32,7 @@ pub use self::{
     peer::{
         client::{Call, CallResult, HelperClient, PeerError, Purpose, addresses_of},
         prober::{Agreement, Difference, Finding, Prober, usable_key},
+        start::learn_start,
     },
     upload::{
         gateway::Gateway,
@@ -83,6 +84,7 @@ impl Leader {
         match group.kind() {
             GroupKind::Control => {
                 tasks.spawn(drive_batches(self.batches.clone()));
+                tasks.spawn(peer::start::learn_starts(self.jobs.helper.clone()));
             }
             GroupKind::Lane => {
                 tasks.spawn(drive_lane(self.jobs.clone(), group));

@@ -64,7 +64,7 @@ async fn check_address(prober: Prober<'_>, url: &str) -> Vec<api::Finding> {
     let tested = tested.map_err(PeerError::unavailable).and_then(|called| called.outcome);
     if let Ok(finding) = &tested {
         // The lanes' own tests do the same, so a failure here costs nothing.
-        _ = prober.record(&finding.agreement).await;
+        _ = prober.record(finding).await;
     }
     let stated_time = tested.as_ref().ok().and_then(|finding| finding.helper_time);
     let helper_time = stated_time.or_else(|| test_job::helper_time(keys.headers()));

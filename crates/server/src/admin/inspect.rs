@@ -45,7 +45,7 @@ impl Session<'_> {
             collector: Some(record.settings.collector.clone()),
             max_report_age_secs: record.settings.max_report_age_secs,
             expire_after_secs: record.settings.expire_after_secs,
-            starts_at: record.starts_at,
+            starts_at: record.starts_at.max(record.standing.helper_starts_at),
             ends_at: record.ends_at,
             paused: record.standing.is_paused,
         });

@@ -14,6 +14,9 @@ use state::{
 
 use super::{ApiError, Outcome, Session};
 
+/// How long an import waits to hear of the Helper's start.
+const HELPER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
+
 impl Session<'_> {
     /// The tasks that have a name, which are all but the withdrawn ones.
     pub(super) fn tasks(&self) -> impl Iterator<Item = (TaskKey, &TaskRecord)> + Clone {
@@ -133,7 +136,16 @@ impl Session<'_> {
             self.propose_as_admin(&control::AddTask(settings)).await??;
             return Ok(());
         }
-        Ok(self.propose_as_admin(&control::ImportTask { settings, start, now: self.now()? }).await??)
+        let id = settings.task.id;
+        self.propose_as_admin(&control::ImportTask { settings, start, now: self.now()? }).await??;
+        if let Some(leader) = self.node.leader()
+            && let Some(task) = self.node.refresh().await?.task(&id)
+        {
+            let learn = aggregator::leader::learn_start(leader.helper_client(), task);
+            _ = tokio::time::timeout(HELPER_PATIENCE, learn).await;
+            self.node.refresh().await?;
+        }
+        Ok(())
     }
 
     fn check_addition(&self, api::AddTask { settings, terms }: &api::AddTask) -> Outcome<()> {

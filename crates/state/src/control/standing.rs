@@ -36,6 +36,8 @@ pub struct NoteTest {
     pub differs: bool,
     /// See [`Standing::helper_max_report_age_secs`].
     pub helper_max_report_age_secs: Option<u64>,
+    /// See [`Standing::helper_starts_at`].
+    pub helper_starts_at: Option<Time>,
 }
 
 /// Stops or restarts the Leader's jobs of a task. Uploads are stored meanwhile.
@@ -84,6 +86,8 @@ pub struct Standing {
     pub is_paused: bool,
     /// The Helper's `max_report_age`, if that is shorter than the Leader's.
     pub helper_max_report_age_secs: Option<u64>,
+    /// When the task starts at the Helper. For an imported task it is zero once a test has shown no start.
+    pub helper_starts_at: Option<Time>,
 }
 
 impl Standing {
@@ -95,7 +99,12 @@ impl Standing {
     /// This standing once `test` has been noted.
     pub fn after(self, test: &NoteTest) -> Self {
         let is_disputed = self.is_disputed || test.differs;
-        Self { is_disputed, helper_max_report_age_secs: test.helper_max_report_age_secs, ..self }
+        Self {
+            is_disputed,
+            helper_max_report_age_secs: test.helper_max_report_age_secs,
+            helper_starts_at: test.helper_starts_at,
+            ..self
+        }
     }
 }
 

@@ -128,7 +128,7 @@ impl Contact {
             self.look_into(prober.task, difference).await;
         }
         let is_shared = match &called.outcome {
-            Ok(finding) => prober.record(&finding.agreement).await.is_ok(),
+            Ok(finding) => prober.record(finding).await.is_ok(),
             Err(_) => true,
         };
         self.record(called.outcome.clone());

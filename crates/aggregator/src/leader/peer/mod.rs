@@ -1,10 +1,12 @@
 //! The Leader's dealings with the other operator.
 //!
 //! [`client`] sends requests to a task's Helper. [`prober`] sends it test jobs, which risk no report, and
-//! [`contact`] and [`body_limit`] remember what those have shown. [`remedy`] says who must mend a difference.
+//! [`contact`] and [`body_limit`] remember what those have shown. [`remedy`] says who must mend a difference, and
+//! [`start`] learns when an imported task starts at the Helper.
 
 pub(crate) mod body_limit;
 pub(crate) mod client;
 pub(crate) mod contact;
 pub(crate) mod prober;
 mod remedy;
+pub(crate) mod start;

@@ -70,6 +70,8 @@ pub struct Finding {
     pub agreement: Agreement,
     /// The Helper's time, if its reply gave one.
     pub helper_time: Option<Time>,
+    /// When the task starts at the Helper, if its reply said.
+    pub helper_start: Option<Time>,
     /// What each well-formed report adds to a job's request.
     pub report_bytes: usize,
 }
@@ -115,14 +117,15 @@ impl Prober<'_> {
     }
 
     /// Tells control what a test has shown, unless it knows.
-    pub async fn record(self, agreement: &Agreement) -> Result<(), TransientError> {
-        let (differs, age) = match agreement {
+    pub async fn record(self, finding: &Finding) -> Result<(), TransientError> {
+        let (differs, age) = match &finding.agreement {
             Agreement::Differs(difference) => (true, difference.comparison.max_report_age_secs),
             Agreement::Confirmed(_) | Agreement::Decrypted | Agreement::Unknown(_) => (false, None),
         };
-        let KnownTask { key, settings, standing, .. } = self.task;
+        let KnownTask { key, settings, standing, starts_at, .. } = self.task;
         let helper_max_report_age_secs = age.filter(|&age| age < settings.max_report_age_secs);
-        let note = NoteTest { task: *key, differs, helper_max_report_age_secs };
+        let helper_starts_at = finding.helper_start.or(starts_at.and(Some(Time(0))));
+        let note = NoteTest { task: *key, differs, helper_max_report_age_secs, helper_starts_at };
         let core = &self.client.core;
         if standing.after(&note) == *standing || !core.can(Capability::TaskStanding) {
             return Ok(());
@@ -141,12 +144,17 @@ impl Prober<'_> {
             // Real jobs that are called invalid are kept, so they may go ahead.
             Err(error) if error.is_invalid_body() => {
                 let agreement = Agreement::Unknown("it calls the test job invalid");
-                return Ok(Finding { agreement, helper_time: None, report_bytes });
+                return Ok(Finding { agreement, helper_time: None, helper_start: None, report_bytes });
             }
             Err(error) => return Err(error),
         };
         let agreement = self.interpret(&job, has_key, &reply)?;
-        Ok(Finding { agreement, helper_time: test_job::helper_time(reply.headers()), report_bytes })
+        Ok(Finding {
+            agreement,
+            helper_time: test_job::helper_time(reply.headers()),
+            helper_start: test_job::helper_start(reply.headers()),
+            report_bytes,
+        })
     }
 
     fn interpret(

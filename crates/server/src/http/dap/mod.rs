@@ -17,7 +17,7 @@ use aggregator::{
     KnownTask, Node,
     helper::{AggregationJobs, Helper},
     leader::{Leader, Uploads},
-    test_job::{self, TEST_HEADER, TIME_HEADER},
+    test_job::{self, START_HEADER, TEST_HEADER, TIME_HEADER},
     token_hash,
 };
 use bytes::Bytes;
@@ -231,6 +231,9 @@ impl DapEndpoint {
         if is_test {
             let mut reply = created(AggregationJobs::answer_test(task, &body).map_err(refusal)?);
             reply.headers_mut().insert(TEST_HEADER, test_job::describe(&task.settings));
+            if let Some(Time(secs)) = task.starts_at {
+                reply.headers_mut().insert(START_HEADER, secs.into());
+            }
             return Ok(self.with_cluster_time(reply));
         }
         let response = helper.aggregation_jobs.initialize(task, id, body).await.map_err(refusal)?;
