@@ -3,7 +3,8 @@
 //! A segment is a series of *write batches*. A write batch is what one sync makes durable: records back to
 //! back, then zeros up to a block boundary. No block of a batch is written again while the log holds it, so a
 //! torn write cannot harm an earlier batch. A batch starts only once the one before it is synced, so a bad
-//! batch with another after it is damage, not a torn tail.
+//! batch with another after it is damage, not a torn tail. After the last batch the file may hold zeros, or
+//! records that the log has passed for good.
 //!
 //! A record is a header, the entry's encrypted head, and its body.
 

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io;
+use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,6 +22,12 @@ use crate::raft::{LogEntry, LogId, ReplicaId, Vote};
 
 /// The size of each thread's aligned buffer, and so of the largest single write.
 const WRITE_BYTES: usize = 1 << 20;
+/// A batch that makes its file longer is followed by zeros, for later batches to write over. A sync that changes no
+/// metadata is much cheaper. There are as many zeros as the segment is long, within this range, and none in a shorter
+/// segment, so that a quiet log writes none.
+const ZEROS_BYTES: RangeInclusive<u64> = (128 << 10)..=(512 << 10);
+/// A larger batch is followed by none. They would double what is written, and spare few syncs their metadata.
+const MAX_BATCH_BEFORE_ZEROS: u64 = 64 << 10;
 
 /// The contents of a replica's `meta` file.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -52,8 +59,8 @@ pub(crate) struct Store {
     pub segments: Arc<Segments>,
     /// The last entry that is durable.
     pub synced: Option<LogId>,
-    /// The newest segment, open for writing.
-    file: Option<File>,
+    /// The newest segment, open for writing, and the length of its file.
+    file: Option<(File, u64)>,
     /// The mark's file, or `None` while the replica must not have one.
     mark: Option<File>,
     spares: Spares,
@@ -138,14 +145,19 @@ impl Store {
             self.segments.start(indexes.end, spare.as_ref().map(|spare| &*spare.path))?;
         }
         let (indexes, start) = self.segments.newest();
-        let file = match self.file.take() {
-            Some(file) => file,
-            None => open_direct(&self.segments.path(indexes.start))?,
+        let (file, file_bytes) = match self.file.take() {
+            Some(open) => open,
+            None => {
+                let file = open_direct(&self.segments.path(indexes.start))?;
+                let file_bytes = file.metadata()?.len();
+                (file, file_bytes)
+            }
         };
-        let (offsets, end) = write_batch(self.codec(), &file, start, entries)?;
-        self.disk.space.note_written(end - start);
+        let Written { offsets, end, zeros_end } =
+            write_batch(self.codec(), &file, start..file_bytes, entries)?;
+        self.disk.space.note_written(zeros_end.saturating_sub(file_bytes));
         file.sync_data()?;
-        self.file = Some(file);
+        self.file = Some((file, file_bytes.max(zeros_end)));
         self.segments.record_batch(&offsets, end);
         self.synced = Some(last.log_id);
         self.raise_mark()
@@ -259,20 +271,29 @@ fn open_direct(path: &Path) -> io::Result<File> {
     File::options().write(true).open(path)
 }
 
-/// Writes entries at `start` as one batch, without syncing. Returns each record's offset, and the batch's
-/// end.
+/// Where in its file a batch was written.
+pub(crate) struct Written {
+    /// Each record's offset.
+    pub offsets: Vec<u64>,
+    /// The batch's end.
+    pub end: u64,
+    /// The end of any zeros that were written after it.
+    pub zeros_end: u64,
+}
+
+/// Writes entries as one batch, without syncing. `unused` reaches from the last batch's end to the file's.
 pub(crate) fn write_batch(
     codec: Codec,
     file: &File,
-    start: u64,
+    unused: Range<u64>,
     entries: &[LogEntry],
-) -> io::Result<(Vec<u64>, u64)> {
+) -> io::Result<Written> {
     const BLOCK: usize = BLOCK_BYTES as usize;
     thread_local!(static MEMORY: RefCell<Vec<u8>> = RefCell::new(vec![0; WRITE_BYTES + BLOCK]));
     MEMORY.with_borrow_mut(|memory| {
         let aligned = memory.as_ptr().align_offset(BLOCK);
         let mut out =
-            Blocks { file, offset: start, buffer: &mut memory[aligned..][..WRITE_BYTES], filled: 0 };
+            Blocks { file, offset: unused.start, buffer: &mut memory[aligned..][..WRITE_BYTES], filled: 0 };
         let mut offsets = Vec::with_capacity(entries.len());
         for (position, entry) in entries.iter().enumerate() {
             offsets.push(out.offset + out.filled as u64);
@@ -281,13 +302,24 @@ pub(crate) fn write_batch(
         }
         out.put(&[0; BLOCK][..out.filled.next_multiple_of(BLOCK) - out.filled])?;
         let end = out.offset + out.filled as u64;
-        if end >= SEGMENT_BYTES {
-            // This batch is the segment's last, and the file may have held a longer one before.
-            (end..file.metadata()?.len()).step_by(BLOCK).try_for_each(|_| out.put(&[0; BLOCK]))?;
-        }
+        let zeros_end = zeros_end(unused.start..end, unused.end);
+        (end..zeros_end).step_by(BLOCK).try_for_each(|_| out.put(&[0; BLOCK]))?;
         out.flush()?;
-        Ok((offsets, end))
+        Ok(Written { offsets, end, zeros_end })
     })
+}
+
+/// How far to write zeros after `batch`, in a file of `file_bytes`.
+fn zeros_end(batch: Range<u64>, file_bytes: u64) -> u64 {
+    let is_small = batch.end - batch.start <= MAX_BATCH_BEFORE_ZEROS;
+    if batch.end >= SEGMENT_BYTES {
+        // This batch is the segment's last, and the file may have held a longer one before.
+        batch.end.max(file_bytes)
+    } else if batch.end > file_bytes && is_small && batch.end >= *ZEROS_BYTES.start() {
+        (batch.end + batch.end.min(*ZEROS_BYTES.end())).min(SEGMENT_BYTES)
+    } else {
+        batch.end
+    }
 }
 
 /// Writes through an aligned buffer, as direct I/O requires.

@@ -152,11 +152,14 @@ proptest! {
     fn a_torn_batch_is_dropped_whole_or_kept_whole(
         synced in prop::collection::vec(batch(), 0..4),
         torn in batch(),
+        follows_a_long_log: bool,
         lost_sectors: u64,
         cut in prop::option::of(any::<prop::sample::Index>()),
     ) {
         let mut bench = Bench::new();
-        let start = synced.iter().map(|batch| bench.append(batch)).last().unwrap_or(0);
+        // Zeros are written with the first small batch after this, and the later ones lie over them.
+        let start = if follows_a_long_log { bench.append(&[200_000]) } else { 0 };
+        let start = synced.iter().map(|batch| bench.append(batch)).last().unwrap_or(start);
         let mark = fs::read(bench.disk.mark_path(GROUP)).unwrap();
         let kept = bench.entries.len();
         let end = bench.append(&torn);
@@ -164,7 +167,7 @@ proptest! {
         Bench::edit(bench.newest_segment(), |bytes| {
             let sectors = bytes[start..].chunks_mut(512).enumerate();
             sectors.filter(|(at, _)| lost_sectors.rotate_left(3 * *at as u32) & 7 == 0).for_each(|(_, it)| it.fill(0));
-            bytes.truncate(cut.map_or(end, |cut| start + cut.index(end - start)));
+            bytes.truncate(cut.map_or(bytes.len(), |cut| start + cut.index(end - start)));
         });
         prop_assert_eq!(bench.reopen().unwrap(), Continuity::Proven);
         if bench.store.synced.next_index() != bench.entries.len() as u64 {
@@ -354,5 +357,56 @@ fn running_out_of_files_is_not_blamed_on_the_disk() {
         let error = crate::disk::files::at(&bench.newest_segment(), errno.into());
         FaultLatch::new(GROUP, bench.disk.clone()).report(&error);
         assert_eq!(bench.disk.works(), disk_works, "{error}");
+    }
+}
+
+/// A log of small batches, of which the last two lie over zeros. Returns where each of those ends.
+fn over_zeros() -> (Bench, [usize; 2]) {
+    let mut bench = Bench::new();
+    let file_bytes = |bench: &Bench| fs::metadata(bench.newest_segment()).unwrap().len() as usize;
+    while bench.append(&[30_000]) == file_bytes(&bench) {
+        assert!(file_bytes(&bench) < 1 << 20, "no zeros are written");
+    }
+    let before = file_bytes(&bench);
+    let ends = [bench.append(&[5000]), bench.append(&[5000, 5000])];
+    assert_eq!(file_bytes(&bench), before);
+    (bench, ends)
+}
+
+#[test]
+fn zeros_that_were_written_ahead_are_neither_entries_nor_damage() {
+    let (mut bench, _) = over_zeros();
+    assert_eq!(bench.reopen().unwrap(), Continuity::Proven);
+    bench.verify().unwrap();
+
+    let (mut bench, _) = over_zeros();
+    bench.store.roll_if_quiet(std::time::Duration::ZERO).unwrap();
+    bench.append(&[10]);
+    bench.reopen().unwrap();
+    bench.verify().unwrap();
+}
+
+#[test]
+fn a_block_that_stayed_zero_is_a_torn_tail_in_the_last_batch_and_damage_before_it() {
+    let reopen_without = |block_from_end: usize| {
+        let (mut bench, [_, end]) = over_zeros();
+        Bench::edit(bench.newest_segment(), |bytes| bytes[end - block_from_end * 4096..][..4096].fill(0));
+        bench.entries.truncate(bench.entries.len() - 2);
+        bench.reopen().and_then(|continuity| bench.verify().map(|()| continuity))
+    };
+    (1..=3).for_each(|block| assert_eq!(reopen_without(block).unwrap(), Continuity::Broken));
+    (4..=5).for_each(|block| assert!(is_damage(&reopen_without(block).unwrap_err())));
+}
+
+#[test]
+fn a_short_log_and_one_of_large_batches_write_no_zeros() {
+    for (body_bytes, batches) in [(10, 30), (300_000, 5)] {
+        let mut bench = Bench::new();
+        for _ in 0..batches {
+            assert_eq!(
+                bench.append(&[body_bytes]) as u64,
+                fs::metadata(bench.newest_segment()).unwrap().len()
+            );
+        }
     }
 }
