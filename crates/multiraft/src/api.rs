@@ -192,9 +192,10 @@ pub struct Timing {
     /// How often a leader's node tells its followers' nodes that it is alive. A follower stands after six
     /// silent ticks, and a connection that is silent for fifteen is closed.
     pub tick: Duration,
-    /// A group that has applied anything takes a checkpoint about this often. Segments are deleted then.
+    /// A group that is in use takes a checkpoint about this often. Segments are deleted then.
     pub checkpoint_interval: Duration,
-    /// A group also takes a checkpoint after this much log, which bounds what a restart replays.
+    /// A group also takes a checkpoint after about this much log, or more if its state is large. That bounds what a
+    /// restart replays.
     pub checkpoint_bytes: u64,
     /// A write that takes longer than this puts the node out of service until it returns.
     pub disk_timeout: Duration,

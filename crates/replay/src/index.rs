@@ -18,7 +18,7 @@ use parking_lot::RwLock;
 use crate::{
     Minute, Record, Store, key,
     manifest::Manifest,
-    memtable::Memtable,
+    memtable::{FULL_RECORDS, Memtable},
     merge,
     shared::{Shared, State},
     sorted_file::{Folder, SortedFile},
@@ -27,6 +27,8 @@ use crate::{
 /// A [`Store`] for billions of records, with about 2.2 bytes of memory for each.
 pub struct Index {
     memtable: Memtable,
+    /// The size at which the memtable is full.
+    full_records: usize,
     shared: Arc<Shared>,
 }
 
@@ -67,12 +69,12 @@ impl Index {
         }
         let shared = Arc::new(Shared { folder, state: RwLock::new(state) });
         merge::request(&shared);
-        Ok(Self { memtable: Memtable::default(), shared })
+        Ok(Self { memtable: Memtable::default(), full_records: rand::random_range(FULL_RECORDS), shared })
     }
 
     /// Whether the memtable is full. Inserts still work, but memory grows until a checkpoint is taken.
     pub fn wants_checkpoint(&self) -> bool {
-        self.memtable.is_full()
+        self.memtable.len() >= self.full_records
     }
 
     /// Freezes the present state, without I/O. The closure may run on another thread while inserts go on. Run

@@ -4,6 +4,7 @@ use std::{
     collections::{HashMap, hash_map::Entry},
     hash::{BuildHasherDefault, Hasher},
     io,
+    ops::Range,
     sync::Arc,
 };
 
@@ -12,9 +13,10 @@ use crate::{
     sorted_file::{Folder, SortedFile, Writer},
 };
 
-/// The size at which a memtable asks for a checkpoint. The map doubles past 57,344 records (2.2 MB), and
-/// stopping short of that leaves room for the calls under way.
-const FULL_RECORDS: usize = 50_000;
+/// The size at which a memtable asks for a checkpoint. The map doubles past 229,376 records (8.7 MB), and stopping
+/// short of that leaves room for the calls under way. Below 100,000 reports a second, timed checkpoints come first.
+/// Shards fill at one pace, so each index draws its own size, and they ask out of step.
+pub(crate) const FULL_RECORDS: Range<usize> = 160_000..220_000;
 
 #[derive(Default)]
 pub(crate) struct Memtable(HashMap<u128, Held, BuildHasherDefault<KeyHasher>>);
@@ -47,10 +49,6 @@ impl Memtable {
 
     pub(crate) fn len(&self) -> usize {
         self.0.len()
-    }
-
-    pub(crate) fn is_full(&self) -> bool {
-        self.len() >= FULL_RECORDS
     }
 
     /// The map has eight slots for each seven records that it can hold, and a control byte for each.

@@ -1,8 +1,8 @@
 //! Size-tiered compaction: merges sorted files and drops expired records, on one thread for the whole process.
 //!
 //! Files fall into tiers by size, each 16 times the last, and 16 files of a tier become one. So a tier adds at most
-//! 15 filter probes, and a record that starts in a full memtable is written three times on its way into a file
-//! of 13 million. Files that are merged were made at about the same time, so most files expire whole.
+//! 15 filter probes, and a record that starts in a memtable of 100,000 is written three times on its way into a file
+//! of 25 million. Files that are merged were made at about the same time, so most files expire whole.
 //!
 //! A merge needs room for its output beside its inputs, which in the top tier is a whole index. It waits while it
 //! would take over half of the disk's free space beyond [`KEPT_BYTES`], and meanwhile its tier costs more probes.
@@ -23,8 +23,8 @@ use crate::{
 
 /// How many files of one tier are merged into one, which is also the ratio between the tiers' sizes.
 const FAN_IN: usize = 16;
-/// The unit of the tiers' sizes. They start at 1,024, 16,384, 262,144 and so on, which puts a full memtable
-/// well inside one.
+/// The unit of the tiers' sizes. They start at 1,024, 16,384, 262,144 and so on, which puts a busy shard's
+/// memtables inside one.
 const SMALLEST_RECORDS: usize = 64;
 /// How long after its first record has expired a file is left to expire whole, before it is rewritten. So a
 /// file is rewritten about once a day at most, and an hour of the day is left for the rewriting and the next

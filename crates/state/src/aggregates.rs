@@ -4,7 +4,7 @@
 //! `stored = aggregated + rejected + duplicate + expired + pending`. A sum is kept until its bucket is collected or
 //! expires, and asking for it after that is an error.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use crypto::BatchAggregation;
 use dap::{Bucket, Interval, Reason, Time};
@@ -184,7 +184,7 @@ impl Account {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct TaskAggregates {
     pub closed: Closed,
-    pub accounts: BTreeMap<Bucket, Account>,
+    pub accounts: BTreeMap<Bucket, Arc<Account>>,
 }
 
 /// The part of a group's state that lanes and shards have in common.
@@ -192,7 +192,8 @@ pub(crate) struct TaskAggregates {
 pub(crate) struct Aggregates {
     /// The version that the group has switched to.
     pub format: Format,
-    pub tasks: BTreeMap<TaskKey, TaskAggregates>,
+    /// Tasks and accounts are copied on write, so that a checkpoint freezes any number of them in a moment.
+    pub tasks: BTreeMap<TaskKey, Arc<TaskAggregates>>,
     pub watermark: Option<Time>,
     /// Only lanes have any, and only once they have switched to version 2.
     pub refusals: Refusals,
@@ -236,7 +237,8 @@ impl Aggregates {
     }
 
     pub(crate) fn account(&mut self, task: TaskKey, bucket: Bucket) -> &mut Account {
-        self.tasks.entry(task).or_default().accounts.entry(bucket).or_default()
+        let of_task = Arc::make_mut(self.tasks.entry(task).or_default());
+        Arc::make_mut(of_task.accounts.entry(bucket).or_default())
     }
 
     pub(crate) fn close(&mut self, command: Close) {
@@ -246,13 +248,14 @@ impl Aggregates {
             if closed.revision() <= of_task.closed.revision() {
                 continue;
             }
+            let of_task = Arc::make_mut(of_task);
             for (&bucket, account) in of_task.accounts.range_mut(of_task.closed.expired_before()..) {
                 match closed.state(bucket) {
                     BucketState::Open | BucketState::Sealed => continue,
                     BucketState::Collected => {}
-                    BucketState::Expired => account.counts.expire(),
+                    BucketState::Expired => Arc::make_mut(account).counts.expire(),
                 }
-                account.aggregation = BatchAggregation::default();
+                Arc::make_mut(account).aggregation = BatchAggregation::default();
             }
             of_task.closed = closed;
         }

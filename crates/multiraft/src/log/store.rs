@@ -173,18 +173,18 @@ impl Store {
     }
 
     /// If no segment has filled up within `quiet`, deletes the spares and ends the newest segment, so that it
-    /// can be deleted once a checkpoint covers it.
-    pub(crate) fn roll_if_quiet(&mut self, quiet: Duration) -> io::Result<()> {
+    /// can be deleted once a checkpoint covers it. Returns whether it did.
+    pub(crate) fn roll_if_quiet(&mut self, quiet: Duration) -> io::Result<bool> {
         if !self.spares.is_quiet_for(quiet) {
             // A steady load uses each spare within about one interval.
             self.spares.delete_older_than(2 * quiet);
-            return Ok(());
+            return Ok(false);
         }
         self.spares = Spares::default();
         if !self.segments.newest().0.is_empty() {
             self.start_segment()?;
         }
-        self.release_segments()
+        self.release_segments().map(|()| true)
     }
 
     /// Frees the purged segments that were kept to be written over.

@@ -138,7 +138,7 @@ proptest! {
                     bench.store.purge(upto).unwrap();
                     bench.entries.retain(|entry| entry.log_id.index > index);
                 }
-                Step::Roll => bench.store.roll_if_quiet(std::time::Duration::ZERO).unwrap(),
+                Step::Roll => _ = bench.store.roll_if_quiet(std::time::Duration::ZERO).unwrap(),
                 Step::Reopen => {
                     prop_assert_eq!(bench.reopen().unwrap(), Continuity::Proven);
                     bench.store.start_marking().unwrap();

@@ -11,6 +11,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::schedule::{Step, jitter};
 use crate::api::{GroupId, Machine, Machines};
 use crate::checkpoint::{Checkpoint, Manifest, StagedCheckpoint};
 use crate::disk::{Disk, FaultLatch, files};
@@ -48,6 +49,13 @@ pub(crate) struct Resources {
     pub new_term: Arc<Notify>,
 }
 
+impl Resources {
+    /// Draws the size of log at which the next checkpoint is taken.
+    pub(super) fn draw_limit(&self) -> u64 {
+        (self.checkpoint_bytes as f64 * jitter()) as u64
+    }
+}
+
 /// How far the machine has come, readable without waiting for the machine.
 #[derive(Default)]
 pub(crate) struct Progress {
@@ -56,7 +64,12 @@ pub(crate) struct Progress {
     pub membership: StoredMembership,
     pub oldest_needed: Option<u64>,
     pub bytes_since_checkpoint: u64,
+    /// What [`Machine::wants_checkpoint`] said.
     pub wants_checkpoint: bool,
+    /// The size of log at which the next checkpoint is taken.
+    pub limit_bytes: u64,
+    /// No entry with a body, and no spare segment, is left that another checkpoint would delete.
+    pub is_clean: bool,
     /// What [`Machine::blocks`] said.
     blocks: bool,
     /// Oldest first.
@@ -65,16 +78,29 @@ pub(crate) struct Progress {
     pub snapshot: Option<Checkpoint>,
 }
 
+impl Progress {
+    /// The checkpoint that could be taken now. Its size is taken to be that of the last.
+    pub(super) fn next_step(&self) -> Step {
+        let state_bytes = self.checkpoints.last().map_or(0, |newest| newest.state_bytes);
+        Step { log_bytes: self.bytes_since_checkpoint, state_bytes }
+    }
+
+    pub(super) fn is_checkpoint_urgent(&self) -> bool {
+        self.next_step().is_urgent(self.limit_bytes, self.wants_checkpoint)
+    }
+}
+
 impl Applier {
     /// Opens the machine from the newest checkpoint. Blocks.
     pub(crate) fn open(resources: Resources, checkpoints: Vec<Checkpoint>) -> io::Result<Arc<Self>> {
         let purged = resources.log.position().purged;
         let newest = checkpoints.last().cloned();
         let snapshot = checkpoints.first().filter(|_| purged.is_some()).cloned();
+        let limit_bytes = resources.draw_limit();
         let applier = Self {
             resources,
             machine: Mutex::new(None),
-            progress: Mutex::new(Progress { checkpoints, snapshot, ..Progress::default() }),
+            progress: Mutex::new(Progress { checkpoints, snapshot, limit_bytes, ..Progress::default() }),
             exclusive: Arc::default(),
             checkpoint_due: Notify::new(),
         };
@@ -108,7 +134,7 @@ impl Applier {
 
     /// About the disk space that the next checkpoint will take.
     pub(crate) fn state_bytes(&self) -> u64 {
-        self.progress.lock().checkpoints.last().map_or(0, |newest| newest.state_bytes)
+        self.progress.lock().next_step().state_bytes
     }
 
     /// Queries the machine as it is, which may be stale.
@@ -149,8 +175,9 @@ impl Applier {
         progress.applied = Some(entry.log_id);
         progress.oldest_needed = oldest_needed;
         progress.bytes_since_checkpoint += weight(&entry) as u64;
-        if wants_checkpoint || progress.bytes_since_checkpoint >= self.resources.checkpoint_bytes {
-            progress.wants_checkpoint = true;
+        progress.wants_checkpoint |= wants_checkpoint;
+        progress.is_clean &= !matches!(&entry.payload, EntryPayload::Normal(entry) if !entry.body.is_empty());
+        if progress.is_checkpoint_urgent() {
             self.checkpoint_due.notify_one();
         }
         match entry.payload {

@@ -13,7 +13,7 @@ use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 
 use super::liveness::Follower;
-use super::schedule::{Step, pick_spare};
+use super::schedule::{Step, jitter, pick_spare};
 use super::{Applier, Raft, Replica};
 use crate::checkpoint::{Checkpoint, StagedCheckpoint};
 use crate::log::Log;
@@ -37,27 +37,35 @@ const SNAPSHOT_WAIT: Duration = Duration::from_secs(1);
 pub(crate) async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
     let applier = &replica.applier;
     let timing = &replica.timing;
-    // Groups should not all take their checkpoints at once.
-    let next = || Instant::now() + timing.checkpoint_interval.mul_f64(rand::random_range(0.75..1.0));
-    let mut due = next();
-    let mut last_taken = Instant::now();
+    let quiet = timing.checkpoint_interval;
+    let restart = || (Instant::now(), timing.checkpoint_interval.mul_f64(jitter()));
+    let (mut since, mut interval) = restart();
+    let mut last_intervals = 1;
     loop {
         _ = tokio::time::timeout(CHECK_TICKS * timing.tick, applier.checkpoint_due.notified()).await;
-        let is_wanted = applier.progress.lock().wants_checkpoint;
-        let is_short = applier.resources.disk.space.room_bytes() < SHORT_BYTES;
-        let may_free_room = is_short
-            && replica.log.size_bytes() > applier.state_bytes().max(timing.checkpoint_bytes / HELD_RATIO)
-            && last_taken.elapsed() >= timing.checkpoint_interval / SHORT_SPEED_UP;
-        let is_due = may_free_room || Instant::now() >= due;
-        let is_needed = is_wanted || would_shorten_catch_up(replica, raft) || is_due && is_of_use(applier);
-        let fits = applier.resources.disk.space.free_bytes() > applier.state_bytes();
-        let quiet = timing.checkpoint_interval;
-        if is_needed && fits {
+        let (step, is_urgent, is_clean) = {
+            let progress = applier.progress.lock();
+            (progress.next_step(), progress.is_checkpoint_urgent(), progress.is_clean)
+        };
+        let space = &applier.resources.disk.space;
+        let is_short = space.room_bytes() < SHORT_BYTES;
+        let intervals = step.intervals(!is_clean, last_intervals);
+        let wait = if !is_short {
+            interval * intervals
+        } else if replica.log.size_bytes() > step.state_bytes.max(timing.checkpoint_bytes / HELD_RATIO) {
+            interval / SHORT_SPEED_UP
+        } else {
+            interval
+        };
+        let is_due = since.elapsed() >= wait;
+        let is_needed = is_urgent || would_shorten_catch_up(replica, raft) || is_due && is_of_use(applier);
+        if is_needed && space.free_bytes() > step.state_bytes {
             take_checkpoint(applier, quiet).await?;
-            (due, last_taken) = (next(), Instant::now());
-        } else if Instant::now() >= due {
+            last_intervals = intervals;
+            (since, interval) = restart();
+        } else if is_due {
             replica.log.write(move |store| store.roll_if_quiet(quiet)).await?;
-            due = next();
+            (since, interval) = restart();
         }
         advance_snapshot(replica, raft).await?;
         drop_spare_checkpoints(applier).await?;
@@ -76,8 +84,7 @@ pub(crate) async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
 fn is_of_use(applier: &Applier) -> bool {
     let progress = applier.progress.lock();
     let Some(newest) = progress.checkpoints.last() else { return true };
-    let step = Step { log_bytes: progress.bytes_since_checkpoint, state_bytes: newest.state_bytes };
-    step.pays() || progress.oldest_needed.is_none_or(|needed| needed > newest.index())
+    progress.next_step().pays() || progress.oldest_needed.is_none_or(|needed| needed > newest.index())
 }
 
 /// Whether a follower that is behind the snapshot would have much of the log to read after it, and a newer
@@ -110,6 +117,7 @@ async fn take_checkpoint(applier: &Arc<Applier>, quiet: Duration) -> io::Result<
     let frozen = applier.with_machine(|applier, machine| {
         let mut progress = applier.progress.lock();
         (progress.wants_checkpoint, progress.bytes_since_checkpoint) = (false, 0);
+        (progress.limit_bytes, progress.is_clean) = (applier.resources.draw_limit(), true);
         let newest = progress.checkpoints.last().map(|checkpoint| checkpoint.manifest.last);
         let news = progress.applied.filter(|applied| Some(*applied) > newest);
         let membership = progress.membership.clone();
@@ -118,7 +126,9 @@ async fn take_checkpoint(applier: &Arc<Applier>, quiet: Duration) -> io::Result<
     });
     let frozen = frozen.await?;
     // This also waits until the log is synced as far as the checkpoint reaches.
-    applier.resources.log.write(move |store| store.roll_if_quiet(quiet)).await?;
+    let has_rolled = applier.resources.log.write(move |store| store.roll_if_quiet(quiet)).await?;
+    // Otherwise what this checkpoint covers shares a segment with what follows.
+    applier.progress.lock().is_clean &= has_rolled;
     let Some((last, membership, checkpointer)) = frozen else { return Ok(()) };
     let this = applier.clone();
     let write = move || {

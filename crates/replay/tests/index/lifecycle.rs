@@ -28,15 +28,27 @@ fn an_empty_index_has_no_files_and_holds_no_memory() {
 }
 
 #[test]
-fn full_tables_merge_into_one_compact_file() {
+fn an_index_asks_for_a_checkpoint_before_its_table_takes_ten_megabytes() {
     let disk = Disk::new();
     let mut index = disk.empty();
-    let all = records(0..800_000, DAY);
-    for call in all.chunks(2000) {
-        assert!(index.insert(call).unwrap().iter().all(Option::is_none));
+    for call in records(0..240_000, DAY).chunks(2000) {
+        index.insert(call).unwrap();
+        assert!(index.stats().memory_bytes < 10_000_000);
         if index.wants_checkpoint() {
             disk.save(index.checkpoint()).unwrap();
         }
+    }
+    assert_eq!(index.stats().files, 1);
+}
+
+#[test]
+fn sixteen_tables_merge_into_one_compact_file() {
+    let disk = Disk::new();
+    let mut index = disk.empty();
+    let all = records(0..800_000, DAY);
+    for table in all.chunks(50_000) {
+        assert!(index.insert(table).unwrap().iter().all(Option::is_none));
+        disk.save(index.checkpoint()).unwrap();
     }
     wait_for_merges(&index);
     let stats = index.stats();

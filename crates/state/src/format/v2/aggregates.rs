@@ -1,6 +1,6 @@
 //! Sums and counts, as version 2 stores them in lanes and shards.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use crypto::BatchAggregation;
 use dap::{Bucket, Time};
@@ -28,10 +28,13 @@ pub(crate) struct TaskAggregatesV2 {
 
 impl From<Aggregates> for AggregatesV2 {
     fn from(live: Aggregates) -> Self {
-        let account = |(bucket, one): (_, Account)| (bucket, (one.counts, one.aggregation));
-        let of_task = |(task, live): (_, TaskAggregates)| {
-            let accounts = live.accounts.into_iter().map(account).collect();
-            (task, TaskAggregatesV2 { closed: live.closed, accounts })
+        let account = |(bucket, shared)| {
+            let Account { counts, aggregation } = Arc::unwrap_or_clone(shared);
+            (bucket, (counts, aggregation))
+        };
+        let of_task = |(task, shared)| {
+            let TaskAggregates { closed, accounts } = Arc::unwrap_or_clone(shared);
+            (task, TaskAggregatesV2 { closed, accounts: accounts.into_iter().map(account).collect() })
         };
         Self {
             format: live.format,
@@ -44,9 +47,9 @@ impl From<Aggregates> for AggregatesV2 {
 
 impl From<AggregatesV2> for Aggregates {
     fn from(AggregatesV2 { format, tasks, watermark, refusals }: AggregatesV2) -> Self {
-        let account = |(bucket, (counts, aggregation))| (bucket, Account { counts, aggregation });
+        let account = |(bucket, (counts, aggregation))| (bucket, Arc::new(Account { counts, aggregation }));
         let of_task = |(task, TaskAggregatesV2 { closed, accounts })| {
-            (task, TaskAggregates { closed, accounts: accounts.into_iter().map(account).collect() })
+            (task, Arc::new(TaskAggregates { closed, accounts: accounts.into_iter().map(account).collect() }))
         };
         Self { format, tasks: tasks.into_iter().map(of_task).collect(), watermark, refusals }
     }
