@@ -85,6 +85,9 @@ impl Node {
             Request::Propose(forward) => {
                 let mut blobs = blobs.into_iter();
                 let entry = Entry { head: next_blob(&mut blobs)?, body: next_blob(&mut blobs)? };
+                if let Ok(replica) = context.replicas.get(forward.group) {
+                    replica.gather(peer.node).await;
+                }
                 self.router.receive(forward, Operation::Propose(entry)).await.map(with_blob)
             }
             Request::Call => {

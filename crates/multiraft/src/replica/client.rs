@@ -10,6 +10,7 @@ use openraft::raft::{AppendEntriesRequest, AppendResult, StreamAppendResult};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
+use super::standby::Standby;
 use crate::api::GroupId;
 use crate::disk::{Disk, FaultLatch};
 use crate::message::{Append, RaftMessage, Refusal, Request, decode_reply};
@@ -26,6 +27,7 @@ pub(crate) struct Network {
     pub group: GroupId,
     /// Raft has been asked to purge the entries before this index.
     pub purging: watch::Receiver<u64>,
+    pub standby: Arc<Standby>,
 }
 
 /// The sender of messages to one replica.

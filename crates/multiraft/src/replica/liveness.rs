@@ -10,6 +10,7 @@ use futures::FutureExt;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{LogIdOptionExt, ServerState};
 
+use super::standby::CALM_LINGER_TICKS;
 use super::{Context, Raft, Replica};
 use crate::api::NodeId;
 use crate::disk::{Disk, Room};
@@ -32,6 +33,8 @@ const MAX_DOUBLINGS: u64 = 3;
 const MIN_RETRY_TICKS: u32 = 3;
 /// How long a node that shuts down waits for its transferee to win.
 const TRANSFER_TICKS: u32 = 10;
+/// A group has a standby only once each follower has been fit for this many heartbeats in a row.
+const CALM_ACKS: u32 = 5;
 
 /// What a replica knows of its leader or, if it leads, of its followers. Time is counted in ticks, so a pause
 /// of this process is not held against the others.
@@ -64,6 +67,8 @@ struct LeaderState {
 struct Contact {
     silent_ticks: u32,
     fit_acks: u32,
+    /// How many acks in a row have shown it behind, and no further than before.
+    stuck_acks: u32,
     applied: Option<u64>,
     empty: bool,
     room: Option<Room>,
@@ -96,10 +101,16 @@ impl Replica {
         };
         let Some(vote) = self.update_leader_state(raft) else {
             self.log.note_followers(None);
+            self.standby.choose(None);
             self.tick_follower(raft, wanted, disk);
             return Vec::new();
         };
         let followers = self.followers(raft);
+        self.standby.choose(if disk.healthy() {
+            standby_among(&followers, wanted, self.id.node)
+        } else {
+            None
+        });
         let lacking = followers.iter().filter(|one| one.alive).map(|one| one.matched.next_index()).min();
         self.log.note_followers(Some(lacking.unwrap_or(u64::MAX)));
         if !disk.healthy() {
@@ -249,6 +260,7 @@ impl Replica {
             // Raft lets a leader whose transfer timed out stand again only by its own timer.
             raft.runtime_config().elect(true);
         }
+        self.standby.choose(None);
         context.replicas.publish_leading();
         tracing::info!(group = %self.group, %transferee, "handing over the lead");
         try_trigger(raft.trigger().transfer_leader(transferee));
@@ -293,7 +305,10 @@ impl Replica {
         }
         // A follower that restarted, or is in another term, needs to hear from Raft itself.
         let is_stuck = ack.applied < applied && ack.applied <= before.applied;
-        if !ack.follows || is_stuck {
+        contact.stuck_acks = if is_stuck { before.stuck_acks.saturating_add(1) } else { 0 };
+        // In a calm group, news of a commit is held back on purpose.
+        let is_excused = self.standby.calm_linger().is_some() && contact.stuck_acks <= CALM_LINGER_TICKS;
+        if !ack.follows || ack.applied < before.applied || (is_stuck && !is_excused) {
             try_trigger(raft.trigger().heartbeat());
         }
     }
@@ -320,6 +335,16 @@ impl Contact {
     fn is_alive(&self) -> bool {
         self.silent_ticks < ALIVE_TICKS
     }
+}
+
+/// The follower that is last in line for the lead, if the group has just its wanted members and all are well.
+fn standby_among(followers: &[Follower], wanted: &[NodeId], leader: NodeId) -> Option<ReplicaId> {
+    let (&[first, _, last], [_, _]) = (wanted, followers) else { return None };
+    let is_well = |one: &Follower| wanted.contains(&one.id.node) && one.fit_acks >= CALM_ACKS;
+    if first != leader || !followers.iter().all(is_well) {
+        return None;
+    }
+    followers.iter().map(|one| one.id).find(|id| id.node == last)
 }
 
 /// Gives Raft a command unless its queue is full. Whatever prompted the command will prompt it again.

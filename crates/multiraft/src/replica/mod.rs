@@ -2,19 +2,21 @@
 //!
 //! [`Replica`] joins a log, a state machine (`applier`) and an `openraft` instance. Its methods are here, in
 //! `requests` (what it is asked to do) and in `liveness` (heartbeats and elections). Two tasks run beside
-//! Raft: `membership` and `compaction`. Raft's messages leave through `network`, `snapshot` and `client`. A
-//! replica reaches the rest of its node only through a [`Context`].
+//! Raft: `membership` and `compaction`. Raft's messages leave through `network`, `snapshot` and `client`.
+//! `gather` and `standby` make appends fewer. A replica reaches the rest of its node only through a [`Context`].
 
 mod applier;
 mod client;
 pub(crate) mod compaction;
 mod context;
+mod gather;
 mod liveness;
 pub(crate) mod membership;
 mod network;
 mod requests;
 mod schedule;
 mod snapshot;
+mod standby;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -24,9 +26,11 @@ pub(crate) use applier::Raft;
 use applier::{Applier, Resources, StateMachine};
 use client::Network;
 pub(crate) use context::{Context, SlotState};
+use gather::Gathering;
 use liveness::Liveness;
 use openraft::{LogIdOptionExt, StorageHelper};
 use parking_lot::Mutex;
+use standby::Standby;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::api::{GroupId, NodeId, ReplicaStatus, Timing};
@@ -58,6 +62,8 @@ pub(crate) struct Replica {
     /// The nodes that called before Raft ran.
     callers: Mutex<BTreeSet<NodeId>>,
     liveness: Mutex<Liveness>,
+    gathering: Mutex<Gathering>,
+    standby: Arc<Standby>,
     /// One permit for each byte of [`PROPOSED_BYTES`].
     admission: Semaphore,
     /// Raft has been asked to purge the entries before this index.
@@ -130,6 +136,8 @@ impl Replica {
             phase: Mutex::new(phase),
             callers: Mutex::default(),
             liveness: Mutex::default(),
+            gathering: Mutex::default(),
+            standby: Standby::new(context.timing.tick).into(),
             purging: watch::Sender::default(),
             admission: Semaphore::new(PROPOSED_BYTES),
             incoming: tokio::sync::Mutex::default(),
@@ -144,6 +152,7 @@ impl Replica {
             latch: self.applier.resources.latch.clone(),
             group: self.group,
             purging: self.purging.subscribe(),
+            standby: self.standby.clone(),
         };
         let log = RaftLog(self.log.clone());
         let machine = StateMachine(self.applier.clone());

@@ -1,7 +1,8 @@
 //! The [`Client`] behind `openraft`'s network traits, with pipelined appends.
 //!
 //! Appends to a follower go out in a sliding window, without waiting for each reply. An append that only
-//! brings news of a commit is held back briefly, so that the news can be piggybacked on the next entry.
+//! brings news of a commit is held back briefly, so that the news can be piggybacked on the next entry. The
+//! [standby](super::standby) rests between appends.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use openraft::raft::{
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::applier::Snapshot;
 use super::client::{AppendReply, Client, Network};
@@ -52,13 +53,25 @@ struct Pipeline<'a, S> {
     client: &'a Client,
     input: Option<S>,
     replies: FuturesOrdered<AppendReply>,
-    /// For each of those, its first entry's index and the weight of all.
-    unanswered: VecDeque<(Option<u64>, usize)>,
+    unanswered: VecDeque<Sent>,
+    standby: watch::Receiver<Option<ReplicaId>>,
+    /// When entries were last sent, and the end of the rest that follows, if one does.
+    fed_at: Instant,
+    rest_until: Option<Instant>,
     purging: watch::Receiver<u64>,
-    /// An append without entries, and when it goes unless another replaces it first.
+    /// An append without entries, and since when such news has waited.
     held: Option<AppendEntriesRequest<Types>>,
-    held_until: Instant,
+    held_since: Instant,
     started: bool,
+}
+
+/// An append that has been sent.
+struct Sent {
+    /// Its first entry's index.
+    first: Option<u64>,
+    /// The weight of all its entries.
+    bytes: usize,
+    at: Instant,
 }
 
 impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, S> {
@@ -66,9 +79,14 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, S> {
     /// all are.
     async fn next_reply(&mut self) -> Option<Result<AppendResult<Types>, RPCError<Types>>> {
         loop {
-            let bytes: usize = self.unanswered.iter().map(|(_, bytes)| bytes).sum();
+            let bytes: usize = self.unanswered.iter().map(|sent| sent.bytes).sum();
             let has_room = self.input.is_some() && self.replies.len() < WINDOW && bytes < WINDOW_BYTES;
-            let lacked = self.unanswered.iter().find_map(|(first, _)| *first);
+            let lacked = self.unanswered.iter().find_map(|sent| sent.first);
+            let linger = self.client.network.standby.calm_linger().unwrap_or(COMMIT_LINGER);
+            let due = self.rest_until.or(self.held.as_ref().map(|_| self.held_since + linger));
+            if self.input.is_none() && self.replies.is_empty() {
+                return None;
+            }
             let request = tokio::select! {
                 biased;
                 // Raft purges nothing that a stream has yet to deliver, however slow or stuck its follower is.
@@ -76,19 +94,53 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, S> {
                     return Some(Err(Refusal::Failed("the follower is behind the log".into()).into()));
                 }
                 Some(reply) = self.replies.next(), if !self.replies.is_empty() => {
-                    self.unanswered.pop_front();
+                    self.note_answered();
                     return Some(reply);
                 }
-                request = async { self.input.as_mut()?.next().await }, if has_room => self.choose(request),
-                () = async { tokio::time::sleep_until(self.held_until).await }, if self.held.is_some() => self.held.take(),
-                else => return None,
+                request = async { self.input.as_mut()?.next().await }, if has_room && self.rest_until.is_none() => self.choose(request),
+                () = async { sleep_until(due.expect("there is one")).await }, if due.is_some() => self.end_wait(),
+                _ = self.standby.changed(), if due.is_some() => self.end_rest(),
             };
             if let Some(request) = request {
-                let first = request.entries.first().map(|entry| entry.log_id.index);
-                self.unanswered.push_back((first, request.entries.iter().map(weight).sum()));
-                self.replies.push_back(self.client.send_append(request).await);
+                self.send(request).await;
             }
         }
+    }
+
+    async fn send(&mut self, request: AppendEntriesRequest<Types>) {
+        let now = Instant::now();
+        let first = request.entries.first().map(|entry| entry.log_id.index);
+        let bytes = request.entries.iter().map(weight).sum();
+        if first.is_some() {
+            let gathered_for = now - std::mem::replace(&mut self.fed_at, now);
+            let rest = self.client.network.standby.rest_after(request.entries.len(), bytes, gathered_for);
+            if self.is_standby() && !rest.is_zero() {
+                self.rest_until = Some(now + rest);
+            }
+        }
+        self.unanswered.push_back(Sent { first, bytes, at: now });
+        self.replies.push_back(self.client.send_append(request).await);
+    }
+
+    fn note_answered(&mut self) {
+        let sent = self.unanswered.pop_front().expect("each reply is to an append");
+        if self.is_standby() && sent.first.is_some() {
+            self.client.network.standby.note_round_trip(sent.at.elapsed());
+        }
+    }
+
+    fn is_standby(&self) -> bool {
+        *self.standby.borrow() == Some(self.client.target)
+    }
+
+    /// Ends the rest or, if there is none, gives up the held append to be sent.
+    fn end_wait(&mut self) -> Option<AppendEntriesRequest<Types>> {
+        if self.rest_until.is_some() { self.end_rest() } else { self.held.take() }
+    }
+
+    fn end_rest(&mut self) -> Option<AppendEntriesRequest<Types>> {
+        self.rest_until = None;
+        None
     }
 
     /// What to send now, given the input's next item.
@@ -105,7 +157,7 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, S> {
             return Some(request);
         }
         if self.held.replace(request).is_none() {
-            self.held_until = Instant::now() + COMMIT_LINGER;
+            self.held_since = Instant::now();
         }
         None
     }
@@ -133,12 +185,15 @@ impl RaftNetworkV2<Types> for Client {
     {
         let pipeline = Pipeline {
             purging: self.network.purging.clone(),
+            standby: self.network.standby.watch(),
+            fed_at: Instant::now(),
+            rest_until: None,
             client: self,
             input: Some(input),
             replies: FuturesOrdered::new(),
             unanswered: VecDeque::new(),
             held: None,
-            held_until: Instant::now(),
+            held_since: Instant::now(),
             started: false,
         };
         let replies = stream::unfold(Some(pipeline), |pipeline| async {

@@ -81,6 +81,15 @@ impl Replica {
         }
     }
 
+    /// Waits for other nodes' proposals to share an append with one that `sender` has just sent.
+    pub(crate) async fn gather(&self, sender: NodeId) {
+        let now = Instant::now();
+        let due = self.gathering.lock().due(sender, now, self.timing.tick);
+        if due > now {
+            tokio::time::sleep_until(due).await;
+        }
+    }
+
     /// Appends an entry, and returns the machine's reply. Any refusal but `Unknown` means that the entry was
     /// not appended.
     pub(crate) async fn propose(&self, entry: Entry, deadline: Instant) -> Result<Bytes, Refusal> {
@@ -92,7 +101,7 @@ impl Replica {
             .await
             .map_err(|_| Refusal::Failed("the group is overloaded".into()))?;
         loop {
-            match timeout_at(deadline, raft.client_write(entry.clone())).await {
+            match timeout_at(deadline, self.standby.hedge(raft.client_write(entry.clone()))).await {
                 Ok(Ok(response)) => return Ok(response.data),
                 // Raft says this only of an entry that it never appended. One that it appended and then cut off
                 // may live on in another log, and gets another error.

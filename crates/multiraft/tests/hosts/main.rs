@@ -8,4 +8,5 @@ mod disks;
 mod machine;
 mod recovery;
 mod rig;
+mod standby;
 mod storm;
