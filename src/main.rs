@@ -163,6 +163,10 @@ fn run(Cli { command, log_json }: Cli) -> anyhow::Result<()> {
         false if matches!(command, Command::Browsers) => {
             (Builder::new_current_thread(), "warn", BoxMakeWriter::new(std::io::stderr))
         }
+        // Its requests cost less on one thread, and its reports are made on others.
+        false if matches!(command, Command::Upload(_)) => {
+            (Builder::new_current_thread(), "warn", BoxMakeWriter::new(std::io::stderr))
+        }
         false => (Builder::new_multi_thread(), "warn,openraft=off", BoxMakeWriter::new(std::io::stderr)),
     };
     let filter = EnvFilter::try_new(std::env::var("SPLITSUM_LOG").as_deref().unwrap_or(level));

@@ -1,20 +1,26 @@
 //! `splitsum upload`: a client for any DAP server.
 
 mod input;
+mod lines;
+mod measurement;
+mod stream;
+mod tally;
 
 use std::{path::PathBuf, time::Duration};
 
 use admin::files::{self, Access};
-use anyhow::{Context, Result, bail};
-use client::{Client, Error, SavedKeys};
+use anyhow::{Context, Result, ensure};
+use client::{Client, SavedKeys};
 use dap::{Task, Time};
-use serde_json::json;
 
+use self::{input::Input, lines::Lines, tally::Tally};
 use super::Source;
-use crate::{print, times};
+use crate::times;
 
 /// Upload measurements, one report each.
 #[derive(clap::Args)]
+// To resume, options are added to the command that was stopped.
+#[command(args_override_self = true)]
 pub(crate) struct Args {
     #[command(flatten)]
     source: Source,
@@ -27,6 +33,9 @@ pub(crate) struct Args {
     /// Read the measurements from a file, one a line; - is standard input
     #[arg(long, value_name = "FILE")]
     input: Option<PathBuf>,
+    /// Send only these lines, such as 3-7,12,500-. An upload that stops says which are left
+    #[arg(long, value_name = "RANGES", default_value = "1-")]
+    lines: Lines,
     /// When they were measured: RFC 3339, Unix seconds or "2h ago"
     #[arg(long, value_name = "TIME", value_parser = times::parse, default_value = "now")]
     at: Time,
@@ -44,35 +53,25 @@ pub(crate) struct Args {
 pub(crate) async fn run(args: Args) -> Result<()> {
     let client = args.source.client(args.helper_ca.as_deref())?.with_patience(args.timeout);
     let vdaf = client.task().vdaf;
-    let measurements = match &args.input {
-        None => input::parse_lines(vdaf, &args.measurements.join("\n"), "measurement")?,
-        Some(path) => input::read(vdaf, path)?,
-    };
+    let input =
+        args.input.as_deref().map_or_else(|| Ok(Input::of_arguments(&args.measurements)), Input::open)?;
+    // Every line is checked before any is sent, so that a slip does not leave half a file uploaded.
+    let (total, last_line) = input
+        .read(vdaf, &args.lines)?
+        .try_fold((0, 0), |(count, _), read| read.map(|(line, _)| (count + 1, line)))?;
+    ensure!(total > 0, "there is no measurement to upload");
     let cache = KeyCache::open(&args, client.task())?;
     let client = cache.restore(client);
-    let outcomes = client.upload_all(&measurements, args.at).await;
-    cache.save(&client).await;
-    let outcomes = outcomes?;
-    let failed: Vec<_> =
-        (1..).zip(&outcomes).filter_map(|(n, outcome)| Some((n, outcome.as_ref().err()?))).collect();
-    print::text(match args.json {
-        true => outcomes.iter().map(describe).collect::<serde_json::Value>().to_string(),
-        false => format!("{} of {} reports accepted", outcomes.len() - failed.len(), outcomes.len()),
-    })?;
-    match failed.first() {
-        Some((number, error)) => bail!("{} failed; the first was number {number}: {error}", failed.len()),
-        None => Ok(()),
-    }
-}
-
-fn describe(outcome: &Result<dap::ReportId, Error>) -> serde_json::Value {
-    let (outcome, error) = match outcome {
-        Ok(id) => return json!({ "outcome": "accepted", "id": id }),
-        Err(error @ Error::Unknown { .. }) => ("unknown", error),
-        Err(error @ Error::Retry { .. }) => ("retry", error),
-        Err(error) => ("refused", error),
+    let upload = async {
+        client.sharder().await?;
+        let mut tally = Tally::new(&args.lines, total as u64, last_line, args.at, args.json);
+        let measurements = input.read(vdaf, &args.lines)?.take(total);
+        stream::upload(&client, measurements, total, args.at, &mut tally).await?;
+        tally.finish()
     };
-    json!({ "outcome": outcome, "error": error.to_string() })
+    let outcome = upload.await;
+    cache.save(&client).await;
+    outcome
 }
 
 /// The file in which the operators' keys for one task are kept between runs.

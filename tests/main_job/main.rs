@@ -9,6 +9,7 @@ mod following;
 mod framing;
 mod outages;
 mod report_size;
+mod resuming;
 mod saved_keys;
 
 use std::time::Duration;

@@ -4,6 +4,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dap::{Draft, Media, Reason, ReportId, Task, Time, Uploads};
+use futures::future::join_all;
 use http::{Method, Request, Response, header::CONTENT_TYPE, request};
 use tokio::sync::Mutex;
 
@@ -16,6 +17,8 @@ use crate::{
 
 /// A bulk request is cut at this size, unless one report alone is larger.
 const BULK_BYTES: usize = 512 << 10;
+/// How many requests one call has under way, if each holds a single report.
+const SINGLE_REQUESTS_AT_ONCE: usize = 32;
 /// How long a request is retried by default: long enough for an operator to fail over to another node.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -102,13 +105,23 @@ impl Client {
         measurements: &[Measurement],
         time: Time,
     ) -> Result<Vec<Result<ReportId, Error>>, Error> {
-        let mut outcomes = self.send(&self.seal(measurements, time).await?).await;
+        self.upload_with(measurements, async |measurements| self.seal(measurements, time).await).await
+    }
+
+    /// Like [`Client::upload_all`], for a program that has a faster way to make reports than [`Client::seal`]. Each call
+    /// of `seal` must use the keys that [`Client::sharder`] then has.
+    pub async fn upload_with(
+        &self,
+        measurements: &[Measurement],
+        seal: impl AsyncFn(&[Measurement]) -> Result<Vec<SealedReport>, Error>,
+    ) -> Result<Vec<Result<ReportId, Error>>, Error> {
+        let mut outcomes = self.send(&seal(measurements).await?).await;
         let is_outdated = |index: &usize| outcomes[*index].as_ref().is_err_and(Error::is_outdated_config);
         let outdated: Vec<_> = (0..outcomes.len()).filter(is_outdated).collect();
         if !outdated.is_empty() {
             self.forget_keys().await;
             let again: Vec<_> = outdated.iter().map(|&index| measurements[index].clone()).collect();
-            let second = match self.seal(&again, time).await {
+            let second = match seal(&again).await {
                 Ok(reports) => self.send(&reports).await,
                 Err(error) => vec![Err(error); again.len()],
             };
@@ -140,17 +153,24 @@ impl Client {
 
     /// Sends reports until each has an outcome or patience runs out. Sending a report twice is safe.
     pub async fn send(&self, reports: &[SealedReport]) -> Vec<Result<ReportId, Error>> {
-        let per_request = match (self.task.draft.rules().uploads, reports.first()) {
-            (Uploads::Bulk, Some(first)) => (BULK_BYTES / first.bytes.len().max(1)).max(1),
-            (Uploads::Bulk, None) | (Uploads::Single, _) => 1,
+        let (per_request, most_at_once) = match (self.task.draft.rules().uploads, reports.first()) {
+            (Uploads::Bulk, Some(first)) => ((BULK_BYTES / first.bytes.len().max(1)).max(1), 1),
+            (Uploads::Bulk, None) | (Uploads::Single, _) => (1, SINGLE_REQUESTS_AT_ONCE),
         };
         let mut outcomes = Vec::with_capacity(reports.len());
         let mut requests = reports.chunks(per_request);
-        for reports in requests.by_ref() {
-            let (delivery, reply) = self.deliver(join(reports)).await;
-            outcomes.extend(reports.iter().map(|report| delivery.outcome(&reply, report.id)));
-            if reply.is_err_and(|error| error.is_transient()) {
-                break;
+        // The first request goes alone, so that a Leader that is down leaves only its outcome unknown.
+        let mut at_once = 1;
+        while at_once > 0 && requests.len() > 0 {
+            let wave = Vec::from_iter(requests.by_ref().take(at_once));
+            let replies =
+                join_all(Vec::from_iter(wave.iter().map(|&reports| self.deliver(join(reports))))).await;
+            at_once = most_at_once;
+            for (reports, (delivery, reply)) in wave.into_iter().zip(replies) {
+                outcomes.extend(reports.iter().map(|report| delivery.outcome(&reply, report.id)));
+                if reply.is_err_and(|error| error.is_transient()) {
+                    at_once = 0;
+                }
             }
         }
         let unsent = Error::Retry { cause: "not sent, since an earlier request failed".into(), after: None };

@@ -1,67 +1,85 @@
-//! Parsing measurements, as people and spreadsheets write them.
+//! Where the measurements come from. They are read twice: once to check them all, and once to send them.
 
-use std::path::Path;
+use std::{
+    fs::File,
+    io::{BufRead, BufReader, Cursor, Read},
+    path::Path,
+    sync::Arc,
+};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, Result};
 use client::Measurement;
 use dap::Vdaf;
+use encoding_rs_io::DecodeReaderBytesBuilder;
 
-/// Reads a file, or standard input for `-`.
-pub(super) fn read(vdaf: Vdaf, path: &Path) -> anyhow::Result<Vec<Measurement>> {
-    let mut bytes = Vec::new();
-    let read = match path.to_str() {
-        Some("-") => std::io::copy(&mut std::io::stdin(), &mut bytes),
-        _ => std::fs::File::open(path).and_then(|mut file| std::io::copy(&mut file, &mut bytes)),
-    };
-    read.with_context(|| format!("cannot read {}", path.display()))?;
-    parse_lines(vdaf, &encoding_rs::UTF_8.decode(&bytes).0, &format!("{}, line", path.display()))
+use super::{lines::Lines, measurement};
+
+/// Measurements, one a line.
+pub(super) struct Input {
+    /// What an error calls a line, before its number.
+    place: String,
+    text: Text,
 }
 
-/// Reads all lines before anything is sent, so that a slip does not leave half a file uploaded.
-pub(super) fn parse_lines(vdaf: Vdaf, text: &str, place: &str) -> anyhow::Result<Vec<Measurement>> {
-    let lines = (1..).zip(text.lines()).filter(|(_, line)| !entries(line).is_empty());
-    let parsed = lines.map(|(number, line)| parse(vdaf, line).with_context(|| format!("{place} {number}")));
-    let measurements: Vec<_> = parsed.collect::<Result<_, _>>()?;
-    ensure!(!measurements.is_empty(), "there is no measurement to upload");
-    Ok(measurements)
+enum Text {
+    /// A regular file, which may be larger than memory.
+    File(File),
+    /// What cannot be read twice. It is not put in a temporary file, since measurements are private.
+    Held(Arc<[u8]>),
 }
 
-/// Splits a line into its numbers. A line has one kind of separator, so that the decimal comma in `1,5;2`
-/// splits nothing.
-fn entries(line: &str) -> Vec<&str> {
-    let list = line.trim().trim_matches(['[', ']']);
-    let words: Vec<_> = match [';', ','].into_iter().find(|&mark| list.contains(mark)) {
-        Some(separator) => list.split(separator).collect(),
-        None => list.split_whitespace().collect(),
-    };
-    let mut words: Vec<_> = words.into_iter().map(|word| word.trim().trim_matches('"')).collect();
-    while words.pop_if(|word| word.is_empty()).is_some() {}
-    words
-}
+impl Input {
+    pub(super) fn of_arguments(arguments: &[String]) -> Self {
+        Self { place: "measurement".into(), text: Text::Held(arguments.join("\n").into_bytes().into()) }
+    }
 
-fn parse(vdaf: Vdaf, line: &str) -> anyhow::Result<Measurement> {
-    let number = |word: &str| match word.to_ascii_lowercase().as_str() {
-        "false" => Ok(0),
-        "true" => Ok(1),
-        digits => {
-            let value = digits.replace('_', "").parse::<u64>().ok();
-            value.with_context(|| format!("{word:?} is not a whole number from 0 up"))
-        }
-    };
-    let flag = |value: u64| (value <= 1).then_some(value == 1).context("expected 0 or 1");
-    let values: Vec<_> = entries(line).into_iter().map(number).collect::<Result<_, _>>()?;
-    let measurement = match (vdaf, &values[..]) {
-        (Vdaf::Count, &[value]) => Measurement::Count(flag(value)?),
-        (Vdaf::Sum { .. }, &[value]) => Measurement::Sum(value),
-        (Vdaf::Histogram { .. }, &[bucket]) => Measurement::Histogram(bucket.try_into()?),
-        (Vdaf::SumVec { .. }, _) => Measurement::SumVec(values),
-        (Vdaf::Multihot { .. }, _) => {
-            Measurement::Multihot(values.into_iter().map(flag).collect::<Result<_, _>>()?)
-        }
-        _ => bail!("this task takes one number for each report"),
-    };
-    measurement.check(&vdaf)?;
-    Ok(measurement)
+    /// Opens a file, or standard input for `-`.
+    pub(super) fn open(path: &Path) -> Result<Self> {
+        let hold = |mut reader: Box<dyn Read>| {
+            let mut bytes = Vec::new();
+            reader.read_to_end(&mut bytes).map(|_| Text::Held(bytes.into()))
+        };
+        let text = match path.to_str() {
+            Some("-") => hold(Box::new(std::io::stdin())),
+            _ if path.is_file() => File::open(path).map(Text::File),
+            _ => File::open(path).and_then(|file| hold(Box::new(file))),
+        };
+        let text = text.with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Self { place: format!("{}, line", path.display()), text })
+    }
+
+    /// The measurements on the `selected` lines, each with its line's number, from the start of the input.
+    pub(super) fn read(
+        &self,
+        vdaf: Vdaf,
+        selected: &Lines,
+    ) -> Result<impl Iterator<Item = Result<(u64, Measurement)>>> {
+        let bytes: Box<dyn Read> = match &self.text {
+            Text::File(file) => {
+                std::io::Seek::rewind(&mut &*file)?;
+                Box::new(file)
+            }
+            Text::Held(bytes) => Box::new(Cursor::new(bytes)),
+        };
+        let decoder = DecodeReaderBytesBuilder::new()
+            .encoding(Some(encoding_rs::UTF_8))
+            .bom_override(true)
+            .build(bytes);
+        // Spreadsheets on a Mac may end lines with a carriage return alone.
+        let lines = BufReader::new(decoder).lines().flat_map(|line| match line {
+            Ok(line) if line.contains('\r') => {
+                line.trim_end_matches('\r').split('\r').map(|line| Ok(line.into())).collect()
+            }
+            line => vec![line],
+        });
+        let mut parser = measurement::Parser::new(vdaf);
+        Ok((1..).zip(lines).filter(|(number, _)| selected.contains(*number)).filter_map(
+            move |(number, line)| {
+                let parsed = line.map_err(Into::into).and_then(|line| parser.parse(&line)).transpose()?;
+                Some(parsed.map(|it| (number, it)).with_context(|| format!("{} {number}", self.place)))
+            },
+        ))
+    }
 }
 
 #[cfg(test)]
@@ -70,30 +88,25 @@ mod tests {
 
     const COUNTERS: Vdaf = Vdaf::SumVec { length: 3, max: 255, chunk_length: 4 };
 
-    #[test]
-    fn a_file_as_people_type_it_reads_like_a_clean_one() {
-        let typed = "\u{feff}1,2,3\r\n\r\n[1, 2, 3]\r\n 1 2\t3 \r\n1;2;3;\r\n\"1\",\"2\",\"3\"\r\n,,\r\n";
-        for bytes in [typed.into(), Vec::from_iter(typed.encode_utf16().flat_map(u16::to_le_bytes))] {
-            let file = tempfile::NamedTempFile::new().unwrap();
-            std::fs::write(&file, bytes).unwrap();
-            assert_eq!(read(COUNTERS, file.path()).unwrap(), vec![Measurement::SumVec(vec![1, 2, 3]); 5]);
-        }
-        assert_eq!(parse(Vdaf::Count, "TRUE").unwrap(), Measurement::Count(true));
+    fn read(bytes: &[u8], lines: &str) -> Result<Vec<(u64, Measurement)>> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, bytes).unwrap();
+        Input::open(file.path())?.read(COUNTERS, &lines.parse()?)?.collect()
     }
 
     #[test]
-    fn a_bad_measurement_is_named_by_its_line() {
-        for (bad, cause) in [
-            ("1,2,256", "max"),
-            ("1,2", "entries"),
-            ("1,,2,3", "whole"),
-            ("1,-2,3", "\"-2\""),
-            ("1,5;2", "\"1,5\""),
-        ] {
-            let error = parse_lines(COUNTERS, &format!("1,2,3\n\n{bad}"), "line").unwrap_err();
-            let message = format!("{error:#}");
-            assert!(message.starts_with("line 3: ") && message.contains(cause), "{message}");
+    fn a_file_as_people_type_it_reads_like_a_clean_one() {
+        let typed = "\u{feff}1,2,3\r\n\r\n[1, 2, 3]\r\n 1 2\t3 \r\n1;2;3;\r\"1\",\"2\",\"3\"\r\n,,\r\n";
+        let expected = [1, 3, 4, 5, 6].map(|line| (line, Measurement::SumVec(vec![1, 2, 3])));
+        for bytes in [typed.into(), Vec::from_iter(typed.encode_utf16().flat_map(u16::to_le_bytes))] {
+            assert_eq!(read(&bytes, "1-").unwrap(), expected);
         }
-        assert!(parse(Vdaf::Count, "2").is_err());
+    }
+
+    #[test]
+    fn a_bad_measurement_is_named_by_its_line_unless_that_is_left_out() {
+        let text = b"1,2,3\n\n1,2,256\n";
+        assert!(format!("{:#}", read(text, "1-").unwrap_err()).contains(", line 3: "));
+        assert_eq!(read(text, "1-2").unwrap().len(), 1);
     }
 }

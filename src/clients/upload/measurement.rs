@@ -1,0 +1,170 @@
+//! Parsing one line into a measurement, as people and spreadsheets write them.
+//!
+//! A report cannot be taken back, and nobody can look at it later. So a line that has two readings is refused.
+
+use anyhow::{Context, Result, bail, ensure};
+use client::Measurement;
+use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
+use dap::Vdaf;
+
+/// Parses the lines of one task.
+pub(super) struct Parser {
+    vdaf: Vdaf,
+    /// One for each separator. A line has one kind, so that the decimal comma in `1,5;2` splits nothing.
+    readers: [(char, Reader); 3],
+}
+
+impl Parser {
+    pub(super) fn new(vdaf: Vdaf) -> Self {
+        let reader = |separator: u8| (separator.into(), ReaderBuilder::new().delimiter(separator).build());
+        Self { vdaf, readers: [b';', b',', b'\t'].map(reader) }
+    }
+
+    /// The measurement on `line`, or `None` if it has only empty cells.
+    pub(super) fn parse(&mut self, line: &str) -> Result<Option<Measurement>> {
+        let values = self.values(line)?;
+        let flag = |value: u64| (value <= 1).then_some(value == 1).context("expected 0 or 1");
+        let measurement = match (self.vdaf, &values[..]) {
+            (_, []) => return Ok(None),
+            (Vdaf::Count, &[value]) => Measurement::Count(flag(value)?),
+            (Vdaf::Sum { .. }, &[value]) => Measurement::Sum(value),
+            (Vdaf::Histogram { .. }, &[bucket]) => Measurement::Histogram(bucket.try_into()?),
+            (Vdaf::SumVec { .. }, _) => Measurement::SumVec(values),
+            (Vdaf::Multihot { .. }, _) => {
+                Measurement::Multihot(values.into_iter().map(flag).collect::<Result<_, _>>()?)
+            }
+            _ => {
+                bail!("this task takes one number for each report, with no separator in it, and not {line:?}")
+            }
+        };
+        measurement.check(&self.vdaf)?;
+        Ok(Some(measurement))
+    }
+
+    fn values(&mut self, line: &str) -> Result<Vec<u64>> {
+        // A line that is one quoted cell holds the whole measurement.
+        let line = line.trim();
+        let cell = line.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
+        let list = cell.filter(|cell| !cell.contains('"')).unwrap_or(line).trim_matches(['[', ']']);
+        let Some((separator, reader)) = self.readers.iter_mut().find(|(mark, _)| list.contains(*mark)) else {
+            return list.split_ascii_whitespace().map(number).collect();
+        };
+        let cells = cells(reader, list);
+        let mut values = Vec::with_capacity(cells.len());
+        for (place, cell) in cells.iter().enumerate() {
+            if *separator == '\t' && cell.trim().contains(' ') {
+                let mut words = cell.split_ascii_whitespace();
+                ensure!(!words.clone().skip(1).any(is_thousands), "{cell:?} may be one number or several");
+                words.try_for_each(|word| number(word).map(|value| values.push(value)))?;
+            } else {
+                let is_spaced = || cells.iter().any(|cell| cell.starts_with(' '));
+                ensure!(
+                    !(*separator == ',' && place > 0 && is_thousands(cell) && is_spaced()),
+                    "the comma before {cell} may separate thousands, since other commas have a space after them"
+                );
+                values.push(number(cell)?);
+            }
+        }
+        Ok(values)
+    }
+}
+
+/// The cells of one line of CSV, without any empty ones at its end.
+fn cells(reader: &mut Reader, line: &str) -> Vec<String> {
+    reader.reset();
+    let mut cells = Vec::new();
+    let (mut rest, mut cell, mut filled) = (line.as_bytes(), vec![0; line.len() + 1], 0);
+    loop {
+        let (result, read, written) = reader.read_field(rest, &mut cell[filled..]);
+        (rest, filled) = (&rest[read..], filled + written);
+        match result {
+            ReadFieldResult::InputEmpty => {}
+            ReadFieldResult::Field { .. } => {
+                cells.push(String::from_utf8_lossy(&cell[..std::mem::take(&mut filled)]).into_owned())
+            }
+            ReadFieldResult::End | ReadFieldResult::OutputFull => break,
+        }
+    }
+    while cells.pop_if(|cell| cell.trim().is_empty()).is_some() {}
+    cells
+}
+
+/// Whether `word` could follow a separator of thousands.
+fn is_thousands(word: &str) -> bool {
+    word.len() == 3 && word.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// A whole number, which may be written as `1200`, `1_200`, `1200.0` or `1.200e+03`, or a truth value.
+fn number(cell: &str) -> Result<u64> {
+    if let Ok(value) = cell.parse() {
+        return Ok(value);
+    }
+    let word = cell.trim();
+    let word = word.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(word);
+    let text = word.to_ascii_lowercase().replace('_', "");
+    if let Ok(flag) = text.parse::<bool>() {
+        return Ok(flag.into());
+    }
+    let not_whole = || format!("{word:?} is not a whole number from 0 up, with no separator in it");
+    let (mantissa, exponent) = text.split_once('e').unwrap_or((&text, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let exponent: usize = exponent.parse().ok().with_context(not_whole)?;
+    whole.parse::<u64>().ok().with_context(not_whole)?;
+    let (moved, rest) = fraction
+        .split_at_checked(exponent)
+        .with_context(|| format!("{word:?} may have been rounded: write all of its digits"))?;
+    ensure!(
+        !(is_thousands(fraction) && mantissa == text && whole.len() <= 3 && whole != "0"),
+        "the point in {word:?} may separate thousands: write the number without it"
+    );
+    ensure!(rest.bytes().all(|byte| byte == b'0'), not_whole());
+    format!("{whole}{moved}").parse().ok().with_context(not_whole)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const COUNTERS: Vdaf = Vdaf::SumVec { length: 3, max: 4095, chunk_length: 4 };
+
+    #[test]
+    fn whole_numbers_are_read_however_they_are_spelled() {
+        let lines = [
+            "1200,0,1",
+            "1200.0,0.000,1.00",
+            "1.200000e+03 0.0e+00 1.000e+00",
+            "1_200\tFALSE\ttrue\t\t",
+            "\"1200,0,1\"",
+            "\"[1200, 0, 1]\"",
+            "\"1200\", \"0\", \"1\",",
+        ];
+        for line in lines {
+            let parsed = Parser::new(COUNTERS).parse(line).unwrap();
+            assert_eq!(parsed, Some(Measurement::SumVec(vec![1200, 0, 1])), "{line}");
+        }
+    }
+
+    #[test]
+    fn a_line_that_is_wrong_or_has_two_readings_is_refused_with_its_cause() {
+        for (bad, cause) in [
+            ("1,2,4096", "max"),
+            ("1,2", "entries"),
+            ("1,,2,3", "whole"),
+            ("1\t\t2\t3", "whole"),
+            ("1,-2,3", "\"-2\""),
+            ("1,2.5,3", "\"2.5\""),
+            ("1,5;2", "\"1,5\""),
+            ("\"1,200\",3,", "\"1,200\""),
+            ("1,200, 3", "thousands"),
+            ("1 200\t3", "one number or several"),
+            ("1\u{a0}200 3", "whole"),
+            ("1.000;2;3", "thousands"),
+            ("1.2E+03,2,3", "rounded"),
+        ] {
+            let message = format!("{:#}", Parser::new(COUNTERS).parse(bad).unwrap_err());
+            assert!(message.contains(cause), "{bad}: {message}");
+        }
+        assert!(Parser::new(Vdaf::Count).parse("2").is_err());
+        assert!(Parser::new(Vdaf::Sum { max: 4095 }).parse("\"1,200\"").is_err());
+    }
+}

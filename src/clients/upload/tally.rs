@@ -1,0 +1,149 @@
+//! The record of what became of each line, and of how to send those that are left.
+
+use std::io::{BufWriter, Stdout, Write, stdout};
+
+use anyhow::{Result, anyhow, bail};
+use client::Error;
+use dap::{ReportId, Time};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde_json::json;
+
+use super::lines::Lines;
+use crate::print;
+
+/// How many times, at most, a long upload says how to resume it after a kill.
+const KILL_NOTES: u64 = 100;
+
+/// Takes each line's outcome, in the order of the lines.
+pub(super) struct Tally<'a> {
+    selected: &'a Lines,
+    at: Time,
+    total: u64,
+    last_line: u64,
+    accepted: u64,
+    /// The last line that has an outcome.
+    settled: u64,
+    /// No line after this one has been sent, as the last note has promised.
+    promised: u64,
+    refused: Lines,
+    unknown: Lines,
+    unsent: Lines,
+    first_failure: Option<(u64, Error)>,
+    /// Where each outcome is printed at once, with `--json`.
+    json: Option<BufWriter<Stdout>>,
+    bar: ProgressBar,
+}
+
+impl<'a> Tally<'a> {
+    /// For `total` measurements on the `selected` lines up to `last_line`, made `at` this time.
+    pub(super) fn new(selected: &'a Lines, total: u64, last_line: u64, at: Time, json: bool) -> Self {
+        let style = ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len}, {eta} left\n{msg}");
+        let bar = ProgressBar::new(total).with_style(style.expect("the template is sound"));
+        Self {
+            selected,
+            at,
+            total,
+            last_line,
+            accepted: 0,
+            settled: 0,
+            promised: 0,
+            refused: Lines::default(),
+            unknown: Lines::default(),
+            unsent: Lines::default(),
+            first_failure: None,
+            json: json.then(|| BufWriter::new(stdout())),
+            bar: bar.with_finish(ProgressFinish::AndClear),
+        }
+    }
+
+    /// Says how to resume after a kill, unless the last note still holds once lines up to `line` are sent. Like a
+    /// write-ahead log, a note comes before the lines that it covers, so it is true whenever the process ends.
+    pub(super) fn will_send(&mut self, line: u64) {
+        if line <= self.promised {
+            return;
+        }
+        self.promised = (line + self.total / KILL_NOTES).min(self.last_line);
+        let unknown = self.selected.within(self.settled + 1..=self.promised);
+        let mut note = format!("if killed now: lines {unknown} may or may not be stored");
+        if self.promised < self.last_line {
+            let rest = self.selected.within(self.promised + 1..=u64::MAX);
+            note += &format!(", and `{}` sends the rest", self.options(&rest));
+        }
+        if self.bar.is_hidden() {
+            self.say(&note);
+        } else {
+            self.bar.set_message(note);
+            self.bar.force_draw();
+        }
+    }
+
+    /// Writes a line on standard error, which may have been closed with its terminal.
+    pub(super) fn say(&self, text: &str) {
+        _ = self.bar.suspend(|| writeln!(std::io::stderr(), "{text}"));
+    }
+
+    pub(super) fn record(&mut self, line: u64, outcome: Result<ReportId, Error>) {
+        let (name, lines) = match &outcome {
+            Ok(_) => ("accepted", None),
+            Err(Error::Unknown { .. }) => ("unknown", Some(&mut self.unknown)),
+            Err(Error::Retry { .. }) => ("retry", Some(&mut self.unsent)),
+            Err(_) => ("refused", Some(&mut self.refused)),
+        };
+        if let Some(lines) = lines {
+            // Blank lines between two of one kind are taken in, which keeps the ranges few.
+            let first = if lines.contains(self.settled) { self.settled } else { line };
+            lines.add(self.selected, first..=line);
+        }
+        if let Some(out) = &mut self.json {
+            let entry = match &outcome {
+                Ok(id) => json!({ "line": line, "outcome": name, "id": id }),
+                Err(error) => json!({ "line": line, "outcome": name, "error": error.to_string() }),
+            };
+            // The upload goes on if the reader has left.
+            _ = write!(out, "{}{entry}", if self.settled == 0 { '[' } else { ',' });
+        }
+        match outcome {
+            Ok(_) => self.accepted += 1,
+            Err(error) => _ = self.first_failure.get_or_insert((line, error)),
+        }
+        self.settled = line;
+        self.bar.inc(1);
+    }
+
+    /// Notes that the input has ended, or has become `unreadable`. That may be sooner than when it was checked.
+    pub(super) fn note_end(&mut self, unreadable: Option<anyhow::Error>) {
+        if self.bar.position() == self.total {
+            return;
+        }
+        let cause = unreadable.unwrap_or_else(|| anyhow!("it is shorter"));
+        self.unsent.add(self.selected, self.settled + 1..=u64::MAX);
+        let error = Error::Input(format!("the input has changed since it was checked: {cause:#}"));
+        self.first_failure.get_or_insert((self.settled + 1, error));
+    }
+
+    /// Prints the summary. It fails unless every report was accepted.
+    pub(super) fn finish(mut self) -> Result<()> {
+        self.bar.finish_and_clear();
+        match self.json.take() {
+            Some(mut out) => _ = writeln!(out, "{}]", if self.settled == 0 { "[" } else { "" }),
+            None => print::text(format!("{} of {} reports accepted", self.accepted, self.total))?,
+        }
+        let Some((line, error)) = &self.first_failure else { return Ok(()) };
+        let mut text = format!("{} failed; the first was number {line}: {error}", self.total - self.accepted);
+        if !self.refused.is_empty() {
+            text += &format!("\nrefused, and not stored: lines {}", self.refused);
+        }
+        if !self.unknown.is_empty() {
+            text += &format!("\nunknown, and could count twice if sent again: lines {}", self.unknown);
+        }
+        if !self.unsent.is_empty() {
+            text += &format!("\nto send the rest, run it again with `{}`", self.options(&self.unsent));
+        }
+        bail!(text)
+    }
+
+    /// The options that send `lines` to the same bucket.
+    fn options(&self, lines: &Lines) -> String {
+        format!("--at {} --lines {lines}", self.at.0)
+    }
+}
