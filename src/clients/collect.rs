@@ -147,17 +147,21 @@ impl Session {
     async fn follow(&mut self, path: &Path, from: Option<Interval>) -> anyhow::Result<()> {
         let Self { args, collector, waiting } = self;
         let task = collector.task();
+        let reread = &|| args.source.collector(args.credential.as_deref());
         let latest_ended = task.bucket_of(client::now().minus(task.time_precision_secs));
         let position = PositionFile::new(path, task.id);
         let Args { format, timeout, settle, .. } = *args;
-        let follower = Follower { collector, position, format, timeout, settle, waiting };
+        let follower =
+            Follower { collector, reread, is_admitted: false, position, format, timeout, settle, waiting };
         follower.run(path, from.map_or(latest_ended, |from| from.start)).await
     }
 
     /// Returns whether the batch was released in time.
     async fn collect_or_skip(&mut self, job: CollectionJob) -> anyhow::Result<bool> {
         let concerns_this_bucket = |error: &client::Error| match error {
-            client::Error::Refused(problem) => problem.is(ProblemType::InvalidBatchSize),
+            client::Error::Refused(problem) => {
+                problem.is(ProblemType::InvalidBatchSize) || error.is_abandoned_job()
+            }
             other => other.is_transient(),
         };
         match self.collect(job).await {

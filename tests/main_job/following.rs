@@ -1,15 +1,22 @@
 //! `splitsum collect --follow`, through quiet hours, outages and crashes.
 
-use std::{fs, path::Path, process::Stdio, time::Duration};
+use std::{
+    fs,
+    path::Path,
+    process::Stdio,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use crypto::Measurement;
 use dap::{Bucket, Interval, JobId, Role};
+use http_body_util::{BodyExt, Full};
 use serde_json::{Value, json};
 use tokio::process::{Child, Command};
 
 use crate::{
     Clusters, PATIENCE, SPLITSUM,
-    common::{command, eventually, serving},
+    common::{command, eventually, http, serving, succeeds},
 };
 
 const TASKS: [&str; 2] = ["old", "new"];
@@ -149,6 +156,79 @@ async fn a_follower_finds_its_way_past_batches_that_were_closed_behind_its_back(
             .assert_prints(&mut hours.follow(""), &[[0, 1, 3], [1, 2, 3], [2, 5, 3], [6, 7, 3], [7, 8, 3]])
             .await;
         assert_eq!(hours.said().matches("skipped").count(), 1, "the sixth hour has nothing to join");
+    }
+}
+
+/// What a proxy answers in the Leader's place, given a request's path and body.
+type Script = Arc<Mutex<dyn FnMut(&str, &[u8]) -> Option<(u16, &'static str)> + Send>>;
+
+/// Puts a proxy before the Leader, for the commands that read `local.json`.
+async fn start_proxy(clusters: &Clusters, script: Script) {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut local = clusters.local.clone();
+    let node = std::mem::replace(
+        &mut local.leader.nodes[0].url,
+        format!("http://{}/", listener.local_addr().unwrap()),
+    );
+    local.leader.nodes.truncate(1);
+    fs::write(clusters.dir().join("local.json"), serde_json::to_vec(&local).unwrap()).unwrap();
+    let client = http(&clusters.local);
+    let service = hyper::service::service_fn(move |request: http::Request<hyper::body::Incoming>| {
+        let (client, node, script) = (client.clone(), node.clone(), script.clone());
+        async move {
+            let (mut head, body) = request.into_parts();
+            let body = body.collect().await?.to_bytes();
+            if let Some((status, page)) = script.lock().unwrap()(head.uri.path(), &body) {
+                return Ok(http::Response::builder().status(status).body(Full::from(page))?);
+            }
+            head.uri = format!("{}{}", node.trim_end_matches('/'), head.uri).parse()?;
+            anyhow::Ok(client.send(http::Request::from_parts(head, body), PATIENCE).await?.map(Full::new))
+        }
+    });
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let server = hyper::server::conn::http1::Builder::new();
+            tokio::spawn(server.serve_connection(hyper_util::rt::TokioIo::new(stream), service.clone()));
+        }
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes ten seconds or more on two cores"]
+async fn one_follower_outlives_a_manual_collection_error_pages_an_abandoned_job_and_a_new_token() {
+    const ABANDONED: &str =
+        r#"{"type":"https://docs.divviup.org/references/janus-errors#collection-job-abandoned"}"#;
+    for name in TASKS {
+        let clusters = start().await;
+        // The sixth hour has ended last, and the follower starts inside a batch of the first three.
+        let mut hours = Hours { first: client::now().0 / 3600 - 6, ..Hours::new(&clusters, name) };
+        hours.upload(0, &[3, 3, 3, 4, 5]).await;
+        hours.collect(0, 3).await;
+        hours.first += 1;
+        let doomed = dap::collect::encode_request(hours.client.task(), hours.interval(2, 3));
+        let mut pages = 0;
+        let script = move |path: &str, body: &[u8]| {
+            pages += 1;
+            let is_doomed = body == doomed && path.contains("collection_jobs");
+            match pages {
+                1..=4 => Some((404, "<html>Not Found</html>")),
+                _ => is_doomed.then_some((500, ABANDONED)),
+            }
+        };
+        start_proxy(&clusters, Arc::new(Mutex::new(script))).await;
+        let mut follower = hours.follow("");
+        hours.assert_prints(&mut follower, &[[3, 4, 5]]).await;
+        eventually("it waits for the last hour", async || hours.said().contains("minimum")).await;
+
+        let options = format!("--credential collector/{name}.json --overlap 0s --profile leader/admin.toml");
+        succeeds(clusters.dir(), &format!("key rotate-collector {name} {options}")).await;
+        eventually("its token is refused", async || hours.said().contains("credential again")).await;
+        hours.upload(4, &[6]).await;
+        hours.assert_prints(&mut follower, &[[3, 4, 5], [4, 5, 6]]).await;
+        let said = hours.said();
+        let counts =
+            ["is inside a batch", "skipped: the Leader has abandoned"].map(|text| said.matches(text).count());
+        assert_eq!(counts, [2, 1], "{said}");
     }
 }
 

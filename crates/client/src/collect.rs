@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use dap::{Interval, JobId, JobNaming, Media, ProblemType, Role, ShareError, Task, collect::Collection};
+use dap::{
+    Interval, JobId, JobNaming, Media, Problem, ProblemType, Role, ShareError, Task, collect::Collection,
+};
 use http::{
-    HeaderValue, Method, Request, Response, StatusCode,
+    HeaderMap, HeaderValue, Method, Request, Response, StatusCode,
     header::{AUTHORIZATION, CONTENT_TYPE, LOCATION},
     request,
 };
@@ -18,6 +20,9 @@ use crate::{
 
 /// The header in which a splitsum Leader says why it withholds a result.
 const WAITING: &str = "splitsum-waiting";
+
+/// The longest wait after a failure, whatever its `Retry-After` says. A proxy's page may ask for an hour.
+const MAX_OUTAGE_WAIT: Duration = Duration::from_secs(20);
 
 /// Collects one task's batches.
 pub struct Collector {
@@ -150,6 +155,8 @@ impl Collector {
     }
 
     /// Makes the job if the Leader does not have it yet, and asks for its state once.
+    ///
+    /// A reply that is neither DAP's nor a problem document, such as a proxy's error page, is a transient error.
     pub async fn poll(&self, job: &mut CollectionJob) -> Result<Progress, Error> {
         if job.query.start >= job.query.end {
             return Err(Error::input("an interval must end after it starts"));
@@ -177,7 +184,7 @@ impl Collector {
                 };
                 match self.fetch(method, &path, &mut job.stage).await {
                     // It has been withdrawn: under DAP-18 perhaps by another collector of the interval.
-                    Err(Error::Refused(problem)) if problem.status == 404 => {
+                    Err(Failure { error: Error::Refused(problem), .. }) if problem.status == 404 => {
                         return Ok(job.start_again(problem.to_string()));
                     }
                     other => other?,
@@ -192,6 +199,12 @@ impl Collector {
             (JobNaming::ByServer, _) => response.body().is_empty(),
         };
         if !is_waiting {
+            if media_type(response.headers()).starts_with("text/") {
+                return Err(Error::Retry {
+                    cause: "a page has come in place of the result".into(),
+                    after: None,
+                });
+            }
             return self.decrypt_result(job.query, response.body()).map(Progress::Ready);
         }
         let reason = response.headers().get(WAITING).and_then(|text| text.to_str().ok()).map(String::from);
@@ -204,8 +217,8 @@ impl Collector {
         let path = self.leader.path(&format!("tasks/{}/{}", self.task.id, Preview::RESOURCE));
         match self.create(Method::POST, &path, &mut CollectionJob::new(query)).await {
             Ok(response) => Ok(Preview::of(response.headers())),
-            Err(Error::Refused(_)) => Ok(None),
-            Err(error) => Err(error),
+            Err(Failure { error: Error::Refused(_), .. }) => Ok(None),
+            Err(failure) => Err(failure.into()),
         }
     }
 
@@ -228,7 +241,7 @@ impl Collector {
         }
         let Some(path) = &job.path else { return Ok(()) };
         match self.fetch(Method::DELETE, path, &mut job.stage).await {
-            Err(Error::Refused(problem)) if problem.status == 404 => {}
+            Err(Failure { error: Error::Refused(problem), .. }) if problem.status == 404 => {}
             outcome => _ = outcome?,
         }
         // Only now is the path forgotten, so that a withdrawal that failed can be tried again.
@@ -246,10 +259,10 @@ impl Collector {
         method: Method,
         path: &str,
         job: &mut CollectionJob,
-    ) -> Result<Response<Bytes>, Error> {
+    ) -> Result<Response<Bytes>, Failure> {
         let head = self.head(method).header(CONTENT_TYPE, Media::CollectionRequest.name(self.task.draft));
         let body = dap::collect::encode_request(&self.task, job.query).into();
-        self.leader.send_inspecting(head, path, body, |headers| job.stage = Stage::of(headers)).await
+        self.send(head, path, body, &mut job.stage).await
     }
 
     async fn fetch(
@@ -257,10 +270,24 @@ impl Collector {
         method: Method,
         path: &str,
         stage: &mut Option<Stage>,
-    ) -> Result<Response<Bytes>, Error> {
-        self.leader
-            .send_inspecting(self.head(method), path, Bytes::new(), |headers| *stage = Stage::of(headers))
-            .await
+    ) -> Result<Response<Bytes>, Failure> {
+        self.send(self.head(method), path, Bytes::new(), stage).await
+    }
+
+    async fn send(
+        &self,
+        head: request::Builder,
+        path: &str,
+        body: Bytes,
+        stage: &mut Option<Stage>,
+    ) -> Result<Response<Bytes>, Failure> {
+        let mut is_document = false;
+        let inspect = |headers: &HeaderMap| {
+            *stage = Stage::of(headers);
+            is_document = media_type(headers).starts_with(Problem::MEDIA_TYPE);
+        };
+        let outcome = self.leader.send_inspecting(head, path, body, inspect).await;
+        outcome.map_err(|error| Failure { error, is_document })
     }
 
     fn head(&self, method: Method) -> request::Builder {
@@ -289,6 +316,33 @@ impl Collector {
             .and_then(|prio3| prio3.unshard([&shares[0], &shares[1]], count));
         Ok(Batch { count, span, totals: totals.map_err(Error::reply)? })
     }
+}
+
+/// A request that failed, before it is decided whether the Leader refused it or something stood in the way.
+struct Failure {
+    error: Error,
+    /// The reply was labelled as a problem document.
+    is_document: bool,
+}
+
+impl From<Failure> for Error {
+    fn from(Failure { mut error, is_document }: Failure) -> Self {
+        // A Leader may refuse a token with a bare 401.
+        if let Self::Refused(problem) = &error
+            && !(is_document || problem.is_dap() || problem.status == 401 || error.is_abandoned_job())
+        {
+            return Self::Retry { cause: format!("the reply is not a DAP server's: {problem}"), after: None };
+        }
+        if let Self::Retry { after: Some(after), .. } | Self::Unknown { after: Some(after), .. } = &mut error
+        {
+            *after = MAX_OUTAGE_WAIT.min(*after);
+        }
+        error
+    }
+}
+
+fn media_type(headers: &HeaderMap) -> &str {
+    headers.get(CONTENT_TYPE).and_then(|name| name.to_str().ok()).unwrap_or_default()
 }
 
 /// The path that a `Location` names. Its host is left out, so that the token goes only to the server that was asked.

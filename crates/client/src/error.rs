@@ -7,6 +7,9 @@ use dap::{Problem, ProblemType, Reason};
 use http::{Response, StatusCode};
 use transport::retry_after;
 
+/// The type of the problem, with status 500, by which Janus says that it will never finish a collection job.
+const JOB_ABANDONED: &str = "https://docs.divviup.org/references/janus-errors#collection-job-abandoned";
+
 /// A failed upload or collection. The variant says whether it is safe, and of any use, to try again.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -63,6 +66,11 @@ impl Error {
         }
     }
 
+    /// Whether the Leader has given up a collection job. A new job for the same interval may succeed.
+    pub fn is_abandoned_job(&self) -> bool {
+        matches!(self, Self::Refused(problem) if problem.uri == JOB_ABANDONED)
+    }
+
     /// Puts `context`, such as the operator that failed, before the cause.
     pub(crate) fn context(mut self, context: impl std::fmt::Display) -> Self {
         let cause = match &mut self {
@@ -111,7 +119,9 @@ pub(crate) fn check_status(response: &Response<Bytes>) -> Result<(), Error> {
         StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS => {
             Error::Retry { cause: problem.to_string(), after }
         }
-        _ if status.is_server_error() => Error::Unknown { cause: problem.to_string(), after },
+        _ if status.is_server_error() && problem.uri != JOB_ABANDONED => {
+            Error::Unknown { cause: problem.to_string(), after }
+        }
         _ => Error::Refused(Box::new(problem)),
     })
 }

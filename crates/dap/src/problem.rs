@@ -68,13 +68,18 @@ impl Problem {
 
     /// The same problem under another HTTP status.
     pub fn with_status(self, status: u16) -> Self {
-        let title = if self.uri.starts_with(NAMESPACE) { self.title } else { format!("HTTP {status}") };
+        let title = if self.is_dap() { self.title } else { format!("HTTP {status}") };
         Self { status, title, ..self }
     }
 
     /// Whether the document has this registered type.
     pub fn is(&self, kind: ProblemType) -> bool {
         self.uri.strip_prefix(NAMESPACE) == Some(kind.token())
+    }
+
+    /// Whether its type is one of DAP's, so that it comes from an aggregator and not from a proxy.
+    pub fn is_dap(&self) -> bool {
+        self.uri.starts_with(NAMESPACE)
     }
 }
 

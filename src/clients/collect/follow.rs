@@ -13,9 +13,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use client::{Backoff, Batch, CollectionJob, Collector, Error, Preview, Progress, Stage};
-use dap::{Bucket, Interval, ProblemType};
+use dap::{Bucket, Interval, ProblemType, Task};
 
 use super::{
     Narrator,
@@ -29,6 +29,10 @@ use crate::print;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
 /// The wait between two previews of an interval that is short, or has not ended.
 const PREVIEW_GAP: Duration = Duration::from_secs(1);
+/// How many jobs for one interval the Leader may abandon before the interval is skipped.
+const MAX_ABANDONED_JOBS: u32 = 3;
+/// No bucket expires sooner than this after its end.
+const MIN_EXPIRY_SECS: u64 = 86_400;
 /// The reason given for a batch that has too few reports.
 const BELOW_MINIMUM: &str = "is below the minimum";
 
@@ -40,6 +44,8 @@ enum Outcome {
     Overlaps,
     /// Its first bucket has expired.
     Expired,
+    /// The Leader has abandoned job after job for it.
+    Abandoned,
 }
 
 /// Which way the end of the request is being moved, after an overlap.
@@ -50,11 +56,17 @@ enum Search {
     Shorter,
     /// The first bucket is part of a closed batch, which must be longer than the last request.
     Longer,
+    /// That batch began before the follower's position, so buckets are skipped until one is outside it.
+    Inside,
 }
 
 /// Follows one task.
 pub(super) struct Follower<'a> {
-    pub collector: &'a Collector,
+    pub collector: &'a mut Collector,
+    /// Makes the collector anew from its files, which may hold another token by now.
+    pub reread: &'a dyn Fn() -> Result<Collector>,
+    /// Whether the Leader has taken this follower's token.
+    pub is_admitted: bool,
     pub position: PositionFile<'a>,
     pub format: Format,
     pub timeout: Option<Duration>,
@@ -102,20 +114,23 @@ impl Follower<'_> {
                 }
                 Outcome::Expired => {
                     eprintln!("skipped: {} has expired", self.name(Interval::of(start)));
-                    (Interval { start: start.next(), end }, search)
+                    (Interval { start: start.next(), end: end.max(start.next().next()) }, search)
+                }
+                Outcome::Abandoned => {
+                    eprintln!("skipped: the Leader has abandoned {}", self.name(query));
+                    (Interval::of(end), Search::None)
                 }
                 Outcome::Overlaps if search != Search::Longer && end > start.next() => {
                     (Interval { start, end: Bucket(end.0 - 1) }, Search::Shorter)
                 }
-                Outcome::Overlaps if self.has_ended(end.next()) => {
+                Outcome::Overlaps if search != Search::Inside && self.has_ended(end.next()) => {
                     (Interval { start, end: end.next() }, Search::Longer)
                 }
-                Outcome::Overlaps => bail!(
-                    "{} is inside a batch that was collected with an earlier start (batchOverlap): delete {}, and \
-                     follow --from the start or the end of that batch",
-                    self.name(Interval::of(start)),
-                    path.display()
-                ),
+                Outcome::Overlaps => {
+                    let skipped = self.name(Interval::of(start));
+                    eprintln!("skipped: {skipped} is inside a batch that was collected with other edges");
+                    (Interval::of(start.next()), Search::Inside)
+                }
             };
             job = CollectionJob::new(next);
         }
@@ -138,13 +153,16 @@ impl Follower<'_> {
         let mut narrator = Narrator::new(self.collector.task(), query);
         let mut backoff = Backoff::new(Duration::MAX);
         let mut unexplained_since = None;
+        let mut abandoned = 0;
         let mut rush = Rush::new(Duration::from_secs(self.collector.task().time_precision_secs), self.settle);
         *self.waiting = Some(job);
         loop {
             // Until the next bucket has ended there is nothing to join, and late reports may still fill this one.
             let may_give_up = !may_grow || self.has_ended(query.end.next());
             let job = self.waiting.as_mut().expect("it was set above");
-            let progress = match self.collector.preview(query).await {
+            let preview = self.collector.preview(query).await;
+            self.is_admitted |= matches!(preview, Ok(Some(_)));
+            let progress = match preview {
                 Ok(preview) => match preview.and_then(|preview| hold_back(preview, may_give_up, &mut rush)) {
                     Some((reason, wait)) => {
                         if job.may_stand() {
@@ -160,6 +178,7 @@ impl Follower<'_> {
                 Err(error) => Err(error),
             };
             self.position.save(job)?;
+            self.is_admitted |= progress.is_ok();
             let (reason, retry_after) = match progress {
                 Ok(Progress::Ready(batch)) => return Ok(Outcome::Released(batch)),
                 Ok(Progress::Waiting { reason, retry_after }) => {
@@ -184,8 +203,26 @@ impl Follower<'_> {
                     unexplained_since = None;
                     (error.to_string(), error.retry_after())
                 }
+                Err(error) if error.is_abandoned_job() => {
+                    abandoned += 1;
+                    if abandoned == MAX_ABANDONED_JOBS {
+                        return Ok(Outcome::Abandoned);
+                    }
+                    *job = CollectionJob::new(query);
+                    ("the Leader has abandoned the job, so it is asked again".into(), None)
+                }
+                // The token may have been replaced, and its file a little sooner or later.
+                Err(error) if self.is_admitted && !concerns_the_batch(&error) => {
+                    match (self.reread)() {
+                        Ok(collector) if collector.task() == self.collector.task() => {
+                            *self.collector = collector
+                        }
+                        _ => {}
+                    }
+                    (format!("{error}; reading the credential again"), None)
+                }
                 Err(error) => {
-                    let outcome = outcome_of(job, error);
+                    let outcome = outcome_of(self.collector.task(), job, error);
                     *self.waiting = None;
                     return outcome;
                 }
@@ -241,16 +278,25 @@ fn hold_back(
     }
 }
 
+/// Whether the Leader has judged the request, and has not just turned the follower away.
+fn concerns_the_batch(error: &Error) -> bool {
+    match error {
+        Error::Refused(problem) => problem.is_dap() && !problem.is(ProblemType::UnauthorizedRequest),
+        _ => true,
+    }
+}
+
 /// The outcome that a refusal stands for, if the follower can go on from it.
-fn outcome_of(job: &CollectionJob, error: Error) -> Result<Outcome> {
+fn outcome_of(task: &Task, job: &CollectionJob, error: Error) -> Result<Outcome> {
     let is = |kind| matches!(&error, Error::Refused(problem) if problem.is(kind));
+    let may_have_expired = task.start_of(job.query.start.next()).plus(MIN_EXPIRY_SECS) <= client::now();
     // If the Helper refuses a batch that the Leader has closed, the operators must mend that.
     if is(ProblemType::InvalidBatchSize) && job.stage() != Some(Stage::Closed) {
         Ok(Outcome::Stuck(BELOW_MINIMUM))
     } else if is(ProblemType::BatchOverlap) {
         Ok(Outcome::Overlaps)
-    } else if is(ProblemType::BatchInvalid) && job.query.end > job.query.start.next() {
-        // A task has been quiet for so long that the oldest of the joined buckets has expired.
+    } else if is(ProblemType::BatchInvalid) && may_have_expired {
+        // The task has been quiet, or the follower stopped, for so long that its first bucket has expired.
         Ok(Outcome::Expired)
     } else {
         Err(error.into())

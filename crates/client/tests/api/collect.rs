@@ -128,6 +128,22 @@ async fn a_refusal_ends_the_wait() {
     assert!(matches!(result, Err(Error::Refused(problem)) if problem.is(ProblemType::BatchOverlap)));
 }
 
+#[tokio::test]
+async fn a_proxys_pages_are_an_outage_that_is_looked_at_again_within_a_minute() {
+    let login = Response::builder().header("content-type", "text/html").body("<html>".into()).ok();
+    let pages = vec![
+        waiting(503, "retry-after", "3600"),
+        reply(404, "<html>"),
+        reply(302, ""),
+        reply(403, "{}"),
+        login,
+    ];
+    let (_server, collector) = leader(Draft::V18, pages, 10).await;
+    let mut job = CollectionJob::new(HOUR);
+    assert!(collector.poll(&mut job).await.unwrap_err().retry_after() < Some(Duration::from_secs(60)));
+    assert_eq!(collector.wait(&mut job, PATIENCE, |_| {}).await.unwrap().count, 10);
+}
+
 #[test]
 fn a_credential_survives_its_file_and_prints_no_secret() {
     let credential = CollectorCredential::generate();
