@@ -2,10 +2,18 @@
 
 use std::{collections::BTreeMap, fmt::Display};
 
-use admin::api::{Ledger, LedgerRow};
+use admin::{
+    Admin,
+    api::{Describe, LedgerPage, LedgerRow},
+    status::NodeStatus,
+};
 use anyhow::Result;
+use dap::{Role, Time};
 
 use crate::{operator::Operator, print};
+
+/// How many rows are asked for at a time. They fill about a third of the largest reply.
+const PAGE_ROWS: usize = 100_000;
 
 /// Show what became of every stored report and refused upload of a task, by bucket.
 #[derive(clap::Args)]
@@ -18,7 +26,11 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(Args { operator, task }: Args) -> Result<()> {
-    let rows = operator.admin()?.call(&Ledger { task }).await?;
+    let admin = operator.admin()?;
+    let (rows, gaps) = tokio::try_join!(read_rows(&admin, &task), find_gaps(&admin))?;
+    if !gaps.is_empty() {
+        eprintln!("warning: the counts of refused uploads may be incomplete:\n  {}", gaps.join("\n  "));
+    }
     operator.report(&rows, |rows| {
         let headings = [
             "start",
@@ -33,6 +45,39 @@ pub(crate) async fn run(Args { operator, task }: Args) -> Result<()> {
         ];
         print::table(headings, rows.iter().map(cells))
     })
+}
+
+async fn read_rows(admin: &Admin, task: &str) -> Result<Vec<LedgerRow>> {
+    let mut rows = Vec::<LedgerRow>::new();
+    loop {
+        let from = rows.last().map_or(Time(0), |last| last.start.plus(1));
+        let mut page = admin.call(&LedgerPage { task: task.into(), from, rows: Some(PAGE_ROWS) }).await?;
+        page.retain(|row| row.start >= from);
+        let is_last = page.len() != PAGE_ROWS;
+        rows.extend(page);
+        if is_last {
+            return Ok(rows);
+        }
+    }
+}
+
+/// Why a Leader's ledger may lack refusals. Each node counts its own in memory, until it can write them.
+async fn find_gaps(admin: &Admin) -> Result<Vec<String>> {
+    let cluster = admin.call(&Describe {}).await?;
+    if cluster.role != Role::Leader {
+        return Ok(Vec::new());
+    }
+    let gap = |NodeStatus { info, health, .. }| {
+        let name = info.member.name;
+        match health {
+            None => Some(format!("{name} does not answer")),
+            Some(health) if health.holds_refusals => {
+                Some(format!("{name} has counts that it cannot write yet"))
+            }
+            Some(health) => Some(format!("{name} crashed before {}", print::time(health.crashed_before?))),
+        }
+    };
+    Ok(NodeStatus::ask_all(admin, cluster.members).await.into_iter().filter_map(gap).collect())
 }
 
 fn cells(LedgerRow { start, state, counts: row, refused }: &LedgerRow) -> [String; 9] {

@@ -9,8 +9,7 @@ use std::{
 };
 
 use admin::{
-    api,
-    files::{self, LockedDir},
+    api, files,
     setup::{self, CollectorKey, CollectorPlan, HelperPlan, Offer, TaskSpec, Terms, VdafSpec},
 };
 use anyhow::{Context, Result, ensure};
@@ -152,16 +151,13 @@ async fn propose(operator: &Operator, args: Propose) -> Result<()> {
     let helper = HelperPlan { url, addresses: args.helper_address, ca_pem };
     let public = args.collector_key.as_deref().map(CollectorKey::read).transpose()?;
     let mut proposals = Vec::new();
-    let out = LockedDir::new(&args.out).await?;
     for spec in &specs {
         let collector = match &public {
             Some(key) => CollectorPlan::Public(key.clone()),
             None => CollectorPlan::Credential(args.out.join(format!("{}.collector.json", spec.file_stem()))),
         };
-        proposals.push(setup::propose(&admin, spec, &helper, &out, &collector).await?);
+        proposals.push(setup::propose(&admin, spec, &helper, &args.out, &collector).await?);
     }
-    // The profile, which has the same kind of lock, is often in that folder.
-    drop(out);
     if public.is_none() {
         eprintln!(
             "warning: the collector's private key is on this machine. Whoever has both it and the Leader can read \

@@ -13,6 +13,7 @@ mod local;
 mod moving;
 mod peer;
 mod races;
+mod restarts;
 mod rotation;
 mod seeing;
 mod tasks;

@@ -67,6 +67,25 @@ async fn of_two_proposals_at_once_one_wins_and_its_files_stand() {
 }
 
 #[tokio::test]
+async fn a_proposal_that_is_under_way_holds_up_no_other_task_in_its_folder() {
+    let clusters = Clusters::up().await;
+    // A node that takes connections and never answers.
+    let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let profile: Profile = read_toml(&clusters.local.leader.profile).unwrap();
+    let urls = vec![format!("https://{}/", silent.local_addr().unwrap())];
+    Profile { urls, ..profile }.write(&clusters.dir().join("silent.toml")).unwrap();
+    let stuck = clusters.proposing("one", &sum_task("one", 18)).replace("leader/admin.toml", "silent.toml");
+    let other = async {
+        let _connection = silent.accept().await.unwrap();
+        succeeds(clusters.dir(), &clusters.proposing("two", &sum_task("two", 18))).await
+    };
+    tokio::select! {
+        ended = run(clusters.dir(), &stuck) => panic!("the other proposal has waited for this one: {ended:?}"),
+        _ = other => clusters.assert_files_stand(clusters.dir(), "two").await,
+    }
+}
+
+#[tokio::test]
 async fn a_proposal_that_loses_to_one_in_another_folder_leaves_no_offer() {
     let clusters = Clusters::up().await;
     let (dir, propose) = (clusters.dir(), clusters.proposing("one", &sum_task("one", 18)));

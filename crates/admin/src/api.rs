@@ -22,6 +22,9 @@ pub use aggregator::{LedgerRow, metrics::Waiting};
 /// The path below which the calls lie.
 pub const PREFIX: &str = "/v1/";
 
+/// The error with which a node answers every call until it has read its cluster's metadata.
+pub const OUT_OF_TOUCH: &str = "the node has not yet reached its cluster's control group";
+
 /// A request to the admin endpoint. The value is the request's body.
 pub trait Call: Serialize + DeserializeOwned {
     /// The last segment of the call's path.
@@ -45,6 +48,7 @@ calls! {
     "backlog": ReadBacklog => Vec<LaneBacklog>;
     "recent": ReadRecent => Vec<Sample>;
     "ledger": Ledger => Vec<LedgerRow>;
+    "ledger": LedgerPage => Vec<LedgerRow>;
     "invite": Invite => ();
     "join": Join => Joined;
     "add-task": AddTask => ();
@@ -240,6 +244,11 @@ pub struct Health {
     /// The newest format version that the node agrees to.
     #[serde(default)]
     pub offers_format: state::Format,
+    /// When it last started after a crash, which loses the counts of refused uploads that were not yet in the ledger.
+    pub crashed_before: Option<Time>,
+    /// Whether it has counts of refused uploads that it has failed to write to the ledger.
+    #[serde(default)]
+    pub holds_refusals: bool,
 }
 
 /// Asks each of a Leader's lanes what waits in it.
@@ -295,6 +304,18 @@ impl Sample {
 pub struct Ledger {
     /// The task's name or ID.
     pub task: String,
+}
+
+/// Asks for a part of a [`Ledger`], which may be too long for one reply. Release 0.2.0 answers with all of it.
+#[derive(Serialize, Deserialize)]
+pub struct LedgerPage {
+    /// The task's name or ID.
+    pub task: String,
+    /// No bucket that starts before this is wanted.
+    #[serde(default)]
+    pub from: Time,
+    /// The most rows that are wanted.
+    pub rows: Option<usize>,
 }
 
 /// Lets nodes [`Join`] with a token, for a while.

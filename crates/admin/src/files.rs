@@ -32,6 +32,7 @@ pub struct LockedDir {
 impl LockedDir {
     /// Makes the folder if it is missing, and waits for its lock.
     pub async fn new(path: &Path) -> Result<Self> {
+        check_expanded(path)?;
         let started = Instant::now();
         loop {
             let new = NewDirs::on_the_way_to(path);
@@ -61,8 +62,7 @@ impl LockedDir {
 
 /// Returns nothing if another command has the lock, or has just removed the folder.
 fn try_lock(folder: &Path) -> std::io::Result<Option<fs::File>> {
-    fs::create_dir_all(folder)?;
-    let lock = match fs::File::open(folder) {
+    let lock = match fs::create_dir_all(folder).and_then(|()| fs::File::open(folder)) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
         opened => opened?,
     };
@@ -93,6 +93,19 @@ impl Drop for NewDirs {
     fn drop(&mut self) {
         self.0.iter().for_each(|folder| _ = fs::remove_dir(folder));
     }
+}
+
+/// Refuses a path that would make a folder named like `~` or `$HOME`. Only a shell expands those, and not everywhere.
+pub fn check_expanded(path: &Path) -> Result<()> {
+    for folder in path.ancestors().take_while(|folder| !folder.exists()) {
+        let name = folder.file_name().unwrap_or_default().to_string_lossy();
+        ensure!(
+            !name.starts_with(['~', '$']),
+            "{}: {name} is not expanded here, so write the full path",
+            path.display()
+        );
+    }
+    Ok(())
 }
 
 fn folder_of(file: &Path) -> std::io::Result<PathBuf> {
@@ -154,6 +167,7 @@ fn key_of(path: &serde_path_to_error::Path) -> Option<String> {
 
 /// Replaces a file atomically and durably.
 pub fn write(path: &Path, contents: impl AsRef<[u8]>, access: Access) -> Result<()> {
+    check_expanded(path.parent().unwrap_or(path))?;
     let attempt = || -> std::io::Result<()> {
         let folder = &folder_of(path)?;
         fs::create_dir_all(folder)?;

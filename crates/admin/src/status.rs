@@ -124,6 +124,7 @@ impl Status {
                  then run `splitsum member remove {name}`"
             ));
         }
+        problems.extend(nodes.iter().filter_map(|node| node.remedy_for_old_pins(&groups)));
         let names = |is_listed: fn(&GroupStatus) -> bool| {
             groups
                 .iter()
@@ -198,6 +199,20 @@ impl NodeStatus {
             NodeStatus { info, error: health.as_ref().err().map(ToString::to_string), health: health.ok() }
         };
         stream::iter(members).map(ask).buffered(NODES_AT_ONCE).collect().await
+    }
+
+    /// A node trusts only the members that it has heard of. So one that was off while all of control's voters were
+    /// replaced may have nobody left to hear of them from. IDs count up, which shows who joined later.
+    fn remedy_for_old_pins(&self, groups: &[GroupStatus]) -> Option<String> {
+        let control = groups.iter().find(|group| group.info.id == state::GroupId::CONTROL)?;
+        let is_oldest = control.info.nodes.iter().all(|&voter| voter > self.info.id);
+        let name = &self.info.member.name;
+        (is_oldest && self.error.as_deref() == Some(api::OUT_OF_TOUCH)).then(|| {
+            format!(
+                "{name}: control's voters all joined after it, and it does not trust any that joined while it was \
+                 off: if this lasts, run `splitsum member remove {name}`, delete its folder, and join it again"
+            )
+        })
     }
 
     fn problems(&self) -> Vec<String> {

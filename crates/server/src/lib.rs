@@ -9,6 +9,7 @@
 
 mod admin;
 pub mod config;
+mod crashes;
 pub mod env;
 mod http;
 pub mod logging;

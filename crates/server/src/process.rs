@@ -1,16 +1,23 @@
 //! A node's life as a process: start the groups and the aggregator, open the ports, wait for a reason to
 //! stop, and drain.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io::ErrorKind,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
 
 use aggregator::{Node, env::Env};
 use anyhow::{Context, Result};
+use dap::Time;
 use multiraft::Host;
-use tokio::runtime::Builder;
+use tokio::{runtime::Builder, task::spawn_blocking};
 
 use crate::{
     admin::AdminEndpoint,
     config::Config,
+    crashes,
     env::{
         Machines,
         groups::{self, RaftGroups},
@@ -27,6 +34,10 @@ use crate::{
 
 /// How long requests under way may take to finish when the node is told to stop.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a starting node waits for another process to let go of its data directory.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often it tries the lock meanwhile.
+const LOCK_POLL: Duration = Duration::from_millis(20);
 /// How long a stopping node tries to write its counts of refused uploads to the ledger.
 const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// While any member runs with this variable set, the cluster's format version is not raised. It is no key of the
@@ -50,7 +61,9 @@ async fn serve(config: Config) -> Result<()> {
     let limits = Limits::of_this_process(&config.settings)?;
     let kernels = crypto::simd::Backend::from_environment()?.kind().name();
     let (node, host) = start_node(&config).await?;
-    let servers = open_ports(&config, &limits, &node, &host)?;
+    let now = Time(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
+    let crashed_before = crashes::note_start(&config.data_dir, now);
+    let servers = open_ports(&config, &limits, &node, &host, crashed_before)?;
     tracing::info!(name = config.name, dap = %config.listen.dap, kernels, "serving");
     let outcome = tokio::select! {
         () = signals.wait(&node, &servers) => Ok(()),
@@ -61,7 +74,11 @@ async fn serve(config: Config) -> Result<()> {
     if tokio::time::timeout(DRAIN_TIMEOUT, servers.drain()).await.is_err() {
         tracing::warn!("some requests did not finish in time");
     }
-    if !matches!(tokio::time::timeout(LAST_WRITE_TIMEOUT, node.write_refusals()).await, Ok(Ok(()))) {
+    if matches!(tokio::time::timeout(LAST_WRITE_TIMEOUT, node.write_refusals()).await, Ok(Ok(()))) {
+        // The disk may be hung.
+        let note = spawn_blocking(move || crashes::note_clean_stop(&config.data_dir, crashed_before));
+        _ = tokio::time::timeout(LAST_WRITE_TIMEOUT, note).await;
+    } else {
         tracing::warn!("the last refused uploads may be missing from the ledger");
     }
     node.stop();
@@ -71,8 +88,7 @@ async fn serve(config: Config) -> Result<()> {
 
 /// Opens the Raft groups in the data directory, and starts the aggregator and the background tasks on them.
 async fn start_node(config: &Config) -> Result<(Arc<Node>, Host)> {
-    let host =
-        Host::start(config.cluster()?, Arc::new(Machines)).await.context("cannot open the data directory")?;
+    let host = start_host(config).await.context("cannot open the data directory")?;
     let is_held = std::env::var_os(HOLD_FORMAT).is_some_and(|value| !value.is_empty() && value != "0");
     host.offer_format(if is_held { state::Format::PREVIOUS } else { state::Format::LATEST }.into());
     let env = Env {
@@ -89,8 +105,27 @@ async fn start_node(config: &Config) -> Result<(Arc<Node>, Host)> {
     Ok((node, host))
 }
 
+/// Starts the Raft groups. A process that has just been killed may hold their directory's lock a little longer.
+async fn start_host(config: &Config) -> Result<Host> {
+    let began = Instant::now();
+    loop {
+        match Host::start(config.cluster()?, Arc::new(Machines)).await {
+            Err(error) if error.kind() == ErrorKind::WouldBlock && began.elapsed() < LOCK_TIMEOUT => {
+                tokio::time::sleep(LOCK_POLL).await
+            }
+            outcome => return Ok(outcome?),
+        }
+    }
+}
+
 /// Starts to serve the DAP, admin and metrics ports.
-fn open_ports(config: &Config, limits: &Limits, node: &Arc<Node>, host: &Host) -> Result<Servers> {
+fn open_ports(
+    config: &Config,
+    limits: &Limits,
+    node: &Arc<Node>,
+    host: &Host,
+    crashed_before: Option<Time>,
+) -> Result<Servers> {
     let servers = Servers::default();
     let connection_metrics = ConnectionMetrics::register(&node.metrics.series);
     let table = |port, limits| ConnectionTable::start(port, limits, &connection_metrics, node);
@@ -102,7 +137,7 @@ fn open_ports(config: &Config, limits: &Limits, node: &Arc<Node>, host: &Host) -
         .listen_for_dap(listen.dap, config.dap_tls()?, table("dap", &limits.dap), endpoint)
         .with_context(cannot_listen(listen.dap))?;
 
-    let endpoint = Arc::new(AdminEndpoint::start(node.clone(), host.clone(), config)?);
+    let endpoint = Arc::new(AdminEndpoint::start(node.clone(), host.clone(), config, crashed_before)?);
     let admin = move |request| {
         let endpoint = endpoint.clone();
         async move { endpoint.handle(request).await }

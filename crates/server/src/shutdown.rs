@@ -31,8 +31,10 @@ pub(super) struct StopSignals {
 }
 
 impl StopSignals {
-    /// From now on, neither signal kills the process.
+    /// From now on, neither signal kills the process. Nor does SIGHUP, which log rotation and `reload` often send.
     pub(crate) fn catch() -> io::Result<Self> {
+        // Tokio keeps its handler when the stream is dropped.
+        drop(signal(SignalKind::hangup())?);
         Ok(Self { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? })
     }
 

@@ -90,7 +90,7 @@ pub async fn make_collector(path: &Path, same_key_as: Option<&Path>) -> Result<(
 }
 
 /// Reads the credential at `path`, generating it first if there is none. The caller holds the lock on the
-/// file's folder, or on the folder of the task that it is for.
+/// file's folder, or that of the task that it is for.
 pub(super) fn read_or_make(path: &Path) -> Result<CollectorCredential> {
     if !path.exists() {
         files::write_json(path, &CollectorCredential::generate(), Access::Private)?;

@@ -160,7 +160,7 @@ pub async fn propose(
     admin: &Admin,
     spec: &TaskSpec,
     helper: &HelperPlan,
-    out: &LockedDir,
+    out: &Path,
     collector: &CollectorPlan,
 ) -> Result<Proposal> {
     ensure!(
@@ -168,6 +168,8 @@ pub async fn propose(
         "task {:?} has [task.agreed], so add it with `splitsum task import`",
         spec.name
     );
+    // The lock is the task's, so that proposals of other tasks go on in the same folder.
+    let _lock = LockedDir::new(&out.join(format!(".{}.lock", spec.file_stem().to_lowercase()))).await?;
     let cluster = admin.call(&api::Describe {}).await?;
     ensure!(cluster.role == Role::Leader, "this profile is a Helper's, and only the Leader proposes a task");
     let with_path = |url: &String| anyhow::Ok(base_url(url)? + spec.dap.path());
@@ -185,7 +187,7 @@ pub async fn propose(
         .with_context(|| format!("task {:?}", spec.name))?;
 
     let [task_file, offer_file] =
-        ["task", "offer"].map(|kind| out.path().join(format!("{}.{kind}.json", spec.file_stem())));
+        ["task", "offer"].map(|kind| out.join(format!("{}.{kind}.json", spec.file_stem())));
     let staged_file = offer_file.with_added_extension("new");
     let read = |path: &Path| path.exists().then(|| Offer::read(path)).transpose();
     let mut published = read(&offer_file)?;

@@ -16,7 +16,7 @@ use std::{
 use admin::{
     Profile,
     api::{Describe, LinkTask},
-    files::{self, LockedDir},
+    files,
     setup::{self, CollectorPlan, HelperPlan, Offer, TaskSpec, Terms, VdafSpec},
 };
 use anyhow::{Context, Result, ensure};
@@ -227,7 +227,7 @@ impl Builder<'_> {
             let addresses = helper.addresses.clone();
             local.leader.admin()?.call(&LinkTask { task, addresses, ..LinkTask::default() }).await?;
         }
-        let out = LockedDir::new(&self.folder(Role::Leader).join("tasks")).await?;
+        let out = self.folder(Role::Leader).join("tasks");
         for task in try_join_all(tasks.iter().map(|spec| self.agree(local, &helper, spec, &out))).await? {
             if local.tasks.iter().all(|other| other.id != task.id) {
                 local.tasks.push(task);
@@ -373,7 +373,7 @@ impl Builder<'_> {
         local: &Local,
         helper: &HelperPlan,
         spec: &TaskSpec,
-        out: &LockedDir,
+        out: &Path,
     ) -> Result<LocalTask> {
         let credential = self.dir.join(format!("collector/{}.json", spec.file_stem()));
         let [leader_admin, helper_admin] = [&local.leader, &local.helper]

@@ -66,7 +66,8 @@ impl Disk {
         }
         let lock = File::options().create(true).append(true).open(root.join("lock"))?;
         lock.try_lock().map_err(|error| {
-            io::Error::other(format!("{} is in use by another node: {error}", root.display()))
+            let error = io::Error::from(error);
+            io::Error::new(error.kind(), format!("{} is in use by another node: {error}", root.display()))
         })?;
         let disk = Self {
             mark_dir: config.mark_dir.clone(),

@@ -77,6 +77,8 @@ impl Session<'_> {
             replicas: self.endpoint.host.replicas(),
             alarms: self.node.alarms(),
             keys_share_data_device: self.endpoint.keys_share_data_device,
+            crashed_before: self.endpoint.crashed_before,
+            holds_refusals: self.node.leader().is_some_and(|leader| leader.uploads.refusals.is_behind()),
             offers_format: self
                 .endpoint
                 .host
@@ -99,7 +101,11 @@ impl Session<'_> {
         Ok(join_all(self.cache.metadata.placement.lanes().map(read).collect::<Vec<_>>()).await)
     }
 
-    pub(super) async fn ledger(&self, api::Ledger { task }: api::Ledger) -> Outcome<Vec<api::LedgerRow>> {
-        Ok(self.node.ledger(self.task(&task)?.0).await?)
+    pub(super) async fn ledger(
+        &self,
+        api::LedgerPage { task, from, rows }: api::LedgerPage,
+    ) -> Outcome<Vec<api::LedgerRow>> {
+        let ledger = self.node.ledger(self.task(&task)?.0).await?;
+        Ok(ledger.into_iter().skip_while(|row| row.start < from).take(rows.unwrap_or(usize::MAX)).collect())
     }
 }

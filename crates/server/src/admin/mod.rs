@@ -43,6 +43,8 @@ pub(crate) struct AdminEndpoint {
     /// The hash of this node's [reset token](Config::reset_token).
     reset_token: TokenHash,
     keys_share_data_device: bool,
+    /// See [`api::Health::crashed_before`].
+    crashed_before: Option<dap::Time>,
     samples: Arc<traffic::Samples>,
 }
 
@@ -64,12 +66,17 @@ type Outcome<T> = Result<T, ApiError>;
 
 impl AdminEndpoint {
     /// Reads what calls need from the node's files, so that none waits for a disk, and starts to sample traffic.
-    pub(crate) fn start(node: Arc<Node>, host: multiraft::Host, config: &Config) -> anyhow::Result<Self> {
+    pub(crate) fn start(
+        node: Arc<Node>,
+        host: multiraft::Host,
+        config: &Config,
+        crashed_before: Option<dap::Time>,
+    ) -> anyhow::Result<Self> {
         let reset_token = token_hash(config.reset_token()?.expose());
         let keys_share_data_device = config.keys_share_data_device()?;
         let samples = Arc::default();
         node.spawn(traffic::keep_sampling(node.clone(), Arc::clone(&samples)));
-        Ok(Self { node, host, reset_token, keys_share_data_device, samples })
+        Ok(Self { node, host, reset_token, keys_share_data_device, crashed_before, samples })
     }
 
     /// Answers one request to the node's admin address.
@@ -139,9 +146,7 @@ impl<'a> Session<'a> {
         let node = &endpoint.node;
         let fresh = timeout(REFRESH_TIMEOUT, node.refresh()).await.ok().and_then(Result::ok);
         let cache = fresh.clone().or_else(|| node.cache());
-        let cache = cache.ok_or_else(|| {
-            ApiError::unavailable("the node has not yet reached its cluster's control group")
-        })?;
+        let cache = cache.ok_or_else(|| ApiError::unavailable(api::OUT_OF_TOUCH))?;
         Ok(Self { endpoint, node, cache, is_fresh: fresh.is_some(), token })
     }
 

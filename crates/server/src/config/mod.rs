@@ -126,6 +126,7 @@ impl Config {
             [&mut self.data_dir, &mut self.keys_dir].into_iter().chain(&mut self.mark_dir).chain(public)
         {
             *path = folder.join(&path).components().collect();
+            files::check_expanded(path).with_context(|| absolute.display().to_string())?;
         }
         self.is_disposable |= disposable_marker(path).exists();
         self.check().with_context(|| path.display().to_string())?;

@@ -3,7 +3,13 @@
 //! Counts wait in memory for about a second, so a crash loses those of its last moments. While the lanes' disks are down
 //! to their reserve they wait for room. None is written twice: see [`state::refusals`].
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use dap::{Bucket, Time};
 use futures::future::join_all;
@@ -24,6 +30,8 @@ use crate::{
 const BUCKETS_BEHIND: u64 = 1000;
 /// See [`BUCKETS_BEHIND`].
 const BUCKETS_AHEAD: u64 = 24;
+/// Nor does it get one further back than this many buckets, however short they are.
+const MAX_BUCKETS_BACK: u64 = 20_000;
 /// With this many counts unwritten, a refusal joins another bucket's count for its task and reason. That bounds
 /// the node's memory and the size of an entry.
 const MAX_UNWRITTEN: usize = 16_384;
@@ -32,6 +40,8 @@ const MAX_UNWRITTEN: usize = 16_384;
 pub struct RefusalCounter {
     core: Arc<Core>,
     unwritten: Mutex<RefusalCounts>,
+    /// The last write has failed.
+    is_behind: AtomicBool,
     /// Held during a write, so that there is one at a time.
     outbox: tokio::sync::Mutex<Outbox>,
 }
@@ -47,7 +57,12 @@ struct Outbox {
 
 impl RefusalCounter {
     pub(super) fn new(core: &Arc<Core>) -> Self {
-        Self { core: core.clone(), unwritten: Mutex::default(), outbox: Default::default() }
+        Self {
+            core: core.clone(),
+            unwritten: Mutex::default(),
+            is_behind: AtomicBool::new(false),
+            outbox: Default::default(),
+        }
     }
 
     /// Counts one refused upload. `time` is its report's timestamp, if the body was read that far.
@@ -87,7 +102,13 @@ impl RefusalCounter {
                 Err(error) => outcome = Err(error),
             }
         }
+        self.is_behind.store(outcome.is_err(), Relaxed);
         outcome
+    }
+
+    /// Whether the ledger lacks some of this node's counts for longer than the usual second.
+    pub fn is_behind(&self) -> bool {
+        self.is_behind.load(Relaxed)
     }
 
     /// Gives the unwritten counts to a lane that owes no answer, if possible one that this node leads.
@@ -111,6 +132,7 @@ impl RefusalCounter {
 fn ledger_bucket(settings: &TaskSettings, time: Option<Time>, now: Time) -> Bucket {
     let span = |buckets: u64| buckets.saturating_mul(settings.task.time_precision_secs);
     let earliest = now.minus(settings.max_report_age_secs).minus(span(BUCKETS_BEHIND));
+    let earliest = earliest.max(now.minus(span(MAX_BUCKETS_BACK)));
     let latest = now.plus(TaskSettings::MAX_LEAD_SECS).plus(span(BUCKETS_AHEAD));
     settings.task.bucket_of(time.filter(|time| (earliest..=latest).contains(time)).unwrap_or(now))
 }

@@ -1,0 +1,93 @@
+//! Nodes that are signalled, killed or left off, and what the commands then say.
+
+use std::{fs, time::Duration};
+
+use client::Measurement;
+use lab::local::Options;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::{Clusters, SPLITSUM, common, eventually, fails, run, serving, succeeds, sum_task};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_outlives_sighup_and_waits_for_its_lock_and_the_ledger_names_its_crash() {
+    let clusters = Clusters::up().await;
+    let (node, http) = (&clusters.local.leader.nodes[2], common::http(&clusters.local));
+    let warning = async || {
+        String::from_utf8(run(clusters.dir(), "ledger sums --profile leader/admin.toml").await.stderr)
+            .unwrap()
+    };
+    node.stop().await.unwrap();
+    let pid = node.start(SPLITSUM.as_ref()).await.unwrap();
+    node.ready(&http).await.unwrap();
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::HUP).unwrap();
+    assert_eq!(warning().await, "");
+
+    node.kill().await.unwrap();
+    assert!(warning().await.contains("leader-3 does not answer"));
+    // The lock outlasts the old process, as when that is slow to die.
+    let lock = fs::File::open(node.data_dir.join("lock")).unwrap();
+    lock.lock().unwrap();
+    let unlock = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        lock.unlock().unwrap();
+    };
+    tokio::join!(node.start(SPLITSUM.as_ref()), unlock).0.unwrap();
+    node.ready(&http).await.unwrap();
+    assert!(warning().await.contains("leader-3 crashed before"));
+}
+
+#[tokio::test]
+async fn a_path_with_a_tilde_makes_no_folder_of_that_name() {
+    let folder = tempfile::tempdir().unwrap();
+    fails(folder.path(), "key new-collector ~/collector.json", &["~ is not expanded"]).await;
+    let init = "init --role leader --name n --host 127.0.0.1 --dir node --data-dir=~/data";
+    fails(folder.path(), init, &["~ is not expanded"]).await;
+    assert!(!folder.path().join("~").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "moves every group"]
+async fn status_names_the_remedy_for_a_spare_that_was_off_while_all_other_nodes_were_replaced() {
+    let clusters = Clusters::up_with(Options { leaders: Some(4), ..Options::default() }).await;
+    let (dir, spare) = (clusters.dir(), &clusters.local.leader.nodes[3]);
+    spare.stop().await.unwrap();
+    // `local up` would start the spare again, so a running node takes its place in the list.
+    let mut local = clusters.local.clone();
+    local.leader.nodes[3] = local.leader.nodes[0].clone();
+    fs::write(dir.join("local.json"), serde_json::to_vec(&local).unwrap()).unwrap();
+    succeeds(dir, "local up --dir . --leaders 7").await;
+    succeeds(dir, "member drain leader-1 leader-2 leader-3 --profile leader/admin.toml").await;
+    for node in &local.leader.nodes[..3] {
+        succeeds(dir, &format!("member remove {} --profile leader/admin.toml", node.name)).await;
+        node.kill().await.unwrap();
+    }
+    spare.start(SPLITSUM.as_ref()).await.unwrap();
+    let status = async || run(dir, "status --profile leader/admin.toml").await;
+    eventually("status names the remedy", async || {
+        String::from_utf8(status().await.stdout).unwrap().contains("`splitsum member remove leader-4`")
+    })
+    .await;
+    succeeds(dir, "member remove leader-4 --profile leader/admin.toml").await;
+    eventually("the cluster is healthy", async || status().await.status.success()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "uploads half a million reports"]
+async fn a_ledger_that_is_too_long_for_one_reply_is_read_whole() {
+    const ROWS: u64 = 600_000;
+    let task = sum_task("sums", 18).replace("\"1h\"", "\"1s\"");
+    let clusters = Clusters::up_with(serving(&task)).await;
+    let client = clusters.local.client("sums").unwrap();
+    let sharder = crypto::Sharder::for_keys(client.task(), client.sharder().await.unwrap().keys()).unwrap();
+    let now = client::now();
+    for ages in Vec::from_iter(0..ROWS).chunks(10_000) {
+        let item = |&age| (dap::ReportId(rand::random()), now.minus(age), Measurement::Sum(1));
+        let items = Vec::from_iter(ages.iter().map(item));
+        let reports = items.iter().zip(sharder.reports(&items).unwrap());
+        let reports = reports.map(|(&(id, ..), bytes)| client::SealedReport { id, bytes: bytes.into() });
+        assert!(client.send(&Vec::from_iter(reports)).await.iter().all(Result::is_ok));
+    }
+    let Value::Array(rows) = clusters.json(&clusters.local.leader, "ledger sums").await else { panic!() };
+    assert!(rows.iter().map(|row| row["start"].as_u64().unwrap()).eq(now.0 + 1 - ROWS..=now.0));
+}
