@@ -53,8 +53,8 @@ pub(crate) struct Traffic {
     /// [default: 30ms..300ms for browsers, or else 0]
     #[arg(long, value_name = "TIMES")]
     round_trip: Option<RoundTrip>,
-    /// Connections over all nodes; browsers ignore it [default: 2048, or 8192 for a pooled bench, or 96 for http2
-    /// and bulk]
+    /// Connections over all nodes; browsers ignore it [default: 2048, or 8192 for a pooled bench, 96 for http2
+    /// and bulk, or 8 for ohttp]
     #[arg(long, value_name = "N")]
     pub connections: Option<usize>,
     /// Reports a request, with --mode bulk
@@ -83,16 +83,18 @@ impl Traffic {
         if self.uneven {
             (1..).zip(&mut plan.targets).for_each(|(rank, target)| target.share /= f64::from(rank));
         }
+        let connections = self.connections.unwrap_or(self.mode.default_connections());
+        let most_workers = if self.mode == Mode::Ohttp { connections } else { usize::MAX };
         Ok(Plan {
             mode: self.mode,
             round_trip: self.round_trip,
             binary: Some(std::env::current_exe()?),
-            connections: self.connections.unwrap_or(self.mode.default_connections()),
+            connections,
             bulk_size: self.bulk_size,
             invalid_share: self.invalid,
             repeat_share: self.repeated,
             late_share: self.late,
-            workers: self.workers.unwrap_or(self.mode.default_workers(peak_rate)),
+            workers: self.workers.unwrap_or(self.mode.default_workers(peak_rate).min(most_workers)),
             ..plan
         })
     }

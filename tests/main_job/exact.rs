@@ -1,5 +1,5 @@
 use dap::Reason;
-use lab::fleet::{Fleet, Plan};
+use lab::fleet::{Fleet, Mode, Plan};
 
 use crate::Clusters;
 
@@ -28,4 +28,18 @@ async fn hostile_traffic_gives_exact_totals_under_dap_18() {
 #[ignore = "takes ten seconds or more on two cores"]
 async fn hostile_traffic_gives_exact_totals_under_dap_09() {
     hostile_traffic_gives_exact_totals(["page-load-09", "errors-09"]).await;
+}
+
+#[tokio::test]
+#[ignore = "takes ten seconds or more on two cores"]
+async fn uploads_as_from_a_relay_add_up_exactly_under_both_drafts() {
+    let clusters = Clusters::up().await;
+    let names = ["page-load", "errors-09"];
+    let plan =
+        Plan { mode: Mode::Ohttp, connections: 8, workers: 2, ..clusters.plan(&names, 10_400, 10_000.0) };
+    let summary = Fleet::run(Plan { invalid_share: 0.01, repeat_share: 0.01, ..plan }).await.unwrap();
+    for name in names {
+        let (task, bucket) = clusters.task(name);
+        summary.truth(&task, bucket).check(&clusters.collect(name).await).unwrap();
+    }
 }

@@ -12,12 +12,14 @@
 mod browsers;
 mod counters;
 mod endpoint;
+mod http1;
 mod link;
 mod make;
 mod network;
 mod observe;
 mod open_keys;
 mod plan;
+mod relay;
 mod send;
 #[cfg(test)]
 mod tests;
@@ -64,6 +66,8 @@ struct Shared {
     plan: Plan,
     /// The maker of reports for each task, which is replaced when an operator's key changes.
     sharders: Vec<ArcSwap<Sharder>>,
+    /// With [`Mode::Ohttp`], what encapsulates each upload.
+    gateway: Option<relay::Gateway>,
     /// The current rate in reports a second, as the bits of an `f64`.
     rate: AtomicU64,
     /// For each worker, how many installs have yet to report.
@@ -98,11 +102,13 @@ impl Fleet {
             // The library's own sharder is far too slow for a fleet.
             sharders.push(ArcSwap::from_pointee(Sharder::for_keys(client.task(), stock.keys())?));
         }
+        let gateway = if plan.mode == Mode::Ohttp { Some(relay::Gateway::fetch(&plan).await?) } else { None };
         let installs = plan.installs.unwrap_or(u64::MAX);
         let workers = plan.workers as u64;
         let abandon = CancellationToken::new();
         let shared = Arc::new(Shared {
             sharders,
+            gateway,
             rate: plan.rate.to_bits().into(),
             installs_left: (0..workers)
                 .map(|i| (installs / workers + u64::from(i < installs % workers)).into())

@@ -6,7 +6,6 @@
 //! have open files, and the worker then moves on to a new one. It ends when its last connection has closed,
 //! or when the fleet does.
 
-mod exchange;
 mod messages;
 mod process;
 

@@ -12,10 +12,11 @@ use bytes::Bytes;
 use client::http::Error;
 use dap::Draft;
 use futures::FutureExt;
-use http::{HeaderValue, Request, Response, Uri, header::HOST, request};
-use http_body_util::{BodyExt, Full, Limited};
-use hyper::client::conn::{http1, http2};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use h2::client::SendRequest;
+use http::{
+    Request, Response, Uri,
+    header::{CONTENT_LENGTH, CONTENT_TYPE},
+};
 use parking_lot::Mutex;
 use rustls::{
     ClientConfig, DigitallySignedStruct, SignatureScheme,
@@ -33,11 +34,16 @@ use tokio::{
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use tokio_util::either::Either;
+use transport::oblivious::REQUEST_TYPE;
 
-use super::{Mode, Plan, network::Trip, open_keys::OpenKeys};
+use super::{Mode, Plan, http1::Http1, network::Trip, open_keys::OpenKeys, relay};
 
 /// The longest response body that is read.
 pub(super) const MAX_REPLY_BYTES: usize = 1 << 20;
+/// How many streams an HTTP/2 connection opens before the node has named its limit. RFC 9113 recommends no lower one.
+const FIRST_STREAMS: usize = 100;
+/// How many bytes of replies may be on their way over one HTTP/2 connection.
+const WINDOW_BYTES: u32 = 4 << 20;
 /// Browsers check the signature of one handshake in this many. Checking it takes twice the time of making it.
 const BROWSER_SIGNATURE_SAMPLE: u64 = 64;
 
@@ -76,24 +82,24 @@ pub(super) struct Endpoint {
     mode: Mode,
     pub host: String,
     pub port: u16,
-    authority: HeaderValue,
     tls: Option<TlsConnector>,
-    /// For each task: its draft, the path that HTTP/1.1 sends, and the whole URL that HTTP/2 does.
-    resources: Vec<(Draft, Uri, Uri)>,
+    /// For each task, the head of an upload, and the same as the text of HTTP/1.1.
+    heads: Vec<(Request<()>, String)>,
 }
 
 /// A connection with TLS, or without.
 pub(super) type Stream = Either<TlsStream<TcpStream>, TcpStream>;
 
-/// The sending half of an HTTP/1.1 or an HTTP/2 connection.
+/// A connection that is ready for requests.
 pub(super) enum Connection {
-    One(http1::SendRequest<Full<Bytes>>),
-    Two(http2::SendRequest<Full<Bytes>>),
+    /// Boxed, because TLS holds over a kilobyte.
+    One(Box<Http1>),
+    Two(SendRequest<Bytes>),
 }
 
-/// The task that does a connection's I/O. It ends when the node closes the connection, or when the
-/// [`Connection`] is dropped.
-type Driver = JoinHandle<hyper::Result<()>>;
+/// The task that does an HTTP/2 connection's I/O. It ends when the node closes the connection, or when the
+/// [`Connection`] and its clones are dropped.
+type Driver = JoinHandle<Result<(), h2::Error>>;
 
 impl Endpoint {
     pub(super) fn new(
@@ -106,32 +112,54 @@ impl Endpoint {
         client::http::check_url(&base)?;
         let authority = base.authority().context("a node's URL has no host")?;
         let is_tls = base.scheme_str() == Some("https");
-        let resources = resources.iter().map(|Resource { draft, path }| {
-            anyhow::Ok((*draft, format!("{}{path}", base.path()).parse()?, format!("{url}{path}").parse()?))
-        });
+        let head = |Resource { draft, path }: &Resource| {
+            let mut head = match mode {
+                Mode::Ohttp => Request::post(relay::url(url)).header(CONTENT_TYPE, REQUEST_TYPE),
+                _ => client::upload::head(*draft).uri(format!("{url}{path}")),
+            };
+            if mode == Mode::Browser {
+                head = BROWSER_HEADERS.into_iter().fold(head, |head, (name, value)| head.header(name, value));
+            }
+            let head = head.body(())?;
+            let mut text =
+                format!("{} {} HTTP/1.1\r\nhost: {authority}\r\n", head.method(), head.uri().path());
+            for (name, value) in head.headers() {
+                text += &format!("{name}: {}\r\n", value.to_str()?);
+            }
+            anyhow::Ok((head, text))
+        };
         Ok(Self {
             mode,
             host: authority.host().trim_matches(['[', ']']).into(),
             port: authority.port_u16().unwrap_or(if is_tls { 443 } else { 80 }),
-            authority: authority.as_str().parse()?,
             tls: is_tls.then(|| connector(mode, roots)).transpose()?,
-            resources: resources.collect::<Result<_, _>>()?,
+            heads: resources.iter().map(head).collect::<Result<_, _>>()?,
         })
     }
 
-    /// Begins TLS and HTTP on a new connection.
-    pub(super) async fn handshake(&self, tcp: TcpStream, trip: &mut Trip) -> anyhow::Result<Connection> {
-        let stream = self.secure(tcp, trip).await?;
-        Ok(Connection::begin(stream, self.mode == Mode::Http2).await?.0)
-    }
-
-    /// Begins TLS on a new connection, unless the node's URL is a plain one.
-    pub(super) async fn secure(&self, tcp: TcpStream, trip: &mut Trip) -> anyhow::Result<Stream> {
+    /// Begins TLS, unless the node's URL is a plain one, and then HTTP.
+    pub(super) async fn handshake(
+        &self,
+        tcp: TcpStream,
+        trip: &mut Trip,
+    ) -> anyhow::Result<(Connection, Option<Driver>)> {
         tcp.set_nodelay(true)?;
-        Ok(match &self.tls {
+        let stream = match &self.tls {
             Some(connector) => Either::Left(self.begin_tls(connector, tcp, trip).await?),
             None => Either::Right(tcp),
-        })
+        };
+        let chose_http2 =
+            matches!(&stream, Either::Left(tls) if tls.get_ref().1.alpn_protocol() == Some(b"h2"));
+        if !(chose_http2 || self.mode.is_http2()) {
+            return Ok((Connection::One(Http1::new(stream).into()), None));
+        }
+        let mut settings = h2::client::Builder::new();
+        settings
+            .enable_push(false)
+            .initial_max_send_streams(FIRST_STREAMS)
+            .initial_connection_window_size(WINDOW_BYTES);
+        let (sender, driver) = Box::pin(settings.handshake(stream)).await?;
+        Ok((Connection::Two(sender), Some(tokio::spawn(driver))))
     }
 
     async fn begin_tls(
@@ -161,69 +189,45 @@ impl Endpoint {
         body: Bytes,
         trip: &mut Trip,
     ) -> Result<Response<Bytes>, Error> {
-        let head = self.head(task, matches!(connection, Connection::Two(_)));
-        let request = head.body(Full::new(body)).expect("the parts were parsed before");
-        let response = connection.exchange(request).await;
+        let (head, text) = &self.heads[task];
+        let response = match connection {
+            Connection::One(connection) => connection
+                .exchange(text.as_bytes(), &body)
+                .await
+                .map_err(|error| Error::Broken(error.to_string())),
+            Connection::Two(sender) => exchange_over_http2(sender, head.clone(), body).await,
+        };
         trip.cross(1).await;
-        response.map_err(|error| match connection {
-            Connection::Two(_) if was_turned_away(error.as_ref()) => Error::Connect(error.to_string()),
-            _ => Error::Broken(error.to_string()),
-        })
-    }
-
-    /// The head of an upload for one of the tasks.
-    pub(super) fn head(&self, task: usize, is_http2: bool) -> request::Builder {
-        let (draft, path, url) = &self.resources[task];
-        let mut head = client::upload::head(*draft);
-        head = if is_http2 {
-            head.uri(url.clone())
-        } else {
-            head.uri(path.clone()).header(HOST, &self.authority)
-        };
-        if self.mode == Mode::Browser {
-            for (name, value) in BROWSER_HEADERS {
-                head = head.header(name, HeaderValue::from_static(value));
-            }
-        }
-        head
+        response
     }
 }
 
-/// Whether a request met an HTTP/2 connection that was closing in good order, so that the node never took it.
-fn was_turned_away(error: &(dyn std::error::Error + 'static)) -> bool {
-    let is_orderly_go_away = |cause: &h2::Error| {
-        cause.is_go_away() && cause.is_remote() && cause.reason() == Some(h2::Reason::NO_ERROR)
+/// The error is [`Error::Connect`] if the connection was closing in good order, so that the node never took the request.
+async fn exchange_over_http2(
+    sender: &mut SendRequest<Bytes>,
+    mut head: Request<()>,
+    body: Bytes,
+) -> Result<Response<Bytes>, Error> {
+    let failure = |error: h2::Error| {
+        let is_orderly =
+            error.is_go_away() && error.is_remote() && error.reason() == Some(h2::Reason::NO_ERROR);
+        if is_orderly { Error::Connect(error.to_string()) } else { Error::Broken(error.to_string()) }
     };
-    error.downcast_ref().is_some_and(hyper::Error::is_canceled)
-        || error.source().and_then(|cause| cause.downcast_ref()).is_some_and(is_orderly_go_away)
-}
-
-impl Connection {
-    /// Begins HTTP on `stream`.
-    pub(super) async fn begin(stream: Stream, is_http2: bool) -> hyper::Result<(Self, Driver)> {
-        let stream = TokioIo::new(stream);
-        if is_http2 {
-            let (sender, driver) = http2::handshake(TokioExecutor::new(), stream).await?;
-            return Ok((Self::Two(sender), tokio::spawn(driver)));
+    head.headers_mut().insert(CONTENT_LENGTH, body.len().into());
+    let (response, mut stream) = sender.send_request(head, false).map_err(failure)?;
+    // If this fails, the response says why.
+    _ = stream.send_data(body, true);
+    let (head, mut stream) = response.await.map_err(failure)?.into_parts();
+    let mut body = Vec::new();
+    while let Some(chunk) = stream.data().await {
+        let chunk = chunk.map_err(|error| Error::Broken(error.to_string()))?;
+        _ = stream.flow_control().release_capacity(chunk.len());
+        body.extend_from_slice(&chunk);
+        if body.len() > MAX_REPLY_BYTES {
+            return Err(Error::TooLarge);
         }
-        let (sender, driver) = http1::handshake(stream).await?;
-        Ok((Self::One(sender), tokio::spawn(driver)))
     }
-
-    async fn exchange(
-        &mut self,
-        request: Request<Full<Bytes>>,
-    ) -> Result<Response<Bytes>, Box<dyn std::error::Error + Send + Sync>> {
-        let response = match self {
-            Self::One(sender) => {
-                sender.ready().await?;
-                sender.send_request(request).await?
-            }
-            Self::Two(sender) => sender.send_request(request).await?,
-        };
-        let (head, body) = response.into_parts();
-        Ok(Response::from_parts(head, Limited::new(body, MAX_REPLY_BYTES).collect().await?.to_bytes()))
-    }
+    Ok(Response::from_parts(head, body.into()))
 }
 
 /// A connector for one worker and one node.
@@ -248,7 +252,7 @@ fn connector(mode: Mode, roots: &Arc<rustls::RootCertStore>) -> anyhow::Result<T
         .with_no_client_auth();
     config.resumption = Resumption::disabled();
     config.alpn_protocols = match mode {
-        Mode::Http2 => vec!["h2".into()],
+        Mode::Http2 | Mode::Ohttp => vec!["h2".into()],
         Mode::Browser => vec!["h2".into(), "http/1.1".into()],
         Mode::Pooled | Mode::NewConnection | Mode::Bulk => vec!["http/1.1".into()],
     };

@@ -9,9 +9,9 @@ use std::{
 
 use bytes::Bytes;
 use client::http::Error;
+use futures::future::OptionFuture;
+use h2::client::SendRequest;
 use http::Response;
-use http_body_util::Full;
-use hyper::client::conn::http2;
 use tokio::{
     net::TcpStream,
     sync::{Mutex, OwnedSemaphorePermit, Semaphore},
@@ -22,6 +22,7 @@ use super::{
     endpoint::{Connection, Endpoint, Resource},
     make::Upload,
     network::Trip,
+    relay,
 };
 
 /// The longest wait for the TCP and TLS handshakes, on top of the simulated network's delay.
@@ -30,18 +31,23 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_PERIOD: Duration = Duration::from_millis(500);
 /// The most requests that one HTTP/2 connection carries at once.
 const STREAMS_PER_CONNECTION: usize = 100;
+/// The same for a relay. It is so many that the node's own limit decides, and the rest wait in the connection.
+const STREAMS_PER_RELAY_CONNECTION: usize = 4096;
 
 /// The connections to one node, and whether that node is fit for more uploads.
 pub(super) struct Link {
     mode: Mode,
     pub endpoint: Endpoint,
+    /// How many connections are opened before the run.
     connections: usize,
+    /// It has no connection of its own, and opens one only if the other nodes fail.
+    pub is_standby: bool,
     /// One permit for each request that the connections can carry at once.
     slots: Arc<Semaphore>,
     /// HTTP/1.1 connections, taken in turn so that all of them are used.
     idle: RefCell<VecDeque<Connection>>,
     /// HTTP/2 connections.
-    shared: Vec<Mutex<Option<http2::SendRequest<Full<Bytes>>>>>,
+    shared: Vec<Mutex<Option<SendRequest<Bytes>>>>,
     next_shared: Cell<usize>,
     /// While the node gives no response, when it may be tried again.
     next_probe: Cell<Option<Instant>>,
@@ -53,14 +59,25 @@ pub(super) struct Link {
 pub(super) struct OwnConnection(Connection, OwnedSemaphorePermit);
 
 impl Link {
-    pub(super) fn new(plan: &Plan, url: &str, roots: &Arc<rustls::RootCertStore>) -> anyhow::Result<Self> {
-        let connections = plan.connections.div_ceil(plan.workers * plan.leader.urls.len());
-        let (shared, streams) =
-            if plan.mode == Mode::Http2 { (connections, STREAMS_PER_CONNECTION) } else { (0, 1) };
+    pub(super) fn new(
+        plan: &Plan,
+        worker: usize,
+        node: usize,
+        roots: &Arc<rustls::RootCertStore>,
+    ) -> anyhow::Result<Self> {
+        let url = &plan.leader.urls[node];
+        let planned = plan.connections_between(worker, node);
+        let connections = planned.max(1);
+        let (shared, streams) = match plan.mode {
+            Mode::Http2 => (connections, STREAMS_PER_CONNECTION),
+            Mode::Ohttp => (connections, STREAMS_PER_RELAY_CONNECTION),
+            Mode::Pooled | Mode::Bulk | Mode::NewConnection | Mode::Browser => (0, 1),
+        };
         Ok(Self {
             mode: plan.mode,
             endpoint: Endpoint::new(plan.mode, url, &Resource::all(plan), roots)?,
-            connections,
+            connections: planned,
+            is_standby: planned == 0,
             slots: Semaphore::new(connections * streams).into(),
             idle: RefCell::default(),
             shared: (0..shared).map(|_| Mutex::default()).collect(),
@@ -76,7 +93,7 @@ impl Link {
         for _ in 0..self.connections {
             let opened = match self.mode {
                 Mode::NewConnection | Mode::Browser => return,
-                Mode::Http2 => self.take(None, trip).await.map(drop),
+                Mode::Http2 | Mode::Ohttp => self.take(None, trip).await.map(drop),
                 Mode::Pooled | Mode::Bulk => {
                     self.connect(trip).await.map(|new| self.idle.borrow_mut().push_back(new))
                 }
@@ -126,9 +143,12 @@ impl Link {
             match self.mode {
                 Mode::Pooled | Mode::Bulk => self.idle.borrow_mut().push_back(connection),
                 Mode::NewConnection => *own = Some(OwnConnection(connection, slot)),
-                Mode::Http2 | Mode::Browser => {}
+                Mode::Http2 | Mode::Ohttp | Mode::Browser => {}
             }
-            Ok(response)
+            match &upload.response_key {
+                Some(key) => relay::decapsulate(key, response),
+                None => Ok(response),
+            }
         };
         self.load.update(|load| load + upload.reports.len());
         // Each wait has its own limit. With one for both, a long queue would leave every request too little
@@ -152,24 +172,24 @@ impl Link {
 
     /// A connection that is ready for a request, at the moment when that request would reach the node.
     async fn take(&self, kept: Option<Connection>, trip: &mut Trip) -> Result<Connection, Error> {
-        let open = if self.mode == Mode::Http2 {
+        let open = if self.mode.is_http2() {
             let position = self.next_shared.replace((self.next_shared.get() + 1) % self.shared.len());
             let mut shared = self.shared[position].lock().await;
-            let Some(sender) = shared.as_ref().filter(|sender| !sender.is_closed()) else {
+            let Some(Ok(sender)) = OptionFuture::from(shared.clone().map(SendRequest::ready)).await else {
                 let connection = self.connect(trip).await?;
                 if let Connection::Two(sender) = &connection {
                     *shared = Some(sender.clone());
                 }
                 return Ok(connection);
             };
-            Connection::Two(sender.clone())
+            Connection::Two(sender)
         } else {
             let kept = kept.or_else(|| self.idle.borrow_mut().pop_front());
-            let Some(Connection::One(mut sender)) = kept else { return self.connect(trip).await };
-            if sender.ready().await.is_err() {
+            let Some(Connection::One(mut connection)) = kept else { return self.connect(trip).await };
+            if !connection.is_reusable() {
                 return self.connect(trip).await;
             }
-            Connection::One(sender)
+            Connection::One(connection)
         };
         trip.cross(1).await;
         Ok(open)
@@ -188,7 +208,7 @@ impl Link {
         };
         // Boxed, so that the handshake's state is not part of every upload's future.
         match Box::pin(tokio::time::timeout(timeout, connect)).await {
-            Ok(Ok(connection)) => Ok(connection),
+            Ok(Ok((connection, _driver))) => Ok(connection),
             Ok(Err(error)) => Err(Error::Connect(error.to_string())),
             Err(elapsed) => Err(Error::Connect(elapsed.to_string())),
         }

@@ -4,7 +4,7 @@ use std::{ops::RangeInclusive, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use client::SealedReport;
-use crypto::{Forgery, Measurement};
+use crypto::{Forgery, Measurement, hpke::oblivious::ResponseKey};
 use dap::{Bucket, ReportId, Task, Time, Vdaf};
 use rand::Rng;
 use tokio::sync::mpsc;
@@ -19,6 +19,8 @@ pub(super) struct Upload {
     pub task: usize,
     pub reports: Vec<Report>,
     pub body: Bytes,
+    /// What opens the reply, if `body` is an encapsulated request.
+    pub response_key: Option<ResponseKey>,
 }
 
 impl Upload {
@@ -27,7 +29,7 @@ impl Upload {
             [only] => only.sealed.bytes.clone(),
             many => client::upload::join(many.iter().map(|report| &report.sealed)),
         };
-        Self { task, reports, body }
+        Self { task, reports, body, response_key: None }
     }
 }
 
@@ -55,6 +57,9 @@ pub(super) fn run(shared: &Shared, worker: usize, made: &mpsc::Sender<Vec<Visit>
             } else if !reports.is_empty() {
                 uploads.push((0, Upload::new(task, reports)));
             }
+        }
+        if let Some(gateway) = &shared.gateway {
+            gateway.encapsulate(uploads.iter_mut().map(|(_, upload)| upload).collect());
         }
         place.send(into_visits(plan.mode, uploads));
     }

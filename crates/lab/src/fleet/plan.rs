@@ -114,6 +114,8 @@ pub enum Mode {
     Bulk,
     /// As Firefox does: a new connection for each report, left open until the server closes it, and no retry
     Browser,
+    /// As from an Oblivious HTTP relay: one encapsulated report a request, on 8 HTTP/2 connections in all
+    Ohttp,
 }
 
 impl Mode {
@@ -122,7 +124,12 @@ impl Mode {
         match self {
             Self::Pooled | Self::NewConnection | Self::Browser => 2048,
             Self::Http2 | Self::Bulk => 96,
+            Self::Ohttp => 8,
         }
+    }
+
+    pub(super) fn is_http2(self) -> bool {
+        matches!(self, Self::Http2 | Self::Ohttp)
     }
 
     /// The simulated network of this mode: the internet for browsers, and none for the others.
@@ -137,7 +144,9 @@ impl Mode {
             // Browsers cannot catch up by trying again, so they get room for a machine that is busy.
             Self::Browser => (2500.0, cores()),
             Self::NewConnection => (1500.0, cores()),
-            Self::Pooled | Self::Http2 | Self::Bulk => (10_000.0, (3 * cores()).div_ceil(4).min(8)),
+            Self::Pooled | Self::Http2 | Self::Bulk | Self::Ohttp => {
+                (10_000.0, (3 * cores()).div_ceil(4).min(8))
+            }
         };
         ((rate / each).ceil() as usize).clamp(1, most)
     }
@@ -204,6 +213,18 @@ impl Plan {
         self.network().mean() * round_trips
     }
 
+    /// How many of the connections go from one worker to one node. A relay's are dealt out in turn, so that there are
+    /// exactly as many as planned, and some pairs have none. Other modes round up.
+    pub(super) fn connections_between(&self, worker: usize, node: usize) -> usize {
+        let nodes = self.leader.urls.len();
+        match self.mode {
+            Mode::Ohttp => {
+                (worker..self.connections).step_by(self.workers).filter(|nth| nth % nodes == node).count()
+            }
+            _ => self.connections.div_ceil(self.workers * nodes),
+        }
+    }
+
     pub(super) fn network(&self) -> RoundTrip {
         self.round_trip.unwrap_or(self.mode.default_round_trip())
     }
@@ -216,6 +237,10 @@ impl Plan {
         ensure!(is_share(self.late_share), "the share of late reports must be between 0 and 1");
         ensure!((1..=1024).contains(&self.workers), "there must be 1 to 1,024 workers");
         ensure!((1..=1_000_000).contains(&self.connections), "there must be 1 to a million connections");
+        ensure!(
+            self.mode != Mode::Ohttp || self.workers <= self.connections,
+            "a relay needs a connection for each worker"
+        );
         ensure!((1..=10_000).contains(&self.bulk_size), "a bulk request must hold 1 to 10,000 reports");
         ensure!(!self.targets.is_empty(), "the fleet has no task to report for");
         for Target { task, share, .. } in &self.targets {

@@ -49,6 +49,8 @@ struct Worker {
     shared: Arc<Shared>,
     index: usize,
     links: Vec<Link>,
+    /// How many of them are not on standby.
+    usual_links: usize,
     /// With [`Mode::Browser`], these send in place of the links.
     browsers: Option<Browsers>,
     next_node: Cell<usize>,
@@ -73,12 +75,22 @@ pub(super) fn run(
     let roots = client::http::roots(plan.leader.ca_pem.as_deref())?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
-    let links: Vec<_> =
-        plan.leader.urls.iter().map(|url| Link::new(plan, url, &roots)).collect::<Result<_, _>>()?;
+    let links: Vec<_> = (0..plan.leader.urls.len())
+        .map(|node| Link::new(plan, index, node, &roots))
+        .collect::<Result<_, _>>()?;
     let endpoints: Vec<_> = links.iter().map(|link| &link.endpoint).collect();
     let browsers = (plan.mode == Mode::Browser).then(|| Browsers::start(plan, &endpoints)).transpose()?;
     let max_in_flight = MAX_IN_FLIGHT / plan.workers;
-    let worker = Rc::new(Worker { shared, index, links, browsers, next_node: index.into(), max_in_flight });
+    let usual_links = links.iter().filter(|link| !link.is_standby).count();
+    let worker = Rc::new(Worker {
+        shared,
+        index,
+        links,
+        usual_links,
+        browsers,
+        next_node: index.into(),
+        max_in_flight,
+    });
 
     let uploads = LocalSet::new();
     uploads.block_on(&runtime, async {
@@ -169,7 +181,10 @@ impl Worker {
         Session { trip: self.shared.plan.network().draw(), node: 0, connection: None }
     }
 
-    async fn repeat(&self, upload: Upload) {
+    async fn repeat(&self, mut upload: Upload) {
+        if let Some(gateway) = &self.shared.gateway {
+            gateway.encapsulate(vec![&mut upload]);
+        }
         sleep(REPEAT_SPREAD.mul_f64(rand::random())).await;
         let (delivery, reply) = self.deliver(&upload, &mut self.session(), Instant::now(), true).await;
         for report in
@@ -267,10 +282,12 @@ impl Worker {
         let nodes = self.links.len();
         let mut rotation =
             std::iter::repeat_with(|| self.next_node.replace(self.next_node.get().wrapping_add(1)) % nodes);
-        let max_load = self.max_in_flight / nodes;
-        let available =
-            rotation.by_ref().take(nodes).find(|&node| self.links[node].is_available(now, max_load));
-        available.or_else(|| rotation.next()).expect("the rotation never ends")
+        let max_load = self.max_in_flight / self.usual_links;
+        let mut find = |standby| {
+            let is_fit = |link: &Link| link.is_standby == standby && link.is_available(now, max_load);
+            rotation.by_ref().take(nodes).find(|&node| is_fit(&self.links[node]))
+        };
+        find(false).or_else(|| find(true)).or_else(|| rotation.next()).expect("the rotation never ends")
     }
 
     fn record(&self, attempt: &Attempt<'_>) {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
+use client::http::Error;
 use futures::{StreamExt, TryStreamExt, channel::mpsc};
 use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
 use rustix::io::Errno;
@@ -21,13 +21,11 @@ use tokio_util::{either::Either, task::AbortOnDropHandle};
 
 use super::{
     UPLOAD_TIMEOUT,
-    exchange::exchange,
     messages::{self, Answer, Order, Outcome, Setup},
 };
 use crate::fleet::{
     Mode,
-    endpoint::{Connection, Endpoint, Stream},
-    network::Trip,
+    endpoint::{Connection, Endpoint},
 };
 
 /// What `connect` says when this machine is short of ports or memory.
@@ -39,15 +37,13 @@ const MAX_FAREWELL_BYTES: usize = 64;
 struct Node {
     endpoint: Endpoint,
     address: SocketAddr,
-    /// For each task, the start of an HTTP/1.1 upload.
-    heads: Vec<String>,
 }
 
 /// A connection that has had its response.
 enum Open {
     Socket(TcpStream),
     /// Only HTTP/2 needs more than its socket to stay open, since it has to answer pings.
-    Http2(Connection, AbortOnDropHandle<hyper::Result<()>>),
+    Http2(Connection, AbortOnDropHandle<Result<(), h2::Error>>),
 }
 
 /// Serves the fleet at the other end of standard input, until that ends or all work is done. It needs a
@@ -62,7 +58,7 @@ pub async fn serve() -> Result<()> {
     let mut nodes = Vec::new();
     for (url, address) in setup.nodes {
         let endpoint = Endpoint::new(Mode::Browser, &url, &setup.resources, &roots)?;
-        nodes.push(Arc::new(Node::new(endpoint, address, setup.resources.len())?));
+        nodes.push(Arc::new(Node { endpoint, address }));
     }
 
     // Each browser holds a sender for as long as its connection is open, so the stream ends after the last.
@@ -99,18 +95,6 @@ async fn browse(node: Arc<Node>, mut order: Order, answered: mpsc::UnboundedSend
 }
 
 impl Node {
-    fn new(endpoint: Endpoint, address: SocketAddr, tasks: usize) -> Result<Self> {
-        let head = |task| {
-            let request = endpoint.head(task, false).body(())?;
-            let mut head = format!("{} {} HTTP/1.1\r\n", request.method(), request.uri());
-            for (name, value) in request.headers() {
-                head += &format!("{name}: {}\r\n", value.to_str()?);
-            }
-            Ok(head)
-        };
-        Ok(Self { heads: (0..tasks).map(head).collect::<Result<_>>()?, endpoint, address })
-    }
-
     /// Returns the node's response with the connection, which is still open.
     async fn upload(&self, order: &mut Order) -> Result<(Outcome, Open), Outcome> {
         let mut is_connected = false;
@@ -129,35 +113,24 @@ impl Node {
         let Order { task, body, trip, .. } = order;
         let body = std::mem::take(body);
         trip.cross(3).await;
-        let handshake = self.endpoint.secure(self.connect().await?, trip).await;
-        let mut stream = handshake.map_err(|error| Outcome::NoConnection(error.to_string()))?;
+        let handshake = self.endpoint.handshake(self.connect().await?, trip).await;
+        let (mut connection, driver) = handshake.map_err(|error| Outcome::NoConnection(error.to_string()))?;
+        let driver = driver.map(AbortOnDropHandle::new);
         *is_connected = true;
-        if matches!(&stream, Either::Left(tls) if tls.get_ref().1.alpn_protocol() == Some(b"h2")) {
-            return Box::pin(self.upload_over_http2(stream, *task, body, trip)).await;
-        }
-        let outcome = exchange(&mut stream, self.heads[*task].as_bytes(), &body).await;
-        // An idle connection needs none of the memory that TLS holds.
-        let socket = match stream {
-            Either::Left(tls) => tls.into_inner().0,
-            Either::Right(socket) => socket,
+        let response = self.endpoint.upload(&mut connection, *task, body, trip).await;
+        let response = response.map_err(|error| match error {
+            Error::Broken(cause) => Outcome::Broken(cause),
+            other => Outcome::Broken(other.to_string()),
+        })?;
+        let open = match connection {
+            Connection::Two(_) => Open::Http2(connection, driver.expect("HTTP/2 has a driver")),
+            // An idle connection needs none of the memory that TLS holds.
+            Connection::One(connection) => Open::Socket(match connection.stream {
+                Either::Left(tls) => tls.into_inner().0,
+                Either::Right(socket) => socket,
+            }),
         };
-        trip.cross(1).await;
-        Ok((outcome.map_err(|error| Outcome::Broken(error.to_string()))?, Open::Socket(socket)))
-    }
-
-    async fn upload_over_http2(
-        &self,
-        stream: Stream,
-        task: usize,
-        body: Bytes,
-        trip: &mut Trip,
-    ) -> Result<(Outcome, Open), Outcome> {
-        let begun = Connection::begin(stream, true).await;
-        let (mut connection, driver) = begun.map_err(|error| Outcome::NoConnection(error.to_string()))?;
-        let driver = AbortOnDropHandle::new(driver);
-        let response = self.endpoint.upload(&mut connection, task, body, trip).await;
-        let response = response.map_err(|error| Outcome::Broken(error.to_string()))?;
-        Ok((Outcome::of(response), Open::Http2(connection, driver)))
+        Ok((Outcome::of(response), open))
     }
 
     async fn connect(&self) -> Result<TcpStream, Outcome> {
