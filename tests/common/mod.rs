@@ -55,7 +55,7 @@ impl Clusters {
         protocol: &str,
     ) -> std::io::Result<TlsStream<TcpStream>> {
         let mut tls = tls_config(Some(&self.local.ca_pem().unwrap())).unwrap();
-        tls.alpn_protocols = vec![protocol.into()];
+        tls.alpn_protocols = protocol.split(',').map(Into::into).collect();
         TlsConnector::from(Arc::new(tls)).connect("127.0.0.1".try_into().unwrap(), socket).await
     }
 }

@@ -19,7 +19,7 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use http::Request;
+use http::{Request, Response};
 use http_body_util::{BodyExt, Full, StreamBody};
 use hyper::{
     body::Frame,
@@ -48,13 +48,13 @@ const PROTOCOLS: [&str; 2] = ["http/1.1", "h2"];
 const ROUND_TRIP: Duration = Duration::from_millis(300);
 
 /// A client's end of a connection, which stays open until it is dropped or the node closes it.
-enum Kept {
+pub enum Kept {
     Http1(http1::SendRequest<Full<Bytes>>),
     Http2(http2::SendRequest<Full<Bytes>>),
 }
 
 impl Kept {
-    async fn open(clusters: &Clusters, url: &str, protocol: &str) -> Result<Self> {
+    pub async fn open(clusters: &Clusters, url: &str, protocol: &str) -> Result<Self> {
         Self::over(clusters.connect(url, protocol).await?, protocol).await
     }
 
@@ -73,7 +73,13 @@ impl Kept {
     }
 
     /// Fails unless the reply is 200.
-    async fn send(&mut self, mut request: Request<Bytes>) -> Result<()> {
+    async fn send(&mut self, request: Request<Bytes>) -> Result<()> {
+        let reply = self.exchange(request).await?;
+        ensure!(reply.status() == 200, "{reply:?}");
+        Ok(())
+    }
+
+    pub async fn exchange(&mut self, mut request: Request<Bytes>) -> Result<Response<Bytes>> {
         let response = match self {
             Self::Http1(sender) => {
                 // As a browser does. A whole URL would take the connection off the node's fast path.
@@ -83,9 +89,8 @@ impl Kept {
             }
             Self::Http2(sender) => sender.send_request(request.map(Full::new)).await?,
         };
-        let (status, body) = (response.status(), response.into_body().collect().await?.to_bytes());
-        ensure!(status == 200, "{status}: {body:?}");
-        Ok(())
+        let (head, body) = response.into_parts();
+        Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
     }
 }
 

@@ -2,18 +2,23 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use dap::Role;
 use futures::future::try_join_all;
+use http::{HeaderValue, Method, Request};
 use http_body_util::Full;
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use lab::local::LocalNode;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     time::sleep,
 };
 
 use super::{
-    dial, eventually,
+    SPLITSUM,
+    connections::Kept,
+    dial, eventually, get,
     limits::{clusters, upload_head},
     metric,
 };
@@ -119,4 +124,82 @@ async fn a_page_may_add_any_header_but_no_credential() {
     let head = reply(&mut stream).await;
     assert!(head.contains("access-control-allow-headers: content-type, *\r\n"), "{head}");
     assert!(!head.contains("allow-credentials"), "{head}");
+}
+
+#[tokio::test]
+async fn the_stock_front_end_and_the_usual_one_answer_alike() {
+    let clusters = clusters().await;
+    let [usual, stock, _] = &clusters.local.leader.nodes[..] else { unreachable!() };
+    stock.stop().await.unwrap();
+    let mut config: toml::Table = std::fs::read_to_string(&stock.config).unwrap().parse().unwrap();
+    config["settings"].as_table_mut().unwrap().insert("stock_front_end".into(), true.into());
+    std::fs::write(&stock.config, config.to_string()).unwrap();
+    stock.start(SPLITSUM.as_ref()).await.unwrap();
+    clusters.local.ready().await.unwrap();
+    let has_workers = |node: &LocalNode| {
+        let threads = procfs::process::Process::new(node.running().unwrap() as i32).unwrap().tasks().unwrap();
+        threads.flatten().any(|thread| thread.stat().is_ok_and(|stat| stat.comm == "serve"))
+    };
+    assert_eq!([usual, stock].map(has_workers), [true, false]);
+
+    let upload = clusters.upload(1).await;
+    let altered = |alter: &dyn Fn(&mut Request<Bytes>)| {
+        let mut request = upload.clone();
+        alter(&mut request);
+        request
+    };
+    let with_header = |name: &'static str, value| {
+        altered(&|request| drop(request.headers_mut().insert(name, HeaderValue::from_static(value))))
+    };
+    let unknown_task = format!("/v18/tasks/{}/reports", "A".repeat(43));
+    let cases = [
+        (200, upload.clone()),
+        (200, clusters.upload(3).await),
+        (200, clusters.upload(100).await),
+        (200, with_header("origin", "https://example.org")),
+        (415, with_header("content-type", "text/plain")),
+        (400, altered(&|request| request.body_mut().truncate(100))),
+        (400, altered(&|request| *request.uri_mut() = unknown_task.parse().unwrap())),
+        (405, altered(&|request| *request.method_mut() = Method::PUT)),
+        (204, Request::options(upload.uri()).body(Bytes::new()).unwrap()),
+        (200, get("/v18/hpke_config")),
+        (404, get("/")),
+    ];
+    for (status, request) in cases {
+        let mut replies = Vec::new();
+        for (node, protocol) in [(stock, "http/1.1"), (usual, "http/1.1"), (stock, "h2"), (usual, "h2")] {
+            let mut request = request.clone();
+            *request.uri_mut() = format!("{}{}", node.url, &request.uri().path()[1..]).parse().unwrap();
+            let mut connection = Kept::open(&clusters, &node.url, protocol).await.unwrap();
+            let (mut head, body) = connection.exchange(request).await.unwrap().into_parts();
+            assert!(head.headers.remove("date").is_some());
+            assert!(head.headers.remove("content-length").is_none_or(|len| len == body.len().to_string()));
+            replies.push((head.status, head.headers, body));
+        }
+        assert!(replies.iter().all(|reply| reply.0 == status && *reply == replies[0]), "{replies:#?}");
+    }
+}
+
+#[tokio::test]
+async fn only_a_browser_s_own_upload_has_its_connection_closed_with_the_reply() {
+    let clusters = clusters().await;
+    let report = clusters.upload(1).await.into_body();
+    for (protocols, headers, is_closed) in [
+        ("h2,http/1.1", "sec-fetch-site: none", true),
+        ("h2,http/1.1", "sec-fetch-site: cross-site", false),
+        ("h2,http/1.1", "sec-fetch-site: none\r\nX-Forwarded-Proto: https", false),
+        ("http/1.1", "sec-fetch-site: none", false),
+    ] {
+        let head = upload_head(&clusters, report.len()).replace("host:", &format!("{headers}\r\nhost:"));
+        let mut stream = clusters.connect(clusters.leader_url(), protocols).await.unwrap();
+        stream.write_all(&[head.as_bytes(), &report].concat()).await.and(stream.flush().await).unwrap();
+        let head = reply(&mut stream).await;
+        assert!(
+            head.starts_with("HTTP/1.1 200 ") && head.contains("connection: close") == is_closed,
+            "{head}"
+        );
+        if is_closed {
+            assert_eq!(stream.read(&mut [0]).await.unwrap(), 0);
+        }
+    }
 }

@@ -30,6 +30,9 @@ pub struct Settings {
     /// The buffers of all DAP connections, in megabytes. It is raised to suit `max_connections`, and held to a
     /// quarter of the process's memory.
     pub connections_memory_mb: u32,
+    /// Serve the DAP port with unaltered `rustls` and `hyper` alone, which costs more.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub stock_front_end: bool,
     /// A member that is silent for this long is replaced, if another can take its place.
     pub replace_after_secs: u32,
     /// After SIGTERM, the node says for this long that it is not ready, and serves on, before it closes its port.
@@ -49,6 +52,7 @@ impl Default for Settings {
             disk_reserve_mb: 1024,
             max_connections: 0,
             connections_memory_mb: 320,
+            stock_front_end: false,
             replace_after_secs: 600,
             stop_notice_secs: 10,
             tick_ms: Tick::USUAL,

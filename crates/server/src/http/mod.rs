@@ -23,8 +23,9 @@ use std::{
 
 use futures::FutureExt;
 use http::Request;
-use rustls::server::ResolvesServerCert;
+use rustls::{ServerConfig, server::ResolvesServerCert};
 use tokio::{
+    io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
     time::sleep_until,
 };
@@ -33,7 +34,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use self::{
     admission::{Acceptor, ConnectionPermit, ConnectionTable, Next},
     dap::DapEndpoint,
-    fast_path::Handover,
+    fast_path::{GuestSocket, Handover, UploadTray},
     hyper::{Handler, RequestBody, Server, TlsHandover},
 };
 use crate::tls;
@@ -57,7 +58,8 @@ pub(crate) struct Servers {
 }
 
 impl Servers {
-    /// Serves the DAP address with the fast path, and with `hyper` behind it.
+    /// Serves the DAP address with the fast path, and with `hyper` behind it. With the setting `stock_front_end`, it
+    /// is served by `hyper` and unaltered `rustls` alone.
     pub(crate) fn listen_for_dap(
         &self,
         address: SocketAddr,
@@ -68,17 +70,29 @@ impl Servers {
         let shared = endpoint.clone();
         let handler = move |request| {
             let endpoint = shared.clone();
-            async move { endpoint.handle(request).await }
+            async move { Box::pin(endpoint.handle(request)).await }
         };
-        let tls = tls::server_config(certificate);
-        let server = Server::new(Some(tls.clone()), table.limits(), self.shedding.clone(), handler);
-        let servers = self.clone();
+        if endpoint.node.settings.stock_front_end {
+            return self.listen_with_hyper(address, Some(tls::stock_config(certificate)), table, handler);
+        }
+        let tls = tls::tuned_config(certificate);
+        let server = Server::new(Some(tls.clone()), table.limits(), self.shedding.clone());
+        let (servers, for_tasks) = (self.clone(), server.clone());
         let hand_over = Box::new(move |Handover { stream, tls, unread, permit }| {
             if let Ok(stream) = TcpStream::from_std(stream) {
-                servers.spawn(server.clone(), stream, Some((tls, unread)), permit);
+                let begun = Some((tls, unread));
+                tokio::spawn(servers.serve(for_tasks.clone(), stream, begun, handler.clone(), permit));
             }
         });
-        let shared = fast_path::Shared { endpoint, tls, hand_over, shedding: self.shedding.clone() };
+        let (servers, shared) = (self.clone(), endpoint.clone());
+        let serve_guest = Box::new(move |handover: Handover<GuestSocket>, tray: UploadTray| {
+            let Handover { stream, tls, unread, permit } = handover;
+            let endpoint = shared.clone();
+            let handler = move |request| tray.clone().answer(endpoint.clone(), request);
+            servers.serve(server.clone(), stream, Some((tls, unread)), handler, permit).boxed()
+        });
+        let shedding = self.shedding.clone();
+        let shared = fast_path::Shared { endpoint, tls, hand_over, serve_guest, shedding };
         let drain = fast_path::start(bind(address)?.into_std()?, table, shared, &self.connections)?;
         tokio::spawn(self.draining.clone().cancelled_owned().map(|()| drain()));
         Ok(())
@@ -94,9 +108,18 @@ impl Servers {
     ) -> io::Result<()> {
         let handler =
             move |request: Request<RequestBody>| handler.handle(request.map(RequestBody::into_trusted));
-        let server =
-            Server::new(certificate.map(tls::server_config), table.limits(), self.shedding.clone(), handler);
-        let accepting = self.clone().accept(bind(address)?, Acceptor::new(table), server);
+        self.listen_with_hyper(address, certificate.map(tls::stock_config), table, handler)
+    }
+
+    fn listen_with_hyper(
+        &self,
+        address: SocketAddr,
+        tls: Option<Arc<ServerConfig>>,
+        table: Arc<ConnectionTable>,
+        handler: impl Handler,
+    ) -> io::Result<()> {
+        let server = Server::new(tls, table.limits(), self.shedding.clone());
+        let accepting = self.clone().accept(bind(address)?, Acceptor::new(table), server, handler);
         tokio::spawn(self.draining.clone().run_until_cancelled_owned(accepting));
         Ok(())
     }
@@ -119,7 +142,8 @@ impl Servers {
         self,
         listener: TcpListener,
         mut acceptor: Acceptor<TcpStream>,
-        server: Arc<Server<impl Handler>>,
+        server: Arc<Server>,
+        handler: impl Handler,
     ) {
         loop {
             let next = poll_fn(|context| {
@@ -133,22 +157,28 @@ impl Servers {
                 }
             });
             match next.await {
-                Next::Admitted(stream, permit) => self.spawn(server.clone(), stream, None, permit),
+                Next::Admitted(stream, permit) => {
+                    tokio::spawn(self.serve(server.clone(), stream, None, handler.clone(), permit));
+                }
                 Next::Later(due) => sleep_until(due.into()).await,
                 Next::Empty => {}
             }
         }
     }
 
-    fn spawn(
+    /// The work of serving one connection with `hyper`, which a drain waits for.
+    fn serve<H: Handler, S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
         &self,
-        server: Arc<Server<impl Handler>>,
-        stream: TcpStream,
+        server: Arc<Server>,
+        stream: S,
         begun: Option<TlsHandover>,
+        handler: H,
         permit: ConnectionPermit,
-    ) {
+    ) -> impl Future<Output = ()> + Send + use<H, S> {
         let draining = self.draining.child_token();
-        self.connections.spawn(async move { server.serve(stream, begun, permit, &draining).await });
+        self.connections.track_future(async move {
+            server.serve(stream, begun, handler, permit, &draining).await;
+        })
     }
 }
 

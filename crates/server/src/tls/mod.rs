@@ -4,8 +4,10 @@
 //! with its report. X25519 is half of a handshake, so handshakes that arrive together share that work.
 
 mod certificate;
+mod compression;
 mod hello;
 mod key_exchange;
+mod key_schedule;
 #[cfg(test)]
 mod tests;
 
@@ -22,7 +24,10 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-use self::key_exchange::{X25519, X25519Mlkem768};
+use self::{
+    compression::Brotli,
+    key_exchange::{X25519, X25519Mlkem768},
+};
 
 pub use self::certificate::CertificateFiles;
 pub(crate) use self::{
@@ -34,9 +39,27 @@ pub(crate) use self::{
 /// How long a client has to complete its handshake.
 pub(crate) const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
 
-/// The TLS configuration of the DAP and admin ports.
-pub(crate) fn server_config(certificate: Arc<dyn ResolvesServerCert>) -> Arc<ServerConfig> {
-    let mut config = ServerConfig::builder_with_provider(provider().into())
+/// The configuration of the DAP port: `rustls`, with cheaper ways to its key exchanges and its key schedule.
+pub(crate) fn tuned_config(certificate: Arc<dyn ResolvesServerCert>) -> Arc<ServerConfig> {
+    let mut config = config_with(provider(), certificate);
+    config.cert_compressors = vec![&Brotli];
+    Arc::new(config)
+}
+
+/// The configuration of the admin port, and of a DAP port that is to run nothing but the libraries' own code.
+pub(crate) fn stock_config(certificate: Arc<dyn ResolvesServerCert>) -> Arc<ServerConfig> {
+    use aws_lc_rs::kx_group::{SECP256R1, X25519, X25519MLKEM768};
+    let kx_groups = vec![X25519MLKEM768, X25519, SECP256R1];
+    Arc::new(config_with(CryptoProvider { kx_groups, ..aws_lc_rs::default_provider() }, certificate))
+}
+
+/// Whether the handshake chose HTTP/2.
+pub(crate) fn speaks_http2(tls: &ServerConnection) -> bool {
+    tls.alpn_protocol() == Some(b"h2")
+}
+
+fn config_with(provider: CryptoProvider, certificate: Arc<dyn ResolvesServerCert>) -> ServerConfig {
+    let mut config = ServerConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()
         .expect("the provider supports the default versions")
         .with_no_client_auth()
@@ -47,7 +70,7 @@ pub(crate) fn server_config(certificate: Arc<dyn ResolvesServerCert>) -> Arc<Ser
     // A resumed session would tell the operator that two uploads came from one install.
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
-    Arc::new(config)
+    config
 }
 
 /// Finishes the handshake of `begun`, wherever it stands, or else makes a whole one.
@@ -66,6 +89,7 @@ fn provider() -> CryptoProvider {
     // the cost.
     provider.kx_groups = vec![&X25519Mlkem768, &X25519, aws_lc_rs::kx_group::SECP256R1];
     // Processors have instructions for SHA-256, but seldom for SHA-384.
-    provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    provider.cipher_suites.retain(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    provider.cipher_suites.insert(0, key_schedule::aes_128_gcm_sha256());
     provider
 }

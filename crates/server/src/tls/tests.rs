@@ -1,9 +1,13 @@
-use std::collections::HashSet;
+use std::{
+    collections::HashSet,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use futures::future::join_all;
 use rustls::{
-    ClientConfig, ClientConnection, Error, HandshakeKind, NamedGroup, PeerMisbehaved, RootCertStore,
-    SupportedProtocolVersion,
+    CertificateCompressionAlgorithm, ClientConfig, ClientConnection, Error, HandshakeKind, NamedGroup,
+    PeerMisbehaved, RootCertStore, SupportedProtocolVersion,
+    compress::{CertDecompressor, DecompressionFailed},
     crypto::{SupportedKxGroup, aws_lc_rs::kx_group},
     pki_types::PrivatePkcs8KeyDer,
     sign::{CertifiedKey, SingleCertAndKey},
@@ -36,7 +40,7 @@ impl Rig {
         let mut roots = RootCertStore::empty();
         roots.add(made.cert.der().clone()).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        Self { listener, config: server_config(Arc::new(SingleCertAndKey::from(key))), roots: roots.into() }
+        Self { listener, config: tuned_config(Arc::new(SingleCertAndKey::from(key))), roots: roots.into() }
     }
 
     fn client(&self, groups: Groups, version: &'static SupportedProtocolVersion) -> ClientConfig {
@@ -109,6 +113,29 @@ async fn sha_256_is_chosen_over_the_clients_first_choice() {
     assert_eq!(config.crypto_provider().cipher_suites[0].suite(), CipherSuite::TLS13_AES_256_GCM_SHA384);
     let suite = rig.connect(&config).await.negotiated_cipher_suite().unwrap().suite();
     assert_eq!(suite, CipherSuite::TLS13_AES_128_GCM_SHA256);
+}
+
+#[tokio::test]
+async fn a_client_that_offers_brotli_gets_a_shorter_certificate() {
+    /// Notes how many bytes the compression saved.
+    #[derive(Debug)]
+    struct Unbrotli(AtomicUsize);
+    impl CertDecompressor for Unbrotli {
+        fn decompress(&self, mut input: &[u8], mut output: &mut [u8]) -> Result<(), DecompressionFailed> {
+            self.0.store(output.len().saturating_sub(input.len()), Relaxed);
+            brotli::BrotliDecompress(&mut input, &mut output).map_err(|_| DecompressionFailed)
+        }
+
+        fn algorithm(&self) -> CertificateCompressionAlgorithm {
+            CertificateCompressionAlgorithm::Brotli
+        }
+    }
+    static UNBROTLI: Unbrotli = Unbrotli(AtomicUsize::new(0));
+    let rig = Rig::new().await;
+    let mut config = rig.client(BROWSER, &TLS13);
+    config.cert_decompressors = vec![&UNBROTLI];
+    rig.connect(&config).await;
+    assert!(UNBROTLI.0.load(Relaxed) > 0);
 }
 
 #[tokio::test]

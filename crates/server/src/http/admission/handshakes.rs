@@ -39,15 +39,15 @@ const CAUSES: [(&str, &str); 4] = [
     ),
 ];
 
-/// The counts since the node started.
+/// One port's counts since the node started.
 pub(crate) struct HandshakeCounts {
     begun: AtomicU64,
     failed: [IntCounter; CAUSES.len()],
 }
 
 impl HandshakeCounts {
-    pub(super) fn new(failed: &IntCounterVec) -> Self {
-        Self { begun: 0.into(), failed: CAUSES.map(|(label, _)| failed.with_label_values(&[label])) }
+    pub(super) fn new(port: &str, failed: &IntCounterVec) -> Self {
+        Self { begun: 0.into(), failed: CAUSES.map(|(label, _)| failed.with_label_values(&[port, label])) }
     }
 
     pub(super) fn note_begun(&self) {

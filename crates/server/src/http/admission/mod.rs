@@ -194,7 +194,7 @@ impl ConnectionTable {
             evicted: metrics.evicted.with_label_values(&[port]),
             cut_off: metrics.cut_off.with_label_values(&[port]),
             turned_away: metrics.turned_away.with_label_values(&[port]),
-            handshakes: HandshakeCounts::new(&metrics.handshakes_failed),
+            handshakes: HandshakeCounts::new(port, &metrics.handshakes_failed),
         })
     }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use aggregator::{AlarmKind, Node, metrics::Series};
-use prometheus::{IntCounterVec, IntGaugeVec};
+use prometheus::{IntCounterVec, IntGaugeVec, Opts};
 
 use super::{ConnectionTable, PortLimits, Shortage, handshakes::HandshakeWatch};
 
@@ -51,12 +51,10 @@ impl ConnectionMetrics {
                 "connections_turned_away",
                 "Connections that were closed unserved, for lack of room",
             ),
-            handshakes_failed: series.counters(
-                "handshakes_failed",
-                "TLS handshakes that failed",
-                "cause",
-                &[],
-            ),
+            handshakes_failed: series.add(IntCounterVec::new(
+                Opts::new("handshakes_failed_total", "TLS handshakes that failed"),
+                &["port", "cause"],
+            )),
         }
     }
 }
@@ -84,7 +82,7 @@ impl ConnectionTable {
             let recent = self.last_shortage.lock().filter(|(at, _)| at.elapsed() < ALARM_FOR);
             let kind = AlarmKind::ClientsTurnedAway;
             let failing = handshakes.read(&self.handshakes, ALARM_FOR.div_duration_f64(REPORT_GAP) as usize);
-            // The failures are counted for the DAP port alone.
+            // Only on the DAP port does a failed handshake lose an upload.
             match recent.map(|(_, shortage)| self.explain(shortage)).or(failing.filter(|_| port == "dap")) {
                 Some(reason) => {
                     node.alarms.raise_for(

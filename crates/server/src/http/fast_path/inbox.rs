@@ -11,7 +11,7 @@ use std::{
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 
-use super::connection::Connection;
+use super::{connection::Connection, guest::Guest};
 use crate::http::dap::Reply;
 
 /// The `mio` token of a worker's inbox. A connection's token is its key, which is far smaller.
@@ -26,6 +26,10 @@ pub(super) enum Message {
     Activated,
     /// An idle connection that another worker has passed on.
     Moved(Box<Connection>),
+    /// A guest that another worker has passed on.
+    MovedGuest(Box<Guest>),
+    /// The guest with this key may be able to make progress.
+    Woken(usize),
     /// Replies to requests that it has passed to the node.
     Replied(Replies),
     /// The connection with this key may have been evicted.

@@ -7,11 +7,13 @@
 //! as the load needs.
 //!
 //! Only the commonest requests are served here: a public resource, a small body with one `Content-Length`,
-//! and no header that changes framing. At any other, the connection is handed over to `hyper` for good.
+//! and no header that changes framing. At any other, the connection is handed over to `hyper` for good. If it speaks
+//! HTTP/2, it stays on the workers' threads as a [`guest`].
 
 mod cadence;
 mod connection;
 mod crew;
+mod guest;
 mod head;
 mod inbox;
 mod listener;
@@ -34,7 +36,10 @@ use self::{
 };
 use super::admission::ConnectionTable;
 
-pub(super) use self::worker::{Handover, Shared};
+pub(super) use self::{
+    guest::{GuestSocket, UploadTray},
+    worker::{Handover, Shared},
+};
 
 /// Starts a worker for each core, which `tracker` waits for. Returns a function that tells them to finish
 /// their requests and end.

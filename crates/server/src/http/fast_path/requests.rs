@@ -14,13 +14,23 @@ use http::{
     request,
 };
 use http_body_util::Full;
+use tokio::sync::oneshot;
 use transport::oblivious::{GATEWAY_PATH, REQUEST_TYPE};
 
 use super::{
+    guest::StreamUpload,
     head::Head,
     inbox::{Inbox, Message},
 };
-use crate::http::dap::{DapEndpoint, LoneReport, admit_encapsulated, is_encapsulated, uploads_of};
+use crate::http::dap::{DapEndpoint, LoneReport, Reply, admit_encapsulated, is_encapsulated, uploads_of};
+
+/// Who waits for a reply.
+enum Asker {
+    /// The worker's connection with this key.
+    Connection(usize),
+    /// One of a guest's streams.
+    Stream(oneshot::Sender<Reply>),
+}
 
 /// One worker's requests in the current cycle.
 pub(super) struct Requests {
@@ -28,10 +38,10 @@ pub(super) struct Requests {
     inbox: Arc<Inbox>,
     /// As of the start of the cycle.
     metadata_and_time: Option<(Arc<MetadataCache>, Time)>,
-    /// Each report that the cycle has admitted, with its connection and its place in the cycle's buffer.
-    admitted: Vec<(usize, LoneReport, Range<usize>)>,
+    /// Each report that the cycle has admitted, with its place in the cycle's buffer.
+    admitted: Vec<(Asker, LoneReport, Range<usize>)>,
     /// Each request for the gateway, likewise, with whether it has an `Origin`.
-    encapsulated: Vec<(usize, bool, Range<usize>)>,
+    encapsulated: Vec<(Asker, bool, Range<usize>)>,
 }
 
 impl Requests {
@@ -46,35 +56,55 @@ impl Requests {
     /// Takes a request from connection `key`, which will get a reply unless this returns false. The request
     /// starts at `start` in the cycle's buffer.
     pub(super) fn take(&mut self, key: usize, start: usize, head: &Head<'_>, body: &[u8]) -> bool {
-        let Head { method, target, content_type, has_origin, len, .. } = head;
+        self.take_from(Asker::Connection(key), start + head.len, head, body)
+    }
+
+    /// Takes an upload from a guest's stream, and appends its body to the cycle's `buffer`.
+    pub(super) fn take_stream(&mut self, (request, reply): StreamUpload, buffer: &mut Vec<u8>) {
+        let (headers, body) = (request.headers(), request.body());
+        let head = Head {
+            method: request.method().clone(),
+            target: request.uri().path(),
+            content_type: headers.get(CONTENT_TYPE).map(HeaderValue::as_bytes),
+            has_origin: headers.contains_key(ORIGIN),
+            asks_to_close: false,
+            is_browser_s_own: false,
+            len: 0,
+            body_len: body.len(),
+        };
+        self.take_from(Asker::Stream(reply), buffer.len(), &head, body);
+        buffer.extend_from_slice(body);
+    }
+
+    /// Takes a request whose body starts at `start` in the cycle's buffer, unless its head is invalid.
+    fn take_from(&mut self, asker: Asker, start: usize, head: &Head<'_>, body: &[u8]) -> bool {
+        let Head { method, target, content_type, has_origin, .. } = head;
         if let Some(((cache, now), media)) = self.metadata_and_time.as_ref().zip(*content_type)
             && let Some(report) = LoneReport::admit(cache, *now, method, target, media, *has_origin, body)
         {
-            self.admitted.push((key, report, start + len..start + len + body.len()));
+            self.admitted.push((asker, report, start..start + body.len()));
             return true;
         }
         if content_type.is_some_and(|media| is_encapsulated(method, target, media)) {
-            self.encapsulated.push((key, *has_origin, start + len..start + len + body.len()));
+            self.encapsulated.push((asker, *has_origin, start..start + body.len()));
             return true;
         }
         let mut request = Request::builder().method(method).uri(*target);
         if let Some(content_type) = content_type {
             request = request.header(CONTENT_TYPE, *content_type);
         }
-        self.pass_on(key, request, *has_origin, body)
+        self.pass_on(asker, request, *has_origin, body)
     }
 
     /// Gives a request to the general handler, unless its head is invalid.
-    fn pass_on(&self, key: usize, mut request: request::Builder, has_origin: bool, body: &[u8]) -> bool {
+    fn pass_on(&self, asker: Asker, mut request: request::Builder, has_origin: bool, body: &[u8]) -> bool {
         if has_origin {
             request = request.header(ORIGIN, HeaderValue::from_static("null"));
         }
         let Ok(request) = request.body(Full::new(Bytes::copy_from_slice(body))) else { return false };
         let endpoint = self.endpoint.clone();
         let inbox = self.inbox.clone();
-        tokio::spawn(
-            async move { inbox.send(Message::Replied(vec![(key, endpoint.handle(request).await)])) },
-        );
+        tokio::spawn(async move { deliver(&inbox, vec![(asker, endpoint.handle(request).await)]) });
         true
     }
 
@@ -87,19 +117,19 @@ impl Requests {
             Some((cache, now)) => admit_encapsulated(&self.endpoint.node, cache, *now, &bodies).into_iter(),
             None => Vec::new().into_iter(),
         };
-        for (key, has_origin, at) in requests {
+        for (asker, has_origin, at) in requests {
             if let Some((report, bytes)) = opened.next().flatten() {
-                self.admitted.push((key, report, buffer.len()..buffer.len() + bytes.len()));
+                self.admitted.push((asker, report, buffer.len()..buffer.len() + bytes.len()));
                 buffer.extend_from_slice(&bytes);
             } else {
                 let request = Request::post(GATEWAY_PATH).header(CONTENT_TYPE, REQUEST_TYPE);
-                self.pass_on(key, request, has_origin, &buffer[at]);
+                self.pass_on(asker, request, has_origin, &buffer[at]);
             }
         }
     }
 
-    /// Puts the admitted reports in an entry, and empties `buffer`. With `is_whole_entry` it is written at once.
-    pub(super) fn submit(&mut self, buffer: &mut Vec<u8>, is_whole_entry: bool) {
+    /// Puts the admitted reports in an entry, and empties `buffer`.
+    pub(super) fn submit(&mut self, buffer: &mut Vec<u8>) {
         if !self.encapsulated.is_empty() {
             self.open_encapsulated(buffer);
         }
@@ -113,14 +143,25 @@ impl Requests {
         buffer.clear();
         let reports = admitted.iter().map(|(_, report, range)| (report.queue(), &bytes[range.clone()]));
         let write = uploads_of(&endpoint.node).submit(&bytes, reports);
-        if is_whole_entry {
-            uploads_of(&endpoint.node).cut();
-        }
         tokio::spawn(async move {
             let applied = write.applied().await;
-            let answers =
-                admitted.into_iter().map(|(key, report, _)| (key, report.reply(&endpoint.node, applied)));
-            inbox.send(Message::Replied(answers.collect()));
+            let replies =
+                admitted.into_iter().map(|(asker, report, _)| (asker, report.reply(&endpoint.node, applied)));
+            deliver(&inbox, replies.collect());
         });
+    }
+}
+
+/// Sends each reply to whoever waits for it. A stream's goes straight there, since its guest may have moved.
+fn deliver(inbox: &Inbox, replies: Vec<(Asker, Reply)>) {
+    let mut for_connections = Vec::new();
+    for (asker, reply) in replies {
+        match asker {
+            Asker::Connection(key) => for_connections.push((key, reply)),
+            Asker::Stream(stream) => drop(stream.send(reply)),
+        }
+    }
+    if !for_connections.is_empty() {
+        inbox.send(Message::Replied(for_connections));
     }
 }

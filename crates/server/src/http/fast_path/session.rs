@@ -37,7 +37,7 @@ struct Socket {
 impl Session {
     pub(super) fn new(stream: TcpStream, tls: ServerConnection) -> Self {
         Self {
-            socket: Socket { stream, is_readable: true, is_ending: false, send_flags: libc::MSG_NOSIGNAL },
+            socket: Socket { stream, is_readable: true, is_ending: false, send_flags: 0 },
             tls,
             has_records: false,
             read_bytes: 0,
@@ -184,19 +184,23 @@ impl<F: FnMut(&[u8])> Read for Seen<'_, F> {
 
 impl Write for Socket {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        SockRef::from(&self.stream).send_with_flags(bytes, self.send_flags)
+        self.write_vectored(&[IoSlice::new(bytes)])
     }
 
-    /// `send` and `sendmsg` skip the file layer that `writev` goes through.
     fn write_vectored(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
-        if let [part] = parts {
-            self.write(part)
-        } else {
-            SockRef::from(&self.stream).send_vectored_with_flags(parts, self.send_flags)
-        }
+        send(SockRef::from(&self.stream), parts, self.send_flags)
     }
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+/// Writes to a socket with `send` or `sendmsg`, which skip the file layer that `writev` goes through.
+pub(super) fn send(socket: SockRef<'_>, parts: &[IoSlice<'_>], flags: i32) -> io::Result<usize> {
+    let flags = flags | libc::MSG_NOSIGNAL;
+    match parts {
+        [part] => socket.send_with_flags(part, flags),
+        _ => socket.send_vectored_with_flags(parts, flags),
     }
 }

@@ -9,6 +9,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use futures::future::BoxFuture;
 use mio::{Events, Interest, Poll, Token};
 use rustls::{ServerConfig, ServerConnection};
 use slab::Slab;
@@ -17,6 +18,7 @@ use super::{
     cadence::Cadence,
     connection::{Awaits, Connection, Step},
     crew::Crew,
+    guest::{Guest, GuestSocket, UploadTray},
     head::Head,
     inbox::{EvictionWaker, Inbox, Message},
     listener::{LISTENER, Listener},
@@ -45,8 +47,8 @@ const SWEEP_GAP: Duration = Duration::from_secs(1);
 const BUFFER_BYTES: usize = 512 << 10;
 
 /// A connection that the fast path gives up, for `hyper` to serve from now on.
-pub(crate) struct Handover {
-    pub stream: std::net::TcpStream,
+pub(crate) struct Handover<S> {
+    pub stream: S,
     pub tls: ServerConnection,
     /// Plaintext that has been taken from `tls`, from the start of a request.
     pub unread: Vec<u8>,
@@ -59,7 +61,10 @@ pub(crate) struct Shared {
     pub tls: Arc<ServerConfig>,
     /// Whether every reply is its connection's last.
     pub shedding: Arc<AtomicBool>,
-    pub hand_over: Box<dyn Fn(Handover) + Send + Sync>,
+    /// Has `hyper` serve an HTTP/1.1 connection, in a task of its own.
+    pub hand_over: Box<dyn Fn(Handover<std::net::TcpStream>) + Send + Sync>,
+    /// The work of serving an HTTP/2 connection.
+    pub serve_guest: Box<dyn Fn(Handover<GuestSocket>, UploadTray) -> BoxFuture<'static, ()> + Send + Sync>,
 }
 
 /// One thread's state.
@@ -74,6 +79,9 @@ pub(super) struct Worker {
     listener: Option<Listener>,
     cadence: Cadence,
     connections: Slab<Box<Connection>>,
+    guests: Slab<Box<Guest>>,
+    /// The guests that the next cycle must read, whether or not it has an event for them.
+    held_back: Vec<usize>,
     requests: Requests,
     encoder: ReplyEncoder,
     /// The bytes of the requests taken in this cycle.
@@ -102,6 +110,8 @@ impl Worker {
             listener: Some(listener),
             cadence: Cadence::new(now),
             connections: Slab::new(),
+            guests: Slab::new(),
+            held_back: Vec::new(),
             encoder: ReplyEncoder::default(),
             buffer: Vec::new(),
             now,
@@ -112,7 +122,7 @@ impl Worker {
     /// Returns once told to drain, when the last connection has gone.
     pub(super) fn run(mut self) {
         let mut events = Events::with_capacity(EVENTS_A_CYCLE);
-        while self.listener.is_some() || !self.connections.is_empty() {
+        while self.listener.is_some() || !self.connections.is_empty() || !self.guests.is_empty() {
             self.await_events(&mut events);
             let began = Instant::now();
             let length = self.cycle(began, &events);
@@ -131,6 +141,9 @@ impl Worker {
     /// Blocks until a socket is ready, a message has come or a timer is due.
     fn await_events(&mut self, events: &mut Events) {
         let mut due = (!self.connections.is_empty()).then_some(self.next_sweep);
+        if !self.held_back.is_empty() {
+            due = Some(self.now);
+        }
         if let Some(listener) = &mut self.listener {
             listener.watch(self.poll.registry(), self.place < self.crew.active());
             due = due.into_iter().chain(listener.due).min();
@@ -153,15 +166,19 @@ impl Worker {
             self.encoder.set_date(SystemTime::now());
         }
         let mut ready = Vec::new();
+        let mut guests = std::mem::take(&mut self.held_back);
         for event in events {
             if let Some(connection) = self.connections.get_mut(event.token().0) {
                 connection.session.note(event);
                 ready.push(event.token().0);
+            } else if let Some(key) = Guest::key_of(event.token()).filter(|&key| self.guests.contains(key)) {
+                self.guests[key].note(event);
+                guests.push(key);
             } else if let Some(listener) = self.listener.as_mut().filter(|_| event.token() == LISTENER) {
                 listener.due.get_or_insert(now);
             }
         }
-        let has_more_events = ready.len() + 2 >= EVENTS_A_CYCLE;
+        let has_more_events = events.iter().count() == EVENTS_A_CYCLE;
         if is_sweep_due {
             // The kernel will not tell again of bytes that were left unread for lack of memory.
             ready.extend(self.connections.iter().filter(|(_, one)| one.is_paused).map(|(key, _)| key));
@@ -171,6 +188,9 @@ impl Worker {
         let (mut hellos, ready): (Vec<_>, Vec<_>) =
             ready.into_iter().partition(|&key| self.connections[key].awaits == Awaits::Hello);
         ready.iter().for_each(|&key| self.advance(key));
+        guests.sort_unstable();
+        guests.dedup();
+        guests.iter().for_each(|&key| self.read_guest(key));
         self.submit();
         self.handle_messages();
 
@@ -186,15 +206,24 @@ impl Worker {
             self.sweep();
         }
         let pace = self.shared.endpoint.node.pace.lock();
-        let length = self.cadence.end_cycle(now, ready.len() + hellos.len(), |sender| pace.period(sender));
-        if has_more_events || has_more_newcomers { Duration::ZERO } else { length }
+        let length = self
+            .cadence
+            .end_cycle(now, ready.len() + guests.len() + hellos.len(), |sender| pace.period(sender));
+        if has_more_events || has_more_newcomers || !self.held_back.is_empty() {
+            Duration::ZERO
+        } else {
+            length
+        }
     }
 
     /// Hands the reports that have been read to the node. If they have gathered for a whole period, and no other
     /// worker has any to add, their entry is written at once.
     fn submit(&mut self) {
         let is_whole_entry = self.crew.active() == 1 && !self.cadence.is_eager(self.now);
-        self.requests.submit(&mut self.buffer, is_whole_entry);
+        self.requests.submit(&mut self.buffer);
+        if is_whole_entry && let Some(leader) = self.shared.endpoint.node.leader() {
+            leader.uploads.cut();
+        }
     }
 
     /// Applies the time limits to every connection.
@@ -220,13 +249,15 @@ impl Worker {
                         self.evict(key);
                     }
                 }
+                Message::MovedGuest(guest) => self.host(guest),
+                Message::Woken(key) => self.poll_guest(key),
                 Message::Replied(replies) => replies.iter().for_each(|(key, reply)| self.reply(*key, reply)),
                 Message::Evicted(key) => self.evict(key),
                 Message::Drain => self.drain(),
             }
         }
         // A request may have been waiting behind a reply, or been found by an eviction's last look.
-        self.requests.submit(&mut self.buffer, false);
+        self.requests.submit(&mut self.buffer);
         has_any
     }
 
@@ -247,6 +278,48 @@ impl Worker {
         {
             self.crew.inboxes[home].send(Message::Moved(self.connections.remove(key)));
         }
+    }
+
+    /// Makes a guest this worker's.
+    fn host(&mut self, guest: Box<Guest>) {
+        let key = self.guests.vacant_key();
+        if guest.settle(self.poll.registry(), &self.inbox, key).is_ok() {
+            self.guests.insert(guest);
+            self.poll_guest(key);
+        }
+    }
+
+    /// Lets a guest read what has come since the last cycle.
+    fn read_guest(&mut self, key: usize) {
+        let Some(guest) = self.guests.get_mut(key) else { return };
+        guest.renew_allowance();
+        self.cadence.note_request(&mut guest.habit, self.now);
+        self.poll_guest(key);
+        self.submit_if_full();
+    }
+
+    /// Lets a guest make what progress it can, and passes it on if it belongs to another worker.
+    fn poll_guest(&mut self, key: usize) {
+        let Some(guest) = self.guests.get_mut(key) else { return };
+        let take = |upload| self.requests.take_stream(upload, &mut self.buffer);
+        let Some(has_written) = guest.poll(take) else { return drop(self.guests.remove(key)) };
+        if has_written {
+            guest.habit.note_reply(self.now);
+        }
+        let home = self.crew.home_of(guest.number);
+        if guest.is_held_back() {
+            self.held_back.push(key);
+        } else if home != self.place
+            && self.may_pass_on()
+            && self.guests[key].leave(self.poll.registry()).is_ok()
+        {
+            self.crew.inboxes[home].send(Message::MovedGuest(self.guests.remove(key)));
+        }
+    }
+
+    /// Whether connections may move. They may not once the node is stopping, when other workers may have ended.
+    fn may_pass_on(&self) -> bool {
+        !self.shared.shedding.load(Relaxed)
     }
 
     /// Admits those who are already waiting, stops listening, and closes the idle connections.
@@ -334,8 +407,12 @@ impl Worker {
             connection.update_permit(Instant::now());
         }
         self.take_step(key, step);
+        self.submit_if_full();
+    }
+
+    fn submit_if_full(&mut self) {
         if self.buffer.len() >= BUFFER_BYTES {
-            self.requests.submit(&mut self.buffer, false);
+            self.requests.submit(&mut self.buffer);
         }
     }
 
@@ -353,9 +430,16 @@ impl Worker {
             Ok(Step::Wait) if connection.awaits == Awaits::Reply => {}
             Ok(Step::Wait) if connection.watch_writes_if_full(registry, key).is_ok() => {}
             Ok(Step::HandOver) if registry.deregister(connection.session.stream()).is_ok() => {
-                let Connection { session, permit, unread, .. } = *self.connections.remove(key);
+                let Connection { session, permit, unread, number, .. } = *self.connections.remove(key);
                 let (stream, tls) = session.into_parts();
-                (self.shared.hand_over)(Handover { stream: stream.into(), tls, unread, permit });
+                if tls::speaks_http2(&tls) {
+                    let serve = |stream, tray| {
+                        (self.shared.serve_guest)(Handover { stream, tls, unread, permit }, tray)
+                    };
+                    self.host(Box::new(Guest::new(stream, number, serve)));
+                } else {
+                    (self.shared.hand_over)(Handover { stream: stream.into(), tls, unread, permit });
+                }
             }
             _ => drop(self.connections.remove(key)),
         }

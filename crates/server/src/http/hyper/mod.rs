@@ -3,11 +3,13 @@
 
 mod activity;
 mod detached;
+mod streams;
 #[cfg(test)]
 mod tests;
 
 use std::{
     convert::Infallible,
+    future::poll_fn,
     io::Cursor,
     pin::pin,
     sync::{
@@ -21,13 +23,12 @@ use http::{HeaderValue, Request, Response, Version, header::CONNECTION};
 use http_body_util::Full;
 use hyper::service::service_fn;
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioIo, TokioTimer},
     server::conn::auto::Builder,
 };
 use rustls::{ServerConfig, ServerConnection};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader},
-    net::TcpStream,
     sync::Semaphore,
     time::timeout,
 };
@@ -36,12 +37,13 @@ use tokio_util::sync::CancellationToken;
 use self::{
     activity::{ADVANCE_BYTES, Activity, Exchange, WatchedSocket},
     detached::DetachOnDrop,
+    streams::{NewStreams, Streams},
 };
 use super::{
     admission::{ConnectionPermit, MAX_STALL, PortLimits},
     dap::token,
 };
-use crate::tls;
+use crate::tls::{self, speaks_http2};
 
 pub(super) use self::activity::RequestBody;
 
@@ -57,11 +59,13 @@ const NARROW_SOCKET_BUFFER_BYTES: usize = 4 << 10;
 const HTTP1_BYTES: usize = 112 << 10;
 /// The same for HTTP/2: a frame each way, the tables of headers, and two TLS records.
 const HTTP2_BYTES: usize = 80 << 10;
-/// The most requests that one HTTP/2 connection may have under way.
-const MAX_STREAMS: u32 = 256;
+/// The most requests that an HTTP/2 connection with a narrow window may have under way.
+const NARROW_STREAMS: u32 = 256;
+/// The same with a wide window. A relay sends thousands of uploads a second on each of a few connections.
+const WIDE_STREAMS: u32 = 1024;
 /// The most requests that a client may cancel before the node has looked at them. A proxy passes on its clients'
 /// cancellations, and they pile up while the node is paused.
-const MAX_UNSEEN_RESETS: usize = 4 * MAX_STREAMS as usize;
+const MAX_UNSEEN_RESETS: usize = WIDE_STREAMS as usize;
 /// The larger of the two HTTP/2 flow-control windows. It lets a job cross a long link at speed.
 const WIDE_WINDOW_BYTES: u32 = 1 << 20;
 /// One connection in this many may have a wide window, and together those take at most an eighth of their
@@ -71,7 +75,7 @@ const CONNECTIONS_A_WIDE_WINDOW: usize = 64;
 const NARROW_WINDOW_BYTES: u32 = 65_535;
 
 /// Answers requests that have this type of body.
-pub(crate) trait Handler<B = RequestBody>: Send + Sync + 'static {
+pub(crate) trait Handler<B = RequestBody>: Clone + Send + Sync + 'static {
     fn handle(
         &self,
         request: Request<B>,
@@ -80,7 +84,7 @@ pub(crate) trait Handler<B = RequestBody>: Send + Sync + 'static {
 
 impl<H, F, B> Handler<B> for H
 where
-    H: Fn(Request<B>) -> F + Send + Sync + 'static,
+    H: Fn(Request<B>) -> F + Clone + Send + Sync + 'static,
     F: Future<Output = Response<Bytes>> + Send + 'static,
 {
     fn handle(
@@ -95,21 +99,25 @@ where
 pub(super) type TlsHandover = (ServerConnection, Vec<u8>);
 
 /// What the connections of one port share.
-pub(super) struct Server<H> {
+pub(super) struct Server {
     tls: Option<Arc<ServerConfig>>,
-    handler: H,
     shedding: Arc<AtomicBool>,
     /// A permit for each wide window that the port can afford.
     wide_windows: Semaphore,
 }
 
+/// The most requests that an HTTP/2 connection with this window may have under way.
+fn max_streams(window_bytes: u32) -> u32 {
+    if window_bytes == WIDE_WINDOW_BYTES { WIDE_STREAMS } else { NARROW_STREAMS }
+}
+
 /// `hyper`'s settings for a connection with this HTTP/2 window.
-fn protocols(window_bytes: u32) -> Builder<TokioExecutor> {
-    let mut http = Builder::new(TokioExecutor::new());
+fn protocols(window_bytes: u32, streams: NewStreams) -> Builder<NewStreams> {
+    let mut http = Builder::new(streams);
     http.http1().max_buf_size(READ_BUFFER_BYTES).header_read_timeout(None).writev(false).half_close(true);
     http.http2()
         .timer(TokioTimer::new())
-        .max_concurrent_streams(MAX_STREAMS)
+        .max_concurrent_streams(max_streams(window_bytes))
         .max_pending_accept_reset_streams(MAX_UNSEEN_RESETS)
         .max_header_list_size(MAX_HEADER_BYTES)
         .initial_stream_window_size(window_bytes)
@@ -117,27 +125,23 @@ fn protocols(window_bytes: u32) -> Builder<TokioExecutor> {
     http
 }
 
-fn speaks_http2(tls: &ServerConnection) -> bool {
-    tls.alpn_protocol() == Some(b"h2")
-}
-
-impl<H: Handler> Server<H> {
+impl Server {
     pub(super) fn new(
         tls: Option<Arc<ServerConfig>>,
         limits: &PortLimits,
         shedding: Arc<AtomicBool>,
-        handler: H,
     ) -> Arc<Self> {
         let affordable = limits.bytes / 8 / WIDE_WINDOW_BYTES as usize;
         let wide_windows = limits.connections.div_ceil(CONNECTIONS_A_WIDE_WINDOW).min(affordable);
-        Arc::new(Self { tls, handler, shedding, wide_windows: Semaphore::new(wide_windows) })
+        Arc::new(Self { tls, shedding, wide_windows: Semaphore::new(wide_windows) })
     }
 
     /// Serves one connection to its end: waits for memory, finishes the TLS handshake, and then speaks HTTP.
     pub(super) async fn serve(
         &self,
-        stream: TcpStream,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         begun: Option<TlsHandover>,
+        handler: impl Handler,
         permit: ConnectionPermit,
         draining: &CancellationToken,
     ) -> Option<()> {
@@ -152,17 +156,25 @@ impl<H: Handler> Server<H> {
         let advance_bytes = if is_http2 { ADVANCE_BYTES } else { 0 };
         permit.unless_evicted(permit.reserve(bytes + advance_bytes)).await?;
         let Some(config) = self.tls.clone() else {
-            return Box::pin(self.serve_http(stream, Activity::new(permit, bytes, None), None, draining))
-                .await;
+            return Box::pin(self.serve_http(
+                stream,
+                handler,
+                Activity::new(permit, bytes, None),
+                None,
+                draining,
+            ))
+            .await;
         };
         let stream = BufReader::with_capacity(socket_buffer_bytes, stream);
-        let stream = permit.unless_evicted(Box::pin(tls::accept(config, stream, tls))).await?.ok()?;
+        let stream = permit.unless_evicted(Box::pin(tls::accept(config, stream, tls))).await?;
+        let stream = stream.inspect_err(|error| permit.table().handshakes.note_error(error)).ok()?;
         let window_bytes = if wide.is_some() { WIDE_WINDOW_BYTES } else { NARROW_WINDOW_BYTES };
         let window_bytes = speaks_http2(stream.get_ref().1).then_some(window_bytes);
         let activity = Activity::new(permit, bytes, window_bytes.map(|bytes| bytes as usize));
         let (reader, writer) = tokio::io::split(stream);
         let reader = Cursor::new(unread.unwrap_or_default()).chain(reader);
-        Box::pin(self.serve_http(tokio::io::join(reader, writer), activity, window_bytes, draining)).await
+        Box::pin(self.serve_http(tokio::io::join(reader, writer), handler, activity, window_bytes, draining))
+            .await
     }
 
     /// Serves requests until the client leaves, or the connection is evicted, times out or is drained.
@@ -170,6 +182,7 @@ impl<H: Handler> Server<H> {
     async fn serve_http<S>(
         &self,
         stream: S,
+        handler: impl Handler,
         activity: Arc<Activity>,
         window_bytes: Option<u32>,
         draining: &CancellationToken,
@@ -177,7 +190,8 @@ impl<H: Handler> Server<H> {
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
-        let streams = Arc::new(Semaphore::new(MAX_STREAMS as usize));
+        let window_bytes = window_bytes.unwrap_or(NARROW_WINDOW_BYTES);
+        let places = Arc::new(Semaphore::new(max_streams(window_bytes) as usize));
         let service = service_fn(|request| {
             let (exchange, request) = Exchange::begin(&activity, request);
             let is_shed = self.shedding.load(Relaxed);
@@ -188,13 +202,13 @@ impl<H: Handler> Server<H> {
             // An upload is stored even if its client has gone, and counts as a stream until then. The peer and the
             // collector ask again, so their work ends with their request.
             let is_public = token(request.headers()).is_none();
-            let work = self.handler.handle(request);
-            let streams = streams.clone();
+            let work = handler.handle(request);
+            let places = places.clone();
             async move {
-                let stream = streams.acquire_owned().await;
+                let place = places.acquire_owned().await;
                 let work = async move {
                     let mut reply = work.await;
-                    drop(stream);
+                    drop(place);
                     if is_shed && !is_http2 {
                         reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                     }
@@ -207,17 +221,19 @@ impl<H: Handler> Server<H> {
                 })
             }
         });
-        let http = protocols(window_bytes.unwrap_or(NARROW_WINDOW_BYTES));
+        let mut streams = Streams::default();
+        let http = protocols(window_bytes, streams.new.clone());
         let socket = TokioIo::new(WatchedSocket::new(stream, activity.clone()));
         let mut connection = pin!(http.serve_connection(socket, service));
         tokio::select! {
             biased;
-            ended = connection.as_mut() => return ended.ok(),
+            ended = poll_fn(|context| streams.poll_with(connection.as_mut(), context)) => return ended.ok(),
             tells_client = activity.closing(draining) => tells_client.then_some(())?,
         }
         // HTTP/2 sends GOAWAY and a ping, and serves every request that comes before the ping's answer. HTTP/1.1
         // finishes the request under way, if there is one.
         connection.as_mut().graceful_shutdown();
+        let connection = poll_fn(|context| streams.poll_with(connection.as_mut(), context));
         tokio::select! {
             biased;
             ended = timeout(2 * MAX_STALL, connection) => ended.ok()?.ok(),

@@ -3,6 +3,7 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::{body::Frame, client::conn::http2};
+use hyper_util::rt::TokioExecutor;
 use tokio::time::sleep;
 
 use super::*;
@@ -20,9 +21,11 @@ async fn is_answered_by_a_slow_node(is_whole: bool) -> bool {
         sleep(Duration::from_millis(2400)).await;
         Response::new(request.into_body().collect().await.map(|body| body.to_bytes()).unwrap_or_default())
     };
-    let server = Server::new(None, table.limits(), Arc::default(), handler);
+    let server = Server::new(None, table.limits(), Arc::default());
     let activity = Activity::new(permit, 900 << 10, Some(NARROW_WINDOW_BYTES as usize));
-    tokio::spawn(async move { server.serve_http(socket, activity, None, &CancellationToken::new()).await });
+    tokio::spawn(async move {
+        server.serve_http(socket, handler, activity, None, &CancellationToken::new()).await
+    });
     tokio::spawn(async move {
         loop {
             // Asking makes the table look for connections to evict.

@@ -7,6 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::FutureExt;
 use http::{Request, Response, header::EXPECT};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
@@ -72,7 +73,7 @@ impl Exchange {
         let guard = ReceivingGuard { exchange: exchange.clone(), declared_bytes, small_key };
         let awaits_continue = request.headers().contains_key(EXPECT);
         let watch = |body| Some(WatchedBody { body, guard, received: 0, has_ended: false });
-        (exchange, request.map(|body| RequestBody { body: watch(body), awaits_continue }))
+        (exchange, request.map(|body| RequestBody { body: watch(body), peeked: None, awaits_continue }))
     }
 
     /// Counts `reply`. The exchange ends when `hyper` drops its body, which a client can put off by not reading.
@@ -113,6 +114,8 @@ impl Drop for Exchange {
 pub(crate) struct RequestBody {
     /// It is `None` only while it is dropped.
     body: Option<WatchedBody>,
+    /// What [`Self::peek_whole`] has taken from it.
+    peeked: Option<hyper::Result<Frame<Bytes>>>,
     /// The client may send nothing until it is asked to.
     awaits_continue: bool,
 }
@@ -146,6 +149,15 @@ impl Drop for ReceivingGuard {
 }
 
 impl RequestBody {
+    /// The whole body, if it is small and has arrived in one piece. It can still be read as usual.
+    pub(crate) fn peek_whole(&mut self) -> Option<Bytes> {
+        let body = self.body.as_mut().filter(|_| self.peeked.is_none() && !self.awaits_continue)?;
+        let len = body.size_hint().exact().filter(|&len| len <= SMALL_BYTES as u64)?;
+        self.peeked = body.frame().now_or_never()?;
+        let data = self.peeked.as_ref()?.as_ref().ok()?.data_ref()?;
+        (data.len() as u64 == len && body.is_end_stream()).then(|| data.clone())
+    }
+
     /// The bare body, for a handler that reads it only from a client that it trusts, and within a time limit.
     pub(crate) fn into_trusted(mut self) -> Incoming {
         self.body.take().expect("it has not been dropped").body
@@ -175,11 +187,16 @@ impl Body for RequestBody {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        if let Some(frame) = self.peeked.take() {
+            return Poll::Ready(Some(frame));
+        }
         self.body.as_mut().map_or(Poll::Ready(None), |body| Pin::new(body).poll_frame(context))
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.body.as_ref().map(Body::size_hint).unwrap_or_default()
+        let rest = self.body.as_ref().map(Body::size_hint).unwrap_or_default();
+        let peeked = self.peeked.as_ref().and_then(|frame| frame.as_ref().ok()?.data_ref());
+        rest.exact().zip(peeked).map_or(rest, |(len, data)| SizeHint::with_exact(len + data.len() as u64))
     }
 }
 
