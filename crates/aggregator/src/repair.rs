@@ -14,7 +14,7 @@ use state::{
 use crate::{
     core::{Core, metadata::KnownTask},
     error::TransientError,
-    leader::aggregation::sample::count_readable,
+    leader::sample::count_readable,
     ledger::{self, LedgerRow},
 };
 

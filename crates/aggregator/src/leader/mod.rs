@@ -8,11 +8,14 @@
 //! 3. `collection` seals the batch that a collector asks for, and stores both operators' shares of its sum. This
 //!    runs on control's leader.
 //!
-//! The last two reach the Helper through `peer`.
+//! The last two reach the Helper through `peer`. Stored reports are read back by `log_reader`, for jobs and for a
+//! `sample`.
 
 pub(crate) mod aggregation;
 pub(crate) mod collection;
+mod log_reader;
 pub(crate) mod peer;
+pub(crate) mod sample;
 pub(crate) mod upload;
 
 use std::sync::Arc;

@@ -17,7 +17,6 @@ use super::{
     attempt::{Attempt, Failure},
     dates::Hold,
     delivery::deliver,
-    log_reader::{LogReader, Reports},
     preflight::Preflight,
     prepare::{LoadedJob, PreparedJob, Verdicts},
     retry::RetryPolicy,
@@ -25,6 +24,7 @@ use super::{
 use crate::{
     core::metadata::{KnownTask, MetadataCache},
     error::TransientError,
+    leader::log_reader::{LogReader, Reports},
     ledger::jobs_answered,
     limits::memory::Permit,
 };

@@ -25,7 +25,6 @@ use super::{
     dates::Holds,
     job_driver::JobDriver,
     lane_client::Replica,
-    log_reader::{LogReader, Unreadable},
     planner::{Plan, Planner},
     scheduler::{FairScheduler, Full},
 };
@@ -33,6 +32,7 @@ use crate::{
     core::{Core, alarms::AlarmKind},
     error::TransientError,
     failure_watch::FailureWatch,
+    leader::log_reader::{LogReader, Unreadable},
     limits::aimd::AimdWindow,
     settings::FULL_RATE_POLLERS,
 };

@@ -4,7 +4,7 @@
 //! start. A [`job_driver`] then makes one [`attempt`] at each:
 //!
 //! 1. [`preflight`] checks that the Helper agrees on the task, and would take a request of this size.
-//! 2. The reports are read back by the [`log_reader`], their IDs are claimed, and the job is created in the lane.
+//! 2. The reports are read back by the [`log_reader`](super::log_reader), their IDs are claimed, and the job is created in the lane.
 //! 3. [`prepare`] decrypts the Leader's shares, begins to verify them, and encodes the request.
 //! 4. [`delivery`] sends it, and finishes the job in the lane with its sums, or splits it, or fails.
 //!
@@ -19,7 +19,6 @@ mod delivery;
 mod job_driver;
 pub(crate) mod lane_client;
 pub(crate) mod lane_driver;
-mod log_reader;
 mod planner;
 mod preflight;
 mod prepare;
@@ -27,5 +26,4 @@ mod ration;
 pub(crate) mod relocate;
 
 mod retry;
-pub(crate) mod sample;
 mod scheduler;

@@ -15,12 +15,10 @@ use dap::{
 };
 use state::lane::{BucketOutcome, FinishJob, Job, Retry};
 
-use super::{
-    log_reader::Reports,
-    retry::{Filler, RetryPolicy},
-};
+use super::retry::{Filler, RetryPolicy};
 use crate::{
     core::metadata::{KnownTask, MetadataCache},
+    leader::log_reader::Reports,
     leader::peer::client::PeerError,
     limits::memory::Permit,
 };

@@ -13,9 +13,11 @@ use state::{
 use super::{
     attempt::JobContext,
     lane_client::{LaneClient, Replica},
-    log_reader::LogReader,
 };
-use crate::{core::Core, error::TransientError, failure_watch::FailureWatch, readiness::is_at_reserve};
+use crate::{
+    core::Core, error::TransientError, failure_watch::FailureWatch, leader::log_reader::LogReader,
+    readiness::is_at_reserve,
+};
 
 /// How often the log is looked at while nothing needs moving.
 const CHECK_EVERY: Duration = Duration::from_secs(2);

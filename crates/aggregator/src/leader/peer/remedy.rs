@@ -7,7 +7,7 @@ use state::control::Phase;
 use super::prober::Difference;
 use crate::{
     core::{Core, metadata::KnownTask},
-    leader::aggregation::sample::count_readable,
+    leader::sample::count_readable,
     test_job::VERIFY_KEY,
 };
 

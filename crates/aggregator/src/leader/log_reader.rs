@@ -19,14 +19,14 @@ const KNOWN_SECTIONS: usize = 64_000;
 const ENTRY_COST: usize = 4;
 
 /// Reads one lane's log. Many queues share its entries, so it caches what the latest of them hold.
-pub(super) struct LogReader {
+pub(crate) struct LogReader {
     lane: GroupId,
     known: Mutex<Known>,
     unreadable: Mutex<Unreadable>,
 }
 
 /// Why the last reading of some stretches failed, by their task and the first entry that they need.
-pub(super) type Unreadable = BTreeMap<(TaskKey, u64), String>;
+pub(crate) type Unreadable = BTreeMap<(TaskKey, u64), String>;
 
 /// The cached tables of contents, by the entry's index, and their total cost in sections.
 #[derive(Default)]
@@ -49,12 +49,12 @@ impl Known {
 }
 
 impl LogReader {
-    pub(super) fn new(lane: GroupId) -> Self {
+    pub(crate) fn new(lane: GroupId) -> Self {
         Self { lane, known: Mutex::default(), unreadable: Mutex::default() }
     }
 
     /// The reports of `stretches`. A failure is remembered until they have been read, or are no longer needed.
-    pub(super) async fn load(
+    pub(crate) async fn load(
         &self,
         core: &Core,
         task: TaskKey,
@@ -70,13 +70,13 @@ impl LogReader {
     }
 
     /// The failures so far.
-    pub(super) fn failures(&self) -> Unreadable {
+    pub(crate) fn failures(&self) -> Unreadable {
         self.unreadable.lock().clone()
     }
 
     /// Those of `failures` whose reports the lane still needs. The others are forgotten: another driver had finished
     /// or moved the reports, so their entries were rightly deleted. `work` must have been read after `failures`.
-    pub(super) fn still_needed(
+    pub(crate) fn still_needed(
         &self,
         mut failures: Unreadable,
         work: &BTreeMap<TaskKey, TaskWork>,
@@ -147,16 +147,16 @@ impl LogReader {
 }
 
 /// Sections in the order that gives their reports their positions.
-pub(super) struct Reports(pub Vec<Stored>);
+pub(crate) struct Reports(pub Vec<Stored>);
 
 impl Reports {
     /// The bucket of the report at each position.
-    pub(super) fn buckets(&self) -> impl Iterator<Item = Bucket> {
+    pub(crate) fn buckets(&self) -> impl Iterator<Item = Bucket> {
         self.0.iter().flat_map(|section| std::iter::repeat_n(section.key.bucket, section.count as usize))
     }
 
     /// The report at each position.
-    pub(super) fn decode(&self, task: &Task) -> Vec<Report<'_>> {
+    pub(crate) fn decode(&self, task: &Task) -> Vec<Report<'_>> {
         let mut reports = Vec::with_capacity(self.0.iter().map(|section| section.count as usize).sum());
         for section in &self.0 {
             reports
