@@ -1,56 +1,117 @@
 //! Reads the reports of runs back from the lane's log.
+//!
+//! Many tasks share an entry, and each has jobs of its own. So an entry stays in a cache until all of its reports have
+//! been read, and jobs that want it at the same time share one read.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dap::{Bucket, Report, Task};
 use parking_lot::Mutex;
 use state::{
     GroupId, TaskKey,
-    lane::{Contents, Stored, Stretch, TaskWork},
+    lane::{BLOCK_BYTES, Contents, Stored, Stretch, TaskWork},
 };
+use tokio::time::Instant;
 
 use crate::{core::Core, error::TransientError};
 
-/// How many sections of entries are cached, which is about 4 MB. That covers the entries which a lane takes while
-/// its smallest jobs linger.
-const KNOWN_SECTIONS: usize = 64_000;
-/// What remembering an entry costs besides its sections, in sections.
-const ENTRY_COST: usize = 4;
+/// The most that the cache holds: one block of the log, with its tables of contents and the start of the next.
+const CACHE_BYTES: usize = BLOCK_BYTES as usize / 2 * 3;
+/// About what one section takes in a table of contents.
+const SECTION_BYTES: usize = 64;
+/// About what an entry takes in the cache, besides its sections and its body.
+const ENTRY_BYTES: usize = 256;
+/// An entry that no job has asked for in this long is dropped. It outlasts the linger of small jobs.
+const CACHED_FOR: Duration = Duration::from_secs(3);
 
-/// Reads one lane's log. Many queues share its entries, so it caches what the latest of them hold.
+/// Reads one lane's log.
 pub(crate) struct LogReader {
     lane: GroupId,
-    known: Mutex<Known>,
+    cache: Mutex<Cache>,
+    /// One of these is held while an entry is fetched, chosen by its index (lock striping).
+    fetching: [tokio::sync::Mutex<()>; 32],
     unreadable: Mutex<Unreadable>,
 }
 
 /// Why the last reading of some stretches failed, by their task and the first entry that they need.
 pub(crate) type Unreadable = BTreeMap<(TaskKey, u64), String>;
 
-/// The cached tables of contents, by the entry's index, and their total cost in sections.
+/// Entries by their index, of which the least recently used goes first.
 #[derive(Default)]
-struct Known {
-    entries: BTreeMap<u64, Arc<Contents>>,
-    sections: usize,
+struct Cache {
+    entries: BTreeMap<u64, Cached>,
+    bytes: usize,
 }
 
-impl Known {
-    fn insert(&mut self, index: u64, contents: Arc<Contents>) {
-        let cost = |contents: &Contents| ENTRY_COST + contents.section_count();
-        self.sections += cost(&contents);
-        self.sections -= self.entries.insert(index, contents).map_or(0, |old| cost(&old));
-        while self.sections > KNOWN_SECTIONS
-            && let Some((_, oldest)) = self.entries.pop_first()
+struct Cached {
+    contents: Arc<Contents>,
+    /// It is empty once `unread` is zero. The contents stay, and tell other runs that the entry is not theirs.
+    body: Bytes,
+    unread: usize,
+    used: Instant,
+}
+
+impl Cached {
+    fn cost(&self) -> usize {
+        ENTRY_BYTES + SECTION_BYTES * self.contents.section_count() + self.body.len()
+    }
+}
+
+/// What an entry has for one stretch: nothing, or its contents and body.
+type Part = Option<(Arc<Contents>, Bytes)>;
+
+impl Cache {
+    /// The entry at `index` for `stretch`, or `None` if it must be fetched.
+    fn take(&mut self, index: u64, task: TaskKey, stretch: &Stretch, now: Instant) -> Option<Part> {
+        let entry = self.entries.get_mut(&index)?;
+        let wanted = entry.contents.bytes_of(task, stretch);
+        if wanted == 0 {
+            return Some(None);
+        }
+        if entry.unread == 0 {
+            return None;
+        }
+        let part = (entry.contents.clone(), entry.body.clone());
+        (entry.unread, entry.used) = (entry.unread.saturating_sub(wanted), now);
+        if entry.unread == 0 {
+            self.bytes -= std::mem::take(&mut entry.body).len();
+        }
+        Some(Some(part))
+    }
+
+    /// Adds an entry, which stays even if it is larger than the cache.
+    fn insert(&mut self, index: u64, contents: Contents, body: Bytes, now: Instant) {
+        let entry = Cached { contents: contents.into(), unread: body.len(), body, used: now };
+        self.remove(index);
+        while self.bytes + entry.cost() > CACHE_BYTES
+            && let Some((&oldest, _)) = self.entries.iter().min_by_key(|(_, entry)| entry.used)
         {
-            self.sections -= cost(&oldest);
+            self.remove(oldest);
+        }
+        self.bytes += entry.cost();
+        self.entries.insert(index, entry);
+    }
+
+    fn remove(&mut self, index: u64) {
+        self.bytes -= self.entries.remove(&index).map_or(0, |entry| entry.cost());
+    }
+
+    fn expire(&mut self, now: Instant) {
+        for (_, entry) in self.entries.extract_if(.., |_, entry| entry.used + CACHED_FOR < now) {
+            self.bytes -= entry.cost();
         }
     }
 }
 
 impl LogReader {
     pub(crate) fn new(lane: GroupId) -> Self {
-        Self { lane, known: Mutex::default(), unreadable: Mutex::default() }
+        Self { lane, cache: Mutex::default(), fetching: Default::default(), unreadable: Mutex::default() }
+    }
+
+    /// Drops the entries that have not been asked for lately.
+    pub(crate) fn trim(&self) {
+        self.cache.lock().expire(Instant::now());
     }
 
     /// The reports of `stretches`. A failure is remembered until they have been read, or are no longer needed.
@@ -93,56 +154,40 @@ impl LogReader {
         failures
     }
 
-    /// Reads each entry once, however many of the stretches reach across it.
     async fn read(&self, core: &Core, task: TaskKey, stretches: &[Stretch]) -> io::Result<Reports> {
-        let mut covering = BTreeMap::<u64, Vec<usize>>::new();
-        for (place, Stretch { run, .. }) in stretches.iter().enumerate() {
-            (run.first..=run.last).for_each(|index| covering.entry(index).or_default().push(place));
-        }
-        let mut found = vec![Vec::new(); stretches.len()];
-        for (index, places) in covering {
-            let is_wanted =
-                |contents: &Contents| places.iter().any(|&at| contents.holds(task, &stretches[at]));
-            let Some((contents, body)) = self.entry(core, index, is_wanted).await? else { continue };
-            for place in places {
-                found[place].extend(contents.read(task, &stretches[place], &body)?);
+        let mut sections = Vec::new();
+        for stretch in stretches {
+            let (run, start) = (stretch.run, sections.len());
+            for index in run.first..=run.last {
+                if let Some((contents, body)) = self.part(core, index, task, stretch).await? {
+                    sections.append(&mut contents.read(task, stretch, &body)?);
+                }
             }
-        }
-        for (Stretch { run, .. }, sections) in stretches.iter().zip(&found) {
-            let count: u32 = sections.iter().map(|section| section.count).sum();
+            let count: u32 = sections[start..].iter().map(|section| section.count).sum();
             if count != run.count {
-                let lane = self.lane;
-                let first = run.first;
-                let last = run.last;
-                let listed = run.count;
+                let (lane, first, last, listed) = (self.lane, run.first, run.last, run.count);
                 let cause = format!("entries {first} to {last} of {lane} hold {count} reports, not {listed}");
                 return Err(io::Error::other(cause));
             }
         }
-        Ok(Reports(found.into_iter().flatten().collect()))
+        Ok(Reports(sections))
     }
 
-    /// An entry's sections and body, unless it is known not to be wanted.
-    async fn entry(
-        &self,
-        core: &Core,
-        index: u64,
-        is_wanted: impl Fn(&Contents) -> bool,
-    ) -> io::Result<Option<(Arc<Contents>, Bytes)>> {
-        let known = self.known.lock().entries.get(&index).cloned();
-        if known.as_ref().is_some_and(|contents| !is_wanted(contents)) {
-            return Ok(None);
+    async fn part(&self, core: &Core, index: u64, task: TaskKey, stretch: &Stretch) -> io::Result<Part> {
+        let cached = || self.cache.lock().take(index, task, stretch, Instant::now());
+        if let Some(part) = cached() {
+            return Ok(part);
+        }
+        let _fetching = self.fetching[index as usize % self.fetching.len()].lock().await;
+        if let Some(part) = cached() {
+            return Ok(part);
         }
         let Some(entry) = core.env.groups.entry(self.lane, index).await? else { return Ok(None) };
-        let contents = match known {
-            Some(contents) => contents,
-            None => {
-                let contents = Arc::new(Contents::of(index, &entry.command)?);
-                self.known.lock().insert(index, contents.clone());
-                contents
-            }
-        };
-        Ok(Some((contents, entry.body)))
+        let (contents, now) = (Contents::of(index, &entry.command)?, Instant::now());
+        let mut cache = self.cache.lock();
+        cache.insert(index, contents, entry.body, now);
+        // A body that is missing shows in the count of reports.
+        Ok(cache.take(index, task, stretch, now).flatten())
     }
 }
 

@@ -42,6 +42,8 @@ pub enum Capability {
     TaskStart,
     /// Control knows whether a task is in use, and checks each repair against that.
     TaskStanding,
+    /// No run of a lane grows past the end of its block of the log.
+    Blocks,
 }
 
 impl Format {
@@ -55,7 +57,7 @@ impl Format {
     /// Whether a cluster or a group at this version has `capability`.
     pub fn has(self, capability: Capability) -> bool {
         self >= match capability {
-            Capability::TaskStart | Capability::TaskStanding => Self::V3,
+            Capability::TaskStart | Capability::TaskStanding | Capability::Blocks => Self::V3,
         }
     }
 

@@ -26,7 +26,7 @@ use serde_with::As;
 pub(crate) use self::pending::PendingReports;
 pub use self::{
     job::Job,
-    queue::{Filter, QueueKey, QueueName, Run, Stamp, Stretch},
+    queue::{BLOCK_BYTES, Filter, QueueKey, QueueName, Run, Stamp, Stretch},
     section::{Contents, Origin, Section, Stored},
     store::{NotStarted, Store},
     work::{
@@ -358,7 +358,7 @@ impl Lane {
                     return Ok(false);
                 }
                 let moved = self.append_moved(index, &stretches, &sections)?;
-                self.pending.push(task, moved, 0);
+                self.pending.push(task, moved, queue::Growth::default());
             }
             Source::Job(id) => {
                 let Some(job) = self.pending.remove_job(id) else { return Ok(false) };

@@ -10,7 +10,10 @@ use std::{
 use dap::{Interval, JobId};
 use serde::{Deserialize, Serialize};
 
-use super::{Job, QueueName, Stretch, queue::Queue};
+use super::{
+    Job, QueueName, Stretch,
+    queue::{Growth, Queue},
+};
 use crate::TaskKey;
 
 /// One task's queues. None of them is empty.
@@ -86,8 +89,8 @@ impl PendingReports {
         outcome
     }
 
-    pub(super) fn push(&mut self, task: TaskKey, stretch: Stretch, run_bytes: u64) {
-        self.change_queue(task, stretch.queue(), |queue| queue.push(stretch, run_bytes));
+    pub(super) fn push(&mut self, task: TaskKey, stretch: Stretch, growth: Growth) {
+        self.change_queue(task, stretch.queue(), |queue| queue.push(stretch, growth));
     }
 
     /// Takes all of `stretches` out of their queues, or none. Returns which.

@@ -18,6 +18,10 @@ use crate::TaskKey;
 /// The most entries of other queues that a run reaches across, since reading a run reads every entry in it.
 const MAX_GAP: u64 = 16;
 
+/// The bytes of reports in one *block* of the log. A backlog is drained a block at a time, for all tasks together, so
+/// that the entries which they share are read once. A larger block makes larger jobs, and takes more memory.
+pub const BLOCK_BYTES: u64 = 48 << 20;
+
 /// What the reports of one section of an entry have in common. The lane picks their queue ([`QueueName`]) by it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct QueueKey {
@@ -67,6 +71,11 @@ impl Run {
     /// Names the run within its queue, also while it grows.
     pub fn name(&self) -> (u64, bool) {
         (self.first, self.moved)
+    }
+
+    /// The number of the [block](BLOCK_BYTES) that it begins in.
+    pub fn block(&self) -> u64 {
+        self.since.written / BLOCK_BYTES
     }
 }
 
@@ -149,6 +158,13 @@ impl Stretch {
     }
 }
 
+/// How far a run may grow. By default it does not.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Growth {
+    pub run_bytes: u64,
+    pub ends_with_block: bool,
+}
+
 /// The runs of one queue, by [`Run::name`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Queue {
@@ -168,8 +184,8 @@ impl Queue {
         self.stretches().next().map(|stretch| stretch.run.first)
     }
 
-    /// Adds the stretch of one entry, joining it to the one before while both fit in `run_bytes`.
-    pub(super) fn push(&mut self, new: Stretch, run_bytes: u64) {
+    /// Adds the stretch of one entry, joining it to the one before while `growth` allows.
+    pub(super) fn push(&mut self, new: Stretch, growth: Growth) {
         let tail = self.tail;
         if !new.run.moved {
             self.tail = new.run.last;
@@ -180,7 +196,8 @@ impl Queue {
                     && run.last == tail
                     && *filter == new.filter
                     && new.run.first - run.last <= MAX_GAP
-                    && run.bytes + new.run.bytes <= run_bytes =>
+                    && run.bytes + new.run.bytes <= growth.run_bytes
+                    && (!growth.ends_with_block || run.block() == new.run.block()) =>
             {
                 (run.last, run.until) = (new.run.last, new.run.until);
                 run.count += new.run.count;

@@ -45,14 +45,15 @@ pub struct Stored {
 pub struct Contents {
     index: u64,
     moved: bool,
-    sections: Vec<(Origin, Section)>,
+    /// Each with its offset in the body. They are sorted by task, and a task's own keep the order of the entry.
+    sections: Vec<(Origin, Section, usize)>,
 }
 
 impl Contents {
     /// Lists the sections of the entry at `index`. A command that stores no reports has none.
     pub fn of(index: u64, command: &[u8]) -> io::Result<Self> {
         let message = Message::parse(command)?;
-        let sections = match message.tag {
+        let sections: Vec<(Origin, Section)> = match message.tag {
             Store::TAG => {
                 let origins = (0..).map(|section| Origin { index, section });
                 origins.zip(message.decode::<Store>()?.sections).collect()
@@ -61,6 +62,13 @@ impl Contents {
             v1::Move::TAG => message.decode::<v1::Move>()?.sections,
             _ => Vec::new(),
         };
+        let mut end = 0;
+        let mut sections = Vec::from_iter(sections.into_iter().map(|(origin, section)| {
+            let start = end;
+            end += section.bytes as usize;
+            (origin, section, start)
+        }));
+        sections.sort_by_key(|(_, section, _)| section.queue.task);
         Ok(Self { index, moved: message.tag != Store::TAG, sections })
     }
 
@@ -69,35 +77,37 @@ impl Contents {
         self.sections.len()
     }
 
-    /// A move's entry holds one run and nothing else. Runs of uploads reach across it.
-    fn belongs(&self, section: &Section, task: TaskKey, stretch: &Stretch) -> bool {
-        let key = &section.queue;
-        key.task == task && self.moved == stretch.run.moved && (self.moved || stretch.filter.admits(key))
+    /// The sections of `stretch`, a stretch of `task` that covers this entry.
+    fn of_stretch(
+        &self,
+        task: TaskKey,
+        stretch: &Stretch,
+    ) -> impl Iterator<Item = &(Origin, Section, usize)> {
+        let first = self.sections.partition_point(|(_, section, _)| section.queue.task < task);
+        let of_task =
+            self.sections[first..].iter().take_while(move |(_, section, _)| section.queue.task == task);
+        // A move's entry holds one run and nothing else. Runs of uploads reach across it.
+        of_task.filter(|(_, section, _)| {
+            self.moved == stretch.run.moved && (self.moved || stretch.filter.admits(&section.queue))
+        })
     }
 
-    /// Whether any section belongs to `stretch`, a stretch of `task` that covers this entry.
-    pub fn holds(&self, task: TaskKey, stretch: &Stretch) -> bool {
-        self.sections.iter().any(|(_, section)| self.belongs(section, task, stretch))
+    /// How many bytes of the entry's body belong to `stretch`.
+    pub fn bytes_of(&self, task: TaskKey, stretch: &Stretch) -> usize {
+        self.of_stretch(task, stretch).map(|(_, section, _)| section.bytes as usize).sum()
     }
 
     /// The sections that belong to `stretch`, cut from the entry's `body`.
     pub fn read(&self, task: TaskKey, stretch: &Stretch, body: &Bytes) -> io::Result<Vec<Stored>> {
-        let mut found = Vec::new();
-        let mut start = 0;
-        for &(origin, section) in &self.sections {
-            let end = start + section.bytes as usize;
-            if end > body.len() {
+        // A slice would keep the whole entry in memory, and a job is charged only for its own reports.
+        let is_small = self.bytes_of(task, stretch) < body.len() / 2;
+        let cut = |&(origin, section, start): &(Origin, Section, usize)| {
+            let Some(bytes) = body.get(start..start + section.bytes as usize) else {
                 return Err(damaged(format!("entry {} is shorter than its sections", self.index)));
-            }
-            if self.belongs(&section, task, stretch) {
-                // A slice would keep the whole entry in memory, and a job is charged only for its own reports.
-                let is_small = end - start < body.len() / 2;
-                let reports =
-                    if is_small { Bytes::copy_from_slice(&body[start..end]) } else { body.slice(start..end) };
-                found.push(Stored { origin, key: section.queue, count: section.count, reports });
-            }
-            start = end;
-        }
-        Ok(found)
+            };
+            let reports = if is_small { Bytes::copy_from_slice(bytes) } else { body.slice_ref(bytes) };
+            Ok(Stored { origin, key: section.queue, count: section.count, reports })
+        };
+        self.of_stretch(task, stretch).map(cut).collect()
     }
 }

@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use dap::{Bucket, Interval, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Filter, Lane, MAX_MIXED_JOB_BYTES, QueueKey, QueueName, Run, Section, Stamp, Stretch};
-use crate::{BucketState, Format, TaskKey};
+use super::{
+    Filter, Lane, MAX_MIXED_JOB_BYTES, QueueKey, QueueName, Run, Section, Stamp, Stretch, queue::Growth,
+};
+use crate::{BucketState, Capability, Format, TaskKey};
 
 /// Stores the uploaded reports in the entry's body. The reply is the state of each section's bucket; only
 /// open ones took the reports.
@@ -52,6 +54,8 @@ impl Lane {
         if self.aggregates.format >= Format::V2 {
             command.sections.iter().for_each(|section| self.note_newest(section.queue));
         }
+        let ends_with_block = self.aggregates.format.has(Capability::Blocks);
+        let growth = Growth { run_bytes: command.run_bytes, ends_with_block };
         let mut states = Vec::with_capacity(command.sections.len());
         let mut late = BTreeMap::<TaskKey, LateSections>::new();
         for Section { queue: key, count, bytes } in command.sections {
@@ -64,7 +68,7 @@ impl Lane {
             match (self.is_late(key), is_open) {
                 (true, true) => late.entry(key.task).or_default().take(run, key.bucket),
                 (true, false) => late.entry(key.task).or_default().refused.push(key.bucket),
-                (false, true) => self.pending.push(key.task, Stretch::of(key, run), command.run_bytes),
+                (false, true) => self.pending.push(key.task, Stretch::of(key, run), growth),
                 // A closed bucket never opens again, so its runs will not grow across this entry.
                 (false, false) => {}
             }
@@ -75,7 +79,7 @@ impl Lane {
             match taken {
                 Some((run, buckets)) => {
                     let run_bytes = command.run_bytes.min(MAX_MIXED_JOB_BYTES);
-                    self.pending.push(task, Stretch { run, filter, buckets }, run_bytes);
+                    self.pending.push(task, Stretch { run, filter, buckets }, Growth { run_bytes, ..growth });
                 }
                 // No run may grow across the refused sections, since its filter would admit them.
                 None => self.pending.change_queue(task, QueueName::Late, |queue| queue.tail = index),

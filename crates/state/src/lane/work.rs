@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 use super::{Job, Lane, QueueName, Source, Stretch, pending::TaskQueues, queue::Queue, v1};
 use crate::{BucketState, TaskKey, control::PendingCollections};
 
+/// The tasks share this many listed runs. Beyond its share, a task's list ends with the
+/// [block](super::BLOCK_BYTES) after its first. So a backlog of many tasks costs little to list.
+const RUNS_OF_ANY_BLOCK: usize = 2048;
+
 /// Asks for each task's open jobs, and for the runs that could make new ones.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadWork {
@@ -166,8 +170,12 @@ impl Lane {
                 .merge_by(late.filter(|stretch| late_urgency(stretch) == urgency), |a, b| {
                     a.run.first <= b.run.first
                 });
-            let stretches = Vec::from_iter(in_order.take(query.runs_per_task).cloned());
-            (!stretches.is_empty()).then_some(Ready { urgency, stretches })
+            let mut in_order = in_order.take(query.runs_per_task).peekable();
+            let last_block = in_order.peek()?.run.block() + 1;
+            let share = RUNS_OF_ANY_BLOCK / self.pending.tasks().len();
+            let near =
+                in_order.enumerate().take_while(|(at, it)| *at < share || it.run.block() <= last_block);
+            Some(Ready { urgency, stretches: near.map(|(_, stretch)| stretch.clone()).collect() })
         };
         // The late queue is searched for urgent runs only while a batch is due.
         let urgencies = [

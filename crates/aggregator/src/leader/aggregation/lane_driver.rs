@@ -96,6 +96,7 @@ impl LaneDriver {
     async fn schedule(&mut self, scheduler: &mut FairScheduler) -> Result<(), TransientError> {
         let (_, now) = self.core.metadata_and_time()?;
         let query = ReadWork { now, runs_per_task: RUNS_PER_TASK, asked: self.asked.current() };
+        self.reader.trim();
         let failed_reads = self.reader.failures();
         let work = self.context.lanes.work(Replica::Local, self.lane, query).await?;
         self.alarms.update(&work, &self.planner.holds, &self.reader.still_needed(failed_reads, &work));

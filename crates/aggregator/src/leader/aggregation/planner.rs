@@ -36,7 +36,10 @@ const MAX_RETRIED_JOBS: usize = 4096;
 /// The wait between probes doubles from the first to the second.
 const PROBE_GAPS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(600)];
 /// The least that a job is charged to the memory for jobs. Even a tiny one costs a request and a connection.
-const MIN_JOB_CHARGE_BYTES: u64 = 128 << 10;
+const MIN_JOB_CHARGE_BYTES: u64 = 64 << 10;
+
+/// Reports that have waited this long are a backlog, which is cut into jobs [block](Run::block) by block.
+const BACKLOG_AFTER: Duration = Duration::from_secs(3);
 
 /// Identifies a run from one listing of the lane's work to the next.
 type RunName = (TaskKey, QueueName, (u64, bool));
@@ -55,6 +58,8 @@ pub(super) struct Plan {
     pub bytes: u64,
     /// The first entry that it keeps in the log.
     pub first: u64,
+    /// Where in a backlog its reports lie. Fresh reports are still in memory, so their place does not matter.
+    pub block: Option<(Urgency, u64)>,
 }
 
 impl Plan {
@@ -173,6 +178,7 @@ impl Planner {
             count,
             bytes,
             first,
+            block: None,
         };
         let (refused, mut plans): (Vec<_>, Vec<_>) =
             waiting.into_iter().map(resend).partition(|plan| is_refused(plan.id));
@@ -201,7 +207,10 @@ impl Planner {
         while let Some(first) = free.next() {
             let mut taken = vec![first.clone()];
             let mut size = JobSize::of(&first.run, core.settings.job_bytes());
-            while let Some(next) = free.next_if(|next| size.try_add(&next.run)) {
+            let surely_waited = Duration::from_secs(now.minus(first.waiting_since().0).minus(1).0);
+            let block = (surely_waited >= BACKLOG_AFTER).then(|| first.run.block());
+            let is_near = |run: &Run| block.is_none_or(|block| block == run.block());
+            while let Some(next) = free.next_if(|next| is_near(&next.run) && size.try_add(&next.run)) {
                 taken.push(next.clone());
             }
             // Reports linger from their arrival, however late they are listed. Cluster time counts only whole
@@ -209,12 +218,19 @@ impl Planner {
             let name = name_of(task, first);
             let listed = lingered.get(&name).copied().unwrap_or_else(Instant::now);
             self.lingering.insert(name, listed);
-            let surely_waited = Duration::from_secs(now.minus(first.waiting_since().0).minus(1).0);
             let has_lingered = listed.elapsed().max(surely_waited) >= linger;
             if *urgency == Urgency::Sealed || size.is_enough() || free.peek().is_some() || has_lingered {
                 let id = JobId(core.env.platform.random());
                 let JobSize { count, bytes, .. } = size;
-                plans.push(Plan { task, id, stretches: Some(taken), count, bytes, first: first.run.first });
+                plans.push(Plan {
+                    task,
+                    id,
+                    stretches: Some(taken),
+                    count,
+                    bytes,
+                    first: first.run.first,
+                    block: block.map(|block| (*urgency, block)),
+                });
             }
         }
         plans
