@@ -42,7 +42,7 @@ async fn upload_mixed_entries(sim: &Sim, task: &Arc<TaskInfo>, time: Time, entri
 }
 
 #[test]
-fn a_backlog_with_late_reports_makes_full_jobs_and_reads_no_entry_more_than_twice() {
+fn a_backlog_with_late_reports_makes_full_jobs_and_reads_each_entry_once() {
     let mut setup = Setup::new([TaskSpec::new(Draft::V18)]);
     (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (256, 1);
     scenario(setup, async |sim| {
@@ -54,7 +54,7 @@ fn a_backlog_with_late_reports_makes_full_jobs_and_reads_no_entry_more_than_twic
         sim.drain(&task).await;
         let jobs = sim.helper.committed::<Commit>().len();
         assert!(jobs <= 20, "1,280 reports made {jobs} jobs");
-        assert_eq!(sim.leader.group(lane, |group| group.reads.values().copied().max()), Some(2));
+        assert_eq!(sim.leader.group(lane, |group| group.reads.values().copied().max()), Some(1));
         assert_eq!(sim.collect(&task, batch).await.unwrap().count, 800);
         sim.finish().await;
     });

@@ -90,7 +90,11 @@ impl PendingReports {
     }
 
     pub(super) fn push(&mut self, task: TaskKey, stretch: Stretch, growth: Growth) {
-        self.change_queue(task, stretch.queue(), |queue| queue.push(stretch, growth));
+        match self.tasks.get_mut(&task).and_then(|queues| queues.get_mut(&stretch.queue())) {
+            // It goes at the end, so the queue needs the same first entry as before.
+            Some(queue) => queue.push(stretch, growth),
+            None => self.change_queue(task, stretch.queue(), |queue| queue.push(stretch, growth)),
+        }
     }
 
     /// Takes all of `stretches` out of their queues, or none. Returns which.

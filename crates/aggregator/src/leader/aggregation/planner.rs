@@ -36,7 +36,7 @@ const MAX_RETRIED_JOBS: usize = 4096;
 /// The wait between probes doubles from the first to the second.
 const PROBE_GAPS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(600)];
 /// The least that a job is charged to the memory for jobs. Even a tiny one costs a request and a connection.
-const MIN_JOB_CHARGE_BYTES: u64 = 64 << 10;
+const MIN_JOB_CHARGE_BYTES: u64 = 128 << 10;
 
 /// Reports that have waited this long are a backlog, which is cut into jobs [block](Run::block) by block.
 const BACKLOG_AFTER: Duration = Duration::from_secs(3);

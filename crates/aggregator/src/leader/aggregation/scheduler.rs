@@ -4,9 +4,8 @@
 //! reports may lie anywhere in it. So a third of the work goes to whatever lies furthest back, and a drain frees
 //! disk at no less than a third of its rate.
 //!
-//! Tasks that are in the same part of a backlog keep together, so that each entry is read once for all of them: a job
-//! waits while one of the block just before its own could start. It does not wait for a task that is further behind, or
-//! whose own window is full, so a slow task holds up no other.
+//! Tasks that are in the same block of a backlog take their turn together, so that each entry is read once for all of
+//! them. Such groups merge as they meet. A task whose own window is full is left behind, and holds up no other.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -36,6 +35,18 @@ pub(super) struct FairScheduler {
     next: TaskKey,
     /// A deficit counter. While it is positive, the oldest job starts next.
     owed_bytes: i64,
+    /// The block whose jobs are being started, and whose turn that is.
+    block: Option<(Block, Turn)>,
+}
+
+/// A block of the log, with the urgency of the reports that are wanted from it.
+type Block = (Urgency, u64);
+
+/// Why a job is next.
+#[derive(Clone, Copy)]
+enum Turn {
+    RoundRobin,
+    Oldest,
 }
 
 impl FairScheduler {
@@ -45,69 +56,93 @@ impl FairScheduler {
         plans: &BTreeMap<TaskKey, Vec<Plan>>,
         mut start: impl FnMut(&Plan) -> ControlFlow<Full>,
     ) -> bool {
-        let mut offered = Offered::default();
+        let tasks = plans.range(self.next..).chain(plans.range(..self.next));
+        let mut round_robin: VecDeque<_> = tasks.map(|(_, plans)| VecDeque::from_iter(plans)).collect();
         let mut by_age: Vec<_> = plans.values().flatten().collect();
         by_age.sort_by_key(|plan| plan.first);
-        loop {
-            let open = by_age.iter().filter(|plan| offered.is_open(plan));
-            if open.clone().next().is_none() {
-                return offered.full.is_empty();
-            }
-            let blocks = open.filter_map(|plan| plan.block).collect();
-            let before = offered.count();
-            if self.go_round(plans, &by_age, &blocks, &mut offered, &mut start).is_break() {
-                return false;
-            }
-            if offered.count() == before {
-                // Each task's next plan waits for one that is later in its own task's list.
-                return self
-                    .go_round(plans, &by_age, &BTreeSet::new(), &mut offered, &mut start)
-                    .is_continue()
-                    && offered.full.is_empty();
-            }
+        let mut by_block = BTreeMap::<Block, VecDeque<&Plan>>::new();
+        for &plan in &by_age {
+            plan.block.inspect(|&block| by_block.entry(block).or_default().push_back(plan));
         }
-    }
-
-    /// Offers each task's plans up to the first that follows one of `blocks`. It breaks when the node is full.
-    fn go_round(
-        &mut self,
-        plans: &BTreeMap<TaskKey, Vec<Plan>>,
-        by_age: &[&Plan],
-        blocks: &BTreeSet<(Urgency, u64)>,
-        offered: &mut Offered,
-        start: &mut impl FnMut(&Plan) -> ControlFlow<Full>,
-    ) -> ControlFlow<()> {
-        let waits = |plan: &Plan| {
-            plan.block.is_some_and(|(urgency, block)| block > 0 && blocks.contains(&(urgency, block - 1)))
-        };
-        let tasks = plans.range(self.next..).chain(plans.range(..self.next));
-        let mut round_robin: VecDeque<_> = tasks.map(|(_, plans)| plans.iter()).collect();
-        let mut by_age = by_age.iter().copied();
-        while let Some(of_task) = round_robin.front_mut() {
-            let is_open = |plan: &&Plan| offered.is_open(plan);
-            let oldest = if self.owed_bytes > 0 { by_age.find(is_open) } else { None };
-            let oldest = oldest.filter(|plan| !waits(plan));
-            let Some(plan) = oldest.or_else(|| of_task.find(is_open).filter(|plan| !waits(plan))) else {
-                round_robin.pop_front();
-                continue;
+        let mut by_age = VecDeque::from(by_age);
+        let mut offered = Offered::default();
+        loop {
+            let of_block =
+                self.block.and_then(|(block, turn)| Some((offered.first(by_block.get_mut(&block)?)?, turn)));
+            let (plan, turn) = match of_block {
+                Some(next) => next,
+                None => {
+                    let Some((plan, turn)) = self.next_turn(&mut round_robin, &mut by_age, &offered) else {
+                        self.block = None;
+                        return offered.full.is_empty();
+                    };
+                    self.block = shared_block(plan, &by_block, &offered).map(|block| (block, turn));
+                    if self.block.is_some() {
+                        self.pass_turn(plan, turn, &mut round_robin);
+                        continue;
+                    }
+                    (plan, turn)
+                }
             };
             match start(plan) {
-                ControlFlow::Break(Full::Node) => return ControlFlow::Break(()),
+                ControlFlow::Break(Full::Node) => return false,
                 ControlFlow::Break(Full::Task) => _ = offered.full.insert(plan.task),
                 ControlFlow::Continue(()) => {
                     offered.started.insert(plan.id);
-                    if oldest.is_some() {
-                        self.owed_bytes -= ROUND_ROBIN_PER_OLDEST * plan.charge() as i64;
-                    } else {
-                        self.owed_bytes += plan.charge() as i64;
-                        self.next = TaskKey(plan.task.0 + 1);
-                        round_robin.rotate_left(1);
+                    self.owed_bytes += match turn {
+                        Turn::RoundRobin => plan.charge() as i64,
+                        Turn::Oldest => -ROUND_ROBIN_PER_OLDEST * plan.charge() as i64,
+                    };
+                    if self.block.is_none() {
+                        self.pass_turn(plan, turn, &mut round_robin);
                     }
                 }
             }
         }
-        ControlFlow::Continue(())
     }
+
+    fn next_turn<'a>(
+        &self,
+        round_robin: &mut VecDeque<VecDeque<&'a Plan>>,
+        by_age: &mut VecDeque<&'a Plan>,
+        offered: &Offered,
+    ) -> Option<(&'a Plan, Turn)> {
+        if self.owed_bytes > 0 {
+            return Some((offered.first(by_age)?, Turn::Oldest));
+        }
+        loop {
+            match offered.first(round_robin.front_mut()?) {
+                Some(plan) => return Some((plan, Turn::RoundRobin)),
+                None => _ = round_robin.pop_front(),
+            }
+        }
+    }
+
+    /// Moves the round robin past the task of `plan`, if it was that task's turn.
+    fn pass_turn(&mut self, plan: &Plan, turn: Turn, round_robin: &mut VecDeque<VecDeque<&Plan>>) {
+        if let Turn::RoundRobin = turn {
+            self.next = TaskKey(plan.task.0 + 1);
+            round_robin.rotate_left(1);
+        }
+    }
+}
+
+/// The block to start in place of `plan`, if other tasks wait in its own or in the one before. Taking the one before
+/// lets them catch up.
+fn shared_block(
+    plan: &Plan,
+    by_block: &BTreeMap<Block, VecDeque<&Plan>>,
+    offered: &Offered,
+) -> Option<Block> {
+    let (urgency, own) = plan.block?;
+    let has_others = |block: &Block| {
+        by_block
+            .get(block)
+            .into_iter()
+            .flatten()
+            .any(|other| other.task != plan.task && offered.is_open(other))
+    };
+    [(urgency, own.saturating_sub(1)), (urgency, own)].into_iter().find(has_others)
 }
 
 /// What has come of the offers in one call.
@@ -123,8 +158,10 @@ impl Offered {
         !self.started.contains(&plan.id) && !self.full.contains(&plan.task)
     }
 
-    fn count(&self) -> usize {
-        self.started.len() + self.full.len()
+    /// The first of `plans` that may still start. Those before it are dropped.
+    fn first<'a>(&self, plans: &mut VecDeque<&'a Plan>) -> Option<&'a Plan> {
+        while plans.pop_front_if(|plan| !self.is_open(plan)).is_some() {}
+        plans.front().copied()
     }
 }
 
@@ -161,6 +198,12 @@ mod tests {
         let order = started(&[(1, &[4, 4, 4, 4, 5, 5]), (2, &[4, 5, 6])], usize::MAX);
         assert_eq!(order.len(), 9);
         assert!(order.is_sorted_by_key(|&(_, block)| block), "{order:?}");
+    }
+
+    #[test]
+    fn the_tasks_of_a_block_start_together_wherever_others_are() {
+        let order = started(&[(1, &[2]), (2, &[7]), (3, &[2]), (4, &[7]), (5, &[2])], usize::MAX);
+        assert_eq!(order, [(1, 2), (3, 2), (5, 2), (2, 7), (4, 7)]);
     }
 
     #[test]

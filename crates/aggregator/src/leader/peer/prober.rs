@@ -265,7 +265,10 @@ impl Prober<'_> {
             payload.resize(payload.len() + bytes.saturating_sub(encode(&payload).len()), 0);
             encode(&payload)
         };
-        TestJob { report: id, request: self.client.core.compute(make).await.into() }
+        TestJob {
+            report: id,
+            request: self.client.core.add_up(self.task.verifier.report_len(), make).await.into(),
+        }
     }
 }
 
