@@ -1,4 +1,10 @@
 //! `splitsum demo`: uploads, a crash on each side, and a collection, with the result shown beside the truth.
+//!
+//! With `--story` it plays a longer [`story`], as a drill.
+
+mod page;
+mod plot;
+mod story;
 
 use std::time::Duration;
 
@@ -24,9 +30,18 @@ const COLLECTION_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Start both clusters, run a fleet, kill a node on each side, and compare the result with the truth.
 #[derive(clap::Args)]
-pub(crate) struct Args {}
+pub(crate) struct Args {
+    /// Play a whole day: the usual traffic, a burst, a crash in mid-job on each side, and a Helper outage
+    #[arg(long)]
+    story: bool,
+    #[command(flatten)]
+    staging: story::Args,
+}
 
-pub(crate) async fn run(Args {}: Args) -> anyhow::Result<()> {
+pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
+    if args.story {
+        return story::play(args.staging).await;
+    }
     eprintln!("Starting a Leader cluster and a Helper cluster, of three nodes each.");
     with_clusters(&std::env::temp_dir(), &Options::default(), demonstrate).await?;
     println!("Every total is exact, with a node dead on each side.");

@@ -117,6 +117,7 @@ async fn drill_in(dir: &Path, scenario: &Scenario, args: &Args) -> Result<()> {
         history: &history,
         settles: !args.record_only,
         progress: &progress,
+        timeline: None,
     };
     interruptible(drill.run()).await?;
     if args.record_only {

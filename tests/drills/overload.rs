@@ -47,6 +47,7 @@ async fn each_operator_sheds_three_times_its_capacity_and_stays_exact() {
                 history: &history,
                 settles: true,
                 progress: &|line| println!("{role}, offered {rate:.0} a second: {line}"),
+                timeline: None,
             };
             tokio::select! {
                 outcome = drill.run().boxed_local() => outcome.unwrap(),

@@ -207,6 +207,24 @@ fn the_demo_is_exact_and_cleans_up() {
 }
 
 #[test]
+#[ignore = "plays the story, for about a minute"]
+fn the_story_keeps_every_promise_and_shows_its_outage_as_a_backlog() {
+    let folder = tempfile::tempdir().unwrap();
+    let page = folder.path().join("story.html");
+    let said = run_in_scratch(&format!("demo --story --seconds 30 --page {}", page.display()));
+    let page = std::fs::read_to_string(page).unwrap();
+    for promise in ["P1", "P2", "P3", "P4", "P5"].map(|promise| format!("{promise} holds")) {
+        assert!(said.contains(&promise) && page.contains(&promise), "{said}");
+    }
+    assert_eq!(page.matches("<path").count(), 5);
+
+    let outage = said.split_once("Helper outage.").unwrap().1.split_once("Drain.").unwrap().0;
+    let backlog = |row: &str| row.split_whitespace().nth(4)?.replace(',', "").parse::<u64>().ok();
+    let backlogs = Vec::from_iter(outage.lines().filter_map(backlog));
+    assert!(backlogs.last() > backlogs.iter().min(), "{said}");
+}
+
+#[test]
 #[ignore = "runs clusters of its own under load"]
 fn the_benchmark_settles_what_it_offers_and_cleans_up() {
     let figures: Value =

@@ -144,6 +144,11 @@ impl Fleet {
         Progress::of(&self.shared.counters, self.began)
     }
 
+    /// Each worker's latencies so far, in microseconds from an upload's scheduled time to its outcome.
+    pub(crate) fn latencies_us(&self) -> impl Iterator<Item = hdrhistogram::Histogram<u64>> {
+        self.shared.counters.iter().map(|worker| worker.lock().latency_us.clone())
+    }
+
     /// Changes the rate from the next upload on. It is kept at one report a second or more.
     pub fn set_rate(&self, reports_per_sec: f64) {
         self.shared.rate.store(reports_per_sec.max(1.0).to_bits(), Relaxed);

@@ -3,6 +3,7 @@
 
 mod collectors;
 mod leak_search;
+mod timeline;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,6 +20,7 @@ use futures::{
 };
 use tokio_util::sync::CancellationToken;
 
+pub use self::timeline::Second;
 use self::{collectors::Collectors, leak_search::LeakSearch};
 use crate::{
     faults::{self, Injector, Rig},
@@ -47,6 +49,8 @@ pub struct Drill<'a> {
     pub settles: bool,
     /// Is given a line of text as each fault begins and each fleet ends.
     pub progress: &'a dyn Fn(&str),
+    /// Is given the figures of each second, until the fleets have ended and their reports are finished.
+    pub timeline: Option<&'a dyn Fn(Second)>,
 }
 
 impl Drill<'_> {
@@ -98,6 +102,8 @@ impl Drill<'_> {
         let follow = |task: &Arc<Collectors>| task.clone().follow(scenario.collectors.race, stop.clone());
         let collecting = join_all(loaded.iter().filter(|_| is_live).map(follow));
         let searching = try_join_all(search.iter().map(|search| search.follow(&planted, &stop)));
+        let following =
+            try_join_all(self.timeline.map(|watcher| timeline::follow(local, &fleets, watcher, &stop)));
         let work = async {
             tokio::try_join!(loading, collecting.map(Ok), searching)?;
             let settling = loaded.iter().chain(&planted).filter(|_| self.settles).filter_map(|task| {
@@ -109,6 +115,7 @@ impl Drill<'_> {
         };
         tokio::select! {
             outcome = work => outcome,
+            Err(error) = following => Err(error),
             error = injector.watch() => Err(error),
         }
     }

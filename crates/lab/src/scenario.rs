@@ -61,6 +61,9 @@ pub struct Clusters {
     pub settings: toml::Table,
     /// Nodes whose data lies on a file system of its own, which can be filled.
     pub own_disks: Vec<String>,
+    /// Leaves out the proxies inside each cluster, which cost CPU. Network faults then act only between the operators.
+    #[serde(skip)]
+    pub is_direct: bool,
 }
 
 /// One `[[fleet]]`: a load on the clusters.

@@ -58,10 +58,12 @@ impl Rig {
         let size = clusters.leaders.unwrap_or(3) + clusters.helpers.unwrap_or(3);
         let relays = Arc::new(Relays::new(binary, size.max(1)));
         let shared = (network.clone(), relays.clone(), traffic.clone(), dir.join("helper"));
+        let is_direct = clusters.is_direct;
         let advertise = move |name: &str, listener, listen| {
             let (network, relays, traffic, helper) = &shared;
             match listener {
                 Listener::Dap => Ok(listen),
+                Listener::Cluster if is_direct => Ok(listen),
                 Listener::Cluster => relays.proxy(name, listen),
                 Listener::Peer => {
                     tap::open(network, traffic.clone(), &Config::load(&helper.join(name).join("node.toml"))?)

@@ -36,7 +36,7 @@ pub(super) struct Counters {
     resent: u64,
     last_activity: Option<Instant>,
     unsent: u64,
-    latency_us: Histogram<u64>,
+    pub latency_us: Histogram<u64>,
     above_network_us: Histogram<u64>,
     fleet_delay_us: Histogram<u64>,
     nodes: Vec<NodeCounters>,
@@ -421,7 +421,7 @@ impl TaskTruth {
 }
 
 impl Latency {
-    fn of<'a>(parts: impl Iterator<Item = &'a Histogram<u64>>) -> Self {
+    pub(crate) fn of<'a>(parts: impl Iterator<Item = &'a Histogram<u64>>) -> Self {
         let mut all = histogram();
         parts.for_each(|part| all.add(part).expect("the histogram grows as needed"));
         let ms = |quantile| all.value_at_quantile(quantile) as f64 / 1000.0;

@@ -1,0 +1,39 @@
+# An imported task has a start, and a proposed one a salt
+
+## The problem
+A cluster knows which buckets it has released, and nothing of what another server did. With `key import` and `task import`,
+0.2.0 could decrypt a moved task's old reports and took them as new. Sending all but one again, and collecting, gave that
+client's measurement as the difference. The IDs that 0.2.0 proposed were a pure hash, so a cluster that was founded anew also
+met its predecessor's ID, and clients used their saved keys for it.
+
+## The start
+| Option | Why not |
+|---|---|
+| Import the earlier server's list of batches | It needs that server's database, and is wrong as soon as that releases one more. |
+| Mark the earlier buckets as expired | It needs no new state, and was the first plan. But a batch that touches an expired bucket is refused. A Janus Leader that asked for the whole day of the move would close it, and lose the hours after the start too. |
+| Refuse reports from before a start, in each role | Chosen. A batch may reach back, and finds those buckets empty. |
+
+Expiry is still used in one case. A task that 0.2.0 imported may already hold replayed reports, so giving it a start must also
+drop their sums. That loses data if the date is wrong, so it takes `--expire-earlier`, and goes no further than the next edge.
+
+Two operators who import on either side of an edge get different starts. The Leader would then acknowledge an hour of uploads
+that the Helper rejects. Test jobs are sent only when there is work, which is too late, so control's leader asks an imported
+task's Helper until it has answered once. The import is also a new admin call: as a new field of the old one, a node of 0.2.0
+would have ignored the start and said nothing.
+
+## The salt
+An ID has 32 bytes, and 6 are its marker. Putting the salt in the task's file would keep 26 bytes of hash, but would change a
+stored type and every client's file. So it takes 5 bytes of the ID. That leaves 2^84 tries for a Leader that wants two sets of
+parameters with one ID, which is too few, and 4,096 rounds of PBKDF2 bring the work to about 2^97 blocks, against 2^104 before.
+
+A salt alone was not enough. `task propose` takes up the offer that it finds in its folder, so that it can be repeated, and
+would have given a new cluster the old ID and verify key. It now does so only if the cluster holds that very task.
+
+## Other ways to release a bucket twice
+| Way | What stops it |
+|---|---|
+| An offer whose ID was not drawn by a proposal, at a Helper with an imported key | It is treated as an import. |
+| A repair that changes the Helper's buckets | It is refused once anything has counted, and the start stays. |
+| A clock that is behind at the import | The watermark stands in for it. |
+| The earlier server goes on running after the start | Nothing here can. The manual says to stop it. |
+| A Helper is founded anew, imports its old key, and accepts its old offer again | Nothing, and the manual warns of it. An offer has no date, and the ID has no room for one. Starting every accepted task late whenever a key is imported would cost each new task with built-in keys its first bucket. |
