@@ -10,11 +10,11 @@ use std::{path::PathBuf, time::Duration};
 
 use admin::files::{self, Access};
 use anyhow::{Context, Result, ensure};
-use client::{Client, SavedKeys};
+use client::{Client, Relay, SavedKeys};
 use dap::{Task, Time};
 
 use self::{input::Input, lines::Lines, tally::Tally};
-use super::Source;
+use super::{Source, trusting};
 use crate::times;
 
 /// Upload measurements, one report each.
@@ -45,13 +45,30 @@ pub(crate) struct Args {
     /// Where the operators' keys are saved between runs [default: D/client-keys with --dir, or ~/.cache/splitsum]
     #[arg(long, value_name = "FOLDER")]
     key_cache: Option<PathBuf>,
+    /// Send through this Oblivious HTTP relay, which hides this machine's address from the Leader
+    #[arg(long, value_name = "URL")]
+    relay: Option<String>,
+    /// The authority that signs the relay's certificate [default: the system's]
+    #[arg(long, value_name = "PEM", requires = "relay")]
+    relay_ca: Option<PathBuf>,
+    /// The keys that the Leader's gateway publishes [default: fetch them from the Leader itself, once a day]
+    #[arg(long, value_name = "FILE", requires = "relay")]
+    gateway_keys: Option<PathBuf>,
     /// Print each report's outcome as JSON
     #[arg(long)]
     json: bool,
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
-    let client = args.source.client(args.helper_ca.as_deref())?.with_patience(args.timeout);
+    let mut client = args.source.client(args.helper_ca.as_deref())?.with_patience(args.timeout);
+    if let Some(url) = &args.relay {
+        let mut relay = Relay::new(trusting(args.relay_ca.as_deref())?, url)?;
+        if let Some(path) = &args.gateway_keys {
+            let keys = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+            relay = relay.with_gateway_keys(&keys).with_context(|| path.display().to_string())?;
+        }
+        client = client.through(relay);
+    }
     let vdaf = client.task().vdaf;
     let input =
         args.input.as_deref().map_or_else(|| Ok(Input::of_arguments(&args.measurements)), Input::open)?;

@@ -12,7 +12,8 @@ use serde_json::Value;
 
 use super::{
     Clusters, PATIENCE,
-    common::{eventually, serving, succeeds},
+    common::{eventually, fails, run, serving, succeeds},
+    relay::Relay,
 };
 
 const TASKS: &str = r#"
@@ -190,4 +191,41 @@ async fn a_pinned_key_outlives_a_rotation_until_it_is_closed_and_an_outage_shows
     let is_refused =
         async || fresh.ask(&message, Mode::KnownLength).await.is_err_and(|outer| outer.status() == 503);
     eventually("the relay is told to try again", is_refused).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs nginx"]
+async fn upload_goes_through_a_relay_and_follows_the_gateways_key_unless_that_is_pinned() {
+    let clusters = Clusters::start(&serving(TASKS)).await;
+    let (dir, relay) = (clusters.dir(), Relay::start(&clusters).await);
+    let pinned = Gateway::at(&clusters.local.leader, 0).await;
+    std::fs::write(dir.join("gateway.keys"), &pinned.keys).unwrap();
+    std::fs::write(dir.join("values"), "5\n".repeat(40)).unwrap();
+    let line = |name: &str, more: &str| {
+        let (at, url) = (clusters.time.0, &relay.url);
+        format!("upload --dir . {name} --input values --at {at} --relay {url} --relay-ca relay.pem{more}")
+    };
+    let names = ["page-load", "page-load-09"];
+    for name in names {
+        succeeds(dir, &line(name, " --gateway-keys gateway.keys")).await;
+        succeeds(dir, &line(name, "")).await;
+    }
+    // Each task fetches the Leader's key once. DAP-18 then has one request for each upload, and DAP-09 forty.
+    eventually("the relay has had every request", async || relay.requests() == 2 + 2 + 80).await;
+
+    succeeds(dir, "key rotate --profile leader/admin.toml").await;
+    let close = format!("key close {} --force --profile leader/admin.toml", pinned.keys[2]);
+    eventually("the old key can be closed", async || run(dir, &close).await.status.success()).await;
+    for node in 0..3 {
+        let gateway =
+            Gateway { keys: pinned.keys.clone(), ..Gateway::at(&clusters.local.leader, node).await };
+        eventually("the node has closed it", async || gateway.ask_bytes(&[]).await.is_err()).await;
+    }
+    for name in names {
+        fails(dir, &line(name, " --gateway-keys gateway.keys"), &["ohttp-key"]).await;
+        succeeds(dir, &line(name, "")).await;
+        let hour = Interval::of(clusters.local.task(name).unwrap().bucket_of(clusters.time));
+        let batch = clusters.local.collector(name).unwrap().collect(hour, PATIENCE).await.unwrap();
+        assert_eq!((batch.count, batch.totals[5]), (120, 120));
+    }
 }

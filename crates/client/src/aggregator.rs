@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// How long one try may take, from connecting to the end of the reply.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// The first wait between tries. It is short, since the next address is likely to work.
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 /// The longest wait between tries, and so about how late a client notices that an outage has ended.

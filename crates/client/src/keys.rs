@@ -9,12 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use dap::{HpkeConfig, Task, Time};
 use http::{
-    HeaderMap, Request,
+    HeaderMap, Request, Response,
     header::{AGE, CACHE_CONTROL},
 };
 use serde::{Deserialize, Serialize};
+use transport::oblivious::{self, GATEWAY_PATH};
 
-use crate::{Aggregator, Backoff, Error, hpke::PublicKey};
+use crate::{Aggregator, Backoff, Error, Relay, hpke::PublicKey};
 
 /// The lifetime of a key whose operator names none.
 const DEFAULT_LIFETIME_SECS: u64 = 3600;
@@ -31,6 +32,8 @@ pub struct SavedKeys {
     pub(crate) task: Task,
     pub(crate) leader: Option<FetchedKey>,
     pub(crate) helper: Option<FetchedKey>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) gateway: Option<FetchedKey>,
 }
 
 /// One operator's key, with its lifetime. Times are by this machine's wall clock, which goes on during a suspend.
@@ -83,23 +86,55 @@ impl FetchedKey {
 impl Aggregator {
     /// The operator's most preferred key among those that this library can use.
     pub async fn hpke_config(&self, task: &Task, patience: Duration) -> Result<HpkeConfig, Error> {
-        Ok(self.fetch_key(task, patience).await?.config)
+        Ok(KeySource::Operator(self, task).fetch(patience).await?.config)
+    }
+}
+
+/// Where a key is fetched from.
+#[derive(Clone, Copy)]
+pub(crate) enum KeySource<'a> {
+    /// An operator, for its key for a task.
+    Operator(&'a Aggregator, &'a Task),
+    /// The Leader, for its key for a task, through a relay to the gateway that has this key.
+    Relayed(&'a Relay, &'a HpkeConfig, &'a Task),
+    /// The Leader, for its gateway's key.
+    Gateway(&'a Aggregator),
+}
+
+impl KeySource<'_> {
+    async fn ask(self) -> Result<Response<Bytes>, Error> {
+        match self {
+            Self::Operator(operator, task) => {
+                operator
+                    .send(Request::builder(), &operator.path(&task.hpke_config_resource()), Bytes::new())
+                    .await
+            }
+            Self::Relayed(relay, key, task) => {
+                let url =
+                    format!("{}/{}", task.leader_url.trim_end_matches('/'), task.hpke_config_resource());
+                relay.send(key, Request::get(url), &[]).await
+            }
+            Self::Gateway(leader) => leader.send(Request::builder(), GATEWAY_PATH, Bytes::new()).await,
+        }
     }
 
-    async fn fetch_key(&self, task: &Task, patience: Duration) -> Result<FetchedKey, Error> {
-        let path = self.path(&task.hpke_config_resource());
+    async fn fetch(self, patience: Duration) -> Result<FetchedKey, Error> {
         let mut backoff = Backoff::new(patience);
         let (response, asked_at) = loop {
             let asked_at = crate::now();
-            match self.send(Request::builder(), &path, Bytes::new()).await {
+            match self.ask().await {
                 Ok(response) => break (response, asked_at),
                 Err(error) if backoff.wait(&error).await => {}
                 Err(Error::Unknown { cause, after }) => return Err(Error::Retry { cause, after }),
                 Err(error) => return Err(error),
             }
         };
-        let configs = HpkeConfig::decode_list(response.body()).map_err(Error::reply)?;
-        let usable = configs.into_iter().find(|config| PublicKey::new(config).is_some());
+        let configs = match self {
+            Self::Gateway(_) => oblivious::decode_keys(response.body()).map(|key| vec![key]),
+            Self::Operator(..) | Self::Relayed(..) => HpkeConfig::decode_list(response.body()),
+        };
+        let usable =
+            configs.map_err(Error::reply)?.into_iter().find(|config| PublicKey::new(config).is_some());
         let config =
             usable.ok_or_else(|| Error::reply("no HPKE key is for X25519, HKDF-SHA256 and AES-128-GCM"))?;
         Ok(FetchedKey::new(config, response.headers(), asked_at))
@@ -109,16 +144,15 @@ impl Aggregator {
 /// The operator's key for a report made now: the one in `cached` if that will do, or else one that replaces it.
 pub(crate) async fn current(
     cached: &mut Option<FetchedKey>,
-    operator: &Aggregator,
-    task: &Task,
+    source: KeySource<'_>,
     patience: Duration,
 ) -> Result<HpkeConfig, Error> {
     let now = crate::now();
     let fetched = match cached.as_mut().filter(|key| key.is_before(key.usable_until, now)) {
-        None => operator.fetch_key(task, patience).await?,
+        None => source.fetch(patience).await?,
         Some(key) if key.is_before(key.fresh_until, now) => return Ok(key.config.clone()),
         Some(key) => {
-            let fetch = operator.fetch_key(task, patience.min(REVALIDATION_TIMEOUT / 4));
+            let fetch = source.fetch(patience.min(REVALIDATION_TIMEOUT / 4));
             match tokio::time::timeout(REVALIDATION_TIMEOUT, fetch).await {
                 Ok(Ok(fetched)) => fetched,
                 // An operator that answers with a refusal may have dropped the task, and its key with it.

@@ -7,6 +7,7 @@ mod error;
 mod hpke;
 mod keys;
 mod prio3;
+mod relay;
 mod sharder;
 pub mod upload;
 
@@ -15,6 +16,7 @@ pub use collect::{Batch, CollectionJob, Collector, Progress, resolve_location};
 pub use dap::{self, Bucket, Interval, Measurement, ReportId, Task, Time};
 pub use error::Error;
 pub use keys::SavedKeys;
+pub use relay::Relay;
 pub use sharder::Sharder;
 pub use transport::{CollectorCredential, Preview, Stage, http, retry_after};
 pub use upload::{Client, SealedReport};

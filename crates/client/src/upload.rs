@@ -3,16 +3,17 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use dap::{Draft, Media, Reason, ReportId, Task, Time, Uploads};
+use dap::{Draft, HpkeConfig, Media, Reason, ReportId, Task, Time, Uploads};
 use futures::future::join_all;
 use http::{Method, Request, Response, header::CONTENT_TYPE, request};
 use tokio::sync::Mutex;
 
 use crate::{
-    Aggregator, Backoff, Error, Measurement, SavedKeys, Sharder,
+    Aggregator, Backoff, Error, Measurement, Relay, SavedKeys, Sharder,
     error::check_status,
     http::Http,
-    keys::{self, FetchedKey},
+    keys::{self, FetchedKey, KeySource},
+    relay::is_key_refused,
 };
 
 /// A bulk request is cut at this size, unless one report alone is larger.
@@ -27,6 +28,7 @@ pub struct Client {
     task: Task,
     leader: Aggregator,
     helper: Aggregator,
+    relay: Option<Relay>,
     patience: Duration,
     keys: Mutex<Keys>,
 }
@@ -36,6 +38,7 @@ pub struct Client {
 struct Keys {
     leader: Option<FetchedKey>,
     helper: Option<FetchedKey>,
+    gateway: Option<FetchedKey>,
     /// The last sharder that was made, which serves until a key changes.
     sharder: Option<Arc<Sharder>>,
 }
@@ -63,7 +66,15 @@ impl Client {
     /// A client with its own addresses and certificate authority for each operator.
     pub fn via(task: Task, leader: Aggregator, helper: Aggregator) -> Result<Self, Error> {
         task.check_id().map_err(Error::input)?;
-        Ok(Self { task, leader, helper, patience: DEFAULT_PATIENCE, keys: Mutex::default() })
+        Ok(Self { task, leader, helper, relay: None, patience: DEFAULT_PATIENCE, keys: Mutex::default() })
+    }
+
+    /// Sends uploads, and asks for the Leader's key, through a relay.
+    ///
+    /// The Helper's key still comes from the Helper. The gateway's comes from the Leader itself about once a day,
+    /// unless it is [pinned](Relay::with_gateway_keys).
+    pub fn through(self, relay: Relay) -> Self {
+        Self { relay: Some(relay), ..self }
     }
 
     /// How long a request is tried again after transient failures. The default is 30 seconds.
@@ -73,17 +84,22 @@ impl Client {
 
     /// Starts from the keys that an earlier client saved, so that an upload need not reach the Helper.
     /// Keys that were saved for another task are ignored, and so is a key that has outlived its lifetime.
-    pub fn with_saved_keys(self, SavedKeys { task, leader, helper }: SavedKeys) -> Self {
+    pub fn with_saved_keys(self, SavedKeys { task, leader, helper, gateway }: SavedKeys) -> Self {
         if task != self.task {
             return self;
         }
-        Self { keys: Mutex::new(Keys { leader, helper, sharder: None }), ..self }
+        Self { keys: Mutex::new(Keys { leader, helper, gateway, sharder: None }), ..self }
     }
 
     /// The keys that this client has now. Store them after an upload, for [`Client::with_saved_keys`].
     pub async fn saved_keys(&self) -> SavedKeys {
-        let Keys { leader, helper, .. } = &*self.keys.lock().await;
-        SavedKeys { task: self.task.clone(), leader: leader.clone(), helper: helper.clone() }
+        let Keys { leader, helper, gateway, .. } = &*self.keys.lock().await;
+        SavedKeys {
+            task: self.task.clone(),
+            leader: leader.clone(),
+            helper: helper.clone(),
+            gateway: gateway.clone(),
+        }
     }
 
     /// The task that this client uploads to.
@@ -183,14 +199,24 @@ impl Client {
     /// Each key is fetched again once the lifetime that its
     /// operator gave it has passed. If the operator then cannot be reached, the key serves for half as long again.
     pub async fn sharder(&self) -> Result<Arc<Sharder>, Error> {
-        let Keys { leader, helper, sharder } = &mut *self.keys.lock().await;
-        let key_of = async |name: &str, operator: &Aggregator, cached: &mut Option<FetchedKey>| {
-            let key = keys::current(cached, operator, &self.task, self.patience).await;
-            key.map_err(|error| error.context(format!("cannot get the {name}'s key from {}", operator.url())))
+        match self.sharder_once().await {
+            Err(error) if self.drops_gateway_key(&error).await => self.sharder_once().await,
+            outcome => outcome,
+        }
+    }
+
+    async fn sharder_once(&self) -> Result<Arc<Sharder>, Error> {
+        let route = self.route().await?;
+        let Keys { leader, helper, sharder, .. } = &mut *self.keys.lock().await;
+        let of_leader = match &route {
+            Some((relay, key)) => KeySource::Relayed(relay, key, &self.task),
+            None => KeySource::Operator(&self.leader, &self.task),
         };
-        let configs: [_; 2] =
-            tokio::try_join!(key_of("Leader", &self.leader, leader), key_of("Helper", &self.helper, helper))?
-                .into();
+        let configs: [_; 2] = tokio::try_join!(
+            self.key_of("Leader", &self.leader, of_leader, leader),
+            self.key_of("Helper", &self.helper, KeySource::Operator(&self.helper, &self.task), helper)
+        )?
+        .into();
         if let Some(sharder) = sharder.as_ref().filter(|sharder| *sharder.keys() == configs) {
             return Ok(sharder.clone());
         }
@@ -208,13 +234,61 @@ impl Client {
         keys.helper.iter_mut().for_each(FetchedKey::mark_stale);
     }
 
+    async fn key_of(
+        &self,
+        name: &str,
+        operator: &Aggregator,
+        source: KeySource<'_>,
+        cached: &mut Option<FetchedKey>,
+    ) -> Result<HpkeConfig, Error> {
+        let key = keys::current(cached, source, self.patience).await;
+        key.map_err(|error| error.context(format!("cannot get the {name}'s key from {}", operator.url())))
+    }
+
+    /// The relay and the gateway's current key, if this client has a relay.
+    async fn route(&self) -> Result<Option<(&Relay, HpkeConfig)>, Error> {
+        let Some(relay) = &self.relay else { return Ok(None) };
+        if let Some(key) = &relay.pinned_key {
+            return Ok(Some((relay, key.clone())));
+        }
+        let cached = &mut self.keys.lock().await.gateway;
+        Ok(Some((
+            relay,
+            self.key_of("gateway", &self.leader, KeySource::Gateway(&self.leader), cached).await?,
+        )))
+    }
+
+    /// Forgets the gateway's key, and says so, if `error` calls it outdated and another can be fetched.
+    async fn drops_gateway_key(&self, error: &Error) -> bool {
+        let drops =
+            is_key_refused(error) && self.relay.as_ref().is_some_and(|relay| relay.pinned_key.is_none());
+        if drops {
+            self.keys.lock().await.gateway = None;
+        }
+        drops
+    }
+
+    /// Sends one upload once, directly or through the relay.
+    async fn post(&self, body: &Bytes) -> Result<Response<Bytes>, Error> {
+        let (head, path) = (head(self.task.draft), resource(&self.task));
+        match self.route().await? {
+            Some((relay, key)) => {
+                let url = format!("{}/{path}", self.task.leader_url.trim_end_matches('/'));
+                relay.send(&key, head.uri(url), body).await
+            }
+            None => self.leader.send(head, &self.leader.path(&path), body.clone()).await,
+        }
+    }
+
     /// Sends one request until it gets a final reply or patience runs out.
     async fn deliver(&self, body: Bytes) -> (Delivery, Reply) {
-        let path = self.leader.path(&resource(&self.task));
         let mut delivery = Delivery::default();
         let mut backoff = Backoff::new(self.patience);
         loop {
-            let response = self.leader.send(head(self.task.draft), &path, body.clone()).await;
+            let response = match self.post(&body).await {
+                Err(error) if self.drops_gateway_key(&error).await => self.post(&body).await,
+                outcome => outcome,
+            };
             let reply = response.and_then(|response| read_reply(self.task.draft, &response));
             let reply = reply.map_err(|error| error.context(format!("the Leader at {}", self.leader.url())));
             delivery.note(&reply);

@@ -3,6 +3,7 @@
 mod collect;
 mod cryptography;
 mod keys;
+mod relay;
 mod stand_in;
 mod transport;
 mod upload;
