@@ -222,7 +222,7 @@ async fn upload_goes_through_a_relay_and_follows_the_gateways_key_unless_that_is
         eventually("the node has closed it", async || gateway.ask_bytes(&[]).await.is_err()).await;
     }
     for name in names {
-        fails(dir, &line(name, " --gateway-keys gateway.keys"), &["ohttp-key"]).await;
+        fails(dir, &line(name, " --gateway-keys gateway.keys"), &["none of the gateway's keys"]).await;
         succeeds(dir, &line(name, "")).await;
         let hour = Interval::of(clusters.local.task(name).unwrap().bucket_of(clusters.time));
         let batch = clusters.local.collector(name).unwrap().collect(hour, PATIENCE).await.unwrap();

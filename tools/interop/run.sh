@@ -5,7 +5,7 @@ SPLITSUM=$(realpath "${1:?usage: interop/run.sh PATH_TO_SPLITSUM}")
 cd "$(dirname "$0")"
 
 # Names what is missing before anything starts.
-if (($# == 1)); then hash node npm chromium firefox-esr prometheus promtool; fi
+if (($# == 1)); then hash node npm chromium firefox-esr nginx prometheus promtool; fi
 
 npm ci --silent
 npm run --silent lint

@@ -1,4 +1,5 @@
-// Firefox's own DAP sender uploads to the stock DAP-09 tasks with pinned keys, while both operators rotate theirs.
+// Firefox's own DAP sender uploads to the stock DAP-09 tasks with pinned keys, while both operators rotate theirs,
+// and then through a relay.
 
 import assert from "node:assert/strict";
 import { X509Certificate } from "node:crypto";
@@ -6,6 +7,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { type Run, withFirefox } from "./firefox.js";
 import { collect, eventually, local, localDir, parameters, rotateKeys, splitsum } from "./local.js";
+import { withRelay } from "./relay.js";
 
 const HOUR_SECS = 3600;
 /** Three rounds of these reach the stock minimum of 10,000. */
@@ -49,15 +51,23 @@ async function trustTheLeader(run: Run) {
   await run(body, new X509Certificate(readFileSync(local.leader.ca)).raw.toString("base64"));
 }
 
+interface Relay {
+  url: string;
+  key: number[];
+}
+
 /** Fails unless every upload gets 200. */
-async function send(run: Run, task: object, measurements: unknown[]) {
+async function send(run: Run, task: object, measurements: unknown[], relay?: Relay) {
   const body = `
     const { DAPSender } = ChromeUtils.importESModule("resource://gre/modules/DAPSender.sys.mjs");
+    const options = input.relay && { ohttp_relay: input.relay.url, ohttp_hpke: new Uint8Array(input.relay.key) };
     const sendAll = async () => {
-      while (input.measurements.length) await DAPSender.sendDAPMeasurement(input.task, input.measurements.pop());
+      while (input.measurements.length) {
+        await DAPSender.sendDAPMeasurement(input.task, input.measurements.pop(), options);
+      }
     };
     await Promise.all(Array.from({ length: 32 }, sendAll));`;
-  await run(body, { task, measurements });
+  await run(body, { task, measurements, relay });
 }
 
 /** For each task, uploads one report as of now, and many for an hour that can be collected. */
@@ -101,4 +111,20 @@ test("Firefox loses no report to a change of keys, and its totals are exact", as
     });
     assert.deepEqual(collect(name, "--at", String(pastHour)), [count, totals]);
   }
+});
+
+test("Firefox's totals are exact through a relay, without its ever reaching the Leader", async () => {
+  const task = new Truth("page-load-09", 32, (serial) => (serial * 5) % 31);
+  const measurements = Array.from({ length: 3 * REPORTS_A_ROUND }, () => task.draw());
+  const hour = pastHour - HOUR_SECS;
+  const keys = await (await fetch(`${local.leader.url}.well-known/ohttp-gateway`)).arrayBuffer();
+  const key = [...new Uint8Array(keys).subarray(2)];
+  // This Firefox does not trust the Leader's authority, so a direct upload would fail.
+  const relayed = await withRelay((url) =>
+    withFirefox(pinCurrentKeys(), (run) =>
+      send(run, { ...task.definition, time_precision: hour }, measurements, { url, key }),
+    ),
+  );
+  assert.equal(relayed, task.count);
+  assert.deepEqual(collect(task.name, "--at", String(hour)), [task.count, task.totals]);
 });
