@@ -4,6 +4,7 @@
 use std::sync::LazyLock;
 
 use dap::{HpkeConfig, Task, collect, job, upload};
+use transport::oblivious;
 
 static TASKS: LazyLock<Vec<Task>> = LazyLock::new(splitsum_fuzz::tasks);
 
@@ -27,4 +28,10 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         ];
         again.into_iter().flatten().for_each(|again| assert_eq!(again, bytes));
     }
+    // Binary HTTP has many encodings of one message, so only its content must come back.
+    if let Ok(request) = oblivious::decode_request(bytes.to_vec().into()) {
+        let again = oblivious::decode_request(oblivious::encode_request(&request).into());
+        assert_eq!(again.expect("it was decoded once").body(), request.body());
+    }
+    _ = (oblivious::decode_response(bytes.to_vec().into()), oblivious::decode_keys(bytes));
 });

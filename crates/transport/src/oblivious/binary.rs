@@ -49,6 +49,9 @@ pub fn decode_request(message: Bytes) -> Result<Request<Bytes>, Malformed> {
         url.scheme = Some(scheme[..].try_into().map_err(|_| BAD_TARGET)?);
         url.authority = Some(uri::Authority::from_maybe_shared(authority).map_err(|_| BAD_TARGET)?);
     }
+    if !path.starts_with(b"/") {
+        return Err(BAD_TARGET);
+    }
     url.path_and_query = Some(uri::PathAndQuery::from_maybe_shared(path).map_err(|_| BAD_TARGET)?);
     let (headers, content) = reader.rest()?;
     let mut request = Request::new(content);
