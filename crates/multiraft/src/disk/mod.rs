@@ -28,6 +28,8 @@ const SYNC_THREADS: usize = 3;
 const READ_THREADS: usize = 2;
 /// The most checkpoints, snapshot writes and deletions at once.
 const BACKGROUND_THREADS: usize = 2;
+/// Nobody waits for those, so their threads give way to uploads.
+const BACKGROUND_NICENESS: i32 = 10;
 /// The size of the test write that shows that a failed disk works again.
 const PROBE_BYTES: usize = 64 << 10;
 
@@ -47,6 +49,8 @@ pub(crate) struct Disk {
     pub reads: Pool,
     /// The threads for checkpoints, snapshots and deletions.
     pub background: Pool,
+    /// Held while any replica takes a checkpoint, so that one frozen state at a time takes memory, a core and the disk.
+    pub checkpointing: Arc<tokio::sync::Mutex<()>>,
     /// Bytes of entries that all logs together hold in memory.
     pub cached_bytes: AtomicUsize,
     /// What all logs together have written since the start.
@@ -74,9 +78,10 @@ impl Disk {
             lock,
             format: files::FIRST_FORMAT.into(),
             cipher: Cipher::new(&config.storage_key),
-            syncs: Pool::new("disk-sync", SYNC_THREADS)?,
-            reads: Pool::new("disk-read", READ_THREADS)?,
-            background: Pool::new("disk-chore", BACKGROUND_THREADS)?,
+            syncs: Pool::new("disk-sync", SYNC_THREADS, 0)?,
+            reads: Pool::new("disk-read", READ_THREADS, 0)?,
+            background: Pool::new("disk-chore", BACKGROUND_THREADS, BACKGROUND_NICENESS)?,
+            checkpointing: Arc::default(),
             cached_bytes: AtomicUsize::new(0),
             appended: Default::default(),
             failing: AtomicBool::new(false),

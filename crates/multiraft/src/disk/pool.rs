@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::process::{getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 /// A handle on a pool. Clones share it.
@@ -26,10 +27,15 @@ struct Threads {
 }
 
 impl Pool {
-    /// A pool of at most `threads` threads, none of which starts yet.
-    pub(crate) fn new(name: &str, threads: usize) -> io::Result<Self> {
-        let runtime =
-            Builder::new_current_thread().thread_name(name).max_blocking_threads(threads).build()?;
+    /// A pool of at most `threads` threads, none of which starts yet. They are nicer than the caller by `niceness`.
+    pub(crate) fn new(name: &str, threads: usize, niceness: i32) -> io::Result<Self> {
+        // A thread inherits the niceness of whichever started it, so it is set outright.
+        let niceness = getpriority_process(None)? + niceness;
+        let runtime = Builder::new_current_thread()
+            .thread_name(name)
+            .max_blocking_threads(threads)
+            .on_thread_start(move || _ = setpriority_process(None, niceness))
+            .build()?;
         let threads = Arc::new(Threads { handle: runtime.handle().clone(), runtime: Some(runtime) });
         Ok(Self { threads, running: Arc::default() })
     }

@@ -114,6 +114,7 @@ fn lacking_bytes(replica: &Replica, follower: &Follower, end: u64) -> u64 {
 /// Takes a checkpoint if anything has been applied since the last. `quiet` is for `Store::roll_if_quiet`.
 async fn take_checkpoint(applier: &Arc<Applier>, quiet: Duration) -> io::Result<()> {
     let exclusive = applier.exclusive.clone().lock_owned().await;
+    let turn = applier.resources.disk.checkpointing.clone().lock_owned().await;
     let frozen = applier.with_machine(|applier, machine| {
         let mut progress = applier.progress.lock();
         (progress.wants_checkpoint, progress.bytes_since_checkpoint) = (false, 0);
@@ -133,7 +134,7 @@ async fn take_checkpoint(applier: &Arc<Applier>, quiet: Duration) -> io::Result<
     let this = applier.clone();
     let write = move || {
         let disk = &this.resources.disk;
-        let _exclusive = exclusive;
+        let _locks = (exclusive, turn);
         let staged = StagedCheckpoint::new(disk)?;
         let state = checkpointer(&staged.files_dir())?;
         let manifest = staged.complete(disk, last, membership, state.into())?;
