@@ -133,6 +133,18 @@ impl Upgrade {
         let refusal = tokio::time::timeout(PATIENCE, common::output(start)).await.expect("it does not run");
         let said = String::from_utf8_lossy(&refusal.stderr);
         assert!(said.contains("is in format 3, and this release reads format 2"), "{said}");
+
+        // With an empty disk it starts, and the members shut it out.
+        let aside = node.data_dir.with_extension("aside");
+        fs::rename(&node.data_dir, &aside).unwrap();
+        node.start(&self.released).await.unwrap();
+        let says_why = |member: &LocalNode| {
+            fs::read_to_string(&member.log).unwrap().contains("too old for this cluster")
+        };
+        eventually("a member refuses it", async || side.nodes.iter().any(says_why)).await;
+        node.kill().await.unwrap();
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        fs::rename(&aside, &node.data_dir).unwrap();
         self.restart(side, node, Build::Current).await;
     }
 }
