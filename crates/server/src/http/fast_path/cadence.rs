@@ -14,14 +14,16 @@ const EAGER_STREAK: u8 = 4;
 const EAGER_FOR: Duration = Duration::from_millis(50);
 /// An eager sender's requests are read this many times for each entry, so that few miss one.
 const EAGER_CYCLES_A_PERIOD: u32 = 4;
-/// Kept connections set the pace of a cycle in which they brought more than one in this many requests.
-const REQUESTS_A_RESTING_ONE: usize = 4;
+/// Senders other than new browsers set the pace of a cycle in which they brought more than one in this many arrivals.
+const ARRIVALS_A_RESTING_ONE: usize = 4;
 /// A cycle that served fewer sockets than this is shorter in proportion, since little would gather in the next.
 const SOCKETS_A_WHOLE_CYCLE: usize = 4;
 
 /// What one connection's requests have shown about its sender.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Habit {
+    /// Its hello may be a browser's. Any other new connection is likely to be joining a pool nearby.
+    pub may_be_browser: bool,
     /// When a request of its last succeeded.
     last_reply: Option<Instant>,
     /// How many requests in a row have followed such a reply at once.
@@ -44,21 +46,21 @@ pub(super) struct Cadence {
     /// A request that is read within this long of the last reply has followed it at once.
     prompt: Duration,
     eager_until: Instant,
-    /// The requests of this cycle, and those of them that came on kept connections.
-    requests: usize,
-    kept_requests: usize,
+    /// The hellos and requests of this cycle, and those of them that were not a new browser's.
+    arrivals: usize,
+    resting_arrivals: usize,
 }
 
 impl Cadence {
     pub(super) fn new(now: Instant) -> Self {
-        Self { prompt: Duration::ZERO, eager_until: now, requests: 0, kept_requests: 0 }
+        Self { prompt: Duration::ZERO, eager_until: now, arrivals: 0, resting_arrivals: 0 }
     }
 
-    /// Notes a request that was read at `now`, from a connection with this `habit`.
-    pub(super) fn note_request(&mut self, habit: &mut Habit, now: Instant) {
-        self.requests += 1;
+    /// Notes a hello or a request that was read at `now`, from a connection with this `habit`.
+    pub(super) fn note_arrival(&mut self, habit: &mut Habit, now: Instant) {
+        self.arrivals += 1;
+        self.resting_arrivals += usize::from(habit.is_reused() || !habit.may_be_browser);
         let Some(last_reply) = habit.last_reply else { return };
-        self.kept_requests += 1;
         habit.streak = if now - last_reply <= self.prompt { habit.streak.saturating_add(1) } else { 0 };
         if habit.streak >= EAGER_STREAK {
             self.eager_until = now + EAGER_FOR.max(2 * self.prompt);
@@ -77,8 +79,8 @@ impl Cadence {
         sockets: usize,
         period: impl Fn(Sender) -> Duration,
     ) -> Duration {
-        let is_resting = self.kept_requests * REQUESTS_A_RESTING_ONE > self.requests;
-        (self.requests, self.kept_requests) = (0, 0);
+        let is_resting = self.resting_arrivals * ARRIVALS_A_RESTING_ONE > self.arrivals;
+        (self.arrivals, self.resting_arrivals) = (0, 0);
         let length = if self.is_eager(now) {
             period(Sender::Eager) / EAGER_CYCLES_A_PERIOD
         } else {
@@ -104,8 +106,10 @@ mod tests {
         let mut now = Instant::now();
         let (mut cadence, mut kept) = (Cadence::new(now), Habit::default());
         let cycle = |_| {
-            (0..browsers).for_each(|_| cadence.note_request(&mut Habit::default(), now));
-            cadence.note_request(&mut kept, now);
+            (0..browsers).for_each(|_| {
+                cadence.note_arrival(&mut Habit { may_be_browser: true, ..Habit::default() }, now)
+            });
+            cadence.note_arrival(&mut kept, now);
             let length = cadence.end_cycle(now, browsers + 1, period);
             kept.note_reply(now + length);
             now += length + Duration::from_millis(rest_ms);
@@ -122,11 +126,11 @@ mod tests {
     #[test]
     fn resting_connections_set_it_only_if_they_are_many() {
         assert_eq!(lengths(100, 100), [20; 6]);
-        assert_eq!(lengths(2, 100), [15, 7, 7, 7, 7, 7]);
+        assert_eq!(lengths(2, 100), [7; 6]);
     }
 
     #[test]
     fn a_lone_client_waits_little() {
-        assert_eq!(lengths(0, 100), [5, 2, 2, 2, 2, 2]);
+        assert_eq!(lengths(0, 100), [2; 6]);
     }
 }

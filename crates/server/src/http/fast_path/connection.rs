@@ -2,7 +2,6 @@
 
 use std::{
     io,
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -11,6 +10,7 @@ use mio::{Interest, Registry, Token};
 
 use super::{
     cadence::Habit,
+    crew::Seat,
     head::{self, Head, Parsed},
     reply::ReplyEncoder,
     session::Session,
@@ -35,8 +35,6 @@ const USUAL_READ_BYTES: usize = 4 << 10;
 /// This much of a handshake and request is read however little memory is left.
 const UNPAUSED_BYTES: usize = 6 << 10;
 
-static NEXT_NUMBER: AtomicU32 = AtomicU32::new(0);
-
 /// One client's connection, and how far its current request has got.
 pub(super) struct Connection {
     pub session: Session,
@@ -47,10 +45,8 @@ pub(super) struct Connection {
     /// It is not being read, because its request is long and its port has no memory for it.
     pub is_paused: bool,
     pub habit: Habit,
-    /// A number that decides which worker has it, if it is kept. Connections take consecutive ones.
-    pub number: u32,
-    /// Its hello may be a browser's.
-    may_be_browser: bool,
+    /// It has one once it is reused.
+    pub seat: Option<Seat>,
     /// When the node began to await that.
     since: Instant,
     /// The time up to which the client has kept to the minimum rate, or at which it became idle.
@@ -100,8 +96,7 @@ impl Connection {
             awaits: Awaits::Hello,
             is_paused: false,
             habit: Habit::default(),
-            number: NEXT_NUMBER.fetch_add(1, Relaxed),
-            may_be_browser: false,
+            seat: None,
             since: now,
             paid_until: now,
             credited_bytes: 0,
@@ -115,7 +110,7 @@ impl Connection {
     /// Notes that the client's hello has been read. The time until now may have been the node's own delay, so the
     /// client's patience starts afresh.
     pub(super) fn note_hello(&mut self, now: Instant, may_be_browser: bool) {
-        self.may_be_browser = may_be_browser;
+        self.habit.may_be_browser = may_be_browser;
         (self.awaits, self.since, self.paid_until) = (Awaits::FirstHead, now, now);
     }
 
@@ -193,7 +188,7 @@ impl Connection {
                         self.awaits = Awaits::Reply;
                         // A browser never reuses the connection of a report of its own, so closing with the reply
                         // saves a packet, an eviction and the memory meanwhile.
-                        let is_done = self.may_be_browser && head.is_browser_s_own && head.body_len > 0;
+                        let is_done = self.habit.may_be_browser && head.is_browser_s_own && head.body_len > 0;
                         self.session.ends_with_next_write = is_done;
                         self.is_last = head.asks_to_close || is_done;
                         return Ok((Step::Wait, head.len + head.body_len));
@@ -262,6 +257,8 @@ impl Connection {
             Awaits::Body => (MAX_TIME, Step::Close),
             Awaits::Nothing if is_draining => return Step::Close,
             _ if is_draining => (BODY_WITHIN, Step::Close),
+            // After the kernel's queue has overflowed, the client may be backing off before it resends its hello.
+            Awaits::Hello => (MAX_TIME, Step::Close),
             _ if self.session.is_handshaking() => (HANDSHAKE_WITHIN, Step::Close),
             Awaits::Head => (MAX_TIME, Step::Close),
             _ => (MAX_IDLE, Step::Close),

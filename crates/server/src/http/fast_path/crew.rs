@@ -10,6 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use slab::Slab;
 
 use super::inbox::{Inbox, Message};
 
@@ -27,11 +28,40 @@ pub(super) struct Crew {
     pub inboxes: Vec<Arc<Inbox>>,
     active: AtomicUsize,
     load: Mutex<Load>,
+    /// The seats of kept HTTP/1.1 connections, and those of guests, which may each bring a worker's whole load.
+    pub kept_seats: Seats,
+    pub guest_seats: Seats,
+}
+
+/// Hands out numbers, and reuses those that come back. So they stay consecutive, and divide evenly.
+#[derive(Clone, Default)]
+pub(super) struct Seats(Arc<Mutex<Slab<()>>>);
+
+/// A number that decides which worker has a connection.
+pub(super) struct Seat(usize, Seats);
+
+impl Seats {
+    pub(super) fn take(&self) -> Seat {
+        Seat(self.0.lock().insert(()), self.clone())
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        let Self(number, Seats(taken)) = self;
+        taken.lock().remove(*number);
+    }
 }
 
 impl Crew {
     pub(super) fn new(inboxes: Vec<Arc<Inbox>>) -> Self {
-        Self { inboxes, active: 1.into(), load: Mutex::new(Load::new(Instant::now())) }
+        Self {
+            inboxes,
+            active: 1.into(),
+            load: Mutex::new(Load::new(Instant::now())),
+            kept_seats: Seats::default(),
+            guest_seats: Seats::default(),
+        }
     }
 
     /// How many workers are active.
@@ -39,9 +69,9 @@ impl Crew {
         self.active.load(Relaxed)
     }
 
-    /// The worker that a kept connection with this `number` belongs to.
-    pub(super) fn home_of(&self, number: u32) -> usize {
-        number as usize % self.active()
+    /// The worker that the connection with this `seat` belongs to.
+    pub(super) fn home_of(&self, seat: &Seat) -> usize {
+        seat.0 % self.active()
     }
 
     /// Notes that a worker has been busy from `began` until `now`.

@@ -32,6 +32,7 @@ use transport::oblivious::GATEWAY_PATH;
 
 use super::{
     cadence::Habit,
+    crew::Seat,
     inbox::{Inbox, Message},
 };
 use crate::http::{
@@ -52,8 +53,7 @@ pub(super) struct Guest {
     bell: Arc<Bell>,
     waker: Waker,
     pub habit: Habit,
-    /// It decides which worker has the connection.
-    pub number: u32,
+    pub seat: Seat,
 }
 
 /// An upload that has arrived whole, and where its reply goes.
@@ -125,7 +125,7 @@ impl Guest {
     /// Makes a guest of the work that `serve` does with the socket.
     pub(super) fn new(
         stream: TcpStream,
-        number: u32,
+        seat: Seat,
         serve: impl FnOnce(GuestSocket, UploadTray) -> BoxFuture<'static, ()>,
     ) -> Self {
         let link = Arc::new(Link {
@@ -144,7 +144,7 @@ impl Guest {
             waker: bell.clone().into(),
             bell,
             habit: Habit::default(),
-            number,
+            seat,
         }
     }
 

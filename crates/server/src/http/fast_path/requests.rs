@@ -1,13 +1,14 @@
 //! Passes a poll cycle's requests to the DAP endpoint, and sends the replies back to the worker's inbox.
 //!
 //! Uploads that are plainly valid are collected and submitted together. Every other request goes to the
-//! endpoint's general handler, in a task of its own, so no rule for refusing one is repeated here.
+//! endpoint's general handler, so no rule for refusing one is repeated here.
 
 use std::{ops::Range, sync::Arc};
 
 use aggregator::MetadataCache;
 use bytes::Bytes;
 use dap::Time;
+use futures::FutureExt;
 use http::{
     HeaderValue, Request,
     header::{CONTENT_TYPE, ORIGIN},
@@ -104,7 +105,12 @@ impl Requests {
         let Ok(request) = request.body(Full::new(Bytes::copy_from_slice(body))) else { return false };
         let endpoint = self.endpoint.clone();
         let inbox = self.inbox.clone();
-        tokio::spawn(async move { deliver(&inbox, vec![(asker, endpoint.handle(request).await)]) });
+        let mut work =
+            Box::pin(async move { deliver(&inbox, vec![(asker, endpoint.handle(request).await)]) });
+        // Keys, preflights and most refusals are ready at once, and need wake no other thread.
+        if work.as_mut().now_or_never().is_none() {
+            tokio::spawn(work);
+        }
         true
     }
 

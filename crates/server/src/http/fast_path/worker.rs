@@ -265,8 +265,10 @@ impl Worker {
     fn reply(&mut self, key: usize, reply: &Reply) {
         let is_last = self.shared.shedding.load(Relaxed);
         let connection = &mut self.connections[key];
-        let home =
-            if connection.habit.is_reused() { self.crew.home_of(connection.number) } else { self.place };
+        let home = match connection.habit.is_reused() {
+            true => self.crew.home_of(connection.seat.get_or_insert_with(|| self.crew.kept_seats.take())),
+            false => self.place,
+        };
         if let Err(error) = connection.reply(reply, &mut self.encoder, self.now, is_last) {
             return self.take_step(key, Err(error));
         }
@@ -293,7 +295,7 @@ impl Worker {
     fn read_guest(&mut self, key: usize) {
         let Some(guest) = self.guests.get_mut(key) else { return };
         guest.renew_allowance();
-        self.cadence.note_request(&mut guest.habit, self.now);
+        self.cadence.note_arrival(&mut guest.habit, self.now);
         self.poll_guest(key);
         self.submit_if_full();
     }
@@ -306,7 +308,7 @@ impl Worker {
         if has_written {
             guest.habit.note_reply(self.now);
         }
-        let home = self.crew.home_of(guest.number);
+        let home = self.crew.home_of(&guest.seat);
         if guest.is_held_back() {
             self.held_back.push(key);
         } else if home != self.place
@@ -379,7 +381,10 @@ impl Worker {
                 (share, may_be_browser) = (tls::x25519_share(start), tls::may_be_browser(start))
             };
             match connection.session.read(see) {
-                Ok(true) => connection.note_hello(Instant::now(), may_be_browser),
+                Ok(true) => {
+                    connection.note_hello(Instant::now(), may_be_browser);
+                    self.cadence.note_arrival(&mut connection.habit, self.now);
+                }
                 Ok(false) => {}
                 Err(error) => self.take_step(key, Err(error)),
             }
@@ -401,7 +406,7 @@ impl Worker {
         let was_waiting = connection.awaits == Awaits::Reply;
         let step = connection.advance(&mut self.buffer, self.now, take);
         if connection.awaits == Awaits::Reply && !was_waiting {
-            self.cadence.note_request(&mut connection.habit, self.now);
+            self.cadence.note_arrival(&mut connection.habit, self.now);
         }
         if step.is_ok() {
             connection.update_permit(Instant::now());
@@ -430,13 +435,13 @@ impl Worker {
             Ok(Step::Wait) if connection.awaits == Awaits::Reply => {}
             Ok(Step::Wait) if connection.watch_writes_if_full(registry, key).is_ok() => {}
             Ok(Step::HandOver) if registry.deregister(connection.session.stream()).is_ok() => {
-                let Connection { session, permit, unread, number, .. } = *self.connections.remove(key);
+                let Connection { session, permit, unread, .. } = *self.connections.remove(key);
                 let (stream, tls) = session.into_parts();
                 if tls::speaks_http2(&tls) {
                     let serve = |stream, tray| {
                         (self.shared.serve_guest)(Handover { stream, tls, unread, permit }, tray)
                     };
-                    self.host(Box::new(Guest::new(stream, number, serve)));
+                    self.host(Box::new(Guest::new(stream, self.crew.guest_seats.take(), serve)));
                 } else {
                     (self.shared.hand_over)(Handover { stream: stream.into(), tls, unread, permit });
                 }
