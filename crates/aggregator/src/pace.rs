@@ -1,4 +1,4 @@
-//! The pace: how long a node lets uploads gather before it reads them and writes them as one entry.
+//! The pace: how long a node lets uploads, claims and jobs' steps gather before it writes them as one entry.
 //!
 //! A wake-up and a log entry cost the same whatever they hold, so fewer and larger ones are much cheaper. How long
 //! the node may wait depends on [who is waiting](Sender), and on the *queueing delay*: how much longer entries have
@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use dap::Role;
 use tokio::time::Instant;
 
 use crate::settings::Settings;
@@ -19,6 +20,13 @@ const MAX_STEP: Duration = Duration::from_millis(60);
 const DELAYS_A_PERIOD: u32 = 4;
 /// No period is longer than this, nor than a tick.
 const MAX_PERIOD: Duration = Duration::from_millis(400);
+/// The least time between two entries of jobs' steps. No client waits for those, but each job holds memory meanwhile.
+const MIN_JOB_PERIOD: Duration = Duration::from_millis(50);
+/// The time between two rounds of claims, in periods of resting senders. A round costs an entry in every shard.
+const PERIODS_A_CLAIM: u32 = 25;
+/// A Leader waits for at least the first of these between two rounds, and nobody for more than the second. A Helper has
+/// no such floor, because other software may send it few jobs at a time.
+const CLAIMS_PERIODS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(1)];
 
 /// Who waits for an upload's reply. Where several kinds do, the first of them here sets the pace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +62,17 @@ impl Pace {
         };
         let shortest = self.settings.paced(Duration::from_millis(shortest_ms));
         shortest.max(delays * self.queueing_delay()).min(self.settings.tick()).min(MAX_PERIOD)
+    }
+
+    /// The time between two looks at a lane's work while it has jobs under way, and between two entries of their steps.
+    pub(crate) fn job_period(&self) -> Duration {
+        self.period(Sender::Resting).max(MIN_JOB_PERIOD)
+    }
+
+    /// The time between two rounds of claims on report IDs.
+    pub(crate) fn claims_period(&self, role: Role) -> Duration {
+        let floor = if role == Role::Leader { CLAIMS_PERIODS[0] } else { Duration::ZERO };
+        (PERIODS_A_CLAIM * self.period(Sender::Resting)).clamp(floor, CLAIMS_PERIODS[1])
     }
 
     /// How long lanes have lately taken to store an entry.

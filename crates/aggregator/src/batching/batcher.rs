@@ -19,13 +19,9 @@ pub(crate) trait Flush: Default + Send + 'static {
     type Context: Send + Sync;
     /// The result of a flush, which everybody who added to the buffer sees.
     type Outcome: Send + Sync;
-    /// The least time between two flushes of buffers that are not full.
-    const PERIOD: Duration;
 
-    /// The period that follows this buffer's flush.
-    fn period(&self) -> Duration {
-        Self::PERIOD
-    }
+    /// The time from this buffer's flush until that of the next, unless that one fills up.
+    fn period(&self, core: &Core) -> Duration;
 
     /// Whether to flush without waiting for the period to end.
     fn is_full(&self) -> bool;
@@ -53,9 +49,13 @@ struct State<B: Flush> {
 }
 
 impl<B: Flush> State<B> {
-    fn close_if(&mut self, is_due: impl FnOnce(&B, &Receipt<B>) -> bool) -> Option<(B, Receipt<B>)> {
+    fn close_if(
+        &mut self,
+        core: &Core,
+        is_due: impl FnOnce(&B, &Receipt<B>) -> bool,
+    ) -> Option<(B, Receipt<B>)> {
         let closed = self.open.take_if(|(buffer, receipt)| is_due(buffer, receipt))?;
-        self.next = Instant::now() + closed.0.period();
+        self.next = Instant::now() + closed.0.period(core);
         Some(closed)
     }
 }
@@ -77,7 +77,7 @@ impl<B: Flush> Batcher<B> {
         let (buffer, receipt) = state.open.get_or_insert_with(Default::default);
         let added = put(buffer);
         let receipt = receipt.clone();
-        let full = state.close_if(|buffer, _| buffer.is_full());
+        let full = state.close_if(&self.0.core, |buffer, _| buffer.is_full());
         drop(state);
         if let Some(full) = full {
             self.0.core.spawn(self.0.clone().flush(full));
@@ -89,7 +89,7 @@ impl<B: Flush> Batcher<B> {
 
     /// Flushes the open buffer, if there is one, without waiting for its period to end.
     pub(crate) fn flush_now(&self) {
-        if let Some(open) = self.0.state.lock().close_if(|_, _| true) {
+        if let Some(open) = self.0.state.lock().close_if(&self.0.core, |_, _| true) {
             self.0.core.spawn(self.0.clone().flush(open));
         }
     }
@@ -101,7 +101,7 @@ impl<B: Flush> Shared<B> {
         if due > Instant::now() {
             sleep_until(due).await;
         }
-        let closed = self.state.lock().close_if(|_, open| Arc::ptr_eq(open, &receipt));
+        let closed = self.state.lock().close_if(&self.core, |_, open| Arc::ptr_eq(open, &receipt));
         if let Some(closed) = closed {
             self.flush(closed).await;
         }

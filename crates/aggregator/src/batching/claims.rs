@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use dap::Role;
 use futures::future::try_join_all;
 use state::{
     GroupId, Request,
@@ -38,8 +39,11 @@ struct PendingClaims {
 impl Flush for PendingClaims {
     type Context = ();
     type Outcome = Result<Vec<Claimed>, TransientError>;
-    /// This is long, because no client waits for a claim, and an entry costs as much as a thousand of them.
-    const PERIOD: Duration = Duration::from_millis(250);
+
+    fn period(&self, core: &Core) -> Duration {
+        let role = core.cache().map_or(Role::Helper, |cache| cache.role());
+        core.pace.lock().claims_period(role)
+    }
 
     fn is_full(&self) -> bool {
         self.claims.len() >= FULL_CLAIMS || self.is_heavy || self.piggybacked.is_full()

@@ -48,7 +48,10 @@ impl Proposals {
 impl Flush for Proposals {
     type Context = ();
     type Outcome = ();
-    const PERIOD: Duration = Duration::from_millis(25);
+
+    fn period(&self, core: &Core) -> Duration {
+        core.pace.lock().job_period()
+    }
 
     fn is_full(&self) -> bool {
         self.bytes >= FULL_BYTES

@@ -39,9 +39,7 @@ use crate::{
 
 /// How many runs of each task the lane lists at a time, which bounds the cost of a tick under a backlog.
 const RUNS_PER_TASK: usize = 512;
-/// How often the lane's work is read while jobs are running.
-const BUSY_TICK: Duration = Duration::from_millis(25);
-/// How often it is read while none is.
+/// How often the lane's work is read while no job is running.
 const IDLE_TICK: Duration = Duration::from_millis(200);
 
 /// The jobs that are running for one lane, and what their predecessors have shown.
@@ -86,7 +84,7 @@ pub(crate) async fn drive_lane(context: Arc<JobContext>, lane: GroupId) {
         }
         watch.note(driver.schedule(&mut scheduler).await);
         let idle_tick = driver.core.settings.paced(IDLE_TICK);
-        let busy_tick = BUSY_TICK * driver.planner.slowdown();
+        let busy_tick = driver.core.pace.lock().job_period() * driver.planner.slowdown().div_ceil(2);
         sleep(if driver.attempts.is_empty() { idle_tick } else { busy_tick }).await;
     }
 }

@@ -8,6 +8,7 @@ use crate::{
     batching::batcher::{Batcher, Flush},
     core::{Core, gateway_keys::Opened},
     error::TransientError,
+    pace::Sender,
 };
 
 /// A batch is decrypted at once when it has this many requests, or this many bytes. Either takes under a millisecond.
@@ -52,7 +53,10 @@ impl Flush for Requests {
     type Context = ();
     type Outcome = Vec<Option<Opened>>;
     /// A request that is decrypted alone costs several times what one in a full vector does.
-    const PERIOD: Duration = Duration::from_millis(2);
+
+    fn period(&self, core: &Core) -> Duration {
+        core.pace.lock().period(Sender::Eager) / 2
+    }
 
     fn is_full(&self) -> bool {
         self.requests.len() >= FULL_REQUESTS || self.bytes >= FULL_BYTES

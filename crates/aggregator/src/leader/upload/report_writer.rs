@@ -28,6 +28,8 @@ use crate::{
     core::{Core, metadata::MetadataCache},
     error::TransientError,
     limits::memory::{Budget, Permit},
+    pace::Sender,
+    settings::Settings,
 };
 
 /// The most lanes that one entry is on its way to at once.
@@ -36,11 +38,9 @@ const MAX_CONCURRENT_WRITES: usize = 3;
 const BYTES_PER_HEDGED_BYTE: usize = 10;
 /// How long an entry keeps trying lanes. Many clients never retry, so it waits out an election or two.
 const STORE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How much each report of an entry lengthens the period until the next entry. The period reaches
-/// [`LONGEST_PERIOD`] at 4,000 reports a second.
+/// How much each report of an entry lengthens the period until the next entry, within what the
+/// [pace](crate::Pace) allows. So the period is at its longest from 4,000 reports a second.
 const PERIOD_PER_REPORT: Duration = Duration::from_micros(250);
-/// The longest that a report waits for others to share its entry.
-const LONGEST_PERIOD: Duration = Duration::from_millis(10);
 /// An entry of this size is written at once.
 const FULL_BYTES: usize = 512 << 10;
 /// The least time that a lane has to answer before the write is hedged.
@@ -56,7 +56,7 @@ const RETRY_GAP: Duration = Duration::from_millis(10);
 const DETOUR: Duration = Duration::from_secs(1);
 /// The most bytes of hedged writes that can be saved up. Under overload they add little.
 const HEDGE_BURST_BYTES: usize = 16 << 20;
-/// Nodes that take fewer bytes a second than this share one lane, and fill its jobs together. A job costs an entry
+/// Nodes that take fewer bytes a second than this, or than ten times this with the longest tick, share one lane, and fill its jobs together. A job costs an entry
 /// on every shard, however few its reports are.
 const LIGHT_BYTES: f64 = 256_000.0;
 /// The shared lane changes this often, so that every node comes to store its part.
@@ -93,10 +93,10 @@ struct Routing {
 
 impl Routing {
     /// Counts `bytes` as stored, and returns whether this node's traffic is still light.
-    fn is_light_after(&mut self, bytes: usize) -> bool {
+    fn is_light_after(&mut self, bytes: usize, settings: &Settings) -> bool {
         let (before, at) = self.recent_bytes;
         self.recent_bytes = (before * (-at.elapsed().as_secs_f64()).exp() + bytes as f64, Instant::now());
-        self.recent_bytes.0 < LIGHT_BYTES
+        self.recent_bytes.0 < LIGHT_BYTES * settings.paced(Duration::from_secs(1)).as_secs_f64()
     }
 }
 
@@ -200,7 +200,7 @@ impl LaneRouter {
         routing.full_lanes.retain(|_, refused| refused.elapsed() < FULL_LANE_SKIPPED_FOR);
         lanes.retain(|lane| !routing.full_lanes.contains_key(lane));
         // One triple's lanes make too few jobs to be worth the extra hop.
-        let first = if routing.is_light_after(bytes) && lanes.len() > 3 {
+        let first = if routing.is_light_after(bytes, &core.settings) && lanes.len() > 3 {
             (now.0 / SHARED_LANE_SECS) as usize
         } else {
             // A lane that this node leads for another will be handed back, which stalls it for a moment.
@@ -303,12 +303,12 @@ fn round_robin(lanes: &mut VecDeque<GroupId>) -> Option<GroupId> {
 impl Flush for ReportBuffer {
     type Context = LaneRouter;
     type Outcome = Result<Applied, TransientError>;
-    const PERIOD: Duration = Duration::from_millis(4);
 
     /// An entry costs as much as thirty reports, so busy traffic trades a few milliseconds for fewer entries.
-    fn period(&self) -> Duration {
+    fn period(&self, core: &Core) -> Duration {
         let reports: usize = self.sections.values().map(Vec::len).sum();
-        (PERIOD_PER_REPORT * reports as u32).clamp(Self::PERIOD, LONGEST_PERIOD)
+        let pace = core.pace.lock();
+        (PERIOD_PER_REPORT * reports as u32).clamp(pace.period(Sender::Eager), pace.period(Sender::Resting))
     }
 
     fn is_full(&self) -> bool {
