@@ -18,11 +18,7 @@ use state::{
     control::{Declined, TaskSettings},
     lane::ReadBacklog,
 };
-use tokio::{
-    sync::Mutex,
-    task::JoinSet,
-    time::{Instant, sleep},
-};
+use tokio::{sync::Mutex, task::JoinSet, time::Instant};
 
 use crate::{
     background,
@@ -164,7 +160,7 @@ impl Node {
     async fn keep_writing_refusals(self: Arc<Self>) {
         let mut watch = FailureWatch::new(&self.core, "write refused uploads to the ledger");
         loop {
-            sleep(WRITE_REFUSALS_EVERY).await;
+            self.rest(WRITE_REFUSALS_EVERY).await;
             match self.write_refusals().await {
                 // The counts wait for room, and a low disk has its own alarm.
                 Err(error) if error.is_lack_of_room() => watch.reset(),
@@ -185,7 +181,7 @@ impl Node {
                     drivers.entry(group).or_insert_with(|| self.drive(group));
                 }
             }
-            sleep(self.settings.tick()).await;
+            self.rest(self.settings.tick()).await;
         }
     }
 

@@ -57,7 +57,7 @@ async fn watch_disk(context: &Context) {
             (true, false) => tracing::info!("the disk is no longer full"),
             _ => {}
         }
-        tokio::time::sleep(DISK_CHECK_TICKS * context.timing.tick).await;
+        context.timing.sleep(DISK_CHECK_TICKS).await;
     }
 }
 

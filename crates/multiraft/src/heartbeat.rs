@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::MissedTickBehavior;
 
 use crate::api::NodeId;
 use crate::disk::Room;
@@ -18,15 +17,15 @@ use crate::replica::Context;
 
 /// Ticks the connections and the replicas until it is dropped. A peer has one unanswered message at most.
 pub(crate) async fn run_ticker(context: &Context) {
-    let mut ticks = tokio::time::interval(context.timing.tick);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut next_tick = std::pin::pin!(context.timing.sleep(0));
     let mut in_flight = FuturesUnordered::new();
     let mut unanswered = BTreeSet::new();
     loop {
         tokio::select! {
             biased;
             Some(peer) = in_flight.next() => drop(unanswered.take(&peer)),
-            _ = ticks.tick() => {
+            () = &mut next_tick => {
+                next_tick.set(context.timing.sleep(1));
                 context.net.tick();
                 let due = tick_replicas(context).into_iter().filter(|(peer, _)| unanswered.insert(*peer));
                 in_flight.extend(due.map(|(peer, heartbeats)| send(context, peer, heartbeats)));

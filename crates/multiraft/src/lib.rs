@@ -50,6 +50,7 @@ mod recovery;
 mod replica;
 mod router;
 mod supervisor;
+mod ticks;
 
 pub use api::{
     Appended, Checkpointer, Config, Directory, Entry, Error, GroupId, KeyPin, MAX_ENTRY_BYTES, Machine,

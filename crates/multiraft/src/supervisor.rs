@@ -235,7 +235,7 @@ async fn take_part(context: &Context, replica: &Replica) -> io::Result<()> {
 /// Raft's metrics change with every entry, so they are polled, not watched.
 async fn wait_for_raft_failure(context: &Context, raft: &Raft) -> io::Error {
     loop {
-        tokio::time::sleep(RAFT_CHECK_TICKS * context.timing.tick).await;
+        context.timing.sleep(RAFT_CHECK_TICKS).await;
         if let Err(fatal) = &raft.metrics().borrow_watched().running_state {
             return io::Error::other(fatal.to_string());
         }
@@ -245,7 +245,7 @@ async fn wait_for_raft_failure(context: &Context, raft: &Raft) -> io::Error {
 /// Returns once a running replica that hears no leader has learnt that it is no longer a member.
 async fn wait_for_removal(context: &Context, replica: &Replica) {
     loop {
-        tokio::time::sleep(ORPHAN_TICKS * context.timing.tick).await;
+        context.timing.sleep(ORPHAN_TICKS).await;
         if replica.silent_ticks() < ORPHAN_TICKS {
             continue;
         }
@@ -265,7 +265,7 @@ async fn wait_for_removal(context: &Context, replica: &Replica) {
 
 async fn wait_for_disk(context: &Context) {
     loop {
-        tokio::time::sleep(REOPEN_TICKS * context.timing.tick).await;
+        context.timing.sleep(REOPEN_TICKS).await;
         if context.disk.works() {
             return;
         }
@@ -275,7 +275,7 @@ async fn wait_for_disk(context: &Context) {
 /// Returns once the group of a stopped replica has gone on without any replica on this node.
 async fn wait_until_replaced(context: &Context, group: GroupId) {
     loop {
-        tokio::time::sleep(REPLACED_CHECK_TICKS * context.timing.tick).await;
+        context.timing.sleep(REPLACED_CHECK_TICKS).await;
         let directory = context.directory.get();
         let wanted = directory.wanted(group);
         for &other in wanted.iter().filter(|_| !wanted.contains(&context.node)) {

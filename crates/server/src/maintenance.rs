@@ -40,7 +40,7 @@ pub(crate) async fn keep_records(node: Arc<Node>, host: Host, keys_dir: Arc<Path
         {
             recorded = Some((cache.metadata.format, cache.metadata.pins.clone()));
         }
-        tokio::time::sleep(node.spaced(node.settings.paced(RECORDS_CHECK_GAP), SMALL_CLUSTER)).await;
+        node.rest(node.spaced(node.settings.paced(RECORDS_CHECK_GAP), SMALL_CLUSTER)).await;
     }
 }
 

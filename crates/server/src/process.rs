@@ -68,7 +68,7 @@ async fn serve(config: Config) -> Result<()> {
     let outcome = tokio::select! {
         () = signals.wait(&node, &servers) => Ok(()),
         error = shutdown::stranded_founder(&host) => Err(error),
-        error = shutdown::removed(&host, node.id) => Err(error),
+        error = shutdown::removed(&host, &node) => Err(error),
     };
     tracing::info!("stopping");
     if tokio::time::timeout(DRAIN_TIMEOUT, servers.drain()).await.is_err() {

@@ -8,7 +8,7 @@ use std::{io, time::Duration};
 
 use aggregator::Node;
 use multiraft::Host;
-use state::{GroupId, NodeId};
+use state::GroupId;
 use tokio::{
     signal::unix::{Signal, SignalKind, signal},
     time::sleep,
@@ -79,9 +79,9 @@ pub(crate) async fn stranded_founder(host: &Host) -> anyhow::Error {
 }
 
 /// Resolves once this node hears that it is no longer a member. It could only go on refusing uploads.
-pub(crate) async fn removed(host: &Host, node: NodeId) -> anyhow::Error {
-    while !host.directory().removed.contains(&multiraft::NodeId(node.0)) {
-        tokio::time::sleep(Duration::from_secs(1)).await;
+pub(crate) async fn removed(host: &Host, node: &Node) -> anyhow::Error {
+    while !host.directory().removed.contains(&multiraft::NodeId(node.id.0)) {
+        node.rest(Duration::from_secs(1)).await;
     }
     anyhow::anyhow!("this node was removed from its cluster: destroy its keys and its data")
 }

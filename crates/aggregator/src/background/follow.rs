@@ -11,7 +11,6 @@ use state::{
     aggregates::{Close, ReadFormat, ReadRevisions},
     control::{Settled, Stage, TakeOrder},
 };
-use tokio::time::sleep;
 
 use crate::{
     core::{Core, metadata::MetadataCache},
@@ -55,7 +54,7 @@ pub(super) async fn follow(core: Arc<Core>, group: GroupId) {
             followed = Some(cache.metadata.version);
         }
         let wait = if followed.is_some() && core.is_ready() { FOLLOW_EVERY } else { STARTUP_POLL };
-        sleep(core.settings.paced(wait)).await;
+        core.rest(core.settings.paced(wait)).await;
     }
 }
 

@@ -7,7 +7,6 @@ use state::{
     Format, GroupId, NodeId, Step,
     control::{KeyPin, Raise},
 };
-use tokio::time::sleep;
 
 use crate::{core::Core, env::Entry, error::TransientError};
 
@@ -26,7 +25,7 @@ pub(super) async fn raise_format(core: Arc<Core>) {
             Ok(false) => {}
             Err(error) => tracing::warn!(%error, "cannot raise the cluster's format version yet"),
         }
-        sleep(core.settings.paced(ASK_EVERY)).await;
+        core.rest(core.settings.paced(ASK_EVERY)).await;
     }
 }
 

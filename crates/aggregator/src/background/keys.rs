@@ -7,7 +7,6 @@ use state::{
     GroupId,
     control::{Declined, HoldKey, KeyState, NoteKeyUse, RotateKey},
 };
-use tokio::time::sleep;
 
 use crate::{core::Core, error::TransientError, failure_watch::FailureWatch};
 
@@ -34,7 +33,7 @@ pub(super) async fn hold_keys(core: Arc<Core>) {
             holding.reset();
         }
         watch.note(note_use(&core, &mut used).await);
-        sleep(core.settings.paced(REPORT_EVERY)).await;
+        core.rest(core.settings.paced(REPORT_EVERY)).await;
     }
 }
 
@@ -55,7 +54,7 @@ async fn note_use(core: &Core, used: &mut BTreeSet<u8>) -> Result<(), TransientE
 pub(super) async fn rotate_on_schedule(core: Arc<Core>) {
     let mut watch = FailureWatch::new(&core, "rotate the HPKE key on schedule");
     loop {
-        sleep(CHECK_SCHEDULE_EVERY).await;
+        core.rest(CHECK_SCHEDULE_EVERY).await;
         if let Some((cache, now)) = core.cache().zip(core.clock.proven())
             && cache.metadata.is_rotation_due(now)
         {

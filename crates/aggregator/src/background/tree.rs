@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{Format, NodeId, control::ClusterMetadata, format};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::core::Core;
 
@@ -52,7 +52,7 @@ pub(super) async fn listen(core: Arc<Core>) {
         if let Some(parent) = parent(&core, misses) {
             misses += usize::from(poll_parent(&core, parent).await.is_none());
         }
-        sleep(poll_gap(&core)).await;
+        core.rest(poll_gap(&core)).await;
     }
 }
 

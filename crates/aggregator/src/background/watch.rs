@@ -2,8 +2,6 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use tokio::time::sleep;
-
 use super::{
     follow::found_ordered,
     tree::{has_parent, poll_gap},
@@ -65,7 +63,7 @@ pub(super) async fn watch_control(core: Arc<Core>) {
             }
             (true, false) => READ_CONTROL_EVERY.max(core.settings.tick()),
         };
-        sleep(wait).await;
+        core.rest(wait).await;
     }
 }
 
@@ -79,7 +77,7 @@ pub(super) async fn watch_clocks(core: Arc<Core>) {
             watch.reset();
         }
         let hurried = core.spaced(STARTUP_POLL, CLOCK_POLLERS).max(core.settings.tick());
-        sleep(if core.is_ready() { READ_CLOCKS_EVERY } else { hurried }).await;
+        core.rest(if core.is_ready() { READ_CLOCKS_EVERY } else { hurried }).await;
     }
 }
 
@@ -88,7 +86,7 @@ pub(super) async fn watch_losses(core: Arc<Core>) {
     let mut served_before = 0;
     let mut raised = BTreeMap::new();
     loop {
-        sleep(JUDGE_EVERY).await;
+        core.rest(JUDGE_EVERY).await;
         // The Leader's requests are nearly all uploads, and the Helper's are jobs.
         let served = core.metrics.reports_stored.get() + core.metrics.jobs_finished.get();
         core.losses.judge_requests(&core.alarms, served - served_before);

@@ -92,6 +92,7 @@ pub struct Core {
     caught_up: Mutex<Option<(Instant, bool)>>,
     cache: ArcSwapOption<MetadataCache>,
     refresher: Refresher,
+    started: Instant,
     stopped: CancellationToken,
 }
 
@@ -130,6 +131,7 @@ impl Core {
             caught_up: Mutex::default(),
             cache: ArcSwapOption::empty(),
             refresher: Refresher::default(),
+            started: Instant::now(),
             stopped: CancellationToken::new(),
         }
     }
@@ -176,6 +178,14 @@ impl Core {
     pub fn spaced(&self, usual: Duration, members: u32) -> Duration {
         let size = self.cache().map_or(0, |cache| cache.metadata.members.len() as u32);
         usual * size.max(members) / members
+    }
+
+    /// Sleeps until the tick that is nearest to `wait` from now, or else the next. Periodic tasks that wait in this way
+    /// share one wake-up (timer coalescing).
+    pub async fn rest(&self, wait: Duration) {
+        let tick = self.settings.tick();
+        let end = (self.started.elapsed() + wait.max(tick) + tick / 2).as_nanos();
+        sleep_until(self.started + Duration::from_nanos((end - end % tick.as_nanos()) as u64)).await;
     }
 
     /// Runs `task` until it ends or the node stops.

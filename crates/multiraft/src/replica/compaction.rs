@@ -42,7 +42,7 @@ pub(crate) async fn run(replica: &Replica, raft: &Raft) -> io::Result<()> {
     let (mut since, mut interval) = restart();
     let mut last_intervals = 1;
     loop {
-        _ = tokio::time::timeout(CHECK_TICKS * timing.tick, applier.checkpoint_due.notified()).await;
+        _ = tokio::time::timeout_at(timing.after(CHECK_TICKS), applier.checkpoint_due.notified()).await;
         let (step, is_urgent, is_clean) = {
             let progress = applier.progress.lock();
             (progress.next_step(), progress.is_checkpoint_urgent(), progress.is_clean)

@@ -75,7 +75,7 @@ pub(crate) async fn run(context: &Context, replica: &Replica, raft: &Raft) {
         if is_busy {
             tokio::time::sleep(replica.timing.tick / 2).await;
         } else {
-            _ = tokio::time::timeout(IDLE_TICKS * replica.timing.tick, replica.reconcile.notified()).await;
+            _ = tokio::time::timeout_at(replica.timing.after(IDLE_TICKS), replica.reconcile.notified()).await;
         }
     }
 }

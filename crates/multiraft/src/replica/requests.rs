@@ -63,7 +63,7 @@ impl Replica {
     pub(crate) async fn wait_until_stuck(&self) {
         let mut stuck_at = None;
         loop {
-            tokio::time::sleep(STUCK_CHECK_TICKS * self.timing.tick).await;
+            self.timing.sleep(STUCK_CHECK_TICKS).await;
             let followers = self.raft.get().map(|raft| self.followers(raft)).unwrap_or_default();
             let refuses = |id: &ReplicaId| {
                 let is_too_full =

@@ -6,7 +6,7 @@ use admin::api::Sample;
 use aggregator::Node;
 use dap::Time;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 /// How many samples are kept: a quarter of an hour of them.
 const SAMPLES_KEPT: usize = 180;
@@ -29,7 +29,7 @@ pub(super) async fn keep_sampling(node: Arc<Node>, samples: Arc<Samples>) {
     let mut last = read();
     let mut last_time = None;
     loop {
-        sleep(CLOCK_CHECK_GAP).await;
+        node.rest(CLOCK_CHECK_GAP).await;
         let Some(time) = node.now().map(|now| Time(now.0 - now.0 % Sample::STEP_SECS)) else { continue };
         if time <= *last_time.get_or_insert(time) {
             continue;

@@ -51,10 +51,17 @@ impl CertificateFiles {
 
     fn follow(&self, current: &Weak<Current>) {
         let mut failing = false;
+        let mut loaded = None;
         loop {
             std::thread::sleep(CHECK_EVERY);
             let Some(current) = current.upgrade() else { return };
+            // Checking a key takes far longer than reading a file.
+            let chain = std::fs::read(&self.certificate).ok();
+            if chain.is_some() && chain == loaded {
+                continue;
+            }
             let outcome = self.read();
+            loaded = chain.filter(|_| outcome.is_ok());
             let was_failing = std::mem::replace(&mut failing, outcome.is_err());
             match outcome {
                 Ok(new) if new.cert != current.0.load().cert => {

@@ -85,7 +85,7 @@ pub(crate) async fn drive_lane(context: Arc<JobContext>, lane: GroupId) {
         watch.note(driver.schedule(&mut scheduler).await);
         let idle_tick = driver.core.settings.paced(IDLE_TICK);
         let busy_tick = driver.core.pace.lock().job_period() * driver.planner.slowdown().div_ceil(2);
-        sleep(if driver.attempts.is_empty() { idle_tick } else { busy_tick }).await;
+        if driver.attempts.is_empty() { driver.core.rest(idle_tick).await } else { sleep(busy_tick).await }
     }
 }
 

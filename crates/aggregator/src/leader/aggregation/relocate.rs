@@ -39,7 +39,7 @@ pub(crate) async fn relocate_stuck_reports(context: Arc<JobContext>, lane: Group
     loop {
         let moved = watch.note(move_oldest(core, lanes, lane).await).unwrap_or(false);
         if !moved {
-            tokio::time::sleep(core.settings.paced(CHECK_EVERY)).await;
+            core.rest(core.settings.paced(CHECK_EVERY)).await;
         }
     }
 }

@@ -27,6 +27,8 @@ const MAX_ADDRESSES_TRIED: usize = 3;
 const SHUN: Duration = Duration::from_secs(5);
 /// A node keeps to this many of the Helper's addresses while they work, so its connections are few.
 const NEAR_ADDRESSES: usize = 4;
+/// Another is used once each of those has this many requests. Every Helper node with jobs adds its own rounds of claims.
+const REQUESTS_TO_GO_FAR: usize = 8;
 /// The shortest wait between two polls of a Helper that answers asynchronously.
 const POLL_GAP: Duration = Duration::from_millis(250);
 
@@ -124,8 +126,7 @@ impl Addresses {
         let now = Instant::now();
         let load = |&(place, url): &(usize, &String)| {
             let at = known.get(url).copied().unwrap_or_default();
-            // A far address is worth a connection once each near one has two requests.
-            let in_flight = at.in_flight + if place < NEAR_ADDRESSES { 0 } else { 2 };
+            let in_flight = at.in_flight + if place < NEAR_ADDRESSES { 0 } else { REQUESTS_TO_GO_FAR };
             (at.shunned_until > Some(now), in_flight, place / NEAR_ADDRESSES, at.last_used)
         };
         let start = if urls.len() > NEAR_ADDRESSES { node.0 as usize % urls.len() } else { 0 };

@@ -52,8 +52,8 @@ struct Requests {
 impl Flush for Requests {
     type Context = ();
     type Outcome = Vec<Option<Opened>>;
-    /// A request that is decrypted alone costs several times what one in a full vector does.
 
+    /// A request that is decrypted alone costs several times what one in a full vector does.
     fn period(&self, core: &Core) -> Duration {
         core.pace.lock().period(Sender::Eager) / 2
     }

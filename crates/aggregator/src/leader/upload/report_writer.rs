@@ -60,7 +60,8 @@ const HEDGE_BURST_BYTES: usize = 16 << 20;
 /// on every shard, however few its reports are.
 const LIGHT_BYTES: f64 = 256_000.0;
 /// The shared lane changes this often, so that every node comes to store its part.
-const SHARED_LANE_SECS: u64 = 10;
+/// Each change has the whole neighbourhood dial another node.
+const SHARED_LANE_TURN: Duration = Duration::from_secs(10);
 /// How long a lane that had no room is passed over, so that entries do not travel only to be refused.
 const FULL_LANE_SKIPPED_FOR: Duration = Duration::from_millis(250);
 const ALL_LANES_FULL: TransientError = TransientError::Busy("the backlog has filled the disks");
@@ -201,7 +202,9 @@ impl LaneRouter {
         lanes.retain(|lane| !routing.full_lanes.contains_key(lane));
         // One triple's lanes make too few jobs to be worth the extra hop.
         let first = if routing.is_light_after(bytes, &core.settings) && lanes.len() > 3 {
-            (now.0 / SHARED_LANE_SECS) as usize
+            // Neighbourhoods change at different moments.
+            let stagger = u64::from(cache.lanes[0].0);
+            ((now.0 + stagger) / core.settings.paced(SHARED_LANE_TURN).as_secs()) as usize
         } else {
             // A lane that this node leads for another will be handed back, which stalls it for a moment.
             let is_own = |lane| cache.metadata.placement.nodes(lane).first() == Some(&core.id);
@@ -234,7 +237,7 @@ impl LaneRouter {
         command: &Store,
         body: Bytes,
     ) -> Result<Applied, TransientError> {
-        let usual = (USUAL_WAITS * core.pace.lock().usual_wait()).min(MAX_HEDGE_DELAY);
+        let usual = (USUAL_WAITS * core.pace.lock().usual_wait()).min(core.settings.paced(MAX_HEDGE_DELAY));
         let deadline = Instant::now() + STORE_TIMEOUT;
         let hedge_delay = core.settings.paced(MIN_HEDGE_DELAY).max(usual);
         let mut candidates = VecDeque::from_iter(lanes.iter().copied());

@@ -81,7 +81,10 @@ impl ConnectionTable {
             metrics.memory_bytes.with_label_values(&[port]).set(self.bytes.load(Relaxed) as i64);
             let recent = self.last_shortage.lock().filter(|(at, _)| at.elapsed() < ALARM_FOR);
             let kind = AlarmKind::ClientsTurnedAway;
-            let failing = handshakes.read(&self.handshakes, ALARM_FOR.div_duration_f64(REPORT_GAP) as usize);
+            let failing = handshakes.read(
+                &self.handshakes,
+                ALARM_FOR.div_duration_f64(REPORT_GAP.max(node.settings.tick())) as usize,
+            );
             // Only on the DAP port does a failed handshake lose an upload.
             match recent.map(|(_, shortage)| self.explain(shortage)).or(failing.filter(|_| port == "dap")) {
                 Some(reason) => {
@@ -94,7 +97,7 @@ impl ConnectionTable {
                 }
                 None => node.alarms.clear_for(kind, None, port),
             }
-            tokio::time::sleep(REPORT_GAP).await;
+            node.rest(REPORT_GAP).await;
         }
     }
 
