@@ -18,6 +18,9 @@ const QUICKEST_LASTS: Duration = Duration::from_secs(15);
 const MAX_STEP: Duration = Duration::from_millis(60);
 /// A sender that can wait is kept waiting for this many queueing delays.
 const DELAYS_A_PERIOD: u32 = 4;
+/// A tick that is longer than usual says that the machine is crowded. The excess, divided by this, counts as the least
+/// queueing delay, so that such a machine need not be saturated before its nodes slow down.
+const EXTRA_TICK_A_DELAY: u32 = 12;
 /// No period is longer than this, nor than a tick.
 const MAX_PERIOD: Duration = Duration::from_millis(400);
 /// The least time between two entries of jobs' steps. No client waits for those, but each job holds memory meanwhile.
@@ -41,7 +44,7 @@ pub enum Sender {
 
 /// What recent entries have shown about the disks and the machine.
 pub struct Pace {
-    settings: Settings,
+    tick: Duration,
     /// A moving average of how long lanes took to store entries.
     usual_wait: Duration,
     /// The least of those waits in the current window and in the one before, and when the current one began.
@@ -50,7 +53,7 @@ pub struct Pace {
 
 impl Pace {
     pub(crate) fn new(settings: &Settings, now: Instant) -> Self {
-        Self { settings: settings.clone(), usual_wait: Duration::ZERO, quickest: ([Duration::MAX; 2], now) }
+        Self { tick: settings.tick(), usual_wait: Duration::ZERO, quickest: ([Duration::MAX; 2], now) }
     }
 
     /// The time between two entries of uploads, while `sender` sets the pace.
@@ -60,8 +63,7 @@ impl Pace {
             Sender::Resting => (10, DELAYS_A_PERIOD),
             Sender::Passing => (20, DELAYS_A_PERIOD),
         };
-        let shortest = self.settings.paced(Duration::from_millis(shortest_ms));
-        shortest.max(delays * self.queueing_delay()).min(self.settings.tick()).min(MAX_PERIOD)
+        Duration::from_millis(shortest_ms).max(delays * self.queueing_delay()).min(self.tick).min(MAX_PERIOD)
     }
 
     /// The time between two looks at a lane's work while it has jobs under way, and between two entries of their steps.
@@ -94,7 +96,8 @@ impl Pace {
 
     fn queueing_delay(&self) -> Duration {
         let ([current, before], _) = self.quickest;
-        self.usual_wait.saturating_sub(current.min(before))
+        let declared = self.tick.saturating_sub(Settings::default().tick()) / EXTRA_TICK_A_DELAY;
+        self.usual_wait.saturating_sub(current.min(before)).max(declared)
     }
 }
 
@@ -127,6 +130,17 @@ mod tests {
         assert_eq!(periods_after(queueing(11)), [10, 40, 40]);
         assert_eq!(periods_after(queueing(900)), [100; 3]);
         assert_eq!(periods_after(queueing(900).chain([1; 100])), [4, 10, 20]);
+    }
+
+    #[test]
+    fn a_long_tick_slows_everything_from_the_start() {
+        let settings = Settings { tick_ms: 1000.try_into().unwrap(), ..Settings::default() };
+        let paces = [Settings::default(), settings].map(|settings| Pace::new(&settings, Instant::now()));
+        let periods = paces.map(|pace| {
+            let claims = [Role::Helper, Role::Leader].map(|role| pace.claims_period(role));
+            [pace.period(Sender::Resting), pace.job_period(), claims[0], claims[1]].map(|it| it.as_millis())
+        });
+        assert_eq!(periods, [[10, 50, 250, 500], [300, 300, 1000, 1000]]);
     }
 
     #[test]
