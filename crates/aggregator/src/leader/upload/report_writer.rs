@@ -203,7 +203,7 @@ impl LaneRouter {
         // One triple's lanes make too few jobs to be worth the extra hop.
         let first = if routing.is_light_after(bytes, &core.settings) && lanes.len() > 3 {
             // Neighbourhoods change at different moments.
-            let stagger = u64::from(cache.lanes[0].0);
+            let stagger = cache.lanes[0].0;
             ((now.0 + stagger) / core.settings.paced(SHARED_LANE_TURN).as_secs()) as usize
         } else {
             // A lane that this node leads for another will be handed back, which stalls it for a moment.
