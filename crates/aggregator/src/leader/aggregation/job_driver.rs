@@ -118,8 +118,12 @@ impl JobDriver {
         let claims = keys.zip(copies).map(|(key, (owner, expiry))| Claim { key, owner, expiry }).collect();
         drop(decoded);
         let outcomes = (0..).zip(reports.buckets()).zip(context.claims.claim(task, claims).await?);
-        let lost = outcomes.filter(|(_, claimed)| *claimed != Claimed::Won);
-        let lost = lost.map(|((position, bucket), claimed)| (position, bucket, claimed)).collect();
+        // Such a report's date was not tested, and a shard hears of the watermark later than this node may.
+        let is_too_old = |bucket| cache.metadata.watermark >= Some(task.settings.remembers_until(bucket));
+        let outcomes = outcomes.map(|((position, bucket), claimed)| {
+            (position, bucket, if is_too_old(bucket) { Claimed::TooOld } else { claimed })
+        });
+        let lost = outcomes.filter(|&(_, _, claimed)| claimed != Claimed::Won).collect();
         let command = CreateJob { id, task: task.key, stretches, lost, encoding: ENCODING };
         let job = context.lanes.create_job(lane, &command, expects_send).await?;
         Ok(job.map(|job| LoadedJob { job, reports, cache }))
