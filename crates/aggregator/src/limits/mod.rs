@@ -4,8 +4,10 @@
 //! - [`verify`] shares the compute threads fairly among tasks.
 //! - [`aimd`] adapts the jobs in flight to what a Helper can take.
 //! - [`throttle`] slows bulk uploads to the rate of aggregation.
+//! - [`turns`] keeps large uploads from delaying small ones.
 
 pub(crate) mod aimd;
 pub mod memory;
 pub(crate) mod throttle;
+pub(crate) mod turns;
 pub(crate) mod verify;

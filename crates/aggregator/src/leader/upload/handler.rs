@@ -20,7 +20,10 @@ use crate::{
         metadata::{KnownTask, MetadataCache},
     },
     error::TransientError,
-    limits::throttle::{Throttle, UploadCredit},
+    limits::{
+        throttle::{Throttle, UploadCredit},
+        turns::UploadTurns,
+    },
     readiness::{Readiness, VERDICT_LASTS, lane_with_room},
 };
 
@@ -43,6 +46,7 @@ pub struct Uploads {
     core: Arc<Core>,
     writer: ReportWriteBatcher,
     throttle: Arc<Throttle>,
+    turns: UploadTurns,
 }
 
 /// What became of the reports of one upload. Every report that was not stored has been counted as refused.
@@ -80,6 +84,7 @@ impl Uploads {
             core: core.clone(),
             writer: ReportWriteBatcher::new(core),
             throttle: throttle.clone(),
+            turns: UploadTurns::default(),
         }
     }
 
@@ -146,6 +151,7 @@ impl Uploads {
         buffer: &Bytes,
         reports: impl Iterator<Item = (QueueKey, &'a [u8])> + Clone,
     ) -> PendingWrite {
+        self.turns.note_small();
         PendingWrite(self.writer.submit(buffer, reports))
     }
 
@@ -201,6 +207,7 @@ impl Uploads {
         body: &Bytes,
         reports: &[Report<'_>],
     ) -> Result<Vec<Result<(), Reason>>, TransientError> {
+        let _turn = self.turns.take(body.len()).await;
         // A key that the cache lacks may be new, and one that it calls closed may have been reopened.
         let mut key_ids = reports.iter().map(|report| report.leader_share.config_id);
         let cache = self.core.cache_with(|cache| key_ids.all(|id| cache.metadata.admits_key(id))).await?;
