@@ -99,6 +99,27 @@ pub trait Lanes:
     /// Rotates each 32-bit half on its own, by 1 to 31.
     fn rotate_right_halves(self, bits: u32) -> Self;
 
+    /// `self * b + c` with one rounding, where each lane holds the bits of an `f64`. Only AVX2 has a fast form, since
+    /// the others have integer multipliers that are as wide.
+    #[inline(always)]
+    fn mul_add_doubles(self, b: Self, c: Self) -> Self {
+        let [a, b, c] = [self, b, c].map(|lanes| lanes.to_array().map(f64::from_bits));
+        Self::from_fn(|lane| a[lane].mul_add(b[lane], c[lane]).to_bits())
+    }
+
+    /// `self - other`, likewise.
+    #[inline(always)]
+    fn sub_doubles(self, other: Self) -> Self {
+        other.mul_add_doubles(Self::splat((-1.0f64).to_bits()), self)
+    }
+
+    /// `self`, which the compiler must have computed by this point. Left alone, it reorders a long sum so that every
+    /// term is live at once, and with sixteen registers most of them spill.
+    #[inline(always)]
+    fn pinned(self) -> Self {
+        self
+    }
+
     /// Zero in every lane.
     #[inline(always)]
     fn zero() -> Self {

@@ -37,6 +37,17 @@ const TWO_52: f64 = (1u64 << 52) as f64;
 const TWO_104: f64 = TWO_52 * TWO_52;
 
 impl Avx2 {
+    /// The same bits.
+    #[inline(always)]
+    fn as_doubles(self) -> __m256d {
+        avx2!(_mm256_castsi256_pd(self.0))
+    }
+
+    #[inline(always)]
+    fn from_doubles(doubles: __m256d) -> Self {
+        Self(avx2!(_mm256_castpd_si256(doubles)))
+    }
+
     /// The low 52 bits, as doubles.
     #[inline(always)]
     fn to_doubles(self) -> __m256d {
@@ -81,6 +92,14 @@ fn mul_32(a: __m256i, b: __m256i) -> __m256i {
         );
     }
     product
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn pinned(mut value: __m256i) -> __m256i {
+    // SAFETY: there is no instruction, only a comment.
+    unsafe { asm!("/* {} */", inout(ymm_reg) value, options(nomem, nostack, preserves_flags)) };
+    value
 }
 
 #[inline(always)]
@@ -183,6 +202,21 @@ impl Lanes for Avx2 {
     fn mul_add_high(self, a: Self, b: Self) -> Self {
         let (low, high) = a.product_52(b);
         self + high - (low >> 63)
+    }
+
+    #[inline(always)]
+    fn mul_add_doubles(self, b: Self, c: Self) -> Self {
+        Self::from_doubles(avx2!(_mm256_fmadd_pd(self.as_doubles(), b.as_doubles(), c.as_doubles())))
+    }
+
+    #[inline(always)]
+    fn sub_doubles(self, other: Self) -> Self {
+        Self::from_doubles(avx2!(_mm256_sub_pd(self.as_doubles(), other.as_doubles())))
+    }
+
+    #[inline(always)]
+    fn pinned(self) -> Self {
+        Self(avx2!(pinned(self.0)))
     }
 
     #[inline(always)]

@@ -40,6 +40,7 @@ impl Kernel for Arithmetic {
         check("select", a.select(b, c), &|a, b, c| (a & b) | (!a & c));
         check("<", a.less_than(b), &|a, b, _| if a < b { u64::MAX } else { 0 });
         check("==", a.equals(b), &|a, b, _| if a == b { u64::MAX } else { 0 });
+        check("pinned", a.pinned(), &|a, _, _| a);
         check("mul_32", a.mul_32(b), &|a, b, _| (a & 0xffff_ffff) * (b & 0xffff_ffff));
         check("low", c.mul_add_low(a, b), &|a, b, c| c.wrapping_add(product(a, b) as u64 & MASK_52));
         check("high", c.mul_add_high(a, b), &|a, b, c| c.wrapping_add((product(a, b) >> 52) as u64));

@@ -1,29 +1,30 @@
 //! Arithmetic modulo p = 2^255 - 19, one number in each lane.
 //!
-//! A number has `K` limbs: five of 51 bits for a 52-bit multiplier, or ten of 25½ bits for a 32-bit one.
-//! Carries are the main cost besides multiplying, so two types track where they are needed. Only
-//! [`Factor`]s are multiplied, and only [`Product`]s are added:
-//!
-//! | Limbs | A product's limb | A factor's limb | Carried |
-//! |---|---|---|---|
-//! | 5 | under 2^61 | under 2^52 | on becoming a factor |
-//! | 10 | its width, and a little | three times that | on becoming a product |
+//! A number has five limbs of 51 bits. Carries are the main cost besides multiplying, so two types track where they
+//! are needed. Only [`Factor`]s are multiplied, and only [`Product`]s are added. A product's limbs are integers under
+//! 2^61, and are carried on becoming a factor. A factor's limbs are whatever the back end multiplies fastest: integers
+//! under 2^52, or the [`doubles`] of AVX2.
 
 #[cfg(test)]
 mod tests;
 
 use std::ops::{Add, Mul, Sub};
 
-use crate::simd::{Lanes, outline};
+use crate::simd::{Kind, Lanes, outline};
+
+const LIMBS: usize = 5;
+/// The bits of a limb that has been carried.
+const WIDTH: u32 = 51;
+const MASK: u64 = (1 << WIDTH) - 1;
 
 /// A little-endian 256-bit number in each lane.
 pub(super) type Words<L> = [L; 4];
 
 #[derive(Clone, Copy)]
-pub(super) struct Factor<L, const K: usize>([L; K]);
+pub(super) struct Factor<L>([L; LIMBS]);
 
 #[derive(Clone, Copy)]
-pub(super) struct Product<L, const K: usize>([L; K]);
+pub(super) struct Product<L>([L; LIMBS]);
 
 /// A loop of up to ten rounds that is always unrolled, so that limbs stay in registers.
 macro_rules! unroll {
@@ -38,31 +39,26 @@ macro_rules! unroll {
     };
 }
 
-impl<L: Lanes, const K: usize> Factor<L, K> {
+// Declared here, so that it sees the macro.
+mod doubles;
+
+impl<L: Lanes> Factor<L> {
     /// Ignores bit 255.
     #[inline(always)]
     pub(super) fn from_words(words: Words<L>) -> Self {
-        let mut limbs = [L::zero(); K];
-        unroll!(i in K => {
-            let (word, shift) = (start::<K>(i) as usize / 64, start::<K>(i) % 64);
-            limbs[i] = words[word] >> shift;
-            if shift + width::<K>(i) > 64 {
-                limbs[i] = limbs[i] | words[word + 1] << (64 - shift);
-            }
-            limbs[i] = limbs[i] & mask::<L, K>(i);
-        });
-        Self(limbs)
+        let product = Product::from_words(words);
+        if uses_doubles::<L>() { product.factor() } else { Self(product.0) }
     }
 
     #[inline(always)]
-    pub(super) fn constant(words: [u64; 4]) -> Self {
-        Self(Product::constant(words).0)
+    pub(super) fn constant([a, b, c, d]: [u64; 4]) -> Self {
+        Self::from_words([L::splat(a), L::splat(b), L::splat(c), L::splat(d)])
     }
 
     /// The number's one representative below p.
     pub(super) fn to_words(self) -> Words<L> {
         outline!(L, {
-            let mut limbs = self.0;
+            let mut limbs = if uses_doubles::<L>() { doubles::to_integers(&self.0) } else { self.0 };
             let excess = carry_through(&mut limbs);
             limbs[0] = limbs[0] + times_19(excess);
             // The number is now below 2p, and is p or more just if adding 19 reaches bit 255.
@@ -72,10 +68,10 @@ impl<L: Lanes, const K: usize> Factor<L, K> {
             carry_through(&mut limbs);
 
             let mut words = [L::zero(); 4];
-            unroll!(i in K => {
-                let (word, shift) = (start::<K>(i) as usize / 64, start::<K>(i) % 64);
+            unroll!(i in LIMBS => {
+                let (word, shift) = (i * WIDTH as usize / 64, i as u32 * WIDTH % 64);
                 words[word] = words[word] | limbs[i] << shift;
-                if shift + width::<K>(i) > 64 {
+                if shift + WIDTH > 64 {
                     words[word + 1] = limbs[i] >> (64 - shift);
                 }
             });
@@ -92,29 +88,28 @@ impl<L: Lanes, const K: usize> Factor<L, K> {
 
     #[inline(always)]
     pub(super) fn select(mask: L, set: Self, mut clear: Self) -> Self {
-        unroll!(i in K => { clear.0[i] = mask.select(set.0[i], clear.0[i]) });
+        unroll!(i in LIMBS => { clear.0[i] = mask.select(set.0[i], clear.0[i]) });
         clear
     }
 
     #[inline(always)]
-    pub(super) fn square(self) -> Product<L, K> {
-        Product(if const { K == 5 } { square_51(&self.0) } else { square_25(&self.0) })
+    pub(super) fn square(self) -> Product<L> {
+        Product(if uses_doubles::<L>() { doubles::square(&self.0) } else { square_51(&self.0) })
     }
 
     /// `self * small + addend`, for `small` below 2^17.
     #[inline(always)]
-    pub(super) fn mul_small_add(self, small: u64, addend: Product<L, K>) -> Self {
-        let (small, mut sum) = (L::splat(small), addend.0);
-        if const { K == 5 } {
-            unroll!(i in K => {
-                let (next, weight) = if i + 1 < K { (i + 1, 2) } else { (0, 38) };
-                let high = L::zero().mul_add_high(self.0[i], small);
-                sum[i] = sum[i].mul_add_low(self.0[i], small);
-                sum[next] = sum[next].mul_add_low(high, L::splat(weight));
-            });
-        } else {
-            unroll!(i in K => { sum[i] = sum[i] + self.0[i].mul_32(small) });
+    pub(super) fn mul_small_add(self, small: u64, addend: Product<L>) -> Self {
+        if uses_doubles::<L>() {
+            return Product(doubles::mul_small_add(&self.0, small, addend.0)).factor();
         }
+        let (small, mut sum) = (L::splat(small), addend.0);
+        unroll!(i in LIMBS => {
+            let (next, weight) = if i + 1 < LIMBS { (i + 1, 2) } else { (0, 38) };
+            let high = L::zero().mul_add_high(self.0[i], small);
+            sum[i] = sum[i].mul_add_low(self.0[i], small);
+            sum[next] = sum[next].mul_add_low(high, L::splat(weight));
+        });
         Self(carry_once(sum))
     }
 
@@ -162,10 +157,7 @@ impl<L: Lanes, const K: usize> Factor<L, K> {
 
 /// Inverts numbers that are not zero, for the price of one inversion and three products each.
 /// `scratch` is at least as long as `values`.
-pub(super) fn invert_all<L: Lanes, const K: usize>(
-    values: &mut [Factor<L, K>],
-    scratch: &mut [Factor<L, K>],
-) {
+pub(super) fn invert_all<L: Lanes>(values: &mut [Factor<L>], scratch: &mut [Factor<L>]) {
     let mut running = outline!(L, Factor::constant([1, 0, 0, 0]));
     for (value, before) in values.iter().zip(&mut *scratch) {
         *before = running;
@@ -177,11 +169,20 @@ pub(super) fn invert_all<L: Lanes, const K: usize>(
     }
 }
 
-impl<L: Lanes, const K: usize> Product<L, K> {
+impl<L: Lanes> Product<L> {
     /// Ignores bit 255.
     #[inline(always)]
     pub(super) fn from_words(words: Words<L>) -> Self {
-        Self(Factor::from_words(words).0)
+        let mut limbs = [L::zero(); LIMBS];
+        unroll!(i in LIMBS => {
+            let (word, shift) = (i * WIDTH as usize / 64, i as u32 * WIDTH % 64);
+            limbs[i] = words[word] >> shift;
+            if shift + WIDTH > 64 {
+                limbs[i] = limbs[i] | words[word + 1] << (64 - shift);
+            }
+            limbs[i] = limbs[i] & L::splat(MASK);
+        });
+        Self(limbs)
     }
 
     #[inline(always)]
@@ -190,48 +191,44 @@ impl<L: Lanes, const K: usize> Product<L, K> {
     }
 
     #[inline(always)]
-    pub(super) fn factor(self) -> Factor<L, K> {
-        Factor(if const { K == 5 } { carry_once(self.0) } else { self.0 })
+    pub(super) fn factor(self) -> Factor<L> {
+        Factor(if uses_doubles::<L>() { doubles::from_integers(self.0) } else { carry_once(self.0) })
     }
 }
 
-impl<L: Lanes, const K: usize> Mul for Factor<L, K> {
-    type Output = Product<L, K>;
+impl<L: Lanes> Mul for Factor<L> {
+    type Output = Product<L>;
 
     #[inline(always)]
-    fn mul(self, other: Self) -> Product<L, K> {
-        Product(if const { K == 5 } { mul_51(&self.0, &other.0) } else { mul_25(&self.0, &other.0) })
+    fn mul(self, other: Self) -> Product<L> {
+        Product(if uses_doubles::<L>() { doubles::mul(&self.0, &other.0) } else { mul_51(&self.0, &other.0) })
     }
 }
 
-impl<L: Lanes, const K: usize> Add for Product<L, K> {
-    type Output = Factor<L, K>;
+impl<L: Lanes> Add for Product<L> {
+    type Output = Factor<L>;
 
     #[inline(always)]
-    fn add(mut self, other: Self) -> Factor<L, K> {
-        unroll!(i in K => { self.0[i] = self.0[i] + other.0[i] });
+    fn add(mut self, other: Self) -> Factor<L> {
+        unroll!(i in LIMBS => { self.0[i] = self.0[i] + other.0[i] });
         self.factor()
     }
 }
 
-impl<L: Lanes, const K: usize> Sub for Product<L, K> {
-    type Output = Factor<L, K>;
+impl<L: Lanes> Sub for Product<L> {
+    type Output = Factor<L>;
 
     /// Adds a multiple of p whose limbs exceed any product's, so that no limb goes below zero.
     #[inline(always)]
-    fn sub(mut self, other: Self) -> Factor<L, K> {
-        let multiple = if K == 5 { 1 << 11 } else { 2 };
-        unroll!(i in K => {
-            let limb_of_p = (1 << width::<K>(i)) - if i == 0 { 19 } else { 1 };
-            self.0[i] = self.0[i] + L::splat(multiple * limb_of_p) - other.0[i];
-        });
+    fn sub(mut self, other: Self) -> Factor<L> {
+        unroll!(i in LIMBS => { self.0[i] = self.0[i] + L::splat(limb_of_p(i, 1 << 11)) - other.0[i] });
         self.factor()
     }
 }
 
 /// The multiplier splits at bit 52 and limbs at bit 51, so high halves count double in the next column.
 #[inline(always)]
-fn mul_51<L: Lanes, const K: usize>(a: &[L; K], b: &[L; K]) -> [L; K] {
+fn mul_51<L: Lanes>(a: &[L; LIMBS], b: &[L; LIMBS]) -> [L; LIMBS] {
     let mut columns = [L::zero(); 10];
     unroll!(i in 5 => { unroll!(j in 5 => { columns[i + j + 1] = columns[i + j + 1].mul_add_high(a[i], b[j]) }) });
     unroll!(k in 10 => { columns[k] = columns[k] + columns[k] });
@@ -241,7 +238,7 @@ fn mul_51<L: Lanes, const K: usize>(a: &[L; K], b: &[L; K]) -> [L; K] {
 
 /// Gathers the terms that count four times, doubles, adds those that count twice, and doubles again.
 #[inline(always)]
-fn square_51<L: Lanes, const K: usize>(a: &[L; K]) -> [L; K] {
+fn square_51<L: Lanes>(a: &[L; LIMBS]) -> [L; LIMBS] {
     let mut columns = [L::zero(); 10];
     unroll!(i in 5 => { unroll!(j in 5 => {
         if i < j {
@@ -263,62 +260,21 @@ fn square_51<L: Lanes, const K: usize>(a: &[L; K]) -> [L; K] {
 
 /// 2^255 is 19. Columns are under 15 * 2^52, so limbs are under 2^61.
 #[inline(always)]
-fn fold_51<L: Lanes, const K: usize>(columns: [L; 10]) -> [L; K] {
-    let mut limbs = [L::zero(); K];
+fn fold_51<L: Lanes>(columns: [L; 10]) -> [L; LIMBS] {
+    let mut limbs = [L::zero(); LIMBS];
     unroll!(i in 5 => { limbs[i] = columns[i] + times_19(columns[i + 5]) });
-    limbs
-}
-
-/// Odd limbs start half a bit late, so the product of two counts double. 19 times a factor's limb fits in
-/// 32 bits, and a column in 63.
-#[inline(always)]
-fn mul_25<L: Lanes, const K: usize>(a: &[L; K], b: &[L; K]) -> [L; K] {
-    let (mut columns, mut wrapped) = ([L::zero(); K], *b);
-    unroll!(j in K => { wrapped[j] = b[j].mul_32(L::splat(19)) });
-    unroll!(i in K => { unroll!(j in K => {
-        let left = a[i] << (i & j & 1) as u32;
-        let right = if i + j < K { b[j] } else { wrapped[j] };
-        columns[(i + j) % K] = columns[(i + j) % K] + left.mul_32(right);
-    }) });
-    carry_25(columns)
-}
-
-#[inline(always)]
-fn square_25<L: Lanes, const K: usize>(a: &[L; K]) -> [L; K] {
-    let (mut columns, mut wrapped) = ([L::zero(); K], *a);
-    unroll!(j in K => { wrapped[j] = a[j].mul_32(L::splat(19)) });
-    unroll!(i in K => { unroll!(j in K => {
-        if i <= j {
-            let left = a[i] << ((i & j & 1) as u32 + u32::from(i < j));
-            let right = if i + j < K { a[j] } else { wrapped[j] };
-            columns[(i + j) % K] = columns[(i + j) % K] + left.mul_32(right);
-        }
-    }) });
-    carry_25(columns)
-}
-
-/// Two chains of carries side by side. Limbs 1 and 6 end at most 2^17 over their width.
-#[inline(always)]
-fn carry_25<L: Lanes, const K: usize>(mut limbs: [L; K]) -> [L; K] {
-    unroll!(step in 6 => { unroll!(chain in 2 => {
-        let i = (step + 5 * chain) % K;
-        let excess = limbs[i] >> width::<K>(i);
-        limbs[i] = limbs[i] & mask::<L, K>(i);
-        limbs[(i + 1) % K] = limbs[(i + 1) % K] + if i + 1 < K { excess } else { times_19(excess) };
-    }) });
     limbs
 }
 
 /// Moves every limb's excess into the next, all at once. Each excess is under 2^20.
 #[inline(always)]
-fn carry_once<L: Lanes, const K: usize>(limbs: [L; K]) -> [L; K] {
+fn carry_once<L: Lanes>(limbs: [L; LIMBS]) -> [L; LIMBS] {
     let mut carried = limbs;
-    unroll!(i in K => {
-        let below = (i + K - 1) % K;
-        let (kept, excess) = (limbs[i] & mask::<L, K>(i), limbs[below] >> width::<K>(below));
+    unroll!(i in LIMBS => {
+        let (kept, excess) = (limbs[i] & L::splat(MASK), limbs[(i + LIMBS - 1) % LIMBS] >> WIDTH);
         carried[i] = match i {
-            0 if K == 5 => kept.mul_add_low(excess, L::splat(19)),
-            0 => kept + excess.mul_32(L::splat(19)),
+            0 if uses_doubles::<L>() => kept + excess.mul_32(L::splat(19)),
+            0 => kept.mul_add_low(excess, L::splat(19)),
             _ => kept + excess,
         };
     });
@@ -327,31 +283,28 @@ fn carry_once<L: Lanes, const K: usize>(limbs: [L; K]) -> [L; K] {
 
 /// Brings every limb within its width, and returns what is left over above bit 255.
 #[inline(always)]
-fn carry_through<L: Lanes, const K: usize>(limbs: &mut [L; K]) -> L {
+fn carry_through<L: Lanes>(limbs: &mut [L; LIMBS]) -> L {
     let mut excess = L::zero();
-    unroll!(i in K => {
+    unroll!(i in LIMBS => {
         let sum = limbs[i] + excess;
-        (limbs[i], excess) = (sum & mask::<L, K>(i), sum >> width::<K>(i));
+        (limbs[i], excess) = (sum & L::splat(MASK), sum >> WIDTH);
     });
     excess
 }
 
 #[inline(always)]
 fn times_19<L: Lanes>(value: L) -> L {
-    (value << 4) + (value << 1) + value
+    // AVX2 has no 64-bit multiplier, yet the compiler would build one from three products.
+    (value << 4).pinned() + (value + value).pinned() + value
+}
+
+/// Limb `i` of `multiple` times p, with no carry.
+#[inline(always)]
+const fn limb_of_p(i: usize, multiple: u64) -> u64 {
+    multiple * ((1 << WIDTH) - if i == 0 { 19 } else { 1 })
 }
 
 #[inline(always)]
-fn start<const K: usize>(limb: usize) -> u32 {
-    (255 * limb).div_ceil(K) as u32
-}
-
-#[inline(always)]
-fn width<const K: usize>(limb: usize) -> u32 {
-    start::<K>(limb + 1) - start::<K>(limb)
-}
-
-#[inline(always)]
-fn mask<L: Lanes, const K: usize>(limb: usize) -> L {
-    L::splat((1 << width::<K>(limb)) - 1)
+const fn uses_doubles<L: Lanes>() -> bool {
+    matches!(L::KIND, Kind::Avx2)
 }

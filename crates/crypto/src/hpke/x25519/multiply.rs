@@ -2,7 +2,7 @@
 
 use super::field::{Factor, Product, Words, invert_all};
 use super::table::Table;
-use crate::simd::{Kernel, Kind, Lanes, outline};
+use crate::simd::{Kernel, Lanes, outline};
 
 /// Vectors that share an inversion, which then costs about 1% of their ladders.
 const GROUP: usize = 16;
@@ -29,19 +29,15 @@ impl Kernel for Multiply<'_> {
     #[inline(always)]
     fn run<L: Lanes>(mut self) {
         for first in (0..self.results.len()).step_by(GROUP * L::N) {
-            if const { matches!(L::KIND, Kind::Avx2) } {
-                self.group::<L, 10>(first);
-            } else {
-                self.group::<L, 5>(first);
-            }
+            self.group::<L>(first);
         }
     }
 }
 
 impl Multiply<'_> {
     #[inline(always)]
-    fn group<L: Lanes, const K: usize>(&mut self, first: usize) {
-        let (zero, one) = (Factor::<L, K>::constant([0; 4]), Factor::constant([1, 0, 0, 0]));
+    fn group<L: Lanes>(&mut self, first: usize) {
+        let (zero, one) = (Factor::<L>::constant([0; 4]), Factor::constant([1, 0, 0, 0]));
         let (mut numerators, mut denominators) = ([zero; GROUP], [zero; GROUP]);
         let vectors = (self.results.len() - first).div_ceil(L::N).min(GROUP);
         for vector in 0..vectors {
@@ -68,9 +64,9 @@ impl Multiply<'_> {
 ///
 /// The sum of the two points is the same in either order, so only the point to double is chosen by the
 /// scalar's bit. A clamped scalar ends in a zero bit, so the last point doubled is the result.
-fn ladder<L: Lanes, const K: usize>(scalar: &Words<L>, u: &Words<L>) -> (Factor<L, K>, Factor<L, K>) {
+fn ladder<L: Lanes>(scalar: &Words<L>, u: &Words<L>) -> (Factor<L>, Factor<L>) {
     outline!(L, {
-        let (zero, one) = (Product::<L, K>::constant([0; 4]), Product::constant([1, 0, 0, 0]));
+        let (zero, one) = (Product::<L>::constant([0; 4]), Product::constant([1, 0, 0, 0]));
         let x1 = Factor::from_words(*u);
         let (mut x2, mut z2, mut x3, mut z3) = (one, zero, Product::from_words(*u), one);
         let mut previous = L::zero();

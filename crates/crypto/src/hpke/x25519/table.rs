@@ -29,10 +29,7 @@ impl Table {
     }
 
     /// Multiplies by a scalar below 2^255, in digits from -7 to 8. Returns u as a fraction.
-    pub(super) fn multiply<L: Lanes, const K: usize>(
-        &self,
-        scalar: &Words<L>,
-    ) -> (Factor<L, K>, Factor<L, K>) {
+    pub(super) fn multiply<L: Lanes>(&self, scalar: &Words<L>) -> (Factor<L>, Factor<L>) {
         outline!(L, {
             let (zero, one) = (Product::constant([0; 4]), Product::constant(ONE));
             let mut sum = Point { x: zero, y: one, z: one, t: zero };
@@ -51,7 +48,7 @@ impl Table {
 
 /// Reads the whole row, whatever the lanes want from it.
 #[inline(always)]
-fn look_up<L: Lanes, const K: usize>(row: &[Entry; 8], multiple: L) -> [Factor<L, K>; 3] {
+fn look_up<L: Lanes>(row: &[Entry; 8], multiple: L) -> [Factor<L>; 3] {
     let mut words = [[L::zero(); 4]; 3];
     for (word, value) in words.as_flattened_mut().iter_mut().zip(IDENTITY.as_flattened()) {
         *word = L::splat(*value);
@@ -67,17 +64,17 @@ fn look_up<L: Lanes, const K: usize>(row: &[Entry; 8], multiple: L) -> [Factor<L
 
 /// The point (x / z, y / z), with t = xy / z.
 #[derive(Clone, Copy)]
-struct Point<L, const K: usize> {
-    x: Product<L, K>,
-    y: Product<L, K>,
-    z: Product<L, K>,
-    t: Product<L, K>,
+struct Point<L> {
+    x: Product<L>,
+    y: Product<L>,
+    z: Product<L>,
+    t: Product<L>,
 }
 
-impl<L: Lanes, const K: usize> Point<L, K> {
+impl<L: Lanes> Point<L> {
     /// Adds an entry, or subtracts it in the lanes of `negative`. `zz` is the product of the two points' z.
     #[inline(always)]
-    fn add(self, [plus, minus, dxy]: [Factor<L, K>; 3], zz: Product<L, K>, negative: L) -> Self {
+    fn add(self, [plus, minus, dxy]: [Factor<L>; 3], zz: Product<L>, negative: L) -> Self {
         let a = (self.y - self.x) * Factor::select(negative, plus, minus);
         let b = (self.y + self.x) * Factor::select(negative, minus, plus);
         let c = self.t.factor() * dxy;
@@ -87,7 +84,7 @@ impl<L: Lanes, const K: usize> Point<L, K> {
     }
 
     /// The point's entry, with each part multiplied by `scale` times z.
-    fn entry(&self, scale: &Factor<L, K>) -> [Factor<L, K>; 3] {
+    fn entry(&self, scale: &Factor<L>) -> [Factor<L>; 3] {
         let half = scale.times(&Factor::constant(HALF));
         let dt = self.t.factor().times(&Factor::constant(D));
         [(self.y + self.x).times(&half), (self.y - self.x).times(&half), dt.times(scale)]
@@ -99,9 +96,9 @@ impl<L: Lanes, const K: usize> Point<L, K> {
     }
 
     /// One of the two points with this u. They are each other's negatives, so their multiples share u too.
-    fn from_montgomery(u: Product<L, K>) -> Option<Self> {
-        let is_zero = |value: Factor<L, K>| value.is_zero().top_bits() & 1 == 1;
-        let widen = |value: Factor<L, K>| Product::<L, K>::from_words(value.to_words());
+    fn from_montgomery(u: Product<L>) -> Option<Self> {
+        let is_zero = |value: Factor<L>| value.is_zero().top_bits() & 1 == 1;
+        let widen = |value: Factor<L>| Product::<L>::from_words(value.to_words());
         let one = Product::constant(ONE);
         let y = (u - one).times(&(u + one).invert());
         let yy = y.times(&y);
@@ -123,7 +120,7 @@ impl Kernel for Build<'_> {
 
     #[inline(always)]
     fn run<L: Lanes>(self) -> Option<Table> {
-        let mut unit = Point::<L, 5>::from_montgomery(Product::from_words(load(&[self.0])))?;
+        let mut unit = Point::<L>::from_montgomery(Product::from_words(load(&[self.0])))?;
         let mut points = Vec::new();
         for _ in 0..64 {
             points.extend(std::iter::successors(Some(unit), |point| Some(point.plus(&unit))).take(8));
@@ -133,7 +130,7 @@ impl Kernel for Build<'_> {
         let mut inverses = Vec::from_iter(points.iter().map(|point| point.z.factor()));
         let mut scratch = inverses.clone();
         invert_all(&mut inverses, &mut scratch);
-        let words = |part: Factor<L, 5>| part.to_words().map(|word| word.to_array()[0]);
+        let words = |part: Factor<L>| part.to_words().map(|word| word.to_array()[0]);
         let entries = points.iter().zip(&inverses).map(|(point, inverse)| point.entry(inverse).map(words));
         Some(Table(Vec::from_iter(entries).as_chunks().0.into()))
     }

@@ -1,60 +1,92 @@
 //! Random keys almost never bring limbs near their bounds, so these tests set the limbs directly.
 
-use num_bigint::BigUint;
+use std::ops::RangeInclusive;
+
+use num_bigint::BigInt;
 use rand::prelude::*;
 
 use super::*;
 use crate::simd::{Backend, Kernel};
 
-fn modulus() -> BigUint {
-    (BigUint::from(1u8) << 255) - 19u8
+fn modulus() -> BigInt {
+    (BigInt::from(1u8) << 255) - 19u8
 }
 
-/// The largest limbs of a product and of a factor.
-fn bounds<const K: usize>() -> ([u64; K], [u64; K]) {
-    if K == 5 {
-        return ([(1 << 61) - 1; K], [(1 << 52) - 1; K]);
+fn reduced(value: BigInt) -> BigInt {
+    (value % modulus() + modulus()) % modulus()
+}
+
+/// How one type's limbs are held, and the values that they may have.
+#[derive(Clone)]
+struct Layout {
+    range: RangeInclusive<i64>,
+    is_double: bool,
+}
+
+impl Layout {
+    const PRODUCT: Self = Self { range: 0..=(1 << 61) - 1, is_double: false };
+
+    fn of_factors<L: Lanes>() -> Self {
+        let most = doubles::MAX_LIMB as i64;
+        let range = if uses_doubles::<L>() { -most..=most } else { 0..=(1 << 52) - 1 };
+        Self { range, is_double: uses_doubles::<L>() }
     }
-    let product = std::array::from_fn(|i| (1 << width::<K>(i)) + (1 << 17));
-    (product, product.map(|limb| 3 * limb))
-}
 
-fn draw<L: Lanes, const K: usize>(rng: &mut StdRng, bounds: [u64; K]) -> [L; K] {
-    let style = rng.random_range(0..4);
-    std::array::from_fn(|i| {
-        let full: u64 = (1 << width::<K>(i)) - 1;
-        L::from_fn(|_| match style {
-            0 => bounds[i],
-            1 => full - if i == 0 { rng.random_range(0..21) } else { 0 },
-            2 => *[0, 1, full, full + 1, bounds[i]].choose(rng).unwrap(),
-            _ => rng.random_range(0..=bounds[i]),
+    fn draw<L: Lanes>(&self, rng: &mut StdRng) -> [L; LIMBS] {
+        let (style, least, most, full) =
+            (rng.random_range(0..5), *self.range.start(), *self.range.end(), MASK as i64);
+        std::array::from_fn(|i| {
+            L::from_fn(|_| {
+                let limb = match style {
+                    0 => most,
+                    1 => least,
+                    2 if self.is_double => -(if i == 0 { rng.random_range(0..21) } else { 0 }),
+                    2 => full - if i == 0 { rng.random_range(0..21) } else { 0 },
+                    // The powers of two give products that lie halfway between two roundings.
+                    3 => *[0, 1, 1 << 25, 3 << 25, 1 << 50, full, full + 1, least, most]
+                        .choose(rng)
+                        .unwrap()
+                        .min(&most),
+                    _ => rng.random_range(self.range.clone()),
+                };
+                if self.is_double { (limb as f64).to_bits() } else { limb as u64 }
+            })
         })
-    })
+    }
+
+    /// Checks the bounds too.
+    fn value<L: Lanes>(&self, limbs: [L; LIMBS], lane: usize) -> BigInt {
+        let term = |i: usize| {
+            let bits = limbs[i].to_array()[lane];
+            assert!(!self.is_double || f64::from_bits(bits).fract() == 0.0, "a limb is not whole");
+            let limb = if self.is_double { f64::from_bits(bits) as i64 } else { bits as i64 };
+            assert!(self.range.contains(&limb), "{limb} is out of bounds on {:?}", L::KIND);
+            BigInt::from(limb) << (i as u32 * WIDTH)
+        };
+        reduced((0..LIMBS).map(term).sum())
+    }
 }
 
-fn value<L: Lanes, const K: usize>(limbs: [L; K], lane: usize) -> BigUint {
-    (0..K).map(|i| BigUint::from(limbs[i].to_array()[lane]) << start::<K>(i)).sum::<BigUint>() % modulus()
-}
-
-fn compare<L: Lanes, const K: usize>(rng: &mut StdRng) {
-    let (product, factor) = bounds::<K>();
-    let [a, b] = [(); 2].map(|()| Factor::<L, K>(draw(rng, factor)));
-    let [c, d] = [(); 2].map(|()| Product::<L, K>(draw(rng, product)));
+fn compare<L: Lanes>(rng: &mut StdRng) {
+    let (product, factor) = (&Layout::PRODUCT, &Layout::of_factors::<L>());
+    let [a, b] = [(); 2].map(|()| Factor::<L>(factor.draw(rng)));
+    let [c, d] = [(); 2].map(|()| Product::<L>(product.draw(rng)));
     for lane in 0..L::N {
-        let [av, bv, cv, dv] = [a.0, b.0, c.0, d.0].map(|limbs| value(limbs, lane));
-        let check = |name: &str, limbs: [L; K], bounds: [u64; K], expected: BigUint| {
-            assert_eq!(value(limbs, lane), expected % modulus(), "{name}, {K} limbs, {:?}", L::KIND);
-            assert!((0..K).all(|i| limbs[i].to_array()[lane] <= bounds[i]), "{name} is out of bounds");
+        let [av, bv] = [a.0, b.0].map(|limbs| factor.value(limbs, lane));
+        let [cv, dv] = [c.0, d.0].map(|limbs| product.value(limbs, lane));
+        let check = |name: &str, limbs: [L; LIMBS], layout: &Layout, expected: BigInt| {
+            assert_eq!(layout.value(limbs, lane), reduced(expected), "{name} on {:?}", L::KIND);
         };
         check("*", (a * b).0, product, &av * &bv);
         check("square", a.square().0, product, &av * &av);
         check("+", (c + d).0, factor, &cv + &dv);
-        check("-", (c - d).0, factor, &cv + modulus() - &dv);
+        check("-", (c - d).0, factor, &cv - &dv);
         check("factor", c.factor().0, factor, cv.clone());
         check("small", a.mul_small_add((1 << 17) - 1, c).0, factor, &av * ((1u32 << 17) - 1) + &cv);
+        check("words", Factor::from_words(a.to_words()).0, factor, av.clone());
         let words = a.to_words().map(|word| word.to_array()[lane].to_le_bytes());
-        assert_eq!(BigUint::from_bytes_le(words.as_flattened()), av);
-        assert_eq!(a.is_zero().to_array()[lane] != 0, av == BigUint::ZERO);
+        assert_eq!(BigInt::from_bytes_le(num_bigint::Sign::Plus, words.as_flattened()), av);
+        assert_eq!(a.is_zero().to_array()[lane] != 0, av == BigInt::ZERO);
     }
 }
 
@@ -65,10 +97,7 @@ impl Kernel for Compare {
 
     fn run<L: Lanes>(self) {
         let mut rng = StdRng::seed_from_u64(1);
-        for _ in 0..1_000 {
-            compare::<L, 5>(&mut rng);
-            compare::<L, 10>(&mut rng);
-        }
+        (0..2_000).for_each(|_| compare::<L>(&mut rng));
     }
 }
 
