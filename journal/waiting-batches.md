@@ -49,3 +49,13 @@ Leader says which it is in a header. With other Leaders the follower joins after
 
 Printing and saving a position cannot be one step. A file can be read back, so there the restart is exact. For a pipe the gap
 is one `rename`.
+
+## Evicting without a search
+
+To find an interval that floods a pool, each eviction searched all intervals. One entry can answer 30,000 waiting jobs and
+so evict as many, which stopped control, and with it uploads, for two minutes. At most ten intervals can flood a pool,
+so an index of those gives the same choice at once. It is rebuilt and not stored, so the format did not change.
+
+The other applies were read for the same fault, and none multiplies two sizes that a client or a collector chooses.
+Placement is polynomial in the members. A seal is linear in its task's waiting intervals, and closing a batch in a lane
+or a shard is linear in the task's unexpired buckets.
