@@ -7,7 +7,17 @@ stopped, so that running it again counted lines twice.
 The command now reads a file twice, to check it and to send it. It makes reports with the batch kernels, and has eight
 chunks under way. The library keeps its stock crates, and lends its logic for outdated keys through `upload_with`.
 
-FIGURES
+These are for Histogram(32) on a busy 32-core machine, in release builds without link-time optimisation. The two builds
+took turns, and every collected total was exact.
+
+| | Lines | CPU a line | Lines/s | Memory | First stored after |
+|---|--:|--:|--:|--:|--:|
+| DAP-18, 0.1.0 (3 runs) | 200,000 | 22 to 23 µs | 35,000 | 1,103 MB | 4.1 s |
+| DAP-18, streaming (3 runs) | 200,000 | 20 to 21 µs | 170,000 | 49 MB | 0.2 s |
+| DAP-18, streaming (1 run) | 1,000,000 | 21 µs | 180,000 | 48 MB | 0.5 s |
+| DAP-09, 0.1.0 (3 runs) | 2,000 | 225 to 230 µs | 195 | 29 MB | 0.2 s |
+| DAP-09, streaming (2 runs) | 50,000 | 42 to 45 µs | 18,500 | 49 MB | 0.3 s |
+| DAP-09, streaming (1 run) | 1,000,000 | 44 µs | 19,000 | 49 MB | 0.4 s |
 
 ## How to resume
 
