@@ -1,4 +1,4 @@
-//! `splitsum demo --story`: plays the [plot](super::plot), shows its timeline, and gives each promise's verdict.
+//! `splitsum demo --story`: plays the [plot], shows its timeline, and gives each promise's verdict.
 
 use std::{
     cell::RefCell,
