@@ -22,7 +22,7 @@ use splitsum_lab::local::Local;
 use state::{
     GroupId, Request, TaskKey,
     control::{ClusterMetadata, ReadMetadata},
-    shard::{Claim, Claimed, Claims, Expiry},
+    shard::{BareClaims, Claim, Claimed, Expiry},
 };
 
 const IDS_AN_ENTRY: u64 = 10_000;
@@ -113,12 +113,14 @@ impl Filler {
             let expiry = Expiry::at(Time(self.now.0 + DAY_SECS + number / IDS_A_SECOND));
             by_shard[identity.shard_number(key)].push(Claim { key, owner: number, expiry });
         }
-        let sends =
-            shards.iter().zip(by_shard).map(|(&shard, claims)| self.send(shard, Claims::from_iter(claims)));
+        let sends = shards
+            .iter()
+            .zip(by_shard)
+            .map(|(&shard, claims)| self.send(shard, BareClaims::from_iter(claims)));
         try_join_all(sends).await.map(drop)
     }
 
-    async fn send(&self, shard: GroupId, claims: Claims) -> Result<()> {
+    async fn send(&self, shard: GroupId, claims: BareClaims) -> Result<()> {
         let entry = multiraft::Entry { head: claims.encode().into(), body: Default::default() };
         let propose = || self.host.propose(multiraft::GroupId(shard.0), entry.clone(), TIMEOUT);
         let mut reply = propose().await;
@@ -127,7 +129,7 @@ impl Filler {
                 reply = propose().await;
             }
         }
-        let outcomes = Claims::decode_reply(&reply?)?;
+        let outcomes = BareClaims::decode_reply(&reply?)?;
         ensure!(outcomes.iter().all(|&outcome| outcome == Claimed::Won), "shard {shard} refused a new ID");
         Ok(())
     }

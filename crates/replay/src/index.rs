@@ -2,13 +2,14 @@
 //!
 //! Invariants:
 //! - A key has at most one unexpired record in all the memtables and files together, so their order never matters.
-//! - A record is dropped only at or below a watermark that the caller has already set. A checkpoint takes its
-//!   files and its watermark under one lock, so none of its files lacks a record that its watermark keeps.
+//! - A record is dropped only once the caller has forgotten it. A checkpoint takes its files and what is
+//!   forgotten under one lock, so none of its files lacks a record that was still there.
 //! - A sorted file is synced before it is listed. Nothing is durable until a checkpoint's closure has returned.
 
 use std::{
     fs::{self, File},
     io, mem,
+    ops::Range,
     path::Path,
     sync::Arc,
 };
@@ -16,7 +17,9 @@ use std::{
 use parking_lot::RwLock;
 
 use crate::{
-    Minute, Record, Store, key,
+    Minute, Record, Store,
+    forgotten::Forgotten,
+    key,
     manifest::Manifest,
     memtable::{FULL_RECORDS, Memtable},
     merge,
@@ -62,7 +65,7 @@ impl Index {
         let mut state = State::default();
         if let Some((manifest, checkpoint)) = from {
             let Manifest { watermark, files } = Manifest::decode(manifest)?;
-            state.watermark = watermark;
+            state.forgotten = Forgotten::through(watermark);
             for description in files {
                 state.files.push(Arc::new(SortedFile::open(&folder, checkpoint, description)?));
             }
@@ -87,22 +90,23 @@ impl Index {
         if self.memtable.len() > 0 {
             state.frozen.push(Arc::new(mem::take(&mut self.memtable)));
         }
-        let watermark = state.watermark;
+        let forgotten = state.forgotten.clone();
         let frozen = state.frozen.clone();
         let mut files = state.files.clone();
         let shared = self.shared.clone();
         Box::new(move |dir| {
-            files.extend(shared.flush(&frozen, watermark)?);
+            files.extend(shared.flush(&frozen, &forgotten)?);
             let failure = shared.state.write().merging.take_failure();
             merge::request(&shared);
             failure?;
-            files.retain(|file| file.description.format.last_expiry > watermark);
+            files.retain(|file| file.may_keep_any(&forgotten));
             for file in &files {
                 file.link_into(&shared.folder, dir)?;
             }
             if !files.is_empty() {
                 File::open(dir)?.sync_all()?;
             }
+            let watermark = forgotten.watermark;
             Ok(Manifest { watermark, files: files.iter().map(|file| file.description).collect() }.encode())
         })
     }
@@ -131,7 +135,7 @@ impl Store for Index {
         let state = self.shared.state.read();
         let mut owners = state.find(&keys)?;
         for ((owner, &record), key) in owners.iter_mut().zip(records).zip(keys) {
-            *owner = owner.or_else(|| self.memtable.insert(Record { key, ..record }, state.watermark));
+            *owner = owner.or_else(|| self.memtable.insert(Record { key, ..record }, &state.forgotten));
         }
         Ok(owners)
     }
@@ -139,13 +143,18 @@ impl Store for Index {
     fn get(&self, key: u128) -> io::Result<Option<u64>> {
         let key = key::spread(key);
         let state = self.shared.state.read();
-        Ok(state.find(&[key])?[0].or_else(|| self.memtable.get(key, state.watermark)))
+        Ok(state.find(&[key])?[0].or_else(|| self.memtable.get(key, &state.forgotten)))
     }
 
     fn forget_through(&mut self, watermark: Minute) {
         let mut state = self.shared.state.write();
-        state.watermark = state.watermark.max(watermark);
+        state.forgotten.watermark = state.forgotten.watermark.max(watermark);
         drop(state);
+        merge::request(&self.shared);
+    }
+
+    fn forget(&mut self, expiries: &[Range<Minute>]) {
+        self.shared.state.write().forgotten.add(expiries.iter().cloned());
         merge::request(&self.shared);
     }
 }

@@ -4,12 +4,15 @@
 //! an immutable *sorted file*, with a filter that stays in memory, so looking up a new ID almost never reads the
 //! disk. A background thread merges files of like size, and deletes records within a day of their expiry.
 //!
+//! A caller can also forget a *cohort* of records at once, by giving them [an expiry of their own](Minute::of_cohort).
+//!
 //! The index has no log of its own: after a crash, the caller opens the last
 //! checkpoint and repeats the calls made since.
 
 #![warn(missing_docs, unreachable_pub)]
 
 mod filter;
+mod forgotten;
 mod index;
 mod key;
 mod manifest;
@@ -21,7 +24,7 @@ mod page;
 mod shared;
 mod sorted_file;
 
-use std::io;
+use std::{io, ops::Range};
 
 pub use index::{Checkpoint, Index, Stats};
 pub use memory::Memory;
@@ -51,6 +54,10 @@ pub trait Store: Send {
 
     /// Makes every record with `expires <= watermark` absent. A lower watermark than before changes nothing.
     fn forget_through(&mut self, watermark: Minute);
+
+    /// Makes every record whose expiry lies in one of these ranges absent, though the watermark has not reached it.
+    /// No such expiry may be inserted again. Checkpoints do not hold this, so repeat it after opening one.
+    fn forget(&mut self, expiries: &[Range<Minute>]);
 }
 
 /// Stored bytes are not what was written.

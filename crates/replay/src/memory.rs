@@ -1,6 +1,6 @@
 //! An index in memory alone, which is the reference model for the one on disk.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, io, ops::Range};
 
 use crate::{Minute, Record, Store};
 
@@ -9,6 +9,13 @@ use crate::{Minute, Record, Store};
 pub struct Memory {
     records: BTreeMap<u128, Record>,
     watermark: Minute,
+}
+
+impl Memory {
+    /// How many records it holds.
+    pub fn records(&self) -> usize {
+        self.records.len()
+    }
 }
 
 impl Store for Memory {
@@ -32,5 +39,9 @@ impl Store for Memory {
             self.watermark = watermark;
             self.records.retain(|_, record| record.expires > watermark);
         }
+    }
+
+    fn forget(&mut self, expiries: &[Range<Minute>]) {
+        self.records.retain(|_, record| !expiries.iter().any(|range| range.contains(&record.expires)));
     }
 }

@@ -9,7 +9,9 @@ use std::{
 };
 
 use crate::{
-    Minute, Record, key,
+    Minute, Record,
+    forgotten::Forgotten,
+    key,
     sorted_file::{Folder, SortedFile, Writer},
 };
 
@@ -32,10 +34,10 @@ impl Memtable {
     pub(crate) fn insert(
         &mut self,
         Record { key, value, expires }: Record,
-        watermark: Minute,
+        forgotten: &Forgotten,
     ) -> Option<u64> {
         match self.0.entry(key) {
-            Entry::Occupied(held) if held.get().expires > watermark => Some(held.get().value),
+            Entry::Occupied(held) if forgotten.keeps(held.get().expires) => Some(held.get().value),
             entry => {
                 entry.insert_entry(Held { value, expires });
                 None
@@ -43,8 +45,8 @@ impl Memtable {
         }
     }
 
-    pub(crate) fn get(&self, key: u128, watermark: Minute) -> Option<u64> {
-        self.0.get(&key).filter(|held| held.expires > watermark).map(|held| held.value)
+    pub(crate) fn get(&self, key: u128, forgotten: &Forgotten) -> Option<u64> {
+        self.0.get(&key).filter(|held| forgotten.keeps(held.expires)).map(|held| held.value)
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -60,12 +62,12 @@ impl Memtable {
 /// Writes the memtables' unexpired records, if there are any, as one file.
 pub(crate) fn flush(
     memtables: &[Arc<Memtable>],
-    watermark: Minute,
+    forgotten: &Forgotten,
     folder: &Folder,
 ) -> io::Result<Option<SortedFile>> {
     let mut records = Vec::with_capacity(memtables.iter().map(|memtable| memtable.len()).sum());
     for memtable in memtables {
-        let live = memtable.0.iter().filter(|(_, held)| held.expires > watermark);
+        let live = memtable.0.iter().filter(|(_, held)| forgotten.keeps(held.expires));
         records.extend(live.map(|(&key, &Held { value, expires })| Record { key, value, expires }));
     }
     let expiries = records.iter().map(|record| record.expires);

@@ -16,7 +16,9 @@ use std::{
 };
 
 use crate::{
-    Minute, key,
+    Minute,
+    forgotten::Forgotten,
+    key,
     shared::{self, MergeStatus, Shared, State},
     sorted_file::{SortedFile, Writer},
 };
@@ -30,6 +32,9 @@ const SMALLEST_RECORDS: usize = 64;
 /// file is rewritten about once a day at most, and an hour of the day is left for the rewriting and the next
 /// checkpoint.
 const LINGER: Duration = Duration::from_hours(23);
+/// A file is rewritten once this share of its records have been forgotten out of turn. So they take little room, and a
+/// record is copied at most seven times for each one that is dropped.
+const WORTH_DROPPING: f64 = 1.0 / 8.0;
 /// Merges up to this size never wait for room, since small files would soon pile up.
 const SMALL_BYTES: u64 = 64 << 20;
 /// The disk space that larger merges leave free. A nearly full disk needs it to finish the reports that have
@@ -65,9 +70,9 @@ fn queue(index: &Arc<Shared>, state: &mut State) {
 fn step(index: &Arc<Shared>) {
     let state = index.state.read();
     let inputs = choose(&state, room(index));
-    let watermark = state.watermark;
+    let forgotten = state.forgotten.clone();
     drop(state);
-    let outcome = merge(index, &inputs, watermark).map(|output| {
+    let outcome = merge(index, &inputs, &forgotten).map(|output| {
         let mut state = index.state.write();
         shared::remove(&mut state.files, &inputs);
         state.files.extend(output.map(Arc::new));
@@ -88,18 +93,19 @@ fn room(index: &Shared) -> u64 {
 }
 
 /// The files to replace next: expired ones, else a full tier with all below it, else one with records that
-/// expired long ago. Of those, the one that is furthest gone comes first.
-fn choose(State { files, watermark, .. }: &State, room_bytes: u64) -> Vec<Arc<SortedFile>> {
-    let expired: Vec<_> =
-        files.iter().filter(|file| file.description.format.last_expiry <= *watermark).cloned().collect();
+/// expired long ago or with many that were forgotten out of turn. Of those, the one that is furthest gone comes first.
+fn choose(State { files, forgotten, .. }: &State, room_bytes: u64) -> Vec<Arc<SortedFile>> {
+    let expired: Vec<_> = files.iter().filter(|file| !file.may_keep_any(forgotten)).cloned().collect();
     if !expired.is_empty() {
         return expired;
     }
     let is_full = |&level: &u32| files.iter().filter(|file| tier(file) == level).count() >= FAN_IN;
     let levels: BTreeSet<_> = files.iter().map(|file| tier(file)).collect();
     let through = |level| files.iter().filter(|file| tier(file) <= level).cloned().collect();
-    let is_stale =
-        |file: &&Arc<SortedFile>| file.earliest_expiry.since_epoch() + LINGER <= watermark.since_epoch();
+    let is_stale = |file: &&Arc<SortedFile>| {
+        file.earliest_expiry.since_epoch() + LINGER <= forgotten.watermark.since_epoch()
+            || file.share_out_of_turn(forgotten) >= WORTH_DROPPING
+    };
     let mut stale = Vec::from_iter(files.iter().filter(is_stale));
     stale.sort_by_key(|file| file.description.median_expiry);
     let stale = stale.into_iter().map(|file| vec![file.clone()]);
@@ -117,13 +123,16 @@ fn tier(file: &SortedFile) -> u32 {
 fn merge(
     index: &Arc<Shared>,
     inputs: &[Arc<SortedFile>],
-    watermark: Minute,
+    forgotten: &Forgotten,
 ) -> io::Result<Option<SortedFile>> {
-    let formats = inputs.iter().map(|file| file.description.format);
-    let last_expiry = formats.clone().map(|format| format.last_expiry).max();
-    let Some(last_expiry) = last_expiry.filter(|&last| last > watermark) else { return Ok(None) };
-    let first_expiry =
-        formats.map(|format| format.first_expiry).fold(last_expiry, Minute::min).max(watermark);
+    let inputs = Vec::from_iter(inputs.iter().filter(|file| file.may_keep_any(forgotten)));
+    let last_expiry = inputs.iter().map(|file| file.description.format.last_expiry).max();
+    let Some(last_expiry) = last_expiry else { return Ok(None) };
+    let first_expiry = inputs
+        .iter()
+        .map(|file| file.earliest_expiry)
+        .fold(last_expiry, Minute::min)
+        .max(forgotten.watermark);
     let most_records = inputs.iter().map(|file| file.description.records).sum();
 
     let mut scans = inputs.iter().map(|file| file.scan()).collect::<io::Result<Vec<_>>>()?;
@@ -134,12 +143,12 @@ fn merge(
         for scan in &mut scans {
             scan.take_through(end, out)?;
         }
-        out.retain(|record| record.expires > watermark);
+        out.retain(|record| forgotten.keeps(record.expires));
         // The stable sort finds the sorted stretches and merges them.
         out.sort_by_key(|record| key::place(record.key));
         Ok(())
     })?;
-    Ok(Some(file))
+    Ok((file.description.records > 0).then_some(file))
 }
 
 #[cfg(test)]
@@ -159,11 +168,14 @@ mod tests {
         for records in [[10; FAN_IN], [2000; FAN_IN]].concat() {
             let mut memtable = Memtable::default();
             for _ in 0..records {
-                memtable.insert(Record { key: rand::random(), value: 0, expires: Minute(1) }, Minute(0));
+                memtable.insert(
+                    Record { key: rand::random(), value: 0, expires: Minute(1) },
+                    &Forgotten::default(),
+                );
             }
-            state
-                .files
-                .extend(memtable::flush(&[memtable.into()], Minute(0), &folder).unwrap().map(Arc::new));
+            state.files.extend(
+                memtable::flush(&[memtable.into()], &Forgotten::default(), &folder).unwrap().map(Arc::new),
+            );
         }
         let bytes: u64 = state.files.iter().map(|file| file.disk_bytes()).sum();
         assert_eq!([bytes, bytes - 1, 0].map(|room| choose(&state, room).len()), [2 * FAN_IN, FAN_IN, 0]);

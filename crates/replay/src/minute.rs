@@ -26,6 +26,12 @@ impl Minute {
         since_epoch.as_secs().div_ceil(SECS_PER_MINUTE).try_into().map_or(Self::MAX, Self)
     }
 
+    /// An expiry that stands for a cohort's number, and that no watermark reaches: they begin in the year 6053. It is
+    /// `None` once the numbers have run out.
+    pub fn of_cohort(number: u32) -> Option<Self> {
+        number.checked_add(1 << 31).map(Self).filter(|&minute| minute < Self::MAX)
+    }
+
     /// The time since the epoch.
     pub fn since_epoch(self) -> Duration {
         Duration::from_mins(self.0.into())

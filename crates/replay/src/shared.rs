@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use parking_lot::RwLock;
 
 use crate::{
-    Minute,
+    forgotten::Forgotten,
     memtable::{self, Memtable},
     sorted_file::{Folder, SortedFile},
 };
@@ -19,7 +19,7 @@ pub(crate) struct Shared {
 /// Everything in an index but the memtable that takes inserts.
 #[derive(Default)]
 pub(crate) struct State {
-    pub watermark: Minute,
+    pub forgotten: Forgotten,
     /// Memtables that checkpoints have frozen but not yet written.
     pub frozen: Vec<Arc<Memtable>>,
     pub files: Vec<Arc<SortedFile>>,
@@ -31,9 +31,9 @@ impl Shared {
     pub(crate) fn flush(
         &self,
         memtables: &[Arc<Memtable>],
-        watermark: Minute,
+        forgotten: &Forgotten,
     ) -> io::Result<Option<Arc<SortedFile>>> {
-        let file = memtable::flush(memtables, watermark, &self.folder)?.map(Arc::new);
+        let file = memtable::flush(memtables, forgotten, &self.folder)?.map(Arc::new);
         let mut state = self.state.write();
         remove(&mut state.frozen, memtables);
         state.files.extend(file.clone());
@@ -44,10 +44,10 @@ impl Shared {
 impl State {
     /// The unexpired value under each key, in the frozen memtables or the files.
     pub(crate) fn find(&self, keys: &[u128]) -> io::Result<Vec<Option<u64>>> {
-        let frozen = |&key: &u128| self.frozen.iter().find_map(|memtable| memtable.get(key, self.watermark));
+        let frozen = |&key: &u128| self.frozen.iter().find_map(|memtable| memtable.get(key, &self.forgotten));
         let mut owners: Vec<_> = keys.iter().map(frozen).collect();
-        for file in self.files.iter().filter(|file| file.description.format.last_expiry > self.watermark) {
-            file.find(keys, self.watermark, &mut owners)?;
+        for file in self.files.iter().filter(|file| file.may_keep_any(&self.forgotten)) {
+            file.find(keys, &self.forgotten, &mut owners)?;
         }
         Ok(owners)
     }

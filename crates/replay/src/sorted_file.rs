@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Minute, Record,
     filter::{Builder, Filter, Shape},
+    forgotten::Forgotten,
     invalid, key,
     page::{PAGE_RECORDS, PageFormat},
 };
@@ -48,6 +49,8 @@ pub(crate) struct SortedFile {
     pub description: Description,
     /// No record expires before this. It is exact, unless the file was opened from a checkpoint.
     pub earliest_expiry: Minute,
+    /// The expiries on its first page. Keys are hashes, so any page is a fair sample.
+    sample: Vec<Minute>,
     name: WorkFile,
     filter: Filter,
     /// The [`key::place`] of each page's first record.
@@ -61,6 +64,7 @@ impl SortedFile {
         let mut sorted = Self {
             description,
             earliest_expiry: description.format.first_expiry,
+            sample: Vec::new(),
             name: folder.new_file(),
             filter: Filter::default(),
             fences: vec![0; description.records.div_ceil(PAGE_RECORDS)],
@@ -70,6 +74,9 @@ impl SortedFile {
             let kind = if missing { io::ErrorKind::InvalidData } else { error.kind() };
             io::Error::new(kind, format!("{}: {error}", source.display()))
         })?;
+        // A damaged page is left for a lookup or a merge to report.
+        let read = || Reader::new(&sorted)?.read(0..1).map(|page| page.iter().map(|it| it.expires).collect());
+        sorted.sample = read().unwrap_or_default();
         Ok(sorted)
     }
 
@@ -97,7 +104,7 @@ impl SortedFile {
     pub(crate) fn find(
         &self,
         keys: &[u128],
-        watermark: Minute,
+        forgotten: &Forgotten,
         owners: &mut [Option<u64>],
     ) -> io::Result<()> {
         let mut candidates = self.filter.candidates(keys);
@@ -111,10 +118,23 @@ impl SortedFile {
             let first = self.fences.partition_point(|&fence| fence < place);
             let ties = self.fences[first..].iter().take_while(|&&fence| fence == place).count();
             let records = reader.read(first.saturating_sub(1)..first + ties)?;
-            let live = records.iter().find(|record| record.key == keys[at] && record.expires > watermark);
+            let live =
+                records.iter().find(|record| record.key == keys[at] && forgotten.keeps(record.expires));
             owners[at] = live.map(|record| record.value);
         }
         Ok(())
+    }
+
+    /// Whether it may hold a record that is not forgotten.
+    pub(crate) fn may_keep_any(&self, forgotten: &Forgotten) -> bool {
+        forgotten.keeps_any(self.earliest_expiry, self.description.format.last_expiry)
+    }
+
+    /// About what share of its records have been forgotten out of turn.
+    pub(crate) fn share_out_of_turn(&self, forgotten: &Forgotten) -> f64 {
+        let sample = &self.sample;
+        sample.iter().filter(|&&expiry| forgotten.is_out_of_turn(expiry)).count() as f64
+            / sample.len().max(1) as f64
     }
 
     pub(crate) fn scan(&self) -> io::Result<Scan<'_>> {
@@ -209,6 +229,7 @@ pub(crate) struct Writer {
     records: usize,
     earliest_expiry: Minute,
     median_expiry: Minute,
+    sample: Vec<Minute>,
     synced_pages: usize,
     buffer: Vec<u8>,
 }
@@ -230,6 +251,7 @@ impl Writer {
             records: 0,
             earliest_expiry: last_expiry,
             median_expiry: last_expiry,
+            sample: Vec::new(),
             synced_pages: 0,
             buffer: Vec::new(),
         })
@@ -261,6 +283,7 @@ impl Writer {
                 // Keys are hashes, so any page is a fair sample.
                 let mut expiries: Vec<_> = page.iter().map(|record| record.expires).collect();
                 self.median_expiry = *expiries.select_nth_unstable(page.len() / 2).1;
+                self.sample = expiries;
             }
             self.format.encode(self.fences.len(), page, &mut self.buffer);
             self.fences.push(key::place(page[0].key));
@@ -287,7 +310,7 @@ impl Writer {
         let summary_checksum = checksum(summary(&filter, &fences));
         let description =
             Description { format, records, median_expiry, filter: filter.shape(), summary_checksum };
-        Ok(SortedFile { description, earliest_expiry, name, filter, fences })
+        Ok(SortedFile { description, earliest_expiry, sample: self.sample, name, filter, fences })
     }
 }
 
@@ -332,11 +355,11 @@ mod tests {
         let keys: Vec<u128> = (0..1200).map(|number| (number % 3) << 64 | number).collect();
         let mut memtable = Memtable::default();
         for &key in &keys {
-            memtable.insert(Record { key, value: key as u64, expires: Minute(1) }, Minute(0));
+            memtable.insert(Record { key, value: key as u64, expires: Minute(1) }, &Forgotten::default());
         }
-        let sorted = memtable::flush(&[Arc::new(memtable)], Minute(0), &folder).unwrap().unwrap();
+        let sorted = memtable::flush(&[Arc::new(memtable)], &Forgotten::default(), &folder).unwrap().unwrap();
         let mut owners = vec![None; keys.len()];
-        sorted.find(&keys, Minute(0), &mut owners).unwrap();
+        sorted.find(&keys, &Forgotten::default(), &mut owners).unwrap();
         assert_eq!(owners, (0..1200).map(Some).collect::<Vec<_>>());
     }
 }

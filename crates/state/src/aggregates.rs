@@ -16,6 +16,7 @@ use crate::{
     format::{StoredLayout, broken_invariant},
     message::requests,
     refusals::{CountRefusals, Refusals},
+    shard::Cohorts,
 };
 
 requests! {
@@ -197,6 +198,8 @@ pub(crate) struct Aggregates {
     pub watermark: Option<Time>,
     /// Only lanes have any, and only once they have switched to version 2.
     pub refusals: Refusals,
+    /// Only shards have any.
+    pub cohorts: Cohorts,
 }
 
 impl Aggregates {

@@ -5,7 +5,7 @@ use crate::{
     aggregates::Close,
     lane::{CreateJob, FinishJob, Move, NoteInvalid, NoteRefusal, Resend, SplitJob, Store, v1},
     refusals::CountRefusals,
-    shard::{Claims, Commit},
+    shard::{BareClaims, Claims, Commit},
 };
 
 /// Why a lane or a shard is given a command.
@@ -28,6 +28,7 @@ impl Purpose {
         let job_steps = [
             Several::is,
             Claims::is,
+            BareClaims::is,
             Commit::is,
             CreateJob::is,
             FinishJob::is,

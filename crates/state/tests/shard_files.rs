@@ -7,7 +7,7 @@ use replay::Index;
 use splitsum_state::{
     Machine, Request,
     aggregates::Close,
-    shard::{Claim, Claims, Expiry, Shard},
+    shard::{BareClaims, Claim, Expiry, Shard},
 };
 
 #[test]
@@ -17,7 +17,7 @@ fn a_shard_without_traffic_drops_its_ids_within_a_day_of_their_expiry() {
     let [ids, jobs] = ["ids", "jobs"].map(|name| Index::open(work.path(), name, None).unwrap());
     let mut shard = Shard { accounts: Default::default(), ids, jobs };
     let claim = |key| Claim { key, owner: 1, expiry: Expiry::at(day(if key < 5 { 91 } else { 8 })) };
-    shard.apply(1, &Claims::from_iter((0..2000).map(claim)).encode()).unwrap();
+    shard.apply(1, &BareClaims::from_iter((0..2000).map(claim)).encode()).unwrap();
     shard.ids.checkpoint()(checkpoint.path()).unwrap();
 
     // Only control's watermark arrives.

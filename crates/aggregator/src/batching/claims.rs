@@ -5,11 +5,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use dap::Role;
+use dap::{Bucket, Role};
 use futures::future::try_join_all;
 use state::{
-    GroupId, Request,
-    shard::{Claim, Claimed, Claims},
+    Capability, GroupId, Request, TaskKey,
+    shard::{BareClaims, Claim, Claimed, Claims},
 };
 
 use super::{
@@ -28,7 +28,7 @@ const FULL_CLAIMS: usize = 100_000;
 /// A buffer of claims, and of other requests that are piggybacked on their entries.
 #[derive(Default)]
 struct PendingClaims {
-    claims: Vec<Claim>,
+    claims: Vec<(TaskKey, Bucket, Claim)>,
     /// The [`weight`] of the claimed reports.
     weight: u64,
     /// The reports hold a quarter of the node's memory for jobs, and so wait no longer.
@@ -55,12 +55,18 @@ impl Flush for PendingClaims {
         let addressed = core.cache_with(|cache| cache.is_ready).await.and_then(|cache| {
             let shards = cache.shards()?;
             let mut by_shard = vec![Vec::new(); shards.len()];
-            for (at, claim) in claims.iter().enumerate() {
+            for (at, (.., claim)) in claims.iter().enumerate() {
                 by_shard[cache.shard_number(claim.key)].push(at);
             }
             for (&shard, places) in shards.iter().zip(by_shard).filter(|(_, places)| !places.is_empty()) {
-                let packed: Claims = places.iter().map(|&at| claims[at]).collect();
-                tickets.push((proposals.add(shard, core.encode(&packed)?), places));
+                let own = places.iter().map(|&at| claims[at]);
+                // Both have the same reply.
+                let packed = if core.can(Capability::Cohorts) {
+                    core.encode(&Claims::from_iter(own))?
+                } else {
+                    core.encode(&BareClaims::from_iter(own.map(|(.., claim)| claim)))?
+                };
+                tickets.push((proposals.add(shard, packed), places));
             }
             Ok(())
         });
@@ -91,11 +97,11 @@ impl ClaimBatcher {
         Self { core: core.clone(), batcher: Batcher::new(core, ()), heavy_weight: job_memory.size() / 4 }
     }
 
-    /// The outcome of each claim. Asking again with the same owners gives the same winners.
+    /// The outcome of each claim, which comes with its report's bucket. Asking again with the same owners gives the same winners.
     pub(crate) async fn claim(
         &self,
         task: &KnownTask,
-        claims: Vec<Claim>,
+        claims: Vec<(Bucket, Claim)>,
     ) -> Result<Vec<Claimed>, TransientError> {
         if claims.is_empty() {
             return Ok(Vec::new());
@@ -105,7 +111,7 @@ impl ClaimBatcher {
             let reports = claims.len() as u64;
             pending.weight += weight(reports, reports * task.verifier.report_len() as u64);
             pending.is_heavy = pending.weight >= self.heavy_weight;
-            pending.claims.extend(claims);
+            pending.claims.extend(claims.into_iter().map(|(bucket, claim)| (task.key, bucket, claim)));
             start..pending.claims.len()
         });
         receipt.wait().await.as_ref().map(|outcomes| outcomes[range].to_vec()).map_err(Clone::clone)

@@ -204,6 +204,7 @@ impl AggregationJobs {
             match claimed {
                 Claimed::Won => {}
                 Claimed::Lost => _ = findings.rejected.insert(at, Reason::ReportReplayed),
+                Claimed::Collected => _ = findings.rejected.insert(at, Reason::BatchCollected),
                 Claimed::TooOld => _ = findings.rejected.insert(at, Reason::ReportDropped),
             }
         }
@@ -249,7 +250,7 @@ impl Findings {
         now: Time,
         body: &[u8],
         _memory: Permit,
-    ) -> (Self, Vec<Claim>) {
+    ) -> (Self, Vec<(Bucket, Claim)>) {
         let inits = dap::job::decode_request(task.dap(), body).expect("the handler has decoded this body");
         let verified = task.verifier.help(&cache.keys, &inits);
         let mut rejected = BTreeMap::new();
@@ -277,7 +278,10 @@ impl Findings {
             match verdict {
                 Ok(()) => {
                     let expiry = Expiry::at(task.settings.remembers_until(bucket));
-                    claims.push(Claim { key: cache.hasher.report(task.key, id), owner: key.body, expiry });
+                    claims.push((
+                        bucket,
+                        Claim { key: cache.hasher.report(task.key, id), owner: key.body, expiry },
+                    ));
                 }
                 Err(reason) => _ = rejected.insert(at, reason),
             }

@@ -54,7 +54,8 @@ pub(super) async fn release_too_early(
     let release = |&(at, _): &(u32, Reason)| {
         let init = &inits[at as usize];
         let key = cache.hasher.release(&claim_of(&cache, task, job, init), job.body);
-        Claim { key, owner: job.body, expiry: expiry_of(task, init.share.metadata.time.min(latest)) }
+        let time = init.share.metadata.time.min(latest);
+        (task.dap().bucket_of(time), Claim { key, owner: job.body, expiry: expiry_of(task, time) })
     };
     let releases = rejected.iter().filter(is_too_early).map(release).collect();
     claimer.claim(task, releases).await.map(drop)
@@ -82,7 +83,8 @@ pub(super) async fn claim_released(
         .collect();
     while !lost.is_empty() {
         lost = successors(core, &cache, lost).await?;
-        let claims = lost.iter().map(|link| Claim { key: link.key, ..link.first }).collect();
+        let bucket = |link: &Link| task.dap().bucket_of(inits[claimed[link.at] as usize].share.metadata.time);
+        let claims = lost.iter().map(|link| (bucket(link), Claim { key: link.key, ..link.first })).collect();
         for (link, outcome) in lost.iter().zip(claimer.claim(task, claims).await?) {
             outcomes[link.at] = outcome;
         }

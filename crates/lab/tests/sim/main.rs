@@ -8,6 +8,7 @@ mod foreign_helper;
 mod format;
 mod harness;
 mod helper;
+mod ids;
 mod jobs;
 mod keys;
 mod late;

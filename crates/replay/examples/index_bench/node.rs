@@ -71,6 +71,10 @@ impl Store for Shard {
     fn forget_through(&mut self, watermark: Minute) {
         self.index.forget_through(watermark);
     }
+
+    fn forget(&mut self, expiries: &[std::ops::Range<Minute>]) {
+        self.index.forget(expiries);
+    }
 }
 
 impl Node {

@@ -1,5 +1,6 @@
 //! The index, through its public interface.
 
+mod cohorts;
 mod damage;
 mod lifecycle;
 mod model;

@@ -86,7 +86,7 @@ impl ShardMachine {
         let saved: Option<ShardCheckpoint> = from.map(|(bytes, _)| state::load(bytes)).transpose()?;
         let (accounts, (ids, jobs)) = saved.unwrap_or_default();
         let open = |name, manifest| Index::open(work_dir, name, from.map(|(_, dir)| (manifest, dir)));
-        Ok(Self(Shard { accounts, ids: open("ids", &ids[..])?, jobs: open("jobs", &jobs[..])? }))
+        Ok(Self(Shard::resume(accounts, open("ids", &ids[..])?, open("jobs", &jobs[..])?)))
     }
 }
 

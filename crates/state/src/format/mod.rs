@@ -38,6 +38,8 @@ pub enum Format {
 /// Something that a cluster can do only from some version on. Code asks for one of these, never for a version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Capability {
+    /// Claims name their task and bucket, so that report IDs can leave with their batch.
+    Cohorts,
     /// A task can have a start, before which it takes and releases nothing.
     TaskStart,
     /// Control knows whether a task is in use, and checks each repair against that.
@@ -57,6 +59,7 @@ impl Format {
     /// Whether a cluster or a group at this version has `capability`.
     pub fn has(self, capability: Capability) -> bool {
         self >= match capability {
+            Capability::Cohorts => Self::V3,
             Capability::TaskStart | Capability::TaskStanding | Capability::Blocks => Self::V3,
         }
     }

@@ -2,9 +2,11 @@
 //!
 //! Invariants:
 //! - The first owner to claim an ID wins it, and wins again whenever it asks again.
-//! - An ID is forgotten only once the watermark makes every claim with its timestamp too old.
+//! - An ID is forgotten only once this shard refuses every claim with its timestamp: because the watermark has made
+//!   it too old, or because its bucket is collected.
 //! - A job's verdicts and sums are one entry. The first wins, and adds nothing to a closed bucket.
 
+mod cohorts;
 mod verdicts;
 
 use std::{collections::BTreeMap, io, time::Duration};
@@ -12,10 +14,12 @@ use std::{collections::BTreeMap, io, time::Duration};
 use bytes::Bytes;
 use crypto::BatchAggregation;
 use dap::{Bucket, Reason, Time};
+use itertools::Itertools;
 use replay::{Minute, Record, Store};
 use serde::{Deserialize, Serialize};
 use serde_with::{As, Same};
 
+pub(crate) use self::cohorts::Cohorts;
 pub use self::verdicts::{Decided, JobKey};
 use crate::{
     BucketState, Machine, Request, Several, Switch, TaskKey,
@@ -25,7 +29,7 @@ use crate::{
 };
 
 requests! {
-    30: Command Claims => Vec<Claimed>;
+    30: Command BareClaims => Vec<Claimed>;
     31: Command Commit => Option<Committed>;
     32: Query ReadDecided => Option<Decided>;
 }
@@ -33,6 +37,11 @@ requests! {
 requests! {
     since V2;
     184: Query ReadOwners => Vec<Option<u64>>;
+}
+
+requests! {
+    since V3;
+    191: Command Claims => Vec<Claimed>;
 }
 
 /// When a record may be forgotten.
@@ -72,11 +81,26 @@ impl Claim {
     }
 }
 
-/// Claims from any number of jobs and tasks, packed. The reply has one outcome for each.
+/// Claims from any number of jobs and tasks, in runs of one task and bucket. The reply has one outcome for each.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Claims(Bytes);
+pub struct Claims(Vec<(TaskKey, Bucket, BareClaims)>);
 
-impl FromIterator<Claim> for Claims {
+impl FromIterator<(TaskKey, Bucket, Claim)> for Claims {
+    fn from_iter<I: IntoIterator<Item = (TaskKey, Bucket, Claim)>>(claims: I) -> Self {
+        let runs = claims.into_iter().chunk_by(|&(task, bucket, _)| (task, bucket));
+        Self(
+            runs.into_iter()
+                .map(|((task, bucket), run)| (task, bucket, run.map(|it| it.2).collect()))
+                .collect(),
+        )
+    }
+}
+
+/// Claims that name no bucket, packed. Before format 3 they are sent like this, and their IDs stay until they expire.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BareClaims(Bytes);
+
+impl FromIterator<Claim> for BareClaims {
     fn from_iter<I: IntoIterator<Item = Claim>>(claims: I) -> Self {
         let mut out = Vec::new();
         for claim in claims {
@@ -88,7 +112,7 @@ impl FromIterator<Claim> for Claims {
     }
 }
 
-impl Claims {
+impl BareClaims {
     fn records(&self) -> impl Iterator<Item = Record> {
         self.0.as_chunks::<{ Claim::LEN }>().0.iter().map(|bytes| {
             let expect = "the fields fill the claim";
@@ -110,6 +134,8 @@ pub enum Claimed {
     Lost,
     /// The shard may have forgotten the ID.
     TooOld,
+    /// The bucket is collected, so the shard may have forgotten the ID. Only [`Claims`] get this.
+    Collected,
 }
 
 /// Asks who owns each of these keys in the ID index. The answer is `None` for one that is unclaimed or forgotten.
@@ -181,6 +207,7 @@ impl<S: Store> Machine for Shard<S> {
         match message.tag {
             Switch::TAG => message.answer_step(|Switch, _| ()),
             Claims::TAG => message.try_answer(|command| self.claim(command)),
+            BareClaims::TAG => message.try_answer(|command| self.claim_bare(command)),
             Commit::TAG => message.try_answer(|command| self.commit(command)),
             Several::TAG => message.try_answer(|several: Several| {
                 several.each(|one| if ReadDecided::is(one) { self.query(one) } else { self.apply(0, one) })
@@ -208,21 +235,61 @@ impl<S: Store> Machine for Shard<S> {
 }
 
 impl<S: Store> Shard<S> {
+    /// A shard from the parts of one checkpoint.
+    pub fn resume(accounts: Accounts, mut ids: S, jobs: S) -> Self {
+        ids.forget(&accounts.0.cohorts.forgotten());
+        Self { accounts, ids, jobs }
+    }
+
     /// The last expiry that has passed.
     fn watermark(&self) -> Minute {
         Minute::floor(Duration::from_secs(self.accounts.0.watermark().unwrap_or_default().0))
     }
 
-    fn claim(&mut self, claims: Claims) -> io::Result<Vec<Claimed>> {
+    fn claim(&mut self, Claims(runs): Claims) -> io::Result<Vec<Claimed>> {
         let watermark = self.watermark();
-        let admissible: Vec<_> = claims.records().filter(|record| record.expires > watermark).collect();
-        let mut owners = self.ids.insert(&admissible)?.into_iter();
-        let outcome = |record: Record| match (record.expires > watermark).then(|| owners.next().flatten()) {
-            None => Claimed::TooOld,
-            Some(Some(owner)) if owner != record.value => Claimed::Lost,
-            Some(_) => Claimed::Won,
+        let mut judged = Vec::new();
+        for (task, bucket, claims) in runs {
+            let is_collected = self.accounts.0.state(task, bucket) == BucketState::Collected;
+            let cohorts = &mut self.accounts.0.cohorts;
+            let mut last = None;
+            for record in claims.records() {
+                judged.push(if record.expires <= watermark {
+                    Err(Claimed::TooOld)
+                } else if is_collected {
+                    Err(Claimed::Collected)
+                } else {
+                    // A run's claims have one expiry, unless the task's age limit has just been repaired.
+                    last.take_if(|(expiry, _)| *expiry != record.expires);
+                    let join = || (record.expires, cohorts.join(task, bucket, record.expires));
+                    Ok(Record { expires: last.get_or_insert_with(join).1, ..record })
+                });
+            }
+        }
+        self.insert(judged)
+    }
+
+    fn claim_bare(&mut self, claims: BareClaims) -> io::Result<Vec<Claimed>> {
+        let watermark = self.watermark();
+        claims
+            .records()
+            .map(|record| record.expires)
+            .dedup()
+            .for_each(|expiry| self.accounts.0.cohorts.pin(expiry));
+        let judge =
+            |record: Record| if record.expires > watermark { Ok(record) } else { Err(Claimed::TooOld) };
+        self.insert(claims.records().map(judge).collect())
+    }
+
+    /// Gives the index each claim that has not been refused, and returns the outcomes of all.
+    fn insert(&mut self, claims: Vec<Result<Record, Claimed>>) -> io::Result<Vec<Claimed>> {
+        let mut owners = self.ids.insert(&Vec::from_iter(claims.iter().flatten().copied()))?.into_iter();
+        let outcome = |claim: Result<Record, Claimed>| match claim {
+            Err(refusal) => refusal,
+            Ok(record) if owners.next().flatten().is_some_and(|owner| owner != record.value) => Claimed::Lost,
+            Ok(_) => Claimed::Won,
         };
-        Ok(claims.records().map(outcome).collect())
+        Ok(claims.into_iter().map(outcome).collect())
     }
 
     fn commit(
@@ -257,8 +324,20 @@ impl<S: Store> Shard<S> {
     }
 
     fn close(&mut self, command: Close) {
+        let tasks = Vec::from_iter(command.tasks.iter().map(|&(task, _)| task));
         self.accounts.0.close(command);
         let watermark = self.watermark();
+        let Aggregates { tasks: known, cohorts, .. } = &mut self.accounts.0;
+        let mut gone = cohorts.take_expired(watermark);
+        for task in tasks {
+            let closed = &known[&task].closed;
+            gone.extend(
+                cohorts.take_collected(task, |bucket| closed.state(bucket) == BucketState::Collected),
+            );
+        }
+        if !gone.is_empty() {
+            self.ids.forget(&gone);
+        }
         self.ids.forget_through(watermark);
         self.jobs.forget_through(watermark);
     }

@@ -65,6 +65,11 @@ impl replay::Store for Ids {
 
     /// Nothing expires in this model.
     fn forget_through(&mut self, _: replay::Minute) {}
+
+    /// All of its IDs are one cohort.
+    fn forget(&mut self, _: &[std::ops::Range<replay::Minute>]) {
+        self.0.clear();
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -145,11 +150,11 @@ impl Race {
 
     fn claim(&self, shard: &mut Shard<Ids>, report: u8, owner: u64) -> Claimed {
         let owner = if self.has(Flaw::SharedOwner) { 0 } else { owner };
-        shard.run(&Claims::from_iter([Claim {
-            key: report.into(),
-            owner,
-            expiry: Expiry::at(Time(u64::MAX)),
-        }]))[0]
+        shard.run(&Claims::from_iter([(
+            TASK,
+            BUCKET,
+            Claim { key: report.into(), owner, expiry: Expiry::at(Time(u64::MAX)) },
+        )]))[0]
     }
 
     fn advance(&self, world: &mut World, copy: usize) -> Option<Copy> {

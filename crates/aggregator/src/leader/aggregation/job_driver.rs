@@ -115,7 +115,8 @@ impl JobDriver {
             (0..section.count).map(move |position| (first.wrapping_add(position.into()), expiry))
         });
         let keys = decoded.iter().map(|report| cache.hasher.report(task.key, report.metadata.id));
-        let claims = keys.zip(copies).map(|(key, (owner, expiry))| Claim { key, owner, expiry }).collect();
+        let claims = keys.zip(copies).map(|(key, (owner, expiry))| Claim { key, owner, expiry });
+        let claims = reports.buckets().zip(claims).collect();
         drop(decoded);
         let outcomes = (0..).zip(reports.buckets()).zip(context.claims.claim(task, claims).await?);
         // Such a report's date was not tested, and a shard hears of the watermark later than this node may.

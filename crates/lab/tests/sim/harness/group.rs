@@ -163,6 +163,11 @@ impl Group {
         self.replicas.keys().copied().collect()
     }
 
+    /// How many report IDs the group holds at its commit point.
+    pub fn report_ids(&self) -> usize {
+        if let State::Shard(shard) = &self.head { shard.ids.records() } else { 0 }
+    }
+
     pub fn leader(&self) -> Option<NodeId> {
         self.leader
     }

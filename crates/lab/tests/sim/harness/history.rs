@@ -242,10 +242,17 @@ impl History {
         // A verdict may first be heard long after it was stored. By then its ID may have been forgotten and used again.
         let forgotten_at = Some(report.task.settings.remembers_until(report.bucket()));
         let came_after = |twin: &Fate| *first_sent < forgotten_at && twin.first_sent >= forgotten_at;
-        let twin_counts = || {
+        // An ID leaves with its batch, and can then be used in another bucket.
+        let is_released = |twin: &Fate| {
             record
-                .twins(report)
-                .any(|twin| twin.is_accepted() && !is_forgotten(&twin.report) && !came_after(twin))
+                .shares
+                .keys()
+                .any(|(task, batch)| *task == report.task.key && batch.contains(twin.report.bucket()))
+        };
+        let twin_counts = || {
+            record.twins(report).any(|twin| {
+                twin.is_accepted() && !is_forgotten(&twin.report) && !came_after(twin) && !is_released(twin)
+            })
         };
         let is_right = match verdict {
             Ok(()) => report.forgery.is_none() && report.time <= now.plus(300) && !twin_counts(),

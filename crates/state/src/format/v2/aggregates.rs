@@ -51,6 +51,12 @@ impl From<AggregatesV2> for Aggregates {
         let of_task = |(task, TaskAggregatesV2 { closed, accounts })| {
             (task, Arc::new(TaskAggregates { closed, accounts: accounts.into_iter().map(account).collect() }))
         };
-        Self { format, tasks: tasks.into_iter().map(of_task).collect(), watermark, refusals }
+        Self {
+            format,
+            tasks: tasks.into_iter().map(of_task).collect(),
+            watermark,
+            refusals,
+            cohorts: Default::default(),
+        }
     }
 }

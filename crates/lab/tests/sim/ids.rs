@@ -1,0 +1,54 @@
+//! Report IDs leave with their batch.
+
+use dap::{Interval, Reason};
+use state::shard::Claims;
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+fn ids_held(sim: &Sim) -> [usize; 2] {
+    [&sim.leader, &sim.helper].map(|cluster| {
+        cluster.group_ids().into_iter().map(|group| cluster.group(group, |it| it.report_ids())).sum()
+    })
+}
+
+#[test]
+fn both_operators_drop_a_collected_batchs_ids_and_no_replay_counts() {
+    each_draft(async |sim, task| {
+        let (time, first) = sim.past(task);
+        let collected = sim.store(task, time, 5).await;
+        let open = sim.store(task, task.dap.start_of(first.end), 3).await;
+        sim.drain(task).await;
+        assert_eq!(ids_held(sim), [8, 8]);
+        assert_eq!(sim.collect(task, first).await.unwrap().count, 5);
+        until("the IDs have left", async || ids_held(sim) == [3, 3]).await;
+
+        assert_eq!(sim.deliver(&collected).await, [Upload::Refused(Refusal::TooLate); 5]);
+        assert_eq!(sim.deliver(&open).await, [Upload::Stored; 3]);
+        let (verdicts, ..) =
+            ForeignLeader::new(sim, task).aggregate(&[&collected[..1], &open[..1]].concat()).await;
+        assert_eq!(verdicts, [Err(Reason::BatchCollected), Err(Reason::ReportReplayed)]);
+        assert_eq!(sim.collect(task, Interval::of(first.end)).await.unwrap().count, 3);
+        until("the rest have left", async || ids_held(sim) == [0, 0]).await;
+    });
+}
+
+#[test]
+fn a_replay_that_waits_in_a_sealed_batch_still_meets_its_id() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        let reports = sim.store(task, time, 5).await;
+        sim.drain(task).await;
+        let claims = sim.leader.hold::<Claims>(Leg::Request, None);
+        assert_eq!(sim.deliver(&reports).await, [Upload::Stored; 5]);
+        sim.store(task, time, 2).await;
+        let mut job = sim.collection(task, batch);
+        sim.keeps_waiting(&mut job, secs(3)).await;
+        sleep(secs(3)).await;
+        drop(claims);
+        assert_eq!(sim.wait(&mut job).await.unwrap().count, 7);
+        let counts = sim.counts(&sim.leader, task).await;
+        assert_eq!((counts.duplicate, counts.rejected.len()), (5, 0));
+        sim.finish().await;
+    });
+}

@@ -1,0 +1,103 @@
+//! Report IDs leave a shard with their batch, and no sooner.
+
+use dap::{Bucket, Interval, JobId, Role, Time};
+use replay::{Memory, Store};
+use splitsum_state::{
+    control::{Control, CreateCollectionJob, Finish, Seal},
+    load, save,
+    shard::{BareClaims, Claim, Claimed, Claims, Expiry, Shard},
+};
+
+use crate::fixture::*;
+
+const NEXT: Bucket = BATCH.end;
+
+fn empty() -> Shard<Memory> {
+    Shard::resume(Default::default(), Memory::default(), Memory::default())
+}
+
+fn with_expiry(key: u128, owner: u64, minutes: u64) -> Claim {
+    Claim { key, owner, expiry: Expiry::at(NOW.plus(3600 + 60 * minutes)) }
+}
+
+/// Each bucket has an expiry of its own.
+fn claim(shard: &mut Shard<Memory>, bucket: Bucket, key: u128, owner: u64) -> Claimed {
+    shard.run(&Claims::from_iter([(TASK, bucket, with_expiry(key, owner, bucket.0 - BUCKET.0))]))[0]
+}
+
+fn collect(control: &mut Control, shard: &mut Shard<Memory>, bucket: Bucket) {
+    let mut result = finish(&aggregation(1), b"").result;
+    result.request.batch = Interval::of(bucket);
+    control.run(&Finish { task: TASK, result }).unwrap();
+    shard.run(&decisions(control));
+}
+
+fn holds(shard: &Shard<Memory>, key: u128) -> bool {
+    shard.ids.get(key).unwrap().is_some()
+}
+
+#[test]
+fn ids_stay_while_their_batch_is_sealed_and_then_give_way_to_a_refusal() {
+    let (control, shard) = (&mut control(Role::Leader, 1), &mut empty());
+    assert_eq!([claim(shard, BUCKET, 1, 1), claim(shard, NEXT, 2, 1)], [Claimed::Won; 2]);
+    control.run(&CreateCollectionJob { task: TASK, job: JobId([0; 16]), interval: BATCH }).unwrap();
+    assert!(control.run(&Seal { task: TASK, interval: BATCH, aggregated: 1, now: NOW }));
+    shard.run(&decisions(control));
+    assert_eq!([claim(shard, BUCKET, 1, 2), claim(shard, NEXT, 1, 2)], [Claimed::Lost; 2]);
+    assert_eq!(claim(shard, BUCKET, 3, 1), Claimed::Won, "a sealed bucket is still draining");
+
+    let before = shard.ids.clone();
+    collect(control, shard, BUCKET);
+    // The index's own checkpoint may still hold what the shard has forgotten.
+    let resumed = &mut Shard::resume(load(&save(&shard.accounts)).unwrap(), before, Memory::default());
+    for shard in [shard, resumed] {
+        assert_eq!([1, 2, 3].map(|key| holds(shard, key)), [false, true, false]);
+        assert_eq!(
+            [claim(shard, BUCKET, 1, 2), claim(shard, NEXT, 2, 2)],
+            [Claimed::Collected, Claimed::Lost]
+        );
+    }
+}
+
+#[test]
+fn buckets_that_share_an_expiry_leave_together_even_if_one_has_only_lost_claims() {
+    let (control, shard) = (&mut control(Role::Helper, 1), &mut empty());
+    let claims = [(TASK, BUCKET, with_expiry(1, 1, 0)), (TASK, NEXT, with_expiry(1, 2, 0))];
+    assert_eq!(shard.run(&Claims::from_iter(claims)), [Claimed::Won, Claimed::Lost]);
+    collect(control, shard, BUCKET);
+    assert!(holds(shard, 1));
+    collect(control, shard, NEXT);
+    assert!(!holds(shard, 1));
+}
+
+#[test]
+fn a_claim_that_names_no_bucket_keeps_its_cohort_until_the_expiry() {
+    let (control, shard) = (&mut control(Role::Helper, 1), &mut empty());
+    claim(shard, BUCKET, 1, 1);
+    shard.run(&BareClaims::from_iter([with_expiry(2, 1, 0)]));
+    collect(control, shard, BUCKET);
+    let mut close = decisions(control);
+    for (watermark, is_held) in [(NOW.plus(3599), true), (NOW.plus(3600), false)] {
+        close.watermark = Some(watermark);
+        shard.run(&close);
+        assert_eq!([1, 2].map(|key| holds(shard, key)), [is_held; 2]);
+    }
+    assert_eq!(claim(shard, BUCKET, 1, 2), Claimed::TooOld);
+}
+
+#[test]
+fn a_task_that_nobody_collects_keeps_every_id_in_a_state_that_stops_growing() {
+    let shard = &mut empty();
+    let sizes = [0..1000, 1000..2000].map(|numbers| {
+        for number in numbers {
+            assert_eq!(claim(shard, Bucket(BUCKET.0 + number), number.into(), 1), Claimed::Won);
+        }
+        save(&shard.accounts).len()
+    });
+    assert_eq!(sizes[0], sizes[1]);
+    assert!((0..2000).all(|key| holds(shard, key)));
+    let mut close = decisions(&control(Role::Helper, 1));
+    close.watermark = Some(Time(NOW.0 * 2));
+    shard.run(&close);
+    assert!(!(0..2000).any(|key| holds(shard, key)));
+}
