@@ -21,6 +21,9 @@ use crate::{
 
 /// How long a few reports wait for more to share their job.
 const LINGER: Duration = Duration::from_secs(1);
+/// A job that has reached a quarter of its usual size waits at least this long to fill. Each job costs an entry in
+/// every shard of both operators, however few its reports are.
+const LINGER_TO_FILL: Duration = Duration::from_secs(2);
 /// For each this many lists of runs that the lane gives, the driver's waits grow by their usual length. So a lane
 /// with many tasks or buckets does not make many tiny jobs.
 const LISTS_PER_SLOWDOWN: usize = 16;
@@ -218,6 +221,7 @@ impl Planner {
             let name = name_of(task, first);
             let listed = lingered.get(&name).copied().unwrap_or_else(Instant::now);
             self.lingering.insert(name, listed);
+            let linger = if size.is_filling() { linger.max(LINGER_TO_FILL) } else { linger };
             let has_lingered = listed.elapsed().max(surely_waited) >= linger;
             if *urgency == Urgency::Sealed || size.is_enough() || free.peek().is_some() || has_lingered {
                 let id = JobId(core.env.platform.random());
@@ -274,7 +278,12 @@ impl JobSize {
 
     /// Whether it need not wait for more.
     fn is_enough(&self) -> bool {
-        self.bytes > self.usual_bytes / 2 && !self.wants_more()
+        self.bytes > self.usual_bytes / 8 * 7 && !self.wants_more()
+    }
+
+    /// See [`LINGER_TO_FILL`].
+    fn is_filling(&self) -> bool {
+        self.bytes > self.usual_bytes / 4
     }
 
     fn try_add(&mut self, run: &Run) -> bool {
