@@ -25,6 +25,10 @@ before. Without the limit, 500 uncollected tasks with five-minute buckets would 
 A file is deleted unread once all its cohorts are gone. It is rewritten once an eighth of a sample of its records are. So a
 forgotten ID can stay on disk for longer, but only as a small part of a file that is still needed.
 
+A checkpoint holds its files until the next one, and an idle shard waits up to twenty intervals for that. So the index asks for
+a checkpoint once such files have waited 90 s. In a run of 400,000 reports that were collected as the load ended, each of six
+nodes went from between 5 and 9 MB of ID files to at most 1.2 MB within two minutes, with 20,000 IDs of another hour left.
+
 ## A wrong first design
 A cohort was first one bucket. That would have let a dishonest Leader count a report twice. The Helper's chain of keys for a
 report that it called too early is named by the report's expiry, which is a whole minute. With shorter buckets, two reports

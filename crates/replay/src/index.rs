@@ -12,6 +12,7 @@ use std::{
     ops::Range,
     path::Path,
     sync::Arc,
+    time::Duration,
 };
 
 use parking_lot::RwLock;
@@ -26,6 +27,10 @@ use crate::{
     shared::{Shared, State},
     sorted_file::{Folder, SortedFile},
 };
+
+/// How long a forgotten cohort's files wait for a checkpoint, before the index asks for one. A busy index gets one
+/// sooner anyway.
+const RELEASE_AFTER: Duration = Duration::from_secs(90);
 
 /// A [`Store`] for billions of records, with about 2.2 bytes of memory for each.
 pub struct Index {
@@ -75,9 +80,11 @@ impl Index {
         Ok(Self { memtable: Memtable::default(), full_records: rand::random_range(FULL_RECORDS), shared })
     }
 
-    /// Whether the memtable is full. Inserts still work, but memory grows until a checkpoint is taken.
+    /// Whether the memtable is full. Inserts still work, but memory grows until a checkpoint is taken. It is also
+    /// true if only the last checkpoint keeps a forgotten cohort on disk.
     pub fn wants_checkpoint(&self) -> bool {
         self.memtable.len() >= self.full_records
+            || self.shared.state.read().freed_at.is_some_and(|at| at.elapsed() >= RELEASE_AFTER)
     }
 
     /// Freezes the present state, without I/O. The closure may run on another thread while inserts go on. Run
@@ -91,6 +98,7 @@ impl Index {
             state.frozen.push(Arc::new(mem::take(&mut self.memtable)));
         }
         let forgotten = state.forgotten.clone();
+        state.freed_at = None;
         let frozen = state.frozen.clone();
         let mut files = state.files.clone();
         let shared = self.shared.clone();

@@ -12,7 +12,7 @@ use std::{
     io,
     sync::{Arc, LazyLock, Weak, mpsc},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use crate::{
@@ -76,6 +76,9 @@ fn step(index: &Arc<Shared>) {
         let mut state = index.state.write();
         shared::remove(&mut state.files, &inputs);
         state.files.extend(output.map(Arc::new));
+        if inputs.iter().any(|file| file.share_out_of_turn(&forgotten) >= WORTH_DROPPING) {
+            state.freed_at.get_or_insert_with(Instant::now);
+        }
     });
     // Deleting a large file is slow, so it happens outside the lock.
     drop(inputs);

@@ -1,6 +1,6 @@
 //! The part of an index that its owner, its checkpoints and the merge thread all use, under one lock.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Instant};
 
 use parking_lot::RwLock;
 
@@ -24,6 +24,8 @@ pub(crate) struct State {
     pub frozen: Vec<Arc<Memtable>>,
     pub files: Vec<Arc<SortedFile>>,
     pub merging: MergeStatus,
+    /// When a file of a forgotten cohort was first replaced, since the last checkpoint. That still holds its space.
+    pub freed_at: Option<Instant>,
 }
 
 impl Shared {
