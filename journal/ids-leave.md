@@ -38,3 +38,6 @@ collected, even one that only lost. For buckets of a minute or more, that is the
 
 A node that has not yet heard of the raise sends claims with no bucket. Such a claim pins the cohorts of its expiry. If it comes
 after they have gone, it can win an ID in a collected bucket, whose result no longer changes.
+
+## The check
+With the shard changed to forget at the seal, 40 of the simulator's first 200 seeds fail, and so does a directed scenario.
