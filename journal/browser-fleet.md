@@ -20,10 +20,21 @@ own address in 127.1.0.0/16 and leaves the port to `connect`.
 ## What it costs
 The first profile showed P-384 arithmetic, about a tenth of the whole: by default `rustls` puts a P-384 key in every hello.
 An idle connection also held 28 KB. Both are gone. The profile is now flat: the kernel 38%, P-256 10%, ML-KEM 8%, X25519 6%.
-Skipping the check of the handshake's signature would save that 10%. It stays, since it would catch a fault in the node's signing.
+Skipping the check of the handshake's signature would save that 10%. It stayed at first, since it would catch a fault in the node's signing.
 
 A browser cost the release build 550 to 590 µs, but on 32 cores with a load average near 200. It has not been measured on a
 quiet machine.
+
+## Making it cheap enough for the peak
+At 540 µs a browser, 60,000 a second would take 32 cores. A node's arithmetic takes the same time for any key, so the fleet
+now uses keys for which its own side is trivial: X25519's base point, and an ML-KEM key of zeros. That, and checking one
+signature in 64, which still catches a fault in the node's signing, gave 298 µs on a saturated machine where the old fleet took
+540. Writing HTTP/1.1 without `hyper` gave 250.
+
+With link-time optimisation and cores of its own, the fleet offered 30,000 browsers a second from 6 cores at 188 µs each, and
+held them up by 23 ms at the 99th percentile. So 12 cores just reach 60,000. Nearly half is the kernel. Twice as many workers
+cost 206 µs, in wake-ups. A prototype with hand-written TLS on raw `epoll` took 120 µs, but would have been a second TLS client
+to maintain, with no HTTP/2.
 
 ## A wrong guess: that a late fleet only adds latency
 On that machine the children waited for a core three times as long as they ran. They fell up to 30 s behind, and 218,053 of

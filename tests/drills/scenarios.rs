@@ -17,9 +17,18 @@ const FLEET: &str = "[[fleet]]\nrate = 100\n";
 fn the_shipped_scenarios_are_sound_and_a_seed_repeats_its_faults() {
     let read =
         |name| Scenario::read(&Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("scenarios/{name}.toml")));
-    for name in
-        ["burst", "churn", "disks", "helper-outage", "large", "mid-job", "one-node", "random", "running"]
-    {
+    for name in [
+        "burst",
+        "churn",
+        "disks",
+        "helper-outage",
+        "large",
+        "mid-job",
+        "one-node",
+        "random",
+        "relay",
+        "running",
+    ] {
         read(name).unwrap();
     }
     for name in ["browsers", "ci-browsers"] {
