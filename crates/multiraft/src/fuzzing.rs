@@ -83,7 +83,7 @@ pub fn segment(dir: &Path, batches: &[Vec<u16>], is_newest: bool, harm: impl FnO
             LogEntry { log_id: log_id(1, index), payload: EntryPayload::Normal(entry) }
         };
         let batch: Vec<_> = (written.len() as u64..).zip(sizes).map(entry).collect();
-        offset = write_batch(codec, &file, offset..offset, &batch).expect("the disk works").end;
+        offset = write_batch(codec, &file, offset, &batch, |end| end).expect("the disk works").1;
         written.extend(batch);
         ends.push(written.len() as u64);
     }

@@ -153,8 +153,10 @@ impl Store {
                 (file, file_bytes)
             }
         };
-        let Written { offsets, end, zeros_end } =
-            write_batch(self.codec(), &file, start..file_bytes, entries)?;
+        let has_room = self.disk.space.room_bytes() > 0;
+        let zeros_end = |end| zeros_end(start..end, file_bytes, has_room);
+        let (offsets, end) = write_batch(self.codec(), &file, start, entries, zeros_end)?;
+        let zeros_end = zeros_end(end);
         self.disk.space.note_written(zeros_end.saturating_sub(file_bytes));
         file.sync_data()?;
         self.file = Some((file, file_bytes.max(zeros_end)));
@@ -271,29 +273,21 @@ fn open_direct(path: &Path) -> io::Result<File> {
     File::options().write(true).open(path)
 }
 
-/// Where in its file a batch was written.
-pub(crate) struct Written {
-    /// Each record's offset.
-    pub offsets: Vec<u64>,
-    /// The batch's end.
-    pub end: u64,
-    /// The end of any zeros that were written after it.
-    pub zeros_end: u64,
-}
-
-/// Writes entries as one batch, without syncing. `unused` reaches from the last batch's end to the file's.
+/// Writes entries at `start` as one batch, without syncing. Returns each record's offset, and the batch's end. Given
+/// that end, `zeros_end` says how far zeros follow.
 pub(crate) fn write_batch(
     codec: Codec,
     file: &File,
-    unused: Range<u64>,
+    start: u64,
     entries: &[LogEntry],
-) -> io::Result<Written> {
+    zeros_end: impl FnOnce(u64) -> u64,
+) -> io::Result<(Vec<u64>, u64)> {
     const BLOCK: usize = BLOCK_BYTES as usize;
     thread_local!(static MEMORY: RefCell<Vec<u8>> = RefCell::new(vec![0; WRITE_BYTES + BLOCK]));
     MEMORY.with_borrow_mut(|memory| {
         let aligned = memory.as_ptr().align_offset(BLOCK);
         let mut out =
-            Blocks { file, offset: unused.start, buffer: &mut memory[aligned..][..WRITE_BYTES], filled: 0 };
+            Blocks { file, offset: start, buffer: &mut memory[aligned..][..WRITE_BYTES], filled: 0 };
         let mut offsets = Vec::with_capacity(entries.len());
         for (position, entry) in entries.iter().enumerate() {
             offsets.push(out.offset + out.filled as u64);
@@ -302,20 +296,19 @@ pub(crate) fn write_batch(
         }
         out.put(&[0; BLOCK][..out.filled.next_multiple_of(BLOCK) - out.filled])?;
         let end = out.offset + out.filled as u64;
-        let zeros_end = zeros_end(unused.start..end, unused.end);
-        (end..zeros_end).step_by(BLOCK).try_for_each(|_| out.put(&[0; BLOCK]))?;
+        (end..zeros_end(end)).step_by(BLOCK).try_for_each(|_| out.put(&[0; BLOCK]))?;
         out.flush()?;
-        Ok(Written { offsets, end, zeros_end })
+        Ok((offsets, end))
     })
 }
 
-/// How far to write zeros after `batch`, in a file of `file_bytes`.
-fn zeros_end(batch: Range<u64>, file_bytes: u64) -> u64 {
+/// How far to write zeros after `batch`, in a file of `file_bytes`. They take no space from the disk's reserve.
+fn zeros_end(batch: Range<u64>, file_bytes: u64, has_room: bool) -> u64 {
     let is_small = batch.end - batch.start <= MAX_BATCH_BEFORE_ZEROS;
     if batch.end >= SEGMENT_BYTES {
         // This batch is the segment's last, and the file may have held a longer one before.
         batch.end.max(file_bytes)
-    } else if batch.end > file_bytes && is_small && batch.end >= *ZEROS_BYTES.start() {
+    } else if has_room && batch.end > file_bytes && is_small && batch.end >= *ZEROS_BYTES.start() {
         (batch.end + batch.end.min(*ZEROS_BYTES.end())).min(SEGMENT_BYTES)
     } else {
         batch.end

@@ -399,9 +399,10 @@ fn a_block_that_stayed_zero_is_a_torn_tail_in_the_last_batch_and_damage_before_i
 }
 
 #[test]
-fn a_short_log_and_one_of_large_batches_write_no_zeros() {
-    for (body_bytes, batches) in [(10, 30), (300_000, 5)] {
+fn no_zeros_are_written_for_a_short_log_or_large_batches_or_at_the_reserve() {
+    for (body_bytes, batches, reserve_bytes) in [(10, 30, 0), (300_000, 5, 0), (30_000, 10, 1 << 60)] {
         let mut bench = Bench::new();
+        bench.disk.space.configure_reserve(reserve_bytes);
         for _ in 0..batches {
             assert_eq!(
                 bench.append(&[body_bytes]) as u64,

@@ -1,0 +1,53 @@
+# Keeping a full disk where it is
+
+## The problem
+0.2.0 stopped uploads at the reserve, and let every other writer use it. A full Leader under load went on filling until it could not
+drain. Three writers were found by running it: 32 checkpoints of a large state (1.1 GB in 40 s), counts of refusals (1.3 GB a day), and
+retries of early reports. Reading the code gave three more: resends of failing jobs, jobs made during an outage, and the watermark.
+
+Separately, 30 stuck reports kept 379 MB of finished ones on a disk with 400 MB of room, since relocation waited for 256 MB a lane.
+
+## Checkpoints
+| Option | Verdict |
+|---|---|
+| Fewer checkpoints, such as four | A long backlog is then freed in thirds, and the reserve must hold a third of its outcomes. |
+| Only the snapshot and the newest | The newest is replaced before the drain passes it, so under load the log is never freed. |
+| Those two, the one after the snapshot, and any that follows eight times its size of log (chosen) | Spares are at most an eighth of the log, whatever the state. |
+
+Since spares are now bounded by size, their number could rise from 32 to 128. That matters for wide, late reports, whose outcomes can be
+as large as they are. The reserve holds eight times the state besides. Those factors are by calculation: no drain of hundreds of gigabytes
+was run.
+
+## Entries that finish nothing
+The first idea was a level inside the reserve, below which resends are refused. But a drain begins with resends, so failing jobs would use
+up the allowance and then lock the drain out. A ration in time cannot run out. Every send but a job's first follows a `Resend`, and every
+other entry of a failing job follows a send, so rationing that one command bounds them all. In the simulator, a job that is always refused
+is resent at most six times in the third ten minutes, where the usual pace is once in ten seconds.
+
+Counts of refusals could go to control, whose log no backlog keeps. That needs a new command, and puts every node's writes on one group.
+They wait in memory instead. The price is that a node that restarts while the cluster is full loses its counts.
+
+Commands are tags, not an enum, so the compiler cannot check that each states its purpose. A test offers every tag to a lane and a shard
+instead. It failed within minutes of being written, when the switch to format 3 got a new first byte: a full lane would have refused it.
+
+## Relocation
+A lane's slack is now an eighth of the room that is left, so no threshold says when room is short. It counts the log's real size too, or a
+few stuck reports would keep any amount of refusal counts. Each pending report is allowed 16 KB of that, since lone reports are padded again
+when they move, and would otherwise move for ever.
+
+## Measured
+`tests/full_disks/reserve.rs`, with sums for 144 hours of a Histogram(10,000), on a busy machine. The figures are the space lost by each
+Leader node.
+
+| | Before | After |
+|---|--:|--:|
+| Helper away, 15 s at 3,000/s | 210 MB | none |
+| Helper away, 300 s and 9.3 million refused uploads | | 61 KB |
+| Helper's clock 25 minutes behind, 300 s and 11.6 million | | at most 90 KB |
+| 30 stuck reports, and twice the disk's room in other uploads | uploads stop | uploads go on |
+
+The long run asked for 60,000 uploads a second, and its fleet reached 31,000 and 39,000. The Helper's disks lost nothing, and the 1.2 million
+accepted reports then drained to exact totals. The kilobytes that remain fit one block in each shard's log, which its next checkpoint frees.
+
+The test later caught a writer that was added after it: [zeros written ahead](cheaper-syncs.md) took 512 KB at once. A disk at its reserve
+now writes none.
