@@ -33,6 +33,7 @@ would have given a new cluster the old ID and verify key. It now does so only if
 | Way | What stops it |
 |---|---|
 | An offer whose ID was not drawn by a proposal, at a Helper with an imported key | It is treated as an import. |
+| The key is imported after such a task, or after one that an earlier release imported | `key import` is refused until the task has a start. A review found this order. |
 | A repair that changes the Helper's buckets | It is refused once anything has counted, and the start stays. |
 | A clock that is behind at the import | The watermark stands in for it. |
 | The earlier server goes on running after the start | Nothing here can. The manual says to stop it. |

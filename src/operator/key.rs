@@ -45,6 +45,9 @@ pub(crate) enum Command {
         /// Replace a key that has the same ID. The cluster must have no task yet
         #[arg(long)]
         replace: bool,
+        /// Go ahead although a task has a random ID and no start, because no such task ever ran on another server
+        #[arg(long)]
+        no_task_moved: bool,
     },
     /// On the collector's machine, make its private key and token, and a public file for the Leader.
     NewCollector {
@@ -74,10 +77,10 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
         }
         Command::Close { id, force } => operator.admin()?.call(&api::CloseKey { id, force }).await?,
         Command::Reopen { id } => operator.admin()?.call(&api::ReopenKey { id }).await?,
-        Command::Import { file, replace } => {
+        Command::Import { file, replace, no_task_moved } => {
             let admin = operator.admin()?;
             for (id, secret) in setup::read_keys(&file)? {
-                admin.call(&api::ImportKey { id, secret, replace }).await?;
+                admin.call(&api::ImportKey { id, secret, replace, no_task_moved }).await?;
             }
         }
         Command::NewCollector { credential, same_key_as } => {

@@ -45,6 +45,29 @@ impl Clusters {
 }
 
 #[tokio::test]
+async fn a_key_is_not_imported_under_a_task_that_may_have_run_elsewhere() {
+    let clusters = Clusters::up().await;
+    let (local, dir) = (&clusters.local, clusters.dir());
+    fs::write(dir.join("tasks.toml"), crate::sum_task("before", 18) + &crate::sum_task("after", 18)).unwrap();
+    clusters.json(&local.leader, &format!("task propose tasks.toml --helper-url {}", local.helper.url)).await;
+    let accept_with_random_id = async |name: &str, byte| {
+        let path = dir.join(format!("{name}.offer.json"));
+        let mut offer: Value = admin::files::read_json(&path).unwrap();
+        offer["task"]["id"] = json!(dap::TaskId([byte; 32]));
+        fs::write(path, offer.to_string()).unwrap();
+        clusters.json(&local.helper, &format!("task accept {name}.offer.json --floor 10")).await;
+    };
+    accept_with_random_id("before", 1).await;
+    fs::write(dir.join("janus.yaml"), janus_file(134, &PrivateKey::generate())).unwrap();
+    fails(dir, "key import janus.yaml --profile helper/admin.toml", &["before", "no start"]).await;
+    clusters.json(&local.helper, "key import janus.yaml --no-task-moved").await;
+
+    accept_with_random_id("after", 2).await;
+    let tasks = clusters.json(&local.helper, "task list").await;
+    assert!(tasks[1]["starts_at"].is_null() && tasks[2]["starts_at"].is_u64(), "{tasks}");
+}
+
+#[tokio::test]
 async fn clients_with_another_servers_keys_are_counted_until_the_key_is_closed() {
     let clusters = Clusters::up().await;
     let (leader, helper, dir) = (&clusters.local.leader, &clusters.local.helper, clusters.dir());

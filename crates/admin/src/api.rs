@@ -520,6 +520,9 @@ pub struct ImportKey {
     pub secret: Secret,
     /// Replace a key with that ID, if the cluster has no task yet.
     pub replace: bool,
+    /// The operator's word that no task here which lacks a start has ever run on another server.
+    #[serde(default)]
+    pub no_task_moved: bool,
 }
 
 /// Turns the scheduled rotation of HPKE keys on or off.

@@ -23,11 +23,31 @@ impl Session<'_> {
 
     pub(super) async fn import_key(
         &self,
-        api::ImportKey { id, secret, replace }: api::ImportKey,
+        api::ImportKey { id, secret, replace, no_task_moved }: api::ImportKey,
     ) -> Outcome<()> {
         // Nothing enters control that a node could not then use.
         crypto::hpke::PrivateKey::from_secret(&secret).map_err(ApiError::invalid)?;
+        let is_known = self.cache.metadata.keys.iter().any(|key| key.secret.expose() == secret.expose());
+        if !is_known && !no_task_moved {
+            self.require_starts()?;
+        }
         Ok(self.propose_as_admin(&control::ImportKey { id, secret, replace, now: self.now()? }).await??)
+    }
+
+    /// Fails if a task may have run elsewhere, and has no start. Another server's key would let its old reports in.
+    fn require_starts(&self) -> Outcome<()> {
+        self.require_fresh()?;
+        let is_exposed = |record: &&control::TaskRecord| {
+            let is_withdrawn = record.standing.phase == control::Phase::Withdrawn;
+            record.starts_at.is_none() && !record.settings.task.id.is_bound() && !is_withdrawn
+        };
+        let Some(record) = self.cache.metadata.tasks.values().find(is_exposed) else { return Ok(()) };
+        Err(control::Declined(format!(
+            "task {:?} has a random ID and no start, so with this key it could release again what another server \
+             has released: give it a start with `task import --expire-earlier`, or say --no-task-moved",
+            record.settings.task.name
+        ))
+        .into())
     }
 
     pub(super) async fn schedule_keys(
