@@ -56,4 +56,4 @@ On a Zen 4, in batches of 256, best of 0.1 s, each timed in turn with the ten li
 
 Reordering the ladder's step by hand gave 9.1, which is not worth a step that no longer reads like the RFC's. The second
 layout is gone, so the field's types lost a parameter. IFMA stays at 4.8 µs there: its step has 441 multiplications in 980
-instructions, and that processor does one a cycle. No Intel processor was timed.
+instructions, and that processor does one a cycle. Doing its ×19 by shifts too made it 5.05. No Intel processor was timed.

@@ -238,3 +238,20 @@ fn a_log_that_lacks_reports_which_the_lane_lists_raises_an_alarm() {
         }
     });
 }
+
+#[test]
+fn an_entry_that_many_tasks_share_is_read_once() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18); 6]), async |sim| {
+        let (tasks, lane) = (sim.tasks(), sim.leader.lanes()[0]);
+        for _ in 0..5 {
+            let reports = Vec::from_iter(tasks.iter().map(|task| sim.reports(task, sim.past(task).0, 1)));
+            futures::future::join_all(reports.iter().map(|reports| upload_to_one_lane(sim, reports))).await;
+        }
+        let entries = sim.leader.committed::<state::lane::Store>();
+        assert!(entries.iter().any(|(store, _)| store.sections.len() > 2), "no entry is shared");
+        for task in &tasks {
+            sim.drain(task).await;
+        }
+        assert_eq!(sim.leader.group(lane, |group| group.reads.values().copied().max()), Some(1));
+    });
+}

@@ -47,6 +47,8 @@ pub struct Contents {
     moved: bool,
     /// Each with its offset in the body. They are sorted by task, and a task's own keep the order of the entry.
     sections: Vec<(Origin, Section, usize)>,
+    /// The task of each, packed closely, since every task's jobs search it.
+    tasks: Vec<TaskKey>,
 }
 
 impl Contents {
@@ -69,7 +71,8 @@ impl Contents {
             (origin, section, start)
         }));
         sections.sort_by_key(|(_, section, _)| section.queue.task);
-        Ok(Self { index, moved: message.tag != Store::TAG, sections })
+        let tasks = sections.iter().map(|(_, section, _)| section.queue.task).collect();
+        Ok(Self { index, moved: message.tag != Store::TAG, sections, tasks })
     }
 
     /// How many sections the entry has, of all tasks.
@@ -83,9 +86,9 @@ impl Contents {
         task: TaskKey,
         stretch: &Stretch,
     ) -> impl Iterator<Item = &(Origin, Section, usize)> {
-        let first = self.sections.partition_point(|(_, section, _)| section.queue.task < task);
-        let of_task =
-            self.sections[first..].iter().take_while(move |(_, section, _)| section.queue.task == task);
+        let first = self.tasks.partition_point(|&other| other < task);
+        let count = self.tasks[first..].iter().take_while(|&&other| other == task).count();
+        let of_task = self.sections[first..first + count].iter();
         // A move's entry holds one run and nothing else. Runs of uploads reach across it.
         of_task.filter(|(_, section, _)| {
             self.moved == stretch.run.moved && (self.moved || stretch.filter.admits(&section.queue))

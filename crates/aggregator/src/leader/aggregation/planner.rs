@@ -202,6 +202,8 @@ impl Planner {
         lingered: &BTreeMap<RunName, Instant>,
     ) -> Vec<Plan> {
         let linger = core.settings.paced(LINGER / 2).max(LINGER).max(LINGER / 2 * self.slowdown());
+        // Among many tasks, each lingers a little more or less, or all would start their jobs in the same tick.
+        let linger = if self.slowdown() > 1 { linger * (24 + task.0 % 16) / 32 } else { linger };
         let is_free = |stretch: &&Stretch| {
             !self.busy_runs.contains(&name_of(task, stretch)) && !self.holds.has_run(task, stretch)
         };

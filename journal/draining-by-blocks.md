@@ -1,0 +1,44 @@
+# Draining many tasks, and a costly task beside a cheap one
+
+All runs had 3 + 3 nodes on 8 cores of a shared Zen 4, with their data in memory, while other cores ran builds.
+
+## The drain
+
+**Problem.** With 500 tasks of uneven load, an entry of 200 reports holds sections of about 150 queues. Each task's jobs read
+the entry for themselves. That is cheap while it is in the log's tail, and a read from disk for nearly every report once a
+backlog has pushed it out.
+
+The runs below stored about 1.5 million reports, a fifth of them late, with the Helper stopped, and timed the drain.
+
+@@TABLE@@
+
+A cache alone cannot help, since a rare task's job reaches across gigabytes. So the log is divided into blocks of 48 MB, and no
+job in a backlog, nor any run, crosses the end of one. The question was how to keep the tasks in the same block.
+
+| Option | Outcome |
+|---|---|
+| Only the oldest block is open | Not built. One paused or slow task would stop all others. |
+| A job waits while one in the block before could start | 89,000 reports/s, with a third of the Leader's CPU in reads. After an outage the tasks' back-offs end at different moments, so they spread over many blocks, and nothing brings them together again. The commit is "Cache entries for all tasks, and have jobs wait for the block behind". |
+| A task's turn starts every job in its block, or in the one before | 181,000 reports/s. Chosen. Tasks that meet stay together, so the groups merge. A task on its own is scheduled as before. |
+
+The lane also listed up to 512 runs of every task at each tick. It now lists two blocks of each, once the tasks are many.
+
+## The slow uploads
+With 500 tasks, upload p99 was over half a second. The suspects were the burst of jobs every two seconds, and test reports being
+made on the Raft thread. Moving those to other threads did not cure it, and was undone. Counting samples for each kind of thread
+in steps of 100 ms showed the cause: every replica took its checkpoint in the same second, and those threads then had four to
+seven of the eight cores, at the usual priority. Checkpoints now go one at a time, at a lower one.
+
+## A costly task
+SumVec(1,000) was offered at 9,000 reports/s, of which the nodes stored about 4,100, beside 1,000 short reports a second. Jobs
+were already fair. Uploads were not: a short one waited behind up to 64 MB of long ones in the lane.
+
+| | The cheap task's p50 and p99 | The costly task's rate |
+|---|--:|--:|
+| One queue | 375 and 1,679 ms | 3,971/s |
+| A window of 1 MB for large uploads, with the cheap task starting in mid-flood | 15 and 123 ms | 4,144/s |
+| The same, with the cheap task already running | 16 and 37 ms | 4,132/s |
+
+These are one run each. The window applies only while small uploads are arriving, since on a slow disk it would limit bulk
+uploads for nobody's gain. One that followed the measured delay was not built: its floor drifts up under a standing queue, and it
+would need probing of its own. A cheap task that uploads in bulk still waits with the costly one.
