@@ -68,7 +68,9 @@ pub(super) struct Plan {
 impl Plan {
     /// What the job counts for in its task's window and the node's memory.
     pub(super) fn charge(&self) -> u64 {
-        weight(self.count, self.bytes).max(MIN_JOB_CHARGE_BYTES)
+        // The many small jobs of one block must leave room for those of the next, or the threads would idle.
+        let least = if self.block.is_some() { MIN_JOB_CHARGE_BYTES / 2 } else { MIN_JOB_CHARGE_BYTES };
+        weight(self.count, self.bytes).max(least)
     }
 
     fn run_names(&self) -> impl Iterator<Item = RunName> {
