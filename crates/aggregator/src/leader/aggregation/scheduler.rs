@@ -6,6 +6,7 @@
 //!
 //! Tasks that are in the same block of a backlog take their turn together, so that each entry is read once for all of
 //! them. Such groups merge as they meet. A task whose own window is full is left behind, and holds up no other.
+//! While more urgent reports wait, a group gets one turn in each round, and not one for each of its tasks.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -37,6 +38,8 @@ pub(super) struct FairScheduler {
     owed_bytes: i64,
     /// The block whose jobs are being started, and whose turn that is.
     block: Option<(Block, Turn)>,
+    /// The tasks that have had their next turn already, as part of a group.
+    served: BTreeSet<TaskKey>,
 }
 
 /// A block of the log, with the urgency of the reports that are wanted from it.
@@ -76,9 +79,12 @@ impl FairScheduler {
                         self.block = None;
                         return offered.full.is_empty();
                     };
-                    self.block = shared_block(plan, &by_block, &offered).map(|block| (block, turn));
-                    if self.block.is_some() {
+                    self.block = block_for(plan, &by_block, &offered).map(|block| (block, turn));
+                    if let Some((block, _)) = self.block {
                         self.pass_turn(plan, turn, &mut round_robin);
+                        if let Turn::RoundRobin = turn {
+                            self.note_served(plan.task, block, &mut round_robin, &offered);
+                        }
                         continue;
                     }
                     (plan, turn)
@@ -102,7 +108,7 @@ impl FairScheduler {
     }
 
     fn next_turn<'a>(
-        &self,
+        &mut self,
         round_robin: &mut VecDeque<VecDeque<&'a Plan>>,
         by_age: &mut VecDeque<&'a Plan>,
         offered: &Offered,
@@ -112,9 +118,27 @@ impl FairScheduler {
         }
         loop {
             match offered.first(round_robin.front_mut()?) {
+                Some(plan) if self.served.remove(&plan.task) => {
+                    self.pass_turn(plan, Turn::RoundRobin, round_robin)
+                }
                 Some(plan) => return Some((plan, Turn::RoundRobin)),
                 None => _ = round_robin.pop_front(),
             }
+        }
+    }
+
+    /// If a more urgent job waits, counts the turn of `task` as that of the others that were about to take `block`.
+    fn note_served(
+        &mut self,
+        task: TaskKey,
+        block: Block,
+        round_robin: &mut VecDeque<VecDeque<&Plan>>,
+        offered: &Offered,
+    ) {
+        let next = Vec::from_iter(round_robin.iter_mut().filter_map(|plans| offered.first(plans)));
+        if next.iter().filter_map(|plan| plan.block).any(|(urgency, _)| urgency < block.0) {
+            let others = next.iter().filter(|plan| plan.block == Some(block) && plan.task != task);
+            self.served.extend(others.map(|plan| plan.task));
         }
     }
 
@@ -128,12 +152,8 @@ impl FairScheduler {
 }
 
 /// The block to start in place of `plan`, if other tasks wait in its own or in the one before. Taking the one before
-/// lets them catch up.
-fn shared_block(
-    plan: &Plan,
-    by_block: &BTreeMap<Block, VecDeque<&Plan>>,
-    offered: &Offered,
-) -> Option<Block> {
+/// lets them catch up. An urgent job brings its block even if it is alone, so that its turn is as long as a group's.
+fn block_for(plan: &Plan, by_block: &BTreeMap<Block, VecDeque<&Plan>>, offered: &Offered) -> Option<Block> {
     let (urgency, own) = plan.block?;
     let has_others = |block: &Block| {
         by_block
@@ -142,7 +162,8 @@ fn shared_block(
             .flatten()
             .any(|other| other.task != plan.task && offered.is_open(other))
     };
-    [(urgency, own.saturating_sub(1)), (urgency, own)].into_iter().find(has_others)
+    let shared = [(urgency, own.saturating_sub(1)), (urgency, own)].into_iter().find(has_others);
+    shared.or(plan.block.filter(|_| urgency < Urgency::Usual))
 }
 
 /// What has come of the offers in one call.
@@ -169,6 +190,9 @@ impl Offered {
 mod tests {
     use super::*;
 
+    /// The task whose reports a sealed batch waits for.
+    const DUE_TASK: u32 = 99;
+
     /// The task and block of each of the first `room` jobs that start. Task 9 has no room of its own.
     fn started(blocks: &[(u32, &[u64])], room: usize) -> Vec<(u32, u64)> {
         let mut plans = BTreeMap::<TaskKey, Vec<Plan>>::new();
@@ -176,7 +200,8 @@ mod tests {
             for (at, &block) in blocks.iter().enumerate() {
                 let mut id = [at as u8; 16];
                 id[0] = task as u8;
-                let (task, first, block) = (TaskKey(task), block, Some((Urgency::Usual, block)));
+                let urgency = if task == DUE_TASK { Urgency::Sealed } else { Urgency::Usual };
+                let (task, first, block) = (TaskKey(task), block, Some((urgency, block)));
                 let plan = Plan { task, id: JobId(id), stretches: None, count: 1, bytes: 1, first, block };
                 plans.entry(task).or_default().push(plan);
             }
@@ -204,6 +229,17 @@ mod tests {
     fn the_tasks_of_a_block_start_together_wherever_others_are() {
         let order = started(&[(1, &[2]), (2, &[7]), (3, &[2]), (4, &[7]), (5, &[2])], usize::MAX);
         assert_eq!(order, [(1, 2), (3, 2), (5, 2), (2, 7), (4, 7)]);
+    }
+
+    #[test]
+    fn a_due_bucket_late_in_the_log_drains_as_fast_as_the_backlog_of_many_tasks() {
+        let backlog = Vec::from_iter(1..=40);
+        let mut blocks = Vec::from_iter((10..30).map(|task| (task, &backlog[..])));
+        blocks.push((DUE_TASK, &[50, 50, 50, 51, 51, 51, 52, 52, 52]));
+        let order = started(&blocks, usize::MAX);
+        let last_due = order.iter().rposition(|&(task, _)| task == DUE_TASK).unwrap();
+        let blocks_before = BTreeSet::from_iter(order[..last_due].iter().map(|&(_, block)| block));
+        assert!(blocks_before.len() <= 9, "{blocks_before:?}");
     }
 
     #[test]
