@@ -324,14 +324,15 @@ impl Worker {
         !self.shared.shedding.load(Relaxed)
     }
 
-    /// Admits those who are already waiting, stops listening, and closes the idle connections.
+    /// Admits those who are already waiting, and stops listening. The next cycle closes the idle connections, after it
+    /// has read the requests that have gathered on them.
     fn drain(&mut self) {
         let Some(listener) = &mut self.listener else { return };
         listener.watch(self.poll.registry(), false);
         listener.due = Some(self.now);
         self.accept(usize::MAX);
         self.listener = None;
-        self.sweep();
+        self.next_sweep = self.now;
     }
 
     /// Accepts up to `most` connections, and returns their keys.
