@@ -10,7 +10,14 @@ backlog has pushed it out.
 
 The runs below stored about 1.5 million reports, a fifth of them late, with the Helper stopped, and timed the drain.
 
-@@TABLE@@
+| | Reports/s | CPU a report, µs |
+|---|--:|--:|
+| One task, three runs | 324,000, 324,000 and 339,000 | 23 to 24 |
+| 500 tasks in 926003d, one run | 29,000 | 262 |
+| 500 tasks by blocks, two runs | 181,000 and 183,000 | 34 |
+| The same, with a backlog's small jobs charged 64 KB instead of 128, two runs | 225,000 and 219,000 | 33 and 34 |
+
+With the larger charge, one block's jobs filled the memory for jobs, and the cores idled while those waited for claims.
 
 A cache alone cannot help, since a rare task's job reaches across gigabytes. So the log is divided into blocks of 48 MB, and no
 job in a backlog, nor any run, crosses the end of one. The question was how to keep the tasks in the same block.
@@ -27,7 +34,8 @@ The lane also listed up to 512 runs of every task at each tick. It now lists two
 With 500 tasks, upload p99 was over half a second. The suspects were the burst of jobs every two seconds, and test reports being
 made on the Raft thread. Moving those to other threads did not cure it, and was undone. Counting samples for each kind of thread
 in steps of 100 ms showed the cause: every replica took its checkpoint in the same second, and those threads then had four to
-seven of the eight cores, at the usual priority. Checkpoints now go one at a time, at a lower one.
+seven of the eight cores, at the usual priority. Checkpoints now go one at a time, at a lower one. In one run of 12 s
+at 60,000 reports/s, p99 was then 40 ms. It is still over 200 ms in a cluster's first seconds, while every task is tested.
 
 ## A costly task
 SumVec(1,000) was offered at 9,000 reports/s, of which the nodes stored about 4,100, beside 1,000 short reports a second. Jobs
