@@ -50,3 +50,16 @@ were already fair. Uploads were not: a short one waited behind up to 64 MB of lo
 These are one run each. The window applies only while small uploads are arriving, since on a slow disk it would limit bulk
 uploads for nobody's gain. One that followed the measured delay was not built: its floor drifts up under a standing queue, and it
 would need probing of its own. A cheap task that uploads in bulk still waits with the costly one.
+
+## A distant Helper
+Bulk uploads were offered at 290,000 reports/s, with a proxy before each of the Helper's nodes. Each figure is 7 s of one run.
+
+| Round trip | `jobs_memory_mb` | Reports/s, in thousands |
+|---|--:|--:|
+| None | 96 | 261, 252 and 227 |
+| 100 ms | 96 | 261, 230 and 216 |
+| 100 ms | 192 | 280 and 276 |
+
+So the delay cost up to 9%, and the memory for jobs limits the rate even without it, since a job holds its memory while it waits
+for claims on both sides. The default was left alone. It binds only at over three times the peak load, and a larger one would
+raise every node's worst case.
