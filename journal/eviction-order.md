@@ -23,5 +23,8 @@ begun, slows its own service. The test passed in every row: only the times that 
 **Two pools of fixed slots, with one fixed grace,** would be less code than metering, and were not built. By arithmetic, 640 slots
 that each turn over in 2 s would keep a new HTTP/2 client waiting for 47 s in this test.
 
-**What is left.** Stalled connections with one request each now keep their whole 2 s. Many thousands of them that reconnect would
+**What is left.** On the final code, with HTTP/2 on the paced workers and the test's cores shared with compilers, that client took
+0.5, 3.9 and 9 s in three runs, and 0.4 s twice under 0.2.0. So a queue can still begin, and the cause was not found. None failed.
+
+Stalled connections with one request each now keep their whole 2 s. Many thousands of them that reconnect would
 delay new HTTP/2 and bulk clients for longer than in 0.2.0, though not browsers. That was not measured.

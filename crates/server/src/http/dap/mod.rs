@@ -36,12 +36,12 @@ use transport::oblivious::GATEWAY_PATH;
 pub(crate) use self::{
     body::SMALL_BYTES,
     gateway::{admit_encapsulated, is_encapsulated},
-    reply::{Reply, empty},
+    reply::{Refusal, Reply, empty},
     upload::{LoneReport, uploads_of},
 };
 use self::{
     body::{BodyBudget, BodyPermit, Sender},
-    reply::{Refusal, conclude, located, message, refuse},
+    reply::{conclude, located, message, refuse},
     route::{Action, Resource, Route, find_task},
 };
 

@@ -17,9 +17,10 @@ use std::{
     task::{Context, Poll, Wake, Waker},
 };
 
+use aggregator::TransientError;
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use http::{Request, StatusCode};
+use http::Request;
 use http_body_util::Full;
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream, unix::SourceFd};
 use parking_lot::Mutex;
@@ -36,7 +37,7 @@ use super::{
     inbox::{Inbox, Message},
 };
 use crate::http::{
-    dap::{DapEndpoint, Reply, empty},
+    dap::{DapEndpoint, Refusal, Reply},
     hyper::RequestBody,
 };
 
@@ -72,7 +73,7 @@ impl UploadTray {
             return Box::pin(endpoint.handle(request)).await;
         };
         match self.leave(request.map(|_| body)) {
-            Ok(reply) => reply.await.unwrap_or_else(|_| empty(StatusCode::BAD_REQUEST)),
+            Ok(reply) => reply.await.unwrap_or_else(|_| outcome_unknown()),
             Err(request) => Box::pin(endpoint.handle(request.map(Full::new))).await,
         }
     }
@@ -84,6 +85,11 @@ impl UploadTray {
         uploads.push((request, sender));
         Ok(reply)
     }
+}
+
+/// The reply to an upload whose write was dropped, as the node stopped. It may have been stored, so it is not refused.
+fn outcome_unknown() -> Reply {
+    Refusal::Later(TransientError::Busy("the node is stopping")).into_reply(None)
 }
 
 /// What a guest shares with its socket.
