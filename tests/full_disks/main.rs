@@ -199,11 +199,6 @@ impl Site {
 
     /// Waits for the backlog to drain while the fleet goes on, and then checks the totals and the nodes.
     async fn drains_to_exact_totals(&self) {
-        self.totals_are_exact().await;
-        self.logs_are_freed().await;
-    }
-
-    async fn totals_are_exact(&self) {
         let started = Instant::now();
         self.uploads_go_on().await;
         eprintln!("uploads are accepted again after {:.1?}", started.elapsed());
@@ -220,10 +215,6 @@ impl Site {
             summary.tasks.iter().find(|truth| truth.id == task.id).unwrap().whole().check(&batch).unwrap();
         }
         eprintln!("{} reports are exact after {:.1?}", summary.accepted, started.elapsed());
-    }
-
-    async fn logs_are_freed(&self) {
-        let local = Local::load(self.clusters.dir()).unwrap();
         local.ready().await.unwrap();
         eventually("every replica has caught up", async || {
             let status = common::succeeds(&local.dir, "status --json --profile leader/admin.toml").await;

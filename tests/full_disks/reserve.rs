@@ -147,7 +147,7 @@ async fn a_full_leader_keeps_its_free_space_under_load_until_the_helper_lets_it_
     eventually("the backlog drains", async || site.pending_reports().await.is_some_and(|n| n < rate())).await;
     // The ballast has taken the part of the reserve that follows the state's size.
     leaders.iter().for_each(|disk| fs::remove_file(disk.ballast()).unwrap());
-    site.totals_are_exact().await;
+    site.drains_to_exact_totals().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
