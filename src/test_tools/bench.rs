@@ -51,6 +51,8 @@ const POOLED_CONNECTIONS: usize = 8192;
 /// If over this share of uploads waited for a connection, then the fleet set the rate. Bulk uploads are left
 /// out, since the nodes hold those back on purpose.
 const NOTABLE_QUEUED_SHARE: f64 = 0.1;
+/// A search that leaves the nodes less busy than this has not found their limit.
+const LEAST_SATURATED_SHARE: f64 = 0.5;
 /// How long the search for the sustained rate runs, before the measured run.
 const SEARCH_DURATION: Duration = Duration::from_secs(10);
 /// The time between two readings of the backlog.
@@ -363,6 +365,7 @@ impl Bench<'_> {
         let summary = &load.summary;
         let reports = summary.accepted as f64;
         let cores = self.cores.nodes.len();
+        let busy_share = (leader.cpu_secs + helper.cpu_secs) / load.seconds / cores as f64;
         let per_report_us = |cpu_secs: f64| 1e6 * cpu_secs / reports;
         let workload = match &plan.targets[..] {
             tasks @ ([_] | [_, _]) => {
@@ -397,8 +400,9 @@ impl Bench<'_> {
             leader_cpu_us_per_report: per_report_us(leader.cpu_secs),
             helper_cpu_us_per_report: per_report_us(helper.cpu_secs),
             fleet_cpu_us_per_report: per_report_us(fleet.cpu_secs),
-            busy_share: (leader.cpu_secs + helper.cpu_secs) / load.seconds / cores as f64,
+            busy_share,
             fleet_was_the_limit: summary.is_starved()
+                || (self.args.rate.is_none() && busy_share < LEAST_SATURATED_SHARE)
                 || (plan.mode != Mode::Bulk && summary.queued_share > NOTABLE_QUEUED_SHARE)
                 || (plan.mode == Mode::Browser && summary.fell_behind()),
             yardstick_us: 1e6 * self.yardstick.as_secs_f64(),

@@ -10,6 +10,12 @@ use lab::scenario::{Fault, Kind, Scenario};
 const FULL_PEAK: u64 = 60_000;
 /// The peak that one core can carry, when it runs both clusters and their clients.
 const PEAK_A_CORE: u64 = 7_500;
+/// With more nodes than this on each core, a machine is crowded: its nodes slow their pace, and reply later.
+const CROWDED_NODES_A_CORE: usize = 24;
+/// The peak that one core of a crowded machine can carry.
+const CROWDED_PEAK_A_CORE: u64 = 2_500;
+/// The most connections that the fleet opens, which leaves room within the usual limit on a process's files.
+const MAX_CONNECTIONS: usize = 15_000;
 /// The peak, as a multiple of the usual rate.
 const BURST_TIMES: u64 = 20;
 /// The times below are those of a story that lasts this many seconds.
@@ -54,14 +60,16 @@ pub(super) struct Plot {
 impl Plot {
     pub(super) fn new(nodes: usize, cores: usize, length: Duration) -> Result<Self> {
         let (leaders, helpers) = (nodes.div_ceil(2), nodes / 2);
-        let peak = FULL_PEAK.min(PEAK_A_CORE * cores as u64);
+        let is_crowded = nodes >= CROWDED_NODES_A_CORE * cores;
+        let peak_a_core = if is_crowded { CROWDED_PEAK_A_CORE } else { PEAK_A_CORE };
+        let peak = FULL_PEAK.min(peak_a_core * cores as u64);
         let usual = peak / BURST_TIMES;
         let [usual_text, peak_text] = [usual, peak].map(HumanCount);
         let scale = match 100 * peak / FULL_PEAK {
             100 => "the full rates".into(),
             percent => format!(
                 "rates scaled to {percent}% of the full ones, which need {} cores",
-                FULL_PEAK / PEAK_A_CORE
+                FULL_PEAK / peak_a_core
             ),
         };
         let setting = format!(
@@ -102,7 +110,8 @@ impl Plot {
         let between_operators =
             |secs, kind, lasts| Fault { others: vec!["helper".into()], ..fault(secs, kind, lasts, "leader") };
         // Each node gets a few connections, and the whole fleet enough for the peak.
-        let connections = (peak as usize / 16).max(8 * leaders);
+        let connections =
+            (peak as usize / if is_crowded { 1 } else { 16 }).max(8 * leaders).min(MAX_CONNECTIONS);
         let workers = (peak / 15_000).max(1);
         let fleet = format!("[[fleet]]\nrate = {usual}\nconnections = {connections}\nworkers = {workers}");
         let text = format!("duration = '{}s'\n{TASKS}\n{fleet}", length.as_secs());

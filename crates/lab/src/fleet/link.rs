@@ -10,6 +10,7 @@ use std::{
 use bytes::Bytes;
 use client::http::Error;
 use futures::future::OptionFuture;
+use futures::{StreamExt, TryStreamExt, stream};
 use h2::client::SendRequest;
 use http::Response;
 use tokio::{
@@ -27,6 +28,8 @@ use super::{
 
 /// The longest wait for the TCP and TLS handshakes, on top of the simulated network's delay.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The kept connections to a node are opened in about this many rounds.
+const WARM_UP_ROUNDS: usize = 32;
 /// A node that gave no response gets one try in this time, until it answers again.
 const PROBE_PERIOD: Duration = Duration::from_millis(500);
 /// The most requests that one HTTP/2 connection carries at once.
@@ -89,19 +92,19 @@ impl Link {
 
     /// Opens the connections that are kept, so that their handshakes are not part of the run.
     pub(super) async fn warm_up(&self) {
-        let trip = &mut Trip::default();
-        for _ in 0..self.connections {
-            let opened = match self.mode {
-                Mode::NewConnection | Mode::Browser => return,
+        let open = async |_| {
+            let trip = &mut Trip::default();
+            match self.mode {
+                Mode::NewConnection | Mode::Browser => Ok(()),
                 Mode::Http2 | Mode::Ohttp => self.take(None, trip).await.map(drop),
                 Mode::Pooled | Mode::Bulk => {
                     self.connect(trip).await.map(|new| self.idle.borrow_mut().push_back(new))
                 }
-            };
-            if opened.is_err() {
-                return;
             }
-        }
+        };
+        // A node reads new connections in cycles, so one at a time would take a cycle or two each.
+        let at_once = self.connections.div_ceil(WARM_UP_ROUNDS);
+        _ = stream::iter(0..self.connections).map(Ok).try_for_each_concurrent(at_once, open).await;
     }
 
     /// Whether the next upload should come here: the node is not swamped, and is up or due for a probe.
