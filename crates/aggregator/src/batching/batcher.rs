@@ -87,9 +87,12 @@ impl<B: Flush> Batcher<B> {
         (added, receipt)
     }
 
-    /// Flushes the open buffer, if there is one, without waiting for its period to end.
-    pub(crate) fn flush_now(&self) {
-        if let Some(open) = self.0.state.lock().close_if(&self.0.core, |_, _| true) {
+    /// Flushes the open buffer, if there is one, provided that its period ends within `early`.
+    pub(crate) fn flush_early(&self, early: impl FnOnce(&Core) -> Duration) {
+        let latest = Instant::now() + early(&self.0.core);
+        let mut state = self.0.state.lock();
+        let is_due = state.next <= latest;
+        if let Some(open) = state.close_if(&self.0.core, |_, _| is_due) {
             self.0.core.spawn(self.0.clone().flush(open));
         }
     }

@@ -174,15 +174,21 @@ impl Disk {
 
     /// Makes a file or directory vanish at once, and frees its space in the background.
     pub(crate) fn discard(&self, path: &Path) -> io::Result<()> {
-        self.set_aside(path).map(drop)
+        self.set_aside(&[path.into()]).map(drop)
     }
 
-    /// As [`Self::discard`], but the deletion waits until the result is dropped.
-    pub(crate) fn set_aside(&self, path: &Path) -> io::Result<Scratch> {
-        let scratch = self.scratch_name();
-        fs::rename(path, &scratch.path).map_err(|error| files::at(path, error))?;
-        files::sync_dir(path.parent().expect("a path under the data directory"))?;
-        Ok(scratch)
+    /// As [`Self::discard`], for files of one directory, but each deletion waits until its result is dropped.
+    pub(crate) fn set_aside(&self, paths: &[PathBuf]) -> io::Result<Vec<Scratch>> {
+        let rename = |path: &PathBuf| {
+            let scratch = self.scratch_name();
+            fs::rename(path, &scratch.path).map_err(|error| files::at(path, error))?;
+            Ok(scratch)
+        };
+        let moved = paths.iter().map(rename).collect::<io::Result<_>>()?;
+        if let Some(path) = paths.first() {
+            files::sync_dir(path.parent().expect("a path under the data directory"))?;
+        }
+        Ok(moved)
     }
 
     fn scratch_name(&self) -> Scratch {

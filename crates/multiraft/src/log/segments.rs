@@ -17,8 +17,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::record::{BLOCK_BYTES, Codec};
+use crate::disk::Scratch;
 use crate::disk::files::{self, damage};
-use crate::disk::{Disk, Scratch};
 use crate::raft::{LogEntry, weight};
 
 /// A segment ends with the write batch that takes it to this size.
@@ -250,9 +250,8 @@ impl Spares {
         self.files.pop_front().map(|(_, file)| file)
     }
 
-    /// Takes a purged segment out of the log's folder, and keeps it as a spare if it suits.
-    pub(crate) fn take_or_delete(&mut self, disk: &Disk, first: u64, path: &Path) -> io::Result<()> {
-        let file = disk.set_aside(path)?;
+    /// Keeps a purged segment as a spare, if it suits.
+    pub(crate) fn take_or_delete(&mut self, first: u64, file: Scratch) -> io::Result<()> {
         if self.filled.remove(&first)
             && self.files.len() < MAX_SPARES
             && fs::metadata(&file.path)?.len() <= MAX_SPARE_BYTES

@@ -20,8 +20,9 @@ use crate::disk::Disk;
 use crate::disk::files::{self, damage};
 use crate::raft::{LogEntry, LogId, ReplicaId, Vote};
 
-/// The size of each thread's aligned buffer, and so of the largest single write.
-const WRITE_BYTES: usize = 1 << 20;
+/// The size of each thread's aligned buffer, and so of the largest single write. A virtio disk takes 254
+/// pages in one operation, so a whole megabyte would cost two.
+const WRITE_BYTES: usize = 254 * BLOCK_BYTES as usize;
 /// A batch that makes its file longer is followed by zeros, for later batches to write over. A sync that changes no
 /// metadata is much cheaper. There are as many zeros as the segment is long, within this range, and none in a shorter
 /// segment, so that a quiet log writes none.
@@ -217,8 +218,11 @@ impl Store {
         if self.synced == self.meta.purged && self.segments.newest().0 != (keep..keep) {
             self.start_segment()?;
         }
-        for first in self.segments.release_before(keep) {
-            self.spares.take_or_delete(&self.disk, first, &self.segments.path(first))?;
+        let released = self.segments.release_before(keep);
+        let files =
+            self.disk.set_aside(&Vec::from_iter(released.iter().map(|&first| self.segments.path(first))))?;
+        for (first, file) in released.into_iter().zip(files) {
+            self.spares.take_or_delete(first, file)?;
         }
         Ok(())
     }

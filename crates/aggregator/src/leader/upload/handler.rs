@@ -152,7 +152,7 @@ impl Uploads {
         reports: impl Iterator<Item = (QueueKey, &'a [u8])> + Clone,
     ) -> PendingWrite {
         self.turns.note_small();
-        PendingWrite(self.writer.submit(buffer, reports))
+        PendingWrite(self.writer.submit(buffer, reports, false))
     }
 
     /// Writes what has been submitted at once. It is for a caller whose uploads have already gathered, in their
@@ -218,7 +218,7 @@ impl Uploads {
         let admitted =
             queues.iter().zip(reports).filter_map(|(queue, report)| Some((queue.ok()?, report.bytes)));
         let mut fates: Vec<_> = queues.iter().map(|queue| queue.map(drop)).collect();
-        if let Some(receipt) = self.writer.submit(body, admitted)? {
+        if let Some(receipt) = self.writer.submit(body, admitted, true)? {
             let applied = receipt.wait().await.as_ref().map_err(Clone::clone)?;
             for (at, queue) in
                 queues.into_iter().enumerate().filter_map(|(at, queue)| Some((at, queue.ok()?)))

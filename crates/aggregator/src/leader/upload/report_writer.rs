@@ -41,8 +41,11 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How much each report of an entry lengthens the period until the next entry, within what the
 /// [pace](crate::Pace) allows. So the period is at its longest from 4,000 reports a second.
 const PERIOD_PER_REPORT: Duration = Duration::from_micros(250);
-/// An entry of this size is written at once.
-const FULL_BYTES: usize = 512 << 10;
+/// An entry of this size is written at once. Only a slow pace lets one grow so large, and it then takes two of the
+/// disk's operations.
+const FULL_BYTES: usize = 1900 << 10;
+/// A request of this size is worth an entry of its own.
+const BULK_BYTES: usize = 128 << 10;
 /// The least time that a lane has to answer before the write is hedged.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(60);
 /// A lane also gets this many times what entries have lately taken, since hedging only adds to the load while every
@@ -147,10 +150,12 @@ impl ReportWriteBatcher {
     }
 
     /// Puts all of `reports`, which are parts of `buffer`, in one entry. Returns `None` if there are none.
+    /// `is_one_request` is false if many requests have brought them.
     pub(super) fn submit<'a>(
         &self,
         buffer: &Bytes,
         reports: impl Iterator<Item = (QueueKey, &'a [u8])> + Clone,
+        is_one_request: bool,
     ) -> Result<Option<Receipt<ReportBuffer>>, TransientError> {
         let bytes: usize = reports.clone().map(|(_, report)| report.len()).sum();
         if bytes == 0 {
@@ -165,7 +170,7 @@ impl ReportWriteBatcher {
                 uploads.sections.entry(queue).or_default().push(buffer.slice_ref(report));
             }
             uploads.bytes += bytes;
-            uploads.has_bulk |= bytes >= FULL_BYTES / 4;
+            uploads.has_bulk |= is_one_request && bytes >= BULK_BYTES;
             uploads.opened.get_or_insert_with(Instant::now);
             match &mut uploads.memory {
                 Some(held) => held.merge(memory),
@@ -175,9 +180,10 @@ impl ReportWriteBatcher {
         Ok(Some(receipt))
     }
 
-    /// Writes the open entry now.
+    /// Writes the open entry now, unless the last was written less than half a period ago. A caller may come more often
+    /// than a slow disk can take entries.
     pub(super) fn cut(&self) {
-        self.batcher.flush_now();
+        self.batcher.flush_early(|core| core.pace.lock().period(Sender::Resting) / 2);
     }
 
     /// Whether a lane has taken an entry from this node within `span`.
