@@ -47,7 +47,7 @@ impl Default for Settings {
         Self {
             cores: 0,
             job_kb: 2048,
-            jobs_memory_mb: 96,
+            jobs_memory_mb: 192,
             requests_memory_mb: 64,
             disk_reserve_mb: 1024,
             max_connections: 0,

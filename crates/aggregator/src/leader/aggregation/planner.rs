@@ -24,6 +24,8 @@ const LINGER: Duration = Duration::from_secs(1);
 /// A job that has reached a quarter of its usual size waits at least this long to fill. Each job costs an entry in
 /// every shard of both operators, however few its reports are.
 const LINGER_TO_FILL: Duration = Duration::from_secs(2);
+/// It does not wait at all once the lane has taken no upload for this long, since it would then never fill.
+const QUIET_AFTER: Duration = Duration::from_millis(200);
 /// For each this many lists of runs that the lane gives, the driver's waits grow by their usual length. So a lane
 /// with many tasks or buckets does not make many tiny jobs.
 const LISTS_PER_SLOWDOWN: usize = 16;
@@ -103,6 +105,8 @@ pub(super) struct Planner {
     pub holds: Holds,
     /// How many lists of runs the lane last gave.
     lists: usize,
+    /// The last entry of any run that was listed, and when it first was.
+    newest: Option<(u64, Instant)>,
 }
 
 impl Planner {
@@ -118,6 +122,11 @@ impl Planner {
         self.probes.retain(|task, _| work.get(task).is_some_and(|work| work.jobs.len() >= MAX_WAITING_JOBS));
         self.holds.expire(Instant::now());
         self.lists = work.values().map(|work| work.ready.len()).sum();
+        let stretches = work.values().flat_map(|work| &work.ready).flat_map(|ready| &ready.stretches);
+        let last = stretches.map(|stretch| stretch.run.last).max();
+        if last > self.newest.map(|(last, _)| last) {
+            self.newest = last.map(|last| (last, Instant::now()));
+        }
         let lingered = std::mem::take(&mut self.lingering);
         work.iter().map(|(&task, work)| (task, self.plan_task(core, now, task, work, &lingered))).collect()
     }
@@ -206,6 +215,8 @@ impl Planner {
         let linger = core.settings.paced(LINGER / 2).max(LINGER).max(LINGER / 2 * self.slowdown());
         // Among many tasks, each lingers a little more or less, or all would start their jobs in the same tick.
         let linger = if self.slowdown() > 1 { linger * (24 + task.0 % 16) / 32 } else { linger };
+        let is_quiet = self.newest.is_some_and(|(_, at)| at.elapsed() >= core.settings.paced(QUIET_AFTER));
+        let linger_to_fill = if is_quiet { Duration::ZERO } else { linger.max(LINGER_TO_FILL) };
         let is_free = |stretch: &&Stretch| {
             !self.busy_runs.contains(&name_of(task, stretch)) && !self.holds.has_run(task, stretch)
         };
@@ -225,7 +236,7 @@ impl Planner {
             let name = name_of(task, first);
             let listed = lingered.get(&name).copied().unwrap_or_else(Instant::now);
             self.lingering.insert(name, listed);
-            let linger = if size.is_filling() { linger.max(LINGER_TO_FILL) } else { linger };
+            let linger = if size.is_filling() { linger_to_fill } else { linger };
             let has_lingered = listed.elapsed().max(surely_waited) >= linger;
             if *urgency == Urgency::Sealed || size.is_enough() || free.peek().is_some() || has_lingered {
                 let id = JobId(core.env.platform.random());
