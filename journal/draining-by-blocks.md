@@ -61,5 +61,5 @@ Bulk uploads were offered at 290,000 reports/s, with a proxy before each of the 
 | 100 ms | 192 | 280 and 276 |
 
 So the delay cost up to 9%, and the memory for jobs limits the rate even without it, since a job holds its memory while it waits
-for claims on both sides. The default was left alone. It binds only at over three times the peak load, and a larger one would
-raise every node's worst case.
+for claims on both sides. The limit binds only at over three times the peak load, and a larger one raises every node's worst
+case. The default became 192 all the same, once [the pace](pace.md) had a Leader's jobs wait twice as long for their claims.

@@ -99,7 +99,9 @@ impl Throttle {
         let uploading =
             (progress.in_flight as f64 - travelling).max(0.0) + progress.lag.as_secs_f64() * self.rate;
         let queue = backlog.reports + UPLOAD_WEIGHT * uploading;
-        let rate = throughput + (TARGET_QUEUE_SECS * throughput - queue) / CORRECTION_SECS;
+        // In the first windows the throughput is little more than a guess, which may be far too high.
+        let target_secs = if now <= 2 * WINDOW { TARGET_QUEUE_SECS / 2.0 } else { TARGET_QUEUE_SECS };
+        let rate = throughput + (target_secs * throughput - queue) / CORRECTION_SECS;
         self.rate = rate.max(throughput / 2.0);
         self.rate
     }

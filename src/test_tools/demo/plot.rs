@@ -112,7 +112,8 @@ impl Plot {
         // Each node gets a few connections, and the whole fleet enough for the peak.
         let connections =
             (peak as usize / if is_crowded { 1 } else { 16 }).max(8 * leaders).min(MAX_CONNECTIONS);
-        let workers = (peak / 15_000).max(1);
+        // On a crowded machine each of the fleet's threads gets only a part of a core.
+        let workers = (peak / (2 * peak_a_core)).max(1);
         let fleet = format!("[[fleet]]\nrate = {usual}\nconnections = {connections}\nworkers = {workers}");
         let text = format!("duration = '{}s'\n{TASKS}\n{fleet}", length.as_secs());
         let mut scenario = Scenario::parse(&text, "the story")?;
