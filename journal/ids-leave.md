@@ -27,7 +27,8 @@ forgotten ID can stay on disk for longer, but only as a small part of a file tha
 
 A checkpoint holds its files until the next one, and an idle shard waits up to twenty intervals for that. So the index asks for
 a checkpoint once such files have waited 90 s. In a run of 400,000 reports that were collected as the load ended, each of six
-nodes went from between 5 and 9 MB of ID files to at most 1.2 MB within two minutes, with 20,000 IDs of another hour left.
+nodes went from between 5 and 9 MB of ID files to at most 1.2 MB within two minutes, with 20,000 IDs of another hour left. In one of
+100,000 that were collected after 4.5 idle minutes, all six were empty within 2.5 minutes.
 
 ## A wrong first design
 A cohort was first one bucket. That would have let a dishonest Leader count a report twice. The Helper's chain of keys for a

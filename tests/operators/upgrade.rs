@@ -37,6 +37,11 @@ async fn stored_clusters_that_were_upgraded_with_a_backlog_carry_on_where_they_s
     carry_on(Stored::unpack("format-2-upgraded")).await;
 }
 
+#[tokio::test]
+async fn stored_clusters_of_format_3_carry_on_where_they_stopped() {
+    carry_on(Stored::unpack("format-3")).await;
+}
+
 async fn carry_on(stored: Stored) {
     stored.start(&stored.nodes).await;
     for task in TASKS {

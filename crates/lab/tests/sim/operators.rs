@@ -14,6 +14,8 @@ fn no_command_of_an_operator_disturbs_a_batch() {
         leader.order(&SetHelperLink { task: task.key, link }).await.unwrap();
         leader.order(&ScheduleKeys { every_secs: None }).await.unwrap();
         leader.order(&ImportKey { id: 77, secret: Secret::new([7; 32]), replace: false, now }).await.unwrap();
+        let start = Start { at: Some(now.minus(DAY_SECS)), may_expire: true };
+        leader.order(&ImportTask { settings: task.leader_settings(&sim.helper), start, now }).await.unwrap();
         let policy = ChangePolicy { min_batch_size: Some(5), ..ChangePolicy::default() };
         sim.helper.order(&policy).await.unwrap();
 
