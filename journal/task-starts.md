@@ -32,9 +32,9 @@ would have given a new cluster the old ID and verify key. It now does so only if
 ## Other ways to release a bucket twice
 | Way | What stops it |
 |---|---|
-| An offer whose ID was not drawn by a proposal, at a Helper with an imported key | It is treated as an import. |
+| An offer of an old task, at a Helper with an imported key, as after it was founded anew | It is treated as an import. At first only random IDs were, to spare new tasks their first bucket. But the Leader picks the ID, so the operator must now say that a task is new. |
 | The key is imported after such a task, or after one that an earlier release imported | `key import` is refused until the task has a start. A review found this order. |
 | A repair that changes the Helper's buckets | It is refused once anything has counted, and the start stays. |
 | A clock that is behind at the import | The watermark stands in for it. |
 | The earlier server goes on running after the start | Nothing here can. The manual says to stop it. |
-| A Helper is founded anew, imports its old key, and accepts its old offer again | Nothing, and the manual warns of it. An offer has no date, and the ID has no room for one. Starting every accepted task late whenever a key is imported would cost each new task with built-in keys its first bucket. |
+| A Helper accepts an old offer with a bound ID, and imports the old key afterwards | Nothing, and the threat model says so. Stopping it would refuse `key import` on every Helper that has a task. |

@@ -44,6 +44,10 @@ pub(crate) enum Command {
         /// the parameters with those in the clients yourself
         #[arg(long)]
         allow_unbound: bool,
+        /// With an imported HPKE key, a task starts at its next bucket's edge. Give this if these tasks are new, to
+        /// take their reports at once
+        #[arg(long)]
+        never_ran_elsewhere: bool,
     },
     /// Add tasks whose parameters were agreed with another implementation.
     Import {
@@ -102,11 +106,11 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
         Command::List => list(&operator).await,
         Command::Propose(args) => propose(&operator, args).await,
         Command::Review { offers } => review(&operator, &read_offers(&offers)?),
-        Command::Accept { offers, floor, allow_unbound } => {
+        Command::Accept { offers, floor, allow_unbound, never_ran_elsewhere } => {
             accept(
                 &operator,
                 &read_offers(&offers)?,
-                Terms { floor: floor.floor, allow_unbound, waive_all: false },
+                Terms { floor: floor.floor, allow_unbound, never_ran_elsewhere, waive_all: false },
             )
             .await
         }

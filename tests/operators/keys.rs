@@ -48,7 +48,11 @@ impl Clusters {
 async fn a_key_is_not_imported_under_a_task_that_may_have_run_elsewhere() {
     let clusters = Clusters::up().await;
     let (local, dir) = (&clusters.local, clusters.dir());
-    fs::write(dir.join("tasks.toml"), crate::sum_task("before", 18) + &crate::sum_task("after", 18)).unwrap();
+    fs::write(
+        dir.join("tasks.toml"),
+        ["before", "after", "bound", "fresh"].map(|name| crate::sum_task(name, 18)).concat(),
+    )
+    .unwrap();
     clusters.json(&local.leader, &format!("task propose tasks.toml --helper-url {}", local.helper.url)).await;
     let accept_with_random_id = async |name: &str, byte| {
         let path = dir.join(format!("{name}.offer.json"));
@@ -63,8 +67,10 @@ async fn a_key_is_not_imported_under_a_task_that_may_have_run_elsewhere() {
     clusters.json(&local.helper, "key import janus.yaml --no-task-moved").await;
 
     accept_with_random_id("after", 2).await;
+    clusters.json(&local.helper, "task accept bound.offer.json --floor 10").await;
+    clusters.json(&local.helper, "task accept fresh.offer.json --floor 10 --never-ran-elsewhere").await;
     let tasks = clusters.json(&local.helper, "task list").await;
-    assert!(tasks[1]["starts_at"].is_null() && tasks[2]["starts_at"].is_u64(), "{tasks}");
+    assert_eq!([1, 2, 3, 4].map(|at| tasks[at]["starts_at"].is_u64()), [false, true, true, false], "{tasks}");
 }
 
 #[tokio::test]

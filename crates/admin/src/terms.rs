@@ -17,6 +17,9 @@ pub struct Terms {
     pub floor: Option<u64>,
     /// Accept a task whose ID does not bind its parameters, so that its clients may have been told others.
     pub allow_unbound: bool,
+    /// The operator's word that the task has never run on another server, so that it needs no start.
+    #[serde(default)]
+    pub never_ran_elsewhere: bool,
     /// Takes any task. This is for `local up`, where one person is both operators.
     pub waive_all: bool,
 }

@@ -63,7 +63,7 @@ async fn prepare(
     let call = if cluster.role == Role::Helper {
         check_helper_url(&offer.task, &cluster.url)?;
         // Other servers draw their IDs at random, and the operator has written these parameters by hand.
-        let terms = Terms { floor, allow_unbound: true, waive_all: false };
+        let terms = Terms { floor, allow_unbound: true, ..Terms::default() };
         api::AddTask { settings: offer.for_helper(), terms }
     } else {
         let own_url = cluster.url + spec.dap.path();

@@ -1,9 +1,30 @@
 //! The commands that only an operator sends. The transcript of a format takes them from here.
 
-use dap::{Draft, JobId, Secret};
+use dap::{Draft, JobId, Problem, ProblemType, Secret};
 use state::{GroupId, NodeId, Request, control::*};
+use tokio::time::sleep;
 
 use crate::harness::*;
+
+#[test]
+fn a_test_job_that_a_proxy_refuses_does_not_make_the_leader_forget_the_helpers_start() {
+    scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
+        let (task, now) = (sim.task(0), sim.leader.time());
+        let start = Start { at: Some(now.minus(DAY_SECS)), may_expire: true };
+        sim.helper.order(&ImportTask { settings: task.settings.clone(), start, now }).await.unwrap();
+        sleep(secs(3)).await;
+        let known = || sim.leader.metadata().tasks[&task.key].standing.helper_starts_at;
+        sim.store(&task, sim.past(&task).0, 1).await;
+        let start = until("the Leader has heard", async || known()).await;
+
+        sim.wire.proxy(|_| Act::Refuse(Problem::new(Draft::V09, ProblemType::InvalidMessage, "no")));
+        sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
+        sleep(secs(10)).await;
+        sim.store(&task, sim.past(&task).0, 1).await;
+        sleep(secs(20)).await;
+        assert_eq!(known(), Some(start));
+    });
+}
 
 #[test]
 fn no_command_of_an_operator_disturbs_a_batch() {

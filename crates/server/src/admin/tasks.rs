@@ -117,10 +117,11 @@ impl Session<'_> {
     }
 
     pub(super) async fn add_task(&self, task: api::AddTask) -> Outcome<()> {
-        // A random ID was not drawn by a proposal, so the task may have run elsewhere. With an imported key, its
-        // old reports would decrypt here.
+        // With an imported key, a task's old reports would decrypt here. A Helper cannot tell whether an offer is of an
+        // old task. A Leader knows that a bound ID comes from its own new proposal.
         let has_imported_key = self.cache.metadata.keys.iter().any(|key| key.usage.is_imported);
-        if has_imported_key && !task.settings.task.id.is_bound() {
+        let is_proposal = self.cache.role() == Role::Leader && task.settings.task.id.is_bound();
+        if has_imported_key && !(is_proposal || task.terms.never_ran_elsewhere || task.terms.waive_all) {
             return self.import_task(api::ImportTask { task, start: Default::default() }).await;
         }
         self.check_addition(&task)?;

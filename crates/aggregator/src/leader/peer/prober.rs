@@ -118,13 +118,19 @@ impl Prober<'_> {
 
     /// Tells control what a test has shown, unless it knows.
     pub async fn record(self, finding: &Finding) -> Result<(), TransientError> {
-        let (differs, age) = match &finding.agreement {
-            Agreement::Differs(difference) => (true, difference.comparison.max_report_age_secs),
-            Agreement::Confirmed(_) | Agreement::Decrypted | Agreement::Unknown(_) => (false, None),
+        let (differs, description) = match &finding.agreement {
+            Agreement::Differs(Difference { comparison, .. }) => (true, Some(comparison)),
+            Agreement::Confirmed(comparison) => (false, Some(comparison)),
+            Agreement::Decrypted | Agreement::Unknown(_) => (false, None),
         };
         let KnownTask { key, settings, standing, starts_at, .. } = self.task;
+        // A reply that does not describe the task, such as a proxy's 400, leaves what is known as it is.
+        let (age, start) = match description {
+            Some(comparison) => (comparison.max_report_age_secs, finding.helper_start),
+            None => (standing.helper_max_report_age_secs, standing.helper_starts_at),
+        };
         let helper_max_report_age_secs = age.filter(|&age| age < settings.max_report_age_secs);
-        let helper_starts_at = finding.helper_start.or(starts_at.and(Some(Time(0))));
+        let helper_starts_at = start.or(starts_at.and(Some(Time(0))));
         let note = NoteTest { task: *key, differs, helper_max_report_age_secs, helper_starts_at };
         let core = &self.client.core;
         if standing.after(&note) == *standing || !core.can(Capability::TaskStanding) {
