@@ -45,7 +45,7 @@ pub(crate) enum Command {
         /// Replace a key that has the same ID. The cluster must have no task yet
         #[arg(long)]
         replace: bool,
-        /// Go ahead although a task has a random ID and no start, because no such task ever ran on another server
+        /// Go ahead although a task has no start, because no such task ever ran on another server
         #[arg(long)]
         no_task_moved: bool,
     },

@@ -86,7 +86,9 @@ async fn clients_with_another_servers_keys_are_counted_until_the_key_is_closed()
         .await;
     fs::write(dir.join("janus.yaml"), janus_file(134, &of_janus)).unwrap();
     fs::write(dir.join("daphne.json"), json!([daphne_key(0, &of_daphne)]).to_string()).unwrap();
-    for (operator, file) in [(leader, "janus.yaml"), (helper, "daphne.json")] {
+    // The Helper's tasks have bound IDs, and even those may have run elsewhere.
+    fails(dir, "key import daphne.json --profile helper/admin.toml", &["no start"]).await;
+    for (operator, file) in [(leader, "janus.yaml"), (helper, "daphne.json --no-task-moved")] {
         let listed = clusters.json(operator, &format!("key import {file}")).await;
         assert_eq!(
             (&listed["keys"][0]["imported"], &listed["keys"][0]["last_used"]),

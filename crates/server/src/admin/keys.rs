@@ -39,12 +39,14 @@ impl Session<'_> {
         self.require_fresh()?;
         let is_exposed = |record: &&control::TaskRecord| {
             let is_withdrawn = record.standing.phase == control::Phase::Withdrawn;
-            record.starts_at.is_none() && !record.settings.task.id.is_bound() && !is_withdrawn
+            // A Leader made its own bound IDs, but a Helper cannot tell whether an offer was new.
+            let is_new = self.cache.role() == dap::Role::Leader && record.settings.task.id.is_bound();
+            record.starts_at.is_none() && !is_new && !is_withdrawn
         };
         let Some(record) = self.cache.metadata.tasks.values().find(is_exposed) else { return Ok(()) };
         Err(control::Declined(format!(
-            "task {:?} has a random ID and no start, so with this key it could release again what another server \
-             has released: give it a start with `task import --expire-earlier`, or say --no-task-moved",
+            "task {:?} has no start, so with this key it could release again what another server has \
+             released: give it a start with `task import --expire-earlier`, or say --no-task-moved",
             record.settings.task.name
         ))
         .into())
