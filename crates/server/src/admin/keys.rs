@@ -43,11 +43,14 @@ impl Session<'_> {
             let is_new = self.cache.role() == dap::Role::Leader && record.settings.task.id.is_bound();
             record.starts_at.is_none() && !is_new && !is_withdrawn
         };
-        let Some(record) = self.cache.metadata.tasks.values().find(is_exposed) else { return Ok(()) };
+        let exposed = self.cache.metadata.tasks.values().filter(is_exposed);
+        let names = Vec::from_iter(exposed.map(|record| &record.settings.task.name));
+        if names.is_empty() {
+            return Ok(());
+        }
         Err(control::Declined(format!(
-            "task {:?} has no start, so with this key it could release again what another server has \
-             released: give it a start with `task import --expire-earlier`, or say --no-task-moved",
-            record.settings.task.name
+            "the tasks {names:?} have no start, so with this key they could release again what another server has \
+             released: give them one with `task import --expire-earlier`, or say --no-task-moved"
         ))
         .into())
     }
