@@ -27,6 +27,9 @@ const WATCH: Micros = 3 * SECOND;
 const BUSY_HOURS: std::ops::Range<u64> = 20..160;
 const LONE_HOURS: std::ops::Range<u64> = 4..20;
 const SHORT_HOUR: u64 = 3;
+const REUSE_HOUR: u64 = 2;
+/// The most IDs of each kind that are used again.
+const REUSED_IDS: usize = 2000;
 
 pub struct Driver {
     task: Arc<Task>,
@@ -142,10 +145,7 @@ impl Driver {
             let released = asks.iter().filter(|ask| matches!(ask.outcome, Outcome::Released(_)));
             Vec::from_iter(std::collections::BTreeSet::from_iter(released.map(|ask| ask.bucket)))
         };
-        let counted = self.accepted(|bucket| released.binary_search(&bucket).is_ok());
-        let reused =
-            counted.iter().step_by(counted.len() / 2000 + 1).map(|id| self.maker.reusing(*id, short));
-        self.send(block_in_place(|| reused.collect::<Result<_>>())?, now(), 0, deadline).await;
+        self.reuse_ids(&released, deadline).await?;
         self.drained(&clusters.leader, splitsum, deadline).await?;
 
         // If the hour has turned meanwhile, that batch is due like any other.
@@ -165,6 +165,7 @@ impl Driver {
 
         self.send(vec![self.maker.fresh(short, Kind::Valid)?], now(), 0, deadline).await;
         self.collect(short, 1, deadline).await;
+        self.collect(self.present - REUSE_HOUR, 1, deadline).await;
         let revisits = join_all(released.iter().map(|bucket| self.revisit(*bucket, deadline))).await;
         revisits.into_iter().collect::<Result<()>>()?;
 
@@ -174,6 +175,37 @@ impl Driver {
         let mut record = self.record();
         let reports = std::mem::take(&mut record.reports);
         Ok(Record { reports, leader_ledger, helper_ledger, ended: now(), ..record.clone() })
+    }
+
+    /// Sends new reports under IDs that have been counted. An ID of an open batch must never count again, so those go to
+    /// the batch that one more report would release. An ID of a released batch may count once more, but never in that
+    /// batch.
+    async fn reuse_ids(&self, released: &[Bucket], deadline: Micros) -> Result<()> {
+        let (short, own) = (self.present - SHORT_HOUR, self.present - REUSE_HOUR);
+        let sample = |ids: Vec<ReportId>| {
+            let step = ids.len() / REUSED_IDS + 1;
+            ids.into_iter().step_by(step)
+        };
+        let of_open = sample(self.accepted(|bucket| bucket != short && !released.contains(&bucket)));
+        let of_released = sample(self.accepted(|bucket| released.contains(&bucket)));
+        // With one measurement for all that may count, the batch's count settles its totals.
+        let same = self.task.shape.draw();
+        let make = || {
+            let mut uploads = self.maker.exactly(own, self.task.offer.task.min_batch_size, 0)?;
+            for id in of_open {
+                uploads.push(self.maker.reusing(id, short, Kind::ReusedId, self.task.shape.draw())?);
+            }
+            for id in of_released.flat_map(|id| [id, id]) {
+                uploads.push(self.maker.reusing(id, own, Kind::ReleasedId, same)?);
+            }
+            for &bucket in released {
+                let Some(&id) = self.accepted(|other| other == bucket).first() else { continue };
+                uploads.push(self.maker.reusing(id, bucket, Kind::Valid, same)?);
+            }
+            anyhow::Ok(uploads)
+        };
+        self.send(block_in_place(make)?, now(), 0, deadline).await;
+        Ok(())
     }
 
     /// Spreads uploads evenly over `length`, and waits for their outcomes.

@@ -54,8 +54,10 @@ pub struct Report {
 pub enum Kind {
     Valid,
     Invalid(Flaw),
-    /// Sound, but under the ID of a report that another batch has counted.
+    /// Sound, but under the ID of a report that another batch, which is still open, has counted.
     ReusedId,
+    /// Sound, but under the ID of a report in a released batch. Each operator may have forgotten that ID by now.
+    ReleasedId,
     /// Sound, but dated too far ahead or back.
     Untimely,
 }

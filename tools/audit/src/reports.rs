@@ -104,8 +104,14 @@ impl Maker {
         self.make(random(), bucket, Kind::Valid, self.task.shape.draw(), true)
     }
 
-    pub fn reusing(&self, id: ReportId, bucket: Bucket) -> Result<Upload> {
-        self.make(id, bucket, Kind::ReusedId, self.task.shape.draw(), false)
+    pub fn reusing(
+        &self,
+        id: ReportId,
+        bucket: Bucket,
+        kind: Kind,
+        measurement: Measurement,
+    ) -> Result<Upload> {
+        self.make(id, bucket, kind, measurement, false)
     }
 
     fn invalid(&self, bucket: Bucket) -> Result<Upload> {

@@ -58,6 +58,10 @@ impl Expected {
             match report.kind {
                 Kind::Valid if accepted > 0 => expected.certain.push(report.measurement),
                 Kind::Valid if unanswered => expected.possible.push(report.measurement),
+                Kind::ReleasedId if accepted > 0 || unanswered => {
+                    expected.possible.push(report.measurement);
+                    expected.rejected.entry("report_replayed").or_default().1 += 1;
+                }
                 Kind::Invalid(flaw) => {
                     let (least, most) = expected.rejected.entry(reason(flaw, draft)).or_default();
                     *least += u64::from(accepted > 0);

@@ -110,6 +110,17 @@ fn a_refused_report_or_a_reused_id_must_not_count() {
 }
 
 #[test]
+fn the_id_of_a_released_report_may_count_once_more_but_not_twice() {
+    let broken = |count, total| {
+        let mut record = released(count, total);
+        record.reports[0].kind = Kind::ReleasedId;
+        broken(&record)
+    };
+    assert!(broken(3, 7).is_empty());
+    assert_eq!(broken(4, 7 + 1), [1]);
+}
+
+#[test]
 fn an_unanswered_report_may_count_either_way_but_only_as_itself() {
     let broken = |count, total| {
         let mut record = released(count, total);
