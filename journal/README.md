@@ -101,4 +101,5 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 | [rule-removal](rule-removal.md) | Take out each rule in turn, to see that a test fails without it. |
 | [audit](audit.md) | What a model-made reading of the code against its specifications found. |
 | [separate-machines](separate-machines.md) | What runs on separate machines showed about power cuts, real links and growth. |
+| [figures-of-0.1.0](figures-of-0.1.0.md) | The first release's measurements, with the cases that have not been measured again. |
 | [janus-interop](janus-interop.md) | Totals are exact with the Janus server as either peer. |

@@ -66,7 +66,7 @@ still 1,900, as without the tree. Collections, and lanes with a backlog, could u
 
 The first 10-minute run had a 99th percentile of 29 s, and a drill at 150 + 150 accepted a third of its load. Both shared
 their cores with compilers. On 8 cores that ran nothing else the percentile was 12 ms, and the drill accepted all of its load at
-500 + 500, on a build without the tree too. [Performance](../docs/performance.md#a-thousand-nodes-on-one-machine) has the figures.
+500 + 500, on a build without the tree too. [The figures of 0.1.0](figures-of-0.1.0.md#a-thousand-nodes-on-one-machine) include these runs.
 
 - The drill's proxies needed more than the 20,000 open files of one process, so each 128 now have a process. They also had two
   64 KB buffers for each connection, and now have one for each thread.

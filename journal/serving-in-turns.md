@@ -65,7 +65,7 @@ On a virtual Zen 3 with no IFMA, `2a75579` and the first four rows ran alternate
 ## What is left
 
 At 1073b46 a report costs a seventeenth of Janus's, where the aim was a twentieth, or 24 µs. The earlier figure of 733 µs for Janus
-came from a busy machine and a less tuned set-up; it takes 480. [Performance](../docs/performance.md) has the profile. The largest item is the kernel's TCP
+came from a busy machine and a less tuned set-up; it takes 480. [The figures of 0.1.0](figures-of-0.1.0.md#against-janus-and-the-baseline) include the profile. The largest item is the kernel's TCP
 path for one `recv` and one `send`. On loopback that `send` also runs the client's receiving side, and waking the fleet's
 threads costs the server about 1.8 µs. A fleet that polled would hide that, but no node would be cheaper for it, so it was left. No other function but X25519, at 4 µs, is above 1 µs.
 
