@@ -38,6 +38,8 @@ const TASK_FILE: &str = r#"
 "#;
 /// How far a full disk's free space may move: a few blocks of control's log, and the file system's own.
 const NOISE_BYTES: u64 = 128 << 10;
+/// The wait between two readings of the disks and the backlog.
+const STEP: Duration = Duration::from_secs(5);
 
 pub(super) fn hold_time() -> Duration {
     Duration::from_secs(std::env::var("SPLITSUM_HOLD_SECS").map_or(15, |secs| secs.parse().unwrap()))
@@ -89,17 +91,37 @@ impl Site {
     }
 
     /// Offers uploads at the full rate, and asserts that no disk has less free space for it.
+    ///
+    /// A Helper's clock that is behind still runs, so now and then it reaches a job of late reports, whose outcome may
+    /// use the reserve. So the hold is watched in steps, and those in or just after which the backlog shrank are left out.
     async fn stays_flat(&self, fault: &str, flood: &Fleet) {
         flood.set_rate(rate() as f64);
         self.nothing_drains().await;
-        let (before, began) = (self.free_bytes().await, flood.progress());
-        tokio::time::sleep(hold_time()).await;
+        let sample = async || (self.free_bytes().await, self.pending_reports().await.unwrap());
+        let (mut last, began) = (sample().await, flood.progress());
+        let mut lost = vec![0; self.disks.len()];
+        let (mut still, mut was_draining) = (Duration::ZERO, false);
+        let (mut steps, mut steps_left_out) = (0, 0);
+        while still < hold_time() {
+            tokio::time::sleep(STEP).await;
+            let next = sample().await;
+            let is_draining = next.1 != last.1;
+            if is_draining || was_draining {
+                steps_left_out += 1;
+            } else {
+                still += STEP;
+                for (lost, (&was, &is)) in lost.iter_mut().zip(last.0.iter().zip(&next.0)) {
+                    *lost += was as i64 - is as i64;
+                }
+            }
+            (last, was_draining, steps) = (next, is_draining, steps + 1);
+            assert!(STEP * steps_left_out < hold_time(), "the backlog seldom stood still with {fault}");
+        }
         let (sent, accepted) =
             (flood.progress().sent - began.sent, flood.progress().accepted - began.accepted);
-        let lost = Vec::from_iter(
-            before.iter().zip(self.free_bytes().await).map(|(&was, is)| was as i64 - is as i64),
+        eprintln!(
+            "with {fault}, {sent} more uploads took {lost:?} bytes; {steps_left_out} of {steps} steps drained"
         );
-        eprintln!("with {fault}, {} more uploads in {:?} took {lost:?} bytes", sent, hold_time());
         assert!(sent > 0 && accepted == 0);
         assert!(lost.iter().all(|&bytes| bytes < NOISE_BYTES as i64), "free space fell with {fault}");
     }
