@@ -139,6 +139,86 @@ whether the node had come up. So each clock fault only kept a node down, in the 
 [export is gone](upload-path.md), and a clock fault now fails unless the node's `Date` shows the wrong time. With the export, that
 check was seen to fail.
 
+## Results at format version 3
+
+5 January 2027. A model that wrote none of the product made these runs. **In a release build of fae37aa, no promise was broken,
+and no run failed.** An earlier build failed the check, and [the check was replaced](#reused-ids).
+
+### What is promised
+
+The README and [the promises](../docs/promises.md) still make the five promises above. These rules are new or changed. A test that
+is not "here" or a drill was not run for this list.
+
+| Promise | Check |
+|---|---|
+| R3, R10: an ID counts once among a task's open batches, and leaves with its batch | Here: see [Reused IDs](#reused-ids). That the disk is freed is not judged. |
+| R1, R2: paced uploads, over HTTP/1.1 and HTTP/2, get their own true answers | Here, and the drill `browsers` |
+| The five promises hold through a relay | The drill `relay`. **Nothing independent speaks to the gateway under faults.** |
+| R19: 0.2.0 nodes run beside new ones until the raise | Here, under faults. Going back is not tried. |
+| The AVX2 kernels give the same answers | Here, in one run with `SPLITSUM_CPU=avx2` |
+| R5b, R14a, R18a: one set of parameters, an imported task's start, and the gateway's keys | **Not here** |
+| R2a: a full Leader still drains | **Not here** |
+
+### The runs
+
+Each run on one machine had 8 virtual cores for both clusters and the checker. Batches had a minimum of 10,000, or 1,000 at the
+lowest rate.
+
+| The outside check | Seed 2 | Seed 4, AVX2 | Seed 1, from 0.2.0 | Seed 3 | Separate machines |
+|---|--:|--:|--:|--:|--:|
+| Offered a second | 3,000 | 16,000 | 32,000 | 48,000 | 60,000 |
+| Accepted a second during the load, with repeats | 2,762 | 15,987 | 30,913 | 46,204 | 56,412 |
+| Seconds of load, and faults | 90, 30 | 75, 20 | 90, 28 | 90, 27 | 145, 15 |
+| Reports sent | 309,307 | 1,363,614 | 3,068,746 | 4,530,108 | 8,975,495 |
+| Batches held to equality | 62 | 26 | 62 | 74 | 169 |
+| Batches held to bounds | 10 | 10 | 18 | 42 | 55 |
+| The slowest collection | 16 s | 11 s | 26 s | 15 s | 24 s |
+| Findings | 0 | 0 | 0 | 0 | 0 |
+
+No higher rate was tried. In the upgrade, both clusters had raised their format after 46 s.
+
+The separate machines were three of 8 cores for the Leader, three of 4 for the Helper, and two that ran `drive`. They had eight power
+losses, four of them of a whole cluster, three pauses and four partitions. A power loss dropped unsynced writes and the node's marks.
+Both ledgers balanced and agreed, and no node ended by itself.
+
+| Drill, with its file unchanged | Faults | Reports accepted | Batches held to equality | To bounds |
+|---|--:|--:|--:|--:|
+| `one-node` | 6 | 2,550,137 | 40 | 0 |
+| `mid-job` | 7 | 178,910 | 29 | 0 |
+| `browsers` | 6 | 445,923 | 162 | 0 |
+| `helper-outage` | 3 | 988,456 | 151 | 0 |
+| `relay` | 16 | 98,171 | 18 | 0 |
+| `relay`, seed 2, AVX2 | 16 | 94,606 | 18 | 0 |
+| `burst`, AVX2 | 2 | 1,442,813 | 24 | 0 |
+| `disks` | 150 | 3,148,365 | 209 | 3 |
+| `churn`, with 16 wrong clocks | 128 | 4,713,662 | 259 | 3 |
+| `random`, with 16 wrong clocks, twice | 128 each | 5,914,720 and 5,864,179 | 358 and 349 | 0 and 1 |
+
+**Not covered:** hours of load, slow disks, another operator's software, and the drill `large`. The separate machines had no bad
+disks and no search for leaks. Their power loss keeps direct writes, so a missing sync of the log would still not show.
+
+### Reused IDs
+
+At e6d4558 all three runs failed, in every task, for one cause. The check sent 2,000 new reports under the IDs of released batches
+into the batch that is one report short. Shards now forget those IDs, so the reports counted, and that batch was released.
+
+R3 was changed to allow this, so the check held the product to a rule that it no longer has. But the change had reached the main
+branch without this check being run. 24c22ed replaced that part, and the model that made these runs read it for strictness:
+
+- The IDs that must never count now come from open batches. They still span the load and its faults, and still go to the short batch.
+- IDs of released batches go, twice each, to an hour of their own, where each may count once. That batch is one of each task's that
+  are held to bounds, though its count settles its totals.
+- One ID of each released batch goes to that same batch, which must refuse it.
+
+### What reading found
+
+The same model read the paced workers, HTTP/2 on their threads, admission, the key schedule, the gateway and X25519 on doubles. It
+found one fault, which was fixed and was never reproduced. A node that stopped while an HTTP/2 upload was still being written could
+answer 400, a definite refusal, for a report that might count (R2).
+
+One race is left. If a drain runs out of time, a worker could poll a timer of the runtime that has just been shut down, and the process
+would abort instead of exiting. That did not happen in 30 tries.
+
 ## Results at format version 2
 
 **No count or total was wrong. One run found a wrong reason in the ledger, which was fixed.** Unless noted, the nodes were a release
