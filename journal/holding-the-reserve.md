@@ -51,3 +51,13 @@ accepted reports then drained to exact totals. The kilobytes that remain fit one
 
 The test later caught a writer that was added after it: [zeros written ahead](cheaper-syncs.md) took 512 KB at once. A disk at its reserve
 now writes none.
+
+## The long hold at 60,000 a second
+
+On the final code, with 18 million uploads refused in each five minutes, the Helper's absence cost nothing but the
+watermark's 12 KB a minute. With its clock behind, the Leader's disks lost 1.7 MB in one run and 1.5 MB in another, and the
+test failed. The loss came in steps, at most once a minute, each a pair of entries in a lane. The Helper's clock runs, so it
+kept reaching jobs of late reports, which were then finished. The test had assumed that nothing could drain.
+
+A first replacement allowed 1 KB for each finished report. A reader, another model, refused it, since that allowance could hide
+the very growth that the test looks for. The test now keeps its old limit, and counts only the time in which the backlog stood still.
