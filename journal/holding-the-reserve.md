@@ -61,3 +61,5 @@ kept reaching jobs of late reports, which were then finished. The test had assum
 
 A first replacement allowed 1 KB for each finished report. A reader, another model, refused it, since that allowance could hide
 the very growth that the test looks for. The test now keeps its old limit, and counts only the time in which the backlog stood still.
+It then passed. With the clock behind, 14 of 74 steps drained, no disk lost space in the other 60, and 1.4 million reports ended in
+exact totals.
