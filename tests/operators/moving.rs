@@ -124,4 +124,7 @@ async fn a_proposal_to_another_cluster_from_the_same_folder_shares_nothing_with_
     // The first cluster's own URL again, as when it is founded anew: only the salt differs.
     let task: Task = serde_json::from_value(old["task"].clone()).unwrap();
     assert!(task.binds_parameters() && task.check_id().is_ok() && task.id != task.bound_id());
+    let next: Task = serde_json::from_value(offer()["task"].clone()).unwrap();
+    let salt = |task: &Task| task.id.0[6..11].to_vec();
+    assert_ne!(salt(&task), salt(&next));
 }
