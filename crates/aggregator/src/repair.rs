@@ -3,7 +3,6 @@
 //! Control's own [rule](state::control::TaskRecord::check_repair) comes first. The others look at what control cannot
 //! see: the task's jobs, its counts and its waiting reports.
 
-use crypto::Verifier;
 use dap::{Role, Time};
 use state::{
     TaskKey,
@@ -12,9 +11,9 @@ use state::{
 };
 
 use crate::{
-    core::{Core, metadata::KnownTask},
+    core::Core,
     error::TransientError,
-    leader::sample::count_readable,
+    leader::sample::try_settings,
     ledger::{self, LedgerRow},
 };
 
@@ -43,7 +42,8 @@ pub(crate) async fn check(core: &Core, new: &TaskSettings) -> Result<Result<(), 
             "some waiting reports are older than that max_report_age: repair the Helper's instead",
         );
     }
-    if is_leader && loses_waiting_reports(core, task, new).await? {
+    // Reports are made for the public parameters alone, so no other change can make one unreadable.
+    if is_leader && new.task != task.settings.task && loses_waiting_reports(core, new).await? {
         return decline(
             "the waiting reports were made for the parameters that this cluster has, and would be lost under these: \
              repair the Helper's instead",
@@ -65,13 +65,8 @@ async fn has_job_in_doubt(core: &Core, task: TaskKey) -> Result<bool, TransientE
     Ok(false)
 }
 
-/// Whether fewer of the waiting reports open under `new` than do now.
-async fn loses_waiting_reports(
-    core: &Core,
-    task: &KnownTask,
-    new: &TaskSettings,
-) -> Result<bool, TransientError> {
-    let repaired = Verifier::new(&new.task, &new.verify_key).map_err(TransientError::local)?;
-    let ([before, after], _) = count_readable(core, task, [task.verifier.clone(), repaired.into()]).await?;
-    Ok(after < before)
+/// Whether fewer of the waiting reports, in all lanes, open under `new` than do now.
+async fn loses_waiting_reports(core: &Core, new: &TaskSettings) -> Result<bool, TransientError> {
+    let tally = try_settings(core, core.refresh().await?.metadata.placement.lanes(), new).await?;
+    Ok(tally.readable_after < tally.readable_now)
 }

@@ -7,7 +7,7 @@ use state::control::Phase;
 use super::prober::Difference;
 use crate::{
     core::{Core, metadata::KnownTask},
-    leader::sample::count_readable,
+    leader::sample::{Tally, try_settings},
     test_job::VERIFY_KEY,
 };
 
@@ -41,9 +41,11 @@ impl Remedy {
         if matches!(self, Self::RepairHelper | Self::RepairLeader) {
             return self;
         }
-        match count_readable(core, task, [task.verifier.clone()]).await {
-            Ok((_, 0)) | Err(_) => Self::Unknown,
-            Ok(([readable], total)) if 2 * readable >= total => Self::RepairHelper,
+        // This is only advice, and every node works it out. So each looks no further than its nearest lanes.
+        let Some(cache) = core.cache() else { return Self::Unknown };
+        match try_settings(core, cache.lanes.iter().copied(), &task.settings).await {
+            Ok(Tally { total: 0, .. }) | Err(_) => Self::Unknown,
+            Ok(Tally { total, readable_now, .. }) if 2 * readable_now >= total => Self::RepairHelper,
             Ok(_) => Self::RepairLeader,
         }
     }

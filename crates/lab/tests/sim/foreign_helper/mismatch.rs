@@ -312,6 +312,26 @@ fn a_repair_that_would_lose_the_waiting_reports_is_refused() {
 }
 
 #[test]
+fn every_node_judges_a_repair_by_the_reports_of_all_lanes() {
+    for (mistaken, is_allowed) in [(Role::Helper, false), (Role::Leader, true)] {
+        // Seven nodes make two triples, which share no lane, and a spare, which has none.
+        scenario(Setup { nodes: [7, 3], ..Setup::new([]) }, async |sim| {
+            let task = add_task(sim, Draft::V18, &[mistaken], MINIMUM).await;
+            sim.upload(NodeId(1), &sim.reports(&task, sim.past(&task).0, 4)).await;
+            let mut like_the_helper = right_settings(sim, &task, Role::Leader);
+            if mistaken == Role::Helper {
+                MINIMUM(&mut like_the_helper);
+            }
+            for node in sim.leader.nodes() {
+                let verdict =
+                    until("it is judged", async || node.check_repair(&like_the_helper).await.ok()).await;
+                assert_eq!(verdict.is_ok(), is_allowed, "at {:?}", node.id);
+            }
+        });
+    }
+}
+
+#[test]
 fn the_alarm_blames_the_leader_when_the_waiting_reports_do_not_fit_it() {
     scenario(Setup::new([]), async |sim| {
         let task = add_task(sim, Draft::V18, &[Role::Leader], MINIMUM).await;
