@@ -54,7 +54,7 @@ fn groups(mut rest: &'static [u8]) -> Vec<(GroupKind, Vec<Step>)> {
 
 /// Goes on from each of the release's checkpoints, so both reading and writing them are checked.
 ///
-/// Version 1's layouts are only read. What is in them is compared as `comparable` encodes it.
+/// Older layouts are only read, so the states in them are compared: version 1's as `comparable` encodes them.
 fn replay<M: Machine, S: Checkpoint>(
     mut machine: M,
     saved_part: fn(&mut M) -> &mut S,
@@ -67,7 +67,7 @@ fn replay<M: Machine, S: Checkpoint>(
                 assert_eq!(machine.apply(index, command).unwrap(), reply, "step {at}, tag {}", command[1]);
             }
             Step::Answered { query, .. } if RETIRED_QUERIES.contains(&query[1]) => {}
-            Step::Answered { query, reply } if ReadMetadata::is(query) && reply.get(1) != Some(&0) => {
+            Step::Answered { query, reply } if ReadMetadata::is(query) && !reply.starts_with(&[1, 0, 0]) => {
                 let reply = append(&ReadMetadata::decode_reply(reply).unwrap(), Vec::new());
                 assert_eq!(machine.query(query).unwrap(), reply, "the metadata at step {at}");
             }
@@ -78,6 +78,8 @@ fn replay<M: Machine, S: Checkpoint>(
                 let (ours, theirs) = (saved_part(&mut machine), load(checkpoint).unwrap());
                 if checkpoint[0] == u8::from(Format::V1) {
                     assert_eq!(comparable(ours), comparable(&theirs), "the state at step {at}");
+                } else if checkpoint[0] < u8::from(Format::PREVIOUS) {
+                    assert_eq!(save(ours), save(&theirs), "the state at step {at}");
                 } else {
                     assert_eq!(save(ours), checkpoint, "the checkpoint at step {at}");
                 }
@@ -138,7 +140,7 @@ fn trailing_bytes_and_unknown_formats_are_refused_as_unsupported() {
     empty_shard().apply(1, &close).unwrap();
     for (command, cause) in [
         ([&close[..], &[0]].concat(), "follow the last known field"),
-        ([&[4], &close[1..]].concat(), "state format 4"),
+        ([&[5], &close[1..]].concat(), "state format 5"),
         ([&[2], &close[1..]].concat(), "request 1 of format 2 is unknown"),
         (Raise { marked: Default::default() }.encode(), "is unknown"),
     ] {

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use state::{
     Format, GroupId,
     control::{CloseKey, ReopenKey},
-    shard::{BareClaims, Claims},
+    shard::Claims,
 };
 use tokio::{
     task::{JoinSet, spawn_local},
@@ -154,9 +154,7 @@ async fn age(traffic: &Traffic, users: &mut JoinSet<()>) {
     let (sim, env) = (&traffic.sim, &traffic.sim.env);
     let replies_only = env.chance(0.5);
     sim.wire.script(move |_| if replies_only { Act::LoseReply } else { Act::Lose });
-    let _claims = env.chance(0.3).then(|| {
-        (sim.leader.hold::<Claims>(Leg::Request, None), sim.leader.hold::<BareClaims>(Leg::Request, None))
-    });
+    let _claims = env.chance(0.3).then(|| sim.leader.hold::<Claims>(Leg::Request, None));
     traffic.run(users, secs(4)).await;
     // The first lands between the two operators' expiries, if their clocks differ.
     let expiry = sim.task(0).settings.expire_after_secs;

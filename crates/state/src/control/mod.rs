@@ -304,7 +304,7 @@ impl Founded {
             self.change_metadata().format = to;
             // The one-time changes that each version brings.
             match to {
-                Format::V1 | Format::V3 => {}
+                Format::V1 | Format::V3 | Format::V4 => {}
                 Format::V2 => {
                     self.metadata.pins = marked;
                     self.batches.enter_v2();

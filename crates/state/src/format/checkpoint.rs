@@ -7,25 +7,27 @@ use serde::{Serialize, de::DeserializeOwned};
 use super::{
     Format, append, decode,
     v1::{aggregates::AggregatesV1, control::ControlV1, lane::LaneV1},
-    v2::{aggregates::AggregatesV2, control::ControlV2, lane::LaneV2},
+    v2::{aggregates::AggregatesV2, lane::LaneV2},
+    v3::control::ControlV3,
 };
 use crate::{control::Control, lane::Lane, shard::Accounts};
 
 /// Encodes a checkpoint. It holds keys and sums in the clear, so storage encrypts it.
 pub fn save(state: &impl Checkpoint) -> Vec<u8> {
     match state.format() {
-        // The state itself says which of the two its group has reached.
-        Format::V1 | Format::V2 => append(&state.to_v2(), vec![Format::V2.into()]),
-        Format::V3 => append(state, vec![Format::V3.into()]),
+        // The state itself says which of these its group has reached.
+        Format::V1 | Format::V2 | Format::V3 => append(&state.to_v3(), vec![Format::V3.into()]),
+        Format::V4 => append(state, vec![Format::V4.into()]),
     }
 }
 
 /// Decodes a checkpoint of any version.
 pub fn load<T: Checkpoint>(bytes: &[u8]) -> io::Result<T> {
     match Format::split(bytes)? {
-        (Format::V1, rest) => decode(rest).map(T::v1_to_v2).map(T::from_v2),
-        (Format::V2, rest) => decode(rest).map(T::from_v2),
-        (Format::V3, rest) => decode(rest),
+        (Format::V1, rest) => decode(rest).map(T::v1_to_v2).map(T::v2_to_v3).map(T::from_v3),
+        (Format::V2, rest) => decode(rest).map(T::v2_to_v3).map(T::from_v3),
+        (Format::V3, rest) => decode(rest).map(T::from_v3),
+        (Format::V4, rest) => decode(rest),
     }
 }
 
@@ -34,21 +36,26 @@ pub trait Checkpoint: Serialize + DeserializeOwned {
     /// Its layout in version 1.
     type V1: DeserializeOwned;
     /// Its layout in version 2.
-    type V2: Serialize + DeserializeOwned;
+    type V2: DeserializeOwned;
+    /// Its layout in version 3.
+    type V3: Serialize + DeserializeOwned;
 
     /// The version that the group has switched to.
     fn format(&self) -> Format;
     /// Converts a checkpoint of version 1 to the next layout.
     fn v1_to_v2(stored: Self::V1) -> Self::V2;
-    /// The state that a checkpoint of version 2 holds.
-    fn from_v2(stored: Self::V2) -> Self;
-    /// The same state in version 2's layout. It is called only before the switch, so nothing is lost.
-    fn to_v2(&self) -> Self::V2;
+    /// Converts a checkpoint of version 2 to the next layout.
+    fn v2_to_v3(stored: Self::V2) -> Self::V3;
+    /// The state that a checkpoint of version 3 holds.
+    fn from_v3(stored: Self::V3) -> Self;
+    /// The same state in version 3's layout. It is called only before the switch, so nothing is lost.
+    fn to_v3(&self) -> Self::V3;
 }
 
 impl Checkpoint for Control {
     type V1 = Option<ControlV1>;
-    type V2 = Option<ControlV2>;
+    type V2 = Self::V3;
+    type V3 = Option<ControlV3>;
 
     fn format(&self) -> Format {
         self.0.as_ref().map_or(Format::V1, |state| state.metadata.format)
@@ -58,11 +65,15 @@ impl Checkpoint for Control {
         stored.map(Into::into)
     }
 
-    fn from_v2(stored: Self::V2) -> Self {
+    fn v2_to_v3(stored: Self::V2) -> Self::V3 {
+        stored
+    }
+
+    fn from_v3(stored: Self::V3) -> Self {
         Self(stored.map(Into::into))
     }
 
-    fn to_v2(&self) -> Self::V2 {
+    fn to_v3(&self) -> Self::V3 {
         self.0.clone().map(Into::into)
     }
 }
@@ -70,6 +81,7 @@ impl Checkpoint for Control {
 impl Checkpoint for Lane {
     type V1 = LaneV1;
     type V2 = LaneV2;
+    type V3 = Self;
 
     fn format(&self) -> Format {
         self.aggregates.format
@@ -79,18 +91,23 @@ impl Checkpoint for Lane {
         stored.into()
     }
 
-    fn from_v2(stored: LaneV2) -> Self {
+    fn v2_to_v3(stored: LaneV2) -> Self::V3 {
         stored.into()
     }
 
-    fn to_v2(&self) -> LaneV2 {
-        self.clone().into()
+    fn from_v3(stored: Self::V3) -> Self {
+        stored
+    }
+
+    fn to_v3(&self) -> Self::V3 {
+        self.clone()
     }
 }
 
 impl Checkpoint for Accounts {
     type V1 = AggregatesV1;
     type V2 = AggregatesV2;
+    type V3 = Self;
 
     fn format(&self) -> Format {
         self.0.format
@@ -100,12 +117,16 @@ impl Checkpoint for Accounts {
         stored.into()
     }
 
-    fn from_v2(stored: AggregatesV2) -> Self {
+    fn v2_to_v3(stored: AggregatesV2) -> Self::V3 {
         Self(stored.into())
     }
 
-    fn to_v2(&self) -> AggregatesV2 {
-        self.0.clone().into()
+    fn from_v3(stored: Self::V3) -> Self {
+        stored
+    }
+
+    fn to_v3(&self) -> Self::V3 {
+        self.clone()
     }
 }
 
@@ -113,6 +134,7 @@ impl Checkpoint for Accounts {
 impl<T: Checkpoint, Extra: Clone + Serialize + DeserializeOwned> Checkpoint for (T, Extra) {
     type V1 = (T::V1, Extra);
     type V2 = (T::V2, Extra);
+    type V3 = (T::V3, Extra);
 
     fn format(&self) -> Format {
         self.0.format()
@@ -122,11 +144,15 @@ impl<T: Checkpoint, Extra: Clone + Serialize + DeserializeOwned> Checkpoint for 
         (T::v1_to_v2(stored), extra)
     }
 
-    fn from_v2((stored, extra): Self::V2) -> Self {
-        (T::from_v2(stored), extra)
+    fn v2_to_v3((stored, extra): Self::V2) -> Self::V3 {
+        (T::v2_to_v3(stored), extra)
     }
 
-    fn to_v2(&self) -> Self::V2 {
-        (self.0.to_v2(), self.1.clone())
+    fn from_v3((stored, extra): Self::V3) -> Self {
+        (T::from_v3(stored), extra)
+    }
+
+    fn to_v3(&self) -> Self::V3 {
+        (self.0.to_v3(), self.1.clone())
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! That is how a node hears of a raise, since it asks for the metadata in the same way before and after. The
 //! metadata's own version number is never zero. It comes first in format 1, and after one zero in format 2. Every
-//! later layout begins with two zeros and its format.
+//! later layout begins with two zeros and the format that introduced it.
 
 use std::fmt;
 
@@ -11,7 +11,7 @@ use serde::{
     de::{Error, SeqAccess, Visitor},
 };
 
-use super::{Format, v1::metadata::MetadataV1, v2::metadata::MetadataV2};
+use super::{Format, v1::metadata::MetadataV1, v2::metadata::MetadataV2, v3::metadata::MetadataV3};
 use crate::control::ClusterMetadata;
 
 /// The metadata's fields as they are declared.
@@ -24,8 +24,11 @@ struct Latest(#[serde(with = "ClusterMetadata")] ClusterMetadata);
 impl Serialize for ClusterMetadata {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         match self.format {
-            Format::V1 | Format::V2 => (0_u64, self.version, MetadataV2::from(self.clone())).serialize(to),
-            Format::V3 => (0_u64, 0_u64, self.format, LatestRef(self)).serialize(to),
+            // The metadata itself says which of these the cluster has reached.
+            Format::V1 | Format::V2 | Format::V3 => {
+                (0_u64, 0_u64, Format::V3, MetadataV3::from(self.clone())).serialize(to)
+            }
+            Format::V4 => (0_u64, 0_u64, Format::V4, LatestRef(self)).serialize(to),
         }
     }
 }
@@ -47,14 +50,15 @@ impl<'de> Visitor<'de> for AnyLayout {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<ClusterMetadata, A::Error> {
         if let version @ 1_u64.. = next(&mut parts)? {
-            return Ok(MetadataV2::from(next::<MetadataV1, _>(&mut parts)?).into_metadata(version));
+            return Ok(MetadataV2::from(next::<MetadataV1, _>(&mut parts)?).into_v3(version).into());
         }
         if let version @ 1_u64.. = next(&mut parts)? {
-            return Ok(next::<MetadataV2, _>(&mut parts)?.into_metadata(version));
+            return Ok(next::<MetadataV2, _>(&mut parts)?.into_v3(version).into());
         }
         match next(&mut parts)? {
             Format::V1 | Format::V2 => Err(A::Error::custom("the metadata has no version number")),
-            Format::V3 => next(&mut parts).map(|Latest(metadata)| metadata),
+            Format::V3 => next::<MetadataV3, _>(&mut parts).map(Into::into),
+            Format::V4 => next(&mut parts).map(|Latest(metadata)| metadata),
         }
     }
 }

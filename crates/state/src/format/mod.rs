@@ -14,6 +14,7 @@ mod metadata;
 mod stored;
 mod v1;
 mod v2;
+mod v3;
 
 use std::{fmt, io};
 
@@ -31,36 +32,36 @@ pub enum Format {
     V1 = 1,
     /// That of release 0.2.0.
     V2 = 2,
-    /// What this build adds.
+    /// That of release 0.3.0.
     V3 = 3,
+    /// What this build adds.
+    V4 = 4,
 }
 
 /// Something that a cluster can do only from some version on. Code asks for one of these, never for a version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Capability {
-    /// Claims name their task and bucket, so that report IDs can leave with their batch.
-    Cohorts,
-    /// A task can have a start, before which it takes and releases nothing.
-    TaskStart,
     /// Control knows whether a task is in use, and checks each repair against that.
     TaskStanding,
     /// No run of a lane grows past the end of its block of the log.
     Blocks,
+    /// Control itself keeps an imported key from opening the buckets that a task has had elsewhere.
+    ImportGuards,
 }
 
 impl Format {
     /// The newest version that this build reads.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
     /// The last release's version, which is the oldest that this build serves.
-    pub const PREVIOUS: Self = Self::V2;
+    pub const PREVIOUS: Self = Self::V3;
     /// Every version, the oldest first.
-    pub const ALL: [Self; 3] = [Self::V1, Self::V2, Self::V3];
+    pub const ALL: [Self; 4] = [Self::V1, Self::V2, Self::V3, Self::V4];
 
     /// Whether a cluster or a group at this version has `capability`.
     pub fn has(self, capability: Capability) -> bool {
         self >= match capability {
-            Capability::Cohorts => Self::V3,
-            Capability::TaskStart | Capability::TaskStanding | Capability::Blocks => Self::V3,
+            Capability::TaskStanding | Capability::Blocks => Self::V3,
+            Capability::ImportGuards => Self::V4,
         }
     }
 

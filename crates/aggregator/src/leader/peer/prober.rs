@@ -16,7 +16,7 @@ use dap::{
 };
 use http::{Request, Response, header::CACHE_CONTROL};
 use state::{
-    Capability, GroupId,
+    GroupId,
     control::{NoteTest, TaskSettings},
 };
 
@@ -133,7 +133,7 @@ impl Prober<'_> {
         let helper_starts_at = start.or(starts_at.and(Some(Time(0))));
         let note = NoteTest { task: *key, differs, helper_max_report_age_secs, helper_starts_at };
         let core = &self.client.core;
-        if standing.after(&note) == *standing || !core.can(Capability::TaskStanding) {
+        if standing.after(&note) == *standing {
             return Ok(());
         }
         core.propose_idempotent(GroupId::CONTROL, &note).await

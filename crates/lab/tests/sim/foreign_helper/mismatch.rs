@@ -383,7 +383,7 @@ fn a_repair_that_overtakes_the_first_send_leaves_the_old_key_unused() {
 
 #[test]
 fn a_task_from_before_the_raise_keeps_its_verify_key() {
-    scenario(Setup { format: Format::PREVIOUS, ..Setup::new([]) }, async |sim| {
+    scenario(Setup { format: Format::V2, ..Setup::new([]) }, async |sim| {
         let liar = Liar::add(sim, &TaskSpec::new(Draft::V09)).await;
         assert!(liar.ask_for_repair(sim).await.is_err());
         sim.leader.raise_format().await;

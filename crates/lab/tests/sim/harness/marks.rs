@@ -5,7 +5,7 @@ use state::{
     BucketState, Request, Several,
     control::{Fail, Finish, Seal},
     lane::{CreateJob, FinishJob, Move, NotStarted, NoteInvalid, QueueName, Source, SplitJob, Store},
-    shard::{BareClaims, Claimed, Claims},
+    shard::{Claimed, Claims},
 };
 
 macro_rules! marks {
@@ -64,13 +64,11 @@ pub fn of_command(command: &[u8], reply: &[u8]) -> Option<Mark> {
                 states.iter().any(|state| *state != BucketState::Open).then_some(Mark::StoreFoundBucketClosed)
             }
         },
-        Claims::TAG | BareClaims::TAG => {
-            Claims::decode_reply(reply).unwrap().into_iter().find_map(|claimed| match claimed {
-                Claimed::Won | Claimed::Collected => None,
-                Claimed::Lost => Some(Mark::ClaimLost),
-                Claimed::TooOld => Some(Mark::ClaimTooOld),
-            })
-        }
+        Claims::TAG => Claims::decode_reply(reply).unwrap().into_iter().find_map(|claimed| match claimed {
+            Claimed::Won | Claimed::Collected => None,
+            Claimed::Lost => Some(Mark::ClaimLost),
+            Claimed::TooOld => Some(Mark::ClaimTooOld),
+        }),
         CreateJob::TAG => decode::<CreateJob>(command, reply).and_then(|(fix, job)| {
             (job.is_none() && fix.lost.is_empty()).then_some(Mark::FixFoundReportsTaken)
         }),

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use crate::{
     NodeId, TaskKey,
     control::{Batch, Batches, Bearer, ClusterMetadata, PendingCollections, TokenHash},
-    format::v2::control::ControlV2,
+    format::v3::control::ControlV3,
 };
 
 #[derive(Deserialize)]
@@ -24,7 +24,7 @@ pub struct ControlV1 {
     index: u64,
 }
 
-impl From<ControlV1> for ControlV2 {
+impl From<ControlV1> for ControlV3 {
     fn from(stored: ControlV1) -> Self {
         let ControlV1 { metadata, batches, requests, pending, invitations, lapsing, key_holders, index } =
             stored;

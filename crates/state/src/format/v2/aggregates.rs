@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use crypto::BatchAggregation;
 use dap::{Bucket, Time};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::{
     Closed, Format, TaskKey,
@@ -12,7 +12,7 @@ use crate::{
     refusals::Refusals,
 };
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct AggregatesV2 {
     pub(crate) format: Format,
     pub(crate) tasks: BTreeMap<TaskKey, TaskAggregatesV2>,
@@ -20,29 +20,10 @@ pub struct AggregatesV2 {
     pub(crate) refusals: Refusals,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(crate) struct TaskAggregatesV2 {
     closed: Closed,
     accounts: BTreeMap<Bucket, (Counts, BatchAggregation)>,
-}
-
-impl From<Aggregates> for AggregatesV2 {
-    fn from(live: Aggregates) -> Self {
-        let account = |(bucket, shared)| {
-            let Account { counts, aggregation } = Arc::unwrap_or_clone(shared);
-            (bucket, (counts, aggregation))
-        };
-        let of_task = |(task, shared)| {
-            let TaskAggregates { closed, accounts } = Arc::unwrap_or_clone(shared);
-            (task, TaskAggregatesV2 { closed, accounts: accounts.into_iter().map(account).collect() })
-        };
-        Self {
-            format: live.format,
-            tasks: live.tasks.into_iter().map(of_task).collect(),
-            watermark: live.watermark,
-            refusals: live.refusals,
-        }
-    }
 }
 
 impl From<AggregatesV2> for Aggregates {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use dap::Bucket;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use super::aggregates::AggregatesV2;
 use crate::{
@@ -11,7 +11,7 @@ use crate::{
     lane::{Lane, PendingReports},
 };
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct LaneV2 {
     pub(crate) aggregates: AggregatesV2,
     pub(crate) pending: PendingReports,
@@ -19,19 +19,6 @@ pub struct LaneV2 {
     pub(crate) written: u64,
     pub(crate) newest: BTreeMap<TaskKey, Bucket>,
     pub(crate) sealed: BTreeMap<TaskKey, Vec<Bucket>>,
-}
-
-impl From<Lane> for LaneV2 {
-    fn from(live: Lane) -> Self {
-        Self {
-            aggregates: live.aggregates.into(),
-            pending: live.pending,
-            accepted: live.accepted,
-            written: live.written,
-            newest: live.newest,
-            sealed: live.sealed,
-        }
-    }
 }
 
 impl From<LaneV2> for Lane {

@@ -1,20 +1,18 @@
-//! Control's metadata, as version 2 stores and sends it.
+//! Control's metadata, as version 2 stores it.
 
 use std::collections::BTreeMap;
 
 use dap::Time;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::{
     Closed, Format, NodeId, TaskKey,
-    control::{
-        Authority, ClusterMetadata, Identity, Key, KeyPin, Member, Placement, Policy, TaskRecord,
-        TaskSettings, TokenHash,
-    },
+    control::{Authority, Identity, Key, KeyPin, Member, Placement, Policy, TaskSettings, TokenHash},
+    format::v3::metadata::{MetadataV3, TaskRecordV3},
 };
 
 /// What follows the metadata's version number.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(crate) struct MetadataV2 {
     pub format: Format,
     pub identity: Identity,
@@ -31,48 +29,22 @@ pub(crate) struct MetadataV2 {
     pub watermark: Option<Time>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(crate) struct TaskRecordV2 {
     settings: TaskSettings,
     closed: Closed,
     ends_at: Option<Time>,
 }
 
-impl From<TaskRecord> for TaskRecordV2 {
-    fn from(live: TaskRecord) -> Self {
-        Self { settings: live.settings, closed: live.closed, ends_at: live.ends_at }
-    }
-}
-
-impl From<TaskRecordV2> for TaskRecord {
+impl From<TaskRecordV2> for TaskRecordV3 {
     fn from(TaskRecordV2 { settings, closed, ends_at }: TaskRecordV2) -> Self {
         Self { settings, closed, starts_at: None, ends_at, standing: Default::default() }
     }
 }
 
-impl From<ClusterMetadata> for MetadataV2 {
-    fn from(live: ClusterMetadata) -> Self {
-        Self {
-            format: live.format,
-            identity: live.identity,
-            admin_tokens: live.admin_tokens,
-            authority: live.authority,
-            members: live.members,
-            pins: live.pins,
-            last_node: live.last_node,
-            placement: live.placement,
-            tasks: live.tasks.into_iter().map(|(key, record)| (key, record.into())).collect(),
-            keys: live.keys,
-            rotate_keys_every_secs: live.rotate_keys_every_secs,
-            policy: live.policy,
-            watermark: live.watermark,
-        }
-    }
-}
-
 impl MetadataV2 {
-    pub(crate) fn into_metadata(self, version: u64) -> ClusterMetadata {
-        ClusterMetadata {
+    pub(crate) fn into_v3(self, version: u64) -> MetadataV3 {
+        MetadataV3 {
             version,
             format: self.format,
             identity: self.identity,

@@ -1,8 +1,5 @@
-//! The layouts of version 2, which release 0.2.0 stored. Each converts to today's type and back.
-//!
-//! A type that has not changed since is used here as it is. Before changing one, copy it into this folder.
+//! The layouts of version 2, which release 0.2.0 stored. They are only read, and each converts to version 3's.
 
 pub(super) mod aggregates;
-pub(super) mod control;
 pub(super) mod lane;
 pub(super) mod metadata;

@@ -1,4 +1,4 @@
-//! Control, as version 2 stores it.
+//! Control, as versions 2 and 3 store it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use crate::{
 };
 
 #[derive(Serialize, Deserialize)]
-pub struct ControlV2 {
+pub struct ControlV3 {
     /// It names its own layout.
     pub(crate) metadata: ClusterMetadata,
     pub(crate) batches: Batches,
@@ -21,7 +21,7 @@ pub struct ControlV2 {
     pub(crate) index: u64,
 }
 
-impl From<Founded> for ControlV2 {
+impl From<Founded> for ControlV3 {
     fn from(live: Founded) -> Self {
         Self {
             metadata: live.metadata,
@@ -34,8 +34,8 @@ impl From<Founded> for ControlV2 {
     }
 }
 
-impl From<ControlV2> for Founded {
-    fn from(ControlV2 { metadata, batches, invitations, lapsing, key_holders, index }: ControlV2) -> Self {
+impl From<ControlV3> for Founded {
+    fn from(ControlV3 { metadata, batches, invitations, lapsing, key_holders, index }: ControlV3) -> Self {
         Self { metadata, batches, invitations, lapsing, key_holders, index }
     }
 }
