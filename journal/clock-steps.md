@@ -30,3 +30,32 @@ would be a whole bucket for some tasks.
 
 One more victim turned up in reading the code: a successor job took its due time from the stepped clock, and would
 have waited out the whole step after the clocks were mended.
+
+## A restart during a step
+
+Steady time first left out only the steps that a node had seen. With every clock nine days ahead, a restarted node
+therefore refused 17,000 sound uploads as too old, for good, while its peers took them. The simulator's test of a brief
+step had skipped just that assertion when the nodes restarted. A step *back* was no better on any node: sound uploads
+were refused as too early, and Firefox never sends one again.
+
+| Option | Why not, or why |
+|---|---|
+| Judge "too late" by proven time | After every ordinary restart, uploads are taken for up to a minute past their task's end. |
+| Answer 503 between proven and steady time | For a client that never retries, that is the same loss. |
+| Ask the peers what they believe | A new message, and no help if they all restart. |
+| Count a first reading as a step if it is far from the watermark | Chosen. It reuses the doubt that a running node has, and an ordinary restart does not meet it. |
+
+"Far" is behind the watermark, or over two of its steps ahead. So a restarted node still believes a step of under two
+minutes, which is less than the five that a client's clock may be off. After an outage of over two minutes, the cluster
+takes uploads that became too late during it for another ten minutes, which loses nothing.
+
+Uploads are now judged by two bounds, the earliest and the latest time that may be right, and are refused only outside
+both.
+
+## One voter down, and one clock wrong
+
+A node used to take no time at all from two clocks that differed, so after a restart it answered 503 until the third
+voter returned. Neither clock can be chosen safely: the later may be 20 years ahead, and the earlier may be in 1970. But
+the watermark has surely passed, so it takes the missing voter's place in the median. A clock that is ahead then moves
+nothing, and one that is behind leaves the cluster about a minute slow, plus any time that it was down. The later clock
+only widens the bounds on uploads, by at most a day, so that reports of that gap are held and not refused.

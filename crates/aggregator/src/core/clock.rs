@@ -5,13 +5,14 @@
 //! timestamp is called too early, [`Core::catch_up_with`](super::Core::catch_up_with) makes sure that cluster time is not merely stale.
 //!
 //! All of an operator's clocks can step together, since they share a time server. Cluster time follows them at once,
-//! but nothing is sealed or expires by a step until it has lasted ten minutes: see [`ClusterClock::proven`].
+//! but no upload is refused, nothing is sealed and nothing expires by a step until it has lasted ten minutes: see
+//! [`ClusterClock::bounds`] and [`ClusterClock::proven`].
 
 use std::{collections::BTreeMap, time::Duration};
 
 use arc_swap::ArcSwapOption;
 use dap::Time;
-use state::NodeId;
+use state::{NodeId, control::Advance};
 use tokio::time::Instant;
 
 /// Clocks this close to each other count as agreeing.
@@ -20,6 +21,20 @@ const AGREE_WITHIN: Duration = Duration::from_secs(30);
 const SAME_WITHIN: Duration = Duration::from_secs(2);
 /// How long a step of the clocks must last before it is believed.
 const STEP_DOUBTED_FOR: Duration = Duration::from_secs(600);
+/// Control's watermark trails the right time by no more than this, unless the cluster has been down.
+const WATERMARK_LAG: Duration = Duration::from_secs(2 * Advance::EVERY_SECS);
+/// The most that a clock which no other bears out can add to [`TimeBounds::latest`]. A report that is admitted on its
+/// word is held until it is due, so this bounds for how long.
+const MAX_DISPUTED: Duration = Duration::from_secs(24 * 3600);
+
+/// The span in which the true time lies. It is one instant unless the clocks have stepped or disagree.
+#[derive(Clone, Copy)]
+pub(crate) struct TimeBounds {
+    /// Only what is too late by this time is refused as too late.
+    pub earliest: Time,
+    /// Only what is too early by this time is refused as too early.
+    pub latest: Time,
+}
 
 /// A time since the epoch, and the moment on the monotonic clock at which it held.
 #[derive(Clone, Copy)]
@@ -46,12 +61,21 @@ struct Readings {
     step: Option<(Instant, Reading)>,
     /// Control's watermark when this node first knew of one. The clocks may have stepped before the node started.
     origin: Option<Reading>,
+    /// How far the later clock was ahead of the last reading, if only two answered and they disagreed.
+    disputed: Duration,
 }
 
 impl Readings {
+    /// A node that has just started has seen no step. But clocks that are far from the watermark may have made one.
     fn first(last: Reading, watermark: Option<Time>) -> Self {
         let origin = watermark.map(|Time(secs)| Reading(Duration::from_secs(secs), last.1));
-        Self { last, believed: last, step: None, origin }
+        let is_far =
+            |origin: &Reading| !(origin.0..=origin.0 + WATERMARK_LAG).contains(&(last.0 + SAME_WITHIN));
+        let (believed, step) = match origin.filter(is_far) {
+            Some(origin) => (origin, Some((last.1, last))),
+            None => (last, None),
+        };
+        Self { last, believed, step, origin, disputed: Duration::ZERO }
     }
 
     fn followed_by(self, last: Reading) -> Self {
@@ -68,6 +92,13 @@ impl Readings {
 
     fn steady(&self, moment: Instant) -> Duration {
         self.last.at(moment).min(self.believed.at(moment))
+    }
+
+    fn latest(&self, moment: Instant) -> Duration {
+        let (last, believed) = (self.last.at(moment), self.believed.at(moment));
+        // The watermark stands still during a step back, so a node that started in one is behind by the step's age.
+        let before_step = if believed > last { believed + STEP_DOUBTED_FOR } else { last };
+        before_step.max(last + self.disputed.min(MAX_DISPUTED))
     }
 
     fn proven(&self, moment: Instant) -> Duration {
@@ -88,10 +119,15 @@ impl ClusterClock {
         self.time_by(|readings, moment| readings.last.at(moment))
     }
 
-    /// Cluster time, without any step forward that this node has seen in the last ten minutes. It is for judging that
-    /// something is too late, where that does no lasting harm.
+    /// Cluster time, without any step forward of the last ten minutes. A node that has just started notices only a
+    /// step of over two minutes.
     pub(crate) fn steady(&self) -> Option<Time> {
         self.time_by(Readings::steady)
+    }
+
+    /// The times by which uploads are judged. Both give a report the benefit of any doubt.
+    pub(crate) fn bounds(&self) -> Option<TimeBounds> {
+        Some(TimeBounds { earliest: self.steady()?, latest: self.time_by(Readings::latest)? })
     }
 
     /// The time that has surely passed, for what cannot be undone. It is [steady](Self::steady) time, except that a
@@ -113,32 +149,41 @@ impl ClusterClock {
     /// reading here grows old, and this node asks the voters itself.
     pub(crate) fn hear(&self, time: Duration, at: Instant, watermark: Option<Time>) {
         let heard = Reading(time, at);
-        self.take(heard, watermark, |last| last.is_some_and(|last| last.1 < at && last.bears_out(heard)));
+        self.take(watermark, |known| {
+            let known = known.filter(|known| known.last.1 < at && known.last.bears_out(heard))?;
+            Some((heard, known.disputed))
+        });
     }
 
-    /// Takes one reading from each voter, or `None` from one that did not answer. Returns the time
-    /// that a majority has passed.
+    /// Takes one reading from each voter, or `None` from one that did not answer. Returns cluster time, unless they
+    /// were too few to set it.
     pub(super) fn set(&self, mut readings: Vec<Option<Duration>>, watermark: Option<Time>) -> Option<Time> {
         let all_answered = readings.iter().all(Option::is_some);
         readings.sort_unstable_by(|a, b| b.cmp(a));
-        let passed = (*readings.get(readings.len() / 2)?)?;
-        // With a voter missing, this may be the reading of a clock that is far behind. A node that
-        // went by it would turn sound reports away as too early, so it had better have no time yet.
-        let agreed = readings[0].is_some_and(|latest| latest - passed <= AGREE_WITHIN);
+        let (latest, passed) = ((*readings.first()?)?, readings[readings.len() / 2]?);
         let at = Instant::now();
-        self.take(Reading(passed, at), watermark, |last| {
-            all_answered || agreed || last.is_some_and(|last| passed > last.at(at))
+        self.take(watermark, |known| {
+            if all_answered || latest - passed <= AGREE_WITHIN {
+                return Some((Reading(passed, at), Duration::ZERO));
+            }
+            // Either of the two may be the wrong one. A time that has surely passed stands in for the missing voter.
+            let own = known.map(|known| known.last.at(at));
+            let time = own.or(watermark.map(|Time(secs)| Duration::from_secs(secs)))?.clamp(passed, latest);
+            Some((Reading(time, at), latest - time))
         });
-        Some(Time(passed.as_secs()))
+        self.now()
     }
 
-    /// Takes `reading`, if it `is_sound` given the last one.
-    fn take(&self, reading: Reading, watermark: Option<Time>, is_sound: impl Fn(Option<Reading>) -> bool) {
-        self.readings.rcu(|own| match own.as_deref() {
-            known if !is_sound(known.map(|known| known.last)) => own.clone(),
-            Some(known) if known.origin.is_some() => Some(known.followed_by(reading).into()),
-            // Until there is a watermark, the time may be the founder's alone, and its correction is no step.
-            _ => Some(Readings::first(reading, watermark).into()),
+    /// Takes the reading that `next` makes of the earlier ones, if any, and by how much it is disputed.
+    fn take(&self, watermark: Option<Time>, next: impl Fn(Option<&Readings>) -> Option<(Reading, Duration)>) {
+        self.readings.rcu(|own| {
+            let Some((reading, disputed)) = next(own.as_deref()) else { return own.clone() };
+            let readings = match own.as_deref() {
+                Some(known) if known.origin.is_some() => known.followed_by(reading),
+                // Until there is a watermark, the time may be the founder's alone, and its correction is no step.
+                _ => Readings::first(reading, watermark),
+            };
+            Some(Readings { disputed, ..readings }.into())
         });
     }
 }
@@ -171,9 +216,31 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn two_clocks_set_the_first_time_only_if_they_agree() {
+    async fn without_a_watermark_two_clocks_set_the_first_time_only_if_they_agree() {
         assert_eq!(after(&[[None, Some(1001), Some(1000)]]), Some(1000));
         assert_eq!(after(&[[None, Some(5), Some(1000)]]), None);
+    }
+
+    /// The bounds of a node that starts with these clocks, and a watermark of a million.
+    fn first_bounds(clocks: [Option<u64>; 3]) -> [u64; 2] {
+        let clock = ClusterClock::default();
+        clock.set(clocks.map(|secs| secs.map(Duration::from_secs)).into(), Some(Time(1_000_000)));
+        clock.bounds().map(|bounds| [bounds.earliest.0, bounds.latest.0]).unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_watermark_stands_in_for_a_missing_voter_between_two_that_disagree() {
+        let right = Some(1_000_050);
+        assert_eq!(first_bounds([None, right, Some(5)]), [1_000_000, 1_000_050]);
+        assert_eq!(first_bounds([None, right, Some(1_000_110)]), [1_000_050, 1_000_110]);
+        assert_eq!(first_bounds([None, right, Some(999_000_000)]), [1_000_050, 1_086_450]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_first_reading_that_is_far_from_the_watermark_is_a_step() {
+        assert_eq!(first_bounds([Some(1_000_050); 3]), [1_000_050; 2]);
+        assert_eq!(first_bounds([Some(2_000_000); 3]), [1_000_000, 2_000_000]);
+        assert_eq!(first_bounds([Some(500_000); 3]), [500_000, 1_000_600]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -164,17 +164,26 @@ fn when_every_clock_leaps_the_watermark_ignores_it_for_ten_minutes_and_then_keep
 }
 
 #[test]
-fn a_node_that_starts_with_one_voter_down_does_not_go_by_a_clock_that_is_behind() {
-    each_draft(async |sim, task| {
-        sim.leader.host(NodeId(2), |host| host.clock_error_secs = -3600);
-        sim.leader.crash(NodeId(3));
-        sim.leader.restart(NodeId(1));
-        sleep(secs(10)).await;
-        let reports = sim.reports(task, sim.leader.time(), 1);
-        assert_eq!(sim.upload(NodeId(1), &reports).await, [Upload::Unknown]);
-        assert_eq!(sim.upload(NodeId(2), &reports).await, [Upload::Stored]);
-        sim.finish().await;
-    });
+fn with_one_voter_down_and_one_clock_wrong_restarted_nodes_take_and_count_uploads() {
+    for error in [-400 * DAY_SECS as i64, -3600, -60, 60, 7300 * DAY_SECS as i64] {
+        scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
+            let task = sim.task(0);
+            for cluster in [&sim.leader, &sim.helper] {
+                cluster.host(NodeId(2), |host| host.clock_error_secs = error);
+                cluster.crash(NodeId(3));
+            }
+            for id in [NodeId(1), NodeId(2)] {
+                [&sim.leader, &sim.helper].into_iter().for_each(|cluster| cluster.restart(id));
+                sleep(secs(5)).await;
+                assert_eq!(sim.upload(id, &sim.reports(&task, sim.leader.time(), 1)).await, [Upload::Stored]);
+            }
+            sim.drain(&task).await;
+            assert_eq!(sim.counts(&sim.leader, &task).await.aggregated, 2);
+            sleep(secs(900)).await;
+            assert!(sim.leader.watermark() <= sim.leader.time());
+            sim.finish().await;
+        });
+    }
 }
 
 #[test]

@@ -17,6 +17,7 @@ use crate::{
     batching::batcher::Receipt,
     core::{
         Core,
+        clock::TimeBounds,
         metadata::{KnownTask, MetadataCache},
     },
     error::TransientError,
@@ -141,7 +142,7 @@ impl Uploads {
         body: &[u8],
     ) -> Option<AdmittedReport> {
         let [report] = dap::upload::decode_request(task.dap(), body).ok()?[..] else { return None };
-        let queue = admit(cache, task, now, now, &report).ok()?;
+        let queue = admit(cache, task, now, TimeBounds { earliest: now, latest: now }, &report).ok()?;
         Some(AdmittedReport { queue, id: report.metadata.id })
     }
 
@@ -213,8 +214,8 @@ impl Uploads {
         let cache = self.core.cache_with(|cache| key_ids.all(|id| cache.metadata.admits_key(id))).await?;
         self.core.catch_up_with(reports.iter().map(|report| report.metadata.time)).await?;
         let now = self.core.now().ok_or(TransientError::Starting)?;
-        let steady = self.core.clock.steady().ok_or(TransientError::Starting)?;
-        let queues: Vec<_> = reports.iter().map(|report| admit(&cache, task, now, steady, report)).collect();
+        let bounds = self.core.clock.bounds().ok_or(TransientError::Starting)?;
+        let queues: Vec<_> = reports.iter().map(|report| admit(&cache, task, now, bounds, report)).collect();
         let admitted =
             queues.iter().zip(reports).filter_map(|(queue, report)| Some((queue.ok()?, report.bytes)));
         let mut fates: Vec<_> = queues.iter().map(|queue| queue.map(drop)).collect();
@@ -245,12 +246,12 @@ fn max_report_bytes(task: &KnownTask) -> usize {
     task.verifier.report_len() + MAX_ENCAPSULATED_KEY_BYTES + HELPER_EXTENSIONS_BYTES
 }
 
-/// The queue that a report belongs in, or why it is refused. Only `steady` time makes a report too late.
+/// The queue that a report belongs in, or why it is refused. Only the `bounds` make it too late or too early.
 fn admit(
     cache: &MetadataCache,
     task: &KnownTask,
     now: Time,
-    steady: Time,
+    bounds: TimeBounds,
     report: &Report<'_>,
 ) -> Result<QueueKey, Reason> {
     let time = report.metadata.time;
@@ -262,13 +263,13 @@ fn admit(
         Err(Reason::InvalidMessage)
     } else if task.precedes_start(bucket) {
         Err(Reason::TaskNotStarted)
-    } else if task.ends_at.is_some_and(|end| time.max(steady) >= end) {
+    } else if task.ends_at.is_some_and(|end| time.max(bounds.earliest) >= end) {
         Err(Reason::TaskExpired)
     } else if !cache.metadata.admits_key(report.leader_share.config_id) {
         Err(Reason::OutdatedConfig)
-    } else if time > now.plus(TaskSettings::MAX_LEAD_SECS) {
+    } else if time > bounds.latest.plus(TaskSettings::MAX_LEAD_SECS) {
         Err(Reason::ReportTooEarly)
-    } else if task.takes_uploads_until(bucket) <= steady {
+    } else if task.takes_uploads_until(bucket) <= bounds.earliest {
         Err(Reason::ReportDropped)
     } else {
         check_open(task.closed.state(bucket))?;

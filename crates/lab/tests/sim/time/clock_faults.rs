@@ -79,14 +79,30 @@ fn a_brief_step_of_all_the_leaders_clocks_closes_nothing_even_if_its_nodes_resta
             sim.set_clocks(&sim.leader, 4 * 3600);
             sim.leader.ids().into_iter().filter(|_| restarts).for_each(|id| sim.leader.restart(id));
             sleep(secs(300)).await;
-            if !restarts {
-                assert_eq!(sim.deliver(&sim.reports(task, time, 1)).await, [Upload::Stored]);
-            }
+            assert_eq!(sim.deliver(&sim.reports(task, time, 1)).await, [Upload::Stored]);
             sim.set_clocks(&sim.leader, 0);
             sleep(secs(6)).await;
             assert!(!is_sealed(sim) && sim.leader.committed::<GiveUp>().is_empty());
             assert!(sim.leader.watermark() <= sim.leader.time());
             assert_eq!(sim.deliver(&sim.reports(task, time, 1)).await, [Upload::Stored]);
+        });
+    }
+}
+
+#[test]
+fn a_node_that_restarts_during_a_step_either_way_takes_what_the_others_take() {
+    for days in [9, -9] {
+        each_draft(async |sim, task| {
+            sim.set_clocks(&sim.leader, days * DAY_SECS as i64);
+            sleep(secs(500)).await;
+            sim.leader.restart(NodeId(2));
+            sleep(secs(10)).await;
+            for id in sim.leader.ids() {
+                assert_eq!(sim.upload(id, &sim.reports(task, sim.helper.time(), 1)).await, [Upload::Stored]);
+            }
+            sim.set_clocks(&sim.leader, 0);
+            sim.drain(task).await;
+            assert_eq!(sim.counts(&sim.leader, task).await.aggregated, 3);
         });
     }
 }
