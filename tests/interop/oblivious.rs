@@ -139,6 +139,12 @@ async fn every_leader_node_takes_uploads_under_one_key_and_serves_nothing_else()
         expecting.put_header("expect", "100-continue");
         for (message, refusal) in [
             (request("GET", &format!("{}hpke_config", task.helper_url)), 421),
+            (
+                request("GET", &format!("{}hpke_config", task.helper_url.replace("127.0.0.1", "localhost"))),
+                421,
+            ),
+            (request("GET", "https://helper.example/v18/hpke_config"), 421),
+            (Message::request("GET".into(), "https".into(), "".into(), "/v18/hpke_config".into()), 421),
             (collection, 403),
             (request("GET", &gateway.url), 404),
             (expecting, 417),
@@ -159,6 +165,18 @@ async fn every_leader_node_takes_uploads_under_one_key_and_serves_nothing_else()
         assert_key_problem(&gateway.post("message/ohttp-req", junk).await);
     }
     assert_eq!(gateway.post("text/plain", Vec::new()).await.status(), 415);
+    let page = Request::get(&local.leader.nodes[0].metrics_url).body(Bytes::new()).unwrap();
+    let page = gateway.http.send(page, PATIENCE).await.unwrap().into_body();
+    // The 415, and the 404 and 417 inside for each task.
+    for (reason, count) in [("outdated_config", 3), ("wrong_protocol", 5)] {
+        let line = format!("splitsum_refusals_total{{reason=\"{reason}\"}} {count}\n");
+        assert!(String::from_utf8_lossy(&page).contains(&line), "no {line}");
+    }
+    let is_alarmed = async || {
+        let status = run(clusters.dir(), "status --profile leader/admin.toml").await;
+        String::from_utf8_lossy(&status.stdout).contains("requests to the gateway were refused")
+    };
+    eventually("the refusals raise an alarm", is_alarmed).await;
     assert_eq!(Gateway::at(&local.helper, 0).await.post("message/ohttp-req", Vec::new()).await.status(), 404);
 }
 

@@ -30,7 +30,7 @@ pub enum AlarmKind {
     WorkStalled,
     /// This node answers a noticeable share of its requests with 503.
     RequestsDeferred,
-    /// This node refuses most uploads of a task for good.
+    /// This node refuses most uploads of a task for good, or its gateway refuses many relayed requests.
     UploadsRefused,
     /// Most of a task's reports are rejected when they are verified.
     ReportsRejected,

@@ -31,19 +31,24 @@ const TASK_RULE: Rule = Rule {
     min_silence: Duration::from_secs(30),
     max_silence: Duration::from_secs(6 * 3600),
 };
+/// When the gateway's refusals raise an alarm. It cannot tell whose they are, so a small share of its requests may be
+/// all of one task's.
+const GATEWAY_RULE: Rule = Rule { tolerated_percent: 1, ..TASK_RULE };
 
 /// A node's recent successes and losses, in sliding windows.
 pub struct Losses {
     metrics: Arc<Metrics>,
     /// Its failures are 503s, by their cause.
     requests: Mutex<Window<&'static str>>,
+    /// The relayed requests, whose failures were refused before their task was known.
+    gateway: Mutex<Window<RefusalReason>>,
     /// A task has a window for its uploads and one for its verdicts, each named by the alarm that it raises.
     tasks: Mutex<BTreeMap<(TaskKey, AlarmKind), Window<RefusalReason>>>,
 }
 
 impl Losses {
     pub(super) fn new(metrics: Arc<Metrics>) -> Self {
-        Self { metrics, requests: Mutex::default(), tasks: Mutex::default() }
+        Self { metrics, requests: Mutex::default(), gateway: Mutex::default(), tasks: Mutex::default() }
     }
 
     /// Notes that a request is answered with 503.
@@ -71,6 +76,20 @@ impl Losses {
         // A 503 has an alarm of its own, and an operator who ends a task wants its uploads refused.
         if !matches!(reason, RefusalReason::Unavailable | RefusalReason::Report(Reason::TaskExpired)) {
             self.tasks.lock().entry((task, AlarmKind::UploadsRefused)).or_default().current.fail(reason, 1);
+        }
+    }
+
+    /// Notes that the gateway has found a request in each of `count` relayed messages.
+    pub fn note_passed_gateway(&self, count: u64) {
+        self.gateway.lock().current.successes += count;
+    }
+
+    /// Notes that a relayed request is turned away before its task is known. So no ledger can show it.
+    pub fn note_refused_at_gateway(&self, reason: RefusalReason) {
+        self.metrics.refusals.with_label_values(&[reason.name()]).inc();
+        if reason != RefusalReason::Unavailable {
+            self.metrics.reports_refused.inc();
+            self.gateway.lock().current.fail(reason, 1);
         }
     }
 
@@ -103,6 +122,18 @@ impl Losses {
         let detail =
             format!("{failed} of the last {total} requests got 503, mostly because {reason}: {advice}");
         alarms.raise(AlarmKind::RequestsDeferred, None, detail);
+    }
+
+    /// Raises or ends the alarm about the gateway's refusals.
+    pub(crate) fn judge_gateway(&self, alarms: &Alarms) {
+        let Some(Excess { failed, total, reason }) = self.gateway.lock().judge(&GATEWAY_RULE) else {
+            return alarms.clear(AlarmKind::UploadsRefused, None);
+        };
+        let (why, advice) = (reason.name(), advice(reason));
+        let detail = format!(
+            "{failed} of the last {total} requests to the gateway were refused, mostly as {why}: {advice}"
+        );
+        alarms.raise(AlarmKind::UploadsRefused, None, detail);
     }
 
     /// Raises or ends each task's alarms. `raised` keeps the task's name for each alarm that is raised, so that it
