@@ -1,6 +1,11 @@
 //! Nodes that are signalled, killed or left off, and what the commands then say.
 
-use std::{fs, time::Duration};
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Output},
+    time::Duration,
+};
 
 use client::Measurement;
 use lab::local::Options;
@@ -35,6 +40,50 @@ async fn a_node_outlives_sighup_and_waits_for_its_lock_and_the_ledger_names_its_
     tokio::join!(node.start(SPLITSUM.as_ref()), unlock).0.unwrap();
     node.ready(&http).await.unwrap();
     assert!(warning().await.contains("leader-3 crashed before"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "restarts a cluster three times"]
+async fn old_copies_of_every_disk_serve_nothing_until_recover_and_status_says_why() {
+    let clusters = Clusters::up().await;
+    let (dir, nodes) = (clusters.dir(), &clusters.local.leader.nodes);
+    let client = clusters.local.client("sums").unwrap();
+    let copy = |from: &Path, to: &Path| {
+        _ = fs::remove_dir_all(to);
+        assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+    };
+    clusters.upload(&client, 1).await;
+    nodes.iter().for_each(|node| node.pause().unwrap());
+    nodes.iter().for_each(|node| copy(&node.data_dir, &node.data_dir.with_extension("copy")));
+    nodes.iter().for_each(|node| node.resume().unwrap());
+    clusters.upload(&client, 2).await;
+    assert_eq!(clusters.collect().await, (20, 30));
+
+    let status = async || run(dir, "status --check --profile leader/admin.toml").await;
+    for is_first_start in [true, false] {
+        for node in nodes {
+            node.kill().await.unwrap();
+            if is_first_start {
+                copy(&node.data_dir.with_extension("copy"), &node.data_dir);
+            } else {
+                fs::remove_dir_all(&node.mark_dir).unwrap();
+            }
+        }
+        for node in nodes {
+            node.start(SPLITSUM.as_ref()).await.unwrap();
+        }
+        eventually("status says why", async || {
+            let Output { status, stdout, stderr } = status().await;
+            assert!(!status.success(), "the old disks pass for healthy");
+            String::from_utf8([stdout, stderr].concat()).unwrap().contains("disks are old copies")
+        })
+        .await;
+    }
+
+    nodes[0].kill().await.unwrap();
+    succeeds(dir, &format!("recover --config {} --all --accept-risk", nodes[0].config.display())).await;
+    nodes[0].start(SPLITSUM.as_ref()).await.unwrap();
+    eventually("the cluster is healthy", async || status().await.status.success()).await;
 }
 
 #[tokio::test]

@@ -2,7 +2,8 @@
 //!
 //! A disk that was restored from an old copy looks valid from inside. So the replica also records its vote
 //! and its last synced entry outside the data directory, in storage that a reboot clears. A start that finds
-//! its disk at or past the mark is a mere restart of the process, and skips recovery.
+//! its disk at or past the mark is a mere restart of the process, and skips recovery. One that finds its disk
+//! behind the mark has proof of a `loss`.
 //!
 //! The mark is raised before any vote or acknowledgement that depends on it, and is absent while the replica
 //! is recovering. It is never synced. So its checksum covers the kernel's boot ID, in case its folder does
@@ -32,12 +33,18 @@ pub(crate) struct Mark {
     pub id: ReplicaId,
     pub vote: Option<Vote>,
     pub synced: Option<LogId>,
+    /// The last entry that the replica knew to be committed. A mark that ends before this field is padded with
+    /// zeros, which read as `None`.
+    pub committed: Option<LogId>,
 }
 
 impl Mark {
-    /// A mark that cannot be read is as good as none.
-    pub(crate) fn read(path: &Path) -> Option<Self> {
-        Self::decode(&fs::read(path).ok()?, &BOOT)
+    /// A mark that is not intact is as good as none.
+    pub(crate) fn read(path: &Path) -> io::Result<Option<Self>> {
+        match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            bytes => Ok(Self::decode(&bytes?, &BOOT)),
+        }
     }
 
     /// Overwrites the mark with one small write in place, which a killed process makes wholly or not at all.
@@ -66,10 +73,9 @@ mod tests {
     #[test]
     fn a_mark_that_outlives_a_reboot_is_as_good_as_none() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        Mark { id: ReplicaId::fresh(crate::api::NodeId(1)), vote: None, synced: None }
-            .write(file.as_file())
-            .unwrap();
-        assert!(!BOOT.is_empty() && Mark::read(file.path()).is_some());
+        let id = ReplicaId::fresh(crate::api::NodeId(1));
+        Mark { id, vote: None, synced: None, committed: None }.write(file.as_file()).unwrap();
+        assert!(!BOOT.is_empty() && Mark::read(file.path()).unwrap().is_some());
         assert!(Mark::decode(&fs::read(file.path()).unwrap(), b"another boot").is_none());
     }
 }

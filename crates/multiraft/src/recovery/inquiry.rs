@@ -11,6 +11,11 @@
 //! may be replicas that were removed long ago. Then the directory must have the group settled on these very
 //! voters, or else every node in it must answer.
 //!
+//! A replica whose disk is behind its mark also tells how far it had come. What it knew to be committed always
+//! counts as a position. What it had merely synced may never have been committed, and waiting for that would stop
+//! a group for one bad disk. So that counts only if the voters that are known to have lost entries make a quorum.
+//! Otherwise every commit has reached some other voter too.
+//!
 //! `tests/recovery_model` checks these rules against Raft.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +30,7 @@ pub(crate) type Round = BTreeMap<NodeId, Option<RecoveryStatus>>;
 /// What one recovery has heard so far.
 pub(crate) struct Inquiry {
     group: GroupId,
-    me: ReplicaId,
+    own: RecoveryStatus,
     /// The furthest log heard of. Its membership says who must answer.
     best: RecoveryStatus,
     previous: Round,
@@ -49,12 +54,14 @@ pub(crate) struct Target {
     pub term: u64,
     /// The furthest entry that may have been committed with its acknowledgement.
     pub position: Option<LogId>,
+    /// Whether only a mark tells of that entry, and no log reaches it.
+    pub is_out_of_reach: bool,
 }
 
 impl Inquiry {
     /// Starts from the replica's own status, whose membership says whom to ask first.
     pub(crate) fn new(group: GroupId, own: RecoveryStatus) -> Self {
-        Self { group, me: own.id, best: own, previous: Round::new() }
+        Self { group, best: own.clone(), own, previous: Round::new() }
     }
 
     /// The nodes that the next round should ask.
@@ -82,14 +89,33 @@ impl Inquiry {
         } else if !suffices(&self.previous) {
             Verdict::AskAgain
         } else {
-            let answers = self.previous.values().chain(round.values()).flatten();
-            Verdict::Done(Target {
-                term: answers.clone().map(|answer| answer.term).max().unwrap_or(0),
-                position: answers.filter(|answer| answer.counts).filter_map(|answer| answer.last).max(),
-            })
+            Verdict::Done(self.target(&round))
         };
         self.previous = round;
         verdict
+    }
+
+    /// The target, given the second of two complete rounds.
+    fn target(&self, round: &Round) -> Target {
+        let answers = self.previous.values().chain(round.values()).flatten();
+        let losses = round.values().flatten().chain([&self.own]).filter_map(|answer| answer.loss);
+        let terms = answers.clone().map(|answer| answer.term).chain(losses.clone().map(|loss| loss.term));
+        let held = answers.filter(|answer| answer.counts).filter_map(|answer| answer.last).max();
+        let has_quorum_lost = is_quorum(self.best.membership.membership(), |&id| self.has_lost(round, id));
+        let marked = losses
+            .filter_map(|loss| if has_quorum_lost { loss.synced.max(loss.committed) } else { loss.committed })
+            .max();
+        Target {
+            term: terms.max().unwrap_or(0),
+            position: held.max(marked),
+            is_out_of_reach: marked > held.max(self.own.last),
+        }
+    }
+
+    /// Whether a member is known to have lost what it had synced: it is empty, or was behind its mark.
+    fn has_lost(&self, round: &Round, id: ReplicaId) -> bool {
+        let mut answers = round.values().flatten().chain([&self.own]);
+        answers.find(|answer| answer.id == id).is_none_or(|answer| answer.loss.is_some())
     }
 
     /// The nodes of voters and of learners, who may still lead.
@@ -100,12 +126,12 @@ impl Inquiry {
     /// Every other member has answered, and those that are not empty make a quorum with the asker.
     fn is_complete(&self, round: &Round) -> bool {
         let is_there =
-            |id: &ReplicaId| *id == self.me || round.values().flatten().any(|answer| answer.id == *id);
+            |id: &ReplicaId| *id == self.own.id || round.values().flatten().any(|answer| answer.id == *id);
         self.have_answered(round, self.members()) && is_quorum(self.best.membership.membership(), is_there)
     }
 
     fn have_answered(&self, round: &Round, mut nodes: impl Iterator<Item = NodeId>) -> bool {
-        nodes.all(|node| node == self.me.node || round.contains_key(&node))
+        nodes.all(|node| node == self.own.id.node || round.contains_key(&node))
     }
 
     /// Whether some voter may have forgotten a later membership.
@@ -113,7 +139,7 @@ impl Inquiry {
         let may_have_forgotten = |id: ReplicaId| match round.get(&id.node) {
             Some(Some(answer)) => answer.id != id || answer.recovering,
             Some(None) => true,
-            None => id.node == self.me.node && id != self.me,
+            None => id.node == self.own.id.node && id != self.own.id,
         };
         self.best.membership.voter_ids().any(may_have_forgotten)
     }
@@ -130,6 +156,7 @@ impl Inquiry {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::log::Loss;
     use crate::message::CommittedMembers;
     use crate::raft::{Membership, StoredMembership, log_id};
 
@@ -148,6 +175,7 @@ mod tests {
             counts: voters.contains(&node),
             recovering: false,
             committed: CommittedMembers { at: None, members: Vec::new() },
+            loss: None,
         }
     }
 
@@ -177,7 +205,7 @@ mod tests {
     }
 
     fn target(term: u64, index: u64) -> Verdict {
-        Verdict::Done(Target { term, position: Some(log_id(1, index)) })
+        Verdict::Done(Target { term, position: Some(log_id(1, index)), is_out_of_reach: false })
     }
 
     #[test]
@@ -188,6 +216,41 @@ mod tests {
             assert_eq!(take(&mut inquiry, &[voter(2, first), voter(3, 5)], &[]), Verdict::AskAgain);
             assert_eq!(take(&mut inquiry, &[voter(2, second), voter(3, 5)], &[]), target(9, 9));
         }
+    }
+
+    /// A voter whose log ends at 2, and whose mark was further on.
+    fn restored(node: u32, committed: u64, synced: u64) -> RecoveryStatus {
+        let loss = Loss { term: 20, synced: Some(log_id(1, synced)), committed: Some(log_id(1, committed)) };
+        RecoveryStatus { recovering: true, loss: Some(loss), ..voter(node, 2) }
+    }
+
+    /// The index that replica 1 must reach, and whether no log does.
+    fn aim(own: RecoveryStatus, answers: &[RecoveryStatus], empty: &[u32]) -> (u64, bool) {
+        let mut inquiry = Inquiry::new(GROUP, own);
+        take(&mut inquiry, answers, empty);
+        let Verdict::Done(target) = take(&mut inquiry, answers, empty) else { panic!("it is not done") };
+        assert_eq!(target.term, 20);
+        (target.position.unwrap().index, target.is_out_of_reach)
+    }
+
+    #[test]
+    fn what_one_old_disk_had_only_synced_is_not_waited_for_and_what_it_knew_as_committed_is() {
+        assert_eq!(aim(restored(1, 4, 9), &[voter(2, 5), voter(3, 3)], &[]), (5, false));
+        assert_eq!(aim(voter(1, 5), &[restored(2, 4, 9), voter(3, 3)], &[]), (4, false));
+        assert_eq!(aim(voter(1, 2), &[restored(2, 4, 9), voter(3, 2)], &[]), (4, true));
+    }
+
+    #[test]
+    fn all_that_was_synced_is_waited_for_once_a_quorum_has_lost_entries() {
+        assert_eq!(aim(restored(1, 4, 9), &[restored(2, 4, 7), voter(3, 5)], &[]), (9, true));
+        assert_eq!(aim(restored(1, 4, 7), &[restored(2, 4, 9), voter(3, 9)], &[]), (9, false));
+        assert_eq!(aim(voter(1, 5), &[restored(2, 4, 9)], &[3]), (9, true));
+    }
+
+    #[test]
+    fn an_answer_that_ends_before_the_loss_tells_of_none() {
+        let bytes = postcard::to_stdvec(&voter(1, 1)).unwrap();
+        assert!(postcard::from_bytes::<RecoveryStatus>(&bytes[..bytes.len() - 1]).unwrap().loss.is_none());
     }
 
     #[test]

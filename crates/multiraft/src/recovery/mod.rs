@@ -10,6 +10,7 @@
 //! 3. Until its own synced log reaches the highest position, it acknowledges entries, but never stands for
 //!    election and backs no candidate who is behind that position.
 //!
+//! If marks show that the highest position is on no disk, that never happens, and the group stays down.
 //! `sole_voter` holds the operator's last resort, for when the others are gone for good.
 
 mod inquiry;
@@ -22,7 +23,7 @@ use futures::future::join_all;
 use inquiry::{Inquiry, Round, Target, Verdict};
 use openraft::Vote;
 
-use crate::api::{Directory, GroupId, NodeId};
+use crate::api::{Directory, GroupId, NodeId, OLD_DISKS};
 use crate::log::Store;
 use crate::message::{self, RecoveryStatus, Refusal, Request};
 use crate::raft::ReplicaId;
@@ -43,8 +44,18 @@ pub(crate) async fn begin(context: &Context, replica: &Replica) -> io::Result<()
     if target.term > replica.term() {
         replica.log.save_vote(Vote::new(target.term, ReplicaId::NOBODY)).await?;
     }
-    replica.set_phase(Phase::CatchingUp(target.position));
+    aim_at(replica, &target);
     Ok(())
+}
+
+fn aim_at(replica: &Replica, target: &Target) {
+    if !target.is_out_of_reach {
+        return replica.set_phase(Phase::CatchingUp(target.position));
+    }
+    if replica.status().halted.is_none() {
+        tracing::error!(group = %replica.group, "a replica cannot go on: {OLD_DISKS}");
+    }
+    replica.set_phase(Phase::OutOfReach(target.position));
 }
 
 /// The second half, beside Raft: waits until the log has caught up, and then writes the mark. Returns false
@@ -58,7 +69,7 @@ pub(crate) async fn finish(context: &Context, replica: &Replica) -> io::Result<b
                 if target.term > replica.term() {
                     return Ok(false);
                 }
-                replica.set_phase(Phase::CatchingUp(target.position));
+                aim_at(replica, &target);
                 ask_at = replica.silent_ticks() + LEADERLESS_TICKS;
             }
         }

@@ -139,12 +139,66 @@ fn a_power_cut_heals_itself_even_with_one_disk_old_or_empty() {
     }
 }
 
-/// The leader's own answer set the position, and that unreplicated entry is then lost with the leader's disk.
-#[test]
-fn a_replica_asks_afresh_when_the_position_it_learnt_is_gone() {
+/// All three nodes are stopped, and their disks have gone back to before "lost" and "later" were committed.
+fn rig_with_three_old_disks() -> Rig {
     let mut rig = Rig::grown(3, timing());
     rig.propose(1, "early");
-    (2..=3).for_each(|node| rig.await_state(node, "early"));
+    (1..=3).for_each(|node| rig.await_state(node, "early"));
+    (1..=3).for_each(|node| rig.back_up(node));
+    rig.propose(1, "lost");
+    rig.propose(1, "later");
+    (1..=3).for_each(|node| rig.await_state(node, "early lost later"));
+    (1..=3).for_each(|node| rig.kill(node));
+    (1..=3).for_each(|node| rig.restore(node));
+    rig
+}
+
+/// Starts the three nodes, waits until each has halted, and kills them.
+#[track_caller]
+fn assert_halts(rig: &mut Rig) {
+    (1..=3).for_each(|node| rig.start(node));
+    let has_halted = |node| rig.status(node).unwrap().halted.as_deref() == Some(multiraft::OLD_DISKS);
+    until("all have halted, or one serves", || {
+        (1..=3).all(has_halted) || (1..=3).any(|node| rig.leads(node))
+    });
+    assert!(rig.try_read(1, A_WHILE / 3).is_err());
+    (1..=3).for_each(|node| rig.kill(node));
+}
+
+#[test]
+fn disks_that_are_all_behind_their_marks_serve_nothing_until_the_operator_says_so() {
+    let mut rig = rig_with_three_old_disks();
+    assert_halts(&mut rig);
+    (1..=3).for_each(|node| rig.restore(node));
+    assert_halts(&mut rig);
+    (1..=3).for_each(|node| rig.clear_marks(node));
+    assert_halts(&mut rig);
+    multiraft::force_sole_voter(&rig.configs[&1], GROUP).unwrap();
+    (1..=3).for_each(|node| rig.start(node));
+    assert_heals(&rig, "early");
+}
+
+#[test]
+fn one_mark_that_knows_of_a_lost_commit_stops_old_disks_that_were_rebooted() {
+    let mut rig = rig_with_three_old_disks();
+    (2..=3).for_each(|node| rig.clear_marks(node));
+    assert_halts(&mut rig);
+}
+
+#[test]
+fn two_disks_that_are_behind_their_marks_catch_up_with_one_that_has_it_all() {
+    let mut rig = Rig::grown(3, timing());
+    (2..=3).for_each(|node| rig.back_up(node));
+    rig.propose(1, "kept");
+    (1..=3).for_each(|node| rig.await_state(node, "kept"));
+    (1..=3).for_each(|node| rig.kill(node));
+    (2..=3).for_each(|node| rig.restore(node));
+    (1..=3).for_each(|node| rig.start(node));
+    assert_heals(&rig, "kept");
+}
+
+/// Nodes 2 and 3 are stopped, and the log of node 1 ends in an entry that neither has.
+fn strand_an_entry(rig: &mut Rig) {
     (2..=3).for_each(|node| rig.kill(node));
     until("an entry is stranded", || {
         let outcome = rig.try_propose(1, "stranded", Vec::new(), timing().tick);
@@ -155,6 +209,29 @@ fn a_replica_asks_afresh_when_the_position_it_learnt_is_gone() {
         }
         matches!(outcome, Err(Error::Unknown(_)))
     });
+}
+
+#[test]
+fn one_old_disk_whose_mark_covers_an_uncommitted_entry_stops_nothing_even_if_the_others_reboot() {
+    let mut rig = Rig::grown(3, timing());
+    rig.propose(1, "early");
+    (2..=3).for_each(|node| rig.await_state(node, "early"));
+    rig.back_up(1);
+    strand_an_entry(&mut rig);
+    rig.stop(1);
+    rig.restore(1);
+    (2..=3).for_each(|node| rig.clear_marks(node));
+    (1..=3).for_each(|node| rig.start(node));
+    assert_heals(&rig, "early");
+}
+
+/// The leader's own answer set the position, and that unreplicated entry is then lost with the leader's disk.
+#[test]
+fn a_replica_asks_afresh_when_the_position_it_learnt_is_gone() {
+    let mut rig = Rig::grown(3, timing());
+    rig.propose(1, "early");
+    (2..=3).for_each(|node| rig.await_state(node, "early"));
+    strand_an_entry(&mut rig);
     rig.kill(1);
     rig.configs.get_mut(&1).unwrap().timing.tick = TIMEOUT;
     rig.clear_marks(3);

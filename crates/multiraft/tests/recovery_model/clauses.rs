@@ -83,6 +83,7 @@ cases! {
     a_founder_restored_from_its_time_alone_loses_a_commit
     a_power_cut_with_one_empty_disk_is_a_dead_end_unless_empty_is_an_answer
     never_asking_afresh_is_a_dead_end
+    waiting_for_one_old_disks_mark_is_a_dead_end
     waiting_for_a_learners_position_is_a_dead_end
 }
 
@@ -351,4 +352,11 @@ fn a_voter_lost_during_another_voters_swap_can_need_the_operator() {
     assert!(script.system.heals(Rules::DATA));
     let system = script.then(Wipe(2)).system;
     assert!(system.needs_operator() && !system.heals(Rules::DATA));
+}
+
+fn waiting_for_one_old_disks_mark_is_a_dead_end() -> Case {
+    Case::new(Clause::OnlyIfAQuorumHasLost, Promise::Heals, Budget { restarts: 1, ..NOTHING }, |rules| {
+        let restore = Step::Restart { id: 0, reboot: false, restore: true };
+        Script::new(rules, 3).then(Write(0)).then(Sync(0)).then(restore)
+    })
 }

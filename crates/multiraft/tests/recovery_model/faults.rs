@@ -15,9 +15,14 @@ impl System {
         let may_restore = may_fail && !(removed_lingers && rules.has(Clause::NoRestoreBesideRemoved));
         for reboot in [true, false].into_iter().filter(|&reboot| reboot || replica.mark.is_some()) {
             steps.push(Step::Restart { id, reboot, restore: false });
-            if may_restore {
+            if may_restore && rules.has(Clause::OneBadDisk) {
                 steps.push(Step::Restart { id, reboot, restore: true });
             }
+        }
+        let leaves_proof =
+            replica.mark.is_some() || replica.loss().is_some() && replica.status == Status::Asking;
+        if leaves_proof && !rules.has(Clause::OneBadDisk) {
+            steps.push(Step::Restart { id, reboot: false, restore: true });
         }
         if may_fail {
             steps.push(Step::Wipe(id));
@@ -42,8 +47,11 @@ impl System {
         }
         let replica = &mut self[id];
         replica.disk = if restore { replica.backup.clone() } else { replica.disk.durable() };
+        if restore {
+            replica.loss_on_disk = None;
+        }
         if reboot {
-            replica.mark = None;
+            (replica.mark, replica.loss_beside_marks) = (None, None);
         }
         self.start(rules, id);
     }

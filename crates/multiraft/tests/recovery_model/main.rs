@@ -3,6 +3,7 @@
 //! It shares no code with the crate: it checks the rules, not their implementation. `groups` searches for
 //! a way to break the rules as they stand. `clauses` shows that the search can fail, by removing each
 //! clause in turn. `control` does both for the clauses that only the control group needs.
+//! `marks` does both for many old disks at once, which only their marks can stop.
 
 mod clauses;
 mod control;
@@ -10,6 +11,7 @@ mod faults;
 mod groups;
 mod heal;
 mod log;
+mod marks;
 mod members;
 mod raft;
 mod recovery;

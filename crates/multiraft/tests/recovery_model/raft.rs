@@ -181,7 +181,11 @@ impl System {
         let common = disk.log.common(entries);
         if common < entries.len() {
             disk.log = entries.clone();
-            disk.synced = disk.synced.min(common);
+            if common < disk.synced {
+                // The mark falls with a log that is cut back.
+                disk.synced = common;
+                self[id].raise_mark();
+            }
         }
         true
     }

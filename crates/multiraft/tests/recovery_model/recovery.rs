@@ -43,6 +43,8 @@ pub struct Inquiry {
     empty: Set,
     /// Those who answered while recovering. Kept only where the rules look at it.
     recovering: Set,
+    /// Those whose latest answer was that they are behind their marks, and the furthest of those marks.
+    lost: (Set, Position),
     term: u8,
     learnt: Position,
     /// The furthest log heard of, and the membership in force at its end.
@@ -89,6 +91,23 @@ impl Inquiry {
         }
     }
 
+    fn hear_loss(&mut self, id: Id, loss: Option<Mark>) {
+        let (lost, furthest) = self.lost;
+        self.lost = match loss {
+            Some(mark) => (lost.with(id), furthest.max(mark.synced)),
+            None => (lost.without(id), furthest),
+        };
+        self.term = self.term.max(loss.map_or(0, |mark| mark.vote.term));
+    }
+
+    /// The position to reach.
+    fn target(&self, rules: Rules) -> Position {
+        let (lost, marked) = self.lost;
+        let counts =
+            self.furthest.1.is_quorum(lost.union(self.empty)) || !rules.has(Clause::OnlyIfAQuorumHasLost);
+        if counts && rules.has(Clause::CountLosses) { self.learnt.max(marked) } else { self.learnt }
+    }
+
     fn hear_of(&mut self, log: (Position, Membership)) {
         if log.0 > self.furthest.0 {
             self.furthest = log;
@@ -108,6 +127,7 @@ impl Inquiry {
         {
             self.recovering = self.recovering.with(id);
         }
+        self.hear_loss(id, peer.loss());
         let disk = &peer.disk;
         let position =
             if rules.has(Clause::ReportUnsynced) { disk.log.position() } else { disk.synced_position() };
@@ -122,6 +142,21 @@ impl Inquiry {
 }
 
 impl Replica {
+    /// The mark that its disk is known to have been behind.
+    pub fn loss(&self) -> Option<Mark> {
+        self.loss_on_disk.or(self.loss_beside_marks)
+    }
+
+    /// Takes away the mark, and records the loss that it or an earlier start has shown.
+    fn record_loss(&mut self, rules: Rules) {
+        let is_unmet =
+            |mark: &Mark| self.disk.vote.term < mark.vote.term || self.disk.synced_position() < mark.synced;
+        let earlier = self.loss().filter(is_unmet);
+        let loss = self.mark.take().or(earlier);
+        self.loss_on_disk = loss.filter(|_| rules.has(Clause::RecordLossOnDisk));
+        self.loss_beside_marks = loss.filter(|_| rules.has(Clause::RecordLossBesideMarks));
+    }
+
     pub fn raise_mark(&mut self) {
         if self.mark.is_some() {
             self.mark = Some(Mark::of(&self.disk));
@@ -149,7 +184,7 @@ impl System {
             self.erase(id);
         } else {
             replica.status = Status::Asking;
-            replica.mark = None;
+            replica.record_loss(rules);
             if rules.has(Clause::FreshDirectory) {
                 self[id].directory = self.directory(rules);
             } else if rules.has(Clause::HeedDirectory) {
@@ -177,6 +212,7 @@ impl System {
     pub fn begin_inquiry(&mut self, rules: Rules, id: Id) {
         let mut inquiry = self[id].old_answers.unwrap_or_default();
         inquiry.hear_of((self[id].disk.log.position(), self[id].membership()));
+        inquiry.hear_loss(id, self[id].loss());
         inquiry.directory = self[id].directory;
         self.advance(rules, id, inquiry);
     }
@@ -216,7 +252,7 @@ impl System {
         }
         let replica = &mut self[id];
         replica.inquiry = None;
-        replica.status = Status::CatchingUp { learnt: inquiry.learnt };
+        replica.status = Status::CatchingUp { learnt: inquiry.target(rules) };
         replica.old_answers = (!rules.has(Clause::FreshAnswers)).then_some(inquiry);
     }
 
@@ -234,6 +270,7 @@ impl System {
                 }
             }
             if replica.status == Status::Ready {
+                (replica.loss_on_disk, replica.loss_beside_marks) = (None, None);
                 (self.faulty, self.forgetful) = (self.faulty.without(id), self.forgetful.without(id));
             }
         }

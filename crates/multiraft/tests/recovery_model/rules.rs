@@ -36,6 +36,14 @@ pub enum Clause {
     AskAfresh,
     /// A recovering replica has no mark.
     NoMarkWhileRecovering,
+    /// The position in a mark that is ahead of its disk counts as its replica's.
+    CountLosses,
+    /// It does so only if the voters that are empty or behind their marks make a quorum.
+    OnlyIfAQuorumHasLost,
+    /// A loss is recorded on the disk, where it outlasts a reboot.
+    RecordLossOnDisk,
+    /// A loss is recorded beside the marks, where it outlasts a restore.
+    RecordLossBesideMarks,
     /// A sole voter that starts without a mark gives up its identity.
     SoleVoterResigns,
     /// A replaced voter stays on as a learner until it is dropped.
@@ -60,12 +68,15 @@ pub enum Clause {
     /// The fault model's clause on control: three replicas that once voted together never all have old or wiped
     /// disks at one time.
     OneOfThreeRemembers,
+    /// The fault model: one member at a time has a bad disk. Off: any disk that still has its mark or its record of
+    /// a loss may be restored too, short of a reboot.
+    OneBadDisk,
 }
 
 /// The clauses in force.
 #[derive(Clone, Copy, Debug)]
 pub struct Rules {
-    off: u32,
+    off: u64,
 }
 
 impl Rules {

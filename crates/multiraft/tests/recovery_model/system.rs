@@ -21,6 +21,10 @@ pub struct Replica {
     pub status: Status,
     pub inquiry: Option<Inquiry>,
     pub mark: Option<Mark>,
+    /// The mark that its disk was behind, as recorded on that disk.
+    pub loss_on_disk: Option<Mark>,
+    /// The same, as recorded beside the marks.
+    pub loss_beside_marks: Option<Mark>,
     /// The directory that it began to recover with, or was deleted under.
     pub directory: Directory,
     /// The copy that a restore brings back.

@@ -104,6 +104,16 @@ impl AdminEndpoint {
         response.expect("the headers are constants")
     }
 
+    /// What a node that has no metadata tells any caller.
+    fn why_out_of_touch(&self) -> String {
+        let control = self.host.replicas().into_iter().find(|replica| replica.group.0 == GroupId::CONTROL.0);
+        if control.is_some_and(|replica| replica.halted.as_deref() == Some(multiraft::OLD_DISKS)) {
+            format!("the node's replica of control has halted: {}", multiraft::OLD_DISKS)
+        } else {
+            api::OUT_OF_TOUCH.into()
+        }
+    }
+
     /// Authenticates a call, and routes it by its name. A caller without a token cannot tell which names exist.
     async fn serve(&self, request: Request<Incoming>) -> Outcome<Bytes> {
         let (head, body) = request.into_parts();
@@ -146,7 +156,7 @@ impl<'a> Session<'a> {
         let node = &endpoint.node;
         let fresh = timeout(REFRESH_TIMEOUT, node.refresh()).await.ok().and_then(Result::ok);
         let cache = fresh.clone().or_else(|| node.cache());
-        let cache = cache.ok_or_else(|| ApiError::unavailable(api::OUT_OF_TOUCH))?;
+        let cache = cache.ok_or_else(|| ApiError::unavailable(endpoint.why_out_of_touch()))?;
         Ok(Self { endpoint, node, cache, is_fresh: fresh.is_some(), token })
     }
 
