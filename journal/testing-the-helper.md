@@ -45,3 +45,14 @@ one job alone for longer cannot be told from a Helper that refuses it.
 `Date` is one machine's wall clock, or a proxy's, which is why `task check` passed a cluster whose time was wrong. The Helper now
 states its cluster time. Reading the voters' clocks more often would only shorten the window after a suspend, so they are read
 when it matters: just before a timestamp that this node's own wall clock allows is called too early.
+
+## One reset is no size limit
+A Helper lost power during a job that was larger than any that was known to pass. The Leader called the job too large, and its alarm
+pointed to `task split`, which would have got the batch withheld. "Known to pass" was weak evidence: any other broken connection resets it.
+
+That claim now needs the same patience as any other that can put a batch at risk. Six times in half a minute, a small test must pass and
+one of the job's size must be cut off, and a small one must pass at the end. A Helper that flaps at random and passes half of all requests
+gives that pattern once in 8,192 tries. The first test that disagrees ends it, so an outage costs one small request.
+
+The search for the limit had the same fault in a harmless form: three padded tests that failed in an outage counted as a limit, and
+jobs were split for up to ten minutes. A failure now counts only if a small test passes right after it.

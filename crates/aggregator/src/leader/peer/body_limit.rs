@@ -14,7 +14,7 @@ use super::{client::PeerError, prober::Prober};
 /// The size that is taken to pass without a test. Its doublings lie just below the round numbers that operators
 /// choose as limits: the sixth is 983,040, for nginx's default of 1 MiB.
 const FIRST_BYTES: usize = 15 << 10;
-/// Other failures than 413 may be an outage, so it takes this many in a row to show a limit.
+/// Other failures than 413 may be a brief outage, so it takes this many in a row to show a limit.
 const FAILURES_TO_BELIEVE: u32 = 3;
 /// The wait before a size that failed is tried again doubles from the first to the second.
 const RETRY_WAITS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(600)];
@@ -55,6 +55,12 @@ impl Known {
         Some(if is_limit { Ok(false) } else { Err(error.clone()) })
     }
 
+    /// Notes that a small request failed as well, which says nothing of sizes.
+    fn note_outage(&mut self, error: PeerError) {
+        self.failures_in_a_row = 0;
+        self.obstacle = Some((error, Instant::now() + RETRY_WAITS[0]));
+    }
+
     fn fail(&mut self, error: PeerError) {
         // Jobs that were in flight together fail together, so they count as one failure.
         if self.obstacle.as_ref().is_none_or(|(_, until)| *until <= Instant::now()) {
@@ -81,23 +87,24 @@ impl BodyLimit {
                 }
                 (2 * step_at_most(known.passes)).max(FIRST_BYTES)
             };
-            let (called, _) =
+            let (called, address) =
                 prober.client.at_any_address(prober.task, |base| prober.send_padded(base, next)).await;
-            let mut known = self.known.lock();
             match called.outcome {
                 // Only a Helper that has received a body can call it invalid.
-                Err(error) if !error.is_invalid_body() => known.fail(error),
+                Err(error) if !error.is_invalid_body() => {
+                    if error.is_too_large() || prober.send_padded(address, 0).await.outcome.is_ok() {
+                        self.known.lock().fail(error);
+                    } else {
+                        self.known.lock().note_outage(error);
+                    }
+                }
                 _ => {
+                    let mut known = self.known.lock();
                     known.passes = known.passes.max(next);
                     known.failures_in_a_row = 0;
                 }
             }
         }
-    }
-
-    /// Whether a request of `bytes` is known to get through.
-    pub(crate) fn has_passed(&self, bytes: usize) -> bool {
-        bytes <= self.known.lock().passes
     }
 
     /// Notes that the Helper has answered a real job of `bytes`.

@@ -1,9 +1,9 @@
 //! A Helper, or a proxy before it, that takes only so much in one request.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use aggregator::AlarmKind;
-use dap::{Ciphertext, Draft, Problem, Reason, Vdaf};
+use dap::{Ciphertext, Draft, Problem, Reason, Time, Vdaf};
 use state::{
     Format, NodeId,
     lane::{CreateJob, SplitJob},
@@ -88,6 +88,68 @@ fn jobs_grow_again_once_a_limit_is_lifted() {
         sim.upload(NodeId(1), &sim.reports(task, sim.leader.time(), BACKLOG)).await;
         sim.drain(task).await;
         assert_eq!(sim.leader.committed::<SplitJob>().len(), halved);
+    });
+}
+
+/// Whether an alarm tells the operator of `task split`.
+fn advises_a_split(sim: &Sim) -> bool {
+    let alarms = sim.leader.nodes().into_iter().flat_map(|node| node.alarms());
+    alarms.into_iter().any(|alarm| alarm.detail.contains("task split"))
+}
+
+/// Has the Helper count a large job whose reply is lost.
+async fn put_a_large_job_in_doubt(sim: &Arc<Sim>, task: &Arc<TaskInfo>, time: Time) {
+    let sends = sim.wire.always(|| Act::LoseReply);
+    sim.upload(NodeId(1), &sim.reports(task, time, BACKLOG)).await;
+    until("the job is sent", async || sends() > 0).await;
+}
+
+#[test]
+fn resets_that_padded_tests_do_not_share_are_no_size_limit() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        put_a_large_job_in_doubt(sim, task, time).await;
+        // The Helper's machines keep losing power, and now and then a request gets through.
+        let mut tests = 0;
+        sim.wire.proxy(move |sent| {
+            tests += u32::from(is_test(&sent.request));
+            if is_test(&sent.request) && tests % 7 < 2 { Act::Pass } else { Act::Close }
+        });
+        for _ in 0..3000 {
+            assert!(!advises_a_split(sim));
+            sleep(Duration::from_millis(100)).await;
+        }
+        assert!(sim.leader.has_alarm(AlarmKind::HelperUnavailable));
+        sim.heal();
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, BACKLOG as u64);
+    });
+}
+
+#[test]
+fn a_job_in_doubt_that_a_proxy_always_cuts_off_is_called_too_large() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        put_a_large_job_in_doubt(sim, task, time).await;
+        limit_bodies(sim, 40_000, || Act::Close);
+        until("the operator is told", async || advises_a_split(sim)).await;
+        assert!(sim.leader.committed::<SplitJob>().is_empty());
+        sim.heal();
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, BACKLOG as u64);
+    });
+}
+
+#[test]
+fn an_outage_that_begins_while_larger_jobs_are_tested_splits_none() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.upload(NodeId(1), &sim.reports(task, time, 1)).await;
+        sim.drain(task).await;
+        sim.wire.proxy(|_| Act::Close);
+        sim.upload(NodeId(1), &sim.reports(task, time, BACKLOG)).await;
+        sleep(secs(120)).await;
+        sim.heal();
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 1 + BACKLOG as u64);
+        assert!(sim.leader.committed::<SplitJob>().is_empty());
     });
 }
 

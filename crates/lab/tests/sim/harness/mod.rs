@@ -47,7 +47,7 @@ pub use self::{
     seams::{Hold, Leg},
     task::{COLLECTOR_TOKEN, LEADER_TOKEN, Report, TaskInfo, TaskSpec},
     users::{Refusal, Upload, problem},
-    wire::{Act, Sent},
+    wire::{Act, Sent, is_test},
 };
 use self::{history::History, wire::Wire};
 
