@@ -187,6 +187,7 @@ impl Driver {
             ids.into_iter().step_by(step)
         };
         let of_open = sample(self.accepted(|bucket| bucket != short && !released.contains(&bucket)));
+        ensure!(of_open.len() > 0, "no open batch has an accepted report whose ID could be reused");
         let of_released = sample(self.accepted(|bucket| released.contains(&bucket)));
         // With one measurement for all that may count, the batch's count settles its totals.
         let same = self.task.shape.draw();
