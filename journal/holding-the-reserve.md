@@ -63,3 +63,23 @@ A first replacement allowed 1 KB for each finished report. A reader, another mod
 the very growth that the test looks for. The test now keeps its old limit, and counts only the time in which the backlog stood still.
 It then passed. With the clock behind, 14 of 74 steps drained, no disk lost space in the other 60, and 1.4 million reports ended in
 exact totals.
+
+A second reader found what that left open: nothing bounded the space lost in the steps that were left out, and a step in which the
+backlog *grew* was left out too. Now the backlog may never grow, may not shrink while the Helper is away, and the steps in which it
+shrinks may take only the drained reports' own bytes, and 128 KB each for the blocks that their entries are padded to.
+
+## A paused task beside a busy one
+With 400 MB of room, 152 MB of a paused task's reports kept 355 MB of log, and the busy task stored nothing. The rule was that a move
+must free more than it copies. That is the right price while there is room. But at the reserve the alternative is to refuse every upload,
+so pending reports could use only half of the disk.
+
+This is the cleaning cost of any log-structured store: with a share *u* of the room pending, freeing one byte copies *u*/(1 - *u*).
+
+| Option | Verdict |
+|---|---|
+| Copy whenever anything is finished | The cost has no bound as *u* nears 1, and a nearly plain backlog would be copied for ever. |
+| Move only what has stood still, so that a drain is left alone | Not built. A task whose Helper is merely slow would fill the disk in the same way. |
+| Copy up to 16 bytes to free one, and less the more room there is (chosen) | One changed threshold. Others go on until *u* is about 0.9. |
+
+The least that is worth freeing rose from 2 MB to 8, since the log is freed in segments of 16 MB. In the new test, a paused task holds six
+tenths of the room. Before, the other tasks' uploads stopped for good. Now they store as much again as the whole room, and the totals are exact.

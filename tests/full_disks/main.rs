@@ -102,6 +102,12 @@ impl Drop for Disk {
     }
 }
 
+/// The pending reports of all lanes.
+struct Backlog {
+    reports: u64,
+    bytes: u64,
+}
+
 /// Both clusters, and a fleet that uploads to the Leader.
 struct Site {
     /// Dropped before the clusters' folder.
@@ -149,9 +155,16 @@ impl Site {
     }
 
     /// `None` unless every lane answers.
-    async fn pending_reports(&self) -> Option<u64> {
+    async fn backlog(&self) -> Option<Backlog> {
         let lanes = self.local().leader.admin().unwrap().call(&ReadBacklog {}).await.ok()?;
-        lanes.into_iter().map(|lane| Some(lane.waiting?.reports)).sum()
+        lanes.into_iter().try_fold(Backlog { reports: 0, bytes: 0 }, |all, lane| {
+            let waiting = lane.waiting?;
+            Some(Backlog { reports: all.reports + waiting.reports, bytes: all.bytes + waiting.bytes })
+        })
+    }
+
+    async fn pending_reports(&self) -> Option<u64> {
+        Some(self.backlog().await?.reports)
     }
 
     async fn backlog_drains(&self) {

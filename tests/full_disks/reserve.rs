@@ -92,38 +92,48 @@ impl Site {
 
     /// Offers uploads at the full rate, and asserts that no disk has less free space for it.
     ///
-    /// A Helper's clock that is behind still runs, so now and then it reaches a job of late reports, whose outcome may
-    /// use the reserve. So the hold is watched in steps, and those in or just after which the backlog shrank are left out.
-    async fn stays_flat(&self, fault: &str, flood: &Fleet) {
+    /// Only with `may_drain` may the backlog shrink meanwhile. The outcomes of the reports that leave it may use the
+    /// reserve, so the steps in or just after which it shrank have a limit of their own.
+    async fn stays_flat(&self, fault: &str, flood: &Fleet, may_drain: bool) {
         flood.set_rate(rate() as f64);
         self.nothing_drains().await;
-        let sample = async || (self.free_bytes().await, self.pending_reports().await.unwrap());
+        let sample = async || (self.free_bytes().await, self.backlog().await.unwrap());
         let (mut last, began) = (sample().await, flood.progress());
-        let mut lost = vec![0; self.disks.len()];
-        let (mut still, mut was_draining) = (Duration::ZERO, false);
-        let (mut steps, mut steps_left_out) = (0, 0);
+        let (mut lost_still, mut lost_draining) = (vec![0; self.disks.len()], vec![0; self.disks.len()]);
+        let (mut still, mut draining, mut was_draining) = (Duration::ZERO, Duration::ZERO, false);
+        let (mut drained, mut allowed) = (0, 0);
         while still < hold_time() {
             tokio::time::sleep(STEP).await;
             let next = sample().await;
-            let is_draining = next.1 != last.1;
-            if is_draining || was_draining {
-                steps_left_out += 1;
-            } else {
-                still += STEP;
-                for (lost, (&was, &is)) in lost.iter_mut().zip(last.0.iter().zip(&next.0)) {
-                    *lost += was as i64 - is as i64;
-                }
+            assert!(next.1.reports <= last.1.reports, "the backlog grew with {fault}");
+            let is_draining = next.1.reports < last.1.reports;
+            if is_draining {
+                assert!(may_drain, "the backlog shrank with {fault}");
+                drained += last.1.reports - next.1.reports;
+                // No outcome is longer than its reports, and each log pads its entry to a whole block.
+                allowed += last.1.bytes - next.1.bytes + NOISE_BYTES;
             }
-            (last, was_draining, steps) = (next, is_draining, steps + 1);
-            assert!(STEP * steps_left_out < hold_time(), "the backlog seldom stood still with {fault}");
+            let (lost, time) = if is_draining || was_draining {
+                (&mut lost_draining, &mut draining)
+            } else {
+                (&mut lost_still, &mut still)
+            };
+            *time += STEP;
+            for (lost, (&was, &is)) in lost.iter_mut().zip(last.0.iter().zip(&next.0)) {
+                *lost += was as i64 - is as i64;
+            }
+            (last, was_draining) = (next, is_draining);
+            assert!(draining < hold_time(), "the backlog seldom stood still with {fault}");
         }
         let (sent, accepted) =
             (flood.progress().sent - began.sent, flood.progress().accepted - began.accepted);
         eprintln!(
-            "with {fault}, {sent} more uploads took {lost:?} bytes; {steps_left_out} of {steps} steps drained"
+            "with {fault}, {sent} more uploads took {lost_still:?} bytes, and {drained} reports that drained took \
+             {lost_draining:?} of {allowed}"
         );
         assert!(sent > 0 && accepted == 0);
-        assert!(lost.iter().all(|&bytes| bytes < NOISE_BYTES as i64), "free space fell with {fault}");
+        assert!(lost_still.iter().all(|&bytes| bytes < NOISE_BYTES as i64), "free space fell with {fault}");
+        assert!(lost_draining.iter().all(|&bytes| bytes <= allowed as i64), "draining took too much");
     }
 }
 
@@ -150,7 +160,7 @@ async fn a_full_leader_keeps_its_free_space_under_load_until_the_helper_lets_it_
     let leaders = &site.disks[..3];
     leaders.iter().for_each(|disk| disk.leave_free(disk.full_bytes() + RESERVE_BYTES));
     site.none_is_ready(Role::Leader).await;
-    site.stays_flat("the Helper away", &flood).await;
+    site.stays_flat("the Helper away", &flood, false).await;
 
     let behind = Duration::from_mins(20) + hold_time();
     for node in &site.local().helper.nodes {
@@ -160,7 +170,8 @@ async fn a_full_leader_keeps_its_free_space_under_load_until_the_helper_lets_it_
     for node in &site.local().helper.nodes {
         node.ready(&http).await.unwrap();
     }
-    site.stays_flat("the Helper's clock behind", &flood).await;
+    // That clock still runs, so now and then it reaches a job of late reports.
+    site.stays_flat("the Helper's clock behind", &flood, true).await;
     flood.stop();
     wide.stop();
 
@@ -187,5 +198,28 @@ async fn a_few_stuck_reports_do_not_fill_a_disk_with_finished_ones() {
     let twice_the_room = site.fleet.progress().accepted + 2 * rate() * FILL_SECS;
     eventually("uploads go on", async || site.fleet.progress().accepted > twice_the_room).await;
     common::succeeds(dir, &format!("task link {stuck} --token-file token --profile leader/admin.toml")).await;
+    site.drains_to_exact_totals().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "mounts file systems, and fills them"]
+async fn a_paused_task_stops_no_other_while_its_reports_fit() {
+    let room_bytes = 3 * backlog_bytes();
+    let site = Site::start(Role::Leader, 3, USUAL_DISK_BYTES, [RESERVE_BYTES + room_bytes; 3]).await;
+    let (dir, paused) = (site.clusters.dir(), "errors-09");
+    common::succeeds(dir, &format!("task pause {paused} --profile leader/admin.toml")).await;
+    let rate = 2.0 * rate() as f64;
+    let workers = Mode::Pooled.default_workers(rate);
+    let load = site.fleet_for(paused, |plan| Plan { rate, workers, ..plan }).await;
+    eventually("the paused task has most of the room", async || {
+        site.backlog().await.is_some_and(|backlog| backlog.bytes > room_bytes / 10 * 6)
+    })
+    .await;
+    load.stop();
+    load.finish().await.unwrap();
+
+    let all_the_room = site.fleet.progress().accepted + room_bytes / REPORT_BYTES;
+    eventually("uploads go on", async || site.fleet.progress().accepted > all_the_room).await;
+    common::succeeds(dir, &format!("task resume {paused} --profile leader/admin.toml")).await;
     site.drains_to_exact_totals().await;
 }
