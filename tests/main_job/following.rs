@@ -276,3 +276,32 @@ async fn a_follower_lets_a_rush_of_late_reports_pass_before_it_closes_their_hour
     };
     futures::future::join_all(TASKS.map(follow)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes ten seconds or more on two cores"]
+async fn a_killed_collector_s_request_can_be_cancelled_and_a_lag_leaves_an_hour_open() {
+    let clusters = start().await;
+    let hours = Hours::new(&clusters, "old");
+    let task = async |command: &str| {
+        let printed =
+            succeeds(clusters.dir(), &format!("task {command} --json --profile leader/admin.toml")).await;
+        serde_json::from_str::<Value>(&printed).unwrap()
+    };
+    let [from, to] = [0, 10].map(|hour| (hours.first + hour) * 3600);
+    let line = format!("collect --dir . old --from {from} --to {to}");
+    let mut collector = Command::from(command(clusters.dir(), &line)).kill_on_drop(true).spawn().unwrap();
+    let standing = json!([{ "start": from, "end": to, "sealed": false }]);
+    eventually("the request is listed", async || task("requests old").await == standing).await;
+    collector.kill().await.unwrap();
+    assert_eq!(task(&format!("cancel old --at {to}")).await, standing);
+    assert_eq!(task(&format!("cancel old --at {from}")).await, json!([]));
+
+    hours.upload(0, &[3, 3, 3, 3]).await;
+    // With this lag, the second hour has only just fallen due.
+    let lag = client::now().0 - (hours.first + 2) * 3600;
+    let mut follower = hours.follow(&format!(" --lag {lag}s"));
+    hours.assert_prints(&mut follower, &[[0, 1, 3], [1, 2, 3]]).await;
+    eventually("it leaves the third hour", async || hours.said().contains("any lag to pass")).await;
+    assert_eq!(task("requests old").await, json!([]));
+    hours.upload(2, &[1]).await;
+}

@@ -63,6 +63,8 @@ calls! {
     "end-task": EndTask => ();
     "list-jobs": ListJobs => Vec<JobInfo>;
     "halve-job": HalveJob => bool;
+    "list-requests": ListRequests => Vec<RequestInfo>;
+    "cancel-requests": CancelRequests => ();
     "rotate-key": RotateKey => ();
     "close-key": CloseKey => ();
     "reopen-key": ReopenKey => ();
@@ -450,6 +452,33 @@ pub struct EndTask {
     pub task: String,
     /// How long from now, by cluster time.
     pub after_secs: u64,
+}
+
+/// Asks a Leader for the intervals of a task that collectors have asked for, and that have no result yet.
+#[derive(Serialize, Deserialize)]
+pub struct ListRequests {
+    /// The task's name or ID.
+    pub task: String,
+}
+
+/// An interval that a collector has asked for.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RequestInfo {
+    /// The start of its first bucket.
+    pub start: Time,
+    /// The end of its last bucket.
+    pub end: Time,
+    /// Whether it is closed already, so that it can no longer be cancelled.
+    pub sealed: bool,
+}
+
+/// Deletes collectors' requests for intervals that are not yet sealed.
+#[derive(Serialize, Deserialize)]
+pub struct CancelRequests {
+    /// The task's name or ID.
+    pub task: String,
+    /// Only the intervals that hold this time. With `None`, all of them.
+    pub at: Option<Time>,
 }
 
 /// Asks a Leader for a task's open aggregation jobs, the oldest first.

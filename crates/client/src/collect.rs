@@ -14,8 +14,7 @@ use http::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aggregator, Backoff, CollectorCredential, Error, Preview, Stage, hpke, http::Http, prio3::Prio3,
-    retry_after,
+    Aggregator, Backoff, CollectorCredential, Error, Stage, hpke, http::Http, prio3::Prio3, retry_after,
 };
 
 /// The header in which a splitsum Leader says why it withholds a result.
@@ -209,17 +208,6 @@ impl Collector {
         }
         let reason = response.headers().get(WAITING).and_then(|text| text.to_str().ok()).map(String::from);
         Ok(Progress::Waiting { reason, retry_after: retry_after(response.headers()) })
-    }
-
-    /// How an interval stands, without asking for its batch. It is `None` if the Leader does not say, and only a
-    /// splitsum Leader later than 0.2.0 does.
-    pub async fn preview(&self, query: Interval) -> Result<Option<Preview>, Error> {
-        let path = self.leader.path(&format!("tasks/{}/{}", self.task.id, Preview::RESOURCE));
-        match self.create(Method::POST, &path, &mut CollectionJob::new(query)).await {
-            Ok(response) => Ok(Preview::of(response.headers())),
-            Err(Failure { error: Error::Refused(_), .. }) => Ok(None),
-            Err(failure) => Err(failure.into()),
-        }
     }
 
     /// Takes back a request, which would otherwise close its interval once that has enough reports. A batch

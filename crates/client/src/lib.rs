@@ -18,7 +18,7 @@ pub use error::Error;
 pub use keys::SavedKeys;
 pub use relay::Relay;
 pub use sharder::Sharder;
-pub use transport::{CollectorCredential, Preview, Stage, http, retry_after};
+pub use transport::{CollectorCredential, Stage, http, retry_after};
 pub use upload::{Client, SealedReport};
 
 /// This machine's wall clock.

@@ -11,5 +11,5 @@ mod stage;
 pub use self::{
     credential::CollectorCredential,
     headers::{BadLocation, resolve_location, retry_after},
-    stage::{Preview, Stage},
+    stage::Stage,
 };

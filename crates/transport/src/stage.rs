@@ -3,13 +3,16 @@
 use http::HeaderMap;
 
 /// What a waiting collection job waits for. DAP has no way to say this, so a splitsum Leader adds a header.
+///
+/// A stage depends on whether reports are pending, but never on how many. Otherwise a collector could add uploads that
+/// will be rejected until the stage changed, and so count the reports of a short batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     /// The interval has not ended.
     Open,
-    /// It has ended, and would be below the minimum size even if every report that the Leader holds were valid.
+    /// It has ended, is below the minimum size, and has no report that waits to be verified.
     Short,
-    /// It has ended, and may have enough reports once the operators have verified them.
+    /// It has ended, and some of its reports wait to be verified, or late ones are still arriving.
     Filling,
     /// It has enough reports and takes no more. Its result will follow.
     Closed,
@@ -33,27 +36,5 @@ impl Stage {
     pub fn of(headers: &HeaderMap) -> Option<Self> {
         let name = headers.get(Self::HEADER)?;
         [Self::Open, Self::Short, Self::Filling, Self::Closed].into_iter().find(|stage| name == stage.name())
-    }
-}
-
-/// How an interval stands, in the words of a splitsum Leader. Asking for this closes nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Preview {
-    /// What a collection job for the interval would wait for.
-    pub stage: Stage,
-    /// How many reports the Leader holds, verified or not. It says so only at the stage [`Stage::Filling`].
-    pub reports: Option<u64>,
-}
-
-impl Preview {
-    /// The resource of a task that answers with a preview.
-    pub const RESOURCE: &str = "collection_preview";
-    /// The header that gives the number of reports.
-    pub const REPORTS_HEADER: &str = "splitsum-reports";
-
-    /// The preview in a reply's headers, if there is one.
-    pub fn of(headers: &HeaderMap) -> Option<Self> {
-        let reports = headers.get(Self::REPORTS_HEADER).and_then(|count| count.to_str().ok()?.parse().ok());
-        Some(Self { stage: Stage::of(headers)?, reports })
     }
 }

@@ -4,9 +4,6 @@
 //! - It grows by a bucket when the batch is short and that bucket has ended.
 //! - It is searched for when the request overlaps a closed batch. That may be the follower's own, since a request can
 //!   be sealed just before its withdrawal arrives, or one that an earlier follower or another collector closed.
-//!
-//! A standing request is sealed the moment that its batch has the minimum. So none stands while late reports are
-//! awaited or arriving: the follower then only looks at previews.
 
 use std::{
     path::Path,
@@ -14,21 +11,19 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use client::{Backoff, Batch, CollectionJob, Collector, Error, Preview, Progress, Stage};
-use dap::{Bucket, Interval, ProblemType, Task};
+use client::{Backoff, Batch, CollectionJob, Collector, Error, Progress, Stage};
+use dap::{Bucket, Interval, ProblemType, Task, Time};
 
 use super::{
     Narrator,
     output::{self, Format},
     position::{self, PositionFile},
-    rush::Rush,
+    wait_until,
 };
 use crate::print;
 
 /// How long a Leader that does not say what it waits for gets to release a batch, unless `--timeout` is given.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
-/// The wait between two previews of an interval that is short, or has not ended.
-const PREVIEW_GAP: Duration = Duration::from_secs(1);
 /// How many jobs for one interval the Leader may abandon before the interval is skipped.
 const MAX_ABANDONED_JOBS: u32 = 3;
 /// No bucket expires sooner than this after its end.
@@ -70,8 +65,8 @@ pub(super) struct Follower<'a> {
     pub position: PositionFile<'a>,
     pub format: Format,
     pub timeout: Option<Duration>,
-    /// The longest wait for a rush of late reports to pass.
-    pub settle: Duration,
+    /// How long each bucket is left open after its end.
+    pub lag: Duration,
     /// The request that may stand at the Leader, for the caller to withdraw when the follower is stopped.
     pub waiting: &'a mut Option<CollectionJob>,
 }
@@ -90,8 +85,12 @@ impl Follower<'_> {
         let mut search = Search::None;
         loop {
             let query @ Interval { start, end } = job.query;
+            if job.may_stand() && !self.has_ended(end) {
+                // A follower with a shorter lag has left it.
+                withdraw(self.collector, &mut job, &mut Narrator::new(self.collector.task(), query)).await;
+            }
             self.position.save(&job)?;
-            self.await_end(end).await;
+            wait_until(self.due_at(end)).await;
             let outcome = self.ask(job, search).await;
             let outcome = outcome.with_context(|| format!("no result for {}", self.name(query)))?;
             *self.waiting = None;
@@ -154,29 +153,12 @@ impl Follower<'_> {
         let mut backoff = Backoff::new(Duration::MAX);
         let mut unexplained_since = None;
         let mut abandoned = 0;
-        let mut rush = Rush::new(Duration::from_secs(self.collector.task().time_precision_secs), self.settle);
         *self.waiting = Some(job);
         loop {
             // Until the next bucket has ended there is nothing to join, and late reports may still fill this one.
             let may_give_up = !may_grow || self.has_ended(query.end.next());
             let job = self.waiting.as_mut().expect("it was set above");
-            let preview = self.collector.preview(query).await;
-            self.is_admitted |= matches!(preview, Ok(Some(_)));
-            let progress = match preview {
-                Ok(preview) => match preview.and_then(|preview| hold_back(preview, may_give_up, &mut rush)) {
-                    Some((reason, wait)) => {
-                        if job.may_stand() {
-                            withdraw(self.collector, job, &mut narrator).await;
-                            self.position.save(job)?;
-                        }
-                        reason.inspect(|reason| narrator.say(reason));
-                        tokio::time::sleep(wait).await;
-                        continue;
-                    }
-                    None => self.collector.poll(job).await,
-                },
-                Err(error) => Err(error),
-            };
+            let progress = self.collector.poll(job).await;
             self.position.save(job)?;
             self.is_admitted |= progress.is_ok();
             let (reason, retry_after) = match progress {
@@ -232,49 +214,19 @@ impl Follower<'_> {
         }
     }
 
-    /// Whether the bucket before `end` has ended.
+    /// Whether the bucket before `end` has ended, and the lag has passed.
     fn has_ended(&self, end: Bucket) -> bool {
-        client::now() >= self.collector.task().start_of(end)
+        client::now() >= self.due_at(end)
     }
 
-    async fn await_end(&self, end: Bucket) {
-        if !self.has_ended(end) {
-            eprintln!(
-                "waiting for the bucket to end, at {}",
-                print::time(self.collector.task().start_of(end))
-            );
-        }
-        // The wall clock is read again and again, since the machine may be suspended meanwhile.
-        while !self.has_ended(end) {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-        }
+    fn due_at(&self, end: Bucket) -> Time {
+        self.collector.task().start_of(end).plus(self.lag.as_secs())
     }
 
     fn name(&self, interval: Interval) -> String {
         let [start, end] =
             [interval.start, interval.end].map(|edge| print::time(self.collector.task().start_of(edge)));
         format!("the interval from {start} to {end}")
-    }
-}
-
-/// Whether no request should stand for now. If so, gives any reason worth saying, and the time until the next look.
-fn hold_back(
-    preview: Preview,
-    may_give_up: bool,
-    rush: &mut Rush,
-) -> Option<(Option<&'static str>, Duration)> {
-    match (preview.stage, preview.reports) {
-        (Stage::Open, _) => Some((Some("the interval has not ended"), PREVIEW_GAP)),
-        (Stage::Short, _) => {
-            rush.saw_short(Instant::now());
-            let reason = "the batch does not yet hold the minimum number of valid reports";
-            if may_give_up { None } else { Some((Some(reason), PREVIEW_GAP)) }
-        }
-        (Stage::Filling, Some(reports)) => {
-            let wait = rush.saw(reports, Instant::now())?;
-            Some((rush.has_grown().then_some("late reports are still arriving"), wait))
-        }
-        (Stage::Filling, None) | (Stage::Closed, _) => None,
     }
 }
 

@@ -1,13 +1,13 @@
-//! The `task` commands that manage a running task: its link to the Helper, its jobs, its pause and its end.
+//! The `task` commands that manage a running task: its link to the Helper, its jobs and requests, its pause and its end.
 
 use std::{path::PathBuf, time::Duration};
 
 use admin::{api, files};
 use anyhow::{Result, bail, ensure};
-use dap::{JobId, Secret};
+use dap::{JobId, Secret, Time};
 
 use super::{list, read_authority};
-use crate::{operator::Operator, print};
+use crate::{operator::Operator, print, times};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -39,6 +39,20 @@ pub(crate) enum Command {
         /// Do so even if reports are waiting. They are lost
         #[arg(long)]
         drop_reports: bool,
+    },
+    /// As the Leader, list the intervals that collectors have asked for, and that have no result yet.
+    Requests(Named),
+    /// As the Leader, cancel collectors' requests, so that they close nothing. A collector that still runs asks again.
+    #[command(group = clap::ArgGroup::new("which").args(["at", "all"]).required(true))]
+    Cancel {
+        #[command(flatten)]
+        named: Named,
+        /// Those whose interval holds this time: RFC 3339, Unix seconds or "2h ago"
+        #[arg(long, value_name = "TIME", value_parser = times::parse)]
+        at: Option<Time>,
+        /// All of the task's
+        #[arg(long)]
+        all: bool,
     },
     /// As the Leader, list the jobs that the Helper has not answered, oldest first.
     Jobs(Named),
@@ -114,6 +128,11 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             admin.call(&api::WithdrawTask { task, drop_reports }).await?;
             list(operator).await
         }
+        Command::Requests(Named { task }) => requests(operator, task).await,
+        Command::Cancel { named: Named { task }, at, all: _ } => {
+            admin.call(&api::CancelRequests { task: task.clone(), at }).await?;
+            requests(operator, task).await
+        }
         Command::Jobs(Named { task }) => {
             operator.report(&admin.call(&api::ListJobs { task }).await?, |jobs| {
                 let cells = |job: &api::JobInfo| {
@@ -137,6 +156,15 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             operator.report(&serde_json::json!({ "halved": jobs }), |_| "The halves are being sent.".into())
         }
     }
+}
+
+async fn requests(operator: &Operator, task: String) -> Result<()> {
+    operator.report(&operator.admin()?.call(&api::ListRequests { task }).await?, |requests| {
+        let cells = |&api::RequestInfo { start, end, sealed }: &api::RequestInfo| {
+            [print::time(start), print::time(end), if sealed { "sealed" } else { "standing" }.into()]
+        };
+        print::table(["start", "end", "request"], requests.iter().map(cells))
+    })
 }
 
 async fn check(operator: &Operator, task: String) -> Result<()> {

@@ -1,12 +1,17 @@
 //! Collection jobs that wait: when they are given up, what they are told, and what they cost.
 
+use std::{sync::Arc, time::Duration};
+
 use client::Stage;
+use crypto::Forgery;
 use dap::{Bucket, Draft, Interval, JobId, ProblemType, Time};
 use futures::future::join_all;
 use state::{
     BucketState, GroupId,
     aggregates::{ReadLedger, ReadSums},
-    control::{CreateCollectionJob, EndTask, PendingCollections, ReadBatch, ReadPendingCollections},
+    control::{
+        CancelRequests, CreateCollectionJob, EndTask, PendingCollections, ReadBatch, ReadPendingCollections,
+    },
     lane::Store,
 };
 use tokio::time::{Instant, sleep};
@@ -66,20 +71,110 @@ fn a_short_batch_of_a_task_that_has_ended_fails_even_if_its_interval_has_not() {
 }
 
 #[test]
-fn an_old_batch_waits_for_pending_reports_that_could_fill_it_and_for_no_others() {
+fn an_old_batch_waits_for_its_own_pending_reports_however_few_and_for_no_others() {
     each_draft_with(soon_too_old, async |sim, task| {
         let (time, full) = sim.past(task);
         let short = Interval::of(full.end);
+        let settled = Interval::of(short.end);
+        sim.store(task, task.dap.start_of(settled.start), 1).await;
+        sim.drain(task).await;
         sim.wire.script(|_| Act::Lose);
         sim.store(task, time, 2).await;
         sim.store(task, task.dap.start_of(short.start), 1).await;
-        let mut job = sim.collection(task, full);
-        sim.keeps_waiting(&mut job, secs(3)).await;
-        assert!(sim.collect(task, short).await.unwrap_err().is(ProblemType::InvalidBatchSize));
-        sim.keeps_waiting(&mut job, secs(30)).await;
-        assert_eq!(job.stage, Some(Stage::Filling));
+        let mut jobs = [full, short].map(|batch| sim.collection(task, batch));
+        assert!(sim.collect(task, settled).await.unwrap_err().is(ProblemType::InvalidBatchSize));
+        for job in &mut jobs {
+            sim.keeps_waiting(job, secs(30)).await;
+            assert_eq!(job.stage, Some(Stage::Filling));
+        }
         sim.heal();
-        assert_eq!(sim.wait(&mut job).await.unwrap().count, 2);
+        assert_eq!(sim.wait(&mut jobs[0]).await.unwrap().count, 2);
+        assert!(sim.wait(&mut jobs[1]).await.unwrap_err().is(ProblemType::InvalidBatchSize));
+    });
+}
+
+#[test]
+fn uploads_that_will_be_rejected_do_not_measure_a_short_batch() {
+    let wants_five = |task: &mut TaskSpec| task.min_batch_size = 5;
+    each_draft_with(wants_five, async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 2).await;
+        sim.drain(task).await;
+        let mut job = sim.collection(task, batch);
+        sim.keeps_waiting(&mut job, secs(5)).await;
+        assert_eq!(job.stage, Some(Stage::Short));
+        sim.wire.script(|_| Act::Lose);
+        for pending in 1..=4 {
+            assert_eq!(sim.deliver(&[sim.forged(task, time, Forgery::BrokenProof)]).await, [Upload::Stored]);
+            sim.keeps_waiting(&mut job, secs(5)).await;
+            assert_eq!(job.stage, Some(Stage::Filling), "with {pending} pending");
+        }
+    });
+}
+
+/// Uploads a report every 200 ms until one is refused, or `limit` has passed. Returns how many were stored.
+async fn rush(sim: &Sim, task: &Arc<TaskInfo>, time: Time, limit: Duration) -> u64 {
+    let (began, mut stored) = (Instant::now(), 0);
+    while began.elapsed() < limit && sim.deliver(&sim.reports(task, time, 1)).await == [Upload::Stored] {
+        stored += 1;
+        sleep(Duration::from_millis(200)).await;
+    }
+    stored
+}
+
+fn hourly(task: &mut TaskSpec) {
+    (task.precision_secs, task.max_age_secs) = (3600, 86_400);
+}
+
+#[test]
+fn a_batch_that_has_its_minimum_stays_open_until_a_rush_has_passed() {
+    each_draft_with(hourly, async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 2).await;
+        sim.drain(task).await;
+        let began = Instant::now();
+        let (late, result) = tokio::join!(rush(sim, task, time, secs(10)), sim.collect(task, batch));
+        assert_eq!(result.unwrap().count, 2 + late);
+        assert!((secs(10)..secs(20)).contains(&began.elapsed()), "{:?}", began.elapsed());
+    });
+}
+
+#[test]
+fn a_hold_ends_at_its_limit_although_the_request_is_made_anew() {
+    let limit_of_a_minute = TaskSpec { precision_secs: 120, ..TaskSpec::new(Draft::V09) };
+    scenario(Setup::new([limit_of_a_minute]), async |sim| {
+        let task = &sim.task(0);
+        let (time, batch) = sim.past(task);
+        let began = Instant::now();
+        let (_, result) = tokio::join!(rush(sim, task, time, secs(200)), async {
+            let mut job = sim.collection(task, batch);
+            sim.keeps_waiting(&mut job, secs(30)).await;
+            sim.delete(&mut job).await;
+            sleep(secs(15)).await;
+            assert!(agenda(sim).is_empty());
+            sim.collect(task, batch).await
+        });
+        assert!(result.is_ok() && (secs(59)..secs(75)).contains(&began.elapsed()), "{:?}", began.elapsed());
+    });
+}
+
+#[test]
+fn a_cancelled_request_closes_nothing_and_a_sealed_one_cannot_be_cancelled() {
+    each_draft(async |sim, task| {
+        let (time, standing) = sim.past(task);
+        let sealed = Interval::of(standing.end);
+        sim.store(task, task.dap.start_of(sealed.start), 2).await;
+        sim.drain(task).await;
+        sim.wire.script(|_| Act::Lose);
+        join_all([standing, sealed].map(|interval| ask(sim, task, interval))).await;
+        sleep(secs(10)).await;
+        sim.leader.order(&CancelRequests { task: task.key, intervals: vec![standing, sealed] }).await;
+        assert_eq!(agenda(sim), [(task.key, sealed)].into());
+        sim.heal();
+        sim.store(task, time, 2).await;
+        sleep(secs(120)).await;
+        assert!(agenda(sim).is_empty());
+        assert_eq!(sim.ledger(&sim.leader, task).await[0].state, BucketState::Open);
     });
 }
 

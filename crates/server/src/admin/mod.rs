@@ -8,6 +8,7 @@ mod inspect;
 mod jobs;
 mod keys;
 mod members;
+mod requests;
 mod status_page;
 mod tasks;
 mod traffic;
@@ -146,6 +147,7 @@ impl AdminEndpoint {
             api::Ledger::NAME => answer(body, |call| session.ledger(call)).await,
             api::CheckTask::NAME => answer(body, |call| session.check(call)).await,
             api::ListJobs::NAME => answer(body, |call| session.jobs(call)).await,
+            api::ListRequests::NAME => answer(body, |call| session.requests(call)).await,
             _ => session.change(name, body).await,
         }
     }
@@ -176,6 +178,7 @@ impl<'a> Session<'a> {
             api::LinkTask::NAME => answer(body, |call| self.link_task(call)).await,
             api::EndTask::NAME => answer(body, |call| self.end_task(call)).await,
             api::HalveJob::NAME => answer(body, |call| self.halve(call)).await,
+            api::CancelRequests::NAME => answer(body, |call| self.cancel_requests(call)).await,
             api::RotateKey::NAME => answer(body, |call| self.rotate_key(call)).await,
             api::CloseKey::NAME => answer(body, |call| self.close_key(call)).await,
             api::ReopenKey::NAME => answer(body, |call| self.reopen_key(call)).await,

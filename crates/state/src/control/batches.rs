@@ -236,6 +236,13 @@ impl Batches {
         self.jobs.entry(task).or_default().remove_intervals(is_gone);
     }
 
+    /// Deletes the jobs that wait for an interval, unless it is sealed.
+    pub(super) fn cancel(&mut self, task: TaskKey, interval: Interval) {
+        if !self.batches.contains_key(&(task, interval)) && self.pending.remove(&(task, interval)) {
+            self.jobs.entry(task).or_default().remove_intervals(|other| other == interval);
+        }
+    }
+
     /// Removes an interval from the pending collections, and moves the jobs that wait for it to `state`.
     fn dismiss(&mut self, task: TaskKey, interval: Interval, state: JobState) {
         self.pending.remove(&(task, interval));

@@ -10,6 +10,7 @@ mod members;
 mod placement;
 mod policy;
 mod repair;
+mod requests;
 mod standing;
 mod start;
 mod tasks;
@@ -40,6 +41,7 @@ pub use self::{
     },
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
     policy::{ChangePolicy, Policy},
+    requests::{CancelRequests, HoldSeal},
     standing::{FixTask, NoteTest, PauseTask, Phase, Standing, WithdrawTask},
     start::{ImportTask, Start},
     tasks::{AddTask, Advance, EndTask, HelperLink, RepairTask, SetHelperLink, TaskRecord, TaskSettings},
@@ -175,6 +177,7 @@ pub(crate) struct Founded {
     pub lapsing: BTreeMap<(Bearer, TokenHash), Time>,
     /// The nodes that hold the pending key.
     pub key_holders: BTreeSet<NodeId>,
+    pub holds: requests::Holds,
     /// The index of the entry being applied.
     pub index: u64,
 }
@@ -229,6 +232,8 @@ impl Machine for Control {
             DeleteCollectionJob::TAG => message.answer(|command| state.delete_collection_job(command)),
             RenewJob::TAG => message.answer(|command| state.renew_job(command)),
             GiveUp::TAG => message.answer(|command| state.give_up(command)),
+            CancelRequests::TAG => message.answer(|command| state.cancel_requests(command)),
+            HoldSeal::TAG => message.answer(|command| state.hold_seal(command)),
             Seal::TAG => message.answer(|command| state.seal(command)),
             Fail::TAG => message.answer(|command| state.fail(command)),
             Finish::TAG => message.answer(|command| state.finish(command)),
@@ -292,6 +297,7 @@ impl Control {
             invitations: BTreeMap::new(),
             lapsing: BTreeMap::new(),
             key_holders: BTreeSet::new(),
+            holds: BTreeMap::new(),
             index,
         });
         true

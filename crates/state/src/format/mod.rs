@@ -45,6 +45,8 @@ pub enum Capability {
     TaskStanding,
     /// No run of a lane grows past the end of its block of the log.
     Blocks,
+    /// Control records when a seal was first held for late reports.
+    Holds,
     /// Control itself keeps an imported key from opening the buckets that a task has had elsewhere.
     ImportGuards,
 }
@@ -62,6 +64,7 @@ impl Format {
         self >= match capability {
             Capability::TaskStanding | Capability::Blocks => Self::V3,
             Capability::ImportGuards => Self::V4,
+            Capability::Holds => Self::V4,
         }
     }
 

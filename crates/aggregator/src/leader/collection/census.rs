@@ -33,9 +33,12 @@ pub(crate) struct Fill {
 }
 
 impl Fill {
-    /// Whether only reports that are not yet stored could bring it to the task's minimum.
+    /// Whether it is below the task's minimum, and has no report left to verify.
+    ///
+    /// Collectors are told this, so it must not depend on how many reports are pending. Anyone can add to those, with
+    /// uploads that will be rejected, and the number that changed the answer would give away the count.
     pub(crate) fn is_short(&self, task: &KnownTask) -> bool {
-        self.aggregated + self.pending < task.dap().min_batch_size
+        self.pending == 0 && self.aggregated < task.dap().min_batch_size
     }
 }
 
@@ -47,6 +50,10 @@ pub(crate) fn last_report_at(task: &KnownTask, interval: Interval) -> Time {
 
 /// One task's counts, from the lanes that answered. The counts of aggregated reports only grow, so these are a floor.
 pub(crate) struct Census {
+    /// When the lanes were asked.
+    pub began_at: Instant,
+    /// Whether every lane that was asked has answered.
+    pub is_whole: bool,
     lanes: Vec<GroupId>,
     /// For each bucket with reports, the fill of it and all earlier buckets together.
     running_totals: BTreeMap<Bucket, Fill>,
@@ -71,8 +78,8 @@ impl Census {
     }
 }
 
-/// The latest census of one task, and when it began. It is locked while the next is taken.
-type Slot = tokio::sync::Mutex<Option<(Instant, Arc<Census>)>>;
+/// The latest census of one task. It is locked while the next is taken.
+type Slot = tokio::sync::Mutex<Option<Arc<Census>>>;
 
 /// Lets callers that want a census of one task at about the same time share it (single flight).
 pub(crate) struct Censuses {
@@ -91,15 +98,14 @@ impl Censuses {
         let slot = self.slot(task);
         let mut latest = slot.lock().await;
         match &*latest {
-            Some((began_at, census)) if *began_at > called_at => return Ok(census.clone()),
-            Some((began_at, _)) => {
-                sleep_until(*began_at + self.core.spaced(CENSUS_GAP, FULL_RATE_POLLERS)).await
+            Some(census) if census.began_at > called_at => return Ok(census.clone()),
+            Some(census) => {
+                sleep_until(census.began_at + self.core.spaced(CENSUS_GAP, FULL_RATE_POLLERS)).await
             }
             None => {}
         }
-        let began_at = Instant::now();
         let census = Arc::new(count(&self.core, task).await?);
-        *latest = Some((began_at, census.clone()));
+        *latest = Some(census.clone());
         Ok(census)
     }
 
@@ -114,9 +120,11 @@ impl Censuses {
 }
 
 async fn count(core: &Core, task: TaskKey) -> Result<Census, TransientError> {
+    let began_at = Instant::now();
     let asked = Vec::from_iter(core.metadata_and_time()?.0.metadata.placement.lanes());
     let query = ReadLedger { task };
     let ledgers = join_all(asked.iter().map(|&lane| core.read(lane, &query))).await;
+    let is_whole = ledgers.iter().all(Result::is_ok);
     let mut lanes = Vec::new();
     let mut fills = BTreeMap::<Bucket, Fill>::new();
     for (lane, ledger) in asked.into_iter().zip(ledgers) {
@@ -134,5 +142,5 @@ async fn count(core: &Core, task: TaskKey) -> Result<Census, TransientError> {
             Fill { aggregated: total.aggregated + fill.aggregated, pending: total.pending + fill.pending };
         *fill = total;
     }
-    Ok(Census { lanes, running_totals: fills })
+    Ok(Census { began_at, is_whole, lanes, running_totals: fills })
 }

@@ -6,7 +6,7 @@ use aggregator::{KnownTask, leader::CollectionState};
 use dap::{JobNaming, Media, Role};
 use http::{HeaderValue, StatusCode, header::RETRY_AFTER};
 use state::control::BatchError;
-use transport::{Preview, Stage};
+use transport::Stage;
 
 use super::reply::{Refusal, Reply, batch_problem, empty, message};
 
@@ -22,15 +22,6 @@ pub(super) fn answer(task: &KnownTask, state: CollectionState) -> Reply {
     }
 }
 
-/// The reply to a request for a preview.
-pub(super) fn preview(Preview { stage, reports }: Preview) -> Reply {
-    let mut reply = with_stage(empty(StatusCode::OK), stage);
-    if let Some(reports) = reports {
-        reply.headers_mut().insert(Preview::REPORTS_HEADER, reports.into());
-    }
-    reply
-}
-
 fn not_yet(task: &KnownTask, stage: Stage, secs_until_due: u64) -> Reply {
     let cause = match stage {
         Stage::Open if task.settings.collect_early => {
@@ -38,7 +29,7 @@ fn not_yet(task: &KnownTask, stage: Stage, secs_until_due: u64) -> Reply {
         }
         Stage::Open => "the interval has not ended",
         Stage::Short => "the batch does not yet hold the minimum number of valid reports",
-        Stage::Filling => "the batch's reports are still being verified or counted",
+        Stage::Filling => "the batch's reports are still arriving, or being verified or counted",
         Stage::Closed => "the batch is closed, and its last reports or the Helper's share are outstanding",
     };
     let mut reply = empty(match task.dap().draft.rules().job_naming {

@@ -145,13 +145,6 @@ impl DapEndpoint {
         match action {
             Action::Upload => self.upload(&leader().uploads, request).await,
             Action::Collect(job) => Box::pin(self.create_collection_job(leader(), job, request)).await,
-            Action::Preview => {
-                let reading =
-                    self.read(request, Media::CollectionRequest, SMALL_BODY_BYTES, Sender::Authorized);
-                let (body, _memory) = Box::pin(reading).await?;
-                let preview = Box::pin(leader().collection_jobs.preview(task, &body)).await;
-                Ok(collection::preview(preview.map_err(refusal)?))
-            }
             Action::Poll(job) => {
                 let state = Box::pin(leader().collection_jobs.poll(task, job)).await.map_err(refusal)?;
                 Ok(collection::answer(task, state))

@@ -22,8 +22,6 @@ pub(super) enum Resource {
     HpkeConfig,
     Reports,
     Collections(Option<JobId>),
-    /// splitsum's own addition: how an interval stands.
-    Preview,
     Jobs(Option<JobId>),
     Shares(Option<JobId>),
 }
@@ -33,7 +31,6 @@ pub(super) enum Resource {
 pub(super) enum Action {
     Upload,
     Collect(Option<JobId>),
-    Preview,
     Poll(JobId),
     Abandon(JobId),
     Job(Option<JobId>),
@@ -68,7 +65,6 @@ impl Route {
         let id = id.map(str::parse).transpose().map_err(|error| Problem { taskid: task, ..invalid(error) });
         let resource = match kind {
             "reports" if path == kind => Resource::Reports,
-            transport::Preview::RESOURCE if path == kind => Resource::Preview,
             "collection_jobs" => Resource::Collections(id?),
             "aggregation_jobs" => Resource::Jobs(id?),
             "aggregate_shares" => Resource::Shares(id?),
@@ -98,7 +94,6 @@ impl Route {
                 ],
                 "PUT, POST, DELETE",
             ),
-            (_, Preview) => pick(&[("POST", Action::Preview)], "POST"),
             (ByServer, Collections(None)) => pick(&[("POST", Action::Collect(None))], "POST"),
             (ByServer, Collections(Some(id))) => {
                 pick(&[("GET", Action::Poll(id)), ("DELETE", Action::Abandon(id))], "GET, DELETE")
@@ -126,9 +121,7 @@ impl Action {
     /// The role that has this action's resource.
     pub(super) fn role(self) -> Role {
         match self {
-            Self::Upload | Self::Collect(_) | Self::Preview | Self::Poll(_) | Self::Abandon(_) => {
-                Role::Leader
-            }
+            Self::Upload | Self::Collect(_) | Self::Poll(_) | Self::Abandon(_) => Role::Leader,
             Self::Job(_) | Self::Continue(_) | Self::Share | Self::Discard => Role::Helper,
         }
     }

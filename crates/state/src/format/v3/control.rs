@@ -36,6 +36,6 @@ impl From<Founded> for ControlV3 {
 
 impl From<ControlV3> for Founded {
     fn from(ControlV3 { metadata, batches, invitations, lapsing, key_holders, index }: ControlV3) -> Self {
-        Self { metadata, batches, invitations, lapsing, key_holders, index }
+        Self { metadata, batches, invitations, lapsing, key_holders, index, holds: BTreeMap::new() }
     }
 }

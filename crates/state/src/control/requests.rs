@@ -1,0 +1,53 @@
+//! Requests for batches that are not yet sealed: holding their seals, and cancelling them.
+
+use std::collections::BTreeMap;
+
+use dap::{Bucket, Interval, Time};
+use serde::{Deserialize, Serialize};
+
+use super::Founded;
+use crate::{TaskKey, message::requests};
+
+requests! {
+    since V4;
+    240: Command HoldSeal => Time;
+    241: Command CancelRequests => ();
+}
+
+/// Records that a requested batch could be sealed, and waits for late reports. The reply is when that was first
+/// recorded, so neither a new request nor a new leader of control makes the wait longer.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HoldSeal {
+    /// The batch's task.
+    pub task: TaskKey,
+    /// The batch's first bucket. Requests that start alike share one hold.
+    pub start: Bucket,
+    /// Cluster time.
+    pub now: Time,
+}
+
+/// Deletes every collection job that waits for one of these intervals. One that has been sealed is left alone.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CancelRequests {
+    /// The task that the jobs collect from.
+    pub task: TaskKey,
+    /// The intervals that are no longer wanted.
+    pub intervals: Vec<Interval>,
+}
+
+/// When each hold began, by its batch's first bucket.
+pub(crate) type Holds = BTreeMap<(TaskKey, Bucket), Time>;
+
+impl Founded {
+    pub(super) fn hold_seal(&mut self, HoldSeal { task, start, now }: HoldSeal) -> Time {
+        let tasks = &self.metadata.tasks;
+        self.holds.retain(|(task, start), _| tasks.get(task).is_some_and(|it| it.closed.is_open(*start)));
+        *self.holds.entry((task, start)).or_insert(now)
+    }
+
+    pub(super) fn cancel_requests(&mut self, CancelRequests { task, intervals }: CancelRequests) {
+        for interval in intervals {
+            self.batches.cancel(task, interval);
+        }
+    }
+}
