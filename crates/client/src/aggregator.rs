@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::{
     Error,
-    error::check_status,
+    error::{Failure, check_status},
     http::{Http, check_url},
 };
 
@@ -69,7 +69,7 @@ impl Aggregator {
         path: &str,
         body: Bytes,
     ) -> Result<Response<Bytes>, Error> {
-        self.send_inspecting(head, path, body, |_| {}).await
+        Ok(self.send_inspecting(head, path, body, |_| {}).await?)
     }
 
     /// The same, but `inspect` sees the response's headers, whatever its status is.
@@ -79,15 +79,16 @@ impl Aggregator {
         path: &str,
         body: Bytes,
         inspect: impl FnOnce(&HeaderMap),
-    ) -> Result<Response<Bytes>, Error> {
+    ) -> Result<Response<Bytes>, Failure> {
         let current = self.current.load(Relaxed);
         let mut url = self.bases[current].clone().into_parts();
         url.path_and_query = Some(PathAndQuery::try_from(path).map_err(Error::input)?);
         let request = head.uri(url).body(body).map_err(Error::input)?;
-        let result = self.http.send(request, REQUEST_TIMEOUT).await.map_err(Error::from);
+        let result =
+            self.http.send(request, REQUEST_TIMEOUT).await.map_err(|error| Error::from(error).into());
         let result = result.inspect(|response| inspect(response.headers()));
         let result = result.and_then(|response| check_status(&response).map(|()| response));
-        if result.as_ref().is_err_and(Error::is_transient) {
+        if result.as_ref().is_err_and(|failure: &Failure| Error::from(failure.clone()).is_transient()) {
             self.current.store((current + 1) % self.bases.len(), Relaxed);
         }
         result

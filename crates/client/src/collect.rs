@@ -3,18 +3,21 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use dap::{
-    Interval, JobId, JobNaming, Media, Problem, ProblemType, Role, ShareError, Task, collect::Collection,
-};
+use dap::{Interval, JobId, JobNaming, Media, ProblemType, Role, ShareError, Task, collect::Collection};
 use http::{
-    HeaderMap, HeaderValue, Method, Request, Response, StatusCode,
+    HeaderValue, Method, Request, Response, StatusCode,
     header::{AUTHORIZATION, CONTENT_TYPE, LOCATION},
     request,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Aggregator, Backoff, CollectorCredential, Error, Stage, hpke, http::Http, prio3::Prio3, retry_after,
+    Aggregator, Backoff, CollectorCredential, Error, Stage,
+    error::{Failure, is_page},
+    hpke,
+    http::Http,
+    prio3::Prio3,
+    retry_after,
 };
 
 /// The header in which a splitsum Leader says why it withholds a result.
@@ -167,11 +170,11 @@ impl Collector {
         let response = match (naming, job.path.clone()) {
             (JobNaming::ByRequester, None) => {
                 let path = format!("{jobs}/{}", job.id);
-                self.create(Method::PUT, &path, job).await?;
-                self.fetch(Method::POST, job.path.insert(path), &mut job.stage).await?
+                self.create(Method::PUT, &path, job).await.map_err(judge)?;
+                self.fetch(Method::POST, job.path.insert(path), &mut job.stage).await.map_err(judge)?
             }
             (JobNaming::ByServer, None) => {
-                let response = self.create(Method::POST, &jobs, job).await?;
+                let response = self.create(Method::POST, &jobs, job).await.map_err(judge)?;
                 job.path =
                     response.headers().get(LOCATION).map(|to| resolve_location(&jobs, to)).transpose()?;
                 response
@@ -183,10 +186,10 @@ impl Collector {
                 };
                 match self.fetch(method, &path, &mut job.stage).await {
                     // It has been withdrawn: under DAP-18 perhaps by another collector of the interval.
-                    Err(Failure { error: Error::Refused(problem), .. }) if problem.status == 404 => {
-                        return Ok(job.start_again(problem.to_string()));
+                    Err(failure) if failure.is(StatusCode::NOT_FOUND) => {
+                        return Ok(job.start_again(failure.error.to_string()));
                     }
-                    other => other?,
+                    other => other.map_err(judge)?,
                 }
             }
         };
@@ -198,7 +201,7 @@ impl Collector {
             (JobNaming::ByServer, _) => response.body().is_empty(),
         };
         if !is_waiting {
-            if media_type(response.headers()).starts_with("text/") {
+            if is_page(&response) {
                 return Err(Error::Retry {
                     cause: "a page has come in place of the result".into(),
                     after: None,
@@ -229,8 +232,8 @@ impl Collector {
         }
         let Some(path) = &job.path else { return Ok(()) };
         match self.fetch(Method::DELETE, path, &mut job.stage).await {
-            Err(Failure { error: Error::Refused(problem), .. }) if problem.status == 404 => {}
-            outcome => _ = outcome?,
+            Err(failure) if failure.is(StatusCode::NOT_FOUND) => {}
+            outcome => _ = outcome.map_err(judge)?,
         }
         // Only now is the path forgotten, so that a withdrawal that failed can be tried again.
         job.path = None;
@@ -269,13 +272,7 @@ impl Collector {
         body: Bytes,
         stage: &mut Option<Stage>,
     ) -> Result<Response<Bytes>, Failure> {
-        let mut is_document = false;
-        let inspect = |headers: &HeaderMap| {
-            *stage = Stage::of(headers);
-            is_document = media_type(headers).starts_with(Problem::MEDIA_TYPE);
-        };
-        let outcome = self.leader.send_inspecting(head, path, body, inspect).await;
-        outcome.map_err(|error| Failure { error, is_document })
+        self.leader.send_inspecting(head, path, body, |headers| *stage = Stage::of(headers)).await
     }
 
     fn head(&self, method: Method) -> request::Builder {
@@ -306,31 +303,14 @@ impl Collector {
     }
 }
 
-/// A request that failed, before it is decided whether the Leader refused it or something stood in the way.
-struct Failure {
-    error: Error,
-    /// The reply was labelled as a problem document.
-    is_document: bool,
-}
-
-impl From<Failure> for Error {
-    fn from(Failure { mut error, is_document }: Failure) -> Self {
-        // A Leader may refuse a token with a bare 401.
-        if let Self::Refused(problem) = &error
-            && !(is_document || problem.is_dap() || problem.status == 401 || error.is_abandoned_job())
-        {
-            return Self::Retry { cause: format!("the reply is not a DAP server's: {problem}"), after: None };
-        }
-        if let Self::Retry { after: Some(after), .. } | Self::Unknown { after: Some(after), .. } = &mut error
-        {
-            *after = MAX_OUTAGE_WAIT.min(*after);
-        }
-        error
+/// What a failed request means to a collector.
+fn judge(failure: Failure) -> Error {
+    // A Leader may refuse a token with a bare 401.
+    let mut error = if failure.is(StatusCode::UNAUTHORIZED) { failure.error } else { failure.into() };
+    if let Error::Retry { after: Some(after), .. } | Error::Unknown { after: Some(after), .. } = &mut error {
+        *after = MAX_OUTAGE_WAIT.min(*after);
     }
-}
-
-fn media_type(headers: &HeaderMap) -> &str {
-    headers.get(CONTENT_TYPE).and_then(|name| name.to_str().ok()).unwrap_or_default()
+    error
 }
 
 /// The path that a `Location` names. Its host is left out, so that the token goes only to the server that was asked.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dap::{Problem, ProblemType, Reason};
-use http::{Response, StatusCode};
-use transport::retry_after;
+use http::{HeaderMap, Response, StatusCode, header::CONTENT_TYPE};
+use transport::{oblivious::KEY_PROBLEM, retry_after};
 
 /// The type of the problem, with status 500, by which Janus says that it will never finish a collection job.
 const JOB_ABANDONED: &str = "https://docs.divviup.org/references/janus-errors#collection-job-abandoned";
@@ -105,17 +105,53 @@ impl From<crate::http::Error> for Error {
     }
 }
 
-/// Passes a 2xx response through, and turns any other into an error.
-pub(crate) fn check_status(response: &Response<Bytes>) -> Result<(), Error> {
+/// A request that failed, before it is decided whether a DAP server refused it or something stood in the way.
+#[derive(Clone)]
+pub(crate) struct Failure {
+    pub error: Error,
+    /// The reply was a problem document (RFC 9457), and not a proxy's or a filter's own page.
+    is_document: bool,
+}
+
+impl Failure {
+    /// Whether the server, or whatever answered in its place, refused the request with this status.
+    pub(crate) fn is(&self, status: StatusCode) -> bool {
+        matches!(&self.error, Error::Refused(problem) if problem.status == status.as_u16())
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self { error, is_document: false }
+    }
+}
+
+/// Only a DAP server can refuse for good. Any other reply is an outage, so that no report is dropped for it.
+impl From<Failure> for Error {
+    fn from(Failure { error, is_document }: Failure) -> Self {
+        match &error {
+            Self::Refused(problem) if !is_document && !error.is_abandoned_job() => {
+                Self::Retry { cause: format!("the reply is not a DAP server's: {problem}"), after: None }
+            }
+            _ => error,
+        }
+    }
+}
+
+/// Passes a 2xx response through, and turns any other into a failure.
+pub(crate) fn check_status(response: &Response<Bytes>) -> Result<(), Failure> {
     let status = response.status();
     if status.is_success() {
         return Ok(());
     }
-    let problem = serde_json::from_slice(response.body())
-        .unwrap_or_else(|_| Problem::plain(status.as_u16(), status.canonical_reason().unwrap_or_default()))
+    let document = serde_json::from_slice::<Problem>(response.body()).ok();
+    let is_document = media_type(response.headers()).starts_with(Problem::MEDIA_TYPE)
+        || document.as_ref().is_some_and(|problem| problem.is_dap() || problem.uri == KEY_PROBLEM);
+    let problem = document
+        .unwrap_or_else(|| Problem::plain(status.as_u16(), status.canonical_reason().unwrap_or_default()))
         .with_status(status.as_u16());
     let after = retry_after(response.headers());
-    Err(match status {
+    let error = match status {
         StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS => {
             Error::Retry { cause: problem.to_string(), after }
         }
@@ -123,5 +159,15 @@ pub(crate) fn check_status(response: &Response<Bytes>) -> Result<(), Error> {
             Error::Unknown { cause: problem.to_string(), after }
         }
         _ => Error::Refused(Box::new(problem)),
-    })
+    };
+    Err(Failure { error, is_document })
+}
+
+/// Whether a successful reply is a page for a person, such as a captive portal's, in place of DAP's.
+pub(crate) fn is_page(response: &Response<Bytes>) -> bool {
+    !response.body().is_empty() && media_type(response.headers()).starts_with("text/")
+}
+
+fn media_type(headers: &HeaderMap) -> &str {
+    headers.get(CONTENT_TYPE).and_then(|name| name.to_str().ok()).unwrap_or_default()
 }

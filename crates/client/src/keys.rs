@@ -15,7 +15,7 @@ use http::{
 use serde::{Deserialize, Serialize};
 use transport::oblivious::{self, GATEWAY_PATH};
 
-use crate::{Aggregator, Backoff, Error, Relay, hpke::PublicKey};
+use crate::{Aggregator, Backoff, Error, hpke::PublicKey, relay::Route};
 
 /// The lifetime of a key whose operator names none.
 const DEFAULT_LIFETIME_SECS: u64 = 3600;
@@ -23,6 +23,8 @@ const DEFAULT_LIFETIME_SECS: u64 = 3600;
 const REVALIDATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a failed fetch, the older key stands in for this long before a report waits for the operator again.
 const REVALIDATION_GAP_SECS: u64 = 60;
+/// While requests under a key keep failing, it is fetched again no more often than this.
+const SUSPECT_LIFETIME_SECS: u64 = 5;
 
 /// The keys that a [`crate::Client`] has fetched, for a later client of the same task.
 ///
@@ -77,6 +79,11 @@ impl FetchedKey {
         self.fresh_until = self.fetched_at;
     }
 
+    /// Makes a report ask the operator first, unless that has only just been done.
+    pub(crate) fn mark_suspect(&mut self) {
+        self.fresh_until = self.fresh_until.min(self.fetched_at.plus(SUSPECT_LIFETIME_SECS));
+    }
+
     /// If the clock has gone back past the fetch, the key's age is unknown, and it is not used.
     fn is_before(&self, deadline: Time, now: Time) -> bool {
         (self.fetched_at..deadline).contains(&now)
@@ -95,8 +102,8 @@ impl Aggregator {
 pub(crate) enum KeySource<'a> {
     /// An operator, for its key for a task.
     Operator(&'a Aggregator, &'a Task),
-    /// The Leader, for its key for a task, through a relay to the gateway that has this key.
-    Relayed(&'a Relay, &'a HpkeConfig, &'a Task),
+    /// The Leader, for its key for a task, through a relay.
+    Relayed(Route<'a>, &'a Task),
     /// The Leader, for its gateway's key.
     Gateway(&'a Aggregator),
 }
@@ -109,10 +116,10 @@ impl KeySource<'_> {
                     .send(Request::builder(), &operator.path(&task.hpke_config_resource()), Bytes::new())
                     .await
             }
-            Self::Relayed(relay, key, task) => {
+            Self::Relayed(route, task) => {
                 let url =
                     format!("{}/{}", task.leader_url.trim_end_matches('/'), task.hpke_config_resource());
-                relay.send(key, Request::get(url), &[]).await
+                route.send(Request::get(url), &[]).await
             }
             Self::Gateway(leader) => leader.send(Request::builder(), GATEWAY_PATH, Bytes::new()).await,
         }

@@ -1,15 +1,20 @@
 //! Requests to the Leader through an Oblivious HTTP relay (RFC 9458), with the stock `ohttp` crate.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use dap::HpkeConfig;
+use futures::future::BoxFuture;
 use http::{Request, Response, Uri, header::CONTENT_TYPE, request};
+use tokio::sync::Mutex;
 use transport::oblivious::{self, KEY_PROBLEM, REQUEST_TYPE};
 
 use crate::{
-    Error,
+    Aggregator, Error,
     aggregator::REQUEST_TIMEOUT,
     error::check_status,
     http::{Http, check_url},
+    keys::{self, FetchedKey, KeySource},
 };
 
 /// A relay, which hides a client's address from the Leader. See [`crate::Client::through`].
@@ -17,7 +22,7 @@ use crate::{
 pub struct Relay {
     http: Http,
     url: Uri,
-    pub(crate) pinned_key: Option<HpkeConfig>,
+    pinned_key: Option<HpkeConfig>,
 }
 
 impl Relay {
@@ -35,36 +40,77 @@ impl Relay {
         Ok(Self { pinned_key: Some(oblivious::decode_keys(keys).map_err(Error::input)?), ..self })
     }
 
-    /// Sends one request to the gateway that has `key`, and returns the response inside if it is a 2xx.
-    pub(crate) async fn send(
-        &self,
-        key: &HpkeConfig,
-        head: request::Builder,
-        body: &[u8],
-    ) -> Result<Response<Bytes>, Error> {
-        let inner = oblivious::encode_request(&head.body(body).map_err(Error::input)?);
+    /// Sends one request to the gateway that has `key`, and returns the response inside, whatever its status.
+    async fn send(&self, key: &HpkeConfig, inner: &[u8]) -> Result<Response<Bytes>, Error> {
         let (sealed, reader) = ohttp::ClientRequest::from_encoded_config(&oblivious::encode_key(key))
-            .and_then(|request| request.encapsulate(&inner))
+            .and_then(|request| request.encapsulate(inner))
             .map_err(|error| Error::input(format!("the gateway's key is unusable: {error}")))?;
         let request = Request::post(&self.url).header(CONTENT_TYPE, REQUEST_TYPE).body(sealed.into());
         let outer =
             self.http.send(request.map_err(Error::input)?, REQUEST_TIMEOUT).await.map_err(Error::from);
-        let outer = outer.and_then(|outer| check_status(&outer).map(|()| outer));
+        let outer = outer.and_then(|outer| Ok(check_status(&outer).map(|()| outer)?));
         let outer = outer.map_err(|error| error.context(format!("the relay at {}", self.url)))?;
         // Only the gateway can make a reply that decrypts, so nobody else can claim that a report was stored.
         let inner = reader.decapsulate(outer.body()).ok();
-        let inner =
-            inner.and_then(|inner| oblivious::decode_response(inner.into()).ok()).ok_or_else(|| {
-                Error::Unknown {
-                    cause: format!("the reply from {} is not the gateway's", self.url),
-                    after: None,
-                }
+        inner.and_then(|inner| oblivious::decode_response(inner.into()).ok()).ok_or_else(|| Error::Unknown {
+            cause: format!("the reply from {} is not the gateway's", self.url),
+            after: None,
+        })
+    }
+}
+
+/// The way to the Leader through a relay, with the key of the Leader's gateway.
+#[derive(Clone, Copy)]
+pub(crate) struct Route<'a> {
+    pub relay: &'a Relay,
+    pub leader: &'a Aggregator,
+    /// The gateway's key, unless the relay has one pinned.
+    pub key: &'a Mutex<Option<FetchedKey>>,
+    /// How long fetching that key is retried.
+    pub patience: Duration,
+}
+
+impl<'a> Route<'a> {
+    /// Sends one request to the Leader, and returns the response if it is a 2xx.
+    ///
+    /// The future is boxed because it is recursive: the Leader's key is fetched through here, and the gateway's from here.
+    pub(crate) fn send(
+        self,
+        head: request::Builder,
+        body: &'a [u8],
+    ) -> BoxFuture<'a, Result<Response<Bytes>, Error>> {
+        Box::pin(async move {
+            let request = oblivious::encode_request(&head.body(body).map_err(Error::input)?);
+            let response = match &self.relay.pinned_key {
+                Some(key) => self.relay.send(key, &request).await?,
+                None => match self.send_under_fetched_key(&request).await {
+                    Err(error) if is_key_refused(&error) => self.send_under_fetched_key(&request).await?,
+                    outcome => outcome?,
+                },
+            };
+            check_status(&response)?;
+            Ok(response)
+        })
+    }
+
+    async fn send_under_fetched_key(self, request: &[u8]) -> Result<Response<Bytes>, Error> {
+        let source = KeySource::Gateway(self.leader);
+        let key =
+            keys::current(&mut *self.key.lock().await, source, self.patience).await.map_err(|error| {
+                error.context(format!("cannot get the gateway's key from {}", self.leader.url()))
             })?;
-        check_status(&inner).map(|()| inner)
+        let outcome = self.relay.send(&key, request).await;
+        match &outcome {
+            Ok(_) => {}
+            Err(error) if is_key_refused(error) => *self.key.lock().await = None,
+            // A relay may put an error of its own in place of the gateway's word that the key is closed.
+            Err(_) => self.key.lock().await.iter_mut().for_each(FetchedKey::mark_suspect),
+        }
+        outcome
     }
 }
 
 /// Whether the gateway says that the request was encrypted to a key that it does not have.
-pub(crate) fn is_key_refused(error: &Error) -> bool {
+fn is_key_refused(error: &Error) -> bool {
     matches!(error, Error::Refused(problem) if problem.uri == KEY_PROBLEM)
 }

@@ -10,10 +10,10 @@ use tokio::sync::Mutex;
 
 use crate::{
     Aggregator, Backoff, Error, Measurement, Relay, SavedKeys, Sharder,
-    error::check_status,
+    error::{check_status, is_page},
     http::Http,
     keys::{self, FetchedKey, KeySource},
-    relay::is_key_refused,
+    relay::Route,
 };
 
 /// A bulk request is cut at this size, unless one report alone is larger.
@@ -31,6 +31,8 @@ pub struct Client {
     relay: Option<Relay>,
     patience: Duration,
     keys: Mutex<Keys>,
+    /// Locked apart from the other keys, since the Leader's is fetched under it.
+    gateway_key: Mutex<Option<FetchedKey>>,
 }
 
 /// The operators' keys, as far as the client has them.
@@ -38,7 +40,6 @@ pub struct Client {
 struct Keys {
     leader: Option<FetchedKey>,
     helper: Option<FetchedKey>,
-    gateway: Option<FetchedKey>,
     /// The last sharder that was made, which serves until a key changes.
     sharder: Option<Arc<Sharder>>,
 }
@@ -66,13 +67,21 @@ impl Client {
     /// A client with its own addresses and certificate authority for each operator.
     pub fn via(task: Task, leader: Aggregator, helper: Aggregator) -> Result<Self, Error> {
         task.check_id().map_err(Error::input)?;
-        Ok(Self { task, leader, helper, relay: None, patience: DEFAULT_PATIENCE, keys: Mutex::default() })
+        Ok(Self {
+            task,
+            leader,
+            helper,
+            relay: None,
+            patience: DEFAULT_PATIENCE,
+            keys: Mutex::default(),
+            gateway_key: Mutex::default(),
+        })
     }
 
     /// Sends uploads, and asks for the Leader's key, through a relay.
     ///
     /// The Helper's key still comes from the Helper. The gateway's comes from the Leader itself about once a day,
-    /// unless it is [pinned](Relay::with_gateway_keys).
+    /// and after the relay has failed, unless it is [pinned](Relay::with_gateway_keys).
     pub fn through(self, relay: Relay) -> Self {
         Self { relay: Some(relay), ..self }
     }
@@ -88,17 +97,21 @@ impl Client {
         if task != self.task {
             return self;
         }
-        Self { keys: Mutex::new(Keys { leader, helper, gateway, sharder: None }), ..self }
+        Self {
+            keys: Mutex::new(Keys { leader, helper, sharder: None }),
+            gateway_key: Mutex::new(gateway),
+            ..self
+        }
     }
 
     /// The keys that this client has now. Store them after an upload, for [`Client::with_saved_keys`].
     pub async fn saved_keys(&self) -> SavedKeys {
-        let Keys { leader, helper, gateway, .. } = &*self.keys.lock().await;
+        let Keys { leader, helper, .. } = &*self.keys.lock().await;
         SavedKeys {
             task: self.task.clone(),
             leader: leader.clone(),
             helper: helper.clone(),
-            gateway: gateway.clone(),
+            gateway: self.gateway_key.lock().await.clone(),
         }
     }
 
@@ -199,17 +212,9 @@ impl Client {
     /// Each key is fetched again once the lifetime that its
     /// operator gave it has passed. If the operator then cannot be reached, the key serves for half as long again.
     pub async fn sharder(&self) -> Result<Arc<Sharder>, Error> {
-        match self.sharder_once().await {
-            Err(error) if self.drops_gateway_key(&error).await => self.sharder_once().await,
-            outcome => outcome,
-        }
-    }
-
-    async fn sharder_once(&self) -> Result<Arc<Sharder>, Error> {
-        let route = self.route().await?;
         let Keys { leader, helper, sharder, .. } = &mut *self.keys.lock().await;
-        let of_leader = match &route {
-            Some((relay, key)) => KeySource::Relayed(relay, key, &self.task),
+        let of_leader = match self.route() {
+            Some(route) => KeySource::Relayed(route, &self.task),
             None => KeySource::Operator(&self.leader, &self.task),
         };
         let configs: [_; 2] = tokio::try_join!(
@@ -245,36 +250,18 @@ impl Client {
         key.map_err(|error| error.context(format!("cannot get the {name}'s key from {}", operator.url())))
     }
 
-    /// The relay and the gateway's current key, if this client has a relay.
-    async fn route(&self) -> Result<Option<(&Relay, HpkeConfig)>, Error> {
-        let Some(relay) = &self.relay else { return Ok(None) };
-        if let Some(key) = &relay.pinned_key {
-            return Ok(Some((relay, key.clone())));
-        }
-        let cached = &mut self.keys.lock().await.gateway;
-        Ok(Some((
-            relay,
-            self.key_of("gateway", &self.leader, KeySource::Gateway(&self.leader), cached).await?,
-        )))
-    }
-
-    /// Forgets the gateway's key, and says so, if `error` calls it outdated and another can be fetched.
-    async fn drops_gateway_key(&self, error: &Error) -> bool {
-        let drops =
-            is_key_refused(error) && self.relay.as_ref().is_some_and(|relay| relay.pinned_key.is_none());
-        if drops {
-            self.keys.lock().await.gateway = None;
-        }
-        drops
+    fn route(&self) -> Option<Route<'_>> {
+        let relay = self.relay.as_ref()?;
+        Some(Route { relay, leader: &self.leader, key: &self.gateway_key, patience: self.patience })
     }
 
     /// Sends one upload once, directly or through the relay.
     async fn post(&self, body: &Bytes) -> Result<Response<Bytes>, Error> {
         let (head, path) = (head(self.task.draft), resource(&self.task));
-        match self.route().await? {
-            Some((relay, key)) => {
+        match self.route() {
+            Some(route) => {
                 let url = format!("{}/{path}", self.task.leader_url.trim_end_matches('/'));
-                relay.send(&key, head.uri(url), body).await
+                route.send(head.uri(url), body).await
             }
             None => self.leader.send(head, &self.leader.path(&path), body.clone()).await,
         }
@@ -285,11 +272,7 @@ impl Client {
         let mut delivery = Delivery::default();
         let mut backoff = Backoff::new(self.patience);
         loop {
-            let response = match self.post(&body).await {
-                Err(error) if self.drops_gateway_key(&error).await => self.post(&body).await,
-                outcome => outcome,
-            };
-            let reply = response.and_then(|response| read_reply(self.task.draft, &response));
+            let reply = self.post(&body).await.and_then(|response| read_reply(self.task.draft, &response));
             let reply = reply.map_err(|error| error.context(format!("the Leader at {}", self.leader.url())));
             delivery.note(&reply);
             match &reply {
@@ -327,6 +310,12 @@ pub fn join<'a>(reports: impl IntoIterator<Item = &'a SealedReport>) -> Bytes {
 /// Interprets the Leader's response to an upload, whatever its status.
 pub fn read_reply(draft: Draft, response: &Response<Bytes>) -> Reply {
     check_status(response)?;
+    if is_page(response) {
+        return Err(Error::Unknown {
+            cause: "a page has come in place of the Leader's reply".into(),
+            after: None,
+        });
+    }
     let unreadable = |fault| Error::Unknown { cause: format!("unreadable reply: {fault}"), after: None };
     let failures = match draft.rules().uploads {
         Uploads::Single => Vec::new(),

@@ -23,3 +23,29 @@ async fn a_relay_sees_no_task_and_cannot_forge_a_success() {
         assert!(!body.windows(secret.len()).any(|window| window == secret));
     }
 }
+
+#[tokio::test]
+async fn a_relay_s_own_error_has_the_gateway_s_key_fetched_again_but_not_at_every_try() {
+    let key =
+        |n: usize| transport::oblivious::encode_keys(&crypto::hpke::PrivateKey::generate().config(n as u8));
+    let operators = StandIn::start(move |n, _| reply(200, key(n))).await;
+    let relay = StandIn::start(|_, _| reply(502, "")).await;
+    let http = || Http::new(None).unwrap();
+    let direct = || Client::new(operators.task(dap::Draft::V09), http(), http()).unwrap();
+    let relayed = || direct().with_patience(Duration::ZERO).through(Relay::new(http(), &relay.url).unwrap());
+    let reports = direct().seal(&[Measurement::Histogram(1)], splitsum_client::now()).await.unwrap();
+
+    let first = relayed();
+    first.send(&reports).await;
+    // The same key, as it would be saved a minute into a life of an hour.
+    let mut saved = serde_json::to_value(first.saved_keys().await).unwrap();
+    let now = splitsum_client::now().0;
+    (saved["gateway"]["fetched_at"], saved["gateway"]["fresh_until"]) =
+        ((now - 60).into(), (now + 3540).into());
+    let later = relayed().with_saved_keys(serde_json::from_value(saved).unwrap());
+    for _ in 0..3 {
+        later.send(&reports).await;
+    }
+    // An encapsulated request starts with its key's ID.
+    assert_eq!(Vec::from_iter(relay.bodies().iter().map(|body| body[0])), [0, 0, 1, 1]);
+}

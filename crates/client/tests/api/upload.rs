@@ -101,3 +101,16 @@ async fn a_measurement_that_does_not_fit_sends_nothing() {
     assert!(matches!(result, Err(Error::Input(_))));
     assert!(server.bodies().is_empty());
 }
+
+#[tokio::test]
+async fn a_filter_s_page_neither_refuses_nor_accepts_a_report() {
+    for status in [200, 302, 401, 403, 404] {
+        let page = ::http::Response::builder().status(status).header("content-type", "text/html");
+        let page = page.body("<h1>Blocked</h1>".into()).unwrap();
+        let script =
+            move |n, _: &_| if n < 2 { Some(::http::Response::clone(&page)) } else { reply(200, "") };
+        let server = StandIn::start(script).await;
+        client(&server, Draft::V09).upload(&SLOW_PAGE).await.unwrap();
+        assert_eq!(server.bodies(), vec![server.bodies()[0].clone(); 3], "{status}");
+    }
+}
