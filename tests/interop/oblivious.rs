@@ -231,6 +231,15 @@ async fn upload_goes_through_a_relay_and_follows_the_gateways_key_unless_that_is
     // Each task fetches the Leader's key once. DAP-18 then has one request for each upload, and DAP-09 forty.
     eventually("the relay has had every request", async || relay.requests() == 2 + 2 + 80).await;
 
+    let http = Http::new(Some(&std::fs::read_to_string(&relay.ca).unwrap())).unwrap();
+    for (method, status) in [("OPTIONS", 204), ("POST", 400), ("GET", 403)] {
+        let request =
+            Request::builder().method(method).uri(&relay.url).header("origin", "https://page.example");
+        let reply = http.send(request.body(Bytes::from("junk")).unwrap(), PATIENCE).await.unwrap();
+        assert_eq!(reply.status(), status);
+        assert_eq!(Vec::from_iter(reply.headers().get_all("access-control-allow-origin")), ["*"]);
+    }
+
     succeeds(dir, "key rotate --profile leader/admin.toml").await;
     let close = format!("key close {} --force --profile leader/admin.toml", pinned.keys[2]);
     eventually("the old key can be closed", async || run(dir, &close).await.status.success()).await;
