@@ -24,6 +24,10 @@ const IDLE_ROUND: Duration = Duration::from_secs(3);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// How many of the members that last answered are asked again in a round.
 const ASKED_A_ROUND: usize = 12;
+/// A spare has nothing else to do, so it takes a silent member's place this many times sooner than another node would.
+const SPARE_SOONER_BY: u32 = 20;
+/// But no sooner than this, unless `replace_after_secs` is less. So a restart or a quick reboot moves nothing.
+const SPARE_AFTER_AT_LEAST: Duration = Duration::from_secs(30);
 
 /// A polling failure detector: what control's leader last heard from each member.
 #[derive(Default)]
@@ -74,16 +78,49 @@ async fn arrange_once(core: &Core, detector: &mut FailureDetector) -> Result<boo
     let now = core.now().ok_or(TransientError::Starting)?;
     detector.poll(core, &cache.metadata).await;
     let replace_after = Duration::from_secs(core.settings.replace_after_secs.into());
-    let command = Arrange {
+    let spare_after = (replace_after / SPARE_SOONER_BY).max(SPARE_AFTER_AT_LEAST);
+    let mut command = Arrange {
         now,
         silent: detector.silent_for(Duration::ZERO),
         lost: detector.silent_for(replace_after),
     };
+    replace_by_spares(&cache.metadata, &mut command, detector.silent_for(spare_after));
     let next = Placement::arranged(&cache.metadata, &command);
     if next != cache.metadata.placement {
         core.propose(GroupId::CONTROL, &command).await?;
     }
     Ok(!next.is_steady())
+}
+
+/// Also calls those of the `overdue` members lost whose places would go to spares.
+///
+/// While a voter is missing, one reboot stops its groups. So the wait for it should be short where that is cheap.
+fn replace_by_spares(metadata: &ClusterMetadata, command: &mut Arrange, overdue: BTreeSet<NodeId>) {
+    let placement = &metadata.placement;
+    let is_free = |id: &NodeId| !placement.draining.contains(id) && !command.silent.contains(id);
+    let mut candidates = Vec::from_iter(overdue.difference(&command.lost).copied());
+    candidates.retain(|&id| placement.is_placed(id));
+    if candidates.is_empty() {
+        return;
+    }
+    let spares = Vec::from_iter(
+        metadata.members.keys().copied().filter(is_free).filter(|&id| !placement.is_placed(id)),
+    );
+    let spares_left = |command: &Arrange| {
+        let next = Placement::arranged(metadata, command);
+        spares.iter().filter(|&&id| !next.is_placed(id)).count()
+    };
+    let mut left = spares_left(command);
+    for id in candidates {
+        if left == 0 {
+            break;
+        }
+        command.lost.insert(id);
+        match spares_left(command) {
+            fewer if fewer < left => left = fewer,
+            _ => _ = command.lost.remove(&id),
+        }
+    }
 }
 
 /// Moves control's watermark towards proven time, so a brief jump of the wall clocks makes nothing expire. Each step

@@ -254,6 +254,20 @@ fn a_lost_node_is_replaced_and_the_cluster_then_outlives_the_loss_of_another() {
 }
 
 #[test]
+fn a_spare_replaces_a_silent_node_within_a_minute_and_a_busy_node_only_after_ten() {
+    for (nodes, placed_for_secs) in [(4, 25..50), (6, 590..620)] {
+        scenario(Setup { nodes: [nodes, 3], ..Setup::new([]) }, async |sim| {
+            sim.leader.crash(NodeId(2));
+            let is_placed = || sim.leader.metadata().placement.is_placed(NodeId(2));
+            sleep(secs(placed_for_secs.start)).await;
+            assert!(is_placed());
+            sleep(secs(placed_for_secs.end - placed_for_secs.start)).await;
+            assert!(!is_placed());
+        });
+    }
+}
+
+#[test]
 fn a_job_that_another_collector_deletes_while_it_is_being_made_is_no_refusal() {
     scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
         let task = sim.task(0);

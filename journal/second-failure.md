@@ -1,0 +1,16 @@
+# Staying up through a second failure
+
+A rebooted replica cannot prove that its disk is current, so it waits for every other member. With one node down, one
+reboot therefore stops a triple, although two of its nodes run with sound disks.
+
+## Replacing sooner
+
+A silent node was replaced after ten minutes, whoever took its place. That wait suits a node of another triple, which
+must then carry two. It does not suit a spare, which has nothing else to do: the only cost of a needless move is one
+copy of the backlog, and the returning node becomes the spare. So a spare now steps in after 30 s.
+
+The decision stays in the driver, which calls such a node lost only if a trial of the placement shows that a spare takes
+its place. So no command changes. A second setting was rejected: an operator who has raised `replace_after_secs` to keep
+data from moving would not know to raise it too. The short wait is a twentieth of the long one instead.
+
+This does nothing for a cluster of three.
