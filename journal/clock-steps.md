@@ -59,3 +59,9 @@ voter returned. Neither clock can be chosen safely: the later may be 20 years ah
 the watermark has surely passed, so it takes the missing voter's place in the median. A clock that is ahead then moves
 nothing, and one that is behind leaves the cluster about a minute slow, plus any time that it was down. The later clock
 only widens the bounds on uploads, by at most a day, so that reports of that gap are held and not refused.
+
+Certificates were the other way in which one clock stopped a cluster. A node that came back from a power cut 20 years
+ahead took its peers' certificates for expired, and they waited for it to recover. Judging them by cluster time is
+circular, since the time comes over those connections. So nodes ignore the dates: the pinned key is what admits a member,
+and a removed member holds the authority's key anyway. The Helper's certificate has no pin, and is judged by cluster time.
+Otherwise that node would have rejoined, taken back its lane, and never drained it.

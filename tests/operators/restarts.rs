@@ -8,7 +8,7 @@ use std::{
 };
 
 use client::Measurement;
-use lab::local::Options;
+use lab::{faults::start_skewed, local::Options};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -84,6 +84,32 @@ async fn old_copies_of_every_disk_serve_nothing_until_recover_and_status_says_wh
     succeeds(dir, &format!("recover --config {} --all --accept-risk", nodes[0].config.display())).await;
     nodes[0].start(SPLITSUM.as_ref()).await.unwrap();
     eventually("the cluster is healthy", async || status().await.status.success()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs libfaketime"]
+async fn after_a_power_cut_a_node_whose_clock_is_twenty_years_ahead_rejoins_and_drains_its_lane() {
+    const TWENTY_YEARS: Duration = Duration::from_secs(20 * 365 * 24 * 3600);
+    let clusters = Clusters::up().await;
+    let (nodes, http) = (&clusters.local.leader.nodes, common::http(&clusters.local));
+    for node in nodes {
+        node.kill().await.unwrap();
+        fs::remove_dir_all(&node.mark_dir).unwrap();
+    }
+    // This node leads control and the first lane, so it also asks the Helper for its share.
+    start_skewed(&nodes[0], SPLITSUM.as_ref(), true, TWENTY_YEARS).await.unwrap();
+    for node in &nodes[1..] {
+        node.start(SPLITSUM.as_ref()).await.unwrap();
+    }
+    nodes[0].ready(&http).await.unwrap();
+    let status = async || run(clusters.dir(), "status --json --profile leader/admin.toml").await.stdout;
+    eventually("it leads control again", async || {
+        serde_json::from_slice::<Value>(&status().await)
+            .is_ok_and(|status| status["groups"][0]["leader"] == 1)
+    })
+    .await;
+    clusters.upload(&clusters.local.client("sums").unwrap(), 3).await;
+    assert_eq!(clusters.collect().await, (10, 30));
 }
 
 #[tokio::test]

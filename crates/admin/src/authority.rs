@@ -5,7 +5,7 @@
 //! an internal name, and is not valid for a TLS client.
 
 use anyhow::{Context, Result, ensure};
-use dap::{Role, Secret};
+use dap::{Role, Secret, Time};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType,
     ExtendedKeyUsagePurpose::{self, ClientAuth, ServerAuth},
@@ -52,7 +52,7 @@ pub fn new_key() -> Result<KeyPair> {
 pub fn generate(role: Role) -> Result<Authority> {
     let key = new_key()?;
     let name = format!("splitsum {role} {:08x}", rand::random::<u32>());
-    let mut params = params(&name, Vec::new(), AUTHORITY_LIFE)?;
+    let mut params = params(&name, Vec::new(), OffsetDateTime::now_utc() + AUTHORITY_LIFE)?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     Ok(Authority { cert_pem: params.self_signed(&key)?.pem(), key_pem: Secret::new(key.serialize_pem()) })
@@ -106,13 +106,14 @@ impl CertificateRequest {
         KeyPin(aggregator::token_hash(&self.node_key.subject_public_key_info()).0)
     }
 
-    /// Issues both certificates for the node with this number.
-    pub fn sign(&self, authority: &Authority, id: NodeId) -> Result<Certificates> {
+    /// Issues both certificates for the node with this number. Their life counts from `now`.
+    pub fn sign(&self, authority: &Authority, id: NodeId, now: Time) -> Result<Certificates> {
         let key = KeyPair::from_pem(str::from_utf8(authority.key_pem.expose())?)?;
         let issuer = Issuer::from_ca_cert_pem(&authority.cert_pem, key)?;
+        let not_after = OffsetDateTime::from_unix_timestamp(now.0.try_into()?)? + CERTIFICATE_LIFE;
         let sign =
             |key: &SubjectPublicKeyInfo, names, usages: &[ExtendedKeyUsagePurpose]| -> Result<String> {
-                let mut params = params(&format!("splitsum node {}", self.name), names, CERTIFICATE_LIFE)?;
+                let mut params = params(&format!("splitsum node {}", self.name), names, not_after)?;
                 params.is_ca = IsCa::ExplicitNoCa;
                 params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
                 params.extended_key_usages = usages.into();
@@ -132,10 +133,10 @@ impl CertificateRequest {
 
 /// The fields that all certificates share. They keep `rcgen`'s start date, which is long ago, so that a clock
 /// which is behind does not refuse them.
-fn params(subject: &str, names: Vec<String>, life: Duration) -> Result<CertificateParams> {
+fn params(subject: &str, names: Vec<String>, not_after: OffsetDateTime) -> Result<CertificateParams> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, subject);
-    params.not_after = OffsetDateTime::now_utc() + life;
+    params.not_after = not_after;
     params.serial_number = Some(rand::random::<[u8; 16]>().to_vec().into());
     Ok(params)
 }

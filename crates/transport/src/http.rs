@@ -79,7 +79,12 @@ impl fmt::Debug for Http {
 impl Http {
     /// Trusts only the authorities in `ca_pem`, or else the system's.
     pub fn new(ca_pem: Option<&str>) -> Result<Self, Error> {
-        Ok(Self::with_dialer(Dialer { tls: tls_config(ca_pem)?.into(), resolve: system_resolver() }))
+        tls_config(ca_pem).map(Self::with_tls)
+    }
+
+    /// Connects with `tls`, such as a [`tls_config`] that the caller has changed.
+    pub fn with_tls(tls: rustls::ClientConfig) -> Self {
+        Self::with_dialer(Dialer { tls: tls.into(), resolve: system_resolver() })
     }
 
     fn with_dialer(dialer: Dialer) -> Self {

@@ -80,7 +80,8 @@ impl Session<'_> {
                 control::Declined(format!("{name:?} is running: stop it before it joins again")).into()
             );
         }
-        let command = control::Join { token: self.token, now: self.now()?, member };
+        let now = self.now()?;
+        let command = control::Join { token: self.token, now, member };
         let id = match metadata.format {
             // Such a cluster takes no work, but a lost member holds its version back until it has been replaced.
             Format::V1 => self.node.propose(GroupId::CONTROL, &command).await??,
@@ -89,7 +90,7 @@ impl Session<'_> {
             }
         };
         tracing::info!(name, id = id.0, "a node joined");
-        let certificates = request.sign(&metadata.authority, id).map_err(ApiError::invalid)?;
+        let certificates = request.sign(&metadata.authority, id, now).map_err(ApiError::invalid)?;
         // The others learn the key from this node's directory, should control go down before they have read it.
         _ = self.node.refresh().await;
         let mut pins = metadata.pins.clone();

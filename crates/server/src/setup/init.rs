@@ -4,7 +4,7 @@
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use admin::{
@@ -15,7 +15,7 @@ use admin::{
 };
 use aggregator::token_hash;
 use anyhow::{Context, Result, ensure};
-use dap::{Role, Secret};
+use dap::{Role, Secret, Time};
 use serde::Serialize;
 use state::{
     Format, GroupId, NodeId, Request, Step,
@@ -73,8 +73,9 @@ pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<
 
     let mut node = PendingNode::new(&dir, plan).await?;
     let authority = authority::generate(cluster.role)?;
+    let now = Time(UNIX_EPOCH.elapsed()?.as_secs());
     let certificates =
-        CertificateRequest::new(&plan.member, &url, &node.public_keys())?.sign(&authority, NodeId(1))?;
+        CertificateRequest::new(&plan.member, &url, &node.public_keys())?.sign(&authority, NodeId(1), now)?;
     let ca_pem = authority.cert_pem.clone();
     let token = new_token();
     let config = node.write_keys(NodeId(1), &ca_pem, &certificates)?;
