@@ -15,11 +15,12 @@ use std::{
 
 use aggregator::LedgerRow;
 use anyhow::{Context, Result, bail, ensure};
-use dap::{Bucket, Interval, Reason, Role, Task};
+use dap::{Bucket, Interval, Role, Task};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{BucketState, aggregates::Counts};
 
 pub use self::record::{FleetRecorder, Recorder};
+pub use crate::fleet::{Answer, Sent, TryKind, Value};
 
 const MAGIC: &[u8; 16] = b"splitsum history";
 const VERSION: u8 = 1;
@@ -119,54 +120,6 @@ pub struct Upload {
     pub has_retry_after: bool,
     /// The reports in the request, each with its answer.
     pub reports: Vec<Sent>,
-}
-
-/// Why a request was sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TryKind {
-    /// Its reports are new.
-    First,
-    /// Sent again, because no try has had a final answer.
-    Resend,
-    /// Sent again after it was accepted.
-    Repeat,
-}
-
-/// One report in one request.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sent {
-    /// The first half of the report's ID, which is enough to tell reports apart.
-    pub id: [u8; 8],
-    /// The time bucket of its timestamp.
-    pub bucket: Bucket,
-    /// What it should add to the totals.
-    pub value: Value,
-    /// What this request did with it.
-    pub answer: Answer,
-}
-
-/// What a report should do to its batch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Value {
-    /// What the report adds to the totals, by position, without the zeros.
-    Valid(Vec<(u32, u64)>),
-    /// The report is forged, and must be rejected for this reason.
-    Invalid(Reason),
-}
-
-/// What a client learned about one report from one try.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Answer {
-    /// It is stored durably.
-    Accepted,
-    /// Refused, because its batch is closed.
-    Closed,
-    /// Refused for good, for the other cause given.
-    Refused(String),
-    /// It certainly stored nothing, and may be sent again.
-    NotTaken,
-    /// It may or may not have been stored.
-    Unknown,
 }
 
 /// One request for a batch, from when it was made until it was answered or given up.

@@ -14,8 +14,9 @@ pub(crate) fn files_within(dir: &Path) -> Vec<PathBuf> {
 }
 
 /// Lets this process open as many files as the hard limit allows. The usual soft limit of 1,024 is too few
-/// for a fleet.
-pub(crate) fn raise_file_limit() -> io::Result<()> {
+/// for a fleet. Returns that number.
+pub(crate) fn raise_file_limit() -> io::Result<u64> {
     let maximum = getrlimit(Resource::Nofile).maximum;
-    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    Ok(maximum.unwrap_or(u64::MAX))
 }

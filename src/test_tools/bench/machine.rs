@@ -1,7 +1,7 @@
 //! Dividing the machine's cores between the nodes and the fleet, and reading what processes have used.
 
 use anyhow::{Context, ensure};
-use procfs::{CpuInfo, Current, process::Process};
+use procfs::{CpuInfo, Current, CurrentSI, KernelStats, process::Process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// The numbers of the cores that each side runs on.
@@ -42,9 +42,35 @@ pub(super) fn processor() -> anyhow::Result<String> {
     Ok(format!("{} (family {}, model {})", field("model name"), field("cpu family"), field("model")))
 }
 
-/// The bytes that this machine has sent to itself.
-pub(super) fn loopback_bytes() -> anyhow::Result<u64> {
-    Ok(procfs::net::dev_status()?.get("lo").context("there is no loopback interface")?.sent_bytes)
+/// The memory of a process, with each page that it shares divided among those that share it (PSS).
+pub(super) fn memory_share(pid: u32) -> anyhow::Result<u64> {
+    let maps = Process::new(pid.try_into()?)?.smaps_rollup()?.memory_map_rollup;
+    Ok(maps.iter().filter_map(|map| map.extension.map.get("Pss")).sum())
+}
+
+/// The time that some cores have spent since the machine started, in the kernel's ticks.
+#[derive(Clone, Copy)]
+pub(super) struct CoreTime {
+    busy: u64,
+    idle: u64,
+}
+
+impl CoreTime {
+    pub(super) fn of(cores: &[usize]) -> anyhow::Result<Self> {
+        let all = KernelStats::current()?.cpu_time;
+        let mut time = Self { busy: 0, idle: 0 };
+        for core in cores.iter().filter_map(|&core| all.get(core)) {
+            let interrupts = [core.irq, core.softirq, core.steal].into_iter().flatten().sum::<u64>();
+            time.busy += core.user + core.nice + core.system + interrupts;
+            time.idle += core.idle + core.iowait.unwrap_or(0);
+        }
+        Ok(time)
+    }
+
+    pub(super) fn busy_share_since(self, earlier: Self) -> f64 {
+        let (busy, idle) = (self.busy.saturating_sub(earlier.busy), self.idle.saturating_sub(earlier.idle));
+        busy as f64 / (busy + idle).max(1) as f64
+    }
 }
 
 /// Totals over some processes, since they started.
@@ -59,22 +85,19 @@ pub(super) struct Usage {
 }
 
 impl Usage {
-    pub(super) fn of(pids: &[u32]) -> anyhow::Result<Self> {
-        let mut usage = Self::default();
-        for &pid in pids {
-            let process = Process::new(pid.try_into()?).with_context(|| format!("process {pid} has died"))?;
-            let stat = process.stat()?;
-            let peak_kib = process.status()?.vmhwm;
-            // With the children that have ended, since a fleet's browsers run in those.
-            let ticks = (stat.utime + stat.stime) as f64 + (stat.cutime + stat.cstime) as f64;
-            usage.cpu_secs += ticks / procfs::ticks_per_second() as f64;
-            usage.written_bytes += process.io()?.write_bytes;
-            let threads = process.tasks()?.flatten().flat_map(|thread| thread.status());
-            usage.wake_ups += threads.filter_map(|status| status.voluntary_ctxt_switches).sum::<u64>();
-            let peak_kib = peak_kib.with_context(|| format!("process {pid} has died"))?;
-            usage.peak_memory_bytes = usage.peak_memory_bytes.max(peak_kib * 1024);
-        }
-        Ok(usage)
+    pub(super) fn of(pid: u32) -> anyhow::Result<Self> {
+        let process = Process::new(pid.try_into()?).with_context(|| format!("process {pid} has died"))?;
+        let stat = process.stat()?;
+        // With the children that have ended, since a fleet's browsers and further processes are those.
+        let ticks = (stat.utime + stat.stime) as f64 + (stat.cutime + stat.cstime) as f64;
+        let threads = process.tasks()?.flatten().flat_map(|thread| thread.status());
+        let peak_kib = process.status()?.vmhwm.with_context(|| format!("process {pid} has died"))?;
+        Ok(Self {
+            cpu_secs: ticks / procfs::ticks_per_second() as f64,
+            written_bytes: process.io()?.write_bytes,
+            wake_ups: threads.filter_map(|status| status.voluntary_ctxt_switches).sum(),
+            peak_memory_bytes: peak_kib * 1024,
+        })
     }
 
     /// What was used after `earlier`. The peak of memory stays that of the whole time.
@@ -85,5 +108,16 @@ impl Usage {
             wake_ups: self.wake_ups.saturating_sub(earlier.wake_ups),
             ..self
         }
+    }
+}
+
+impl std::iter::Sum for Usage {
+    fn sum<I: Iterator<Item = Self>>(each: I) -> Self {
+        each.fold(Self::default(), |all, one| Self {
+            cpu_secs: all.cpu_secs + one.cpu_secs,
+            written_bytes: all.written_bytes + one.written_bytes,
+            wake_ups: all.wake_ups + one.wake_ups,
+            peak_memory_bytes: all.peak_memory_bytes.max(one.peak_memory_bytes),
+        })
     }
 }

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::HumanCount;
-use lab::scenario::{Fault, Kind, Scenario};
+use lab::{
+    fleet::Mode,
+    scenario::{Fault, Kind, Scenario},
+};
 
 /// The peak that splitsum is built for, in reports a second.
 const FULL_PEAK: u64 = 60_000;
@@ -14,8 +17,6 @@ const PEAK_A_CORE: u64 = 7_500;
 const CROWDED_NODES_A_CORE: usize = 24;
 /// The peak that one core of a crowded machine can carry.
 const CROWDED_PEAK_A_CORE: u64 = 2_500;
-/// The most connections that the fleet opens, which leaves room within the usual limit on a process's files.
-const MAX_CONNECTIONS: usize = 15_000;
 /// The peak, as a multiple of the usual rate.
 const BURST_TIMES: u64 = 20;
 /// The times below are those of a story that lasts this many seconds.
@@ -110,10 +111,9 @@ impl Plot {
         let between_operators =
             |secs, kind, lasts| Fault { others: vec!["helper".into()], ..fault(secs, kind, lasts, "leader") };
         // Each node gets a few connections, and the whole fleet enough for the peak.
-        let connections =
-            (peak as usize / if is_crowded { 1 } else { 16 }).max(8 * leaders).min(MAX_CONNECTIONS);
-        // On a crowded machine each of the fleet's threads gets only a part of a core.
-        let workers = (peak / (2 * peak_a_core)).max(1);
+        let at_scale = if is_crowded { Mode::Pooled.connections_at_scale(leaders, peak as f64) } else { 0 };
+        let connections = (peak as usize / 16).max(8 * leaders).max(at_scale);
+        let workers = Mode::Pooled.default_workers(peak as f64);
         let fleet = format!("[[fleet]]\nrate = {usual}\nconnections = {connections}\nworkers = {workers}");
         let text = format!("duration = '{}s'\n{TASKS}\n{fleet}", length.as_secs());
         let mut scenario = Scenario::parse(&text, "the story")?;

@@ -13,9 +13,7 @@ use std::{
     cell::RefCell,
     collections::HashMap,
     net::{SocketAddr, ToSocketAddrs},
-    os::fd::OwnedFd,
     path::PathBuf,
-    process::Stdio,
     sync::Arc,
     time::Duration,
 };
@@ -24,14 +22,14 @@ use anyhow::{Context, Result, ensure};
 use futures::{SinkExt, StreamExt, TryStreamExt, channel::mpsc};
 use parking_lot::Mutex;
 use rustix::process::{Resource::Nofile, getrlimit};
-use tokio::{net::UnixStream, process::Command, sync::oneshot, task::JoinSet};
+use tokio::{net::UnixStream, sync::oneshot, task::JoinSet};
 use tokio_util::sync::CancellationToken;
 
 pub(super) use self::messages::Outcome;
 use self::messages::{Answer, Order, Setup};
 pub use self::process::serve;
 use super::{
-    Plan,
+    Plan, child,
     endpoint::{Endpoint, Resource},
     make::Upload,
     network::Trip,
@@ -121,7 +119,7 @@ impl Browsers {
         let (answered, answer) = oneshot::channel();
         let task = upload.task;
         let body = upload.body.clone();
-        let given_at = messages::now();
+        let given_at = child::now();
         let order = Order { number, node, task, body, trip, given_at };
         process.orders.unbounded_send(order).context("a process for browsers has ended")?;
         process.waiting.lock().insert(number, answered);
@@ -130,15 +128,8 @@ impl Browsers {
     }
 
     fn spawn(&self) -> Result<Process> {
-        let start = || {
-            let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
-            ours.set_nonblocking(true)?;
-            let mut command = Command::new(&self.binary);
-            command.arg(COMMAND).stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
-            // Ctrl-C must not reach it, because the fleet then still waits for the uploads under way.
-            std::io::Result::Ok((UnixStream::from_std(ours)?, command.process_group(0).spawn()?))
-        };
-        let (socket, mut child) = start().context("cannot start a process for browsers")?;
+        let (socket, mut child) =
+            child::spawn(&self.binary, COMMAND).context("cannot start a process for browsers")?;
         let (orders, queued) = mpsc::unbounded();
         let waiting = Waiting::default();
         let talking = talk(socket, self.setup.clone(), queued, waiting.clone(), self.finished.clone());
@@ -170,15 +161,15 @@ async fn talk(
     waiting: Waiting,
     finished: CancellationToken,
 ) -> Result<()> {
-    let (mut reader, mut writer) = messages::split(socket);
+    let (mut reader, mut writer) = child::split(socket);
     let ordering = async {
-        writer.send(messages::encode(setup)?).await?;
-        writer.send_all(&mut orders.map(messages::encode)).await?;
+        writer.send(child::encode(setup)?).await?;
+        writer.send_all(&mut orders.map(child::encode)).await?;
         // The process ends with its input, and would close its connections.
         finished.cancelled().await;
         std::io::Result::Ok(())
     };
-    let answering = messages::incoming::<Answer>(&mut reader).try_for_each(|answer| {
+    let answering = child::incoming::<Answer>(&mut reader).try_for_each(|answer| {
         if let Some(upload) = waiting.lock().remove(&answer.number) {
             _ = upload.send(answer);
         }

@@ -59,6 +59,26 @@ impl<'de> Deserialize<'de> for RoundTrip {
     }
 }
 
+/// For `#[serde(with)]`: a round trip as its two ends, and not as text.
+pub(super) mod as_range {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::RoundTrip;
+
+    pub(in crate::fleet) fn serialize<S: Serializer>(
+        trip: &Option<RoundTrip>,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        trip.map(|trip| (trip.shortest, trip.longest)).serialize(to)
+    }
+
+    pub(in crate::fleet) fn deserialize<'de, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<Option<RoundTrip>, D::Error> {
+        Ok(Option::deserialize(from)?.map(|(shortest, longest)| RoundTrip { shortest, longest }))
+    }
+}
+
 /// The parts of an upload's latency that are not the node's doing.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Delays {

@@ -5,8 +5,8 @@ mod stand_in;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crypto::{Forgery, Measurement};
-use dap::{Bucket, Draft, ReportId, Time};
+use crypto::Forgery;
+use dap::{Bucket, Draft, Time};
 
 use self::stand_in::{StandIn, dead_url, reply};
 use super::*;
@@ -38,18 +38,20 @@ fn arrivals(server: &StandIn) -> BTreeMap<Vec<u8>, u64> {
 
 #[derive(Default)]
 struct Recorder {
-    reports: Mutex<BTreeMap<ReportId, Content>>,
-    acknowledged: Mutex<BTreeSet<ReportId>>,
+    reports: Mutex<BTreeMap<[u8; 8], Value>>,
+    acknowledged: Mutex<BTreeSet<[u8; 8]>>,
 }
 
 impl Observer for Recorder {
-    fn report(&self, _: usize, report: &Report) {
-        assert!(self.reports.lock().insert(report.sealed.id, report.content.clone()).is_none());
-    }
-
-    fn attempt(&self, attempt: &Attempt<'_>) {
-        if attempt.status == Some(200) {
-            self.acknowledged.lock().extend(attempt.reports.iter().map(|report| report.sealed.id));
+    fn see(&self, seen: Seen) {
+        let Seen::Request(request) = seen else { return };
+        for Sent { id, value, answer, .. } in request.reports {
+            if request.kind == TryKind::First {
+                assert!(self.reports.lock().insert(id, value).is_none());
+            }
+            if answer == Answer::Accepted {
+                self.acknowledged.lock().insert(id);
+            }
         }
     }
 }
@@ -75,8 +77,7 @@ async fn in_every_mode_each_report_is_resent_unchanged_until_it_is_accepted() {
 
         let reports = recorder.reports.lock();
         assert!(reports.keys().eq(recorder.acknowledged.lock().iter()));
-        let in_bucket =
-            |i| reports.values().filter(|it| **it == Content::Valid(Measurement::Histogram(i))).count();
+        let in_bucket = |i| reports.values().filter(|it| **it == Value::Valid(vec![(i, 1)])).count();
         let truth = summary.truth(&server.task(Draft::V18), Bucket(0));
         assert_eq!(truth.totals, [0, 1, 2, 3].map(|i| in_bucket(i) as u128));
         assert!(truth.valid < 200 && truth.valid + truth.invalid.values().sum::<u64>() == 200);
@@ -123,14 +124,11 @@ async fn late_reports_are_spread_over_six_days_and_each_counts_in_the_bucket_tha
 async fn a_foreign_helper_is_sent_every_forgery_but_false_joint_randomness() {
     for foreign_helper in [false, true] {
         let server = StandIn::start(|_, _| reply(200, "")).await;
-        let recorder = Arc::new(Recorder::default());
-        let observer = Some(recorder.clone() as _);
-        let mut plan =
-            Plan { invalid_share: 1.0, foreign_helper, observer, ..plan(&server, &[Draft::V09], 200) };
+        let mut plan = Plan { invalid_share: 1.0, foreign_helper, ..plan(&server, &[Draft::V09], 200) };
         plan.targets[0].task.vdaf = dap::Vdaf::SumVec { length: 2, max: 3, chunk_length: 2 };
-        Fleet::run(plan).await.unwrap();
+        let reports = make::make_reports(&Shared::new(plan).await.unwrap(), 0, 200).unwrap();
         for forgery in Forgery::ALL {
-            let was_sent = recorder.reports.lock().values().any(|it| *it == Content::Forged(forgery));
+            let was_sent = reports.iter().any(|it| it.content == Content::Forged(forgery));
             assert_eq!(was_sent, !foreign_helper || forgery != Forgery::FalseJointRandomness, "{forgery:?}");
         }
     }

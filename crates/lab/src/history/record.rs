@@ -10,13 +10,12 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use client::{Error, Measurement};
-use dap::{Bucket, ProblemType, Reason, ReportId, Task};
+use dap::{Bucket, Task};
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use super::{Answer, Event, Header, MAGIC, Moment, Promise, Sent, TryKind, Upload, VERSION, Value};
-use crate::fleet::{Attempt, Content, Observer, Report};
+use super::{Event, Header, MAGIC, Moment, Promise, Upload, VERSION};
+use crate::fleet::{Observer, Seen};
 
 /// Appends events to a history, from any thread. It also tracks which buckets have uploads under way, for the
 /// collectors.
@@ -113,66 +112,24 @@ pub struct FleetRecorder {
 }
 
 impl Observer for FleetRecorder {
-    fn report(&self, task: usize, report: &Report) {
-        *self.recorder.under_way.lock().entry((self.tasks[task], report.bucket)).or_default() += 1;
+    fn see(&self, seen: Seen) {
+        let under_way = || self.recorder.under_way.lock();
+        match seen {
+            Seen::Report { task, bucket } => *under_way().entry((self.tasks[task], bucket)).or_default() += 1,
+            Seen::Outcome { task, bucket } => {
+                *under_way().entry((self.tasks[task], bucket)).or_default() -= 1
+            }
+            Seen::Request(request) => self.recorder.record(Event::Upload(Upload {
+                task: self.tasks[request.task],
+                node: Some(request.node),
+                kind: request.kind,
+                scheduled: self.recorder.moment(request.scheduled),
+                waited_us: request.waited.as_micros() as u64,
+                took_us: request.took.as_micros() as u64,
+                status: request.status,
+                has_retry_after: request.has_retry_after,
+                reports: request.reports,
+            })),
+        }
     }
-
-    fn attempt(&self, attempt: &Attempt<'_>) {
-        let sent = |report: &Report| {
-            let outcome = match attempt.reply {
-                Ok(refused) => refused.get(&report.sealed.id).map(|&reason| Error::Rejected(reason)),
-                Err(error) => Some(error.clone()),
-            };
-            Sent::new(report.sealed.id, report.bucket, &report.content, outcome.as_ref())
-        };
-        self.recorder.record(Event::Upload(Upload {
-            task: self.tasks[attempt.task],
-            node: Some(attempt.node),
-            kind: match (attempt.is_repeat, attempt.number) {
-                (true, _) => TryKind::Repeat,
-                (false, 0) => TryKind::First,
-                (false, _) => TryKind::Resend,
-            },
-            scheduled: self.recorder.moment(attempt.scheduled),
-            waited_us: (attempt.began - attempt.scheduled).as_micros() as u64,
-            took_us: (attempt.ended - attempt.began).as_micros() as u64,
-            status: attempt.status,
-            has_retry_after: attempt.reply.as_ref().is_err_and(|error| error.retry_after().is_some()),
-            reports: attempt.reports.iter().map(sent).collect(),
-        }));
-    }
-
-    fn outcome(&self, task: usize, report: &Report, _: &Result<ReportId, Error>) {
-        *self.recorder.under_way.lock().entry((self.tasks[task], report.bucket)).or_default() -= 1;
-    }
-}
-
-impl Sent {
-    /// Describes a report and its answer. No `error` means that it was accepted.
-    pub fn new(id: ReportId, bucket: Bucket, content: &Content, error: Option<&Error>) -> Self {
-        let answer = match error {
-            None => Answer::Accepted,
-            Some(Error::Rejected(Reason::BatchCollected)) => Answer::Closed,
-            Some(Error::Refused(problem)) if problem.is(ProblemType::ReportRejected) => Answer::Closed,
-            Some(Error::Retry { .. }) => Answer::NotTaken,
-            Some(Error::Unknown { .. }) => Answer::Unknown,
-            Some(other) => Answer::Refused(other.to_string()),
-        };
-        let value = match content {
-            Content::Valid(measurement) => Value::Valid(addends(measurement)),
-            Content::Forged(forgery) => Value::Invalid(forgery.reason()),
-        };
-        Self { id: *id.0.first_chunk().expect("an ID has 16 bytes"), bucket, value, answer }
-    }
-}
-
-fn addends(measurement: &Measurement) -> Vec<(u32, u64)> {
-    let values = match measurement {
-        Measurement::Histogram(position) => return vec![(*position as u32, 1)],
-        Measurement::Count(flag) => vec![u64::from(*flag)],
-        Measurement::Sum(value) => vec![*value],
-        Measurement::SumVec(values) => values.clone(),
-        Measurement::Multihot(flags) => flags.iter().map(|&flag| flag.into()).collect(),
-    };
-    (0..).zip(values).filter(|&(_, value)| value > 0).collect()
 }

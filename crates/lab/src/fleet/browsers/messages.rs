@@ -3,19 +3,12 @@
 //! The worker sends a [`Setup`] and then [`Order`]s, and gets one [`Answer`] for each, in any order. Both ends
 //! are the same build.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
 use client::http::Error;
-use futures::{Stream, StreamExt};
 use http::{Response, header::RETRY_AFTER};
-use rustix::time::{ClockId, clock_gettime};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::net::{
-    UnixStream,
-    unix::{OwnedReadHalf, OwnedWriteHalf},
-};
-use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
+use serde::{Deserialize, Serialize};
 
 use crate::fleet::{
     endpoint::Resource,
@@ -41,7 +34,7 @@ pub(super) struct Order {
     pub task: usize,
     pub body: Bytes,
     pub trip: Trip,
-    /// By [`now`], so that a process can tell how far behind it is.
+    /// By [`now`](crate::fleet::child::now), so that a process can tell how far behind it is.
     pub given_at: Duration,
 }
 
@@ -91,28 +84,4 @@ impl Outcome {
             Self::Unsent(cause) => return Err(cause),
         })
     }
-}
-
-/// The time on a clock that all of this machine's processes share.
-pub(super) fn now() -> Duration {
-    clock_gettime(ClockId::Monotonic).try_into().expect("the clock counts up from zero")
-}
-
-pub(super) type Reader = FramedRead<OwnedReadHalf, LengthDelimitedCodec>;
-pub(super) type Writer = FramedWrite<OwnedWriteHalf, LengthDelimitedCodec>;
-
-pub(super) fn split(socket: UnixStream) -> (Reader, Writer) {
-    let (reader, writer) = socket.into_split();
-    (FramedRead::new(reader, Default::default()), FramedWrite::new(writer, Default::default()))
-}
-
-pub(super) fn encode(message: impl Serialize) -> io::Result<Bytes> {
-    postcard::to_stdvec(&message).map(Bytes::from).map_err(io::Error::other)
-}
-
-/// The messages that arrive, until the other end closes.
-pub(super) fn incoming<T: DeserializeOwned>(
-    reader: &mut Reader,
-) -> impl Stream<Item = io::Result<T>> + Unpin {
-    reader.map(|frame| postcard::from_bytes(&frame?).map_err(io::Error::other))
 }
