@@ -26,14 +26,14 @@ impl Backoff {
         self.failures
     }
 
-    pub(crate) fn is_over(&self) -> bool {
-        self.until.is_none_or(|until| until <= Instant::now())
+    pub(crate) fn is_over(&self, now: Instant) -> bool {
+        self.until.is_none_or(|until| until <= now)
     }
 
     /// Starts the next wait, which is `at_least` this long.
-    pub(crate) fn fail(&mut self, at_least: Duration) {
+    pub(crate) fn fail(&mut self, now: Instant, at_least: Duration) {
         let wait = (FIRST_WAIT * (1 << self.failures.min(10))).min(LONGEST_WAIT);
-        self.until = Some(Instant::now() + wait.max(at_least.min(LONGEST_ASKED_WAIT)));
+        self.until = Some(now + wait.max(at_least.min(LONGEST_ASKED_WAIT)));
         self.failures = self.failures.saturating_add(1);
     }
 }
@@ -52,8 +52,8 @@ impl AimdWindow {
     }
 
     /// One job may always be in flight, however narrow the window is.
-    pub(crate) fn has_room(&self, bytes: u64) -> bool {
-        self.backoff.is_over() && (self.in_flight == 0 || self.in_flight + bytes <= self.window)
+    pub(crate) fn has_room(&self, now: Instant, bytes: u64) -> bool {
+        self.backoff.is_over(now) && (self.in_flight == 0 || self.in_flight + bytes <= self.window)
     }
 
     pub(crate) fn begin(&mut self, bytes: u64) {
@@ -71,12 +71,12 @@ impl AimdWindow {
         self.in_flight -= bytes;
     }
 
-    pub(crate) fn fail(&mut self, bytes: u64, at_least: Duration) {
+    pub(crate) fn fail(&mut self, now: Instant, bytes: u64, at_least: Duration) {
         self.in_flight -= bytes;
         // Jobs that were in flight together fail together, so they halve the window only once.
-        if self.backoff.is_over() {
+        if self.backoff.is_over(now) {
             self.window /= 2;
-            self.backoff.fail(at_least);
+            self.backoff.fail(now, at_least);
         }
     }
 }
