@@ -40,3 +40,10 @@ the repair through.
 The simulator records each report's verifier share as it leaves, and fails if a second value follows. In a fifth of the
 seeds a stand-in Helper lies at random, and an operator follows every claim. With 0.2.0's rule put back, 18 of the first
 200 seeds failed.
+
+## A sample from every lane
+0.3.0 sampled only the node's own replicas. A spare node has none, so it compared zero with zero, and allowed a repair that the
+other three refused. Refusing whenever a node holds no report would not do: one that holds only junk is as blind, and a repair
+that mends the Leader must work through any node. Forwarding the whole call to a node with reports has the same gap. So the node
+asks one replica of each lane for its counts, and no answer means no repair. A repair that leaves the public parameters alone
+needs no sample, since reports depend on nothing else.

@@ -135,7 +135,11 @@ async fn list(operator: &Operator) -> Result<()> {
                     print::span(task.time_precision_secs),
                     task.min_batch_size.to_string(),
                     starts_at.map_or("-".into(), print::time),
-                    ends_at.map_or("-".into(), print::time),
+                    match *ends_at {
+                        None => "-".into(),
+                        Some(dap::Time(0)) => "withdrawn by the Helper".into(),
+                        Some(end) => print::time(end),
+                    },
                     task.id.to_string(),
                     fingerprint.clone(),
                 ]

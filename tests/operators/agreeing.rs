@@ -169,3 +169,29 @@ async fn a_task_with_a_mistyped_helper_is_withdrawn_and_offered_again() {
     assert_eq!(clusters.totals(&collect).await, json!([10]));
     fails(dir, "task withdraw typo --drop-reports --profile leader/admin.toml", &["task end"]).await;
 }
+
+#[tokio::test]
+#[ignore = "takes ten seconds or more on two cores"]
+async fn the_leader_notices_when_the_helper_ends_or_withdraws_a_task() {
+    let clusters = Clusters::up().await;
+    let dir = clusters.dir();
+    succeeds(dir, &clusters.proposing("both", &[sum_task("ended", 9), sum_task("gone", 18)].concat())).await;
+    succeeds(dir, &format!("task accept ended.offer.json gone.offer.json --floor 10 {HELPER}")).await;
+    let collect = clusters.upload_ten("ended").await + " --credential ended.collector.json";
+    succeeds(dir, "task check gone --profile leader/admin.toml").await;
+
+    succeeds(dir, &format!("task end ended {HELPER}")).await;
+    fails(dir, &format!("task withdraw gone {HELPER}"), &["--drop-reports"]).await;
+    succeeds(dir, &format!("task withdraw gone --drop-reports {HELPER}")).await;
+    tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+    for name in ["ended", "gone"] {
+        fails(dir, &format!("upload {name}.task.json {TRUST} 1"), &["refused"]).await;
+        fails(
+            dir,
+            &format!("task check {name} --profile leader/admin.toml"),
+            &["checks of the Helper failed"],
+        )
+        .await;
+    }
+    assert_eq!(clusters.totals(&collect).await, json!([10]));
+}

@@ -9,14 +9,18 @@ use std::time::UNIX_EPOCH;
 use dap::Time;
 use http::{HeaderMap, HeaderValue, header::DATE};
 use serde::Serialize;
-use state::control::TaskSettings;
+use state::control::{ClusterMetadata, Phase, TaskRecord, TaskSettings};
 
 /// On a request, marks a test job. On the reply, holds the Helper's [description](describe) of the task.
 pub const TEST_HEADER: &str = "splitsum-test";
 /// On a Helper's reply to any job, its cluster time in seconds. `Date` is only one machine's clock, or a proxy's.
 pub const TIME_HEADER: &str = "splitsum-time";
 /// On the reply to a test job, when the task starts at the Helper, in seconds. It is absent if the task has no start.
-pub const START_HEADER: &str = "splitsum-start";
+const START_HEADER: &str = "splitsum-start";
+/// Likewise, when it ends there. That is zero if the Helper has withdrawn it, since no report then counts.
+const END_HEADER: &str = "splitsum-end";
+/// On a Helper's reply from `hpke_config`, the [digest](digest_spans) of its tasks' starts and ends.
+pub const SPANS_HEADER: &str = "splitsum-spans";
 /// How far apart the operators' times may be. It is well within the five minutes by which a report may be early.
 const MAX_SKEW_SECS: u64 = 60;
 
@@ -70,6 +74,30 @@ pub fn describe(settings: &TaskSettings) -> HeaderValue {
     pairs.join(", ").try_into().expect("names and digits fit a header")
 }
 
+/// The headers of the Helper's reply to a test job: its description of the task, and the task's start and end.
+pub fn reply_headers(task: &TaskRecord) -> HeaderMap {
+    let mut headers = HeaderMap::new();
+    headers.insert(TEST_HEADER, describe(&task.settings));
+    for (name, time) in [START_HEADER, END_HEADER].into_iter().zip(span(task)) {
+        if let Some(Time(secs)) = time {
+            headers.insert(name, secs.into());
+        }
+    }
+    headers
+}
+
+/// The first timestamp that the Helper takes, and the first that it no longer takes.
+fn span(task: &TaskRecord) -> [Option<Time>; 2] {
+    [task.starts_at, if task.standing.phase == Phase::Withdrawn { Some(Time(0)) } else { task.ends_at }]
+}
+
+/// A value that changes whenever a task's start or end does. Anybody can read it, so it is keyed, and shows no more.
+pub fn digest_spans(metadata: &ClusterMetadata) -> HeaderValue {
+    let spans = metadata.tasks.iter().map(|(key, task)| (key, span(task)));
+    let spans = Vec::from_iter(spans.filter(|(_, span)| *span != [None; 2]));
+    digest(SPANS_HEADER, &(&metadata.identity.secret, spans)).try_into().expect("digits fit a header")
+}
+
 /// How the Helper's description of a task compares with the Leader's settings.
 #[derive(Clone, Debug, Default)]
 pub struct Comparison {
@@ -114,6 +142,11 @@ pub fn helper_time(reply: &HeaderMap) -> Option<Time> {
 /// When the task starts at the Helper, if its reply to a test job says.
 pub fn helper_start(reply: &HeaderMap) -> Option<Time> {
     reply.get(START_HEADER)?.to_str().ok()?.parse().ok().map(Time)
+}
+
+/// When the task ends at the Helper, likewise.
+pub fn helper_end(reply: &HeaderMap) -> Option<Time> {
+    reply.get(END_HEADER)?.to_str().ok()?.parse().ok().map(Time)
 }
 
 /// How the Helper's time differs from the Leader's, if that is by too much.

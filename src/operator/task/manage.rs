@@ -4,10 +4,13 @@ use std::{path::PathBuf, time::Duration};
 
 use admin::{api, files};
 use anyhow::{Result, bail, ensure};
-use dap::{JobId, Secret, Time};
+use dap::{JobId, Role, Secret, Time};
 
 use super::{list, read_authority};
 use crate::{operator::Operator, print, times};
+
+/// How long a Helper goes on after `task end`. The Leader would otherwise acknowledge reports that cannot count.
+const HELPERS_NOTICE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -25,8 +28,10 @@ pub(crate) enum Command {
         #[command(flatten)]
         named: Named,
         /// End it this long from now. An end can be brought forward, but never put off
-        #[arg(long, value_name = "SPAN", value_parser = files::duration::parse, default_value = "0s")]
-        after: Duration,
+        ///
+        /// By default a Leader ends it at once, and a Helper after 5 seconds, in which its Leader hears of the end.
+        #[arg(long, value_name = "SPAN", value_parser = files::duration::parse)]
+        after: Option<Duration>,
     },
     /// As the Leader, send the Helper no more reports until `resume`. Uploads are stored, and wait.
     Pause(Named),
@@ -36,7 +41,7 @@ pub(crate) enum Command {
     Withdraw {
         #[command(flatten)]
         named: Named,
-        /// Do so even if reports are waiting. They are lost
+        /// Do so even if reports are waiting. They are lost. A Helper cannot see them, so it always needs this
         #[arg(long)]
         drop_reports: bool,
     },
@@ -113,6 +118,11 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             check(operator, task).await
         }
         Command::End { named: Named { task }, after } => {
+            let after = match after {
+                Some(after) => after,
+                None if admin.call(&api::Describe {}).await?.role == Role::Helper => HELPERS_NOTICE,
+                None => Duration::ZERO,
+            };
             admin.call(&api::EndTask { task, after_secs: after.as_secs() }).await?;
             list(operator).await
         }

@@ -35,7 +35,7 @@ pub use self::{
     peer::{
         client::{Call, CallResult, HelperClient, PeerError, Purpose, addresses_of},
         prober::{Agreement, Difference, Finding, Prober, usable_key},
-        start::learn_start,
+        span::learn_start,
     },
     upload::{
         gateway::Gateway,
@@ -87,7 +87,7 @@ impl Leader {
         match group.kind() {
             GroupKind::Control => {
                 tasks.spawn(drive_batches(self.batches.clone()));
-                tasks.spawn(peer::start::learn_starts(self.jobs.helper.clone()));
+                tasks.spawn(peer::span::watch_helpers(self.jobs.helper.clone()));
             }
             GroupKind::Lane => {
                 tasks.spawn(drive_lane(self.jobs.clone(), group));

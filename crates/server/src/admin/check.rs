@@ -21,6 +21,7 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 impl Session<'_> {
     pub(super) async fn check(&self, api::CheckTask { task }: api::CheckTask) -> Outcome<Vec<api::Finding>> {
         let (key, _) = self.led_task(&task)?;
+        let own_end = self.cache.metadata.tasks[&key].ends_at;
         let task = self.node.task(key).await?;
         let prober = Prober {
             client: self.leader()?.helper_client(),
@@ -28,7 +29,7 @@ impl Session<'_> {
             now: self.now()?,
             timeout: TIMEOUT,
         };
-        Ok(join_all(addresses_of(&task).iter().map(|url| check_address(prober, url))).await.concat())
+        Ok(join_all(addresses_of(&task).iter().map(|url| check_address(prober, url, own_end))).await.concat())
     }
 
     /// Whether anything answers at any of the addresses of the task's Helper.
@@ -47,7 +48,7 @@ impl Session<'_> {
     }
 }
 
-async fn check_address(prober: Prober<'_>, url: &str) -> Vec<api::Finding> {
+async fn check_address(prober: Prober<'_>, url: &str, own_end: Option<Time>) -> Vec<api::Finding> {
     let finding = |subject: &str, outcome: Result<String>| api::Finding {
         address: url.into(),
         subject: subject.into(),
@@ -76,6 +77,9 @@ async fn check_address(prober: Prober<'_>, url: &str) -> Vec<api::Finding> {
         finding("task", job),
     ];
     if is_known {
+        if let Some(end) = tested.as_ref().ok().and_then(|finding| finding.helper_end) {
+            findings.push(finding("end", check_end(end, own_end, prober.now)));
+        }
         let agreement = tested.map_err(Into::into).and_then(|finding| check_parameters(finding.agreement));
         findings.push(finding("parameters", agreement));
     }
@@ -119,6 +123,18 @@ fn describe_agreement(test_job::Comparison { differing, undescribed, .. }: &test
         text += &format!("; not compared, since it runs an earlier release: {}", undescribed.join(", "));
     }
     text
+}
+
+fn check_end(helpers: Time, own: Option<Time>, now: Time) -> Result<String> {
+    let left = helpers.minus(now.0).0;
+    if helpers == Time(0) {
+        bail!("it has withdrawn the task, so uploads are refused and nothing can be collected")
+    } else if left == 0 {
+        bail!("it has ended the task, so uploads are refused")
+    } else if own.is_none_or(|own| own > helpers) {
+        bail!("it ends the task in {left} s, and uploads are refused from then")
+    }
+    Ok("it ends the task no sooner than we do".into())
 }
 
 fn check_clock(helper_time: Option<Time>, now: Time) -> Result<String> {

@@ -46,7 +46,7 @@ impl Session<'_> {
             max_report_age_secs: record.settings.max_report_age_secs,
             expire_after_secs: record.settings.expire_after_secs,
             starts_at: record.starts_at.max(record.standing.helper_starts_at),
-            ends_at: record.ends_at,
+            ends_at: record.first_end(),
             paused: record.standing.is_paused,
         });
         Ok(api::Cluster {

@@ -17,6 +17,9 @@ use super::{ApiError, Outcome, Session};
 /// How long an import waits to hear of the Helper's start.
 const HELPER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
 
+/// About how long it takes until every node refuses the uploads of a task that has ended.
+const END_SPREADS_IN: std::time::Duration = std::time::Duration::from_secs(3);
+
 impl Session<'_> {
     /// The tasks that have a name, which are all but the withdrawn ones.
     pub(super) fn tasks(&self) -> impl Iterator<Item = (TaskKey, &TaskRecord)> + Clone {
@@ -79,19 +82,35 @@ impl Session<'_> {
 
     pub(super) async fn withdraw_task(&self, call: api::WithdrawTask) -> Outcome<()> {
         let (task, _) = self.task(&call.task)?;
-        let ledger = self.node.ledger(task).await?;
-        let conflict = |cause| Err(ApiError(StatusCode::CONFLICT, cause));
-        if ledger.iter().any(|row| row.counts.aggregated > 0) {
-            return conflict("it has counted reports, which can still be collected: use `task end`".into());
-        }
-        let waiting: u64 = ledger.iter().map(|row| row.counts.pending).sum();
-        if waiting > 0 && !call.drop_reports {
-            return conflict(format!(
-                "its waiting reports ({waiting}) would be lost, since no other task can count them: give \
-                 --drop-reports"
-            ));
+        self.check_withdrawal(task, call.drop_reports).await?;
+        if !call.drop_reports {
+            // Uploads are taken until every node has heard of the end, and none of those may be lost unasked.
+            self.propose_as_admin(&control::EndTask { task, at: self.now()? }).await??;
+            tokio::time::sleep(END_SPREADS_IN).await;
+            self.check_withdrawal(task, false).await?;
         }
         Ok(self.propose_as_admin(&control::WithdrawTask { task, now: self.now()? }).await??)
+    }
+
+    async fn check_withdrawal(&self, task: TaskKey, drop_reports: bool) -> Outcome<()> {
+        let ledger = self.node.ledger(task).await?;
+        let waiting: u64 = ledger.iter().map(|row| row.counts.pending).sum();
+        let cause = if ledger.iter().any(|row| row.counts.aggregated > 0) {
+            "it has counted reports, which can still be collected: use `task end`".into()
+        } else if drop_reports {
+            return Ok(());
+        } else if self.cache.role() == Role::Helper {
+            "any reports that wait at the Leader would be lost, and a Helper cannot see them: give --drop-reports"
+                .into()
+        } else if waiting > 0 {
+            format!(
+                "its waiting reports ({waiting}) would be lost, since no other task can count them: give \
+                 --drop-reports"
+            )
+        } else {
+            return Ok(());
+        };
+        Err(ApiError(StatusCode::CONFLICT, cause))
     }
 
     pub(super) async fn change_policy(&self, change: control::ChangePolicy) -> Outcome<()> {

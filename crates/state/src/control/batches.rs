@@ -184,7 +184,7 @@ pub enum BatchError {
     /// Some of its buckets belong to a batch with another interval.
     #[error("the interval overlaps another batch")]
     Overlap,
-    /// One of its buckets has expired, or the task is unknown.
+    /// One of its buckets has expired, or the task is unknown or withdrawn.
     #[error("the interval holds a bucket that has expired or cannot be collected")]
     Expired,
     /// It has too few reports to be released.
@@ -249,7 +249,7 @@ impl Batches {
         self.jobs.get_mut(&task).into_iter().for_each(|jobs| jobs.answer(interval, state));
     }
 
-    fn dismiss_where(&mut self, task: TaskKey, is_answered: impl Fn(Interval) -> bool) {
+    pub(super) fn dismiss_where(&mut self, task: TaskKey, is_answered: impl Fn(Interval) -> bool) {
         let first = (task, Interval { start: Bucket(0), end: Bucket(0) });
         let asked =
             self.pending.range(first..).map_while(|&(key, interval)| (key == task).then_some(interval));
@@ -284,7 +284,7 @@ impl Founded {
         match self.batches.batches.get(&(task, interval)) {
             Some(batch @ Batch::Finished(_)) => Ok(Some(batch.clone())),
             None if closed.any_sealed(interval) => Err(BatchError::Overlap),
-            _ if closed.any_final(interval) => Err(BatchError::Expired),
+            _ if closed.any_final(interval) || self.withholds(task) => Err(BatchError::Expired),
             batch => Ok(batch.cloned()),
         }
     }

@@ -42,7 +42,7 @@ pub use self::{
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
     policy::{ChangePolicy, Policy},
     requests::{CancelRequests, HoldSeal},
-    standing::{FixTask, NoteTest, PauseTask, Phase, Standing, WithdrawTask},
+    standing::{FixTask, NoteHelperEnd, NoteTest, PauseTask, Phase, Standing, WithdrawTask},
     start::{ImportTask, Start},
     tasks::{AddTask, Advance, EndTask, HelperLink, RepairTask, SetHelperLink, TaskRecord, TaskSettings},
     tokens::{AsAdmin, Bearer, RotateToken},
@@ -215,6 +215,7 @@ impl Machine for Control {
             RepairTask::TAG => message.answer(|command| state.repair_task(command)),
             FixTask::TAG => message.answer(|command| state.fix_task(command)),
             NoteTest::TAG => message.answer(|command| state.note_test(command)),
+            NoteHelperEnd::TAG => message.answer(|command| state.note_helper_end(command)),
             PauseTask::TAG => message.answer(|command| state.pause_task(command)),
             WithdrawTask::TAG => message.answer(|command| state.withdraw_task(command)),
             EndTask::TAG => message.answer(|command| state.end_task(command)),
@@ -310,7 +311,8 @@ impl Founded {
             self.change_metadata().format = to;
             // The one-time changes that each version brings.
             match to {
-                Format::V1 | Format::V3 | Format::V4 => {}
+                Format::V1 | Format::V3 => {}
+                Format::V4 => self.dismiss_withheld(),
                 Format::V2 => {
                     self.metadata.pins = marked;
                     self.batches.enter_v2();

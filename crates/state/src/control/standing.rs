@@ -8,7 +8,7 @@ use dap::Time;
 use serde::{Deserialize, Serialize};
 
 use super::{Declined, Founded};
-use crate::{TaskKey, message::requests};
+use crate::{Capability, TaskKey, message::requests};
 
 requests! {
     since V3;
@@ -16,6 +16,11 @@ requests! {
     201: Command NoteTest => ();
     202: Command PauseTask => Result<(), Declined>;
     203: Command WithdrawTask => Result<(), Declined>;
+}
+
+requests! {
+    since V4;
+    204: Command NoteHelperEnd => ();
 }
 
 /// Ends all repairs of a task. The reply is false if it has been repaired or withdrawn since the proposer read it.
@@ -40,6 +45,15 @@ pub struct NoteTest {
     pub helper_starts_at: Option<Time>,
 }
 
+/// Records when a test job has shown the task to end at its Helper.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteHelperEnd {
+    /// The task whose Helper was tested.
+    pub task: TaskKey,
+    /// See [`super::TaskRecord::helper_ends_at`].
+    pub at: Option<Time>,
+}
+
 /// Stops or restarts the Leader's jobs of a task. Uploads are stored meanwhile.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PauseTask {
@@ -50,6 +64,8 @@ pub struct PauseTask {
 }
 
 /// Ends a task, and frees its name. Its ID stays taken. The proposer must have seen that it has counted nothing.
+///
+/// Jobs that are under way may count more, so control itself makes no batch of a withdrawn task.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct WithdrawTask {
     /// The task to withdraw.
@@ -139,12 +155,37 @@ impl Founded {
         _ = self.change_standing(test.task, |old| old.after(&test));
     }
 
+    pub(super) fn note_helper_end(&mut self, NoteHelperEnd { task, at }: NoteHelperEnd) {
+        if self.metadata.tasks.get(&task).is_some_and(|record| record.helper_ends_at != at) {
+            self.change_metadata().tasks.entry(task).and_modify(|record| record.helper_ends_at = at);
+        }
+    }
+
+    /// Whether the task has been withdrawn, in a cluster that then releases nothing of it.
+    pub(super) fn withholds(&self, task: TaskKey) -> bool {
+        self.metadata.format.has(Capability::HelperEnds)
+            && self.metadata.tasks.get(&task).is_some_and(|record| record.standing.phase == Phase::Withdrawn)
+    }
+
+    /// Answers every collector that waits for a withdrawn task.
+    pub(super) fn dismiss_withheld(&mut self) {
+        for task in Vec::from_iter(self.metadata.tasks.keys().copied().filter(|&task| self.withholds(task))) {
+            self.batches.dismiss_where(task, |_| true);
+        }
+    }
+
     pub(super) fn pause_task(&mut self, PauseTask { task, is_paused }: PauseTask) -> Result<(), Declined> {
         self.change_standing(task, |old| Standing { is_paused, ..old }).map(drop)
     }
 
     pub(super) fn withdraw_task(&mut self, WithdrawTask { task, now }: WithdrawTask) -> Result<(), Declined> {
+        if self.metadata.format.has(Capability::HelperEnds)
+            && self.batches.batches.keys().any(|&(of, _)| of == task)
+        {
+            return Err(Declined("a batch of it has been closed for collection: use `task end`".into()));
+        }
         self.change_standing(task, |old| Standing { phase: Phase::Withdrawn, is_paused: false, ..old })?;
+        self.dismiss_withheld();
         self.end_task(super::EndTask { task, at: now })
     }
 }

@@ -207,11 +207,18 @@ pub struct TaskRecord {
     pub starts_at: Option<Time>,
     /// When the task ends. From then the Leader refuses uploads, and the Helper rejects later timestamps.
     pub ends_at: Option<Time>,
+    /// On the Leader, when the Helper last said that the task ends there. Unlike an end of its own, this can be undone.
+    pub helper_ends_at: Option<Time>,
     /// Whether it is in use, in dispute, paused or withdrawn.
     pub standing: Standing,
 }
 
 impl TaskRecord {
+    /// The earlier of the two operators' ends.
+    pub fn first_end(&self) -> Option<Time> {
+        self.ends_at.into_iter().chain(self.helper_ends_at).min()
+    }
+
     /// Whether it answers to `name`. A withdrawn task has given its name up.
     fn holds_name(&self, name: &str) -> bool {
         self.settings.task.name == name && self.standing.phase != Phase::Withdrawn
@@ -247,9 +254,10 @@ impl Founded {
         let phase =
             if self.metadata.format.has(Capability::TaskStanding) { Phase::Unused } else { Phase::Inherited };
         let standing = Standing { phase, ..Standing::default() };
-        self.change_metadata()
-            .tasks
-            .insert(key, TaskRecord { settings, closed, starts_at: None, ends_at: None, standing });
+        self.change_metadata().tasks.insert(
+            key,
+            TaskRecord { settings, closed, starts_at: None, ends_at: None, helper_ends_at: None, standing },
+        );
         Ok(key)
     }
 

@@ -49,6 +49,8 @@ pub enum Capability {
     Holds,
     /// Control itself keeps an imported key from opening the buckets that a task has had elsewhere.
     ImportGuards,
+    /// Control knows when a task ends at its Helper, and releases nothing of a task that has been withdrawn.
+    HelperEnds,
 }
 
 impl Format {
@@ -65,6 +67,7 @@ impl Format {
             Capability::TaskStanding | Capability::Blocks => Self::V3,
             Capability::ImportGuards => Self::V4,
             Capability::Holds => Self::V4,
+            Capability::HelperEnds => Self::V4,
         }
     }
 

@@ -2,11 +2,11 @@
 //!
 //! [`client`] sends requests to a task's Helper. [`prober`] sends it test jobs, which risk no report, and
 //! [`contact`] and [`body_limit`] remember what those have shown. [`remedy`] says who must mend a difference, and
-//! [`start`] learns when an imported task starts at the Helper.
+//! [`span`] learns when each task starts and ends at the Helper.
 
 pub(crate) mod body_limit;
 pub(crate) mod client;
 pub(crate) mod contact;
 pub(crate) mod prober;
 mod remedy;
-pub(crate) mod start;
+pub(crate) mod span;

@@ -14,13 +14,13 @@ use dap::{
     Ciphertext, HpkeConfig, JobId, Reason, Report, ReportId, ReportShare, Role, Time,
     job::{Answer, Init},
 };
-use http::{Request, Response, header::CACHE_CONTROL};
+use http::Response;
 use state::{
-    GroupId,
-    control::{NoteTest, TaskSettings},
+    Capability, GroupId,
+    control::{NoteHelperEnd, NoteTest, TaskSettings},
 };
 
-use super::client::{Call, CallResult, HelperClient, PeerError, Purpose, link_of};
+use super::client::{Call, CallResult, HelperClient, PeerError, Purpose};
 use crate::{
     core::metadata::KnownTask,
     error::TransientError,
@@ -72,6 +72,8 @@ pub struct Finding {
     pub helper_time: Option<Time>,
     /// When the task starts at the Helper, if its reply said.
     pub helper_start: Option<Time>,
+    /// When it ends there, if its reply said.
+    pub helper_end: Option<Time>,
     /// What each well-formed report adds to a job's request.
     pub report_bytes: usize,
 }
@@ -123,7 +125,7 @@ impl Prober<'_> {
             Agreement::Confirmed(comparison) => (false, Some(comparison)),
             Agreement::Decrypted | Agreement::Unknown(_) => (false, None),
         };
-        let KnownTask { key, settings, standing, starts_at, .. } = self.task;
+        let KnownTask { key, settings, standing, starts_at, helper_ends_at, .. } = self.task;
         // A reply that does not describe the task, such as a proxy's 400, leaves what is known as it is.
         let (age, start) = match description {
             Some(comparison) => (comparison.max_report_age_secs, finding.helper_start),
@@ -133,6 +135,11 @@ impl Prober<'_> {
         let helper_starts_at = start.or(starts_at.and(Some(Time(0))));
         let note = NoteTest { task: *key, differs, helper_max_report_age_secs, helper_starts_at };
         let core = &self.client.core;
+        if description.is_some() && finding.helper_end != *helper_ends_at && core.can(Capability::HelperEnds)
+        {
+            let end = NoteHelperEnd { task: *key, at: finding.helper_end };
+            core.propose_idempotent(GroupId::CONTROL, &end).await?;
+        }
         if standing.after(&note) == *standing {
             return Ok(());
         }
@@ -150,7 +157,13 @@ impl Prober<'_> {
             // Real jobs that are called invalid are kept, so they may go ahead.
             Err(error) if error.is_invalid_body() => {
                 let agreement = Agreement::Unknown("it calls the test job invalid");
-                return Ok(Finding { agreement, helper_time: None, helper_start: None, report_bytes });
+                return Ok(Finding {
+                    agreement,
+                    helper_time: None,
+                    helper_start: None,
+                    helper_end: None,
+                    report_bytes,
+                });
             }
             Err(error) => return Err(error),
         };
@@ -159,6 +172,7 @@ impl Prober<'_> {
             agreement,
             helper_time: test_job::helper_time(reply.headers()),
             helper_start: test_job::helper_start(reply.headers()),
+            helper_end: test_job::helper_end(reply.headers()),
             report_bytes,
         })
     }
@@ -225,15 +239,7 @@ impl Prober<'_> {
 
     /// The reply from the Helper's `hpke_config`, whatever its status.
     pub async fn fetch_keys(self, base: &str) -> anyhow::Result<Response<Bytes>> {
-        let url = format!("{}/{}", base.trim_end_matches('/'), self.task.dap().hpke_config_resource());
-        let request = Request::get(url).header(CACHE_CONTROL, "no-cache").body(Bytes::new())?;
-        Ok(self
-            .client
-            .core
-            .env
-            .peer
-            .send(link_of(self.task).ca_pem.as_deref(), request, self.timeout)
-            .await?)
+        self.client.get(self.task, base, &self.task.dap().hpke_config_resource(), self.timeout).await
     }
 
     async fn send(self, base: &str, job: &TestJob) -> CallResult {

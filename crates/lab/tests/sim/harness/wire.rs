@@ -119,7 +119,11 @@ impl Wire {
         let to = NodeId(host.expect("the Leader uses the addresses that it was given"));
         if request.uri().path().ends_with("/hpke_config") {
             let reply = if env.transit().await { self.helper.serve(to, request).await } else { None };
-            return reply.ok_or_else(broken);
+            let mut reply = reply.ok_or_else(broken)?;
+            if self.is_foreign.load(Relaxed) {
+                reply.headers_mut().remove(aggregator::test_job::SPANS_HEADER);
+            }
+            return Ok(reply);
         }
         let liar = self.liar.lock().clone();
         if let Some(liar) = liar.filter(|liar| request.uri().path().contains(&liar.task.dap.id.to_string())) {

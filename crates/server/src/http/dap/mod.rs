@@ -17,7 +17,7 @@ use aggregator::{
     KnownTask, Node,
     helper::{AggregationJobs, Helper},
     leader::{Leader, Uploads},
-    test_job::{self, START_HEADER, TEST_HEADER, TIME_HEADER},
+    test_job::{self, SPANS_HEADER, TEST_HEADER, TIME_HEADER},
     token_hash,
 };
 use bytes::Bytes;
@@ -223,10 +223,10 @@ impl DapEndpoint {
             .await?;
         if is_test {
             let mut reply = created(AggregationJobs::answer_test(task, &body).map_err(refusal)?);
-            reply.headers_mut().insert(TEST_HEADER, test_job::describe(&task.settings));
-            if let Some(Time(secs)) = task.starts_at {
-                reply.headers_mut().insert(START_HEADER, secs.into());
-            }
+            // The Leader acts on this for all its nodes, so it must not come from a stale cache.
+            let cache = self.node.refresh().await?;
+            let key = find_task(&cache, task.dap().draft, task.dap().id)?.key;
+            reply.headers_mut().extend(test_job::reply_headers(&cache.metadata.tasks[&key]));
             return Ok(self.with_cluster_time(reply));
         }
         let response = helper.aggregation_jobs.initialize(task, id, body).await.map_err(refusal)?;
@@ -288,6 +288,9 @@ async fn hpke_config(node: &Node, route: &Route) -> Result<Reply, Refusal> {
     }
     let mut reply = message(StatusCode::OK, route.draft, Media::HpkeConfigList, cache.configs.clone());
     reply.headers_mut().insert(CACHE_CONTROL, KEYS_LIFETIME);
+    if let Some(spans) = &cache.spans {
+        reply.headers_mut().insert(SPANS_HEADER, spans.clone());
+    }
     Ok(reply)
 }
 

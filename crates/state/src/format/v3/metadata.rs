@@ -43,14 +43,14 @@ pub(crate) struct TaskRecordV3 {
 
 impl From<TaskRecord> for TaskRecordV3 {
     fn from(live: TaskRecord) -> Self {
-        let TaskRecord { settings, closed, starts_at, ends_at, standing } = live;
+        let TaskRecord { settings, closed, starts_at, ends_at, standing, helper_ends_at: _ } = live;
         Self { settings, closed, starts_at, ends_at, standing }
     }
 }
 
 impl From<TaskRecordV3> for TaskRecord {
     fn from(TaskRecordV3 { settings, closed, starts_at, ends_at, standing }: TaskRecordV3) -> Self {
-        Self { settings, closed, starts_at, ends_at, standing }
+        Self { settings, closed, starts_at, ends_at, helper_ends_at: None, standing }
     }
 }
 

@@ -1,0 +1,79 @@
+//! Tasks that one operator ends or withdraws.
+
+use dap::{Draft, Reason, Time};
+use state::{
+    GroupId, NodeId,
+    control::{BatchError, CreateCollectionJob, EndTask, ReadPendingCollections, Seal, WithdrawTask},
+};
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+/// Uploads one report to each of the Leader's nodes, and returns how many of them were stored.
+async fn stored_of_one_each(sim: &Sim, task: &std::sync::Arc<TaskInfo>, time: Time) -> u64 {
+    let before = sim.counts(&sim.leader, task).await.stored;
+    for id in sim.leader.ids() {
+        sim.leader.serve(id, task.upload_request(&sim.reports(task, time, 1))).await.unwrap();
+    }
+    sim.counts(&sim.leader, task).await.stored - before
+}
+
+#[test]
+fn the_leader_refuses_uploads_once_the_helper_has_ended_the_task_and_drains_the_earlier_ones() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        let jobs = sim.wire.always(|| Act::Unreachable);
+        sim.store(task, time, 4).await;
+        until("a job fails", async || jobs() > 0).await;
+        sim.helper.order(&EndTask { task: task.key, at: sim.helper.time().plus(5) }).await.unwrap();
+        sleep(secs(5)).await;
+        assert_eq!(stored_of_one_each(sim, task, sim.leader.time()).await, 0);
+        sim.heal();
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+        assert_eq!(sim.counts(&sim.leader, task).await.rejected, [].into());
+    });
+}
+
+#[test]
+fn a_leader_with_no_traffic_hears_that_the_helper_has_withdrawn_the_task() {
+    each_draft(async |sim, task| {
+        sim.helper.order(&WithdrawTask { task: task.key, now: sim.helper.time() }).await.unwrap();
+        sleep(secs(5)).await;
+        assert_eq!(stored_of_one_each(sim, task, sim.past(task).0).await, 0);
+    });
+}
+
+#[test]
+fn a_task_that_was_withdrawn_while_a_job_was_under_way_releases_nothing() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let task = sim.task(0);
+        let (time, interval) = sim.past(&task);
+        let finishes = sim.leader.hold::<state::lane::FinishJob>(Leg::Request, None);
+        sim.upload(NodeId(1), &sim.reports(&task, time, 4)).await;
+        finishes.caught().await;
+        let request = CreateCollectionJob { task: task.key, job: dap::JobId([1; 16]), interval };
+        sim.leader.order(&request).await.unwrap();
+        sim.leader.order(&WithdrawTask { task: task.key, now: sim.leader.time() }).await.unwrap();
+        drop(finishes);
+        sleep(secs(60)).await;
+        let counts = sim.counts(&sim.leader, &task).await;
+        assert_eq!((counts.aggregated, counts.rejected.get(&Reason::TaskExpired)), (4, None));
+        assert!(sim.leader.committed::<Seal>().iter().all(|(_, is_sealed)| !is_sealed));
+        assert!(
+            sim.leader.group(GroupId::CONTROL, |control| control.ask(&ReadPendingCollections)).is_empty()
+        );
+        assert_eq!(sim.leader.order(&request).await, Err(BatchError::Expired));
+    });
+}
+
+#[test]
+fn a_task_with_a_batch_is_not_withdrawn() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 4).await;
+        sim.collect(task, batch).await.unwrap();
+        for cluster in [&sim.leader, &sim.helper] {
+            assert!(cluster.order(&WithdrawTask { task: task.key, now: cluster.time() }).await.is_err());
+        }
+    });
+}
