@@ -14,3 +14,14 @@ its place. So no command changes. A second setting was rejected: an operator who
 data from moving would not know to raise it too. The short wait is a twentieth of the long one instead.
 
 This does nothing for a cluster of three.
+
+## A stuck cluster explains itself
+
+The manual told the operator to compare two survivors by `applied` in `status`, to recover the higher one, and to empty
+the other. That was wrong twice. A rebooted replica has applied only its checkpoint, and may not answer at all. And the
+groups' leaders are spread, so each survivor is usually ahead in some groups. `recover` now asks the running survivor
+for the end of each log, as a recovering replica would, and leaves the groups in which it is behind. Every committed
+entry is on one of any two voters, so with two current disks nothing is lost.
+
+A node that rebooted without control has no metadata, and cannot check an admin token. Keeping the tokens' hashes on
+disk would let a revoked one work again from an old copy. So it tells any caller for whom it waits, by number alone.

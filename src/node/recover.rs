@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
+use multiraft::Objection;
 use server::config::Config;
 use state::{GroupId, GroupKind};
 
@@ -11,6 +12,7 @@ use crate::print;
 /// The last resort for a group that has lost its majority for good. It can lose or repeat reports.
 ///
 /// It makes one stopped node's replica the group's only voter. When that node starts, the group grows again.
+/// Leave any other survivor running: a group is left alone if that one holds more of it.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The configuration of the node that survives. It must be stopped
@@ -33,7 +35,7 @@ pub(super) fn parse_group(word: &str) -> Result<GroupId> {
     (group.to_string() == word).then_some(group).context("expected a name such as control, lane-1 or shard-8")
 }
 
-pub(crate) fn run(args: Args) -> Result<()> {
+pub(crate) async fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
     let groups = if args.all { stored_groups(&config)? } else { args.groups };
     eprintln!("Whatever these groups committed that {} lacks will be lost:", config.name);
@@ -47,7 +49,11 @@ pub(crate) fn run(args: Args) -> Result<()> {
     if !args.accept_risk {
         bail!("nothing was changed: add --accept-risk to go ahead");
     }
-    for group in groups {
+    let asked = Vec::from_iter(groups.iter().map(|group| multiraft::GroupId(group.0)));
+    let objections = multiraft::objections(&config.cluster()?, &asked).await;
+    let objections =
+        objections.with_context(|| format!("cannot recover {} on {}", groups[0], config.name))?;
+    for group in groups.into_iter().filter(|group| !objections.contains_key(&multiraft::GroupId(group.0))) {
         let forced = multiraft::force_sole_voter(&config.cluster()?, multiraft::GroupId(group.0));
         let forced = forced.with_context(|| format!("cannot recover {group} on {}", config.name))?;
         print::text(format!(
@@ -55,7 +61,17 @@ pub(crate) fn run(args: Args) -> Result<()> {
             forced.last_index, forced.last_term
         ))?;
     }
-    print::text(format!("Now start the node:\n  splitsum node --config {}", args.config.display()))
+    if objections.len() < asked.len() {
+        print::text(format!("Now start the node:\n  splitsum node --config {}", args.config.display()))?;
+    }
+    let left = Vec::from_iter(objections.into_iter().map(|(group, objection)| match objection {
+        Objection::IsUp => format!("{} is not down", GroupId(group.0)),
+        Objection::IsFurtherOn(node) => {
+            format!("node {node} holds more of {}: recover it there", GroupId(group.0))
+        }
+    }));
+    ensure!(left.is_empty(), "these groups were left alone:\n  {}", left.join("\n  "));
+    Ok(())
 }
 
 fn stored_groups(config: &Config) -> Result<Vec<GroupId>> {

@@ -112,6 +112,43 @@ async fn after_a_power_cut_a_node_whose_clock_is_twenty_years_ahead_rejoins_and_
     assert_eq!(clusters.collect().await, (10, 30));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "waits for a stuck cluster's status, and for every group to grow again"]
+async fn after_a_second_failure_status_names_the_missing_node_and_recover_refuses_the_survivor_that_is_behind()
+ {
+    let clusters = Clusters::up().await;
+    let (dir, nodes) = (clusters.dir(), &clusters.local.leader.nodes);
+    let recover = |name| format!("recover --config leader/{name}/node.toml --all --accept-risk");
+    nodes[1].kill().await.unwrap();
+    fails(dir, &recover("leader-2"), &["control is not down"]).await;
+    clusters.upload(&clusters.local.client("sums").unwrap(), 3).await;
+    eventually("they are aggregated", async || {
+        clusters.json(&clusters.local.leader, "ledger sums").await[0]["aggregated"] == 10
+    })
+    .await;
+
+    // The node that lacks those reports reboots, and one that holds them is lost.
+    nodes[2].kill().await.unwrap();
+    fs::remove_dir_all(&nodes[1].mark_dir).unwrap();
+    nodes[1].start(SPLITSUM.as_ref()).await.unwrap();
+    eventually("status says who waits for whom", async || {
+        let problems = clusters.json(&clusters.local.leader, "status").await["problems"].to_string();
+        problems.contains("node 2 is waiting: it has rebooted, and must hear from node 3")
+    })
+    .await;
+    nodes[1].kill().await.unwrap();
+    fails(dir, &recover("leader-2"), &["node 1 holds more of lane-"]).await;
+
+    // Each survivor goes on with the groups in which it is not behind.
+    nodes[1].start(SPLITSUM.as_ref()).await.unwrap();
+    nodes[0].kill().await.unwrap();
+    let output = run(dir, &recover("leader-1")).await;
+    assert!(String::from_utf8_lossy(&output.stdout).contains("goes on from"), "{output:?}");
+    fs::remove_dir_all(&nodes[2].data_dir).unwrap();
+    succeeds(dir, "local up --dir .").await;
+    assert_eq!(clusters.collect().await, (10, 30));
+}
+
 #[tokio::test]
 async fn a_path_with_a_tilde_makes_no_folder_of_that_name() {
     let folder = tempfile::tempdir().unwrap();

@@ -124,6 +124,7 @@ impl Status {
                  then run `splitsum member remove {name}`"
             ));
         }
+        problems.extend(nodes.iter().filter_map(|node| node.wait_after_reboot(&nodes)));
         problems.extend(nodes.iter().filter_map(|node| node.remedy_for_old_pins(&groups)));
         let names = |is_listed: fn(&GroupStatus) -> bool| {
             groups
@@ -157,6 +158,14 @@ impl Status {
             tasks: cluster.tasks,
         }
     }
+}
+
+/// Explains why a rebooted node waits for the `silent` ones, and gives the ways out, the safe one first.
+pub fn waiting_for(silent: &str) -> String {
+    format!(
+        "it has rebooted, and must hear from {silent} to know that its disk is current. Start what is missing, with \
+         an empty data_dir if the disk is lost: that loses nothing. If its keys are gone too, see `splitsum recover`"
+    )
 }
 
 /// Names the nodes that keep their keys on the same device as their data.
@@ -199,6 +208,16 @@ impl NodeStatus {
             NodeStatus { info, error: health.as_ref().err().map(ToString::to_string), health: health.ok() }
         };
         stream::iter(members).map(ask).buffered(NODES_AT_ONCE).collect().await
+    }
+
+    /// Says for whom this node's replicas wait, if they cannot finish their recovery.
+    fn wait_after_reboot(&self, nodes: &[NodeStatus]) -> Option<String> {
+        let silent =
+            Vec::from_iter(self.health.as_ref()?.replicas.iter().flat_map(|replica| &replica.waits_for));
+        let awaited = nodes.iter().filter(|node| silent.iter().any(|id| id.0 == node.info.id.0));
+        let names = Vec::from_iter(awaited.map(|node| &*node.info.member.name));
+        (!names.is_empty())
+            .then(|| format!("{}: {}", self.info.member.name, waiting_for(&names.join(" and "))))
     }
 
     /// A node trusts only the members that it has heard of. So one that was off while all of control's voters were

@@ -11,10 +11,12 @@
 //!    election and backs no candidate who is behind that position.
 //!
 //! If marks show that the highest position is on no disk, that never happens, and the group stays down.
-//! `sole_voter` holds the operator's last resort, for when the others are gone for good.
+//! `sole_voter` holds the operator's last resort, for when the others are gone for good, and `survivors`
+//! checks that it is used on the right replica.
 
 mod inquiry;
 pub(crate) mod sole_voter;
+pub(crate) mod survivors;
 
 use std::io;
 use std::sync::Arc;
@@ -113,10 +115,14 @@ async fn inquire(context: &Context, replica: &Replica) -> Target {
         asked.retain(|other| !round.contains_key(other));
         let directory = usable_directory(context, group);
         match inquiry.take(round, directory.as_deref()) {
-            Verdict::Done(target) => return target,
+            Verdict::Done(target) => {
+                replica.waits_for.lock().clear();
+                return target;
+            }
             Verdict::AskAgain => {}
             Verdict::Incomplete => {
                 failed_rounds += 1;
+                *replica.waits_for.lock() = asked.iter().copied().collect();
                 if failed_rounds.is_multiple_of(ROUNDS_PER_WARNING) {
                     let has_directory = directory.is_some();
                     tracing::warn!(%group, silent = ?asked, has_directory, "a recovery is still waiting");

@@ -108,10 +108,20 @@ impl AdminEndpoint {
     /// What a node that has no metadata tells any caller.
     fn why_out_of_touch(&self) -> String {
         let control = self.host.replicas().into_iter().find(|replica| replica.group.0 == GroupId::CONTROL.0);
-        if control.is_some_and(|replica| replica.halted.as_deref() == Some(multiraft::OLD_DISKS)) {
-            format!("the node's replica of control has halted: {}", multiraft::OLD_DISKS)
-        } else {
-            api::OUT_OF_TOUCH.into()
+        match control {
+            Some(replica) if replica.halted.as_deref() == Some(multiraft::OLD_DISKS) => {
+                format!("the node's replica of control has halted: {}", multiraft::OLD_DISKS)
+            }
+            // No token can be checked yet, so the nodes are given by their numbers alone.
+            Some(replica) if !replica.waits_for.is_empty() => {
+                let silent = Vec::from_iter(replica.waits_for.iter().map(|node| format!("node {node}")));
+                format!(
+                    "node {} is waiting: {}",
+                    self.node.id.0,
+                    admin::status::waiting_for(&silent.join(" and "))
+                )
+            }
+            _ => api::OUT_OF_TOUCH.into(),
         }
     }
 
