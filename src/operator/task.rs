@@ -45,21 +45,12 @@ pub(crate) enum Command {
         #[arg(long)]
         allow_unbound: bool,
         /// With an imported HPKE key, a task starts at its next bucket's edge. Give this if these tasks are new, to
-        /// take their reports at once
+        /// take their reports at once. It can be given later too
         #[arg(long)]
         never_ran_elsewhere: bool,
     },
     /// Add tasks whose parameters were agreed with another implementation.
-    Import {
-        /// A task file with a [task.agreed] table for each task. Each starts at its next bucket's edge, unless
-        /// `starts_at` there says otherwise
-        file: PathBuf,
-        /// Let `starts_at` move the start of a task that has begun. Its earlier uncollected buckets are lost
-        #[arg(long)]
-        expire_earlier: bool,
-        #[command(flatten)]
-        floor: Floor,
-    },
+    Import(Import),
     /// Correct the parameters of tasks that are not yet in use, as when an alarm says that one is paused.
     Repair {
         /// A task file as for `import`, with the right parameters. Each task is found by its ID
@@ -78,6 +69,21 @@ pub(crate) struct Floor {
     /// As the Helper, refuse a task whose minimum batch size is below this [default: the policy's, or else 100]
     #[arg(long, value_name = "N")]
     floor: Option<u64>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Import {
+    /// A task file with a [task.agreed] table for each task. Each starts at its next bucket's edge, unless
+    /// `starts_at` there is later
+    file: PathBuf,
+    /// Let this put off the start of a known task, or give it one. Its earlier uncollected buckets are lost
+    #[arg(long)]
+    expire_earlier: bool,
+    /// These tasks are new, so they need no start and take their reports at once
+    #[arg(long, conflicts_with = "expire_earlier")]
+    never_ran_elsewhere: bool,
+    #[command(flatten)]
+    floor: Floor,
 }
 
 #[derive(clap::Args)]
@@ -114,9 +120,7 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
             )
             .await
         }
-        Command::Import { file, floor, expire_earlier } => {
-            import(&operator, &file, floor.floor, expire_earlier).await
-        }
+        Command::Import(args) => import(&operator, args).await,
         Command::Repair { file, floor } => repair(&operator, &file, floor.floor).await,
         Command::Policy(args) => policy(&operator, args).await,
         Command::Manage(command) => manage::run(&operator, command).await,
@@ -240,11 +244,13 @@ async fn accept(operator: &Operator, offers: &[Offer], terms: Terms) -> Result<(
     review(operator, offers)
 }
 
-async fn import(operator: &Operator, file: &Path, floor: Option<u64>, may_expire: bool) -> Result<()> {
+async fn import(operator: &Operator, args: Import) -> Result<()> {
+    let Import { file, expire_earlier, never_ran_elsewhere, floor: Floor { floor } } = args;
+    let folder = file.parent().unwrap_or(&file);
     let admin = operator.admin()?;
     let mut ids = Vec::new();
-    for spec in TaskSpec::read(file)? {
-        let imported = setup::import(&admin, &spec, file.parent().unwrap_or(file), floor, may_expire).await;
+    for spec in TaskSpec::read(&file)? {
+        let imported = setup::import(&admin, &spec, folder, floor, expire_earlier, never_ran_elsewhere).await;
         ids.push(imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?.id);
     }
     tell_starts(&admin, &ids).await?;
@@ -256,7 +262,8 @@ async fn tell_starts(admin: &admin::Admin, ids: &[dap::TaskId]) -> Result<()> {
     for api::TaskInfo { task, starts_at, .. } in admin.call(&api::Describe {}).await?.tasks {
         if let Some(start) = starts_at.filter(|_| ids.contains(&task.id)) {
             eprintln!(
-                "{} starts at {}. Earlier reports are refused, since another server may have released their buckets",
+                "{} starts at {}. Earlier reports are refused, since another server may have released their buckets. \
+                 If it has not, see `splitsum task start --help`",
                 task.name,
                 print::time(start)
             );

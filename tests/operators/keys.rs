@@ -3,6 +3,10 @@
 use std::fs;
 
 use admin::setup::read_keys;
+use admin::{
+    api,
+    setup::{Offer, Terms},
+};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use client::{Error, Measurement, SealedReport};
 use crypto::{Sharder, hpke::PrivateKey};
@@ -71,6 +75,31 @@ async fn a_key_is_not_imported_under_a_task_that_may_have_run_elsewhere() {
     clusters.json(&local.helper, "task accept fresh.offer.json --floor 10 --never-ran-elsewhere").await;
     let tasks = clusters.json(&local.helper, "task list").await;
     assert_eq!([1, 2, 3, 4].map(|at| tasks[at]["starts_at"].is_u64()), [false, true, true, false], "{tasks}");
+}
+
+#[tokio::test]
+async fn a_task_that_is_accepted_while_a_key_is_imported_gets_a_start_or_the_key_is_refused() {
+    let clusters = Clusters::up().await;
+    let (local, dir) = (&clusters.local, clusters.dir());
+    fs::write(dir.join("tasks.toml"), crate::sum_task("raced", 18)).unwrap();
+    clusters.json(&local.leader, &format!("task propose tasks.toml --helper-url {}", local.helper.url)).await;
+    let admin = local.helper.admin().unwrap();
+    for task in admin.call(&api::Describe {}).await.unwrap().tasks {
+        clusters.json(&local.helper, &format!("task start {} --never-ran-elsewhere", task.task.name)).await;
+    }
+    let offer = Offer::read(&dir.join("raced.offer.json")).unwrap();
+    let key =
+        api::ImportKey { id: 134, secret: dap::Secret::new([7; 32]), replace: false, no_task_moved: false };
+    let terms = Terms { floor: Some(10), ..Terms::default() };
+    let import = async {
+        // Accepting begins with the same call.
+        admin.call(&api::Describe {}).await?;
+        admin.call(&key).await
+    };
+    let (accepted, imported) = tokio::join!(admin::setup::accept(&admin, &offer, terms), import);
+    accepted.unwrap();
+    let tasks = clusters.json(&local.helper, "task list").await;
+    assert_eq!(tasks[1]["starts_at"].is_u64(), imported.is_ok(), "{tasks} {imported:?}");
 }
 
 #[tokio::test]

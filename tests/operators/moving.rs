@@ -28,10 +28,12 @@ impl Clusters {
         fs::write(self.dir().join("moved.toml"), text).unwrap();
     }
 
-    /// Imports `moved.toml`, and returns the task with its start.
-    async fn import_moved(&self, operator: &Operator) -> (Client, Time) {
-        let listed = self.json(operator, "task import moved.toml --floor 10").await[1].take();
-        let start = Time(listed["starts_at"].as_u64().unwrap());
+    /// Imports `moved.toml`, and returns the task with its start, which is zero if it has none.
+    async fn import_moved(&self, operator: &Operator, options: &str) -> (Client, Time) {
+        let listed =
+            self.json(operator, format!("task import moved.toml --floor 10 {options}").trim_end()).await[1]
+                .take();
+        let start = Time(listed["starts_at"].as_u64().unwrap_or(0));
         let task: Task = serde_json::from_value(listed).unwrap();
         (Client::new(task, common::http(&self.local), common::http(&self.local)).unwrap(), start)
     }
@@ -47,32 +49,38 @@ async fn an_imported_task_takes_no_report_of_an_hour_that_has_begun() {
     let (clusters, credential) = (Clusters::up().await, CollectorCredential::generate());
     let (leader, dir) = (&clusters.local.leader, clusters.dir());
     let import = "task import moved.toml --profile leader/admin.toml";
-    clusters.write_moved(&credential, "");
+    // The other operator may have written the file.
+    clusters.write_moved(&credential, "starts_at = '2021-01-01T00:00:00Z'");
     let before = client::now();
     let said = String::from_utf8(run(dir, import).await.stderr).unwrap();
     assert!(said.contains("moved starts at"), "{said}");
-    clusters.import_moved(&clusters.local.helper).await;
-    let (client, start) = clusters.import_moved(leader).await;
+    clusters.import_moved(&clusters.local.helper, "").await;
+    let (client, start) = clusters.import_moved(leader, "").await;
     assert!(start.0 % 3600 == 0 && before < start && start <= client::now().plus(3600), "{start:?}");
     assert!(clusters.is_before_the_start(&client).await);
 
     for (line, cause) in [
-        ("starts_at = 2020-01-01T00:00:00+02:00", "never moves earlier"),
+        ("starts_at = 2020-01-01T00:00:00+02:00", "task start"),
         ("starts_at = '2200-01-01T00:00:00Z'", "31 days ahead"),
         ("starts_at = '2020-01-01T00:00:00'", "with its offset"),
     ] {
         clusters.write_moved(&credential, line);
-        fails(dir, import, &[cause]).await;
+        fails(dir, &format!("{import} --expire-earlier"), &[cause]).await;
     }
     assert!(clusters.is_before_the_start(&client).await);
+
+    for operator in [&clusters.local.helper, leader] {
+        clusters.json(operator, &format!("task start moved --at {}", clusters.time.0 - 3600)).await;
+    }
+    eventually("the typed start holds", async || !clusters.is_before_the_start(&client).await).await;
 }
 
 #[tokio::test]
-async fn the_later_start_holds_although_the_helper_imports_the_task_after_reports_have_come() {
+async fn reports_from_before_the_helpers_start_wait_until_its_operator_says_that_the_task_is_new() {
     let (clusters, credential) = (Clusters::up().await, CollectorCredential::generate());
     let (leader, helper) = (&clusters.local.leader, &clusters.local.helper);
-    clusters.write_moved(&credential, "starts_at = '1970-01-01T00:00:00Z'");
-    let (client, _) = clusters.import_moved(leader).await;
+    clusters.write_moved(&credential, "");
+    let (client, _) = clusters.import_moved(leader, "--never-ran-elsewhere").await;
     // A client with built-in keys need not wait for the Helper to know the task.
     let keys = [leader, helper].map(async |side| {
         let request = http::Request::get(format!("{}v18/hpke_config", side.url)).body(Default::default());
@@ -85,24 +93,29 @@ async fn the_later_start_holds_although_the_helper_imports_the_task_after_report
     let report = SealedReport { id: item.0, bytes: sharder.reports(&[item]).unwrap().remove(0).into() };
     client.send(&[report]).await.remove(0).unwrap();
 
-    clusters.write_moved(&credential, "");
-    clusters.import_moved(helper).await;
-    eventually("the Helper has rejected it", async || {
-        clusters.json(leader, "ledger moved").await[0]["rejected"]["report_dropped"] == 1
+    clusters.import_moved(helper, "").await;
+    eventually("the Leader refuses more", async || clusters.is_before_the_start(&client).await).await;
+    let ledger = async || clusters.json(leader, "ledger moved").await[0].take();
+    eventually("it is held", async || {
+        let said = run(clusters.dir(), "status --profile leader/admin.toml").await.stdout;
+        String::from_utf8_lossy(&said).contains("before the task starts at the Helper")
     })
     .await;
+    let held = ledger().await;
+    assert_eq!(held["pending"], held["stored"]);
     assert!(clusters.json(helper, "ledger moved").await[0].is_null());
-    eventually("the Leader refuses more", async || clusters.is_before_the_start(&client).await).await;
+
+    clusters.import_moved(helper, "--never-ran-elsewhere").await;
+    eventually("it counts", async || ledger().await["aggregated"] == held["stored"]).await;
 }
 
 #[tokio::test]
 async fn a_leader_learns_of_the_helpers_later_start_without_any_upload() {
     let (clusters, credential) = (Clusters::up().await, CollectorCredential::generate());
     let (leader, helper) = (&clusters.local.leader, &clusters.local.helper);
-    clusters.write_moved(&credential, "starts_at = '1970-01-01T00:00:00Z'");
-    assert_eq!(clusters.import_moved(leader).await.1, Time(0));
     clusters.write_moved(&credential, "");
-    let (_, start) = clusters.import_moved(helper).await;
+    assert_eq!(clusters.import_moved(leader, "--never-ran-elsewhere").await.1, Time(0));
+    let (_, start) = clusters.import_moved(helper, "").await;
     eventually("it has heard", async || clusters.json(leader, "task list").await[1]["starts_at"] == start.0)
         .await;
 }

@@ -38,7 +38,7 @@ async fn reports_wait_while_a_url_differs_and_count_after_a_repair() {
         let text = format!(
             "{}[task.agreed]\nid = '{}'\nleader_url = '{}v18/'\nhelper_url = '{}v18/'\nverify_key = '{}'\n\
              collector_hpke_config = '{}'\naggregator_token = 'a-token-from-elsewhere'\ncollector_token = '{}'\n\
-             helper_ca = 'helper/ca.pem'\nstarts_at = '1970-01-01T00:00:00Z'\n",
+             helper_ca = 'helper/ca.pem'\n",
             sum_task(&name, 18),
             TaskId([number; 32]),
             local.leader.url,
@@ -49,9 +49,9 @@ async fn reports_wait_while_a_url_differs_and_count_after_a_repair() {
         );
         fs::write(dir.join("right.toml"), &text).unwrap();
         fs::write(dir.join("wrong.toml"), text.replace("v18/'\nverify_key", "v18'\nverify_key")).unwrap();
-        let mut tasks = clusters.json(right, "task import right.toml --floor 10").await;
+        let mut tasks = clusters.json(right, "task import right.toml --floor 10 --never-ran-elsewhere").await;
         let task: Task = serde_json::from_value(tasks[usize::from(number)].take()).unwrap();
-        clusters.json(wrong, "task import wrong.toml --floor 10").await;
+        clusters.json(wrong, "task import wrong.toml --floor 10 --never-ran-elsewhere").await;
 
         clusters.upload(&clusters.client_of(&task), 3).await;
         let paused = format!("task_paused for {name}");

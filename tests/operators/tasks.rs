@@ -70,7 +70,7 @@ async fn an_imported_task_sums_and_an_ended_one_can_still_be_collected() {
     let text = format!(
         "{}[task.agreed]\nid = '{id}'\nleader_url = '{}v09'\nhelper_url = '{}v09'\nverify_key = 'AAAAAAAAAAAAAAAAAAAAAA'\n\
          collector_hpke_config = '{}'\naggregator_token = 'a-token-from-elsewhere'\ncollector_token = '{}'\n\
-         helper_ca = 'helper/ca.pem'\nstarts_at = '1970-01-01T00:00:00Z'\n",
+         helper_ca = 'helper/ca.pem'\n",
         sum_task("foreign", 9),
         local.leader.url,
         local.helper.url,
@@ -85,10 +85,11 @@ async fn an_imported_task_sums_and_an_ended_one_can_still_be_collected() {
     )
     .await;
     fs::write(dir.join("agreed.toml"), text).unwrap();
-    clusters.json(&local.helper, "task import agreed.toml --floor 10").await;
-    let task: Task =
-        serde_json::from_value(clusters.json(&local.leader, "task import agreed.toml").await[1].take())
-            .unwrap();
+    clusters.json(&local.helper, "task import agreed.toml --floor 10 --never-ran-elsewhere").await;
+    let task: Task = serde_json::from_value(
+        clusters.json(&local.leader, "task import agreed.toml --never-ran-elsewhere").await[1].take(),
+    )
+    .unwrap();
     clusters.json(&local.leader, "task check foreign").await;
     let client = client_of(&clusters, &task);
     clusters.upload(&client, 6).await;

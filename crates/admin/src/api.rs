@@ -53,6 +53,7 @@ calls! {
     "join": Join => Joined;
     "add-task": AddTask => ();
     "import-task": ImportTask => ();
+    "start-task": StartTask => ();
     "drain-members": DrainMembers => ();
     "remove-member": RemoveMember => ();
     "check-task": CheckTask => Vec<Finding>;
@@ -210,7 +211,7 @@ pub struct TaskInfo {
     pub max_report_age_secs: u64,
     /// How long after its end a bucket expires, if it has not been collected.
     pub expire_after_secs: u64,
-    /// When it starts, if it was imported. A Leader that knows the Helper's start gives the later of the two.
+    /// When it starts, if it may have run elsewhere. A Leader that knows the Helper's start gives the later of the two.
     pub starts_at: Option<Time>,
     /// The time that [`EndTask`] set, if any.
     pub ends_at: Option<Time>,
@@ -368,8 +369,19 @@ pub struct AddTask {
 pub struct ImportTask {
     /// The task.
     pub task: AddTask,
-    /// When it starts.
+    /// When its file says that it starts.
     pub start: state::control::Start,
+}
+
+/// Gives a task the start that the operator has typed, which may be a past one.
+#[derive(Serialize, Deserialize)]
+pub struct StartTask {
+    /// The task's name or ID.
+    pub task: String,
+    /// When it starts. It is zero for a task that never ran elsewhere.
+    pub at: Time,
+    /// Lets the start be put off, which expires the earlier buckets that have no result.
+    pub may_expire: bool,
 }
 
 /// Corrects the parameters of the task that has this one's ID, unless it has counted a report.

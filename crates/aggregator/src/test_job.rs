@@ -21,6 +21,9 @@ const START_HEADER: &str = "splitsum-start";
 const END_HEADER: &str = "splitsum-end";
 /// On a Helper's reply from `hpke_config`, the [digest](digest_spans) of its tasks' starts and ends.
 pub const SPANS_HEADER: &str = "splitsum-spans";
+/// On the reply to a real job, a time in seconds. The job's earlier reports were rejected only because the task had not
+/// started, and may be sent again. DAP-09 has no verdict that says so.
+pub const NOT_STARTED_HEADER: &str = "splitsum-not-started-before";
 /// How far apart the operators' times may be. It is well within the five minutes by which a report may be early.
 const MAX_SKEW_SECS: u64 = 60;
 
@@ -147,6 +150,11 @@ pub fn helper_start(reply: &HeaderMap) -> Option<Time> {
 /// When the task ends at the Helper, likewise.
 pub fn helper_end(reply: &HeaderMap) -> Option<Time> {
     reply.get(END_HEADER)?.to_str().ok()?.parse().ok().map(Time)
+}
+
+/// The time in the [`NOT_STARTED_HEADER`], if the reply has one.
+pub fn not_started_before(reply: &HeaderMap) -> Option<Time> {
+    reply.get(NOT_STARTED_HEADER)?.to_str().ok()?.parse().ok().map(Time)
 }
 
 /// How the Helper's time differs from the Leader's, if that is by too much.

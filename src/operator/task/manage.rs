@@ -1,10 +1,11 @@
-//! The `task` commands that manage a running task: its link to the Helper, its jobs and requests, its pause and its end.
+//! The `task` commands that manage a running task: its link to the Helper, its jobs and requests, and when it runs.
 
 use std::{path::PathBuf, time::Duration};
 
 use admin::{api, files};
 use anyhow::{Result, bail, ensure};
 use dap::{JobId, Role, Secret, Time};
+use state::control::StartTask;
 
 use super::{list, read_authority};
 use crate::{operator::Operator, print, times};
@@ -22,6 +23,18 @@ pub(crate) enum Command {
         named: Named,
         #[command(flatten)]
         changes: LinkChanges,
+    },
+    /// Say from when a task takes reports. Both operators' starts apply.
+    ///
+    /// If another server has released a bucket since that time, a collector could learn single measurements.
+    Start {
+        #[command(flatten)]
+        named: Named,
+        #[command(flatten)]
+        start: StartChoice,
+        /// Do so even if this puts the start off. The earlier uncollected buckets are lost
+        #[arg(long)]
+        expire_earlier: bool,
     },
     /// Take no more reports. Those already stored are still counted, and can be collected.
     End {
@@ -84,6 +97,17 @@ pub(crate) struct Named {
 }
 
 #[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub(crate) struct StartChoice {
+    /// The end of the last bucket that another server has released, or ever will. It is rounded up to a bucket's edge
+    #[arg(long, value_name = "TIME", value_parser = times::parse)]
+    at: Option<Time>,
+    /// No other server has run the task, so it takes reports of any bucket
+    #[arg(long)]
+    never_ran_elsewhere: bool,
+}
+
+#[derive(clap::Args)]
 #[group(required = true)]
 pub(crate) struct LinkChanges {
     /// The file that the Helper's `key rotate-peer` wrote
@@ -116,6 +140,11 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             admin.call(&call).await?;
             eprintln!("The link has been changed. Checking it:");
             check(operator, task).await
+        }
+        Command::Start { named: Named { task }, start, expire_earlier } => {
+            let at = start.at.unwrap_or(StartTask::NEVER_RAN_ELSEWHERE);
+            admin.call(&api::StartTask { task, at, may_expire: expire_earlier }).await?;
+            list(operator).await
         }
         Command::End { named: Named { task }, after } => {
             let after = match after {

@@ -16,15 +16,18 @@ use super::{
 use crate::{Admin, api, files};
 
 /// Adds a task in this cluster's role. A relative `helper_ca` starts at `folder`. On a Helper, `floor` is the
-/// least `min_batch_size` to accept, as in [`Terms::floor`]. `may_expire` is [`Start::may_expire`].
+/// least `min_batch_size` to accept, as in [`Terms::floor`]. `may_expire` is [`Start::may_expire`], and
+/// `never_ran_elsewhere` is [`Terms::never_ran_elsewhere`].
 pub async fn import(
     admin: &Admin,
     spec: &TaskSpec,
     folder: &Path,
     floor: Option<u64>,
     may_expire: bool,
+    never_ran_elsewhere: bool,
 ) -> Result<Task> {
-    let (offer, task) = prepare(admin, spec, folder, floor).await?;
+    let (offer, mut task) = prepare(admin, spec, folder, floor).await?;
+    task.terms.never_ran_elsewhere = never_ran_elsewhere;
     if task.settings.helper.is_none() {
         check_offer(admin, &offer, task.terms).await?;
     }

@@ -29,6 +29,7 @@ pub(crate) fn start(core: &Arc<Core>) {
     core.spawn(watch::watch_clocks(core.clone()));
     core.spawn(tree::listen(core.clone()));
     core.spawn(keys::hold_keys(core.clone()));
+    core.spawn(watch::watch_starts(core.clone()));
     core.spawn(watch::watch_losses(core.clone()));
 }
 

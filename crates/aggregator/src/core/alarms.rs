@@ -42,12 +42,15 @@ pub enum AlarmKind {
     TaskPaused,
     /// The Helper holds a working task with other parameters, which costs some reports or batches.
     TaskDiffers,
-    /// Clients spell an operator's URL otherwise than the task does. Their reports wait.
+    /// Reports wait, because clients spell an operator's URL otherwise than the task does, or because they are from
+    /// before the task starts at the Helper.
     ReportsHeld,
     /// The Helper's time is over a minute from this cluster's.
     HelperClock,
     /// The wall clocks of this cluster's nodes disagree.
     ClocksDisagree,
+    /// A task has no start although a key is imported, so it could release again what another server has released.
+    TaskWithoutStart,
 }
 
 impl AlarmKind {
@@ -71,6 +74,7 @@ impl AlarmKind {
         Self::ReportsHeld,
         Self::HelperClock,
         Self::ClocksDisagree,
+        Self::TaskWithoutStart,
     ];
 
     /// The kind as metrics and JSON spell it, such as `disk_low`.

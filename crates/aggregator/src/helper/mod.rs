@@ -45,7 +45,7 @@ impl Helper {
     /// Answers the Leader's request for this operator's share of a batch, and seals the batch.
     pub async fn aggregate_share(
         &self,
-        task: &KnownTask,
+        task: &Arc<KnownTask>,
         body: &[u8],
     ) -> Result<AggregateShare, RequestError> {
         release_share(&self.core, task, body).await

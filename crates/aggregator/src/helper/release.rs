@@ -2,7 +2,8 @@
 //!
 //! One job may reach two nodes whose times differ. One finds a report in time and claims its ID, while the other's
 //! "too early" is committed first. The job then owns an ID that it will never count, and the Leader's next job with
-//! that report would be told that it is a replay.
+//! that report would be told that it is a replay. The same can happen as a task's start is lifted, so a report
+//! from before the start counts as too early here.
 //!
 //! A claim cannot be undone, so two more kinds of record go into the ID index. Before each reply, a job writes a
 //! *release* for every report that its stored verdicts call too early. A job that loses a claim reads who won it. If
@@ -43,7 +44,8 @@ pub(super) async fn release_too_early(
     inits: &[Init<'_>],
     rejected: &[(u32, Reason)],
 ) -> Result<(), TransientError> {
-    let is_too_early = |(_, reason): &&(u32, Reason)| *reason == Reason::ReportTooEarly;
+    let is_too_early =
+        |(_, reason): &&(u32, Reason)| matches!(reason, Reason::ReportTooEarly | Reason::TaskNotStarted);
     if !rejected.iter().any(|rejection| is_too_early(&rejection)) {
         return Ok(());
     }

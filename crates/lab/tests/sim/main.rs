@@ -17,6 +17,7 @@ mod losses;
 mod operators;
 mod requests;
 mod seeds;
+mod starts;
 mod time;
 mod too_early;
 mod tree;

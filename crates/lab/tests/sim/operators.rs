@@ -10,8 +10,9 @@ use crate::harness::*;
 fn a_test_job_that_a_proxy_refuses_does_not_make_the_leader_forget_the_helpers_start() {
     scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
         let (task, now) = (sim.task(0), sim.leader.time());
-        let start = Start { at: Some(now.minus(DAY_SECS)), may_expire: true };
-        sim.helper.order(&ImportTask { settings: task.settings.clone(), start, now }).await.unwrap();
+        let start =
+            StartTask { settings: task.settings.clone(), at: now.minus(DAY_SECS), may_expire: true, now };
+        sim.helper.order(&start).await.unwrap();
         sleep(secs(3)).await;
         let known = || sim.leader.metadata().tasks[&task.key].standing.helper_starts_at;
         sim.store(&task, sim.past(&task).0, 1).await;
@@ -34,9 +35,9 @@ fn no_command_of_an_operator_disturbs_a_batch() {
         let link = task.leader_settings(&sim.helper).helper.unwrap();
         leader.order(&SetHelperLink { task: task.key, link }).await.unwrap();
         leader.order(&ScheduleKeys { every_secs: None }).await.unwrap();
+        let settings = task.leader_settings(&sim.helper);
+        leader.order(&StartTask { settings, at: now.minus(DAY_SECS), may_expire: true, now }).await.unwrap();
         leader.order(&ImportKey { id: 77, secret: Secret::new([7; 32]), replace: false, now }).await.unwrap();
-        let start = Start { at: Some(now.minus(DAY_SECS)), may_expire: true };
-        leader.order(&ImportTask { settings: task.leader_settings(&sim.helper), start, now }).await.unwrap();
         let policy = ChangePolicy { min_batch_size: Some(5), ..ChangePolicy::default() };
         sim.helper.order(&policy).await.unwrap();
 

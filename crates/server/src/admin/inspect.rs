@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use admin::{api, setup::fingerprint};
 use futures::future::join_all;
-use state::{control::Stage, lane};
+use state::{
+    control::{Stage, StartTask},
+    lane,
+};
 use tokio::time::timeout;
 
 use super::{Outcome, Session};
@@ -45,7 +48,10 @@ impl Session<'_> {
             collector: Some(record.settings.collector.clone()),
             max_report_age_secs: record.settings.max_report_age_secs,
             expire_after_secs: record.settings.expire_after_secs,
-            starts_at: record.starts_at.max(record.standing.helper_starts_at),
+            starts_at: record
+                .starts_at
+                .max(record.standing.helper_starts_at)
+                .filter(|&start| start != StartTask::NEVER_RAN_ELSEWHERE),
             ends_at: record.first_end(),
             paused: record.standing.is_paused,
         });

@@ -1,8 +1,9 @@
 //! The calls that change keys and tokens.
 
 use admin::api;
+use futures::future::try_join_all;
 use state::{
-    GroupId,
+    Capability, GroupId,
     control::{self, Bearer},
 };
 
@@ -27,32 +28,14 @@ impl Session<'_> {
     ) -> Outcome<()> {
         // Nothing enters control that a node could not then use.
         crypto::hpke::PrivateKey::from_secret(&secret).map_err(ApiError::invalid)?;
-        let is_known = self.cache.metadata.keys.iter().any(|key| key.secret.expose() == secret.expose());
-        if !is_known && !no_task_moved {
-            self.require_starts()?;
+        self.require(Capability::ImportGuards)?;
+        if no_task_moved {
+            // The word covers the tasks that exist now. Control refuses the key if another is added meanwhile.
+            let tasks = self.cache.metadata.tasks_without_start();
+            try_join_all(Vec::from_iter(tasks.map(|record| self.lift_start(record.settings.clone()))))
+                .await?;
         }
         Ok(self.propose_as_admin(&control::ImportKey { id, secret, replace, now: self.now()? }).await??)
-    }
-
-    /// Fails if a task may have run elsewhere, and has no start. Another server's key would let its old reports in.
-    fn require_starts(&self) -> Outcome<()> {
-        self.require_fresh()?;
-        let is_exposed = |record: &&control::TaskRecord| {
-            let is_withdrawn = record.standing.phase == control::Phase::Withdrawn;
-            // A Leader made its own bound IDs, but a Helper cannot tell whether an offer was new.
-            let is_new = self.cache.role() == dap::Role::Leader && record.settings.task.id.is_bound();
-            record.starts_at.is_none() && !is_new && !is_withdrawn
-        };
-        let exposed = self.cache.metadata.tasks.values().filter(is_exposed);
-        let names = Vec::from_iter(exposed.map(|record| &record.settings.task.name));
-        if names.is_empty() {
-            return Ok(());
-        }
-        Err(control::Declined(format!(
-            "the tasks {names:?} have no start, so with this key they could release again what another server has \
-             released: give them one with `task import --expire-earlier`, or say --no-task-moved"
-        ))
-        .into())
     }
 
     pub(super) async fn schedule_keys(

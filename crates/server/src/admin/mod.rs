@@ -22,7 +22,7 @@ use http::{Method, Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::Incoming;
 use state::{
-    Command, GroupId,
+    Capability, Command, Format, GroupId,
     control::{AsAdmin, Declined, TokenHash},
 };
 use tokio::time::timeout;
@@ -180,6 +180,7 @@ impl<'a> Session<'a> {
             api::Invite::NAME => answer(body, |call| self.invite(call)).await,
             api::ImportTask::NAME => answer(body, |call| self.import_task(call)).await,
             api::AddTask::NAME => answer(body, |call| self.add_task(call)).await,
+            api::StartTask::NAME => answer(body, |call| self.start_task(call)).await,
             api::DrainMembers::NAME => answer(body, |call| self.drain(call)).await,
             api::RemoveMember::NAME => answer(body, |call| self.remove(call)).await,
             api::PauseTask::NAME => answer(body, |call| self.pause_task(call)).await,
@@ -208,6 +209,11 @@ impl<'a> Session<'a> {
         let reply = self.node.propose(GroupId::CONTROL, &order).await?;
         C::decode_reply(&reply.ok_or_else(|| ApiError::unauthorized(NOT_AN_ADMIN))?)
             .map_err(ApiError::unavailable)
+    }
+
+    /// Fails until the cluster's format version has `capability`.
+    fn require(&self, capability: Capability) -> Outcome<()> {
+        if self.node.can(capability) { Ok(()) } else { Err(TransientError::NotRaised(Format::LATEST).into()) }
     }
 
     fn require_fresh(&self) -> Outcome<()> {

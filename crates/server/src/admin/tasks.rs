@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use dap::{Role, Task};
 use http::StatusCode;
 use state::{
-    TaskKey,
-    control::{self, HelperLink, Phase, TaskRecord, TaskSettings},
+    Capability, TaskKey,
+    control::{self, HelperLink, Phase, Start, StartTask, TaskRecord, TaskSettings},
 };
 
 use super::{ApiError, Outcome, Session};
@@ -136,28 +136,49 @@ impl Session<'_> {
     }
 
     pub(super) async fn add_task(&self, task: api::AddTask) -> Outcome<()> {
-        // With an imported key, a task's old reports would decrypt here. A Helper cannot tell whether an offer is of an
-        // old task. A Leader knows that a bound ID comes from its own new proposal.
-        let has_imported_key = self.cache.metadata.keys.iter().any(|key| key.usage.is_imported);
-        let is_proposal = self.cache.role() == Role::Leader && task.settings.task.id.is_bound();
-        if has_imported_key && !(is_proposal || task.terms.never_ran_elsewhere || task.terms.waive_all) {
-            return self.import_task(api::ImportTask { task, start: Default::default() }).await;
+        if task.terms.never_ran_elsewhere {
+            return self.import_task(api::ImportTask { task, start: Start::default() }).await;
         }
-        self.check_addition(&task)?;
-        self.propose_as_admin(&control::AddTask(task.settings)).await??;
-        Ok(())
+        if !self.cache.metadata.needs_start(&task.settings.task) {
+            self.check_addition(&task)?;
+            let added = self.propose_as_admin(&control::AddTask(task.settings.clone())).await?;
+            // Control declines it too if a key has been imported meanwhile.
+            if added.is_ok() || !self.node.refresh().await?.metadata.needs_start(&task.settings.task) {
+                return Ok(added.map(drop)?);
+            }
+        }
+        self.import_task(api::ImportTask { task, start: Start::default() }).await
+    }
+
+    pub(super) async fn start_task(&self, call: api::StartTask) -> Outcome<()> {
+        let api::StartTask { task, at, may_expire } = call;
+        let settings = self.task(&task)?.1.settings.clone();
+        Ok(self.propose_as_admin(&StartTask { settings, at, may_expire, now: self.now()? }).await??)
+    }
+
+    /// Records the operator's word that a task has never run elsewhere, and adds the task if it is new.
+    pub(super) async fn lift_start(&self, settings: TaskSettings) -> Outcome<()> {
+        let (at, now) = (StartTask::NEVER_RAN_ELSEWHERE, self.now()?);
+        let has_start = self.cache.task(&settings.task.id).is_some_and(|task| task.starts_at > Some(at));
+        if has_start || self.node.can(Capability::ImportGuards) {
+            return Ok(self.propose_as_admin(&StartTask { settings, at, may_expire: false, now }).await??);
+        }
+        let start = Start { at: Some(at), may_expire: false };
+        Ok(self.propose_as_admin(&control::ImportTask { settings, start, now }).await??)
     }
 
     pub(super) async fn import_task(&self, api::ImportTask { task, start }: api::ImportTask) -> Outcome<()> {
         self.check_addition(&task)?;
-        let settings = task.settings;
-        // A repeat needs no start, so it works before the cluster's format version is raised.
-        if start.at.is_none() && self.cache.task(&settings.task.id).is_some() {
-            self.propose_as_admin(&control::AddTask(settings)).await??;
-            return Ok(());
-        }
+        let api::AddTask { settings, terms } = task;
         let id = settings.task.id;
-        self.propose_as_admin(&control::ImportTask { settings, start, now: self.now()? }).await??;
+        if terms.never_ran_elsewhere {
+            self.lift_start(settings).await?;
+        } else {
+            if start.at.is_some() || start.may_expire {
+                self.require(Capability::ImportGuards)?;
+            }
+            self.propose_as_admin(&control::ImportTask { settings, start, now: self.now()? }).await??;
+        }
         if let Some(leader) = self.node.leader()
             && let Some(task) = self.node.refresh().await?.task(&id)
         {

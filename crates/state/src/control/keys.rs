@@ -80,6 +80,8 @@ pub struct ReopenKey {
 }
 
 /// Adds another server's key as a retired one. Adding the very same key again only reopens it.
+///
+/// It is refused while a task has [no start](ClusterMetadata::tasks_without_start).
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ImportKey {
     /// The HPKE config ID that clients know it by.
@@ -303,6 +305,7 @@ impl Founded {
         &mut self,
         ImportKey { id, secret, replace, now }: ImportKey,
     ) -> Result<(), Declined> {
+        self.require_starts()?;
         let usage = KeyUsage { is_imported: true, ..KeyUsage::default() };
         let has_tasks = !self.metadata.tasks.is_empty();
         let Ok(key) = self.change_key(id) else {

@@ -43,7 +43,7 @@ pub use self::{
     policy::{ChangePolicy, Policy},
     requests::{CancelRequests, HoldSeal},
     standing::{FixTask, NoteHelperEnd, NoteTest, PauseTask, Phase, Standing, WithdrawTask},
-    start::{ImportTask, Start},
+    start::{ImportTask, Start, StartTask},
     tasks::{AddTask, Advance, EndTask, HelperLink, RepairTask, SetHelperLink, TaskRecord, TaskSettings},
     tokens::{AsAdmin, Bearer, RotateToken},
 };
@@ -211,6 +211,7 @@ impl Machine for Control {
             Settled::TAG => message.answer(|command| state.settled(command)),
             AddTask::TAG => message.answer(|command| state.add_task(command)),
             ImportTask::TAG => message.answer(|command| state.import_task(command)),
+            StartTask::TAG => message.answer(|command| state.start_task(command)),
             SetHelperLink::TAG => message.answer(|command| state.set_helper_link(command)),
             RepairTask::TAG => message.answer(|command| state.repair_task(command)),
             FixTask::TAG => message.answer(|command| state.fix_task(command)),

@@ -93,7 +93,7 @@ pub enum Phase {
 pub struct Standing {
     /// Whether its settings may still change.
     pub phase: Phase,
-    /// How often it has been repaired.
+    /// How often it has been repaired, or its start put off while it was unused.
     pub repairs: u32,
     /// A test has found a difference, or the task has been repaired. So a report that the Leader cannot read may be
     /// a sign of wrong settings, and not junk.

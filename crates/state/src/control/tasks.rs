@@ -23,7 +23,7 @@ requests! {
     120: Command RepairTask => Result<(), Declined>;
 }
 
-/// Adds a task. Asking again for the very same one succeeds and changes nothing.
+/// Adds a task that [needs no start](super::ClusterMetadata::needs_start). Asking again for the very same one succeeds and changes nothing.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AddTask(pub TaskSettings);
 
@@ -203,7 +203,7 @@ pub struct TaskRecord {
     pub settings: TaskSettings,
     /// The buckets that take no more reports.
     pub closed: Closed,
-    /// When an imported task starts. Reports of a bucket that begins earlier are refused.
+    /// When it starts, if it may have run elsewhere. Reports of a bucket that begins earlier are refused.
     pub starts_at: Option<Time>,
     /// When the task ends. From then the Leader refuses uploads, and the Helper rejects later timestamps.
     pub ends_at: Option<Time>,
@@ -227,6 +227,21 @@ impl TaskRecord {
 
 impl Founded {
     pub(super) fn add_task(&mut self, AddTask(settings): AddTask) -> Result<TaskKey, Declined> {
+        let is_known = self.metadata.tasks.values().any(|record| record.settings.task.id == settings.task.id);
+        if !is_known
+            && self.metadata.needs_start(&settings.task)
+            && self.metadata.format.has(Capability::ImportGuards)
+        {
+            return Err(Declined("the cluster has an imported key, so the task needs a start".into()));
+        }
+        self.find_or_insert_task(settings).map(|(key, _)| key)
+    }
+
+    /// The key of the task that has these settings, and whether this call has added it.
+    pub(super) fn find_or_insert_task(
+        &mut self,
+        settings: TaskSettings,
+    ) -> Result<(TaskKey, bool), Declined> {
         settings.check(self.metadata.identity.role).map_err(|cause| Declined(cause.into()))?;
         let Some(watermark) = self.metadata.watermark else {
             return Err(Declined(
@@ -246,7 +261,7 @@ impl Founded {
             let taken = || {
                 Declined(format!("task {:?} has that name or ID, and a task never changes", other.task.name))
             };
-            return other.has_same_parameters(&settings).then_some(key).ok_or_else(taken);
+            return other.has_same_parameters(&settings).then_some((key, false)).ok_or_else(taken);
         }
         let key = self.next_task_key();
         let mut closed = Closed::default();
@@ -258,7 +273,7 @@ impl Founded {
             key,
             TaskRecord { settings, closed, starts_at: None, ends_at: None, helper_ends_at: None, standing },
         );
-        Ok(key)
+        Ok((key, true))
     }
 
     fn next_task_key(&self) -> TaskKey {

@@ -7,7 +7,7 @@ use dap::{
     Bucket, Draft, HpkeConfig, Interval, Role, Secret, Task, TaskId, Time, Vdaf, collect::ShareRequest,
 };
 use splitsum_state::{
-    Command, GroupId, GroupKind, Machine, NodeId, Query, TaskKey,
+    Command, Format, GroupId, GroupKind, Machine, NodeId, Query, Step, TaskKey,
     aggregates::Close,
     control::*,
     lane::{QueueKey, Section, Store},
@@ -85,6 +85,14 @@ pub fn control(role: Role, min_batch_size: u64) -> Control {
     };
     assert_eq!(control.run(&AddTask(settings)), Ok(TASK));
     control
+}
+
+/// Raises the format version a step at a time, unless it has reached `to`.
+pub fn raise(control: &mut Control, to: Format) {
+    let raise = Raise { marked: metadata(control).members.keys().map(|&id| (id, KeyPin([0; 32]))).collect() };
+    for format in Format::ALL.into_iter().filter_map(Format::next).filter(|&format| format <= to) {
+        control.apply(1, &raise.encode_for(format)).unwrap();
+    }
 }
 
 pub fn metadata(control: &Control) -> ClusterMetadata {

@@ -5,5 +5,6 @@ mod collection_jobs;
 mod fixture;
 mod guards;
 mod late;
+mod moving;
 mod race;
 mod start;

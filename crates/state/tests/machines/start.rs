@@ -1,7 +1,7 @@
 //! An imported task's start.
 
 use dap::{Role, Task, TaskId, Time};
-use splitsum_state::{BucketState, Format, Machine, Step, TaskKey, control::*};
+use splitsum_state::{BucketState, Format, TaskKey, control::*};
 
 use crate::fixture::*;
 
@@ -10,11 +10,7 @@ const NEXT_EDGE: Time = Time((BATCH.end.0 + 1) * 3600);
 
 fn raised() -> Control {
     let mut control = control(Role::Helper, 1);
-    let raise =
-        Raise { marked: metadata(&control).members.keys().map(|&id| (id, KeyPin([0; 32]))).collect() };
-    for format in Format::ALL.into_iter().filter_map(Format::next) {
-        control.apply(1, &raise.encode_for(format)).unwrap();
-    }
+    raise(&mut control, Format::LATEST);
     control
 }
 
@@ -42,13 +38,14 @@ fn a_new_task_starts_at_the_next_edge_even_by_a_slow_clock_and_a_repeat_leaves_i
 }
 
 #[test]
-fn a_start_is_rounded_up_and_can_be_put_off_but_never_brought_forward() {
+fn a_files_start_is_rounded_up_and_can_be_put_off_but_never_brought_forward() {
     let control = &mut raised();
-    assert_eq!(import(control, MOVED, at(NOW), NOW), Ok(Some(NEXT_EDGE)));
+    assert_eq!(import(control, MOVED, at(NOW.minus(30 * 86_400)), NOW), Ok(Some(NEXT_EDGE)));
     let later = NEXT_EDGE.plus(7200);
-    assert_eq!(import(control, MOVED, at(later), NOW), Ok(Some(later)));
-    let earlier = Start { may_expire: true, ..at(NEXT_EDGE) };
-    assert!(import(control, MOVED, earlier, NOW).unwrap_err().contains("never moves earlier"));
+    assert_eq!(import(control, MOVED, at(later.minus(1)), NOW), Ok(Some(later)));
+    assert_eq!(import(control, MOVED, at(NEXT_EDGE), NOW), Ok(Some(later)));
+    let past = Start { may_expire: true, ..at(NOW.minus(7200)) };
+    assert!(import(control, MOVED, past, NOW).unwrap_err().contains("task start"));
 }
 
 #[test]

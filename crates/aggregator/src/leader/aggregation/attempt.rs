@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use dap::JobId;
+use dap::{Bucket, JobId};
 use state::{
     GroupId, TaskKey,
     lane::{FinishJob, Job, NoteInvalid, NoteRefusal, SplitJob},
@@ -110,7 +110,9 @@ impl Attempt {
     /// Raises the alarm that `failure` calls for, if any.
     pub(super) fn raise_alarm(&self, task: &KnownTask, failure: &Failure) {
         let (kind, cause) = match failure {
-            Failure::Own(_) | Failure::Paused(_) | Failure::TooEarly(_) => return,
+            Failure::Own(_) | Failure::Paused(_) | Failure::TooEarly(_) | Failure::BeforeStart { .. } => {
+                return;
+            }
             Failure::Peer(error @ PeerError::Unavailable { .. }) => {
                 (AlarmKind::HelperUnavailable, error.to_string())
             }
@@ -174,6 +176,8 @@ pub(super) enum Failure {
     Paused(String),
     #[error("the Helper would call its reports too early")]
     TooEarly(Hold),
+    #[error("its reports are from before the task starts at the Helper")]
+    BeforeStart { latest: Bucket },
     #[error("its reports were made for {0}, and wait for `splitsum task repair` on both sides")]
     Mistyped(String),
     #[error("{0} answers in the Helper's reply are missing, extra or impossible")]

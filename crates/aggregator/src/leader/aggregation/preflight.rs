@@ -12,6 +12,7 @@ use state::lane::{Job, Stretch};
 use super::{
     attempt::{Attempt, Failure},
     dates::Hold,
+    held::awaited_start,
 };
 use crate::{
     core::metadata::KnownTask,
@@ -44,6 +45,24 @@ impl<'a> Preflight<'a> {
                 Err(Failure::Paused(difference.what))
             }
             tested => Ok(Self { attempt, task, tested }),
+        }
+    }
+
+    /// Fails if the `latest` of a job's buckets is [before the Helper's start](super::held).
+    pub(super) async fn check_start(&self, latest: Option<Bucket>) -> Result<(), Failure> {
+        let Attempt { core, context, .. } = self.attempt;
+        let Some(latest) = latest else { return Ok(()) };
+        let tested = self.tested.as_ref().ok().and_then(|finding| finding.helper_start);
+        let cache = if tested > self.task.standing.helper_starts_at {
+            // Either the test has only just told control, or it is out of date.
+            context.contacts.of(self.task).doubt();
+            core.refresh().await?
+        } else {
+            core.metadata_and_time()?.0
+        };
+        match awaited_start(&cache, self.task.key, latest) {
+            Some(_) => Err(Failure::BeforeStart { latest }),
+            None => Ok(()),
         }
     }
 

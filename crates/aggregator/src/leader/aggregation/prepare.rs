@@ -96,6 +96,15 @@ impl PreparedJob {
         Self { leading, members, sent, rejected, filler, request, urls_of_clients, retries, _memory }
     }
 
+    /// Has the reports that the Helper rejected as being from before its `start` sent again, like those that are too early.
+    pub(super) fn retry_before(&self, start: Time, verdicts: &mut Verdicts) {
+        for (at, reason) in &mut verdicts.rejected {
+            if self.members[*at].time < start {
+                *reason = Reason::ReportTooEarly;
+            }
+        }
+    }
+
     /// The job's outcome, given a verdict on each report that was sent.
     pub(super) fn outcome(self, id: JobId, verdicts: Verdicts, answered: bool) -> FinishJob {
         let mut accepted = BTreeMap::<Bucket, Vec<usize>>::new();

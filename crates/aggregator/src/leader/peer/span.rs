@@ -41,6 +41,13 @@ fn is_start_unknown(task: &KnownTask) -> bool {
     task.starts_at.is_some() && task.standing.helper_starts_at.is_none() && task.ends_at.is_none()
 }
 
+/// Whether reports may be waiting for the Helper's start to be lifted. They cause no test of their own, so a start that
+/// was recorded late, or came from a stale node, would hold them for good.
+fn may_hold_reports(cache: &MetadataCache, task: &KnownTask) -> bool {
+    let last_expiry = |start| task.settings.remembers_until(task.dap().bucket_of(start));
+    task.standing.helper_starts_at.map(last_expiry) > cache.metadata.watermark
+}
+
 /// Asks the Helper once, unless its start is known, and tells control the answer. After a failure, control's leader
 /// goes on asking.
 pub async fn learn_start(client: &HelperClient, task: &KnownTask) {
@@ -122,7 +129,9 @@ impl Watcher {
             for task in tasks {
                 let tested = tested.entry(task.key).or_insert(Tested { first: now, last: now, under: None });
                 let has_waited = now - tested.last >= LONGEST_GAP.min((now - tested.first) / 10);
-                if known.is_some() && known != tested.under || is_start_unknown(task) && has_waited {
+                if known.is_some() && known != tested.under
+                    || (is_start_unknown(task) || may_hold_reports(&cache, task)) && has_waited
+                {
                     tested.last = now;
                     let (client, task) = (self.client.clone(), task.clone());
                     due.push(async move { (task.key, test(&client, &task).await) });

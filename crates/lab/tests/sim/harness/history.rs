@@ -7,6 +7,7 @@ use std::{
     sync::Arc,
 };
 
+use aggregator::test_job::not_started_before;
 use bytes::Bytes;
 use dap::{
     Bucket, Draft, Interval, Reason, ReportId, Time,
@@ -230,8 +231,13 @@ impl History {
         assert!(matches!(of_filler[..], [] | [(_, Answer::Reject(_))]), "a filler counts");
         assert!(answers.iter().map(|(id, _)| id).eq(&sent.reports), "the Helper answers for other reports");
         for (key, (_, answer)) in reports.iter().zip(answers) {
-            let verdict = if let Answer::Reject(reason) = answer { Err(reason) } else { Ok(()) };
-            self.check_verdict(record, &record.fates[key], now, verdict);
+            let mut verdict = if let Answer::Reject(reason) = answer { Err(reason) } else { Ok(()) };
+            if verdict.is_err() && Some(record.fates[key].report.time) < not_started_before(reply.headers()) {
+                // Like "too early", that is no final verdict.
+                verdict = Err(Reason::ReportTooEarly);
+            } else {
+                self.check_verdict(record, &record.fates[key], now, verdict);
+            }
             record.fates.get_mut(key).unwrap().verdict = Some(verdict);
         }
     }

@@ -230,7 +230,10 @@ impl DapEndpoint {
             return Ok(self.with_cluster_time(reply));
         }
         let response = helper.aggregation_jobs.initialize(task, id, body).await.map_err(refusal)?;
-        let reply = self.with_cluster_time(created(response.body));
+        let mut reply = self.with_cluster_time(created(response.body));
+        if let Some(time) = response.not_started_before {
+            reply.headers_mut().insert(test_job::NOT_STARTED_HEADER, time.0.into());
+        }
         Ok(match id {
             Some(_) => reply,
             None => located(reply, task.dap(), Role::Helper, format!("aggregation_jobs/{}", response.id)),

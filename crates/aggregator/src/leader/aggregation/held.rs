@@ -1,0 +1,78 @@
+//! Holding back acknowledged reports from before the task's start at the Helper.
+//!
+//! The Helper would reject them. But its operator can still say that the task never ran elsewhere, and then they count.
+//! So they wait, with an alarm, until that start moves, or their IDs or buckets expire. A job that also has later reports
+//! is sent, and its earlier ones go into a [successor](super::retry), which then waits here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use dap::{Bucket, Interval, JobId};
+use state::{
+    BucketState, TaskKey,
+    control::{PendingCollections, Phase},
+    lane::{Stretch, TaskWork},
+};
+
+use crate::core::metadata::MetadataCache;
+
+/// The first bucket that the Helper takes, if reports of `bucket` must wait for that to move.
+pub(super) fn awaited_start(cache: &MetadataCache, task: TaskKey, bucket: Bucket) -> Option<Bucket> {
+    let task = cache.task_by_key(task)?;
+    let start = task.standing.helper_starts_at.filter(|&start| task.dap().start_of(bucket) < start)?;
+    let may_yet_count = task.standing.phase != Phase::Withdrawn
+        && task.closed.state(bucket) != BucketState::Expired
+        && cache.metadata.watermark < Some(task.settings.remembers_until(bucket));
+    may_yet_count.then(|| task.dap().bucket_of(start.minus(1)).next())
+}
+
+/// The latest bucket that a run may have reports of.
+pub(super) fn latest_bucket(stretch: &Stretch) -> Bucket {
+    Bucket(stretch.buckets.end.0 - 1)
+}
+
+/// What one lane holds back.
+#[derive(Default)]
+pub(super) struct HeldReports {
+    /// The latest bucket of each open job that an attempt has found to be held.
+    jobs: BTreeMap<JobId, Bucket>,
+    /// The tasks that have held reports, each with its [awaited start](awaited_start).
+    pub tasks: BTreeMap<TaskKey, Bucket>,
+}
+
+impl HeldReports {
+    pub(super) fn add_job(&mut self, id: JobId, latest: Bucket) {
+        self.jobs.insert(id, latest);
+    }
+
+    /// Takes the held runs and jobs out of `work`, so that they neither get attempts nor count against new jobs.
+    pub(super) fn set_aside(&mut self, cache: &MetadataCache, work: &mut BTreeMap<TaskKey, TaskWork>) {
+        self.tasks.clear();
+        let mut open = BTreeSet::new();
+        for (&task, work) in work {
+            let mut is_free = |bucket| {
+                let start = awaited_start(cache, task, bucket);
+                self.tasks.extend(start.map(|start| (task, start)));
+                start.is_none()
+            };
+            work.jobs.retain(|job| {
+                let Some(&bucket) = self.jobs.get(&job.id) else { return true };
+                open.insert(job.id);
+                is_free(bucket)
+            });
+            work.ready.retain_mut(|ready| {
+                ready.stretches.retain(|stretch| is_free(latest_bucket(stretch)));
+                !ready.stretches.is_empty()
+            });
+        }
+        self.jobs.retain(|id, _| open.contains(id));
+    }
+
+    /// Adds the later buckets of those tasks to what collectors wait for. A lane lists only the first runs of each
+    /// urgency, so held ones could otherwise hide all others.
+    pub(super) fn with_later_buckets(&self, mut asked: PendingCollections) -> PendingCollections {
+        asked.extend(
+            self.tasks.iter().map(|(&task, &start)| (task, Interval { start, end: Bucket(u64::MAX) })),
+        );
+        asked
+    }
+}
