@@ -25,3 +25,11 @@ entry is on one of any two voters, so with two current disks nothing is lost.
 
 A node that rebooted without control has no metadata, and cannot check an admin token. Keeping the tokens' hashes on
 disk would let a revoked one work again from an old copy. So it tells any caller for whom it waits, by number alone.
+
+## Noticing a loss among a thousand
+
+Control's leader polls twelve members every three seconds, so among 1,000 a loss went unseen for up to 250 s, which
+would swamp the spare's 30. Polling all of them would cost that node 1,000 connections, and every idle member a wake-up.
+A member's two partners already miss its heartbeats within a second, so they now name it to control's voters, which costs
+nothing until a node fails. That is only a hint to poll it next, so a partner that is itself cut off gets nobody replaced.
+The round stays, for spares and for hints that are lost.

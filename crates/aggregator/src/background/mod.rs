@@ -5,10 +5,12 @@
 //! | [`watch`] | every node | keeps the metadata cache and cluster time recent, and judges losses |
 //! | [`tree`] | every node | passes both down a tree of members, to spare control |
 //! | [`keys`] | every node, and control's leader | rotates the HPKE keys |
+//! | [`detector`] | every node, and control's leader | finds lost members |
 //! | [`follow`] | each group's leader | brings control's decisions to the group |
 //! | [`placement`] | control's leader | places groups, replaces lost members, and moves the watermark |
 //! | [`format`](mod@format) | control's leader | raises the cluster's format version |
 
+pub(crate) mod detector;
 mod follow;
 mod format;
 pub(crate) mod keys;
@@ -28,6 +30,7 @@ pub(crate) fn start(core: &Arc<Core>) {
     core.spawn(watch::watch_control(core.clone()));
     core.spawn(watch::watch_clocks(core.clone()));
     core.spawn(tree::listen(core.clone()));
+    core.spawn(detector::name_suspects(core.clone()));
     core.spawn(keys::hold_keys(core.clone()));
     core.spawn(watch::watch_starts(core.clone()));
     core.spawn(watch::watch_losses(core.clone()));

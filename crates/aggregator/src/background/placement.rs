@@ -1,65 +1,25 @@
-//! What control's leader does for the whole cluster: it detects lost members, places groups on the others, and
+//! What control's leader does for the whole cluster: it places groups on the members that answer, and
 //! moves the watermark.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::future::join_all;
 use state::{
     GroupId, NodeId,
     control::{Advance, Arrange, ClusterMetadata, Placement},
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
+use super::detector::FailureDetector;
 use crate::{core::Core, error::TransientError, failure_watch::FailureWatch, settings::STARTUP_POLL};
 
 /// The time between two rounds while groups are being founded or moved.
 const BUSY_ROUND: Duration = Duration::from_secs(1);
 /// The time between two rounds otherwise.
 const IDLE_ROUND: Duration = Duration::from_secs(3);
-/// A member that has not answered by then is silent.
-const ANSWER_WITHIN: Duration = Duration::from_secs(2);
-/// How many of the members that last answered are asked again in a round.
-const ASKED_A_ROUND: usize = 12;
 /// A spare has nothing else to do, so it takes a silent member's place this many times sooner than another node would.
 const SPARE_SOONER_BY: u32 = 20;
 /// But no sooner than this, unless `replace_after_secs` is less. So a restart or a quick reboot moves nothing.
 const SPARE_AFTER_AT_LEAST: Duration = Duration::from_secs(30);
-
-/// A polling failure detector: what control's leader last heard from each member.
-#[derive(Default)]
-struct FailureDetector {
-    answered: BTreeMap<NodeId, Instant>,
-    silent_since: BTreeMap<NodeId, Instant>,
-}
-
-impl FailureDetector {
-    /// Asks every member that is new or silent, and those that answered longest ago.
-    async fn poll(&mut self, core: &Core, metadata: &ClusterMetadata) {
-        self.answered.retain(|id, _| metadata.members.contains_key(id));
-        self.silent_since.retain(|id, _| metadata.members.contains_key(id));
-        let mut due: Vec<_> = metadata.members.keys().copied().collect();
-        due.sort_by_key(|id| self.answered.get(id));
-        due.truncate(due.len() - self.answered.len() + ASKED_A_ROUND);
-        let answers = join_all(due.iter().map(|&id| core.env.groups.clock_of(id, ANSWER_WITHIN))).await;
-        for (id, answer) in due.into_iter().zip(answers) {
-            if answer.is_some() {
-                self.silent_since.remove(&id);
-                self.answered.insert(id, Instant::now());
-            } else {
-                self.answered.remove(&id);
-                self.silent_since.entry(id).or_insert_with(Instant::now);
-            }
-        }
-    }
-
-    fn silent_for(&self, span: Duration) -> BTreeSet<NodeId> {
-        self.silent_since.iter().filter(|(_, since)| since.elapsed() >= span).map(|(&id, _)| id).collect()
-    }
-}
 
 /// Proposes a new placement whenever the members or their health call for one.
 pub(super) async fn arrange(core: Arc<Core>) {

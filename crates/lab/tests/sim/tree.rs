@@ -42,3 +42,18 @@ fn a_member_whose_parents_have_only_old_news_asks_control() {
         assert!(last_node_hears(sim).await);
     });
 }
+
+#[test]
+fn a_lost_member_of_a_large_cluster_is_replaced_as_soon_as_one_of_a_small_cluster() {
+    // Control's leader takes half a minute to poll them all. The last is a spare, and so is each that comes back.
+    scenario(Setup { nodes: [121, 3], ..Setup::new([]) }, async |sim| {
+        // These are in the spare's zone.
+        for lost in [49, 109, 19].map(NodeId) {
+            sim.leader.crash(lost);
+            sleep(secs(45)).await;
+            assert!(!sim.leader.metadata().placement.is_placed(lost));
+            sim.leader.start(lost);
+            sleep(secs(10)).await;
+        }
+    });
+}
