@@ -1,4 +1,4 @@
-//! Steps through both aggregators' work under two sets of secrets, and compares the instructions that ran.
+//! Steps through both aggregators' work, and a TLS handshake's, under two sets of secrets, and compares the instructions that ran.
 //!
 //! The compiler may turn any selection into a branch, so reading the source does not show this.
 #![cfg(all(target_os = "linux", target_arch = "x86_64"))]
@@ -17,8 +17,10 @@ use nix::sys::{
     wait::{WaitPidFlag, WaitStatus, waitpid},
 };
 use splitsum_crypto::{
-    Measurement, Sharder, Verifier,
+    Measurement, Sharder, Verifier, ecdsa,
     hpke::{Keyring, PrivateKey},
+    mlkem,
+    simd::Backend,
 };
 
 const NAME: &str = "no_branch_depends_on_a_key_or_a_share";
@@ -40,7 +42,24 @@ fn no_branch_depends_on_a_key_or_a_share() {
         let (vdaf, measurement) = RUNS[run.parse::<usize>().unwrap()].clone();
         return aggregate(vdaf, measurement);
     }
-    let traces = [0, 1, 2, 3].map(|run| thread::spawn(move || trace(run))).map(|it| it.join().unwrap());
+    compare_in_pairs(NAME, RUNS.len());
+}
+
+#[test]
+#[ignore = "needs ptrace, and a minute of CPU"]
+fn no_branch_depends_on_a_handshake_s_secrets() {
+    let backends =
+        Vec::from_iter(Backend::available().filter(|&backend| ecdsa::is_worth_batching(backend, 8)));
+    if let Ok(run) = env::var(RUN) {
+        return shake_hands(backends[run.parse::<usize>().unwrap() / 2]);
+    }
+    compare_in_pairs("no_branch_depends_on_a_handshake_s_secrets", 2 * backends.len());
+}
+
+/// Traces this many runs of a test, and fails unless each pair of them ran the same instructions.
+fn compare_in_pairs(test: &'static str, runs: usize) {
+    let tracers = Vec::from_iter((0..runs).map(|run| thread::spawn(move || trace(test, run))));
+    let traces = Vec::from_iter(tracers.into_iter().map(|it| it.join().unwrap()));
     for [first, second] in traces.as_chunks().0 {
         assert!(first.len() > 100_000, "only {} instructions ran", first.len());
         let parting = first.iter().zip(second).position(|(a, b)| a != b).map(|at| first[at - 1]);
@@ -78,11 +97,25 @@ fn aggregate(vdaf: Vdaf, measurement: Measurement) {
     raise(SIGSTOP).unwrap();
 }
 
+/// Encapsulates to eight fixed keys, and signs eight digests under a fresh key, between two stops.
+fn shake_hands(backend: Backend) {
+    let keys = [1, 2, 3, 4, 5, 6, 7, 8].map(|byte| [byte; _]);
+    let (signer, digests) = (ecdsa::Key::new(&rand::random()).unwrap(), rand::random::<[[u8; 32]; 8]>());
+    let run = || black_box((mlkem::encapsulate(backend, &keys.each_ref()), signer.sign(backend, &digests)));
+    // The first call builds a table, and seeds the generator.
+    assert!(run().0.iter().all(Option::is_some));
+
+    ptrace::traceme().unwrap();
+    raise(SIGSTOP).unwrap();
+    run();
+    raise(SIGSTOP).unwrap();
+}
+
 /// The offsets of the instructions between a run's two stops. The C library's are left out.
-fn trace(run: usize) -> Vec<u64> {
+fn trace(test: &str, run: usize) -> Vec<u64> {
     let program = env::current_exe().unwrap();
     let mut command = Command::new(&program);
-    command.args([NAME, "--ignored"]).env(RUN, run.to_string()).stdout(Stdio::null());
+    command.args([test, "--ignored"]).env(RUN, run.to_string()).stdout(Stdio::null());
     let mut child = command.spawn().unwrap();
     let wait = || match waitpid(None, Some(WaitPidFlag::__WALL | WaitPidFlag::__WNOTHREAD)).unwrap() {
         WaitStatus::Stopped(thread, signal) => (thread, signal),

@@ -53,7 +53,19 @@ impl Kernel for Arithmetic {
         check("rotate_halves", a.rotate_right_halves(small), &|a, _, _| {
             halves((a as u32).rotate_right(small), ((a >> 32) as u32).rotate_right(small))
         });
-        assert_eq!(a.top_bits(), (0..L::N).map(|lane| ((x[lane] >> 63) as u32) << lane).sum());
+        let quarter = |word: u64, at: u32| i32::from((word >> (16 * at)) as i16);
+        let quarters = |a, b, each: fn(i32, i32) -> i32| -> u64 {
+            (0..4).map(|at| u64::from(each(quarter(a, at), quarter(b, at)) as u16) << (16 * at)).sum()
+        };
+        check("add_quarters", a.add_quarters(b), &|a, b, _| quarters(a, b, |a, b| a + b));
+        check("sub_quarters", a.sub_quarters(b), &|a, b, _| quarters(a, b, |a, b| a - b));
+        check("mul_low_quarters", a.mul_low_quarters(b), &|a, b, _| quarters(a, b, |a, b| a * b));
+        check("mul_high_quarters", a.mul_high_quarters(b), &|a, b, _| quarters(a, b, |a, b| (a * b) >> 16));
+        check("dot_quarters", a.dot_quarters(b), &|a, b, _| {
+            let [p, q, r, s] = [0, 1, 2, 3].map(|at| (quarter(a, at) * quarter(b, at)) as u32);
+            halves(p.wrapping_add(q), r.wrapping_add(s))
+        });
+        assert_eq!(a.top_bits(), (0..L::N).map(|lane| ((x[lane] >> 63) as u32) << lane).sum::<u32>());
     }
 }
 

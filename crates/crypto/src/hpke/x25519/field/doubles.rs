@@ -9,7 +9,7 @@
 //! Every value is a whole number, so none is subnormal, and the time taken does not depend on it.
 
 use super::{LIMBS, WIDTH, carry_once, fold_51, limb_of_p};
-use crate::simd::Lanes;
+use crate::simd::{Lanes, unroll};
 
 /// Half of a limb's range.
 const HALF: u64 = 1 << (WIDTH - 1);
