@@ -3,6 +3,7 @@
 mod input;
 mod lines;
 mod measurement;
+mod resume;
 mod stream;
 mod tally;
 
@@ -13,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use client::{Client, Relay, SavedKeys};
 use dap::{Task, Time};
 
-use self::{input::Input, lines::Lines, tally::Tally};
+use self::{input::Input, resume::Selection, tally::Tally};
 use super::{Source, trusting};
 use crate::times;
 
@@ -33,9 +34,10 @@ pub(crate) struct Args {
     /// Read the measurements from a file, one a line; - is standard input
     #[arg(long, value_name = "FILE")]
     input: Option<PathBuf>,
-    /// Send only these lines, such as 3-7,12,500-. An upload that stops says which are left
+    /// Send only these lines, such as 3-7,12,500-. An upload that stops says what to give here, so that each
+    /// line counts once
     #[arg(long, value_name = "RANGES", default_value = "1-")]
-    lines: Lines,
+    lines: Selection,
     /// When they were measured: RFC 3339, Unix seconds or "2h ago"
     #[arg(long, value_name = "TIME", value_parser = times::parse, default_value = "now")]
     at: Time,
@@ -73,17 +75,15 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let input =
         args.input.as_deref().map_or_else(|| Ok(Input::of_arguments(&args.measurements)), Input::open)?;
     // Every line is checked before any is sent, so that a slip does not leave half a file uploaded.
-    let (total, last_line) = input
-        .read(vdaf, &args.lines)?
-        .try_fold((0, 0), |(count, _), read| read.map(|(line, _)| (count + 1, line)))?;
+    let total = input.read(vdaf, &args.lines.lines)?.try_fold(0, |count, read| read.map(|_| count + 1))?;
     ensure!(total > 0, "there is no measurement to upload");
     let cache = KeyCache::open(&args, client.task())?;
     let client = cache.restore(client);
     let upload = async {
         client.sharder().await?;
-        let mut tally = Tally::new(&args.lines, total as u64, last_line, args.at, args.json);
-        let measurements = input.read(vdaf, &args.lines)?.take(total);
-        stream::upload(&client, measurements, total, args.at, &mut tally).await?;
+        let mut tally = Tally::new(&args.lines, total as u64, args.at, args.json);
+        let measurements = input.read(vdaf, &args.lines.lines)?.take(total);
+        stream::upload(&client, measurements, total, args.at, args.lines.seed, &mut tally).await?;
         tally.finish()
     };
     let outcome = upload.await;

@@ -4,11 +4,13 @@ use std::{fs, process::Stdio};
 
 use admin::api::Ledger;
 use dap::Role;
+use futures::future::try_join_all;
+use lab::local::LocalNode;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     Clusters,
-    common::{command, eventually, serving, succeeds},
+    common::{SPLITSUM, command, eventually, serving, succeeds},
 };
 
 const LINES: usize = 50_000;
@@ -19,38 +21,46 @@ fn bucket_of(line: usize) -> usize {
     (line - 1) * BUCKETS / LINES
 }
 
-/// Stops an upload with `signal` once some of it is stored, and resumes it. Returns how many lines it called unknown.
-async fn stop_and_resume(clusters: &Clusters, task: &str, signal: Signal) -> usize {
+/// Stops an upload once some of it is stored, with a `signal` or else by killing the whole Leader, and resumes it.
+async fn stop_and_resume(clusters: &Clusters, task: &str, signal: Option<Signal>) {
     let line = format!("upload --dir . {task} --at {} --input lines.txt", clusters.time.0);
-    let mut upload = tokio::process::Command::from(command(clusters.dir(), &line));
+    let patience = if signal.is_some() { "30s" } else { "2s" };
+    let mut upload =
+        tokio::process::Command::from(command(clusters.dir(), &format!("{line} --timeout {patience}")));
     let upload = upload.stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let admin = clusters.local.operator(Role::Leader).admin().unwrap();
     let ledger = Ledger { task: task.into() };
     eventually("some are stored", async || !admin.call(&ledger).await.unwrap().is_empty()).await;
-    kill_process(Pid::from_raw(upload.id().unwrap() as i32).unwrap(), signal).unwrap();
+    let nodes = &clusters.local.leader.nodes;
+    match signal {
+        Some(signal) => kill_process(Pid::from_raw(upload.id().unwrap() as i32).unwrap(), signal).unwrap(),
+        None => _ = try_join_all(nodes.iter().map(LocalNode::kill)).await.unwrap(),
+    }
     let said = String::from_utf8(upload.wait_with_output().await.unwrap().stderr).unwrap();
+    if signal.is_none() {
+        try_join_all(nodes.iter().map(|node| clusters.local.start(SPLITSUM.as_ref(), &node.name)))
+            .await
+            .unwrap();
+    }
 
     let advice = said.lines().last().unwrap();
     let options =
         advice.split('`').nth(1).unwrap_or_else(|| panic!("it has not said how to resume:\n{said}"));
     succeeds(clusters.dir(), &format!("{line} {options}")).await;
-    let unknown = advice.strip_prefix("if killed now: lines ").map_or(0..0, |rest| {
-        let (first, last) = rest.split(' ').next().unwrap().split_once('-').unwrap();
-        first.parse().unwrap()..last.parse::<usize>().unwrap() + 1
-    });
-    let mut least = [LINES / BUCKETS; BUCKETS];
-    unknown.clone().for_each(|line| least[bucket_of(line)] -= 1);
-    let totals = clusters.collect(task).await.totals;
-    let is_right = |(&total, least)| (least..=LINES / BUCKETS).contains(&(total as usize));
-    assert!(totals.iter().zip(least).all(is_right), "{totals:?}\n{said}");
-    unknown.len()
+    assert_eq!(clusters.collect(task).await.totals, [(LINES / BUCKETS) as u128; BUCKETS], "{said}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes ten seconds or more on two cores"]
-async fn an_upload_that_is_stopped_and_resumed_counts_no_line_twice_and_names_any_that_it_may_have_lost() {
-    let cases =
-        [("a", 9, Signal::INT), ("b", 18, Signal::TERM), ("c", 9, Signal::KILL), ("d", 18, Signal::KILL)];
+async fn an_upload_that_is_stopped_and_resumed_counts_every_line_once() {
+    let cases = [
+        ("a", 9, Some(Signal::INT)),
+        ("b", 18, Some(Signal::TERM)),
+        ("c", 9, Some(Signal::KILL)),
+        ("d", 18, Some(Signal::KILL)),
+        ("e", 9, None),
+        ("f", 18, None),
+    ];
     let task = |(name, draft, _)| {
         format!(
             "[[task]]\nname = \"{name}\"\ndap = {draft}\nvdaf = {{ type = \"histogram\", length = {BUCKETS} }}\n\
@@ -61,7 +71,6 @@ async fn an_upload_that_is_stopped_and_resumed_counts_no_line_twice_and_names_an
     let text: String = (1..=LINES).map(|line| format!("{}\n", bucket_of(line))).collect();
     fs::write(clusters.dir().join("lines.txt"), text).unwrap();
     for (name, _, signal) in cases {
-        let unknown = stop_and_resume(&clusters, name, signal).await;
-        assert!(unknown <= if signal == Signal::KILL { LINES / 10 } else { 0 }, "{name}: {unknown}");
+        stop_and_resume(&clusters, name, signal).await;
     }
 }

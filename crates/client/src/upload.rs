@@ -139,10 +139,12 @@ impl Client {
 
     /// Like [`Client::upload_all`], for a program that has a faster way to make reports than [`Client::seal`]. Each call
     /// of `seal` must use the keys that [`Client::sharder`] then has.
-    pub async fn upload_with(
+    ///
+    /// Each of `measurements` is whatever `seal` makes one report of.
+    pub async fn upload_with<M: Clone>(
         &self,
-        measurements: &[Measurement],
-        seal: impl AsyncFn(&[Measurement]) -> Result<Vec<SealedReport>, Error>,
+        measurements: &[M],
+        seal: impl AsyncFn(&[M]) -> Result<Vec<SealedReport>, Error>,
     ) -> Result<Vec<Result<ReportId, Error>>, Error> {
         let mut outcomes = self.send(&seal(measurements).await?).await;
         let is_outdated = |index: &usize| outcomes[*index].as_ref().is_err_and(Error::is_outdated_config);

@@ -7,12 +7,17 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use client::Measurement;
 use dap::Vdaf;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use super::{lines::Lines, measurement};
+
+/// The longest line. It leaves 100 bytes for each entry of the longest vector.
+const MAX_LINE_BYTES: usize = 1 << 20;
+/// The longest that a line's error is shown.
+const MAX_ERROR_BYTES: usize = 300;
 
 /// Measurements, one a line.
 pub(super) struct Input {
@@ -65,21 +70,50 @@ impl Input {
             .encoding(Some(encoding_rs::UTF_8))
             .bom_override(true)
             .build(bytes);
-        // Spreadsheets on a Mac may end lines with a carriage return alone.
-        let lines = BufReader::new(decoder).lines().flat_map(|line| match line {
-            Ok(line) if line.contains('\r') => {
-                line.trim_end_matches('\r').split('\r').map(|line| Ok(line.into())).collect()
-            }
-            line => vec![line],
-        });
+        let lines = split_lines(BufReader::new(decoder));
         let mut parser = measurement::Parser::new(vdaf);
         Ok((1..).zip(lines).filter(|(number, _)| selected.contains(*number)).filter_map(
             move |(number, line)| {
-                let parsed = line.map_err(Into::into).and_then(|line| parser.parse(&line)).transpose()?;
+                let parsed = line.and_then(|line| parser.parse(&line)).map_err(abridge).transpose()?;
                 Some(parsed.map(|it| (number, it)).with_context(|| format!("{} {number}", self.place)))
             },
         ))
     }
+}
+
+/// The lines of `text`, in bounded memory. Spreadsheets on a Mac may end one with a carriage return alone.
+fn split_lines(text: impl BufRead) -> impl Iterator<Item = Result<String>> {
+    let mut bytes = text.bytes().peekable();
+    std::iter::from_fn(move || {
+        bytes.peek()?;
+        let mut line = Vec::new();
+        while let Some(byte) = bytes.next() {
+            match byte {
+                Err(error) => return Some(Err(error.into())),
+                Ok(b'\n') => break,
+                Ok(b'\r') => {
+                    bytes.next_if(|next| matches!(next, Ok(b'\n')));
+                    break;
+                }
+                Ok(byte) if line.len() <= MAX_LINE_BYTES => line.push(byte),
+                Ok(_) => {}
+            }
+        }
+        if line.len() > MAX_LINE_BYTES {
+            return Some(Err(anyhow!("it is longer than 1 MB: write one measurement on each line")));
+        }
+        Some(String::from_utf8(line).map_err(Into::into))
+    })
+}
+
+/// Cuts the middle out of an error that quotes a long line.
+fn abridge(error: anyhow::Error) -> anyhow::Error {
+    let text = format!("{error:#}");
+    if text.len() <= MAX_ERROR_BYTES {
+        return error;
+    }
+    let head = &text[..text.floor_char_boundary(MAX_ERROR_BYTES / 2)];
+    anyhow!("{head}...{}", &text[text.ceil_char_boundary(text.len() - MAX_ERROR_BYTES / 2)..])
 }
 
 #[cfg(test)]
@@ -100,6 +134,25 @@ mod tests {
         let expected = [1, 3, 4, 5, 6].map(|line| (line, Measurement::SumVec(vec![1, 2, 3])));
         for bytes in [typed.into(), Vec::from_iter(typed.encode_utf16().flat_map(u16::to_le_bytes))] {
             assert_eq!(read(&bytes, "1-").unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn lines_that_end_in_a_carriage_return_are_read_one_at_a_time() {
+        let mut text = Cursor::new(b"1,2,3\r".repeat(10_000));
+        assert_eq!(split_lines(&mut text).next().unwrap().unwrap(), "1,2,3");
+        assert!(text.position() < 100);
+    }
+
+    #[test]
+    fn a_long_line_gets_a_short_refusal() {
+        for (bytes, cause) in
+            [(2 * MAX_LINE_BYTES, "longer than 1 MB"), (MAX_LINE_BYTES, "not a whole number")]
+        {
+            let text = [&b"1,2,3\n"[..], &vec![b'x'; bytes], b"\n1,2,3"].concat();
+            let message = format!("{:#}", read(&text, "1-").unwrap_err());
+            assert!(message.contains("line 2: ") && message.contains(cause) && message.len() < 400);
+            assert_eq!(read(&text, "1,3").unwrap().len(), 2);
         }
     }
 

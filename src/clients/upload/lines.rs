@@ -27,13 +27,6 @@ impl Lines {
         let overlapping = selected.0.overlapping(&span);
         self.0.extend(overlapping.map(|range| range.start.max(span.start)..range.end.min(span.end)));
     }
-
-    /// Those of these lines that lie in `span`.
-    pub(super) fn within(&self, span: RangeInclusive<u64>) -> Self {
-        let mut lines = Self::default();
-        lines.add(self, span);
-        lines
-    }
 }
 
 impl FromStr for Lines {
@@ -73,8 +66,11 @@ mod tests {
     fn lines_are_written_as_they_are_read() {
         let lines: Lines = "500-,12,3-5,6-7".parse().unwrap();
         assert_eq!(lines.to_string(), "3-7,12,500-");
-        assert_eq!(lines.within(7..=501).to_string(), "7,12,500-501");
-        assert_eq!(lines.within(13..=END).to_string(), "500-");
+        for (span, expected) in [(7..=501, "7,12,500-501"), (13..=END, "500-")] {
+            let mut within = Lines::default();
+            within.add(&lines, span);
+            assert_eq!(within.to_string(), expected);
+        }
         for bad in ["", "0", "7-3", "-5", "1,,2"] {
             assert!(bad.parse::<Lines>().is_err(), "{bad}");
         }

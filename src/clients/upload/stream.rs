@@ -8,11 +8,11 @@ use std::{collections::VecDeque, future::pending, pin::pin, sync::Arc};
 use anyhow::Result;
 use client::{Client, Error, Measurement, SealedReport};
 use crypto::Sharder;
-use dap::{ReportId, Shape, Time, Uploads};
+use dap::{Shape, Time, Uploads};
 use futures::{StreamExt, stream::FuturesOrdered};
 use tokio::sync::Mutex;
 
-use super::tally::Tally;
+use super::{resume::Seed, tally::Tally};
 use crate::signals::interruptible;
 
 /// How many chunks are under way at once.
@@ -28,9 +28,10 @@ pub(super) async fn upload(
     mut measurements: impl Iterator<Item = Result<(u64, Measurement)>>,
     total: usize,
     at: Time,
+    seed: Seed,
     tally: &mut Tally<'_>,
 ) -> Result<()> {
-    let sealer = Sealer { client, at, sharder: Mutex::default() };
+    let sealer = Sealer { client, at, seed, sharder: Mutex::default() };
     let sealer = &sealer;
     let chunk_len = chunk_len(client)?;
     let mut chunks = FuturesOrdered::new();
@@ -42,13 +43,15 @@ pub(super) async fn upload(
     loop {
         while stop.is_none() && unreadable.is_none() && chunks.len() < CHUNKS_AT_ONCE {
             let read = measurements.by_ref().take(chunk_len);
-            let (lines, chunk): (Vec<_>, Vec<_>) =
-                read.map_while(|read| read.map_err(|error| unreadable = Some(error)).ok()).unzip();
-            let Some(&last) = lines.last() else { break };
-            if total > chunk_len {
-                tally.will_send(last);
+            let chunk =
+                Vec::from_iter(read.map_while(|read| read.map_err(|error| unreadable = Some(error)).ok()));
+            if chunk.is_empty() {
+                break;
             }
-            lines_under_way.push_back(lines);
+            if total > chunk_len {
+                tally.say_how_to_resume();
+            }
+            lines_under_way.push_back(Vec::from_iter(chunk.iter().map(|&(line, _)| line)));
             chunks.push_back(async move {
                 let outcomes = client.upload_with(&chunk, async |chunk| sealer.seal(chunk).await).await;
                 let unsent = |error: Error| Error::Retry { cause: error.to_string(), after: None };
@@ -101,15 +104,16 @@ fn chunk_len(client: &Client) -> Result<usize> {
 struct Sealer<'a> {
     client: &'a Client,
     at: Time,
+    seed: Seed,
     /// It serves until a key changes.
     sharder: Mutex<Option<Arc<Sharder>>>,
 }
 
 impl Sealer<'_> {
-    async fn seal(&self, chunk: &[Measurement]) -> Result<Vec<SealedReport>, Error> {
+    async fn seal(&self, chunk: &[(u64, Measurement)]) -> Result<Vec<SealedReport>, Error> {
         let task = self.client.task();
         let time = task.start_of(task.bucket_of(self.at));
-        let items = Vec::from_iter(chunk.iter().map(|it| (ReportId(rand::random()), time, it.clone())));
+        let items = Vec::from_iter(chunk.iter().map(|(line, it)| (self.seed.id_of(*line), time, it.clone())));
         let sharder = self.sharder().await?;
         let seal = move || {
             let reports = sharder.reports(&items).map_err(|error| Error::Input(error.to_string()))?;

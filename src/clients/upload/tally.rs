@@ -8,7 +8,7 @@ use dap::{ReportId, Time};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
-use super::lines::Lines;
+use super::{lines::Lines, resume::Selection};
 use crate::print;
 
 /// How many times, at most, a long upload says how to resume it after a kill.
@@ -16,18 +16,17 @@ const KILL_NOTES: u64 = 100;
 
 /// Takes each line's outcome, in the order of the lines.
 pub(super) struct Tally<'a> {
-    selected: &'a Lines,
+    selected: &'a Selection,
     at: Time,
     total: u64,
-    last_line: u64,
     accepted: u64,
     /// The last line that has an outcome.
     settled: u64,
-    /// No line after this one has been sent, as the last note has promised.
-    promised: u64,
+    /// How many lines must have an outcome before the next note on how to resume.
+    next_note: u64,
     refused: Lines,
-    unknown: Lines,
-    unsent: Lines,
+    /// The lines that were not sent, or whose outcome is unknown.
+    left: Lines,
     first_failure: Option<(u64, Error)>,
     /// Where each outcome is printed at once, with `--json`.
     json: Option<BufWriter<Stdout>>,
@@ -35,40 +34,34 @@ pub(super) struct Tally<'a> {
 }
 
 impl<'a> Tally<'a> {
-    /// For `total` measurements on the `selected` lines up to `last_line`, made `at` this time.
-    pub(super) fn new(selected: &'a Lines, total: u64, last_line: u64, at: Time, json: bool) -> Self {
+    /// For `total` measurements on the `selected` lines, made `at` this time.
+    pub(super) fn new(selected: &'a Selection, total: u64, at: Time, json: bool) -> Self {
         let style = ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len}, {eta} left\n{msg}");
         let bar = ProgressBar::new(total).with_style(style.expect("the template is sound"));
         Self {
             selected,
             at,
             total,
-            last_line,
             accepted: 0,
             settled: 0,
-            promised: 0,
+            next_note: 0,
             refused: Lines::default(),
-            unknown: Lines::default(),
-            unsent: Lines::default(),
+            left: Lines::default(),
             first_failure: None,
             json: json.then(|| BufWriter::new(stdout())),
             bar: bar.with_finish(ProgressFinish::AndClear),
         }
     }
 
-    /// Says how to resume after a kill, unless the last note still holds once lines up to `line` are sent. Like a
-    /// write-ahead log, a note comes before the lines that it covers, so it is true whenever the process ends.
-    pub(super) fn will_send(&mut self, line: u64) {
-        if line <= self.promised {
+    /// Now and then, says how to resume after a kill. Each note stays true, and a later one only saves work.
+    pub(super) fn say_how_to_resume(&mut self) {
+        if self.bar.position() < self.next_note {
             return;
         }
-        self.promised = (line + self.total / KILL_NOTES).min(self.last_line);
-        let unknown = self.selected.within(self.settled + 1..=self.promised);
-        let mut note = format!("if killed now: lines {unknown} may or may not be stored");
-        if self.promised < self.last_line {
-            let rest = self.selected.within(self.promised + 1..=u64::MAX);
-            note += &format!(", and `{}` sends the rest", self.options(&rest));
-        }
+        self.next_note = self.bar.position() + self.total.div_ceil(KILL_NOTES);
+        let mut left = self.left.clone();
+        left.add(&self.selected.lines, self.settled + 1..=u64::MAX);
+        let note = format!("if killed now: `{}` sends the rest", self.options(left));
         if self.bar.is_hidden() {
             self.say(&note);
         } else {
@@ -85,14 +78,14 @@ impl<'a> Tally<'a> {
     pub(super) fn record(&mut self, line: u64, outcome: Result<ReportId, Error>) {
         let (name, lines) = match &outcome {
             Ok(_) => ("accepted", None),
-            Err(Error::Unknown { .. }) => ("unknown", Some(&mut self.unknown)),
-            Err(Error::Retry { .. }) => ("retry", Some(&mut self.unsent)),
+            Err(Error::Unknown { .. }) => ("unknown", Some(&mut self.left)),
+            Err(Error::Retry { .. }) => ("retry", Some(&mut self.left)),
             Err(_) => ("refused", Some(&mut self.refused)),
         };
         if let Some(lines) = lines {
             // Blank lines between two of one kind are taken in, which keeps the ranges few.
             let first = if lines.contains(self.settled) { self.settled } else { line };
-            lines.add(self.selected, first..=line);
+            lines.add(&self.selected.lines, first..=line);
         }
         if let Some(out) = &mut self.json {
             let entry = match &outcome {
@@ -116,7 +109,7 @@ impl<'a> Tally<'a> {
             return;
         }
         let cause = unreadable.unwrap_or_else(|| anyhow!("it is shorter"));
-        self.unsent.add(self.selected, self.settled + 1..=u64::MAX);
+        self.left.add(&self.selected.lines, self.settled + 1..=u64::MAX);
         let error = Error::Input(format!("the input has changed since it was checked: {cause:#}"));
         self.first_failure.get_or_insert((self.settled + 1, error));
     }
@@ -131,19 +124,16 @@ impl<'a> Tally<'a> {
         let Some((line, error)) = &self.first_failure else { return Ok(()) };
         let mut text = format!("{} failed; the first was number {line}: {error}", self.total - self.accepted);
         if !self.refused.is_empty() {
-            text += &format!("\nrefused, and not stored: lines {}", self.refused);
+            text += &format!("\nrefused: lines {}", self.refused);
         }
-        if !self.unknown.is_empty() {
-            text += &format!("\nunknown, and could count twice if sent again: lines {}", self.unknown);
-        }
-        if !self.unsent.is_empty() {
-            text += &format!("\nto send the rest, run it again with `{}`", self.options(&self.unsent));
+        if !self.left.is_empty() {
+            text += &format!("\nto send the rest, run it again with `{}`", self.options(self.left.clone()));
         }
         bail!(text)
     }
 
-    /// The options that send `lines` to the same bucket.
-    fn options(&self, lines: &Lines) -> String {
-        format!("--at {} --lines {lines}", self.at.0)
+    /// The options that send `lines` to the same bucket, under the same report IDs.
+    fn options(&self, lines: Lines) -> String {
+        format!("--at {} --lines {}", self.at.0, Selection { lines, seed: self.selected.seed })
     }
 }
