@@ -1,28 +1,34 @@
 //! Tasks that start later at the Helper than the Leader's first uploads, and nodes that hear late of a change.
 
-use aggregator::AlarmKind;
-use dap::{Draft, Secret, Time};
+use std::sync::Arc;
+
+use aggregator::{AlarmKind, Settings};
+use dap::{Draft, HpkeConfig, Interval, Reason, Secret, Time};
 use state::{
-    Format,
-    control::{AddTask, ImportKey, ImportTask, Start, StartTask},
+    Format, NodeId, TaskKey,
+    control::{
+        AddTask, FixTask, ImportKey, ImportTask, PauseTask, ReadMetadata, RepairTask, Start, StartTask,
+        TaskSettings,
+    },
     lane::FinishJob,
+    shard::Commit,
 };
 use tokio::time::sleep;
 
 use crate::harness::*;
 
-/// Adds a task to the Leader alone.
-async fn propose(sim: &Sim, draft: Draft) -> std::sync::Arc<TaskInfo> {
+/// Adds a task to the Leader alone, which cannot reach the Helper until the wire is healed.
+async fn propose(sim: &Sim, draft: Draft) -> Arc<TaskInfo> {
+    sim.wire.proxy(|_| Act::Unreachable);
     let spec = TaskSpec::new(draft);
-    let task =
-        std::sync::Arc::new(TaskInfo::new(&sim.env, state::TaskKey(1), &spec, &sim.leader, &sim.helper));
+    let task = Arc::new(TaskInfo::new(&sim.env, TaskKey(1), &spec, &sim.leader, &sim.helper));
     sim.leader.order(&AddTask(task.leader_settings(&sim.helper))).await.unwrap();
     sim.history.record.lock().tasks.push(task.clone());
     sleep(secs(3)).await;
     task
 }
 
-async fn start_at(cluster: &Cluster, settings: &state::control::TaskSettings, at: Time, may_expire: bool) {
+async fn start_at(cluster: &Cluster, settings: &TaskSettings, at: Time, may_expire: bool) {
     let command = StartTask { settings: settings.clone(), at, may_expire, now: cluster.time() };
     cluster.order(&command).await.unwrap();
 }
@@ -35,7 +41,6 @@ async fn lift(sim: &Sim, task: &TaskInfo) {
 fn reports_from_before_the_helpers_start_wait_unsent_and_count_once_it_is_lifted() {
     for draft in Draft::ALL {
         scenario(Setup::new([]), async |sim| {
-            sim.wire.proxy(|_| Act::Unreachable);
             let task = propose(sim, draft).await;
             let (time, batch) = sim.past(&task);
             // Some are in open jobs, and the others in their queue.
@@ -66,17 +71,16 @@ fn reports_from_before_the_helpers_start_wait_unsent_and_count_once_it_is_lifted
 fn a_job_that_spans_the_helpers_start_counts_its_later_reports_and_keeps_the_others() {
     for draft in Draft::ALL {
         scenario(Setup::new([]), async |sim| {
-            sim.wire.proxy(|_| Act::Unreachable);
             let task = propose(sim, draft).await;
             let (newest, _) = sim.past(&task);
             let [early, late] = [3, 1].map(|back| newest.minus(back * task.dap.time_precision_secs));
             // Once a newer bucket has a report, those of both older ones share a run.
-            sim.upload(state::NodeId(1), &sim.reports(&task, newest, 1)).await;
+            sim.upload(NodeId(1), &sim.reports(&task, newest, 1)).await;
             let mixed = [sim.reports(&task, early, 5), sim.reports(&task, late, 6)].concat();
-            sim.upload(state::NodeId(1), &mixed).await;
+            sim.upload(NodeId(1), &mixed).await;
             start_at(&sim.helper, &task.settings, early.plus(1), false).await;
             sim.heal();
-            let batch = |time| dap::Interval::of(task.dap.bucket_of(time));
+            let batch = |time| Interval::of(task.dap.bucket_of(time));
             assert_eq!(sim.collect(&task, batch(late)).await.unwrap().count, 6);
             sleep(secs(300)).await;
             let successors =
@@ -94,7 +98,6 @@ fn a_job_that_spans_the_helpers_start_counts_its_later_reports_and_keeps_the_oth
 #[test]
 fn held_reports_expire_when_the_leaders_operator_takes_the_helpers_start() {
     scenario(Setup::new([]), async |sim| {
-        sim.wire.proxy(|_| Act::Unreachable);
         let task = propose(sim, Draft::V18).await;
         sim.store(&task, sim.past(&task).0, 6).await;
         sleep(secs(20)).await;
@@ -127,5 +130,98 @@ fn a_task_that_the_last_release_left_without_a_start_raises_an_alarm_until_it_ha
         sim.helper.order(&import(true)).await.unwrap();
         assert!(sim.helper.metadata().tasks[&task.key].starts_at > Some(now));
         until("the alarm ends", async || !sim.helper.has_alarm(AlarmKind::TaskWithoutStart)).await;
+    });
+}
+
+#[test]
+fn more_held_runs_than_a_lane_lists_do_not_hide_later_reports() {
+    // Each entry is then a run of its own.
+    let setup = Setup::new([]);
+    scenario(Setup { settings: Settings { job_kb: 0, ..setup.settings.clone() }, ..setup }, async |sim| {
+        let task = propose(sim, Draft::V18).await;
+        let (later, _) = sim.past(&task);
+        let early = later.minus(task.dap.time_precision_secs);
+        sim.leader.order(&PauseTask { task: task.key, is_paused: true }).await.unwrap();
+        sleep(secs(3)).await;
+        for time in [vec![early; 520], vec![later]].concat() {
+            sim.upload(NodeId(1), &sim.reports(&task, time, 1)).await;
+        }
+        start_at(&sim.helper, &task.settings, early.plus(1), false).await;
+        sim.heal();
+        sleep(secs(10)).await;
+        sim.leader.order(&PauseTask { task: task.key, is_paused: false }).await.unwrap();
+        until("the later one counts", async || sim.counts(&sim.leader, &task).await.aggregated == 1).await;
+        assert_eq!(sim.counts(&sim.leader, &task).await.pending, 520);
+    });
+}
+
+/// Adds a task that starts at the Helper's next edge, and waits until every node knows it.
+async fn import_at_helper(sim: &Sim) -> Arc<TaskInfo> {
+    let task = propose(sim, Draft::V18).await;
+    start_at(&sim.helper, &task.settings, sim.helper.time(), false).await;
+    sleep(secs(3)).await;
+    task
+}
+
+#[test]
+fn a_helper_node_that_has_not_heard_of_a_lifted_start_rejects_nothing() {
+    scenario(Setup::new([]), async |sim| {
+        let task = import_at_helper(sim).await;
+        sim.helper.order(&FixTask { task: task.key, repairs: 0 }).await;
+        sleep(secs(3)).await;
+        let leader = ForeignLeader::new(sim, &task);
+        let reads = sim.helper.hold_from::<ReadMetadata>(Leg::Request, NodeId(3));
+        reads.caught().await;
+        lift(sim, &task).await;
+        let job = leader.job(&sim.reports(&task, sim.past(&task).0, 1));
+        sim.helper.serve(NodeId(3), job.request.clone()).await;
+        drop(reads);
+        assert_eq!(leader.verdicts(&job).await, [Ok(())]);
+    });
+}
+
+#[test]
+fn a_report_that_one_node_claims_as_another_calls_it_not_started_counts_in_a_later_job() {
+    scenario(Setup::new([]), async |sim| {
+        let task = import_at_helper(sim).await;
+        let leader = ForeignLeader::new(sim, &task);
+        let reports = sim.reports(&task, sim.past(&task).0, 2);
+        let job = leader.job(&reports);
+        let [rejecting, accepting] =
+            [1, 2].map(|id| sim.helper.hold_from::<Commit>(Leg::Request, NodeId(id)));
+        let send = |id| {
+            let (helper, request) = (sim.helper.clone(), job.request.clone());
+            tokio::spawn(async move { helper.serve(NodeId(id), request).await })
+        };
+        let first = send(1);
+        rejecting.caught().await;
+        lift(sim, &task).await;
+        sim.helper.nodes()[1].refresh().await.unwrap();
+        send(2);
+        accepting.caught().await;
+        drop(rejecting);
+        first.await.unwrap();
+        drop(accepting);
+        assert_eq!(leader.verdicts(&job).await, [Err(Reason::TaskNotStarted); 2]);
+        assert_eq!(leader.aggregate(&reports[..1]).await.0, [Ok(())]);
+    });
+}
+
+#[test]
+fn a_helper_node_that_has_not_heard_of_a_repair_encrypts_no_share_to_the_old_collector() {
+    scenario(Setup::new([]), async |sim| {
+        let task = propose(sim, Draft::V18).await;
+        let wrong = TaskSettings { collector: HpkeConfig::x25519(9, [9; 32]), ..task.settings.clone() };
+        sim.helper.order(&AddTask(wrong)).await.unwrap();
+        sleep(secs(3)).await;
+        let reads = sim.helper.hold_from::<ReadMetadata>(Leg::Request, NodeId(3));
+        reads.caught().await;
+        sim.helper.order(&RepairTask(task.settings.clone())).await.unwrap();
+        let (leader, (time, batch)) = (ForeignLeader::new(sim, &task), sim.past(&task));
+        let reports = sim.reports(&task, time, 10);
+        let (_, aggregation) = leader.aggregate(&reports).await;
+        sim.helper.serve(NodeId(3), leader.share_request(batch, &aggregation)).await;
+        drop(reads);
+        assert_eq!(leader.totals(batch, &aggregation).await, Ok(leader.truth(&reports)));
     });
 }
