@@ -86,12 +86,18 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
         Command::NewCollector { credential, same_key_as } => {
             let (public, key) = setup::make_collector(&credential, same_key_as.as_deref()).await?;
             let fingerprint = setup::collector_fingerprint(&key.hpke_config);
-            let made =
-                json!({ "credential": credential, "public_file": public, "collector_key": fingerprint });
+            let encoded = setup::encode_collector(&key.hpke_config);
+            let made = json!({
+                "credential": credential,
+                "public_file": public,
+                "collector_key": fingerprint,
+                "collector_hpke_config": encoded,
+            });
             return operator.report(&made, |_| {
                 format!(
                     "{} is secret, and stays on this machine. Give {} to the Leader.\n\
-                     The Helper should see this when it accepts a task:\n  collector's key       {fingerprint}",
+                     The Helper should see this when it accepts a task:\n  collector's key       {fingerprint}\n\
+                     A task that is imported needs this in its [task.agreed]:\n  collector_hpke_config = \"{encoded}\"",
                     credential.display(),
                     public.display()
                 )

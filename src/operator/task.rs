@@ -82,6 +82,9 @@ pub(crate) struct Import {
     /// These tasks are new, so they need no start and take their reports at once
     #[arg(long, conflicts_with = "expire_earlier")]
     never_ran_elsewhere: bool,
+    /// The folder for each task's public file
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    out: PathBuf,
     #[command(flatten)]
     floor: Floor,
 }
@@ -245,13 +248,16 @@ async fn accept(operator: &Operator, offers: &[Offer], terms: Terms) -> Result<(
 }
 
 async fn import(operator: &Operator, args: Import) -> Result<()> {
-    let Import { file, expire_earlier, never_ran_elsewhere, floor: Floor { floor } } = args;
+    let Import { file, expire_earlier, never_ran_elsewhere, out, floor: Floor { floor } } = args;
     let folder = file.parent().unwrap_or(&file);
     let admin = operator.admin()?;
     let mut ids = Vec::new();
     for spec in TaskSpec::read(&file)? {
         let imported = setup::import(&admin, &spec, folder, floor, expire_earlier, never_ran_elsewhere).await;
-        ids.push(imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?.id);
+        let task = imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
+        let public = setup::write_task_file(&out, &spec, &task)?;
+        eprintln!("imported {}, and wrote {} for its clients and collector", task.name, public.display());
+        ids.push(task.id);
     }
     tell_starts(&admin, &ids).await?;
     list(operator).await

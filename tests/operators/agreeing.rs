@@ -156,6 +156,7 @@ async fn a_task_with_a_mistyped_helper_is_withdrawn_and_offered_again() {
     fails(dir, &accept, &["names the Helper"]).await;
     let first: dap::Task = read_json(&dir.join("typo.task.json")).unwrap();
 
+    fails(dir, &propose, &["task withdraw"]).await;
     succeeds(dir, "task withdraw typo --profile leader/admin.toml").await;
     succeeds(dir, &propose).await;
     let second: dap::Task = read_json(&dir.join("typo.task.json")).unwrap();

@@ -3,9 +3,8 @@
 use std::fs;
 
 use admin::files::read_json;
-use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use client::{Client, Collector, CollectorCredential, Measurement};
-use dap::{HpkeConfig, Interval, Task, TaskId};
+use dap::{Interval, Task, TaskId};
 
 use crate::{Clusters, PATIENCE, common, eventually, fails, succeeds, sum_task};
 
@@ -66,7 +65,10 @@ async fn reports_wait_for_the_helper_to_accept_and_a_refused_job_can_be_split() 
 async fn an_imported_task_sums_and_an_ended_one_can_still_be_collected() {
     let clusters = Clusters::up().await;
     let (local, dir) = (&clusters.local, clusters.dir());
-    let (id, credential) = (TaskId([0xf8; 32]), CollectorCredential::generate());
+    let made: serde_json::Value =
+        serde_json::from_str(&succeeds(dir, "key new-collector collector.json --json").await).unwrap();
+    let id = TaskId([0xf8; 32]);
+    let credential: CollectorCredential = read_json(&dir.join("collector.json")).unwrap();
     let text = format!(
         "{}[task.agreed]\nid = '{id}'\nleader_url = '{}v09'\nhelper_url = '{}v09'\nverify_key = 'AAAAAAAAAAAAAAAAAAAAAA'\n\
          collector_hpke_config = '{}'\naggregator_token = 'a-token-from-elsewhere'\ncollector_token = '{}'\n\
@@ -74,7 +76,7 @@ async fn an_imported_task_sums_and_an_ended_one_can_still_be_collected() {
         sum_task("foreign", 9),
         local.leader.url,
         local.helper.url,
-        BASE64_URL_SAFE_NO_PAD.encode(&HpkeConfig::encode_list(&[credential.hpke_config()])[2..]),
+        made["collector_hpke_config"].as_str().unwrap(),
         str::from_utf8(credential.token().expose()).unwrap(),
     );
     fs::write(dir.join("agreed.toml"), text.replace("'AAAA", "'")).unwrap();
@@ -86,10 +88,8 @@ async fn an_imported_task_sums_and_an_ended_one_can_still_be_collected() {
     .await;
     fs::write(dir.join("agreed.toml"), text).unwrap();
     clusters.json(&local.helper, "task import agreed.toml --floor 10 --never-ran-elsewhere").await;
-    let task: Task = serde_json::from_value(
-        clusters.json(&local.leader, "task import agreed.toml --never-ran-elsewhere").await[1].take(),
-    )
-    .unwrap();
+    clusters.json(&local.leader, "task import agreed.toml --never-ran-elsewhere --out public").await;
+    let task: Task = read_json(&dir.join("public/foreign.task.json")).unwrap();
     clusters.json(&local.leader, "task check foreign").await;
     let client = client_of(&clusters, &task);
     clusters.upload(&client, 6).await;

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use aggregator::token_hash;
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use dap::{HpkeConfig, Secret};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use state::control::TokenHash;
@@ -65,6 +66,12 @@ impl CollectorKey {
 /// that the Leader has not substituted a key of its own.
 pub fn collector_fingerprint(key: &HpkeConfig) -> String {
     short_hash(digest(&SHA256, &HpkeConfig::encode_list(std::slice::from_ref(key))))
+}
+
+/// A collector's public key as `collector_hpke_config` in a task file has it, and as other implementations take it.
+pub fn encode_collector(key: &HpkeConfig) -> String {
+    // A list begins with its length, in two bytes.
+    BASE64_URL_SAFE_NO_PAD.encode(&HpkeConfig::encode_list(std::slice::from_ref(key))[2..])
 }
 
 /// The text of `credential` with another bearer token.

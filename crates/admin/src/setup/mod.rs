@@ -15,11 +15,14 @@ mod task_file;
 pub mod task_name;
 
 pub use self::{
-    collector::{CollectorKey, CollectorPlan, collector_fingerprint, credential_with_token, make_collector},
+    collector::{
+        CollectorKey, CollectorPlan, collector_fingerprint, credential_with_token, encode_collector,
+        make_collector,
+    },
     import::import,
     invitation::{Invitation, invite},
     key_file::read_keys,
-    offer::{HelperPlan, Offer, Proposal, accept, fingerprint, propose},
+    offer::{HelperPlan, Offer, Proposal, accept, fingerprint, propose, write_task_file},
     secrets::new_token,
     task_file::{TaskSpec, VdafSpec, check_task},
 };

@@ -20,6 +20,9 @@ use crate::{
 
 /// The version of the offer file's layout.
 const FORMAT: u32 = 1;
+/// How a refusal ends when a proposal's name is taken.
+const NEVER_CHANGES: &str = "a task never changes: if it has counted nothing, free its name with `splitsum task withdraw`, \
+                             or else choose a new name";
 
 /// The file that the Leader hands to the Helper, with everything that they share about a task. It holds the
 /// verify key, so it is a secret.
@@ -186,8 +189,7 @@ pub async fn propose(
     task_name::check_distinct(&spec.name, cluster.tasks.iter().map(|info| &info.task))
         .with_context(|| format!("task {:?}", spec.name))?;
 
-    let [task_file, offer_file] =
-        ["task", "offer"].map(|kind| out.join(format!("{}.{kind}.json", spec.file_stem())));
+    let offer_file = out.join(format!("{}.offer.json", spec.file_stem()));
     let staged_file = offer_file.with_added_extension("new");
     let read = |path: &Path| path.exists().then(|| Offer::read(path)).transpose();
     let mut published = read(&offer_file)?;
@@ -197,7 +199,7 @@ pub async fn propose(
     let outdated =
         published.take_if(|offer| existing.is_none_or(|existing| existing.task.id != offer.task.id));
     let earlier = published.as_ref().or(staged.as_ref());
-    let taken = || format!("the cluster already has a task named {:?}, and a task never changes", spec.name);
+    let taken = || format!("the cluster already has a task named {:?}, and {NEVER_CHANGES}", spec.name);
     ensure!(earlier.is_some() || existing.is_none(), taken());
 
     let (collector, collector_credential) = match collector {
@@ -221,7 +223,7 @@ pub async fn propose(
     let fingerprint = offer.fingerprint();
     ensure!(
         published.is_none_or(|published| published.fingerprint() == fingerprint),
-        "{} offers {:?} with other parameters, and a task never changes: choose a new name",
+        "{} offers {:?} with other parameters, and {NEVER_CHANGES}",
         offer_file.display(),
         spec.name
     );
@@ -231,13 +233,24 @@ pub async fn propose(
     let settings = offer.for_leader(spec, collector.token_sha256, addresses, helper.ca_pem.clone());
     admin.call(&api::AddTask { settings, terms: Terms::default() }).await?;
     if let Some(Offer { task: Task { id, .. }, .. }) = outdated {
-        for file in [&task_file, &offer_file].into_iter().filter(|file| file.exists()) {
-            files::rename(file, &file.with_added_extension(id.to_string()))?;
-        }
+        files::rename(&offer_file, &offer_file.with_added_extension(id.to_string()))?;
     }
-    files::write_json(&task_file, &offer.task, Access::Public)?;
+    let task_file = write_task_file(out, spec, &offer.task)?;
     files::rename(&staged_file, &offer_file)?;
     Ok(Proposal { fingerprint, task: offer.task, task_file, offer_file, collector_credential })
+}
+
+/// Writes the public file of `task` in `out`, and returns its path. Another task's file of that name is set aside, with
+/// its ID added to the name.
+pub fn write_task_file(out: &Path, spec: &TaskSpec, task: &Task) -> Result<PathBuf> {
+    let file = out.join(format!("{}.task.json", spec.file_stem()));
+    if let Ok(Task { id, .. }) = files::read_json(&file)
+        && id != task.id
+    {
+        files::rename(&file, &file.with_added_extension(id.to_string()))?;
+    }
+    files::write_json(&file, task, Access::Public)?;
+    Ok(file)
 }
 
 /// Adds an offered task to the Helper, if it meets the `terms` and the Helper's policy.

@@ -28,6 +28,21 @@ fn a_test_job_that_a_proxy_refuses_does_not_make_the_leader_forget_the_helpers_s
 }
 
 #[test]
+fn the_alarm_of_a_task_that_has_never_reached_its_helper_names_the_way_out() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let task = sim.task(0);
+        sim.wire.proxy(|_| Act::Unreachable);
+        sim.store(&task, sim.past(&task).0, 1).await;
+        sim.leader.order(&EndTask { task: task.key, at: sim.leader.time() }).await.unwrap();
+        let alarms = || Vec::from_iter(sim.leader.nodes().iter().flat_map(|node| node.alarms()));
+        until("it says so", async || alarms().iter().any(|alarm| alarm.detail.contains("task withdraw")))
+            .await;
+        sim.leader.order(&WithdrawTask { task: task.key, now: sim.leader.time() }).await.unwrap();
+        until("the alarm ends", async || alarms().is_empty()).await;
+    });
+}
+
+#[test]
 fn no_command_of_an_operator_disturbs_a_batch() {
     let setup = Setup { nodes: [4, 3], ..Setup::new([TaskSpec::new(Draft::V09)]) };
     scenario(setup, async |sim| {

@@ -6,6 +6,7 @@ use std::{sync::Arc, time::Duration};
 use dap::{Bucket, JobId};
 use state::{
     GroupId, TaskKey,
+    control::Phase,
     lane::{FinishJob, Job, NoteInvalid, NoteRefusal, SplitJob},
 };
 
@@ -120,10 +121,16 @@ impl Attempt {
             Failure::Mistyped(_) => (AlarmKind::ReportsHeld, failure.to_string()),
             other => (AlarmKind::JobRefused, other.to_string()),
         };
+        // Ending such a task does not end its alarm, since its reports still wait.
+        let way_out = if task.standing.phase == Phase::Unused {
+            ". No report of the task has been sent: if none ever can be, run `splitsum task withdraw`"
+        } else {
+            ""
+        };
         self.core.alarms.raise(
             kind,
             Some(&task.dap().name),
-            format!("job {} of {}: {cause}", self.id, self.lane),
+            format!("job {} of {}: {cause}{way_out}", self.id, self.lane),
         );
     }
 
