@@ -1,4 +1,4 @@
-//! Arithmetic on keys: where a key lies in a sorted file, and how the memtable and the filters hash it.
+//! Arithmetic on keys: where a key lies in a sorted file, and how the filters hash it.
 
 /// A one-to-one map under which counters spread as evenly as hashes do. Everything below [`crate::Index`]
 /// sees only spread keys.
