@@ -83,6 +83,7 @@ impl<'a> Ciphertext<'a> {
         out.put_opaque32(self.payload);
     }
 
+    #[inline(always)]
     pub(crate) fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         Ok(Self {
             config_id: reader.u8()?,

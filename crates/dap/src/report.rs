@@ -50,6 +50,7 @@ impl<'a> Metadata<'a> {
         Reader::whole(bytes, |reader| Self::read(task, reader))
     }
 
+    #[inline(always)]
     fn read(task: &Task, reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         let start = *reader;
         let id = ReportId(reader.array()?);
@@ -87,6 +88,20 @@ impl<'a> Report<'a> {
         Reader::list(bytes, |reader| Self::read(task, reader))
     }
 
+    /// Decodes reports that follow one another and are probably not in the processor's cache, and hands each to `take`.
+    pub fn decode_each(task: &Task, bytes: &'a [u8], mut take: impl FnMut(Self)) -> Result<(), Malformed> {
+        let (mut reader, mut count) = (Reader(bytes), 0);
+        while !reader.0.is_empty() {
+            let report = Self::read(task, &mut reader)?;
+            if count % REPORTS_AHEAD == 0 {
+                load_lengths(reader.0, report.bytes.len());
+            }
+            count += 1;
+            take(report);
+        }
+        Ok(())
+    }
+
     /// The report without the other aggregator's ciphertext.
     pub fn share(&self, role: Role) -> ReportShare<'a> {
         let ciphertext = match role {
@@ -96,6 +111,7 @@ impl<'a> Report<'a> {
         ReportShare { metadata: self.metadata, public_share: self.public_share, ciphertext }
     }
 
+    #[inline(always)]
     fn read(task: &Task, reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         let start = *reader;
         let ReportShare { metadata, public_share, ciphertext: leader_share } =
@@ -103,6 +119,28 @@ impl<'a> Report<'a> {
         let helper_share = Ciphertext::read(reader)?;
         Ok(Self { metadata, public_share, leader_share, helper_share, bytes: reader.since(start) })
     }
+}
+
+/// How many reports [`load_lengths`] looks ahead.
+const REPORTS_AHEAD: usize = 16;
+
+/// Loads the memory that holds the lengths of the next reports in `bytes`, if each is `report_bytes` long.
+///
+/// Each length says where the next one is, so a decoder waits for one cache miss after another. But a task's reports
+/// nearly always have one size, and the lengths lie near their ends. In so short a loop, the misses overlap.
+fn load_lengths(bytes: &[u8], report_bytes: usize) {
+    const NEAR_BYTES: usize = 128;
+    const LINE_BYTES: usize = 64;
+    let mut all = 0;
+    for report in bytes.chunks_exact(report_bytes).take(REPORTS_AHEAD) {
+        let Some((start, end)) =
+            report.first_chunk::<{ NEAR_BYTES + 1 }>().zip(report.last_chunk::<NEAR_BYTES>())
+        else {
+            return;
+        };
+        all ^= start[0] ^ start[LINE_BYTES] ^ start[NEAR_BYTES] ^ end[0] ^ end[LINE_BYTES];
+    }
+    std::hint::black_box(all);
 }
 
 /// What one aggregator needs of a report.
@@ -128,6 +166,7 @@ impl<'a> ReportShare<'a> {
         self.ciphertext.encode(out);
     }
 
+    #[inline(always)]
     pub(crate) fn read(task: &Task, reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         Ok(Self {
             metadata: Metadata::read(task, reader)?,
