@@ -34,7 +34,8 @@ pub struct Clusters {
 impl Clusters {
     pub async fn start(options: &Options) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        Local::up(SPLITSUM.as_ref(), folder.path(), options).await.unwrap();
+        // Boxed, or the tests' futures nest too deeply for the compiler.
+        Box::pin(Local::up(SPLITSUM.as_ref(), folder.path(), options)).await.unwrap();
         Self::adopt(folder)
     }
 

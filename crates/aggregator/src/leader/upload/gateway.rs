@@ -8,7 +8,6 @@ use crate::{
     batching::batcher::{Batcher, Flush},
     core::{Core, gateway_keys::Opened},
     error::TransientError,
-    pace::Sender,
 };
 
 /// A batch is decrypted at once when it has this many requests, or this many bytes. Either takes under a millisecond.
@@ -55,7 +54,7 @@ impl Flush for Requests {
 
     /// A request that is decrypted alone costs several times what one in a full vector does.
     fn period(&self, core: &Core) -> Duration {
-        core.pace.lock().period(Sender::Eager) / 2
+        core.pace.lock().limits.shortest / 2
     }
 
     fn is_full(&self) -> bool {

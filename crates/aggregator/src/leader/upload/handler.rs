@@ -11,7 +11,7 @@ use state::{BucketState, control::TaskSettings, lane::QueueKey, refusals::Refusa
 
 use super::{
     refusals::RefusalCounter,
-    report_writer::{Applied, ReportBuffer, ReportWriteBatcher},
+    report_writer::{Applied, ReportBuffer, ReportWriteBatcher, Source},
 };
 use crate::{
     batching::batcher::Receipt,
@@ -25,6 +25,7 @@ use crate::{
         throttle::{Throttle, UploadCredit},
         turns::UploadTurns,
     },
+    pace::Rhythm,
     readiness::{Readiness, VERDICT_LASTS, lane_with_room},
 };
 
@@ -153,13 +154,23 @@ impl Uploads {
         reports: impl Iterator<Item = (QueueKey, &'a [u8])> + Clone,
     ) -> PendingWrite {
         self.turns.note_small();
-        PendingWrite(self.writer.submit(buffer, reports, false))
+        PendingWrite(self.writer.submit(buffer, reports, Source::Request))
     }
 
-    /// Writes what has been submitted at once. It is for a caller whose uploads have already gathered, in their
-    /// sockets, for a [period](crate::Pace::period).
-    pub fn cut(&self) {
-        self.writer.cut();
+    /// The second step for a worker, whose uploads have already gathered in their sockets. The entry has no timer, so
+    /// some worker must then call [`Self::cut`].
+    pub fn gather<'a>(
+        &self,
+        buffer: &Bytes,
+        reports: impl Iterator<Item = (QueueKey, &'a [u8])> + Clone,
+    ) -> PendingWrite {
+        self.turns.note_small();
+        PendingWrite(self.writer.submit(buffer, reports, Source::Cycle))
+    }
+
+    /// Writes what has been gathered: at once, or else when its period is over.
+    pub fn cut(&self, rhythm: Rhythm) {
+        self.writer.cut(rhythm);
     }
 
     /// The third step. Gives one report's outcome, from that of [its entry](PendingWrite::applied).
@@ -219,7 +230,7 @@ impl Uploads {
         let admitted =
             queues.iter().zip(reports).filter_map(|(queue, report)| Some((queue.ok()?, report.bytes)));
         let mut fates: Vec<_> = queues.iter().map(|queue| queue.map(drop)).collect();
-        if let Some(receipt) = self.writer.submit(body, admitted, true)? {
+        if let Some(receipt) = self.writer.submit(body, admitted, Source::Request)? {
             let applied = receipt.wait().await.as_ref().map_err(Clone::clone)?;
             for (at, queue) in
                 queues.into_iter().enumerate().filter_map(|(at, queue)| Some((at, queue.ok()?)))

@@ -4,7 +4,10 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicUsize,
+            Ordering::{AcqRel, Relaxed},
+        },
     },
     time::{Duration, Instant},
 };
@@ -23,10 +26,17 @@ const CALM_LOAD: f64 = 0.55;
 /// See [`CALM_LOAD`].
 const CALM_WINDOWS: u32 = 5;
 
+/// The load becomes light below the first of these shares of one worker's time, and stays so up to the second.
+const LIGHT_LOADS: [f64; 2] = [0.1, 0.2];
+
 /// All of a node's workers. The first ones are the active ones.
 pub(super) struct Crew {
     pub inboxes: Vec<Arc<Inbox>>,
     active: AtomicUsize,
+    /// A copy of [`Load::is_light`].
+    is_light: AtomicBool,
+    /// How many are reading their sockets.
+    reading: AtomicUsize,
     load: Mutex<Load>,
     /// The seats of kept HTTP/1.1 connections, and those of guests, which may each bring a worker's whole load.
     pub kept_seats: Seats,
@@ -58,6 +68,8 @@ impl Crew {
         Self {
             inboxes,
             active: 1.into(),
+            is_light: true.into(),
+            reading: 0.into(),
             load: Mutex::new(Load::new(Instant::now())),
             kept_seats: Seats::default(),
             guest_seats: Seats::default(),
@@ -69,9 +81,24 @@ impl Crew {
         self.active.load(Relaxed)
     }
 
+    /// Whether there is so little to do that the first worker need not have a thread to itself.
+    pub(super) fn is_light(&self) -> bool {
+        self.is_light.load(Relaxed)
+    }
+
     /// The worker that the connection with this `seat` belongs to.
     pub(super) fn home_of(&self, seat: &Seat) -> usize {
         seat.0 % self.active()
+    }
+
+    /// Notes that a worker has begun to read its sockets. All do so at the same instants.
+    pub(super) fn begin_reading(&self) {
+        self.reading.fetch_add(1, AcqRel);
+    }
+
+    /// Notes that it has submitted their reports, and returns whether it was the last. That one cuts the entry.
+    pub(super) fn end_reading(&self) -> bool {
+        self.reading.fetch_sub(1, AcqRel) == 1
     }
 
     /// Notes that a worker has been busy from `began` until `now`.
@@ -80,6 +107,7 @@ impl Crew {
         let before = self.active();
         let after = load.note(now - began, now, before).clamp(1, self.inboxes.len());
         self.active.store(after, Relaxed);
+        self.is_light.store(load.is_light, Relaxed);
         self.inboxes.iter().take(after).skip(before).for_each(|inbox| inbox.send(Message::Activated));
     }
 }
@@ -89,11 +117,13 @@ struct Load {
     since: Instant,
     busy: Duration,
     calm_windows: u32,
+    /// By [`LIGHT_LOADS`].
+    is_light: bool,
 }
 
 impl Load {
     fn new(now: Instant) -> Self {
-        Self { since: now, busy: Duration::ZERO, calm_windows: 0 }
+        Self { since: now, busy: Duration::ZERO, calm_windows: 0, is_light: true }
     }
 
     /// Adds `busy` time, and returns how many workers are needed in place of the `active` ones.
@@ -104,7 +134,8 @@ impl Load {
         }
         let workers = self.busy.div_duration_f64(now - self.since);
         let calm_windows = if workers < CALM_LOAD * (active - 1) as f64 { self.calm_windows + 1 } else { 0 };
-        *self = Self { calm_windows: calm_windows % CALM_WINDOWS, ..Self::new(now) };
+        let is_light = active == 1 && workers < LIGHT_LOADS[usize::from(self.is_light)];
+        *self = Self { calm_windows: calm_windows % CALM_WINDOWS, is_light, ..Self::new(now) };
         if calm_windows == CALM_WINDOWS {
             active - 1
         } else {

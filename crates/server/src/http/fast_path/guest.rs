@@ -17,6 +17,7 @@ use std::{
     task::{Context, Poll, Wake, Waker},
 };
 
+use aggregator::Habit;
 use aggregator::TransientError;
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -32,7 +33,6 @@ use tokio::{
 use transport::oblivious::GATEWAY_PATH;
 
 use super::{
-    cadence::Habit,
     crew::Seat,
     inbox::{Inbox, Message},
 };
