@@ -77,8 +77,11 @@ fn a_low_order_sender_is_refused_even_with_a_valid_tag() {
     let keys = Keyring::from_iter([(1, key)]);
     for enc in &low_order_points() {
         let mut payload = b"share".to_vec();
-        schedule::derive(Backend::PORTABLE, b"", None, &[Exchange { dh: &[0; 32], enc, recipient }])[0]
-            .seal(b"", &mut payload);
+        schedule::derive(Backend::PORTABLE, b"", None, &[Exchange { dh: &[0; 32], enc, recipient }])[0].seal(
+            Backend::PORTABLE,
+            b"",
+            &mut payload,
+        );
         let items = [Sealed { aad: b"", ciphertext: Ciphertext { config_id: 1, enc, payload: &payload } }; 4];
         for backend in Backend::available() {
             let opened = open_batch_on(backend, &keys, b"", &items);
