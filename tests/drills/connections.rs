@@ -82,7 +82,7 @@ impl Kept {
     pub async fn exchange(&mut self, mut request: Request<Bytes>) -> Result<Response<Bytes>> {
         let response = match self {
             Self::Http1(sender) => {
-                // As a browser does. A whole URL would take the connection off the node's fast path.
+                // As a browser does. A whole URL would keep the upload out of its cycle's batch.
                 *request.uri_mut() = request.uri().path().parse()?;
                 sender.ready().await?;
                 sender.send_request(request.map(Full::new)).await?
@@ -426,6 +426,18 @@ async fn fifteen_thousand_stalled_clients_take_under_512_megabytes() {
     let peak = serve_beside_stalled_streams(clusters, 15_000, 4).await;
     println!("the node took {peak} MB");
     assert!(peak < 512);
+}
+
+#[tokio::test]
+#[ignore = "it makes 26,000 connections"]
+async fn thousands_of_stalled_clients_take_under_150_megabytes() {
+    for (connections, streams) in [(9000, 1), (4000, 4)] {
+        let clusters = Clusters::up(&task("sums", 18, "1h", 10), "info", &[]).await;
+        let before = peak_megabytes(&clusters.local.leader.nodes[0]);
+        let peak = serve_beside_stalled_streams(clusters, connections, streams).await;
+        println!("with {streams} streams each, the node grew from {before} MB to {peak} MB");
+        assert!(peak <= 150);
+    }
 }
 
 #[tokio::test]

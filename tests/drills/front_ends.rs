@@ -9,7 +9,7 @@ use http::{HeaderValue, Method, Request};
 use http_body_util::Full;
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use lab::local::LocalNode;
+use rustls::CipherSuite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     time::sleep,
@@ -136,11 +136,11 @@ async fn the_stock_front_end_and_the_usual_one_answer_alike() {
     std::fs::write(&stock.config, config.to_string()).unwrap();
     stock.start(SPLITSUM.as_ref()).await.unwrap();
     clusters.local.ready().await.unwrap();
-    let has_workers = |node: &LocalNode| {
-        let threads = procfs::process::Process::new(node.running().unwrap() as i32).unwrap().tasks().unwrap();
-        threads.flatten().any(|thread| thread.stat().is_ok_and(|stat| stat.comm == "serve"))
-    };
-    assert_eq!([usual, stock].map(has_workers), [true, false]);
+    // The libraries' own order of suites shows that theirs are in use.
+    for (node, suite) in [(usual, TLS13_AES_128_GCM_SHA256), (stock, TLS13_AES_256_GCM_SHA384)] {
+        let stream = clusters.connect(&node.url, "h2").await.unwrap();
+        assert_eq!(stream.get_ref().1.negotiated_cipher_suite().unwrap().suite(), suite);
+    }
 
     let upload = clusters.upload(1).await;
     let altered = |alter: &dyn Fn(&mut Request<Bytes>)| {
@@ -158,6 +158,8 @@ async fn the_stock_front_end_and_the_usual_one_answer_alike() {
         (200, clusters.upload(100).await),
         (200, with_header("origin", "https://example.org")),
         (415, with_header("content-type", "text/plain")),
+        (415, with_header("content-encoding", "gzip")),
+        (200, with_header("content-encoding", "identity")),
         (400, altered(&|request| request.body_mut().truncate(100))),
         (400, altered(&|request| *request.uri_mut() = unknown_task.parse().unwrap())),
         (405, altered(&|request| *request.method_mut() = Method::PUT)),
@@ -202,4 +204,39 @@ async fn only_a_browser_s_own_upload_has_its_connection_closed_with_the_reply() 
             assert_eq!(stream.read(&mut [0]).await.unwrap(), 0);
         }
     }
+}
+
+#[tokio::test]
+async fn a_browser_that_says_goodbye_behind_its_upload_gets_its_reply_and_a_stopping_node_says_goodbye() {
+    let clusters = clusters().await;
+    let report = clusters.upload(1).await.into_body();
+    let head = upload_head(&clusters, report.len()).replace("host:", "sec-fetch-site: none\r\nhost:");
+    let mut browser = clusters.connect(clusters.leader_url(), "h2,http/1.1").await.unwrap();
+    let mut idle = clusters.connect(clusters.leader_url(), "http/1.1").await.unwrap();
+    // The upload cannot be stored, so the alert arrives while the node owes its reply.
+    let followers = &clusters.local.leader.nodes[1..];
+    followers.iter().for_each(|node| node.pause().unwrap());
+    browser.write_all(&[head.as_bytes(), &report].concat()).await.and(browser.flush().await).unwrap();
+    sleep(Duration::from_millis(100)).await;
+    browser.get_mut().1.send_close_notify();
+    browser.flush().await.unwrap();
+    followers.iter().for_each(|node| node.resume().unwrap());
+    assert!(reply(&mut browser).await.starts_with("HTTP/1.1 200 "));
+
+    clusters.local.leader.nodes[0].stop().await.unwrap();
+    // Without the alert, this is an error.
+    assert_eq!(idle.read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn a_sender_that_does_not_wait_for_continue_gets_its_refusal() {
+    let clusters = clusters().await;
+    let head = upload_head(&clusters, 20 << 20).replace("host:", "expect: 100-continue\r\nhost:");
+    let mut stream = clusters.connect(clusters.leader_url(), "http/1.1").await.unwrap();
+    stream
+        .write_all(&[head.as_bytes(), &vec![0; 20 << 20]].concat())
+        .await
+        .and(stream.flush().await)
+        .unwrap();
+    assert!(reply(&mut stream).await.starts_with("HTTP/1.1 413 "));
 }

@@ -112,25 +112,6 @@ async fn stalled_bodies_do_not_keep_bulk_uploads_out() {
 }
 
 #[tokio::test]
-async fn few_connections_may_send_much_before_they_are_read() {
-    const INITIAL_WINDOW_SIZE: [u8; 2] = [0, 4];
-    let clusters = clusters().await;
-    let (mut held, mut windows) = (Vec::new(), Vec::new());
-    for _ in 0..3 {
-        let mut stream = clusters.connect(&clusters.local.leader.nodes[2].url, "h2").await.unwrap();
-        stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.and(stream.flush().await).unwrap();
-        let mut header = [0; 9];
-        stream.read_exact(&mut header).await.unwrap();
-        let mut settings = vec![0; header[2].into()];
-        stream.read_exact(&mut settings).await.unwrap();
-        let window = settings.chunks(6).find_map(|setting| setting.strip_prefix(&INITIAL_WINDOW_SIZE));
-        windows.push(u32::from_be_bytes(window.unwrap().try_into().unwrap()));
-        held.push(stream);
-    }
-    assert_eq!(windows, [1 << 20, 65_535, 65_535]);
-}
-
-#[tokio::test]
 async fn a_client_that_does_not_read_is_not_read_from_and_loses_no_reply() {
     let clusters = clusters().await;
     let url = &clusters.local.leader.nodes[0].url;

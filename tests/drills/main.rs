@@ -7,6 +7,7 @@ mod front_ends;
 mod limits;
 mod logging;
 mod overload;
+mod relays;
 mod scenarios;
 
 use std::{net::Ipv4Addr, time::Duration};

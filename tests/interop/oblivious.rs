@@ -55,7 +55,9 @@ impl Gateway {
     async fn ask_bytes(&self, message: &[u8]) -> Result<Message, Box<Response<Bytes>>> {
         let (request, reader) =
             ClientRequest::from_encoded_config_list(&self.keys).unwrap().encapsulate(message).unwrap();
-        let outer = self.post("message/ohttp-req", request).await;
+        let outer = self
+            .post(["message/ohttp-req", "message/ohttp-req; charset=utf-8"][message.len() % 2], request)
+            .await;
         if outer.status() != 200 {
             return Err(outer.into());
         }

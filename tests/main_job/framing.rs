@@ -1,4 +1,4 @@
-//! An upload means the same however HTTP/1.1 frames it, on the node's direct path and off it.
+//! An upload means the same however HTTP/1.1 frames it.
 
 use crypto::Measurement;
 use dap::{Media, Role};
@@ -63,7 +63,7 @@ async fn uploads_count_once_however_they_are_framed() {
     ];
     assert_eq!(statuses(&clusters, [&pipelined.concat()[..]]).await, [200; 5]);
 
-    // Key updates spread this one over 300 KB. A serving thread leaves it to `hyper`, which writes the date last.
+    // Key updates spread this one over 300 KB.
     let mut stream = connect(&clusters).await;
     for piece in upload(&last, "", "").chunks(4) {
         (0..30).for_each(|_| stream.get_mut().1.refresh_traffic_keys().unwrap());

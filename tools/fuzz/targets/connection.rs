@@ -1,8 +1,6 @@
-//! The two parsers that see a stranger's bytes before `rustls` and `hyper` do.
+//! What sees a stranger's bytes: the look into a hello before `rustls`, and a connection behind it.
 #![no_main]
 
-#[path = "../../../crates/server/src/http/fast_path/head.rs"]
-mod head;
 #[path = "../../../crates/server/src/tls/hello.rs"]
 mod hello;
 
@@ -11,14 +9,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(share) = hello::x25519_share(bytes) {
         assert!(bytes.windows(32).any(|window| window == share));
     }
-    let prefixed = [b"PUT /reports HTTP/1.1\r\n", bytes].concat();
-    for bytes in [bytes, &prefixed] {
-        let head::Parsed::Plain(whole) = head::parse(bytes) else { continue };
-        // What follows a head, and how it was cut into reads, must not change its meaning.
-        let head::Parsed::Plain(alone) = head::parse(&bytes[..whole.len]) else {
-            panic!("the head needs its body")
-        };
-        assert_eq!(whole, alone);
-        assert!(matches!(head::parse(&bytes[..whole.len - 1]), head::Parsed::Partial));
-    }
+    // The fuzzer would take long to find either start by itself.
+    let starts: [&[u8]; 3] =
+        [b"", b"PUT /reports HTTP/1.1\r\n", b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0"];
+    starts.iter().for_each(|start| server::fuzz_connection(start, bytes));
 });

@@ -20,13 +20,13 @@ use aggregator::{MetadataCache, Node, TransientError, token_hash};
 use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use hyper::body::Incoming;
 use state::{
     Capability, Command, Format, GroupId,
     control::{AsAdmin, Declined, TokenHash},
 };
 use tokio::time::timeout;
 
+use crate::http::RequestBody;
 use crate::{config::Config, http::dap::bearer_token};
 
 const NOT_AN_ADMIN: &str = "the token is not one of this cluster's admin tokens";
@@ -81,7 +81,7 @@ impl AdminEndpoint {
     }
 
     /// Answers one request to the node's admin address.
-    pub(crate) async fn handle(&self, request: Request<Incoming>) -> Response<Bytes> {
+    pub(crate) async fn handle(&self, request: Request<RequestBody>) -> Response<Bytes> {
         if request.method() == Method::GET
             && let Some(file) = status_page::file(request.uri().path())
         {
@@ -126,7 +126,7 @@ impl AdminEndpoint {
     }
 
     /// Authenticates a call, and routes it by its name. A caller without a token cannot tell which names exist.
-    async fn serve(&self, request: Request<Incoming>) -> Outcome<Bytes> {
+    async fn serve(&self, request: Request<RequestBody>) -> Outcome<Bytes> {
         let (head, body) = request.into_parts();
         let bearer = bearer_token(&head.headers)
             .ok_or_else(|| ApiError::unauthorized("the request has no bearer token"))?;
@@ -173,7 +173,7 @@ impl<'a> Session<'a> {
     }
 
     /// Routes the calls that change the cluster.
-    async fn change(&self, name: &str, body: Incoming) -> Outcome<Bytes> {
+    async fn change(&self, name: &str, body: RequestBody) -> Outcome<Bytes> {
         self.require_fresh()?;
         tracing::info!(call = name, "admin call");
         match name {
@@ -228,7 +228,7 @@ impl<'a> Session<'a> {
 }
 
 /// Reads a call from `body`, runs its handler, and encodes the reply.
-async fn answer<C: Call, F>(body: Incoming, serve: impl FnOnce(C) -> F) -> Outcome<Bytes>
+async fn answer<C: Call, F>(body: RequestBody, serve: impl FnOnce(C) -> F) -> Outcome<Bytes>
 where
     F: Future<Output = Outcome<C::Reply>>,
 {

@@ -1,5 +1,6 @@
 use std::{
     collections::HashSet,
+    io,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
@@ -19,7 +20,7 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 
-use super::*;
+use super::{key_exchange::*, *};
 
 type Groups<'a> = &'a [&'static dyn SupportedKxGroup];
 
@@ -61,15 +62,26 @@ impl Rig {
         TcpStream::connect(self.listener.local_addr().unwrap()).await.unwrap()
     }
 
-    /// Begins the handshake with a forecast, as a node does.
-    async fn answer(&self) -> io::Result<TlsStream<TcpStream>> {
+    /// Makes the handshake as a node does, and sends one byte.
+    async fn answer(&self) -> io::Result<()> {
         let (mut stream, mut start) = (self.listener.accept().await?.0, Vec::with_capacity(4096));
         stream.read_buf(&mut start).await?;
-        let mut begun = ServerConnection::new(self.config.clone()).unwrap();
-        begun.read_tls(&mut &start[..])?;
-        let agreement = x25519_share(&start).and_then(|peer| agree(&[peer]).remove(0));
-        with_agreement(agreement, || begun.process_new_packets()).map_err(io::Error::other)?;
-        accept(self.config.clone(), stream, Some(begun)).await
+        let Greeting { mut channel, mut wire, error, .. } =
+            greet(&Security::Tuned(self.config.clone()), vec![start]).remove(0);
+        error.map_or(Ok(()), Err).map_err(io::Error::other)?;
+        while channel.is_handshaking() {
+            stream.write_all(&std::mem::take(&mut wire)).await?;
+            let mut buffer = vec![0; MAX_PARTIAL_BYTES];
+            buffer.reserve(4096);
+            if stream.read_buf(&mut buffer).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            channel
+                .open(&mut buffer, MAX_PARTIAL_BYTES, &mut Vec::new(), &mut wire)
+                .map_err(io::Error::other)?;
+        }
+        channel.seal(&[7], &mut wire).map_err(io::Error::other)?;
+        stream.write_all(&wire).await
     }
 
     /// Sends one byte to the client, which proves that both sides hold the same keys.
@@ -80,7 +92,7 @@ impl Rig {
             assert_eq!(stream.read_u8().await?, 7);
             Ok(stream.into_inner().1)
         };
-        tokio::try_join!(client, async { self.answer().await?.write_u8(7).await }).unwrap().0
+        tokio::try_join!(client, self.answer()).unwrap().0
     }
 }
 

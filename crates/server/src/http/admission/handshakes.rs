@@ -4,7 +4,6 @@
 
 use std::{
     collections::VecDeque,
-    io,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
@@ -54,10 +53,9 @@ impl HandshakeCounts {
         self.begun.fetch_add(1, Relaxed);
     }
 
-    /// Counts the `error` that ended a handshake, if TLS raised it. A client that merely left may be a health check.
-    pub(crate) fn note_error(&self, error: &io::Error) {
+    /// Counts the `error` that ended a handshake. A client that merely left may be a health check, and is not counted.
+    pub(crate) fn note_error(&self, error: &Error) {
         use AlertDescription::*;
-        let Some(error) = error.get_ref().and_then(|inner| inner.downcast_ref::<Error>()) else { return };
         let cause = match error {
             Error::InvalidMessage(InvalidMessage::InvalidContentType) => Cause::NotTls,
             Error::PeerMisbehaved(PeerMisbehaved::ServerNameMustContainOneHostName) => Cause::ServerName,

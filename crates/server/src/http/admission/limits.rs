@@ -17,7 +17,7 @@ const MIN_FILES: usize = 256;
 const FILES_A_THREAD: usize = 2;
 /// The admin port and the metrics port each get a thirty-second of the open files, up to this many.
 const MAX_INTERNAL_CONNECTIONS: usize = 256;
-/// The memory of each of those two ports, which is enough for that many connections under `hyper`.
+/// The memory of each of those two ports, which is enough for that many HTTP/2 connections.
 const INTERNAL_BYTES: usize = 40 << 20;
 /// The memory that is planned for each slot. Eviction starts when three quarters of the memory is in use.
 const BYTES_A_SLOT: usize = CONNECTION_BYTES / 3 * 4;

@@ -6,12 +6,17 @@ use super::*;
 
 const MB: usize = 1 << 20;
 
-pub(crate) fn table(connections: usize, bytes: usize) -> Arc<ConnectionTable> {
+fn table(connections: usize, bytes: usize) -> Arc<ConnectionTable> {
     ConnectionTable::new(
         "dap",
         PortLimits { connections, bytes, cause: String::new() },
         &ConnectionMetrics::register(&Default::default()),
     )
+}
+
+/// A connection's memory, none of which is for requests.
+fn own(bytes: usize) -> Holding {
+    Holding { bytes, ..Holding::NEW }
 }
 
 fn ms(count: u64) -> Duration {
@@ -30,7 +35,7 @@ fn eviction_order(start: Instant, waits: &[Option<Wait>], now: Instant) -> Vec<u
     let table = table(waits.len(), 64 * MB);
     let open = |&wait| {
         let permit = table.admit(start).unwrap();
-        permit.update(wait, CONNECTION_BYTES, start);
+        permit.update(wait, own(CONNECTION_BYTES), start);
         Some(permit)
     };
     let (mut permits, mut order) = (Vec::from_iter(waits.iter().map(open)), Vec::new());
@@ -69,12 +74,12 @@ fn a_request_that_begins_cancels_an_eviction_and_a_trickle_does_not() {
     let table = table(2, 64 * MB);
     let (start, now) = (Instant::now(), Instant::now() + ms(3000));
     let [idle, stalled] = [(); 2].map(|()| table.admit(start).unwrap());
-    idle.update(idle_after(1, start), CONNECTION_BYTES, start);
+    idle.update(idle_after(1, start), own(CONNECTION_BYTES), start);
     let both = Room { slots: 2, bytes: 0 };
     table.evict(both, both, now);
     assert!(idle.is_evicted() && stalled.is_evicted());
-    idle.update(Some(Wait::busy(now)), CONNECTION_BYTES, now);
-    stalled.update(Some(Wait::busy(start + ms(1))), CONNECTION_BYTES, now);
+    idle.update(Some(Wait::busy(now)), own(CONNECTION_BYTES), now);
+    stalled.update(Some(Wait::busy(start + ms(1))), own(CONNECTION_BYTES), now);
     assert!(!idle.is_evicted() && stalled.is_evicted());
 }
 
@@ -83,11 +88,18 @@ fn many_stalled_requests_make_way_before_a_newcomer_s_handshake_and_all_memory_c
     let table = table(100, 8 * MB);
     let start = Instant::now();
     let [newcomer, large, working] = [(); 3].map(|()| table.admit(start).unwrap());
-    large.update(Some(Wait::shared_by(start + ms(500), 100)), 2 * MB, start);
-    working.update(None, 5 * MB, start + ms(1000));
+    large.update(
+        Some(Wait::busy(start + ms(500))),
+        Holding { bytes: 3 * MB, request_bytes: 3 * MB, hoarded_bytes: 3 * MB },
+        start,
+    );
+    working.update(None, own(MB), start + ms(1000));
     assert_eq!([&newcomer, &large, &working].map(ConnectionPermit::is_evicted), [false, true, false]);
     drop((newcomer, large, working));
-    assert_eq!((table.open.load(Relaxed), table.bytes.load(Relaxed)), (0, 0));
+    assert_eq!(
+        (table.open.load(Relaxed), table.bytes.load(Relaxed), table.hoarded_bytes.load(Relaxed)),
+        (0, 0, 0)
+    );
 }
 
 #[test]
@@ -95,27 +107,15 @@ fn a_slow_request_outlasts_the_idle_and_goes_only_past_its_patience_when_that_is
     let table = table(100, 8 * MB);
     let start = Instant::now();
     let [slow, idle, working] = [(); 3].map(|()| table.admit(start).unwrap());
-    slow.update(Some(Wait::busy(start)), MB, start);
-    working.update(None, 6 * MB, start + ms(1900));
+    slow.update(Some(Wait::busy(start)), own(MB), start);
+    working.update(None, own(6 * MB), start + ms(1900));
     assert!(!slow.is_evicted(), "it is within its patience");
-    working.update(None, 5 * MB, start + ms(1900));
-    idle.update(idle_after(1, start + ms(5000)), MB / 8, start + ms(6000));
+    working.update(None, own(5 * MB), start + ms(1900));
+    idle.update(idle_after(1, start + ms(5000)), own(MB / 8), start + ms(6000));
     assert_eq!([&slow, &idle].map(ConnectionPermit::is_evicted), [false, true]);
     drop(idle);
-    working.update(None, 6 * MB, start + ms(7000));
+    working.update(None, own(6 * MB), start + ms(7000));
     assert!(slow.is_evicted());
-}
-
-#[tokio::test]
-async fn a_queue_for_memory_that_itself_fills_the_memory_still_moves() {
-    let table = table(64, MB);
-    let permits = Vec::from_iter((0..40).map(|_| table.admit(Instant::now()).unwrap()));
-    permits.iter().for_each(|permit| permit.update(None, 3 * CONNECTION_BYTES, Instant::now()));
-    assert!(table.is_out_of_memory());
-    let turn = async |permit: ConnectionPermit| permit.unless_evicted(permit.reserve(MB / 8)).await;
-    let turns = futures::future::join_all(permits.into_iter().map(turn));
-    let served = tokio::time::timeout(ms(60_000), turns).await.expect("the queue waits for itself");
-    assert!(served.contains(&Some(())));
 }
 
 #[test]
@@ -129,7 +129,7 @@ fn newcomers_queue_for_a_place_and_are_turned_away_only_when_none_comes_free() {
     assert!(matches!(next(0), Next::Later(_)));
     drop(permit);
     let Next::Admitted("second", permit) = next(1000) else { panic!("the queue lost its order") };
-    permit.update(None, CONNECTION_BYTES, start);
+    permit.update(None, own(CONNECTION_BYTES), start);
     assert!(matches!([next(1000), next(5000)], [Next::Later(_), Next::Later(_)]));
     assert_eq!((table.turned_away.get(), *table.last_shortage.lock()), (0, None));
     assert!(matches!([next(7000), next(7000)], [Next::Later(_), Next::Empty]));

@@ -26,27 +26,28 @@ use http::{
     HeaderMap, HeaderValue, Method, Request, StatusCode,
     header::{
         ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_MAX_AGE, AUTHORIZATION,
-        CACHE_CONTROL, CONTENT_TYPE, ORIGIN,
+        CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE, ORIGIN,
     },
 };
-use hyper::body::Body;
 use state::control::Key;
 use transport::oblivious::GATEWAY_PATH;
 
-pub(crate) use self::{
-    body::SMALL_BYTES,
-    gateway::{admit_encapsulated, is_encapsulated},
-    reply::{Refusal, Reply, empty},
-    upload::{LoneReport, uploads_of},
-};
 use self::{
     body::{BodyBudget, BodyPermit, Sender},
     reply::{conclude, located, message, refuse},
     route::{Action, Resource, Route, find_task},
 };
+pub(crate) use self::{
+    body::{BodyError, Content, SMALL_BYTES},
+    gateway::{admit_encapsulated, is_encapsulated},
+    reply::{Refusal, Reply, empty},
+    upload::{LoneReport, may_be_upload, uploads_of},
+};
 
 /// Requests about a batch are a few dozen bytes, and extensions could add this much.
 const SMALL_BODY_BYTES: usize = 128 << 10;
+/// How much of an unknown encoding's name a refusal repeats.
+const MAX_ENCODING_BYTES: usize = 40;
 /// The `Cache-Control` of published keys.
 const KEYS_LIFETIME: HeaderValue = {
     assert!(Key::CACHE_SECS == 86_400);
@@ -81,7 +82,7 @@ impl DapEndpoint {
     /// Answers one request.
     pub async fn handle<B>(&self, request: Request<B>) -> http::Response<Bytes>
     where
-        B: Body<Data = Bytes> + Unpin,
+        B: Content,
     {
         match &self.behind_gateway {
             Some(target) if request.uri().path() == GATEWAY_PATH => {
@@ -91,7 +92,7 @@ impl DapEndpoint {
         }
     }
 
-    async fn handle_dap<B: Body<Data = Bytes> + Unpin>(&self, request: Request<B>) -> Reply {
+    async fn handle_dap<B: Content>(&self, request: Request<B>) -> Reply {
         let (head, body) = request.into_parts();
         let route = match Route::parse(head.uri.path(), head.uri.query()) {
             Ok(route) => route,
@@ -115,7 +116,7 @@ impl DapEndpoint {
         conclude(&self.node, outcome, route.task, is_for_any_page)
     }
 
-    async fn serve_task<B: Body<Data = Bytes> + Unpin>(
+    async fn serve_task<B: Content>(
         &self,
         route: &Route,
         id: TaskId,
@@ -164,7 +165,7 @@ impl DapEndpoint {
     }
 
     /// An error means that the body held no reports to count. The Leader has counted any other refusal.
-    async fn upload<B: Body<Data = Bytes> + Unpin>(
+    async fn upload<B: Content>(
         &self,
         uploads: &Uploads,
         request: TaskRequest<'_, B>,
@@ -184,7 +185,7 @@ impl DapEndpoint {
         Ok(answer.unwrap_or_else(|refusal| refuse(&self.node, refusal, Some(task.dap().id))))
     }
 
-    async fn create_collection_job<B: Body<Data = Bytes> + Unpin>(
+    async fn create_collection_job<B: Content>(
         &self,
         leader: &Leader,
         id: Option<JobId>,
@@ -207,7 +208,7 @@ impl DapEndpoint {
         ))
     }
 
-    async fn initialize_job<B: Body<Data = Bytes> + Unpin>(
+    async fn initialize_job<B: Content>(
         &self,
         helper: &Helper,
         id: Option<JobId>,
@@ -240,7 +241,7 @@ impl DapEndpoint {
         })
     }
 
-    async fn aggregate_share<B: Body<Data = Bytes> + Unpin>(
+    async fn aggregate_share<B: Content>(
         &self,
         helper: &Helper,
         request: TaskRequest<'_, B>,
@@ -260,7 +261,7 @@ impl DapEndpoint {
     }
 
     /// Reads a body of up to `limit` bytes, if the request says that it is of the type `media`.
-    async fn read<B: Body<Data = Bytes> + Unpin>(
+    async fn read<B: Content>(
         &self,
         request: TaskRequest<'_, B>,
         media: Media,
@@ -272,6 +273,7 @@ impl DapEndpoint {
             let detail = format!("the content type must be {}", media.name(draft));
             return Err(Problem::new(draft, ProblemType::InvalidMessage, detail).with_status(415).into());
         }
+        check_encoding(request.headers)?;
         body::read(&self.bodies, request.body, limit, sender).await
     }
 
@@ -295,6 +297,18 @@ async fn hpke_config(node: &Node, route: &Route) -> Result<Reply, Refusal> {
         reply.headers_mut().insert(SPANS_HEADER, spans.clone());
     }
     Ok(reply)
+}
+
+/// Refuses a compressed body. DAP's messages are mostly ciphertext, so compression would gain nothing.
+fn check_encoding(headers: &HeaderMap) -> Result<(), Refusal> {
+    let mut encodings = headers.get_all(CONTENT_ENCODING).iter().map(HeaderValue::as_bytes);
+    let Some(name) = encodings.find(|name| !name.is_empty() && !name.eq_ignore_ascii_case(b"identity"))
+    else {
+        return Ok(());
+    };
+    let name = name[..name.len().min(MAX_ENCODING_BYTES)].escape_ascii();
+    Err(Problem::plain(415, format!("the content encoding {name} is not supported: send the body as it is"))
+        .into())
 }
 
 /// Only hashes are compared, so the time that this takes says nothing about a token.

@@ -38,20 +38,20 @@ pub(super) struct Crew {
     /// How many are reading their sockets.
     reading: AtomicUsize,
     load: Mutex<Load>,
-    /// The seats of kept HTTP/1.1 connections, and those of guests, which may each bring a worker's whole load.
-    pub kept_seats: Seats,
-    pub guest_seats: Seats,
+    /// The seats of kept HTTP/1.1 connections, and those of HTTP/2 ones, which may each bring a worker's whole load.
+    http1_seats: Seats,
+    http2_seats: Seats,
 }
 
 /// Hands out numbers, and reuses those that come back. So they stay consecutive, and divide evenly.
 #[derive(Clone, Default)]
-pub(super) struct Seats(Arc<Mutex<Slab<()>>>);
+struct Seats(Arc<Mutex<Slab<()>>>);
 
 /// A number that decides which worker has a connection.
 pub(super) struct Seat(usize, Seats);
 
 impl Seats {
-    pub(super) fn take(&self) -> Seat {
+    fn take(&self) -> Seat {
         Seat(self.0.lock().insert(()), self.clone())
     }
 }
@@ -71,8 +71,8 @@ impl Crew {
             is_light: true.into(),
             reading: 0.into(),
             load: Mutex::new(Load::new(Instant::now())),
-            kept_seats: Seats::default(),
-            guest_seats: Seats::default(),
+            http1_seats: Seats::default(),
+            http2_seats: Seats::default(),
         }
     }
 
@@ -86,9 +86,10 @@ impl Crew {
         self.is_light.load(Relaxed)
     }
 
-    /// The worker that the connection with this `seat` belongs to.
-    pub(super) fn home_of(&self, seat: &Seat) -> usize {
-        seat.0 % self.active()
+    /// The worker that a kept connection belongs to. It is given a `seat` if it has none.
+    pub(super) fn home_of(&self, seat: &mut Option<Seat>, is_http2: bool) -> usize {
+        let seats = if is_http2 { &self.http2_seats } else { &self.http1_seats };
+        seat.get_or_insert_with(|| seats.take()).0 % self.active()
     }
 
     /// Notes that a worker has begun to read its sockets. All do so at the same instants.
