@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::Net;
 use super::frame::{self, KEEPALIVE, Packet};
 use super::tls::{Credential, Stream};
+use crate::ticks::Wake;
 
 /// No connection is accepted while this many handshakes are under way.
 const HANDSHAKES: usize = 256;
@@ -128,15 +129,18 @@ impl Inbound {
         }
     }
 
-    /// Sends a keepalive to a caller who is waiting, and closes the connection if it is abandoned.
-    pub(crate) fn tick(&self) {
+    /// Sends a keepalive to a caller who is waiting, and closes the connection if it is abandoned. Returns whether no
+    /// caller is waiting.
+    pub(crate) fn tick(&self, wake: Wake) -> bool {
         let owes_reply = self.receiving.load(Relaxed) || self.replies.capacity() < REQUESTS;
-        if !self.replied.swap(false, Relaxed) && owes_reply {
+        let has_just_replied = self.replied.swap(false, Relaxed) && wake.ticks == 1;
+        if owes_reply && !has_just_replied {
             _ = self.replies.try_send((KEEPALIVE, Packet::default()));
         }
-        if self.idle_ticks.fetch_add(1, Relaxed) >= ABANDONED_TICKS && self.replies.capacity() + 1 >= REQUESTS
-        {
+        let idle_ticks = self.idle_ticks.fetch_add(wake.ticks, Relaxed);
+        if idle_ticks >= ABANDONED_TICKS && self.replies.capacity() + 1 >= REQUESTS {
             self.closed.cancel();
         }
+        !owes_reply
     }
 }
