@@ -49,11 +49,11 @@ fn a_newer_format_is_refused_by_name() {
     rig.kill(3);
     let path = rig.group_dir(3).join("meta");
     let mut bytes = std::fs::read(&path).unwrap();
-    bytes[0] = 4;
+    bytes[0] = 200;
     let (rest, sum) = bytes.split_last_chunk_mut().unwrap();
     *sum = crc_fast::crc32_iscsi(rest).to_le_bytes();
     std::fs::write(&path, bytes).unwrap();
-    assert!(rig.try_start(3).unwrap_err().to_string().contains("format 4"));
+    assert!(rig.try_start(3).unwrap_err().to_string().contains("format 200"));
 }
 
 #[test]
