@@ -39,5 +39,9 @@ Leader node, which is awake anyway.
 ## Not done
 - Heartbeats without answers, read at the next wake-up, would leave one wake-up for each beat. They need a new message and
   a socket that is not polled, for perhaps a third of what is left.
-- A prototype skipped saving a directory in which only the version had changed. But recovery picks the newest directory by
-  its version, so a node that had missed a move and its reversal could prefer the one in between.
+
+## The directory is saved only when it matters
+The watermark makes a new version of the metadata every minute, and every node then replaced its stored directory. A
+prototype skipped that whenever only the version differed. But recovery picks the newest directory by its version, so a
+node that had missed a move and its reversal would prefer the one in between. The save is skipped only for the very next
+version.

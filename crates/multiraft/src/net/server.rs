@@ -13,7 +13,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::Net;
 use super::frame::{self, KEEPALIVE, Packet};
-use super::tls::{Credential, Stream};
+use super::stream::Stream;
+use super::tls::Credential;
 use crate::ticks::Wake;
 
 /// No connection is accepted while this many handshakes are under way.

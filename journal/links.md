@@ -1,0 +1,32 @@
+# The links between nodes
+
+## The problem
+A report crosses the network between nodes as 3.2 KB, which cost 1.75 to 2 µs against a floor of 0.64 for the kernel's
+copies and AES-GCM. Behind `tokio-rustls`, a byte was copied once to be encrypted, and three times when received: from
+the read buffer in pieces of 4 KB, out of the deframer, and into the frame. Each record also made two allocations.
+
+## Options
+| Option | Why not, or why |
+|---|---|
+| `rustls`'s unbuffered API | It removes one copy of the three. Records are still encrypted in a fresh buffer and copied out. |
+| Kernel TLS | It needs a module that containers often lack, and so a second path. |
+| Our own records, on `KernelConnection` | Chosen. No copy to send and one to receive. The wire is unchanged, so 0.3.0's nodes need not know. |
+| Decrypting straight into the frame | Without `unsafe` the frame must first be zeroed, which costs about what the copy from the cache does. Not built. |
+
+A prototype had no key updates. A link that carries 1,000 records a second reaches AES-GCM's limit in five hours, and a
+peer on `rustls` then sends one, so they are needed. Only `rustls`'s unbuffered connections give up their key schedule,
+so the handshake is driven by hand too. It reads one record at a time, which leaves nothing over to hand on.
+
+## What it gains
+Two 3 + 3 clusters ran at the same moment on 8 Zen 5 cores, each under its own fleet. The figures are ms of CPU a second
+on a node's async thread, and include one small change more: a message is encoded into a buffer that need not grow.
+
+| | Leader, before | After | Helper, before | After |
+|---|--:|--:|--:|--:|
+| 60,000/s in bulk | 261 | 254 | 81 | 76 |
+| The same, started in the other order | 264 | 233 | 76 | 75 |
+| 3,000/s, pooled | 120 | 111 | 13.6 | 12.8 |
+
+That is 0.6 and 1.6 µs a report in bulk, in two noisy runs, the first of which showed no gain in the nodes' total. Copying
+fell from 4.9% of the profile to 3.8%, but encrypting rose from 1.1% to 1.8%, since it now takes the cache misses that
+the copy took. The gain at 3,000/s was a surprise: there the bytes are few, and it is the cold code that was spared.
