@@ -16,6 +16,7 @@ use tokio::sync::Mutex;
 
 use self::aggregate_share::release_share;
 use crate::{
+    batching::rounds::Rounds,
     core::{
         Core,
         metadata::{KnownTask, MetadataCache},
@@ -49,6 +50,10 @@ impl Helper {
         body: &[u8],
     ) -> Result<AggregateShare, RequestError> {
         release_share(&self.core, task, body).await
+    }
+
+    pub(crate) fn rounds(&self) -> &Rounds {
+        self.aggregation_jobs.claims.rounds()
     }
 
     /// Whether the shards would take a job's entries now.

@@ -27,7 +27,7 @@ use self::{
     aggregation::{attempt::JobContext, lane_driver::drive_lane, relocate::relocate_stuck_reports},
     collection::{batch_driver::BatchContext, census::Censuses, watcher::drive_batches},
 };
-use crate::{core::Core, limits::throttle::Throttle};
+use crate::{batching::rounds::Rounds, core::Core, limits::throttle::Throttle};
 
 pub use self::{
     aggregation::lane_client::{LaneClient, Replica},
@@ -80,6 +80,10 @@ impl Leader {
     /// Sends requests to the tasks' Helpers.
     pub fn helper_client(&self) -> &HelperClient {
         &self.jobs.helper
+    }
+
+    pub(crate) fn rounds(&self) -> &Rounds {
+        self.jobs.claims.rounds()
     }
 
     /// Adds to `tasks` the drivers that run while this node leads `group`.

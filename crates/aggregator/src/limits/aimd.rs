@@ -51,6 +51,10 @@ impl AimdWindow {
         Self { in_flight: 0, window: widest, widest, backoff: Backoff::default() }
     }
 
+    pub(crate) fn width(&self) -> u64 {
+        self.window
+    }
+
     /// One job may always be in flight, however narrow the window is.
     pub(crate) fn has_room(&self, now: Instant, bytes: u64) -> bool {
         self.backoff.is_over(now) && (self.in_flight == 0 || self.in_flight + bytes <= self.window)

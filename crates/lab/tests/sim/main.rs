@@ -16,6 +16,7 @@ mod late;
 mod losses;
 mod operators;
 mod requests;
+mod rounds;
 mod seeds;
 mod starts;
 mod time;

@@ -51,6 +51,8 @@ pub enum Capability {
     ImportGuards,
     /// Control knows when a task ends at its Helper, and releases nothing of a task that has been withdrawn.
     HelperEnds,
+    /// A node can hand its claims to another, which gathers those of all nodes.
+    Gatherers,
 }
 
 impl Format {
@@ -68,6 +70,7 @@ impl Format {
             Capability::ImportGuards => Self::V4,
             Capability::Holds => Self::V4,
             Capability::HelperEnds => Self::V4,
+            Capability::Gatherers => Self::V4,
         }
     }
 

@@ -39,7 +39,7 @@ pub(crate) struct JobContext {
     pub helper: Arc<HelperClient>,
     pub(super) contacts: Arc<Contacts>,
     pub(super) dates: DateTests,
-    pub(super) claims: ClaimBatcher,
+    pub claims: ClaimBatcher,
     pub(super) verify_limiter: VerifyLimiter,
     resends: ResendRation,
     /// The memory for the reports of all jobs under way.
@@ -63,6 +63,11 @@ impl JobContext {
             memory,
             throttle: throttle.clone(),
         }
+    }
+
+    /// The most memory that one task's jobs may hold, which leaves a quarter to the others.
+    pub(super) fn widest_window(&self) -> u64 {
+        self.memory.size() / 4 * 3
     }
 }
 

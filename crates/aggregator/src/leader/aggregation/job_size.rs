@@ -15,31 +15,52 @@ const MAX_OVERSIZE: u64 = 8;
 /// No job grows past this, whatever the settings say. Its sums must fit one entry, and so must its reports if it is moved.
 const MAX_JOB_BYTES: u64 = MAX_MIXED_JOB_BYTES;
 
+/// No job grows past this many reports, since short ones cost as much to verify as longer ones.
+const MAX_JOB_REPORTS: u64 = 16_384;
+/// A job of this size, or of a quarter of the usual one, is filling.
+const FILLING_BYTES: u64 = 512 << 10;
+
+/// How far one task's jobs grow for now. A job always takes one run, however large that is.
+#[derive(Clone, Copy)]
+pub(super) struct JobLimit {
+    /// The usual size of a full job.
+    pub bytes: u64,
+    /// The most reports that reach the Helper in one request, if it is known to have a limit.
+    pub reports: Option<u64>,
+}
+
 /// The size of a job that is being put together, which decides whether it takes another run.
 pub(super) struct JobSize {
     pub bytes: u64,
     pub count: u64,
     usual_bytes: u64,
+    most_reports: u64,
 }
 
 impl JobSize {
-    pub(super) fn of(first: &Run, usual_bytes: u64) -> Self {
-        Self { bytes: first.bytes, count: first.count.into(), usual_bytes: usual_bytes.min(MAX_JOB_BYTES) }
+    pub(super) fn of(first: &Run, limit: JobLimit) -> Self {
+        Self {
+            bytes: first.bytes,
+            count: first.count.into(),
+            usual_bytes: limit.bytes.min(MAX_JOB_BYTES),
+            most_reports: limit.reports.unwrap_or(u64::MAX).min(MAX_JOB_REPORTS),
+        }
     }
 
     /// Whether it need not wait for more.
     pub(super) fn is_enough(&self) -> bool {
-        self.bytes > self.usual_bytes / 8 * 7 && !self.wants_more()
+        self.bytes > self.usual_bytes / 8 * 7 && !self.wants_more() || self.count > self.most_reports / 8 * 7
     }
 
     /// Whether it has so many reports that more are worth a longer wait.
     pub(super) fn is_filling(&self) -> bool {
-        self.bytes > self.usual_bytes / 4
+        self.bytes > FILLING_BYTES.min(self.usual_bytes / 4)
     }
 
     pub(super) fn try_add(&mut self, run: &Run) -> bool {
+        let most_bytes = if self.wants_more() { self.oversize() } else { self.usual_bytes };
         let fits =
-            self.bytes + run.bytes <= if self.wants_more() { self.oversize() } else { self.usual_bytes };
+            self.bytes + run.bytes <= most_bytes && self.count + u64::from(run.count) <= self.most_reports;
         if fits {
             self.bytes += run.bytes;
             self.count += u64::from(run.count);
@@ -73,7 +94,7 @@ mod tests {
         let until = Default::default();
         let bytes = report_bytes * u64::from(count);
         let run = Run { first: 0, last: 0, moved: false, count, bytes, since, until };
-        let mut size = JobSize::of(&run, usual_bytes);
+        let mut size = JobSize::of(&run, JobLimit { bytes: usual_bytes, reports: None });
         while size.try_add(&run) {}
         size.count
     }
@@ -85,6 +106,11 @@ mod tests {
         assert_eq!(job_of(1, 1_300_000, 2 << 20), 8);
         assert_eq!(job_of(1, 5 << 20, 2 << 20), 3);
         assert_eq!(job_of(1, 1_300_000, 0), 1);
+    }
+
+    #[test]
+    fn a_job_of_short_reports_ends_by_their_number() {
+        assert_eq!(job_of(5000, 200, 8 << 20), 15_000);
     }
 
     #[test]

@@ -107,6 +107,12 @@ impl BodyLimit {
         }
     }
 
+    /// The largest size that passes, while larger ones are known to fail.
+    pub(crate) fn believed(&self) -> Option<usize> {
+        let known = self.known.lock();
+        matches!(known.judge(usize::MAX), Some(Ok(false))).then_some(known.passes)
+    }
+
     /// Notes that the Helper has answered a real job of `bytes`.
     pub(crate) fn note_answered(&self, bytes: usize) {
         let mut known = self.known.lock();

@@ -75,6 +75,14 @@ impl Contacts {
         Self { client: client.clone(), by_task: Mutex::default() }
     }
 
+    /// The most reports that reach the task's Helper in one request, while it is known to have a limit.
+    pub(crate) fn most_reports(&self, task: TaskKey) -> Option<u64> {
+        let contact = self.by_task.lock().get(&task)?.clone();
+        let bytes = contact.body_limit.believed()?;
+        let report_bytes = contact.knowledge.lock().tested.as_ref()?.0.as_ref().ok()?.report_bytes;
+        Some((bytes / report_bytes) as u64)
+    }
+
     /// What is known of the task's Helper. Nothing is, after a change to the task or its link.
     pub(crate) fn of(self: &Arc<Self>, task: &Arc<KnownTask>) -> Arc<Contact> {
         let mut contacts = self.by_task.lock();

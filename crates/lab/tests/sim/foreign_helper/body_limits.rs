@@ -80,6 +80,28 @@ fn a_backlog_drains_to_a_helper_that_limits_the_reports_in_a_job() {
 }
 
 #[test]
+fn jobs_are_made_to_fit_a_limit_that_is_known() {
+    let mut setup = Setup::new([TaskSpec::new(Draft::V18)]);
+    (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (8192, 192);
+    scenario(setup, async |sim| {
+        let task = sim.task(0);
+        let time = sim.past(&task).0;
+        limit_bodies(sim, 1 << 20, too_large);
+        let mut splits = Vec::new();
+        // The limit is tried again ever more seldom.
+        for _ in 0..12 {
+            for _ in 0..6 {
+                sim.upload(NodeId(1), &sim.reports(&task, time, 500)).await;
+            }
+            sim.drain(&task).await;
+            splits.push(sim.leader.committed::<SplitJob>().len());
+        }
+        let unsplit = splits.windows(2).filter(|pair| pair[0] == pair[1]).count();
+        assert!(splits[0] > 0 && unsplit >= 3, "{splits:?}");
+    });
+}
+
+#[test]
 fn jobs_grow_again_once_a_limit_is_lifted() {
     each_draft(async |sim, task| {
         drains_by_itself(sim, task, || limit_bodies(sim, 40_000, too_large)).await;

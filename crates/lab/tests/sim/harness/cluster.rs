@@ -233,6 +233,11 @@ impl Cluster {
         self.machines.lock().groups.values().flat_map(Group::committed).collect()
     }
 
+    /// How many entries of all groups are one `R`.
+    pub fn entries<R: state::Request>(&self) -> usize {
+        self.machines.lock().groups.values().map(Group::entries::<R>).sum()
+    }
+
     /// What most of this operator's clocks show.
     pub fn time(&self) -> Time {
         Time(self.env.true_time().as_secs().saturating_add_signed(self.machines.lock().clock_error_secs))
