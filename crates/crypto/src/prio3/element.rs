@@ -1,22 +1,29 @@
 //! Field64 and Field128 in SIMD lanes.
 //!
-//! An element has `K` limbs of 52 bits: two for Field64 and three for Field128. Products are Montgomery's,
-//! so they divide by `R = 2^(52K)`. Shares stay as they are, and their *weights* carry the factor `R`.
+//! An element has `K` limbs: two for Field64 and three for Field128. A limb's [`width`] is what the back end multiplies
+//! fastest. Products are Montgomery's, so they divide by `R = 2^(width · K)`. Shares stay as they are, and their
+//! *weights* carry the factor `R`.
 //!
-//! `R` is at least 2^28 times the modulus `p`, and that room replaces most reductions. Sums are left
+//! `R` is at least 2^25 times the modulus `p`, and that room replaces most reductions. Sums are left
 //! unreduced, and a sum of products is reduced once, to below `2p`. That holds while the products add up
-//! to less than `2^28 p²`. The limit on a report's size keeps a sum under 2^18 terms, and each term of
+//! to less than `2^25 p²`. The limit on a report's size keeps a sum under 2^18 terms, and each term of
 //! a long sum is under `2^7 p²`.
 
 use dap::Field;
 
-use crate::simd::{Lanes, MASK_52};
+use crate::simd::{Kind, Lanes, unroll};
+
+/// The bits of a limb: those of IFMA's multiplier, or one less for AVX2's doubles.
+pub(super) const fn width(kind: Kind) -> u32 {
+    if matches!(kind, Kind::Avx2) { 51 } else { 52 }
+}
 
 /// A constant, in the limbs of either field.
 pub(super) type Limbs = [u64; 3];
 
-pub(super) const fn limbs(value: u128) -> Limbs {
-    [value as u64 & MASK_52, (value >> 52) as u64 & MASK_52, (value >> 104) as u64]
+pub(super) const fn limbs(value: u128, width: u32) -> Limbs {
+    let mask = (1 << width) - 1;
+    [value as u64 & mask, (value >> width) as u64 & mask, (value >> (2 * width)) as u64]
 }
 
 /// A field element in each lane, as any of its representatives below `R`.
@@ -27,7 +34,9 @@ impl<L: Lanes, const K: usize> Element<L, K> {
     /// The 64-bit words of an encoded element.
     pub(super) const WORDS: usize = K - 1;
     const P: u128 = if K == 2 { Field::F64.modulus() } else { Field::F128.modulus() };
-    const MODULUS: Limbs = limbs(Self::P);
+    const WIDTH: u32 = width(L::KIND);
+    const MASK: u64 = (1 << Self::WIDTH) - 1;
+    const MODULUS: Limbs = limbs(Self::P, Self::WIDTH);
 
     #[inline(always)]
     pub(super) fn zero() -> Self {
@@ -43,7 +52,7 @@ impl<L: Lanes, const K: usize> Element<L, K> {
         out
     }
 
-    /// Numbers below 2^52.
+    /// Numbers of one limb.
     #[inline(always)]
     pub(super) fn small(value: L) -> Self {
         let mut out = Self::zero();
@@ -54,12 +63,12 @@ impl<L: Lanes, const K: usize> Element<L, K> {
     /// Element `index` of an encoded vector.
     #[inline(always)]
     pub(super) fn read(words: &[L], index: usize) -> Self {
-        let (words, mask) = (&words[index * Self::WORDS..][..Self::WORDS], L::splat(MASK_52));
+        let (words, mask) = (&words[index * Self::WORDS..][..Self::WORDS], L::splat(Self::MASK));
         let mut out = Self::small(words[0] & mask);
-        out.0[1] = words[0] >> 52;
+        out.0[1] = words[0] >> Self::WIDTH;
         if K == 3 {
-            out.0[1] = (out.0[1] | (words[1] << 12)) & mask;
-            out.0[2] = words[1] >> 40;
+            out.0[1] = (out.0[1] | (words[1] << (64 - Self::WIDTH))) & mask;
+            out.0[2] = words[1] >> (2 * Self::WIDTH - 64);
         }
         out
     }
@@ -68,9 +77,9 @@ impl<L: Lanes, const K: usize> Element<L, K> {
     #[inline(always)]
     pub(super) fn write(self, words: &mut Vec<L>) {
         let limbs = self.canonical().0;
-        words.push(limbs[0] | (limbs[1] << 52));
+        words.push(limbs[0] | (limbs[1] << Self::WIDTH));
         if K == 3 {
-            words.push((limbs[1] >> 12) | (limbs[2] << 40));
+            words.push((limbs[1] >> (64 - Self::WIDTH)) | (limbs[2] << (2 * Self::WIDTH - 64)));
         }
     }
 
@@ -130,9 +139,9 @@ impl<L: Lanes, const K: usize> Element<L, K> {
 
     #[inline(always)]
     fn minus_from_multiple(mut self, other: Self, multiple: u64) -> Self {
-        // Each limb lends 2^52 to the one below, so only the top one can wrap, and its carry undoes that.
+        // Each limb lends one unit to the one below, so only the top one can wrap, and its carry undoes that.
         for i in 0..K {
-            let borrowed = if i < K - 1 { 1 << 52 } else { 0 };
+            let borrowed = if i < K - 1 { 1 << Self::WIDTH } else { 0 };
             let bias = multiple * Self::MODULUS[i] + borrowed - u64::from(i > 0);
             self.0[i] = self.0[i] + L::splat(bias) - other.0[i];
         }
@@ -151,9 +160,9 @@ impl<L: Lanes, const K: usize> Element<L, K> {
         // Adding `R - p` reaches `R` just when `self` is `p` or more.
         let mut wrapped = self;
         for i in 0..K {
-            wrapped.0[i] = wrapped.0[i] + L::splat(MASK_52 - Self::MODULUS[i] + u64::from(i == 0));
+            wrapped.0[i] = wrapped.0[i] + L::splat(Self::MASK - Self::MODULUS[i] + u64::from(i == 0));
         }
-        let (wrapped, mask) = (wrapped.carried(), L::splat(MASK_52));
+        let (wrapped, mask) = (wrapped.carried(), L::splat(Self::MASK));
         let reached = mask.less_than(wrapped.0[K - 1]);
         for i in 0..K {
             self.0[i] = reached.select(wrapped.0[i] & mask, self.0[i]);
@@ -165,14 +174,38 @@ impl<L: Lanes, const K: usize> Element<L, K> {
 /// An unreduced sum of products.
 #[derive(Clone, Copy)]
 pub(super) struct Products<L, const K: usize> {
-    /// The first `2K` are used.
+    /// The first `2K` are used. With doubles, they wrap, and hold an [offset](Self::OFFSETS) for each term.
     columns: [L; 6],
-    terms: u32,
+    terms: u64,
 }
 
+/// From here to twice this, doubles are 1 apart. So their low bits are whole numbers.
+const TWO_52: f64 = (1u64 << 52) as f64;
+/// From here to twice this, they are 2^51 apart. Adding it rounds a product to its high half.
+const TWO_103: f64 = (1u128 << 103) as f64;
+
 impl<L: Lanes, const K: usize> Products<L, K> {
+    const USES_DOUBLES: bool = matches!(L::KIND, Kind::Avx2);
     /// A product adds less than `5 · 2^52` to a column, so 64 bits hold this many and a reduction.
-    const TERMS_PER_CARRY: u32 = 512;
+    const TERMS_PER_CARRY: u64 = 512;
+    /// What the bits of doubles add to each column for one term, besides the term itself.
+    const OFFSETS: [u64; 6] = Self::offsets(0);
+    /// The same for a reduction, which skips Field128's lowest limb.
+    const REDUCTION_OFFSETS: [u64; 6] = Self::offsets(K - 2);
+
+    /// The offsets of the products of every limb with each limb from `first` on.
+    ///
+    /// A low half is signed, and is kept with 2^51 added. So its high half is taken as one less.
+    const fn offsets(first: usize) -> [u64; 6] {
+        let mut offsets = [0u64; 6];
+        unroll!(i in K => { unroll!(j in K => {
+            if Self::USES_DOUBLES && j >= first {
+                offsets[i + j] = offsets[i + j].wrapping_add(TWO_52.to_bits());
+                offsets[i + j + 1] = offsets[i + j + 1].wrapping_add(TWO_103.to_bits() + 1);
+            }
+        }) });
+        offsets
+    }
 
     #[inline(always)]
     pub(super) fn new() -> Self {
@@ -180,56 +213,87 @@ impl<L: Lanes, const K: usize> Products<L, K> {
     }
 
     #[inline(always)]
-    pub(super) fn add(&mut self, a: Element<L, K>, b: Element<L, K>) {
-        for i in 0..K {
-            for j in 0..K {
-                self.add_limb_product(i + j, a.0[i], b.0[j]);
-            }
-        }
+    pub(super) fn add(&mut self, a: Element<L, K>, mut b: Element<L, K>) {
+        unroll!(j in K => { b.0[j] = Self::factor(b.0[j]) });
+        unroll!(i in K => {
+            let a = Self::factor(a.0[i]);
+            unroll!(j in K => { self.add_limb_product(i + j, a, b.0[j]) });
+        });
         self.terms += 1;
         if self.terms == Self::TERMS_PER_CARRY {
+            self.remove_offsets([0; 6]);
             carry(&mut self.columns[..2 * K]);
-            self.terms = 0;
         }
     }
 
     /// The sum divided by `R`, below `2p`.
     #[inline(always)]
     pub(super) fn reduce(mut self) -> Element<L, K> {
-        let modulus = Element::<L, K>::MODULUS;
-        let mut out = Element::zero();
-        for i in 0..K {
-            // The multiple of `p` that clears this column's low 52 bits.
+        let (modulus, mask) = (Element::<L, K>::MODULUS, L::splat(Element::<L, K>::MASK));
+        self.remove_offsets(Self::REDUCTION_OFFSETS);
+        unroll!(i in K => {
+            // The multiple of `p` that clears this column's low bits.
             let mut multiple = L::zero() - self.columns[i];
             if K == 3 {
                 // Field128's lowest limb is 1, so adding it just rounds the column up.
-                self.columns[i] = self.columns[i] + L::splat(MASK_52);
+                self.columns[i] = self.columns[i] + mask;
             } else {
                 // Field64's modulus is 1 - 2^32 in its low bits, and the inverse of that is 1 + 2^32.
                 multiple = multiple + (multiple << 32);
-                self.add_limb_product(i, multiple, L::splat(modulus[0]));
             }
-            for (j, &limb) in modulus[..K].iter().enumerate().skip(1) {
-                self.add_limb_product(i + j, multiple, L::splat(limb));
-            }
-            self.columns[i + 1] = self.columns[i + 1] + (self.columns[i] >> 52);
-        }
+            // The integer multipliers ignore the high bits themselves.
+            let multiple = if Self::USES_DOUBLES { Self::factor(multiple & mask) } else { multiple };
+            unroll!(j in K => {
+                if j >= K - 2 {
+                    self.add_limb_product(i + j, multiple, Self::factor(L::splat(modulus[j])));
+                }
+            });
+            self.columns[i + 1] = self.columns[i + 1] + (self.columns[i] >> width(L::KIND));
+        });
+        let mut out = Element::zero();
         out.0.copy_from_slice(&self.columns[K..2 * K]);
         out.carried()
     }
 
+    /// Removes the offsets of the terms so far, and these `others`.
+    #[inline(always)]
+    fn remove_offsets(&mut self, others: [u64; 6]) {
+        unroll!(k in 2 * K => {
+            let offset = Self::OFFSETS[k].wrapping_mul(self.terms).wrapping_add(others[k]);
+            self.columns[k] = self.columns[k] - L::splat(offset);
+        });
+        self.terms = 0;
+    }
+
+    /// A limb, in the form that the multiplier takes.
+    #[inline(always)]
+    fn factor(limb: L) -> L {
+        let offset = L::splat(TWO_52.to_bits());
+        if Self::USES_DOUBLES { (limb | offset).sub_doubles(offset) } else { limb }
+    }
+
+    /// With doubles, one fused multiply-add rounds the product, and a second recovers exactly what was rounded off.
+    /// Every value is a whole number, so none is subnormal, and the time taken does not depend on it.
     #[inline(always)]
     fn add_limb_product(&mut self, column: usize, a: L, b: L) {
-        self.columns[column] = self.columns[column].mul_add_low(a, b);
-        self.columns[column + 1] = self.columns[column + 1].mul_add_high(a, b);
+        let [low, high] = [self.columns[column], self.columns[column + 1]];
+        [self.columns[column], self.columns[column + 1]] = if Self::USES_DOUBLES {
+            let rounded = a.mul_add_doubles(b, L::splat(TWO_103.to_bits()));
+            let rest =
+                a.mul_add_doubles(b, L::splat((TWO_103 + 1.5 * TWO_52).to_bits()).sub_doubles(rounded));
+            [(low + rest).pinned(), (high + rounded).pinned()]
+        } else {
+            [low.mul_add_low(a, b), high.mul_add_high(a, b)]
+        };
     }
 }
 
-/// Brings every limb but the last below 2^52.
+/// Brings every limb but the last within its width.
 #[inline(always)]
 fn carry<L: Lanes>(limbs: &mut [L]) {
+    let width = width(L::KIND);
     for i in 1..limbs.len() {
-        limbs[i] = limbs[i] + (limbs[i - 1] >> 52);
-        limbs[i - 1] = limbs[i - 1] & L::splat(MASK_52);
+        limbs[i] = limbs[i] + (limbs[i - 1] >> width);
+        limbs[i - 1] = limbs[i - 1] & L::splat((1 << width) - 1);
     }
 }
