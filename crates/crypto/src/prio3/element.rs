@@ -213,16 +213,31 @@ impl<L: Lanes, const K: usize> Products<L, K> {
     }
 
     #[inline(always)]
-    pub(super) fn add(&mut self, a: Element<L, K>, mut b: Element<L, K>) {
-        unroll!(j in K => { b.0[j] = Self::factor(b.0[j]) });
-        unroll!(i in K => {
-            let a = Self::factor(a.0[i]);
-            unroll!(j in K => { self.add_limb_product(i + j, a, b.0[j]) });
-        });
-        self.terms += 1;
-        if self.terms == Self::TERMS_PER_CARRY {
+    pub(super) fn add(&mut self, a: Element<L, K>, b: Element<L, K>) {
+        self.add_each(
+            &[b],
+            #[inline(always)]
+            |_| a,
+        );
+    }
+
+    /// Adds each of a few weights times the element that has its number.
+    #[inline(always)]
+    pub(super) fn add_each(&mut self, weights: &[Element<L, K>], element: impl Fn(usize) -> Element<L, K>) {
+        let count = weights.len() as u64;
+        assert!(count <= Self::TERMS_PER_CARRY, "the columns have room for all the terms");
+        if self.terms + count > Self::TERMS_PER_CARRY {
             self.remove_offsets([0; 6]);
             carry(&mut self.columns[..2 * K]);
+        }
+        self.terms += count;
+        for (number, weight) in weights.iter().enumerate() {
+            let mut element = element(number);
+            unroll!(j in K => { element.0[j] = Self::factor(element.0[j]) });
+            unroll!(i in K => {
+                let weight = Self::factor(weight.0[i]);
+                unroll!(j in K => { self.add_limb_product(i + j, weight, element.0[j]) });
+            });
         }
     }
 
