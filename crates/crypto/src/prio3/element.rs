@@ -117,6 +117,15 @@ impl<L: Lanes, const K: usize> Element<L, K> {
         self.carried()
     }
 
+    /// `2 · self + other`, whose limbs are not yet [carried](Self::carried). They have room for eleven rounds of this.
+    #[inline(always)]
+    pub(super) fn twice_plus(mut self, other: Self) -> Self {
+        for i in 0..K {
+            self.0[i] = self.0[i] + self.0[i] + other.0[i];
+        }
+        self
+    }
+
     /// Subtracts an element below `2p`, such as a product. The result is at most `2p` above `self`.
     #[inline(always)]
     pub(super) fn minus(self, other: Self) -> Self {
@@ -149,7 +158,7 @@ impl<L: Lanes, const K: usize> Element<L, K> {
     }
 
     #[inline(always)]
-    fn carried(mut self) -> Self {
+    pub(super) fn carried(mut self) -> Self {
         carry(&mut self.0);
         self
     }
