@@ -5,7 +5,11 @@ use std::fmt;
 use dap::{Field, Shape, ShareError, Task};
 use serde::{Deserialize, Serialize};
 
-use crate::field::Arithmetic;
+use crate::{
+    field::Arithmetic,
+    hpke::sha256_batch,
+    simd::{Backend, Kernel, Lanes},
+};
 
 /// One aggregator's running sum over a set of reports: its share of their totals, their count and a checksum.
 ///
@@ -22,8 +26,15 @@ pub struct BatchAggregation {
 }
 
 impl BatchAggregation {
-    pub(crate) fn zero(shape: &Shape) -> Self {
-        Self { field: shape.field, share: vec![0; shape.output_bytes()], ..Self::default() }
+    /// The aggregation of the reports with these IDs and encoded output shares.
+    pub(crate) fn of<'a>(shape: &Shape, ids: &[[u8; 16]], outputs: impl Iterator<Item = &'a [u8]>) -> Self {
+        assert!(ids.len() < 1 << 31, "no job has so many reports");
+        let backend = Backend::best();
+        let words = backend.run(AddWords { words: shape.output_bytes() / 8, outputs });
+        let share = shape.field.reduce_words(&words);
+        let mut sum = Self { count: ids.len() as u64, checksum: [0; 32], field: shape.field, share };
+        sha256_batch(backend, ids).iter().for_each(|hash| sum.add_checksum(hash));
+        sum
     }
 
     /// Adds an aggregation of other reports of the same task.
@@ -35,7 +46,7 @@ impl BatchAggregation {
         self.count += other.count;
         self.add_checksum(&other.checksum);
         if !other.share.is_empty() {
-            self.add_share(&other.share);
+            self.field.add_encoded(&mut self.share, &other.share);
         }
     }
 
@@ -44,12 +55,31 @@ impl BatchAggregation {
         &self.share
     }
 
-    pub(crate) fn add_share(&mut self, share: &[u8]) {
-        self.field.add_encoded(&mut self.share, share);
-    }
-
-    pub(crate) fn add_checksum(&mut self, checksum: &[u8]) {
+    fn add_checksum(&mut self, checksum: &[u8; 32]) {
         self.checksum.iter_mut().zip(checksum).for_each(|(sum, byte)| *sum ^= byte);
+    }
+}
+
+/// Adds up each 64-bit word of the outputs as a plain integer, so that the sum is reduced only once.
+struct AddWords<I> {
+    words: usize,
+    outputs: I,
+}
+
+impl<'a, I: Iterator<Item = &'a [u8]>> Kernel for AddWords<I> {
+    type Output = Vec<u128>;
+
+    /// The compiler vectorises the inner loop, for which the halves of each word are kept apart.
+    #[inline(always)]
+    fn run<L: Lanes>(self) -> Vec<u128> {
+        let (mut lows, mut highs) = (vec![0u64; self.words], vec![0u64; self.words]);
+        for output in self.outputs {
+            for ((low, high), word) in lows.iter_mut().zip(&mut highs).zip(output.as_chunks().0) {
+                let word = u64::from_le_bytes(*word);
+                (*low, *high) = (low.wrapping_add(word & 0xffff_ffff), high.wrapping_add(word >> 32));
+            }
+        }
+        lows.into_iter().zip(highs).map(|(low, high)| u128::from(low) + (u128::from(high) << 32)).collect()
     }
 }
 

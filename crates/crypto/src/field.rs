@@ -13,6 +13,10 @@ pub(crate) trait Arithmetic {
     /// Adds one encoded vector to another.
     fn add_encoded(self, sum: &mut [u8], other: &[u8]);
 
+    /// Encodes the sum of under 2^31 encoded vectors, given the sum of each of their 64-bit words.
+    fn reduce_words(self, sums: &[u128]) -> Vec<u8>;
+
+    /// `b` is below the modulus, and the sum is below twice that.
     fn add(self, a: u128, b: u128) -> u128;
 
     fn sub(self, a: u128, b: u128) -> u128;
@@ -59,6 +63,29 @@ impl Arithmetic for Field {
         }
     }
 
+    fn reduce_words(self, sums: &[u128]) -> Vec<u8> {
+        // What overflows an encoding counts for as much as the modulus falls short of that.
+        let shortfall = self.modulus().wrapping_neg() & u128::MAX >> (128 - 8 * self.bytes());
+        let low = |sum: u128| u128::from(sum as u64);
+        let mut bytes = Vec::with_capacity(8 * sums.len());
+        match self {
+            Self::F64 => {
+                for &sum in sums {
+                    bytes.extend((Self::F64.add(low(sum), (sum >> 64) * shortfall) as u64).to_le_bytes());
+                }
+            }
+            Self::F128 => {
+                for &[first, second] in sums.as_chunks().0 {
+                    let second = second + (first >> 64);
+                    bytes.extend(
+                        Self::F128.add(low(first) | second << 64, (second >> 64) * shortfall).to_le_bytes(),
+                    );
+                }
+            }
+        }
+        bytes
+    }
+
     #[inline]
     fn add(self, a: u128, b: u128) -> u128 {
         self.sub(a, self.modulus() - b)
@@ -93,5 +120,25 @@ impl Arithmetic for Field {
     fn roots(self, n: usize) -> Vec<u128> {
         let root = self.pow(7, (self.modulus() - 1) / n as u128);
         std::iter::successors(Some(1), |&power| Some(self.mul(power, root))).take(n).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_largest_sums_of_words_are_reduced() {
+        for field in [Field::F64, Field::F128] {
+            let p = field.modulus();
+            for value in [0, 1, p / 2, p / 2 + 1, p / 3 + 1, u128::from(u32::MAX), p - 2, p - 1] {
+                for count in [0, 1, 2, 3, 1 << 20, (1 << 31) - 1] {
+                    let encoded = field.encode(&[value]);
+                    let words = encoded.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
+                    let sums = Vec::from_iter(words.map(|word| u128::from(word) * count));
+                    assert_eq!(field.reduce_words(&sums), field.encode(&[field.mul(value, count)]));
+                }
+            }
+        }
     }
 }
