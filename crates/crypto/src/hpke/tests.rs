@@ -198,7 +198,7 @@ fn report_ids_hash_as_in_the_library() {
 
 #[test]
 fn keys_and_plaintexts_print_nothing_of_themselves() {
-    let opened = super::Plaintexts { bytes: vec![7], items: vec![Ok(0..1)] };
+    let opened = super::Plaintexts { bytes: vec![7], end: 1, items: vec![Ok(0..1)] };
     let (key, pair) = (super::PrivateKey::generate(), super::x25519::KeyPair::generate());
     assert_eq!(format!("{key:?} {pair:?} {opened:?}"), "PrivateKey(..) KeyPair(..) Plaintexts(..)");
 }

@@ -6,7 +6,7 @@ use rand::prelude::*;
 use super::*;
 
 /// Batch sizes on both sides of a vector, a hash vector and a shared inversion.
-pub(crate) const SIZES: [usize; 14] = [0, 1, 2, 3, 4, 5, 8, 9, 16, 17, 64, 65, 128, 131];
+pub(crate) const SIZES: [usize; 14] = [0, 1, 2, 3, 4, 5, 8, 9, 16, 17, 64, 65, 256, 515];
 
 fn encode(number: BigUint) -> [u8; 32] {
     let mut bytes = number.to_bytes_le();
