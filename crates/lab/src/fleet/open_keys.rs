@@ -10,7 +10,9 @@
 //!
 //! A server's arithmetic takes the same time for any key. If it goes wrong, the handshake still fails.
 
-use aws_lc_rs::digest::{SHA3_256, SHA3_512, digest};
+use std::sync::LazyLock;
+
+use aws_lc_rs::digest::{Context, SHA3_256, SHA3_512, digest};
 use rustls::{
     Error, NamedGroup, PeerMisbehaved, ProtocolVersion,
     crypto::{ActiveKeyExchange, SharedSecret, SupportedKxGroup},
@@ -25,6 +27,13 @@ const V_BYTES: usize = 128;
 const CURVE_KEY_BYTES: usize = 32;
 /// The first byte of X25519's base point. The others are zero.
 const BASE_POINT: u8 = 9;
+
+/// SHA3-256 after the vector *t*, which is eight of a public key's nine blocks.
+static HASH_OF_VECTOR: LazyLock<Context> = LazyLock::new(|| {
+    let mut hash = Context::new(&SHA3_256);
+    hash.update(&[0; VECTOR_BYTES]);
+    hash
+});
 
 /// X25519MLKEM768 with known private keys.
 #[derive(Debug)]
@@ -71,7 +80,9 @@ impl ActiveKeyExchange for Share {
             let is_near_half = (4..12).contains(&coefficient);
             input[bit / 8] |= u8::from(is_near_half) << (bit % 8);
         }
-        input[32..].copy_from_slice(digest(&SHA3_256, &self.0[..LATTICE_KEY_BYTES]).as_ref());
+        let mut key_hash = HASH_OF_VECTOR.clone();
+        key_hash.update(&self.0[VECTOR_BYTES..LATTICE_KEY_BYTES]);
+        input[32..].copy_from_slice(key_hash.finish().as_ref());
         Ok([&digest(&SHA3_512, &input).as_ref()[..32], curve_key].concat().into())
     }
 
