@@ -64,6 +64,24 @@ impl Text for Open<'_> {
     }
 }
 
+/// A ciphertext, which its plaintext replaces.
+pub(super) struct OpenInPlace<'a>(pub &'a mut [u8]);
+
+impl Text for OpenInPlace<'_> {
+    #[inline(always)]
+    fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    #[inline(always)]
+    fn apply<B: Blocks>(&mut self, at: Range<usize>, stream: B) -> B {
+        let bytes = &mut self.0[at];
+        let ciphertext = B::load(bytes);
+        ciphertext.xor(stream).store(bytes);
+        ciphertext
+    }
+}
+
 /// Encrypts or decrypts `text`, and returns its tag as a little-endian number.
 #[inline(always)]
 pub(super) fn crypt<B: Blocks>(Context { key, nonce, aad, .. }: Context<'_>, mut text: impl Text) -> u128 {

@@ -19,13 +19,17 @@ fn every_length_agrees_with_the_library_and_any_flipped_bit_is_found() {
                 (Context { backend, ..library }, plain.clone(), vec![1; len]);
             assert_eq!((context.seal(&mut sealed), &sealed), (tag, &expected), "{len} bytes on {backend:?}");
             assert_eq!((context.open(&sealed, &tag, &mut out), &out), (Ok(()), &plain));
+            out.copy_from_slice(&sealed);
+            assert_eq!((context.open_in_place(&mut out, &tag), &out), (Ok(()), &plain));
 
             let mut whole = [&aad[..], &sealed, &tag].concat();
             *whole.choose_mut(&mut rng).unwrap() ^= 1 << rng.random_range(0..8);
             let (aad, rest) = whole.split_at(aad.len());
             let (body, tag) = rest.split_last_chunk().unwrap();
             assert_eq!(Context { aad, ..context }.open(body, tag, &mut out), Err(Forged));
-            assert!(out.iter().all(|&byte| byte == 0), "plaintext is left on {backend:?}");
+            let mut text = body.to_vec();
+            assert_eq!(Context { aad, ..context }.open_in_place(&mut text, tag), Err(Forged));
+            assert!(out.iter().chain(&text).all(|&byte| byte == 0), "plaintext is left on {backend:?}");
         }
     }
 }
