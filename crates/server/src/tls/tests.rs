@@ -4,13 +4,16 @@ use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
+use crypto::simd::Backend;
 use futures::future::join_all;
+use rcgen::{PKCS_ECDSA_P256_SHA256, PKCS_ECDSA_P384_SHA384, PKCS_ED25519};
 use rustls::{
     CertificateCompressionAlgorithm, ClientConfig, ClientConnection, Error, HandshakeKind, NamedGroup,
     PeerMisbehaved, RootCertStore, SupportedProtocolVersion,
     compress::{CertDecompressor, DecompressionFailed},
     crypto::{SupportedKxGroup, aws_lc_rs::kx_group},
     pki_types::PrivatePkcs8KeyDer,
+    server::ClientHello,
     sign::{CertifiedKey, SingleCertAndKey},
     version::{TLS12, TLS13},
 };
@@ -20,7 +23,7 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 
-use super::{key_exchange::*, *};
+use super::{hello::ClientKeys, key_exchange::*, *};
 
 type Groups<'a> = &'a [&'static dyn SupportedKxGroup];
 
@@ -30,18 +33,21 @@ static BROWSER: Groups = &[kx_group::X25519MLKEM768, kx_group::X25519, kx_group:
 struct Rig {
     listener: TcpListener,
     config: Arc<ServerConfig>,
+    key: CertifiedKey,
     roots: Arc<RootCertStore>,
 }
 
 impl Rig {
     async fn new() -> Self {
-        let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
-        let key = PrivatePkcs8KeyDer::from(made.signing_key.serialize_der()).into();
-        let key = CertifiedKey::from_der(vec![made.cert.der().clone()], key, &provider()).unwrap();
         let mut roots = RootCertStore::empty();
-        roots.add(made.cert.der().clone()).unwrap();
+        let key = certified(&PKCS_ECDSA_P256_SHA256, &mut roots);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        Self { listener, config: tuned_config(Arc::new(SingleCertAndKey::from(key))), roots: roots.into() }
+        Self {
+            listener,
+            config: tuned_config(Arc::new(SingleCertAndKey::from(key.clone()))),
+            key,
+            roots: roots.into(),
+        }
     }
 
     fn client(&self, groups: Groups, version: &'static SupportedProtocolVersion) -> ClientConfig {
@@ -94,6 +100,15 @@ impl Rig {
         };
         tokio::try_join!(client, self.answer()).unwrap().0
     }
+}
+
+/// A new key of this kind, whose certificate is added to `roots`.
+fn certified(kind: &'static rcgen::SignatureAlgorithm, roots: &mut RootCertStore) -> CertifiedKey {
+    let key = rcgen::KeyPair::generate_for(kind).unwrap();
+    let made = rcgen::CertificateParams::new(["localhost".into()]).unwrap().self_signed(&key).unwrap();
+    roots.add(made.der().clone()).unwrap();
+    let key = PrivatePkcs8KeyDer::from(key.serialize_der()).into();
+    certificate::certify(vec![made.der().clone()], &key).unwrap()
 }
 
 fn group_and_kind(client: &ClientConnection) -> (NamedGroup, HandshakeKind) {
@@ -194,10 +209,11 @@ async fn the_forecast_is_the_clients_key_or_nothing_for_a_hello_cut_short() {
     let rig = Rig::new().await;
     for groups in [BROWSER, &BROWSER[..1], &BROWSER[1..]] {
         let whole = rig.hello(groups);
-        let share = hello::x25519_share(&whole).unwrap();
-        assert!(
-            (0..whole.len()).all(|end| hello::x25519_share(&whole[..end]).is_none_or(|cut| cut == share))
-        );
+        let keys = ClientKeys::forecast(&whole);
+        let share = *keys.curve().unwrap();
+        assert_eq!(keys.lattice().is_some(), groups[0].name() == NamedGroup::X25519MLKEM768);
+        let mut cuts = (0..whole.len()).map(|end| ClientKeys::forecast(&whole[..end]));
+        assert!(cuts.all(|cut| cut == keys || cut == ClientKeys::Other));
         // With that key made one of low order, the handshake must fail.
         let (mut damaged, mut client) = (whole.clone(), rig.dial().await);
         for (at, _) in whole.windows(32).enumerate().filter(|(_, window)| *window == share) {
@@ -207,7 +223,7 @@ async fn the_forecast_is_the_clients_key_or_nothing_for_a_hello_cut_short() {
         let error = rig.answer().await.unwrap_err().downcast::<Error>().unwrap();
         assert_eq!(error, PeerMisbehaved::InvalidKeyShare.into());
     }
-    assert_eq!(hello::x25519_share(&rig.hello(&BROWSER[2..])), None);
+    assert_eq!(ClientKeys::forecast(&rig.hello(&BROWSER[2..])), ClientKeys::Other);
 }
 
 #[tokio::test]
@@ -223,38 +239,131 @@ async fn what_is_not_tls_is_refused_at_once() {
 fn shares_of_the_wrong_length_are_refused() {
     for length in [0, 31, 33, 1184, 1215, 1217] {
         assert!(X25519.start_and_complete(&vec![9; length]).is_err());
-        assert!(X25519Mlkem768.start_and_complete(&vec![9; length]).is_err());
+        assert!(X25519_MLKEM768.start_and_complete(&vec![9; length]).is_err());
     }
 }
 
 #[test]
-fn no_key_is_used_twice_and_a_bad_peer_spoils_no_other() {
+fn no_key_is_used_twice_and_a_bad_client_spoils_no_other() {
     let mut publics = HashSet::new();
     for count in [1, 1, 2, 7, 8, 9, 31, 1, 70, 3] {
-        let clients = Vec::from_iter((0..count).map(|_| kx_group::X25519.start().unwrap()));
-        let mut peers = Vec::from_iter(clients.iter().map(|client| client.pub_key().try_into().unwrap()));
-        peers.extend((count > 1).then_some([0; 32]));
-        let mut agreements = key_exchange::agree(&peers).into_iter();
+        let clients =
+            Vec::from_iter(BROWSER[..2].iter().cycle().take(count).map(|group| group.start().unwrap()));
+        // Before each client comes one whose X25519 key has low order, or whose ML-KEM key is out of range.
+        let bad = [[0; 1216], [255; 1216]].map(|share| move || ClientKeys::Hybrid(share.into()));
+        let keys = clients.iter().enumerate().flat_map(|(index, client)| {
+            [bad[index / 2 % 2](), ClientKeys::Other, ClientKeys::of(client.group(), client.pub_key())]
+        });
+        let mut exchanges = exchange_all(keys.collect()).into_iter();
         for client in clients {
-            let agreement = agreements.next().unwrap().unwrap();
-            assert_eq!(client.complete(&agreement.public).unwrap().secret_bytes(), *agreement.secret);
-            assert!(publics.insert(agreement.public));
+            assert!(exchanges.by_ref().take(2).all(|exchange| exchange.is_none()));
+            let answer = exchanges.next().unwrap().unwrap().answer;
+            assert_eq!(answer.group, client.group());
+            assert_eq!(
+                client.complete(&answer.pub_key).unwrap().secret_bytes(),
+                answer.secret.secret_bytes()
+            );
+            assert!(publics.insert(*answer.pub_key.last_chunk::<32>().unwrap()));
         }
-        assert!(agreements.all(|agreement| agreement.is_none()));
     }
 }
 
 #[test]
-fn a_prepared_agreement_serves_once_and_only_its_own_peer_and_handshake() {
-    for (peer, is_used) in [([9; 32], true), ([8; 32], false)] {
-        let agreement = agree(&[[9; 32]]).remove(0).unwrap();
-        let prepared = agreement.public;
-        let twice = || [peer, [9; 32]].map(|peer| X25519.start_and_complete(&peer).unwrap().pub_key);
-        let publics = with_agreement(Some(agreement), twice);
-        assert_eq!(publics.map(|public| public == prepared), [is_used, false]);
+fn a_prepared_exchange_serves_once_and_only_its_own_keys_and_handshake() {
+    for (group, share) in [(&X25519, vec![9; 32]), (&X25519_MLKEM768, vec![9; 1216])] {
+        let prepare = || exchange_all(vec![ClientKeys::of(group.name(), &share)]).remove(0).unwrap();
+        let answer = |share: &[u8]| group.start_and_complete(share).unwrap().pub_key;
+        for (first_byte, is_used) in [(9, true), (8, false)] {
+            let (exchange, asked) = (prepare(), [&[first_byte], &share[1..]].concat());
+            let prepared = exchange.answer.pub_key.clone();
+            let publics = with_exchange(Some(exchange), || [answer(&asked), answer(&share)]);
+            assert_eq!(publics.map(|public| public == prepared), [is_used, false]);
+        }
+        let unused = prepare();
+        let public = unused.answer.pub_key.clone();
+        with_exchange(Some(unused), || {});
+        assert_ne!(answer(&share), public);
     }
-    let unused = agree(&[[9; 32]]).remove(0).unwrap();
-    let public = unused.public;
-    with_agreement(Some(unused), || {});
-    assert_ne!(X25519.start_and_complete(&[9; 32]).unwrap().pub_key, public);
+}
+
+/// Greets all clients at once, and says which of them then accept the server's answer, with its signature.
+fn greet_all(security: &Security, configs: &[&ClientConfig]) -> Vec<bool> {
+    let begin = |&config: &&ClientConfig| {
+        let mut client =
+            ClientConnection::new(config.clone().into(), "localhost".try_into().unwrap()).unwrap();
+        let mut hello = Vec::new();
+        client.write_tls(&mut hello).unwrap();
+        (client, hello)
+    };
+    let (clients, hellos): (Vec<_>, Vec<_>) = configs.iter().map(begin).unzip();
+    let accepts = |(mut client, greeting): (ClientConnection, Greeting)| {
+        let mut wire = &greeting.wire[..];
+        while !wire.is_empty() {
+            client.read_tls(&mut wire).unwrap();
+            if client.process_new_packets().is_err() {
+                return false;
+            }
+        }
+        // Under TLS 1.2 the client has checked the signature once it has sent its own key.
+        greeting.error.is_none()
+            && (!client.is_handshaking() || client.negotiated_key_exchange_group().is_some())
+    };
+    clients.into_iter().zip(greet(security, hellos)).map(accepts).collect()
+}
+
+#[tokio::test]
+async fn a_crowd_of_every_kind_of_client_is_answered_on_a_small_stack() {
+    let rig = Rig::new().await;
+    let mut refused = rig.client(BROWSER, &TLS13);
+    refused.alpn_protocols = vec![b"gopher".into()];
+    let served = [(BROWSER, &TLS13), (&BROWSER[1..], &TLS13), (&BROWSER[2..], &TLS13), (BROWSER, &TLS12)];
+    let kinds = Vec::from_iter(
+        served.map(|(groups, version)| rig.client(groups, version)).into_iter().chain([refused]),
+    );
+    let security = Security::Tuned(rig.config);
+    let crowd = move || {
+        for count in [1, 2, 5, 33, 400] {
+            let accepted = greet_all(&security, &Vec::from_iter(kinds.iter().cycle().take(count)));
+            assert_eq!(accepted, Vec::from_iter((0..count).map(|index| index % 5 != 4)));
+        }
+    };
+    // Half of what a thread usually has.
+    std::thread::Builder::new().stack_size(1 << 20).spawn(crowd).unwrap().join().unwrap();
+}
+
+/// Gives out its certificates in turn, as a server does while it replaces one.
+#[derive(Debug)]
+struct InTurns(Vec<Arc<CertifiedKey>>, AtomicUsize);
+
+impl ResolvesServerCert for InTurns {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.0[self.1.fetch_add(1, Relaxed) / 3 % self.0.len()].clone())
+    }
+}
+
+#[tokio::test]
+async fn one_batch_may_have_several_keys_of_several_kinds() {
+    let (mut rig, mut roots) = (Rig::new().await, RootCertStore::empty());
+    let kinds = [&PKCS_ECDSA_P256_SHA256, &PKCS_ECDSA_P256_SHA256, &PKCS_ECDSA_P384_SHA384, &PKCS_ED25519];
+    let keys = kinds.map(|kind| Arc::new(certified(kind, &mut roots)));
+    rig.roots = roots.into();
+    let security = Security::Tuned(tuned_config(Arc::new(InTurns(keys.into(), AtomicUsize::new(0)))));
+    assert_eq!(greet_all(&security, &[&rig.client(BROWSER, &TLS13); 26]), [true; 26]);
+}
+
+/// Our half of the key is not the certificate's here, so a client refuses every signature that is ours.
+#[tokio::test]
+async fn only_the_tuned_front_end_makes_signatures_itself_and_only_in_batches() {
+    let rig = Rig::new().await;
+    assert_eq!(format!("{:?}", rig.key.key), "BatchingKey(..)");
+    let other = rcgen::KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).unwrap();
+    let other = PrivatePkcs8KeyDer::from(other.serialize_der()).into();
+    let key = Arc::new(signer::BatchingKey::new(&other, rig.key.key.clone()).unwrap());
+    let certificate = Arc::new(SingleCertAndKey::from(CertifiedKey { key, ..rig.key.clone() }));
+    let (stock, tuned) =
+        (Security::Stock(stock_config(certificate.clone())), Security::Tuned(tuned_config(certificate)));
+    let client = rig.client(BROWSER, &TLS13);
+    assert_eq!(greet_all(&stock, &[&client; 8]), [true; 8]);
+    assert_eq!(greet_all(&tuned, &[&client]), [true]);
+    assert_eq!(greet_all(&tuned, &[&client; 8]), [Backend::best() == Backend::PORTABLE; 8]);
 }
