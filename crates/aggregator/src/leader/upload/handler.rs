@@ -173,6 +173,11 @@ impl Uploads {
         self.writer.cut(rhythm);
     }
 
+    /// As [`Self::cut`], for a worker that has read its sockets while others are still reading theirs.
+    pub fn cut_soon(&self, rhythm: Rhythm) {
+        self.writer.cut_soon(rhythm);
+    }
+
     /// The third step. Gives one report's outcome, from that of [its entry](PendingWrite::applied).
     #[inline]
     pub fn conclude_lone(

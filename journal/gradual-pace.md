@@ -1,0 +1,52 @@
+# A pace that cannot run away
+
+**Problem.** The [first pace](pace.md) set the period to four times the queueing delay. But a longer period makes larger entries,
+which take longer, and it leaves a small pool with fewer requests in flight. So the signal fed on itself. On separate machines at 60,000
+uploads a second, p99 was 106 ms where the disks allow 5, and a killed node cost the others half a second. Senders were also
+sorted into three kinds, with a cliff between them. One connection that looped `GET hpke_config` beside 3,000 browsers a second took
+the cycle from 20 ms to 1, and doubled everyone's cost. On a thousand nodes, a pool that was slightly too small did the same.
+
+## What prototypes had shown
+| Each by itself | |
+|---|---|
+| A multiplier of 1 in place of 4 | p99 from 106 to 40 ms on good disks, and from 152 to 81 on 1,000 IOPS. At 250 IOPS, no gain. |
+| Reading sockets every 10 ms, whatever the period | from 152 to 111 ms on 1,000 IOPS |
+| Shortening the cycle by an eighth while a pool looks eager | 4.7 µs of 77 on a thousand nodes |
+| A period of 500 ms on a thousand nodes | no gain |
+
+All three gains are in the rule below, so they were not landed, or measured again, one by one.
+
+## The rule
+**What a sender can afford.** Take a pool of *N* connections that are used in turn, at rate *λ*. From a reply until that connection's
+next request is read, about *N/λ* less the commit time passes, whatever the period. And the pool suffices just while the period is
+less than that. So the rest that the node can see is the budget itself, with no feedback in it, and a request asks for two thirds of
+it. For a sender in lockstep the rest is under a cycle, so the period shrinks by a third each time until it is 4 ms.
+
+| How to combine many requests | On paper, with 16 connections in lockstep beside 1,000 browsers a second |
+|---|---|
+| The most hurried one decides (before) | 4 ms, but also for one connection that brings nothing |
+| The mean of their patience | Settles near 11 ms, and those connections lose half their rate |
+| **The mean of its inverse** | Settles near 5 ms. Each request buys its own share of the node's wake-ups, so cost grows in proportion. |
+
+**What the disks need.**
+
+| Option | |
+|---|---|
+| The period is the queueing delay | Stable only while an entry's transfer takes less than its gathering did. It also outlasts a stall, and a sender in lockstep waits for nothing. |
+| Nagle's algorithm: one entry at a time | No estimate at all. But 30 ms between zones would add 15 to every upload, and at the peak it loses the pipeline. Rejected on paper. |
+| A controller that raises the period at each stall | It cannot tell its own stalls from a neighbour's, or from a dead node. The log's writer can, so that belongs there. |
+| **The queueing delay, but only while an entry is under way** | Built. An entry's own transfer is taken out by a second minimum, of the time for each byte. |
+
+## The model
+`pace/tests.rs` plays the real `Pace` and `Cadence` against pools, browsers and a lane. My first lane synced each entry by itself,
+and three of the tests failed: after 0.9 s of slow syncs, uploads waited 2.6 s. A real log takes all waiting entries in one sync,
+and with that in the model they pass. So the pace depends on that group commit. It only thins entries, and does not protect a disk by itself.
+
+## Several workers
+Before, a worker cut the entry only if it was the only active one. Otherwise a timer did, and an upload waited once in its socket and
+again in its entry. Now all workers wake on the same grid, and the last to finish reading cuts. An entry for each worker would have
+needed no agreement, but costs a browser about 3 µs on paper, and multiplies the disk's operations.
+
+## Known limits
+- A pool that reuses its most recent connection first, as nginx does, looks like one in lockstep. So does a busy HTTP/2 connection.
+  Both get 4 ms, as they did before. Comparing the requests in flight with their recent peak would tell them apart, and is untried.
