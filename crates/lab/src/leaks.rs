@@ -157,14 +157,17 @@ fn metadata_of(nodes: &[LocalNode]) -> Result<ClusterMetadata> {
     let mut copies = Vec::new();
     for node in nodes {
         let storage_key = Config::load(&node.config)?.cluster()?.storage_key;
-        let group = node.data_dir.join("groups").join(GroupId::CONTROL.0.to_string());
-        copies.extend(replay_control(&storage_key, &group).with_context(|| group.display().to_string())?);
+        copies.extend(
+            replay_control(&storage_key, &node.data_dir)
+                .with_context(|| node.data_dir.display().to_string())?,
+        );
     }
     copies.into_iter().max_by_key(|metadata| metadata.version).context("no disk holds control")
 }
 
 /// Rebuilds the control group's state from one replica's newest checkpoint and the log after it.
-fn replay_control(storage_key: &[u8; 32], group: &Path) -> Result<Option<ClusterMetadata>> {
+fn replay_control(storage_key: &[u8; 32], data_dir: &Path) -> Result<Option<ClusterMetadata>> {
+    let group = data_dir.join("groups").join(GroupId::CONTROL.0.to_string());
     let decrypt = |folder| -> BTreeMap<_, _> {
         let mut files = files_within(&group.join(folder));
         files.sort();
@@ -174,7 +177,11 @@ fn replay_control(storage_key: &[u8; 32], group: &Path) -> Result<Option<Cluster
         Some((index, bytes)) => (index + 1, state::load(&bytes)?),
         None => (0, Control::default()),
     };
-    for (&index, command) in decrypt("log").range(next..) {
+    // The shared log is read first, since entries move from there to the replica's own.
+    let shared = multiraft::decrypt_shared(storage_key, data_dir, multiraft::GroupId(GroupId::CONTROL.0));
+    let mut log = BTreeMap::from_iter(shared.unwrap_or_default());
+    log.extend(decrypt("log"));
+    for (&index, command) in log.range(next..) {
         control.apply(index, command)?;
     }
     let query = ReadMetadata { known: 0 };

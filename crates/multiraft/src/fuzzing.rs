@@ -10,11 +10,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::api::{Directory, Entry};
-use crate::disk::Cipher;
 use crate::disk::files::{self, decode, encode};
+use crate::disk::{Cipher, Kernel, MIN_BLOCK_BYTES};
 use crate::log::Codec;
+use crate::log::batch::{Destination, write_batch};
 use crate::log::segments::{Segments, path_in};
-use crate::log::store::write_batch;
 use crate::message::{Append, HeartbeatAck, RaftMessage, RecoveryStatus, Refusal, Request};
 use crate::net::{Packet, frame};
 use crate::raft::{LogEntry, ReplicaId, Types, log_id};
@@ -83,7 +83,9 @@ pub fn segment(dir: &Path, batches: &[Vec<u16>], is_newest: bool, harm: impl FnO
             LogEntry { log_id: log_id(1, index), payload: EntryPayload::Normal(entry) }
         };
         let batch: Vec<_> = (written.len() as u64..).zip(sizes).map(entry).collect();
-        offset = write_batch(codec, &file, offset, &batch, |end| end).expect("the disk works").1;
+        let to =
+            Destination { storage: &Kernel, file: &file, block_bytes: MIN_BLOCK_BYTES, allows_gaps: true };
+        offset = write_batch(codec, &to, offset, &batch, |end| end).expect("the disk works").1;
         written.extend(batch);
         ends.push(written.len() as u64);
     }
@@ -91,7 +93,7 @@ pub fn segment(dir: &Path, batches: &[Vec<u16>], is_newest: bool, harm: impl FnO
         create(written.len());
     }
     harm(&path);
-    let segments = match Segments::open(dir.into(), codec) {
+    let segments = match Segments::open(&Kernel, dir.into(), codec) {
         Ok(segments) => segments,
         Err(error) => return assert!(files::is_damage(&error), "{error}"),
     };

@@ -8,8 +8,11 @@ use std::path::Path;
 use bytes::Bytes;
 use openraft::EntryPayload;
 
+use crate::api::GroupId;
 use crate::disk::{Cipher, files};
-use crate::log::{Codec, Meta};
+use crate::log::shared::unwrap_record;
+use crate::log::{Codec, Meta, segments};
+use crate::raft::LogEntry;
 
 /// The plaintext in one file of a data directory, by log index: the heads of a segment's entries, or a
 /// checkpoint's state. Other files hold none. It changes nothing, and stops at the first damaged entry.
@@ -18,21 +21,54 @@ pub fn decrypt_file(storage_key: &[u8; 32], path: &Path) -> io::Result<Vec<(u64,
     let folder = path.parent().unwrap_or(path);
     if path.ends_with("state") {
         let index = folder.file_name().and_then(|name| name.to_str()?.parse().ok()).unwrap_or(0);
-        return Ok(vec![(index, files::read(&cipher, path)?)]);
-    } else if !folder.ends_with("log") {
-        return Ok(Vec::new());
+        Ok(vec![(index, files::read(&cipher, path)?)])
+    } else if folder.ends_with("shared/log") {
+        let records = read_segment(&cipher, files::read(&cipher, &folder.with_file_name("salt"))?, path)?;
+        Ok(records.into_iter().filter_map(|record| head_of(unwrap_record(record).ok()?.1)).collect())
+    } else if folder.ends_with("log") {
+        let meta: Meta = files::read(&cipher, &folder.with_file_name("meta"))?;
+        Ok(read_segment(&cipher, meta.salt, path)?.into_iter().filter_map(head_of).collect())
+    } else {
+        Ok(Vec::new())
     }
-    let meta: Meta = files::read(&cipher, &folder.with_file_name("meta"))?;
-    let codec = Codec { cipher: &cipher, salt: meta.salt };
-    let file = File::open(path)?;
+}
+
+/// The heads of a replica's entries in the node's shared log, by log index. Its own segments may lack the last of them.
+pub fn decrypt_shared(
+    storage_key: &[u8; 32],
+    data_dir: &Path,
+    group: GroupId,
+) -> io::Result<Vec<(u64, Bytes)>> {
+    let cipher = Cipher::new(storage_key);
+    let meta: Meta = files::read(&cipher, &data_dir.join(format!("groups/{group}/meta")))?;
+    let salt = files::read(&cipher, &data_dir.join("shared/salt"))?;
+    let folder = data_dir.join("shared/log");
     let mut heads = Vec::new();
+    for first in files::numbered(&folder)? {
+        for record in read_segment(&cipher, salt, &segments::path_in(&folder, first))? {
+            let (tag, entry) = unwrap_record(record)?;
+            if tag == meta.tag(group) {
+                heads.extend(head_of(entry));
+            }
+        }
+    }
+    Ok(heads)
+}
+
+fn read_segment(cipher: &Cipher, salt: u64, path: &Path) -> io::Result<Vec<LogEntry>> {
+    let codec = Codec { cipher, salt };
+    let file = File::open(path)?;
+    let mut entries = Vec::new();
     let mut offset = 0;
     while let Some(header) = codec.header(&file, offset)? {
         let Ok(entry) = codec.entry(&file, offset, header.id.index) else { break };
-        if let EntryPayload::Normal(entry) = entry.payload {
-            heads.push((header.id.index, entry.head));
-        }
+        entries.push(entry);
         offset = header.next(offset);
     }
-    Ok(heads)
+    Ok(entries)
+}
+
+fn head_of(entry: LogEntry) -> Option<(u64, Bytes)> {
+    let EntryPayload::Normal(normal) = entry.payload else { return None };
+    Some((entry.log_id.index, normal.head))
 }

@@ -4,7 +4,6 @@
 //! proof in two files until then. One is in its own folder, and outlasts a reboot. The other is beside the
 //! marks, and outlasts another restore.
 
-use std::fs;
 use std::io;
 use std::path::PathBuf;
 
@@ -57,14 +56,14 @@ impl Loss {
 
     /// Records it durably.
     pub(super) fn save(&self, disk: &Disk, group: GroupId) -> io::Result<()> {
-        paths(disk, group).iter().try_for_each(|path| files::replace(&disk.cipher, path, self))
+        paths(disk, group).iter().try_for_each(|path| files::replace(disk, path, self))
     }
 
     /// Deletes the records, if there are any.
     pub(super) fn forget(disk: &Disk, group: GroupId) -> io::Result<()> {
         for path in paths(disk, group) {
             let folder = path.parent().expect("a file in a folder");
-            files::unless_missing(fs::remove_file(&path).and_then(|()| files::sync_dir(folder)))?;
+            files::unless_missing(disk.storage.remove(&path).and_then(|()| disk.storage.sync_dir(folder)))?;
         }
         Ok(())
     }

@@ -10,13 +10,13 @@
 //! outlive a reboot.
 
 use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::FileExt;
+use std::io::{self, IoSlice};
 use std::path::Path;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
+use crate::disk::Storage;
 use crate::disk::files::{checksum, decode, encode};
 use crate::raft::{LogId, ReplicaId, Vote};
 
@@ -48,11 +48,11 @@ impl Mark {
     }
 
     /// Overwrites the mark with one small write in place, which a killed process makes wholly or not at all.
-    pub(crate) fn write(&self, file: &File) -> io::Result<()> {
+    pub(crate) fn write(&self, storage: &dyn Storage, file: &File) -> io::Result<()> {
         let mut bytes = encode(&(MARK_VERSION, self));
         bytes.resize(MARK_BYTES, 0);
         bytes.extend(checksum_in(&BOOT, &bytes));
-        file.write_all_at(&bytes, 0)
+        storage.write(file, 0, &mut [IoSlice::new(&bytes)])
     }
 
     fn decode(bytes: &[u8], boot: &[u8]) -> Option<Self> {
@@ -74,7 +74,9 @@ mod tests {
     fn a_mark_that_outlives_a_reboot_is_as_good_as_none() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let id = ReplicaId::fresh(crate::api::NodeId(1));
-        Mark { id, vote: None, synced: None, committed: None }.write(file.as_file()).unwrap();
+        Mark { id, vote: None, synced: None, committed: None }
+            .write(&crate::disk::Kernel, file.as_file())
+            .unwrap();
         assert!(!BOOT.is_empty() && Mark::read(file.path()).unwrap().is_some());
         assert!(Mark::decode(&fs::read(file.path()).unwrap(), b"another boot").is_none());
     }

@@ -11,6 +11,7 @@ use super::Replica;
 use crate::api::{Directory, GroupId, Machines, NodeId, ReplicaStatus, Timing};
 use crate::directory::DirectoryCache;
 use crate::disk::Disk;
+use crate::log::SharedLog;
 use crate::message::Refusal;
 use crate::net::Net;
 use crate::raft::ReplicaId;
@@ -21,6 +22,7 @@ pub(crate) struct Context {
     pub node: NodeId,
     pub timing: Timing,
     pub disk: Arc<Disk>,
+    pub shared: Arc<SharedLog>,
     pub net: Arc<Net>,
     pub machines: Arc<dyn Machines>,
     pub directory: DirectoryCache,
@@ -34,14 +36,15 @@ impl Context {
     pub(crate) fn new(
         node: NodeId,
         timing: Timing,
-        disk: Arc<Disk>,
+        shared: Arc<SharedLog>,
         net: Arc<Net>,
         machines: Arc<dyn Machines>,
     ) -> Self {
         Self {
             node,
             timing,
-            disk,
+            disk: shared.disk.clone(),
+            shared,
             net,
             machines,
             directory: DirectoryCache::default(),

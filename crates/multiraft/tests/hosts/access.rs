@@ -18,7 +18,8 @@ fn heads_and_checkpoints_are_never_on_disk_in_the_clear() {
     let files: Vec<_> = files_under(rig.root.path()).iter().flat_map(std::fs::read).collect();
     let copies =
         |text: &[u8]| files.iter().filter(|bytes| bytes.windows(text.len()).any(|it| it == text)).count();
-    assert_eq!(copies(b"a-planted-body"), 3);
+    // Each node has it in the replica's own log, and may have it in the shared log too.
+    assert!((3..=6).contains(&copies(b"a-planted-body")));
     assert_eq!(copies(b"a-planted-secret"), 0);
     let entry = Entry { head: "a-planted-secret".into(), body: "a-planted-body".into() };
     assert!(!format!("{entry} {entry:?}").contains("planted"));

@@ -10,7 +10,7 @@ pub fn eager() -> Timing {
 
 fn stores(rig: &Rig, node: u32, body: &[u8]) -> bool {
     let holds = |bytes: Vec<u8>| bytes.windows(body.len()).any(|window| window == body);
-    rig.segments(node).iter().any(|path| std::fs::read(path).is_ok_and(holds))
+    files_under(&rig.configs[&node].data_dir).iter().any(|path| std::fs::read(path).is_ok_and(holds))
 }
 
 #[test]

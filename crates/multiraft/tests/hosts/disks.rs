@@ -19,7 +19,7 @@ fn assert_votes(rig: &mut Rig, node: u32, heads: &str) {
 
 #[test]
 fn a_torn_tail_is_cut_off_and_the_replica_keeps_its_identity() {
-    let mut rig = Rig::grown(3, timing());
+    let mut rig = Rig::grown_unshared(3, timing());
     rig.propose(1, "kept");
     rig.await_state(3, "kept");
     rig.kill(3);
@@ -33,7 +33,7 @@ fn a_torn_tail_is_cut_off_and_the_replica_keeps_its_identity() {
 
 #[test]
 fn damage_to_a_synced_entry_has_the_replica_rebuilt_under_a_new_identity() {
-    let mut rig = Rig::grown(3, timing());
+    let mut rig = Rig::grown_unshared(3, timing());
     for heads in ["one", "one two", "one two three"] {
         rig.propose(1, heads.rsplit(' ').next().unwrap());
         rig.await_state(3, heads);
@@ -45,6 +45,25 @@ fn damage_to_a_synced_entry_has_the_replica_rebuilt_under_a_new_identity() {
     rig.start(3);
     assert_votes(&mut rig, 3, "one two three");
     assert_ne!(identity_of(&rig, 3), identity);
+}
+
+/// Only nodes 1 and 3 have the committed entry "fragile", and 3 has it in the shared log, which is then damaged.
+#[test]
+fn damage_to_the_shared_log_makes_a_replica_an_old_copy_that_keeps_its_identity_and_lends_no_vote() {
+    let mut rig = Rig::grown(3, timing());
+    rig.cut(&[(1, 2)]);
+    rig.try_propose(1, "fragile", b"a fragile body".into(), TIMEOUT).unwrap();
+    rig.propose(1, "later");
+    rig.kill(3);
+    let identity = identity_of(&rig, 3);
+    let path = files_under(&rig.configs[&3].data_dir.join("shared/log")).pop().unwrap();
+    flip_byte(&path, fs::read(&path).unwrap().windows(9).position(|bytes| bytes == b"a fragile").unwrap());
+    rig.cut(&[(1, 2), (1, 3)]);
+    rig.start(3);
+    assert!(rig.try_read(2, A_WHILE).is_err());
+    rig.cut(&[]);
+    assert_votes(&mut rig, 3, "fragile later");
+    assert_eq!(identity_of(&rig, 3), identity);
 }
 
 #[test]

@@ -69,7 +69,7 @@ fn an_old_disk_neither_stands_nor_backs_a_candidate_who_is_behind_what_it_learnt
 /// Without a mark this cannot be told from a torn tail, and is cut off as one.
 #[test]
 fn a_last_batch_that_was_synced_and_reads_as_zeros_after_a_reboot_loses_nothing() {
-    let mut rig = Rig::grown(3, timing());
+    let mut rig = Rig::grown_unshared(3, timing());
     rig.propose(1, "early");
     (2..=3).for_each(|node| rig.await_state(node, "early"));
     rig.cut(&[(1, 2)]);

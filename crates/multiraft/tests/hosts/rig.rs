@@ -52,6 +52,8 @@ pub struct Rig {
     pub configs: BTreeMap<u32, Config>,
     pub authority: Authority,
     pub directory: Directory,
+    /// The format version with which each node marks its directory. From 4 on it has a shared log.
+    format: u8,
     cuts: watch::Sender<Cuts>,
     pub root: tempfile::TempDir,
 }
@@ -76,6 +78,7 @@ impl Rig {
             authority: Authority::new(),
             // Like control, the group has to heal with no fresh directory.
             directory: Directory { source: Some(GROUP), ..Directory::default() },
+            format: 4,
             cuts: watch::Sender::default(),
             root: tempfile::tempdir().unwrap(),
         };
@@ -110,8 +113,16 @@ impl Rig {
 
     /// All nodes running, and the group grown to 1, 2 and 3, with 1 leading.
     pub fn grown(nodes: u32, timing: Timing) -> Self {
-        let mut rig = Self::new(nodes, timing);
-        (1..=nodes).for_each(|node| rig.start(node));
+        Self::grow(Self::new(nodes, timing))
+    }
+
+    /// The same with no shared log, for a test that must find each entry in its group's own segments.
+    pub fn grown_unshared(nodes: u32, timing: Timing) -> Self {
+        Self::grow(Self { format: 3, ..Self::new(nodes, timing) })
+    }
+
+    fn grow(mut rig: Self) -> Self {
+        (1..=rig.configs.len() as u32).for_each(|node| rig.start(node));
         rig.on(1, |host| async move { host.found(GROUP).await }).unwrap();
         rig.place(&[1, 2, 3]);
         rig.await_voters(&[1, 2, 3]);
@@ -122,6 +133,7 @@ impl Rig {
     pub fn try_start(&mut self, node: u32) -> io::Result<()> {
         let runtime = runtime();
         let host = runtime.block_on(Host::start(self.configs[&node].clone(), Arc::new(Diaries)))?;
+        runtime.block_on(host.mark_format(self.format))?;
         self.running.insert(node, (host, runtime));
         Ok(())
     }
