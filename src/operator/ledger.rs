@@ -51,9 +51,8 @@ async fn read_rows(admin: &Admin, task: &str) -> Result<Vec<LedgerRow>> {
     let mut rows = Vec::<LedgerRow>::new();
     loop {
         let from = rows.last().map_or(Time(0), |last| last.start.plus(1));
-        let mut page = admin.call(&LedgerPage { task: task.into(), from, rows: Some(PAGE_ROWS) }).await?;
-        page.retain(|row| row.start >= from);
-        let is_last = page.len() != PAGE_ROWS;
+        let page = admin.call(&LedgerPage { task: task.into(), from, rows: Some(PAGE_ROWS) }).await?;
+        let is_last = page.len() < PAGE_ROWS;
         rows.extend(page);
         if is_last {
             return Ok(rows);

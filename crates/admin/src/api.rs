@@ -99,7 +99,6 @@ pub struct Cluster {
     /// Whether every group that reports need has been founded.
     pub formed: bool,
     /// The cluster's format version.
-    #[serde(default)]
     pub format: state::Format,
     /// Cluster time, if the node knows it.
     pub time: Option<Time>,
@@ -114,10 +113,8 @@ pub struct Cluster {
     /// The period of scheduled key rotation, if that is on.
     pub rotate_keys_every_secs: Option<u64>,
     /// What holds up scheduled rotation, if anything does.
-    #[serde(default)]
     pub rotation_waits_for: Option<String>,
     /// The limits within which a Helper takes new tasks.
-    #[serde(default)]
     pub policy: Policy,
 }
 
@@ -131,13 +128,10 @@ pub struct KeyInfo {
     /// When it entered that state.
     pub since: Option<Time>,
     /// When it last decrypted a report, to within an hour.
-    #[serde(default)]
     pub last_used: Option<Time>,
     /// Whether it came from another server, through [`ImportKey`].
-    #[serde(default)]
     pub imported: bool,
     /// Its public half.
-    #[serde(default)]
     pub config: Option<HpkeConfig>,
 }
 
@@ -205,7 +199,6 @@ pub struct TaskInfo {
     /// The hash that the two operators compare to know that they hold the same task.
     pub fingerprint: String,
     /// The collector's public key.
-    #[serde(default)]
     pub collector: Option<HpkeConfig>,
     /// How old a report may be when it is uploaded.
     pub max_report_age_secs: u64,
@@ -216,7 +209,6 @@ pub struct TaskInfo {
     /// The time that [`EndTask`] set, if any.
     pub ends_at: Option<Time>,
     /// Whether an operator has [paused](PauseTask) it.
-    #[serde(default)]
     pub paused: bool,
 }
 
@@ -242,15 +234,12 @@ pub struct Health {
     /// The alarms that it has raised and not yet cleared.
     pub alarms: Vec<aggregator::Alarm>,
     /// Whether one device holds both the data and the key that encrypts it.
-    #[serde(default)]
     pub keys_share_data_device: bool,
     /// The newest format version that the node agrees to.
-    #[serde(default)]
     pub offers_format: state::Format,
     /// When it last started after a crash, which loses the counts of refused uploads that were not yet in the ledger.
     pub crashed_before: Option<Time>,
     /// Whether it has counts of refused uploads that it has failed to write to the ledger.
-    #[serde(default)]
     pub holds_refusals: bool,
 }
 
@@ -309,7 +298,7 @@ pub struct Ledger {
     pub task: String,
 }
 
-/// Asks for a part of a [`Ledger`], which may be too long for one reply. Release 0.2.0 answers with all of it.
+/// Asks for a part of a [`Ledger`], which may be too long for one reply.
 #[derive(Serialize, Deserialize)]
 pub struct LedgerPage {
     /// The task's name or ID.

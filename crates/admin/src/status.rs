@@ -23,14 +23,12 @@ pub struct Status {
     /// Cluster time, if the node that answered knows it.
     pub time: Option<dap::Time>,
     /// The cluster's format version.
-    #[serde(default)]
     pub format: Format,
     /// True if there are no `problems`.
     pub healthy: bool,
     /// Everything that is wrong, alarms included.
     pub problems: Vec<String>,
     /// What an operator should know, though it leaves the cluster healthy.
-    #[serde(default)]
     pub notes: Vec<String>,
     /// Every member, whether or not it answered.
     pub nodes: Vec<NodeStatus>,
