@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use aggregator::{AlarmKind, Settings};
-use dap::{Draft, HpkeConfig, Interval, Reason, Secret, Time};
+use dap::{Draft, HpkeConfig, Interval, Reason, Secret, TaskId, Time};
 use state::{
     Format, NodeId, TaskKey,
     control::{
@@ -120,6 +120,10 @@ fn a_task_that_the_last_release_left_without_a_start_raises_an_alarm_until_it_ha
         sim.raise_formats().await;
         until("it has the alarm", async || sim.helper.has_alarm(AlarmKind::TaskWithoutStart)).await;
         assert!(!sim.leader.has_alarm(AlarmKind::TaskWithoutStart));
+        assert!(sim.helper.order(&key).await.is_err());
+        let mut other = task.settings.clone();
+        (other.task.id, other.task.name) = (TaskId([9; 32]), "other".into());
+        assert!(sim.helper.order(&AddTask(other)).await.is_err());
 
         let import = |may_expire| ImportTask {
             settings: task.settings.clone(),

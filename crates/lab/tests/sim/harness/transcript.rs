@@ -1,7 +1,7 @@
 //! Records a transcript of the state machines, which pins a format. See `tests/fixtures/README.md`.
 //!
-//! It runs only if `SPLITSUM_TRANSCRIPT` names a file. A group is written there if it did something that no group in
-//! the file has done, and only as far as the last such step.
+//! It runs only if `SPLITSUM_TRANSCRIPT` names a file. A group is written there if it did something at the latest format
+//! that no group in the file has done, and only as far as the last such step. An old command may mean something new there.
 
 use std::{
     cell::RefCell,
@@ -13,7 +13,7 @@ use std::{
 
 use bytes::{BufMut, Bytes};
 use parking_lot::Mutex;
-use state::GroupId;
+use state::{Format, GroupId};
 
 use super::{group::State, marks};
 
@@ -79,6 +79,7 @@ pub fn write() {
 fn transcribe(group: GroupId, steps: &[Step], seen: &mut BTreeSet<Novelty>) -> Vec<u8> {
     let kind = group.kind();
     let (mut state, mut out, mut worth_keeping) = (State::new(kind), Vec::new(), 0);
+    let mut is_latest = false;
     put(&mut out, 3, group.0, &[], &[]);
     for (at, (index, request)) in steps.iter().enumerate() {
         let reply = match *index {
@@ -90,10 +91,12 @@ fn transcribe(group: GroupId, steps: &[Step], seen: &mut BTreeSet<Novelty>) -> V
         if out.len() > MAX_GROUP_BYTES {
             break;
         }
+        is_latest |= index.is_some() && request[0] == u8::from(Format::LATEST);
         let mut is_new = false;
         for (request, reply) in marks::answered(request, &reply) {
             let shape = reply.first().map(|&first| first.min(2));
-            is_new |= seen.insert((kind as u8, [request[0], request[1]], shape, reply.len() > 2));
+            is_new |=
+                is_latest && seen.insert((kind as u8, [request[0], request[1]], shape, reply.len() > 2));
         }
         if is_new || at % CHECKPOINT_EVERY == 0 {
             put(&mut out, 2, 0, &state.save(), &[]);
