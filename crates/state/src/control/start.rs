@@ -92,9 +92,9 @@ impl ClusterMetadata {
         })
     }
 
-    /// A Leader makes its bound IDs itself, with a fresh salt. A Helper cannot tell whether an offer is new.
+    /// A Leader gets a salted ID from its own proposal, or else with a start. A Helper cannot tell whether an offer is new.
     fn may_have_moved(&self, task: &Task) -> bool {
-        !(self.identity.role == Role::Leader && task.id.is_bound())
+        !(self.identity.role == Role::Leader && task.id.is_salted())
     }
 }
 

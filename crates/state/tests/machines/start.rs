@@ -49,6 +49,25 @@ fn a_files_start_is_rounded_up_and_can_be_put_off_but_never_brought_forward() {
 }
 
 #[test]
+fn only_a_leaders_salted_id_shows_that_a_task_is_new() {
+    for role in [Role::Leader, Role::Helper] {
+        let mut control = control(role, 1);
+        let template = metadata(&control).tasks[&TASK].settings.clone();
+        for name in ["salted", "unsalted"] {
+            let mut settings = template.clone();
+            settings.task.name = name.into();
+            settings.task.id =
+                if name == "salted" { settings.task.salted_id([1; 5]) } else { settings.task.bound_id() };
+            control.run(&AddTask(settings)).unwrap();
+        }
+        let metadata = metadata(&control);
+        let names = Vec::from_iter(metadata.tasks_without_start().map(|record| &record.settings.task.name));
+        assert_eq!(names.iter().any(|name| *name == "salted"), role == Role::Helper);
+        assert!(names.iter().any(|name| *name == "unsalted"));
+    }
+}
+
+#[test]
 fn a_task_that_has_begun_gets_a_start_only_on_request_and_then_releases_no_earlier_bucket() {
     let control = &mut raised();
     assert_eq!(import(control, TASK, Start::default(), NOW), Ok(None));
