@@ -75,6 +75,8 @@ async fn a_key_is_not_imported_under_a_task_that_may_have_run_elsewhere() {
     clusters.json(&local.helper, "task accept fresh.offer.json --floor 10 --never-ran-elsewhere").await;
     let tasks = clusters.json(&local.helper, "task list").await;
     assert_eq!([1, 2, 3, 4].map(|at| tasks[at]["starts_at"].is_u64()), [false, true, true, false], "{tasks}");
+    clusters.json(&local.helper, "task accept bound.offer.json --floor 10 --never-ran-elsewhere").await;
+    assert!(clusters.json(&local.helper, "task list").await[3]["starts_at"].is_null());
 }
 
 #[tokio::test]
