@@ -94,7 +94,14 @@ async fn reports_from_before_the_helpers_start_wait_until_its_operator_says_that
     client.send(&[report]).await.remove(0).unwrap();
 
     clusters.import_moved(helper, "").await;
-    eventually("the Leader refuses more", async || clusters.is_before_the_start(&client).await).await;
+    // The ledger's `stored` is no count of reports, since a slow lane makes the Leader store a second copy.
+    let mut acknowledged = 1;
+    eventually("the Leader refuses more", async || {
+        let is_refused = clusters.is_before_the_start(&client).await;
+        acknowledged += u64::from(!is_refused);
+        is_refused
+    })
+    .await;
     let ledger = async || clusters.json(leader, "ledger moved").await[0].take();
     eventually("it is held", async || {
         let said = run(clusters.dir(), "status --profile leader/admin.toml").await.stdout;
@@ -102,11 +109,13 @@ async fn reports_from_before_the_helpers_start_wait_until_its_operator_says_that
     })
     .await;
     let held = ledger().await;
-    assert_eq!(held["pending"], held["stored"]);
+    assert!(held["pending"].as_u64() >= Some(acknowledged) && held["aggregated"] == 0, "{held}");
     assert!(clusters.json(helper, "ledger moved").await[0].is_null());
 
     clusters.import_moved(helper, "--never-ran-elsewhere").await;
-    eventually("it counts", async || ledger().await["aggregated"] == held["stored"]).await;
+    eventually("none is pending", async || ledger().await["pending"] == 0).await;
+    let row = ledger().await;
+    assert!(row["aggregated"] == acknowledged && row["rejected"] == serde_json::json!({}), "{row}");
 }
 
 #[tokio::test]
