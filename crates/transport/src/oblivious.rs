@@ -4,7 +4,9 @@ mod binary;
 
 use dap::{HpkeConfig, Malformed};
 
-pub use self::binary::{decode_request, decode_response, encode_request, encode_response};
+pub use self::binary::{
+    RequestParts, decode_request, decode_response, encode_request, encode_response, read_request,
+};
 
 /// Where a gateway takes requests and publishes its keys (RFC 9540).
 pub const GATEWAY_PATH: &str = "/.well-known/ohttp-gateway";

@@ -3,7 +3,6 @@
 //! Each of the cluster's HPKE keys has a gateway key with the same ID and the same life, so nothing more is stored.
 //! Using either counts as using both.
 
-use bytes::Bytes;
 use crypto::hpke::{
     Keyring, PrivateKey,
     oblivious::{ResponseKey, open_requests},
@@ -16,7 +15,7 @@ use state::control::{ClusterMetadata, KeyState};
 const KEY_LABEL: &[u8] = b"splitsum ohttp gateway key";
 
 /// The binary HTTP message in an encapsulated request, and the key for its response.
-pub type Opened = (Bytes, ResponseKey);
+pub type Opened = (Vec<u8>, ResponseKey);
 
 /// The gateway's keys, as of one version of the cluster's metadata.
 pub struct GatewayKeys {
@@ -44,7 +43,6 @@ impl GatewayKeys {
 
     /// Decrypts a batch of encapsulated requests. It is `None` for each that no open key decrypts.
     pub fn open(&self, requests: &[impl AsRef<[u8]>]) -> Vec<Option<Opened>> {
-        let opened = open_requests(&self.open, requests);
-        opened.into_iter().map(|outcome| outcome.ok().map(|(request, key)| (request.into(), key))).collect()
+        open_requests(&self.open, requests).into_iter().map(Result::ok).collect()
     }
 }

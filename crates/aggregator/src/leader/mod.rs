@@ -38,10 +38,8 @@ pub use self::{
         span::learn_start,
     },
     upload::{
-        gateway::Gateway,
-        handler::{AdmittedReport, PendingWrite, UploadOutcome, Uploads},
+        handler::{CheckedUpload, PendingWrite, UploadOutcome, Uploads},
         refusals::RefusalCounter,
-        report_writer::Applied,
     },
 };
 pub use crate::limits::throttle::UploadCredit;
@@ -50,8 +48,6 @@ pub use crate::limits::throttle::UploadCredit;
 pub struct Leader {
     /// Takes reports from clients.
     pub uploads: Uploads,
-    /// Decrypts the requests that come through a relay.
-    pub gateway: Gateway,
     /// Takes requests from collectors.
     pub collection_jobs: CollectionJobs,
     jobs: Arc<JobContext>,
@@ -65,7 +61,6 @@ impl Leader {
         let censuses = Arc::new(Censuses::new(core));
         Self {
             uploads: Uploads::new(core, &throttle),
-            gateway: Gateway::new(core),
             collection_jobs: CollectionJobs::new(core, &censuses),
             jobs: Arc::new(JobContext::new(core, &helper, &throttle)),
             batches: Arc::new(BatchContext { core: core.clone(), censuses, helper }),

@@ -3,6 +3,8 @@
 //! The messages come from strangers, so nothing is allocated on the word of a length field, and content is not copied
 //! unless it comes in chunks.
 
+use std::borrow::Cow;
+
 use bytes::{Buf, Bytes};
 use dap::Malformed;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, Uri, uri};
@@ -39,23 +41,52 @@ pub fn encode_response(response: &Response<Bytes>) -> Vec<u8> {
     put_rest(out, response.headers(), response.body())
 }
 
-/// Decodes a request. Its URL is only a path if it names no authority. Trailers are dropped.
-pub fn decode_request(message: Bytes) -> Result<Request<Bytes>, Malformed> {
+/// The parts of a request other than its fields, unchecked, and still in its message.
+pub struct RequestParts<'a> {
+    /// Such as `PUT`.
+    pub method: &'a [u8],
+    /// Such as `https`.
+    pub scheme: &'a [u8],
+    /// The host and port. It may be empty.
+    pub authority: &'a [u8],
+    /// The path, with any query.
+    pub path: &'a [u8],
+    /// The body.
+    pub content: Cow<'a, [u8]>,
+}
+
+/// Takes the name and the value of each of a message's headers.
+trait Visitor<'a>: FnMut(&'a [u8], &'a [u8]) -> Result<(), Malformed> {}
+
+impl<'a, F: FnMut(&'a [u8], &'a [u8]) -> Result<(), Malformed>> Visitor<'a> for F {}
+
+/// Finds a request's parts, and shows each of its headers to `header`. Trailers are dropped.
+pub fn read_request<'a>(
+    message: &'a [u8],
+    header: impl FnMut(&'a [u8], &'a [u8]) -> Result<(), Malformed>,
+) -> Result<RequestParts<'a>, Malformed> {
     let mut reader = Reader::new(message, REQUEST)?;
     let [method, scheme, authority, path] =
         [reader.string()?, reader.string()?, reader.string()?, reader.string()?];
+    Ok(RequestParts { method, scheme, authority, path, content: reader.rest(header)? })
+}
+
+/// Decodes a request. Its URL is only a path if it names no authority. Trailers are dropped.
+pub fn decode_request(message: Bytes) -> Result<Request<Bytes>, Malformed> {
+    let mut headers = HeaderMap::new();
+    let RequestParts { method, scheme, authority, path, content } =
+        read_request(&message, collect(&mut headers))?;
     let mut url = uri::Parts::default();
     if !authority.is_empty() {
-        url.scheme = Some(scheme[..].try_into().map_err(|_| BAD_TARGET)?);
-        url.authority = Some(uri::Authority::from_maybe_shared(authority).map_err(|_| BAD_TARGET)?);
+        url.scheme = Some(scheme.try_into().map_err(|_| BAD_TARGET)?);
+        url.authority = Some(authority.try_into().map_err(|_| BAD_TARGET)?);
     }
     if !path.starts_with(b"/") {
         return Err(BAD_TARGET);
     }
-    url.path_and_query = Some(uri::PathAndQuery::from_maybe_shared(path).map_err(|_| BAD_TARGET)?);
-    let (headers, content) = reader.rest()?;
-    let mut request = Request::new(content);
-    *request.method_mut() = Method::from_bytes(&method).map_err(|_| BAD_TARGET)?;
+    url.path_and_query = Some(path.try_into().map_err(|_| BAD_TARGET)?);
+    let mut request = Request::new(share(&message, content));
+    *request.method_mut() = Method::from_bytes(method).map_err(|_| BAD_TARGET)?;
     *request.uri_mut() = Uri::from_parts(url).map_err(|_| BAD_TARGET)?;
     *request.headers_mut() = headers;
     Ok(request)
@@ -63,19 +94,37 @@ pub fn decode_request(message: Bytes) -> Result<Request<Bytes>, Malformed> {
 
 /// Decodes a response. Informational responses and trailers are dropped.
 pub fn decode_response(message: Bytes) -> Result<Response<Bytes>, Malformed> {
-    let mut reader = Reader::new(message, RESPONSE)?;
+    let mut reader = Reader::new(&message, RESPONSE)?;
     let status = loop {
         match reader.number()? {
-            100..200 => _ = reader.fields()?,
+            100..200 => reader.fields(|_, _| Ok(()))?,
             status @ 200..600 => break StatusCode::from_u16(status as u16).expect("it is in range"),
             _ => return Err(Malformed("the binary HTTP response has an invalid status")),
         }
     };
-    let (headers, content) = reader.rest()?;
-    let mut response = Response::new(content);
+    let mut headers = HeaderMap::new();
+    let mut response = Response::new(share(&message, reader.rest(collect(&mut headers))?));
     *response.status_mut() = status;
     *response.headers_mut() = headers;
     Ok(response)
+}
+
+/// Adds each header to `headers`, if it is valid.
+fn collect<'a>(headers: &mut HeaderMap) -> impl Visitor<'a> {
+    const BAD_FIELD: Malformed = Malformed("the binary HTTP message has an invalid field");
+    |name: &[u8], value: &[u8]| {
+        let name = HeaderName::from_bytes(name).map_err(|_| BAD_FIELD)?;
+        headers.append(name, HeaderValue::from_bytes(value).map_err(|_| BAD_FIELD)?);
+        Ok(())
+    }
+}
+
+/// The `content` of `message`, without a copy.
+fn share(message: &Bytes, content: Cow<'_, [u8]>) -> Bytes {
+    match content {
+        Cow::Borrowed(content) => message.slice_ref(content),
+        Cow::Owned(content) => content.into(),
+    }
 }
 
 /// Appends the headers, the content and no trailers.
@@ -104,14 +153,14 @@ fn put_number(out: &mut Vec<u8>, number: u64) {
     }
 }
 
-struct Reader {
-    unread: Bytes,
+struct Reader<'a> {
+    unread: &'a [u8],
     /// Sections start with their length. Otherwise a zero ends each.
     has_lengths: bool,
 }
 
-impl Reader {
-    fn new(unread: Bytes, kind: u64) -> Result<Self, Malformed> {
+impl<'a> Reader<'a> {
+    fn new(unread: &'a [u8], kind: u64) -> Result<Self, Malformed> {
         let mut reader = Self { unread, has_lengths: true };
         let framing = reader.number()?;
         if framing != kind && framing != kind + 2 {
@@ -126,33 +175,31 @@ impl Reader {
         Ok(number & (u64::MAX >> (66 - 8 * size)))
     }
 
-    fn string(&mut self) -> Result<Bytes, Malformed> {
-        match usize::try_from(self.number()?) {
-            Ok(length) if length <= self.unread.len() => Ok(self.unread.split_to(length)),
-            _ => Err(ENDS_EARLY),
-        }
+    fn string(&mut self) -> Result<&'a [u8], Malformed> {
+        let length = usize::try_from(self.number()?).map_err(|_| ENDS_EARLY)?;
+        self.unread.split_off(..length).ok_or(ENDS_EARLY)
     }
 
-    /// The headers and the content. A message may stop before any section that is empty, and may end in zeros.
-    fn rest(mut self) -> Result<(HeaderMap, Bytes), Malformed> {
-        let headers = self.unless_ended(Self::fields)?;
+    /// Reads the headers, and returns the content. A message may stop before any section that is empty, and may end in
+    /// zeros.
+    fn rest(mut self, header: impl Visitor<'a>) -> Result<Cow<'a, [u8]>, Malformed> {
+        self.unless_ended(|reader| reader.fields(header))?;
         let content = self.unless_ended(Self::content)?;
-        self.unless_ended(Self::fields)?;
+        self.unless_ended(|reader| reader.fields(|_, _| Ok(())))?;
         if self.unread.iter().any(|&byte| byte != 0) {
             return Err(Malformed("the binary HTTP message's padding is not zero"));
         }
-        Ok((headers, content))
+        Ok(content)
     }
 
     fn unless_ended<T: Default>(
         &mut self,
-        read: fn(&mut Self) -> Result<T, Malformed>,
+        read: impl FnOnce(&mut Self) -> Result<T, Malformed>,
     ) -> Result<T, Malformed> {
         if self.unread.is_empty() { Ok(T::default()) } else { read(self) }
     }
 
-    fn fields(&mut self) -> Result<HeaderMap, Malformed> {
-        const BAD_FIELD: Malformed = Malformed("the binary HTTP message has an invalid field");
+    fn fields(&mut self, mut field: impl Visitor<'a>) -> Result<(), Malformed> {
         let mut section;
         let lines = if self.has_lengths {
             section = Self { unread: self.string()?, has_lengths: true };
@@ -160,32 +207,30 @@ impl Reader {
         } else {
             self
         };
-        let mut fields = HeaderMap::new();
+        let mut count = 0;
         while !(lines.has_lengths && lines.unread.is_empty()) {
             let name = lines.string()?;
             if name.is_empty() && !lines.has_lengths {
                 break;
             }
-            if fields.len() == MAX_FIELDS {
+            count += 1;
+            if count > MAX_FIELDS {
                 return Err(Malformed("the binary HTTP message has over 100 fields"));
             }
-            let name = HeaderName::from_bytes(&name).map_err(|_| BAD_FIELD)?;
-            fields.append(name, HeaderValue::from_maybe_shared(lines.string()?).map_err(|_| BAD_FIELD)?);
+            field(name, lines.string()?)?;
         }
-        Ok(fields)
+        Ok(())
     }
 
-    fn content(&mut self) -> Result<Bytes, Malformed> {
-        if self.has_lengths {
-            return self.string();
-        }
-        let mut content = Vec::new();
-        loop {
+    fn content(&mut self) -> Result<Cow<'a, [u8]>, Malformed> {
+        let mut content = Cow::Borrowed(self.string()?);
+        while !self.has_lengths && !content.is_empty() {
             match self.string()? {
-                end if end.is_empty() => return Ok(content.into()),
-                chunk => content.extend_from_slice(&chunk),
+                [] => break,
+                chunk => content.to_mut().extend_from_slice(chunk),
             }
         }
+        Ok(content)
     }
 }
 

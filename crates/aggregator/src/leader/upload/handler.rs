@@ -2,16 +2,20 @@
 //!
 //! The checks need no public-key work: a report is first decrypted in its aggregation job. Success means that a
 //! majority of a lane has synced the report, and that its bucket was open when the lane applied the entry.
+//!
+//! Every upload takes three steps: it is checked, its reports are submitted, and it is concluded. [`Uploads::upload`] takes
+//! them for one request. A server's worker takes them for all the small uploads of a cycle, with no future for each.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dap::{Malformed, Reason, Report, ReportId, Time};
-use state::{BucketState, control::TaskSettings, lane::QueueKey, refusals::RefusalReason};
+use dap::{Bucket, Malformed, Reason, Report, ReportId, Time};
+use smallvec::SmallVec;
+use state::{BucketState, TaskKey, control::TaskSettings, lane::QueueKey, refusals::RefusalReason};
 
 use super::{
-    refusals::RefusalCounter,
-    report_writer::{Applied, ReportBuffer, ReportWriteBatcher, Source},
+    refusals::{RefusalCounter, ledger_bucket},
+    report_writer::{ReportBuffer, ReportWriteBatcher, Source},
 };
 use crate::{
     batching::batcher::Receipt,
@@ -59,11 +63,28 @@ pub enum UploadOutcome {
     Unknown(TransientError),
 }
 
-/// The one report of an upload, which has passed every check. See [`Uploads::admit_lone`].
-pub struct AdmittedReport {
-    /// The lane's queue that it belongs in.
-    pub queue: QueueKey,
+/// An upload whose reports have each been admitted or refused.
+pub struct CheckedUpload {
+    task: TaskKey,
+    reports: SmallVec<[CheckedReport; 1]>,
+}
+
+struct CheckedReport {
     id: ReportId,
+    /// Its length. The reports follow each other from the start of the body.
+    bytes: usize,
+    /// The lane's queue that it belongs in. Otherwise why it is refused, and the ledger's row for that.
+    fate: Result<QueueKey, (Reason, Bucket)>,
+}
+
+impl CheckedUpload {
+    /// The admitted reports, each with its queue. `body` must start with the body that was checked.
+    pub fn reports<'a>(&'a self, body: &'a [u8]) -> impl Iterator<Item = (QueueKey, &'a [u8])> + Clone {
+        let cut = |rest: &mut &'a [u8], report: &CheckedReport| {
+            Some((report.fate, rest.split_off(..report.bytes)?))
+        };
+        self.reports.iter().scan(body, cut).filter_map(|(fate, bytes)| Some((fate.ok()?, bytes)))
+    }
 }
 
 /// Reports that are on their way to a lane, in one entry.
@@ -71,11 +92,16 @@ pub struct PendingWrite(Result<Option<Receipt<ReportBuffer>>, TransientError>);
 
 impl PendingWrite {
     /// Waits until a lane has applied the entry, or no lane will.
-    ///
-    /// # Panics
-    /// If no report was submitted.
-    pub async fn applied(&self) -> Result<&Applied, &TransientError> {
-        self.0.as_ref()?.as_ref().expect("there are reports").wait().await.as_ref()
+    pub async fn wait(&self) {
+        if let Ok(Some(receipt)) = &self.0 {
+            receipt.wait().await;
+        }
+    }
+
+    /// The state in which a queue's reports found their bucket.
+    fn state(&self, queue: QueueKey) -> Result<BucketState, TransientError> {
+        let receipt = self.0.as_ref().map_err(Clone::clone)?.as_ref().expect("the queue has reports");
+        receipt.get().expect("it has been waited for").as_ref().map_err(Clone::clone)?.state(queue)
     }
 }
 
@@ -112,53 +138,54 @@ impl Uploads {
     /// Checks the reports in `body`, and stores those that pass. A malformed body is not counted here.
     pub async fn upload(&self, task: &KnownTask, body: Bytes) -> Result<UploadOutcome, Malformed> {
         let reports = dap::upload::decode_request(task.dap(), &body)?;
-        let count =
-            |report: &Report<'_>, reason| self.refusals.count(task, Some(report.metadata.time), reason);
-        let fates = match self.store(task, &body, &reports).await {
-            Ok(fates) => fates,
+        let _turn = self.turns.take(body.len()).await;
+        let (cache, now, bounds) = match self.fresh_view(&reports).await {
+            Ok(view) => view,
             Err(error) => {
-                reports.iter().for_each(|report| count(report, RefusalReason::Unavailable));
+                for report in &reports {
+                    self.refusals.count(task, Some(report.metadata.time), RefusalReason::Unavailable);
+                }
                 return Ok(UploadOutcome::Unknown(error));
             }
         };
-        let mut refused = Vec::new();
-        for (report, fate) in reports.iter().zip(fates) {
-            if let Err(reason) = fate {
-                count(report, RefusalReason::Report(reason));
-                refused.push((report.metadata.id, reason));
-            }
-        }
-        Ok(self.decided(reports.len(), refused))
+        let upload = check(&cache, task, now, bounds, &reports);
+        let write = PendingWrite(self.writer.submit(&body, upload.reports(&body), Source::Request));
+        write.wait().await;
+        Ok(self.conclude(upload, &write))
     }
 
-    /// The first of the fast path's three steps, which together do what [`Self::upload`] does with no future for
-    /// each report. It succeeds if `body` is one report that passes every check.
-    ///
-    /// It refuses nothing, so `cache` may be stale: on `None`, [`Self::upload`] decides.
+    /// Metadata and a time by which `reports` may be refused.
+    async fn fresh_view(
+        &self,
+        reports: &[Report<'_>],
+    ) -> Result<(Arc<MetadataCache>, Time, TimeBounds), TransientError> {
+        // A key that the cache lacks may be new, and one that it calls closed may have been reopened.
+        let mut key_ids = reports.iter().map(|report| report.leader_share.config_id);
+        let cache = self.core.cache_with(|cache| key_ids.all(|id| cache.metadata.admits_key(id))).await?;
+        self.core.catch_up_with(reports.iter().map(|report| report.metadata.time)).await?;
+        let now = self.core.now().ok_or(TransientError::Starting)?;
+        Ok((cache, now, self.core.clock.bounds().ok_or(TransientError::Starting)?))
+    }
+
+    /// Checks an upload that needs no [credit](Self::await_credit), if all of its reports pass. It refuses nothing, so
+    /// `cache` may be stale: on `None`, [`Self::upload`] decides.
     #[inline]
-    pub fn admit_lone(
+    pub fn check_quickly(
         cache: &MetadataCache,
         task: &KnownTask,
         now: Time,
         body: &[u8],
-    ) -> Option<AdmittedReport> {
-        let [report] = dap::upload::decode_request(task.dap(), body).ok()?[..] else { return None };
-        let queue = admit(cache, task, now, TimeBounds { earliest: now, latest: now }, &report).ok()?;
-        Some(AdmittedReport { queue, id: report.metadata.id })
+    ) -> Option<CheckedUpload> {
+        if body.is_empty() || body.len() > max_report_bytes(task) {
+            return None;
+        }
+        let reports = dap::upload::decode_request(task.dap(), body).ok()?;
+        let upload = check(cache, task, now, TimeBounds { earliest: now, latest: now }, &reports);
+        upload.reports.iter().all(|report| report.fate.is_ok()).then_some(upload)
     }
 
-    /// The second step. Puts admitted `reports`, which are parts of `buffer`, in one entry.
-    pub fn submit<'a>(
-        &self,
-        buffer: &Bytes,
-        reports: impl Iterator<Item = (QueueKey, &'a [u8])> + Clone,
-    ) -> PendingWrite {
-        self.turns.note_small();
-        PendingWrite(self.writer.submit(buffer, reports, Source::Request))
-    }
-
-    /// The second step for a worker, whose uploads have already gathered in their sockets. The entry has no timer, so
-    /// some worker must then call [`Self::cut`].
+    /// Puts the `reports` of small uploads, which are parts of `buffer`, in one entry. They have already gathered in their
+    /// sockets, so the entry has no timer, and some worker must then call [`Self::cut`].
     pub fn gather<'a>(
         &self,
         buffer: &Bytes,
@@ -178,26 +205,36 @@ impl Uploads {
         self.writer.cut_soon(rhythm);
     }
 
-    /// The third step. Gives one report's outcome, from that of [its entry](PendingWrite::applied).
+    /// Gives an upload's outcome from that of its entry, and counts it.
+    ///
+    /// # Panics
+    /// If `write` has not been [waited for](PendingWrite::wait).
     #[inline]
-    pub fn conclude_lone(
-        &self,
-        report: AdmittedReport,
-        applied: Result<&Applied, &TransientError>,
-    ) -> UploadOutcome {
-        let AdmittedReport { queue, id } = report;
-        let count = |reason| self.refusals.count_in(queue.task, queue.bucket, reason);
-        match applied.map_err(Clone::clone).and_then(|applied| applied.state(queue)).map(check_open) {
-            Ok(Ok(())) => self.decided(1, Vec::new()),
-            Ok(Err(reason)) => {
-                count(RefusalReason::Report(reason));
-                self.decided(1, vec![(id, reason)])
-            }
-            Err(error) => {
-                count(RefusalReason::Unavailable);
-                UploadOutcome::Unknown(error)
+    pub fn conclude(&self, upload: CheckedUpload, write: &PendingWrite) -> UploadOutcome {
+        let CheckedUpload { task, reports } = upload;
+        let mut refused = Vec::new();
+        for report in &reports {
+            match report.fate.map(|queue| (write.state(queue), queue.bucket)) {
+                Err((reason, bucket)) => refused.push((report.id, reason, bucket)),
+                Ok((Ok(state), bucket)) => {
+                    refused.extend(check_open(state).err().map(|reason| (report.id, reason, bucket)))
+                }
+                Ok((Err(error), _)) => {
+                    for report in &reports {
+                        let bucket = report.fate.map_or_else(|(_, bucket)| bucket, |queue| queue.bucket);
+                        self.refusals.count_in(task, bucket, RefusalReason::Unavailable);
+                    }
+                    return UploadOutcome::Unknown(error);
+                }
             }
         }
+        self.core.metrics.reports_stored.inc_by((reports.len() - refused.len()) as u64);
+        let count = |(id, reason, bucket)| {
+            self.core.metrics.reports_refused.inc();
+            self.refusals.count_in(task, bucket, RefusalReason::Report(reason));
+            (id, reason)
+        };
+        UploadOutcome::Decided(refused.into_iter().map(count).collect())
     }
 
     /// Whether this node has stored an upload a moment ago.
@@ -216,44 +253,23 @@ impl Uploads {
         }
         Readiness::Ready
     }
+}
 
-    /// Stores those of `reports` that are admitted, and returns the fate of each.
-    async fn store(
-        &self,
-        task: &KnownTask,
-        body: &Bytes,
-        reports: &[Report<'_>],
-    ) -> Result<Vec<Result<(), Reason>>, TransientError> {
-        let _turn = self.turns.take(body.len()).await;
-        // A key that the cache lacks may be new, and one that it calls closed may have been reopened.
-        let mut key_ids = reports.iter().map(|report| report.leader_share.config_id);
-        let cache = self.core.cache_with(|cache| key_ids.all(|id| cache.metadata.admits_key(id))).await?;
-        self.core.catch_up_with(reports.iter().map(|report| report.metadata.time)).await?;
-        let now = self.core.now().ok_or(TransientError::Starting)?;
-        let bounds = self.core.clock.bounds().ok_or(TransientError::Starting)?;
-        let queues: Vec<_> = reports.iter().map(|report| admit(&cache, task, now, bounds, report)).collect();
-        let admitted =
-            queues.iter().zip(reports).filter_map(|(queue, report)| Some((queue.ok()?, report.bytes)));
-        let mut fates: Vec<_> = queues.iter().map(|queue| queue.map(drop)).collect();
-        if let Some(receipt) = self.writer.submit(body, admitted, Source::Request)? {
-            let applied = receipt.wait().await.as_ref().map_err(Clone::clone)?;
-            for (at, queue) in
-                queues.into_iter().enumerate().filter_map(|(at, queue)| Some((at, queue.ok()?)))
-            {
-                fates[at] = check_open(applied.state(queue)?);
-            }
-        }
-        Ok(fates)
-    }
-
-    /// Counts the outcome of `total` reports in the metrics.
-    fn decided(&self, total: usize, refused: Vec<(ReportId, Reason)>) -> UploadOutcome {
-        self.core.metrics.reports_stored.inc_by((total - refused.len()) as u64);
-        if !refused.is_empty() {
-            self.core.metrics.reports_refused.inc_by(refused.len() as u64);
-        }
-        UploadOutcome::Decided(refused)
-    }
+/// Admits or refuses each of an upload's `reports`.
+#[inline]
+fn check(
+    cache: &MetadataCache,
+    task: &KnownTask,
+    now: Time,
+    bounds: TimeBounds,
+    reports: &[Report<'_>],
+) -> CheckedUpload {
+    let check = |report: &Report<'_>| {
+        let row = || ledger_bucket(&task.settings, Some(report.metadata.time), now);
+        let fate = admit(cache, task, now, bounds, report).map_err(|reason| (reason, row()));
+        CheckedReport { id: report.metadata.id, bytes: report.bytes.len(), fate }
+    };
+    CheckedUpload { task: task.key, reports: reports.iter().map(check).collect() }
 }
 
 /// The longest that one report may be. The Leader cannot see what the Helper's share holds, so it allows for any

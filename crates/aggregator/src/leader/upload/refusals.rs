@@ -129,7 +129,7 @@ impl RefusalCounter {
 }
 
 /// The report's own bucket, unless its timestamp is unknown or wild. Then it is the bucket in which it arrived.
-fn ledger_bucket(settings: &TaskSettings, time: Option<Time>, now: Time) -> Bucket {
+pub(super) fn ledger_bucket(settings: &TaskSettings, time: Option<Time>, now: Time) -> Bucket {
     let span = |buckets: u64| buckets.saturating_mul(settings.task.time_precision_secs);
     let earliest = now.minus(settings.max_report_age_secs).minus(span(BUCKETS_BEHIND));
     let earliest = earliest.max(now.minus(span(MAX_BUCKETS_BACK)));

@@ -3,6 +3,7 @@
 //! A request's resource and task are found, and its credential is checked, before any of its body is read. Nothing
 //! here touches a socket, so the simulator serves its requests with the same [`DapEndpoint`].
 
+mod batch;
 mod body;
 mod collection;
 mod gateway;
@@ -32,16 +33,16 @@ use http::{
 use state::control::Key;
 use transport::oblivious::GATEWAY_PATH;
 
+pub(crate) use self::{
+    batch::{UploadBatch, UploadHead},
+    body::{BodyError, Content, SMALL_BYTES},
+    reply::{Refusal, Reply, empty},
+    upload::may_be_upload,
+};
 use self::{
     body::{BodyBudget, BodyPermit, Sender},
     reply::{conclude, located, message, refuse},
     route::{Action, Resource, Route, find_task},
-};
-pub(crate) use self::{
-    body::{BodyError, Content, SMALL_BYTES},
-    gateway::{admit_encapsulated, is_encapsulated},
-    reply::{Refusal, Reply, empty},
-    upload::{LoneReport, may_be_upload, uploads_of},
 };
 
 /// Requests about a batch are a few dozen bytes, and extensions could add this much.

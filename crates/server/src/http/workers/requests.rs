@@ -3,18 +3,12 @@
 //! Small uploads that are plainly valid are collected and submitted together. Every other request goes to the port's
 //! handler, so no rule for refusing one is repeated here.
 
-use std::{ops::Range, sync::Arc, task::Waker, time::Instant};
+use std::{sync::Arc, task::Waker, time::Instant};
 
-use aggregator::{Cadence, Habit, MetadataCache, TransientError, memory::BUSY};
-use bytes::Bytes;
-use dap::Time;
+use aggregator::{Cadence, Habit, TransientError, memory::BUSY};
 use futures::FutureExt;
-use http::{
-    HeaderValue, Request,
-    header::{CONTENT_TYPE, ORIGIN},
-};
+use http::Request;
 use tokio::task::AbortHandle;
-use transport::oblivious::{GATEWAY_PATH, REQUEST_TYPE};
 
 use super::{
     client::ClientKey,
@@ -23,8 +17,8 @@ use super::{
 };
 use crate::http::{
     admission::Pressure,
-    connection::{RequestBody, Service, StreamKey, UploadHead},
-    dap::{LoneReport, Refusal, Reply, admit_encapsulated, is_encapsulated, token, uploads_of},
+    connection::{RequestBody, Service, StreamKey},
+    dap::{Refusal, Reply, UploadBatch, UploadHead, token},
 };
 
 /// A cycle's reports are submitted early once there are this many bytes of them.
@@ -37,16 +31,9 @@ pub(super) type Asker = (ClientKey, StreamKey);
 pub(super) struct Requests {
     shared: Arc<Shared>,
     inbox: Arc<Inbox>,
-    /// As of the start of the cycle. It is `None` on a port that takes no uploads.
-    metadata_and_time: Option<(Arc<MetadataCache>, Time)>,
-    /// The bodies that the cycle has taken.
-    buffer: Vec<u8>,
-    /// Some were submitted because the buffer was full, and their entry has yet to be cut.
+    uploads: UploadBatch<Asker>,
+    /// Some were submitted because the batch was full, and their entry has yet to be cut.
     has_spilled: bool,
-    /// Each report that the cycle has admitted, with its place in the buffer.
-    admitted: Vec<(Asker, LoneReport, Range<usize>)>,
-    /// Each request for the gateway, likewise, with whether it has an `Origin`.
-    encapsulated: Vec<(Asker, bool, Range<usize>)>,
 }
 
 /// Takes one client's requests during its turn.
@@ -62,7 +49,7 @@ pub(super) struct Intake<'a> {
 
 impl Service for Intake<'_> {
     fn take_upload(&mut self, stream: StreamKey, head: &UploadHead<'_>, body: &[u8]) -> bool {
-        let is_taken = self.requests.take_upload((self.key, stream), head, body);
+        let is_taken = self.requests.uploads.take((self.key, stream), head, body);
         if is_taken {
             self.cadence.note_arrival(&self.habit, self.now, true);
         }
@@ -81,38 +68,13 @@ impl Service for Intake<'_> {
 
 impl Requests {
     pub(super) fn new(shared: Arc<Shared>, inbox: Arc<Inbox>) -> Self {
-        Self {
-            shared,
-            inbox,
-            metadata_and_time: None,
-            buffer: Vec::new(),
-            has_spilled: false,
-            admitted: Vec::new(),
-            encapsulated: Vec::new(),
-        }
+        Self { uploads: UploadBatch::new(shared.node.clone()), shared, inbox, has_spilled: false }
     }
 
     pub(super) fn begin_cycle(&mut self) {
-        let Shared { node, is_dap, .. } = &*self.shared;
-        let takes_uploads = *is_dap && node.leader().is_some();
-        self.metadata_and_time = takes_uploads.then(|| node.metadata_and_time().ok()).flatten();
-    }
-
-    fn take_upload(&mut self, asker: Asker, head: &UploadHead<'_>, body: &[u8]) -> bool {
-        let Some((cache, now)) = &self.metadata_and_time else { return false };
-        let &UploadHead { method, path, content_type, has_origin } = head;
-        let place = self.buffer.len()..self.buffer.len() + body.len();
-        if is_encapsulated(method, path, content_type) {
-            self.encapsulated.push((asker, has_origin, place));
-        } else if let Some(report) =
-            LoneReport::admit(cache, *now, method, path, content_type, has_origin, body)
-        {
-            self.admitted.push((asker, report, place));
-        } else {
-            return false;
+        if self.shared.is_dap {
+            self.uploads.refresh();
         }
-        self.buffer.extend_from_slice(body);
-        true
     }
 
     /// Gives a request to the port's handler. An upload is stored even if its client has gone. The peer, the collector
@@ -135,33 +97,8 @@ impl Requests {
         is_authorized.then(|| task.abort_handle())
     }
 
-    /// Decrypts the cycle's encapsulated requests together, and appends the reports that are admitted to the buffer.
-    fn open_encapsulated(&mut self) {
-        let requests = std::mem::take(&mut self.encapsulated);
-        let bodies = Vec::from_iter(
-            requests.iter().map(|(_, has_origin, at)| (&self.buffer[at.clone()], *has_origin)),
-        );
-        let mut opened = match &self.metadata_and_time {
-            Some((cache, now)) => admit_encapsulated(&self.shared.node, cache, *now, &bodies).into_iter(),
-            None => Vec::new().into_iter(),
-        };
-        for (asker, has_origin, at) in requests {
-            if let Some((report, bytes)) = opened.next().flatten() {
-                self.admitted.push((asker, report, self.buffer.len()..self.buffer.len() + bytes.len()));
-                self.buffer.extend_from_slice(&bytes);
-            } else {
-                let mut request = Request::post(GATEWAY_PATH).header(CONTENT_TYPE, REQUEST_TYPE);
-                if has_origin {
-                    request = request.header(ORIGIN, HeaderValue::from_static("null"));
-                }
-                let request = request.body(Bytes::copy_from_slice(&self.buffer[at]).into());
-                self.start(asker, request.expect("its parts are constants"));
-            }
-        }
-    }
-
     pub(super) fn submit_if_full(&mut self) {
-        if self.buffer.len() >= BUFFER_BYTES {
+        if self.uploads.bytes() >= BUFFER_BYTES {
             self.has_spilled = self.submit();
         }
     }
@@ -170,25 +107,12 @@ impl Requests {
     /// the entry must be cut.
     pub(super) fn submit(&mut self) -> bool {
         let has_spilled = std::mem::take(&mut self.has_spilled);
-        if !self.encapsulated.is_empty() {
-            self.open_encapsulated();
+        for (asker, request) in self.uploads.open_relayed() {
+            self.start(asker, request.map(RequestBody::from));
         }
-        if self.admitted.is_empty() {
-            self.buffer.clear();
-            return has_spilled;
-        }
-        let admitted = std::mem::take(&mut self.admitted);
-        let (node, inbox) = (self.shared.node.clone(), self.inbox.clone());
-        let next = Vec::with_capacity(self.buffer.len());
-        let bytes = Bytes::from(std::mem::replace(&mut self.buffer, next));
-        let reports = admitted.iter().map(|(_, report, range)| (report.queue(), &bytes[range.clone()]));
-        let write = uploads_of(&node).gather(&bytes, reports);
-        tokio::spawn(async move {
-            let applied = write.applied().await;
-            let replies =
-                admitted.into_iter().map(|(asker, report, _)| (asker, report.reply(&node, applied)));
-            inbox.send(Message::Replied(replies.collect()));
-        });
+        let Some(replies) = self.uploads.submit() else { return has_spilled };
+        let inbox = self.inbox.clone();
+        tokio::spawn(async move { inbox.send(Message::Replied(replies.await)) });
         true
     }
 }
