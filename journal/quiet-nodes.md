@@ -45,3 +45,22 @@ The watermark makes a new version of the metadata every minute, and every node t
 prototype skipped that whenever only the version differed. But recovery picks the newest directory by its version, so a
 node that had missed a move and its reversal would prefer the one in between. The save is skipped only for the very next
 version.
+
+## A watermark travels alone
+Each such version also sent all of the metadata down the tree: the members, their keys and the placement, to every member,
+once a minute. That is the square of the cluster's size. A parent that knows a version to differ from the one before only in
+its watermark now sends just that. The sixteen at the top find out by comparing the two encodings, so control needs no
+record of what changed, and a field that is added later cannot be forgotten. Each node still copies its own metadata.
+The gain was not measured, and a task with buckets of a minute undoes it, since one of them expires at each step.
+
+## What did not help at 3,000 reports a second
+Once a triple's entries went in step, `openraft`, Tokio's channels and timers, and allocation were about a fifth of all CPU,
+with no symbol over 0.5%. Clusters ran side by side for 20 s, twice, and two that were alike differed by 1%.
+
+| Tried | Gain | |
+|---|---|---|
+| Feeding the standby 40 entries at a time, not 20; letting it rest 15 ticks, not 5 | 0.3 and 1.5% of the Leader's async thread, and none together | Dropped, since the third copy would come later. |
+| Compiling out every debug log, of which `openraft` has many | 1.6 and 1.9% of that thread | Dropped, since `SPLITSUM_LOG=debug` would stop working. |
+
+What binds is the ten or so tasks that an entry passes through in `openraft`, each with cold code. Only a Raft core that is
+called in place would remove them.

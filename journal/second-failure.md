@@ -33,3 +33,15 @@ would swamp the spare's 30. Polling all of them would cost that node 1,000 conne
 A member's two partners already miss its heartbeats within a second, so they now name it to control's voters, which costs
 nothing until a node fails. That is only a hint to poll it next, so a partner that is itself cut off gets nobody replaced.
 The round stays, for spares and for hints that are lost.
+
+## What it comes to
+Four Leader nodes ran on one machine. Control's leader was killed under load and left off. A minute later, processes were
+killed and started again without their marks, as after a reboot. Each was tried once.
+
+| Time until `/readyz` passes | 0.3.0 | Now |
+|---|---|---|
+| One other node reboots | not in 150 tries | 0.5 s |
+| All three reboot | not in 150 tries | 1.3 s |
+
+Without a spare both still wait for the lost node. Demoting a silent voter would end that, at the price of a group that
+needs `recover` if one of the two then loses its disk. It changes a recovery rule, and has not been built.

@@ -1,7 +1,7 @@
 //! How the cluster metadata reaches the members of a large cluster.
 
 use dap::Draft;
-use state::{GroupId, NodeId};
+use state::{GroupId, NodeId, control::ClusterMetadata, format};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -27,6 +27,25 @@ fn a_member_below_the_top_follows_control_without_reaching_it() {
             sim.leader.cut(voter, LAST);
         }
         assert!(last_node_hears(sim).await);
+    });
+}
+
+#[test]
+fn a_new_watermark_goes_down_the_tree_without_the_rest_of_the_metadata() {
+    // A bucket that expires changes the metadata too, so these are an hour long.
+    let hourly = TaskSpec { precision_secs: 3600, ..TaskSpec::new(Draft::V09) };
+    scenario(Setup { tasks: vec![hourly], ..large() }, async |sim| {
+        for voter in sim.leader.metadata().placement.nodes(GroupId::CONTROL) {
+            sim.leader.cut(voter, LAST);
+        }
+        sleep(secs(30)).await;
+        let (before, sent_before) = (sim.leader.watermark(), sim.leader.machines.lock().long_answers);
+        until("the watermark moves", async || sim.leader.watermark() > before).await;
+        sleep(secs(10)).await;
+        let encoded = |metadata: &ClusterMetadata| format::append(metadata, Vec::new());
+        let last = sim.leader.nodes().pop().unwrap().cache().unwrap();
+        assert!(encoded(&last.metadata) == encoded(&sim.leader.metadata()));
+        assert_eq!(sim.leader.machines.lock().long_answers, sent_before);
     });
 }
 

@@ -53,6 +53,8 @@ pub enum Capability {
     HelperEnds,
     /// A node can hand its claims to another, which gathers those of all nodes.
     Gatherers,
+    /// Members pass on a new watermark without the rest of the metadata.
+    BareWatermarks,
 }
 
 impl Format {
@@ -71,6 +73,7 @@ impl Format {
             Capability::Holds => Self::V4,
             Capability::HelperEnds => Self::V4,
             Capability::Gatherers => Self::V4,
+            Capability::BareWatermarks => Self::V4,
         }
     }
 
