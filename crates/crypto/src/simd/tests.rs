@@ -38,6 +38,7 @@ impl Kernel for Arithmetic {
         check("xor3", a.xor3(b, c), &|a, b, c| a ^ b ^ c);
         check("chi", a.chi(b, c), &|a, b, c| a ^ (!b & c));
         check("select", a.select(b, c), &|a, b, c| (a & b) | (!a & c));
+        check("blend", a.less_than(b).blend(a, c), &|a, b, c| if a < b { a } else { c });
         check("<", a.less_than(b), &|a, b, _| if a < b { u64::MAX } else { 0 });
         check("==", a.equals(b), &|a, b, _| if a == b { u64::MAX } else { 0 });
         check("pinned", a.pinned(), &|a, _, _| a);

@@ -1,117 +1,185 @@
-//! Products of 51-bit limbs on the floating-point multiplier, which on AVX2 is far wider than the integer one.
+//! Arithmetic on limbs that are doubles, since AVX2's floating-point multiplier is far wider than its integer one.
 //!
-//! A factor's limb is an `f64` that holds a whole number, at most a little over 2^50 either side of zero. One fused
-//! multiply-add rounds a product to a multiple of 2^51, and a second recovers exactly what was rounded off. Each result
-//! lies between two fixed powers of two, so its bits are the number plus a constant, and can be added as integers.
+//! A limb is an `f64` that holds a whole number, of at most [`MAX_LIMB`] either side of zero. The bounds below count in
+//! Q = 2^50, which is about that. Every whole number up to 8Q is a double, so sums within that bound are exact.
+//!
+//! One fused multiply-add rounds a product to a multiple of 2^51, and a second recovers exactly what was rounded off.
 //! (Emmart, Zheng and Weems, *Faster Modular Exponentiation Using Double Precision Floating Point Arithmetic on the
-//! GPU*, 2018. Here the limbs are signed, so that the usual rounding mode will do.)
+//! GPU*, 2018. Here the limbs are signed, so that the usual rounding mode will do.) The first also adds the product to
+//! those before it, so each costs four instructions.
 //!
 //! Every value is a whole number, so none is subnormal, and the time taken does not depend on it.
 
-use super::{LIMBS, WIDTH, carry_once, fold_51, limb_of_p};
+use super::{LIMBS, WIDTH, limb_of_p};
 use crate::simd::{Lanes, unroll};
 
-/// Half of a limb's range.
-const HALF: u64 = 1 << (WIDTH - 1);
-/// The largest size of a factor's limb. Twice the product of two is under 2^102.
-#[cfg(test)]
-pub(super) const MAX_LIMB: u64 = HALF + (1 << 17);
+/// The largest size of a limb: half of its range, and the largest carry.
+#[cfg_attr(not(test), expect(dead_code))]
+pub(super) const MAX_LIMB: u64 = (1 << (WIDTH - 1)) + (1 << 21);
 
-/// Doubles from here to twice this are 1 apart.
-const TWO_52: f64 = (1u64 << 52) as f64;
-/// The middle of that range. Adding it to a number under 2^51 in size puts that number in the low bits.
-const LOW: f64 = 1.5 * TWO_52;
-/// The middle of the range in which doubles are 2^51 apart.
-const HIGH: f64 = LOW * (1u64 << WIDTH) as f64;
-/// The multiple of p that keeps a product's limbs above zero. They are under 2^58 in size before it is added.
-const BIAS: u64 = 1 << 8;
+/// What one limb counts for in the limb below: 2Q.
+const RADIX: f64 = (1u64 << WIDTH) as f64;
+/// 12Q². From 8Q² to 16Q², doubles are [`RADIX`] apart. So adding this rounds away a number's low limb.
+const ROUNDER: f64 = 3.0 * RADIX * RADIX;
+/// How many products of Q² can be added to [`ROUNDER`] within that range.
+const PRODUCTS_PER_CHAIN: u32 = 3;
 
 #[inline(always)]
 fn splat<L: Lanes>(value: f64) -> L {
     L::splat(value.to_bits())
 }
 
-/// The ten columns of a product. They wrap, and each also holds the bits of one [`LOW`] or [`HIGH`] for each half that
-/// was added to it.
-struct Columns<L> {
-    sums: [L; 2 * LIMBS],
-    /// Those bits, added up. The compiler works them out.
-    offsets: [u64; 2 * LIMBS],
+/// Adds up the products of one column. Their high halves are in a *chain* that starts from [`ROUNDER`].
+struct Column<L> {
+    /// The chain so far.
+    high: L,
+    /// How many products of Q² it holds.
+    load: u32,
+    /// A full chain. The next starts from minus [`ROUNDER`], so that the two starts cancel.
+    full: Option<L>,
+    /// The chain of the column below, until it has been added to `low`, and where it started.
+    below: Option<(L, f64)>,
+    /// The low halves, of at most Q each, and the column below's high halves, of Q / 2 each.
+    low: Option<L>,
 }
 
-impl<L: Lanes> Columns<L> {
+impl<L: Lanes> Column<L> {
     #[inline(always)]
-    fn new() -> Self {
-        Self { sums: [L::zero(); 2 * LIMBS], offsets: [0; 2 * LIMBS] }
+    fn above(below: Option<(L, f64)>) -> Self {
+        Self { high: splat(ROUNDER), load: 0, full: None, below, low: None }
     }
 
-    /// Adds `a * b`, which is under 2^102 in size, to `column` and the next.
+    /// Adds `a * b`, which is at most `load` times Q².
     #[inline(always)]
-    fn add(&mut self, column: usize, a: L, b: L) {
-        let high = a.mul_add_doubles(b, splat::<L>(HIGH).pinned());
-        let low = a.mul_add_doubles(b, splat::<L>(HIGH + LOW).sub_doubles(high));
-        self.sums[column] = (self.sums[column] + low).pinned();
-        self.sums[column + 1] = (self.sums[column + 1] + high).pinned();
-        self.offsets[column] = self.offsets[column].wrapping_add(LOW.to_bits());
-        self.offsets[column + 1] = self.offsets[column + 1].wrapping_add(HIGH.to_bits());
+    fn add(&mut self, a: L, b: L, load: u32) {
+        if self.load + load > PRODUCTS_PER_CHAIN {
+            (self.full, self.high, self.load) = (Some(self.high), splat(-ROUNDER), 0);
+        }
+        // The first low half takes away the start of the chain below, which is 6Q here, at no cost.
+        let before = match self.below {
+            Some((_, start)) => splat(ROUNDER - start / RADIX),
+            None => self.high,
+        };
+        self.high = a.mul_add_doubles(b, self.high).pinned();
+        self.load += load;
+        let low = a.mul_add_doubles(b, before.sub_doubles(self.high));
+        let sum = match (self.below.take(), self.low) {
+            (Some((below, _)), _) => below.mul_add_doubles(splat(1.0 / RADIX), low),
+            (None, Some(sum)) => sum.add_doubles(low),
+            (None, None) => low,
+        };
+        self.low = Some(sum.pinned());
     }
 
+    /// The high halves, and the start that is still in them.
     #[inline(always)]
-    fn into_limbs(self) -> [L; LIMBS] {
-        let mut limbs = fold_51(self.sums);
-        unroll!(i in LIMBS => {
-            let offset = self.offsets[i].wrapping_add(self.offsets[i + LIMBS].wrapping_mul(19));
-            limbs[i] = limbs[i] + L::splat(limb_of_p(i, BIAS).wrapping_sub(offset));
-        });
-        limbs
+    fn chain(&self) -> (L, f64) {
+        match self.full {
+            Some(full) => (self.high.add_doubles(full), 0.0),
+            None => (self.high, ROUNDER),
+        }
     }
 }
 
+/// The ten columns of `a * b`. They are at most 1, 2.5, 4, 5.5, 7, 6.5, 5, 3.5, 2 and 0.5 times Q, near enough.
 #[inline(always)]
-pub(super) fn mul<L: Lanes>(a: &[L; LIMBS], b: &[L; LIMBS]) -> [L; LIMBS] {
-    let mut columns = Columns::new();
-    unroll!(i in LIMBS => { unroll!(j in LIMBS => { columns.add(i + j, a[i], b[j]) }) });
-    columns.into_limbs()
-}
-
-#[inline(always)]
-pub(super) fn square<L: Lanes>(a: &[L; LIMBS]) -> [L; LIMBS] {
-    let mut columns = Columns::new();
-    unroll!(i in LIMBS => {
-        let twice = a[i].mul_add_doubles(splat(2.0), L::zero());
-        unroll!(j in LIMBS => {
-            if i <= j {
-                columns.add(i + j, if i < j { twice } else { a[i] }, a[j]);
+pub(super) fn columns<L: Lanes, const IS_SQUARE: bool>(a: &[L; LIMBS], b: &[L; LIMBS]) -> [L; 2 * LIMBS] {
+    let (mut columns, mut below) = ([L::zero(); 2 * LIMBS], None);
+    unroll!(k in 2 * LIMBS - 1 => {
+        let mut column = Column::above(below);
+        unroll!(i in LIMBS => { unroll!(j in LIMBS => {
+            if i + j == k && IS_SQUARE && i < j {
+                column.add(a[i].add_doubles(a[i]), b[j], 2);
+            } else if i + j == k && (!IS_SQUARE || i == j) {
+                column.add(a[i], b[j], 1);
             }
-        });
+        }) });
+        (columns[k], below) = (column.low.expect("every column has a product"), Some(column.chain()));
     });
-    columns.into_limbs()
+    let (high, start) = below.expect("there is a last column");
+    columns[2 * LIMBS - 1] = high.mul_add_doubles(splat(1.0 / RADIX), splat(-start / RADIX));
+    columns
 }
 
-/// `a * small + addend`, with limbs under 2^62.
+/// Adds 19 times each upper column to its lower one, and carries.
 #[inline(always)]
-pub(super) fn mul_small_add<L: Lanes>(a: &[L; LIMBS], small: u64, addend: [L; LIMBS]) -> [L; LIMBS] {
-    let mut columns = Columns::new();
+pub(super) fn fold<L: Lanes>(columns: &[L; 2 * LIMBS]) -> [L; LIMBS] {
+    let mut halves = [Halves::zero(); LIMBS];
+    unroll!(i in 4 => { halves[i] = Halves::of_product(columns[i + LIMBS], 19.0, columns[i]) });
+    // The middle column is too large for that. But with 20, what could pass 8Q is a multiple of four, and so exact.
+    halves[4] = Halves::of_product(columns[9], 20.0, columns[4].sub_doubles(columns[9]));
+    join(halves)
+}
+
+/// `a * small + addend`, for `small` below 2^17.
+#[inline(always)]
+pub(super) fn mul_small_add<L: Lanes>(a: &[L; LIMBS], small: u64, addend: &[L; LIMBS]) -> [L; LIMBS] {
+    let mut halves = [Halves::zero(); LIMBS];
+    unroll!(i in LIMBS => { halves[i] = Halves::of_product(a[i], small as f64, addend[i]) });
+    join(halves)
+}
+
+/// Brings limbs of up to 8Q within their bound.
+#[inline(always)]
+pub(super) fn carry<L: Lanes>(limbs: [L; LIMBS]) -> [L; LIMBS] {
+    let mut halves = [Halves::zero(); LIMBS];
     unroll!(i in LIMBS => {
-        columns.sums[i] = columns.sums[i] + addend[i];
-        columns.add(i, a[i], splat(small as f64));
+        let minus_high = minus_rounded(limbs[i]);
+        halves[i] = Halves { low: limbs[i].add_doubles(minus_high), minus_high };
     });
-    columns.into_limbs()
+    join(halves)
 }
 
-/// Carries limbs that are under 2^63, so that each is centred on zero.
+/// A limb that has been split into a part that stays, and a multiple of [`RADIX`] that is carried.
+#[derive(Clone, Copy)]
+struct Halves<L> {
+    low: L,
+    minus_high: L,
+}
+
+impl<L: Lanes> Halves<L> {
+    #[inline(always)]
+    fn zero() -> Self {
+        Self { low: L::zero(), minus_high: L::zero() }
+    }
+
+    /// Splits `a * small + addend`, where `addend` is at most 6Q. An estimate chooses the high half, so the low half is
+    /// exact, but passes Q by the estimate's error, of at most 2^14.
+    #[inline(always)]
+    fn of_product(a: L, small: f64, addend: L) -> Self {
+        let minus_high = minus_rounded(a.mul_add_doubles(splat(small), addend));
+        Self { low: a.mul_add_doubles(splat(small), minus_high).add_doubles(addend).pinned(), minus_high }
+    }
+}
+
+/// The nearest multiple of [`RADIX`], negated.
 #[inline(always)]
-pub(super) fn from_integers<L: Lanes>(mut limbs: [L; LIMBS]) -> [L; LIMBS] {
-    unroll!(i in LIMBS => { limbs[i] = limbs[i] + L::splat(HALF) });
-    let mut limbs = carry_once(limbs);
-    unroll!(i in LIMBS => { limbs[i] = (limbs[i] | splat(TWO_52)).sub_doubles(splat(TWO_52 + HALF as f64)) });
+fn minus_rounded<L: Lanes>(value: L) -> L {
+    splat::<L>(ROUNDER).sub_doubles(value.add_doubles(splat(ROUNDER)))
+}
+
+/// Adds each high half, which is at most about 2^16, to the next limb. 2^255 is 19.
+#[inline(always)]
+fn join<L: Lanes>(halves: [Halves<L>; LIMBS]) -> [L; LIMBS] {
+    let mut limbs = [L::zero(); LIMBS];
+    unroll!(i in LIMBS => {
+        let weight = splat(if i == 0 { -19.0 } else { -1.0 } / RADIX);
+        limbs[i] = halves[(i + LIMBS - 1) % LIMBS].minus_high.mul_add_doubles(weight, halves[i].low).pinned();
+    });
     limbs
 }
 
-/// The same number modulo p, in limbs from zero to 2^52.
+/// The same number, from integers under 2^52. Doubles from 2^52 to 2^53 hold those in their low bits.
+#[inline(always)]
+pub(super) fn from_integers<L: Lanes>(mut limbs: [L; LIMBS]) -> [L; LIMBS] {
+    unroll!(i in LIMBS => { limbs[i] = (limbs[i] | splat(2.0 * RADIX)).sub_doubles(splat(2.0 * RADIX)) });
+    carry(limbs)
+}
+
+/// The same number modulo p, in integers from zero to 2^52.
 #[inline(always)]
 pub(super) fn to_integers<L: Lanes>(a: &[L; LIMBS]) -> [L; LIMBS] {
-    let mut limbs = *a;
-    unroll!(i in LIMBS => { limbs[i] = a[i].sub_doubles(splat(-LOW)) - splat(LOW) + L::splat(limb_of_p(i, 1)) });
+    let (mut limbs, middle) = (*a, splat(3.0 * RADIX));
+    unroll!(i in LIMBS => { limbs[i] = a[i].add_doubles(middle) - middle + L::splat(limb_of_p(i, 1)) });
     limbs
 }

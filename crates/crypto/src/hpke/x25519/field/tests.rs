@@ -24,7 +24,13 @@ struct Layout {
 }
 
 impl Layout {
-    const PRODUCT: Self = Self { range: 0..=(1 << 61) - 1, is_double: false };
+    fn of_products<L: Lanes>() -> Self {
+        if uses_doubles::<L>() {
+            Self::of_factors::<L>()
+        } else {
+            Self { range: 0..=(1 << 61) - 1, is_double: false }
+        }
+    }
 
     fn of_factors<L: Lanes>() -> Self {
         let most = doubles::MAX_LIMB as i64;
@@ -34,7 +40,7 @@ impl Layout {
 
     fn draw<L: Lanes>(&self, rng: &mut StdRng) -> [L; LIMBS] {
         let (style, least, most, full) =
-            (rng.random_range(0..5), *self.range.start(), *self.range.end(), MASK as i64);
+            (rng.random_range(0..7), *self.range.start(), *self.range.end(), MASK as i64);
         std::array::from_fn(|i| {
             L::from_fn(|_| {
                 let limb = match style {
@@ -47,6 +53,11 @@ impl Layout {
                         .choose(rng)
                         .unwrap()
                         .min(&most),
+                    // Large limbs, whose products round off almost half a limb, all the same way.
+                    4 | 5 if self.is_double => {
+                        let size = (1 << 50) - ((style - 4) * 2 + 1) * (1 << 25) + rng.random_range(0..4);
+                        if rng.random_ratio(1, 16) { -size } else { size }
+                    }
                     _ => rng.random_range(self.range.clone()),
                 };
                 if self.is_double { (limb as f64).to_bits() } else { limb as u64 }
@@ -68,7 +79,7 @@ impl Layout {
 }
 
 fn compare<L: Lanes>(rng: &mut StdRng) {
-    let (product, factor) = (&Layout::PRODUCT, &Layout::of_factors::<L>());
+    let (product, factor) = (&Layout::of_products::<L>(), &Layout::of_factors::<L>());
     let [a, b] = [(); 2].map(|()| Factor::<L>(factor.draw(rng)));
     let [c, d] = [(); 2].map(|()| Product::<L>(product.draw(rng)));
     for lane in 0..L::N {
@@ -78,7 +89,7 @@ fn compare<L: Lanes>(rng: &mut StdRng) {
             assert_eq!(layout.value(limbs, lane), reduced(expected), "{name} on {:?}", L::KIND);
         };
         check("*", (a * b).0, product, &av * &bv);
-        check("square", a.square().0, product, &av * &av);
+        check("square", a.square().fold().0, product, &av * &av);
         check("+", (c + d).0, factor, &cv + &dv);
         check("-", (c - d).0, factor, &cv - &dv);
         check("factor", c.factor().0, factor, cv.clone());
