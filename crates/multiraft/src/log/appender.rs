@@ -138,12 +138,11 @@ impl Appender {
         self.spares.delete_older_than(Duration::ZERO);
     }
 
-    /// Deletes the segments that hold nothing from `index` on, or keeps them as spares.
+    /// Deletes the segments that hold nothing from `index` on, or keeps them as spares. This alone is not
+    /// synced, so a crash may bring any of them back.
     pub(crate) fn release_before(&mut self, index: u64) -> io::Result<()> {
-        let released = self.segments.release_before(index);
-        let paths = Vec::from_iter(released.iter().map(|&first| self.segments.path(first)));
-        for (first, file) in released.into_iter().zip(self.disk.set_aside(&paths)?) {
-            self.spares.take_or_delete(first, file)?;
+        for first in self.segments.release_before(index) {
+            self.spares.take_or_delete(first, self.disk.set_aside(&self.segments.path(first))?)?;
         }
         Ok(())
     }

@@ -254,6 +254,7 @@ impl SharedLog {
                 appender.segments.second_index().filter(|&it| needed.is_none_or(|at| it <= at))
             {
                 appender.release_before(next)?;
+                self.disk.storage.sync_dir(&self.disk.shared_dir().join("log"))?;
             }
             Ok(())
         })
