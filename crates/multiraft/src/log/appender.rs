@@ -95,7 +95,7 @@ impl Appender {
         let zeros_end = zeros_end(end);
         self.disk.space.note_written(zeros_end.saturating_sub(file_bytes));
         storage.sync(&file)?;
-        self.disk.note_sync(began);
+        self.disk.note_sync(zeros_end - start, began);
         self.file = Some((file, file_bytes.max(zeros_end)));
         self.segments.record_batch(&offsets, end);
         Ok(end - start)

@@ -161,7 +161,7 @@ fn the_shared_log_takes_no_heavy_log_nor_too_much_of_one_log_nor_anything_near_t
         )
     };
     assert!(!takes(&node, 0, 100_000));
-    node.shared.disk.note_sync(Instant::now() - Duration::from_secs(1));
+    node.shared.disk.note_sync(0, Instant::now() - Duration::from_secs(1));
     assert!(takes(&node, 0, 100_000) && !takes(&node, 0, 300_000));
     let mut taken = 0;
     while takes(&node, 0, 50_000) {
