@@ -30,3 +30,10 @@ on a node's async thread, and include one small change more: a message is encode
 That is 0.6 and 1.6 µs a report in bulk, in two noisy runs, the first of which showed no gain in the nodes' total. Copying
 fell from 4.9% of the profile to 3.8%, but encrypting rose from 1.1% to 1.8%, since it now takes the cache misses that
 the copy took. The gain at 3,000/s was a surprise: there the bytes are few, and it is the cold code that was spared.
+
+## What is left
+At 120,000 a second in bulk, the async threads spend 23% of their time in the kernel's `send` and `recv`, which includes the
+clients' and the other operator's traffic, and 8% in AES-GCM. Page faults were another 19%, which looked like the next
+target. But that profile was of a node's first seconds, while its heap grew. After 35 s at 50,000 a second, all threads of
+both clusters took about a quarter of a fault for each report. Stopping `jemalloc` from returning its largest buffers at
+once (`oversize_threshold:0`) gained nothing: 247 ms a second for a node, against 248. So frames have no pool.
