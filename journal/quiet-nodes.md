@@ -19,6 +19,10 @@ Idle clusters of each build ran at the same moment, and the figures are the thre
 | One grid, on the wall clock | 7,207 | 40 |
 | And calm nodes wake only on every third tick | 3,113 | 17 |
 
+Twelve seconds miss the work of each minute. Over 180 s, a later build took 4,271 µs a second against 0.3.0's 12,415, which
+is 0.34, and misses the aim of 0.3. About 740 µs of that are the disk's threads, at much the same cost as before: each
+minute's watermark is an entry in all twenty groups, and they take checkpoints.
+
 The second step needed every loop to leave the ticks. The one that starts a new leader's drivers polled ten times a
 second, and now waits for the change, which also starts them sooner.
 
