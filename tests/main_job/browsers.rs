@@ -50,7 +50,10 @@ impl Server {
     async fn start(protocol: &str, status: fn(usize) -> u16) -> Self {
         let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
         let key = PrivatePkcs8KeyDer::from(identity.signing_key.serialize_der());
-        let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        // With a node's cipher, most browsers use the fleet's short client, unless the protocol is HTTP/2.
+        let mut provider = aws_lc_rs::default_provider();
+        provider.cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        let mut config = ServerConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()
             .unwrap()
             .with_no_client_auth()
@@ -154,10 +157,14 @@ async fn a_browser_tries_once_and_takes_only_200_for_success() {
 
 #[tokio::test]
 async fn a_new_connection_takes_three_round_trips_and_keeps_the_server_waiting_for_one() {
-    for (mode, round_trips) in [(Mode::Browser, 3.0), (Mode::NewConnection, 3.0), (Mode::Pooled, 1.0)] {
+    // At the lower rate, the later browsers come after the first has shaken hands, and so use the short client.
+    let browsers = [1000.0, 10.0].map(|rate| (Mode::Browser, rate, 3.0));
+    let others = [(Mode::NewConnection, 1000.0, 3.0), (Mode::Pooled, 1000.0, 1.0)];
+    for (mode, rate, round_trips) in browsers.into_iter().chain(others) {
         let server = Server::start("http/1.1", |_| 200).await;
         let round_trip = Some("100ms".parse::<RoundTrip>().unwrap());
-        let summary = Fleet::run(Plan { mode, round_trip, connections: 8, ..server.plan(5) }).await.unwrap();
+        let summary =
+            Fleet::run(Plan { mode, rate, round_trip, connections: 8, ..server.plan(5) }).await.unwrap();
         // Each figure is kept to within 1%.
         let (whole_ms, above_ms) = (summary.latency.max_ms, summary.latency_above_network.max_ms);
         assert!((whole_ms - above_ms - round_trips * 100.0).abs() < whole_ms / 50.0, "{mode:?}: {summary:?}");

@@ -6,8 +6,12 @@
 //! have open files, and the worker then moves on to a new one. It ends when its last connection has closed,
 //! or when the fleet does.
 
+mod crowd;
+mod full;
 mod messages;
+mod node;
 mod process;
+mod short_tls;
 
 use std::{
     cell::RefCell,

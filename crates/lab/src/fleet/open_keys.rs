@@ -20,7 +20,8 @@ use rustls::{
 
 /// The encoded vector *t*, which a 32-byte seed follows in an ML-KEM-768 public key.
 const VECTOR_BYTES: usize = 1152;
-const LATTICE_KEY_BYTES: usize = VECTOR_BYTES + 32;
+pub(super) const SEED_BYTES: usize = 32;
+const LATTICE_KEY_BYTES: usize = VECTOR_BYTES + SEED_BYTES;
 /// The two parts of an ML-KEM-768 ciphertext. The second has four bits for each bit of the message.
 const U_BYTES: usize = 960;
 const V_BYTES: usize = 128;
@@ -70,20 +71,8 @@ impl ActiveKeyExchange for Share {
     }
 
     fn complete(self: Box<Self>, theirs: &[u8]) -> Result<SharedSecret, Error> {
-        if theirs.len() != U_BYTES + V_BYTES + CURVE_KEY_BYTES {
-            return Err(PeerMisbehaved::InvalidKeyShare.into());
-        }
-        let (v, curve_key) = theirs[U_BYTES..].split_at(V_BYTES);
-        // The shared secret is the first half of G(message, H(public key)) (FIPS 203, algorithm 17).
-        let mut input = [0; 64];
-        for (bit, coefficient) in v.iter().flat_map(|pair| [pair & 15, pair >> 4]).enumerate() {
-            let is_near_half = (4..12).contains(&coefficient);
-            input[bit / 8] |= u8::from(is_near_half) << (bit % 8);
-        }
-        let mut key_hash = HASH_OF_VECTOR.clone();
-        key_hash.update(&self.0[VECTOR_BYTES..LATTICE_KEY_BYTES]);
-        input[32..].copy_from_slice(key_hash.finish().as_ref());
-        Ok([&digest(&SHA3_512, &input).as_ref()[..32], curve_key].concat().into())
+        let seed = self.0[VECTOR_BYTES..].first_chunk().expect("the seed follows the vector");
+        Ok(shared_secret(seed, theirs).ok_or(PeerMisbehaved::InvalidKeyShare)?[..].into())
     }
 
     /// Browsers offer the X25519 key on its own too.
@@ -94,6 +83,30 @@ impl ActiveKeyExchange for Share {
     fn complete_hybrid_component(self: Box<Self>, theirs: &[u8]) -> Result<SharedSecret, Error> {
         Ok(theirs.into())
     }
+}
+
+/// Where the seed is in a message that holds one of these shares.
+pub(super) fn find_seed(message: &[u8]) -> Option<usize> {
+    let start = [&(size_of::<Share>() as u16).to_be_bytes()[..], &[0; VECTOR_BYTES]].concat();
+    Some(message.windows(start.len()).position(|window| window == start)? + start.len())
+}
+
+/// The secret that the server's share, `theirs`, has agreed with the one that had this `seed`.
+pub(super) fn shared_secret(seed: &[u8; SEED_BYTES], theirs: &[u8]) -> Option<[u8; 64]> {
+    let (v, curve_key) = theirs.get(U_BYTES..)?.split_first_chunk::<V_BYTES>()?;
+    let curve_key: [u8; CURVE_KEY_BYTES] = curve_key.try_into().ok()?;
+    // ML-KEM's secret is the first half of G(message, H(public key)) (FIPS 203, algorithm 17).
+    let mut input = [0; 64];
+    for (bit, coefficient) in v.iter().flat_map(|pair| [pair & 15, pair >> 4]).enumerate() {
+        let is_near_half = (4..12).contains(&coefficient);
+        input[bit / 8] |= u8::from(is_near_half) << (bit % 8);
+    }
+    let mut key_hash = HASH_OF_VECTOR.clone();
+    key_hash.update(seed);
+    input[32..].copy_from_slice(key_hash.finish().as_ref());
+    let mut secret: [u8; 64] = digest(&SHA3_512, &input).as_ref().try_into().ok()?;
+    secret[32..].copy_from_slice(&curve_key);
+    Some(secret)
 }
 
 #[cfg(test)]

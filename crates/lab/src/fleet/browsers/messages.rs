@@ -68,6 +68,12 @@ impl Outcome {
         Self::Response { status: response.status().as_u16(), retry_after, body: response.into_body() }
     }
 
+    /// The outcome of a try that has run out of time.
+    pub(super) fn late(is_connected: bool) -> Self {
+        let cause = format!("no handshake within {:?}", super::UPLOAD_TIMEOUT);
+        if is_connected { Self::TimedOut } else { Self::NoConnection(cause) }
+    }
+
     /// The result of the request, or else why the fleet could not make one.
     pub(crate) fn into_result(self) -> Result<Result<Response<Bytes>, Error>, String> {
         Ok(match self {
