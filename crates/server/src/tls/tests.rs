@@ -367,3 +367,35 @@ async fn only_the_tuned_front_end_makes_signatures_itself_and_only_in_batches() 
     assert_eq!(greet_all(&tuned, &[&client]), [true]);
     assert_eq!(greet_all(&tuned, &[&client; 8]), [Backend::best() == Backend::PORTABLE; 8]);
 }
+
+/// A ClientHello that has nothing but these extensions.
+fn hello_with(extensions: &[(u16, Vec<u8>)]) -> Vec<u8> {
+    let head = [&[22, 3, 1, 0, 0, 1, 0, 0, 0, 3, 3][..], &[7; 32], &[32], &[8; 32], &[0, 2, 0x13, 1, 1, 0]];
+    [head.concat(), entries(extensions)].concat()
+}
+
+/// A list of extensions or of key shares.
+fn entries(all: &[(u16, Vec<u8>)]) -> Vec<u8> {
+    let sized = |body: &[u8]| [&(body.len() as u16).to_be_bytes(), body].concat();
+    sized(&Vec::from_iter(
+        all.iter().flat_map(|(kind, body)| [kind.to_be_bytes().into(), sized(body)].concat()),
+    ))
+}
+
+/// Chromium and Safari put made-up values first (RFC 8701), Firefox adds a P-256 share, and Java may lead with one.
+#[test]
+fn a_key_is_forecast_behind_made_up_values_and_other_shares() {
+    let (grease, p256) = ((0x2a2a, vec![0]), (23, vec![4; 65]));
+    let (plain, hybrid) = ((29, vec![9; 32]), (0x11ec, vec![5; 1216]));
+    for (shares, expected) in [
+        (vec![grease.clone(), hybrid.clone(), plain.clone()], &hybrid),
+        (vec![hybrid.clone(), plain.clone(), p256.clone()], &hybrid),
+        (vec![plain.clone(), hybrid.clone()], &hybrid),
+        (vec![grease.clone(), plain.clone()], &plain),
+        (vec![p256.clone(), plain.clone()], &plain),
+    ] {
+        let hello =
+            hello_with(&[grease.clone(), (0xfe0d, vec![1; 250]), (51, entries(&shares)), grease.clone()]);
+        assert_eq!(ClientKeys::forecast(&hello).share(), expected.1);
+    }
+}
