@@ -14,5 +14,6 @@ Nothing is saved, and the list of unknown lines is gone: they are simply among t
 The measurement is not hashed into the ID, although that would catch an edited file: whoever had the seed and an ID could then try every value.
 
 The seed is part of `--lines`, and not an option of its own. The printed lines now include some that may be stored, so copying them without the seed would count those twice.
+The time is in that word too, since [a review](reading-format-4.md) found that the same lines counted again in another hour once the first was collected.
 
 The test stops 50,000 lines with SIGINT, SIGTERM, SIGKILL and the death of the whole Leader, and demands exact totals. Before, it allowed a tenth to be missing.

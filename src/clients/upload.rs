@@ -14,7 +14,11 @@ use anyhow::{Context, Result, ensure};
 use client::{Client, Relay, SavedKeys};
 use dap::{Task, Time};
 
-use self::{input::Input, resume::Selection, tally::Tally};
+use self::{
+    input::Input,
+    resume::{Origin, Selection},
+    tally::Tally,
+};
 use super::{Source, trusting};
 use crate::times;
 
@@ -38,7 +42,7 @@ pub(crate) struct Args {
     /// line counts once
     #[arg(long, value_name = "RANGES", default_value = "1-")]
     lines: Selection,
-    /// When they were measured: RFC 3339, Unix seconds or "2h ago"
+    /// When they were measured: RFC 3339, Unix seconds or "2h ago". A resumed upload keeps its time
     #[arg(long, value_name = "TIME", value_parser = times::parse, default_value = "now")]
     at: Time,
     /// How long a request is sent again while it has no outcome
@@ -81,9 +85,10 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let client = cache.restore(client);
     let upload = async {
         client.sharder().await?;
-        let mut tally = Tally::new(&args.lines, total as u64, args.at, args.json);
+        let origin = args.lines.origin.unwrap_or_else(|| Origin::fresh(args.at));
+        let mut tally = Tally::new(&args.lines.lines, total as u64, origin, args.json);
         let measurements = input.read(vdaf, &args.lines.lines)?.take(total);
-        stream::upload(&client, measurements, total, args.at, args.lines.seed, &mut tally).await?;
+        stream::upload(&client, measurements, total, origin, &mut tally).await?;
         tally.finish()
     };
     let outcome = upload.await;

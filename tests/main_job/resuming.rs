@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     Clusters,
-    common::{SPLITSUM, command, eventually, serving, succeeds},
+    common::{SPLITSUM, command, eventually, fails, run, serving, succeeds},
 };
 
 const LINES: usize = 50_000;
@@ -19,6 +19,13 @@ const BUCKETS: usize = 50;
 
 fn bucket_of(line: usize) -> usize {
     (line - 1) * BUCKETS / LINES
+}
+
+fn task(name: &str, draft: u8) -> String {
+    format!(
+        "[[task]]\nname = \"{name}\"\ndap = {draft}\nvdaf = {{ type = \"histogram\", length = {BUCKETS} }}\n\
+         time_precision = \"1h\"\nmin_batch_size = 3\n"
+    )
 }
 
 /// Stops an upload once some of it is stored, with a `signal` or else by killing the whole Leader, and resumes it.
@@ -61,16 +68,25 @@ async fn an_upload_that_is_stopped_and_resumed_counts_every_line_once() {
         ("e", 9, None),
         ("f", 18, None),
     ];
-    let task = |(name, draft, _)| {
-        format!(
-            "[[task]]\nname = \"{name}\"\ndap = {draft}\nvdaf = {{ type = \"histogram\", length = {BUCKETS} }}\n\
-             time_precision = \"1h\"\nmin_batch_size = 3\n"
-        )
-    };
-    let clusters = Clusters::start(&serving(&cases.map(task).concat())).await;
+    let clusters = Clusters::start(&serving(&cases.map(|(name, draft, _)| task(name, draft)).concat())).await;
     let text: String = (1..=LINES).map(|line| format!("{}\n", bucket_of(line))).collect();
     fs::write(clusters.dir().join("lines.txt"), text).unwrap();
     for (name, _, signal) in cases {
         stop_and_resume(&clusters, name, signal).await;
     }
+}
+
+/// The operators forget an ID once its batch is collected, so in another bucket the same line would count again.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes ten seconds or more on two cores"]
+async fn lines_that_are_resumed_without_their_time_do_not_count_again_in_another_bucket() {
+    let clusters = Clusters::start(&serving(&task("a", 18))).await;
+    fs::write(clusters.dir().join("lines.txt"), "0\n".repeat(LINES / 10)).unwrap();
+    let line = "upload --dir . a --input lines.txt";
+    let first = run(clusters.dir(), &format!("{line} --at {}", clusters.time.0)).await;
+    // Its first note covers every line, and is all that an upload leaves if it is killed before the next.
+    let said = String::from_utf8(first.stderr).unwrap();
+    let lines = said.split('`').nth(1).unwrap().split(' ').next_back().unwrap();
+    assert_eq!(clusters.collect("a").await.totals[0], (LINES / 10) as u128);
+    fails(clusters.dir(), &format!("{line} --lines {lines}"), &["refused: lines 1-"]).await;
 }

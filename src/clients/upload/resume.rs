@@ -3,11 +3,14 @@
 //! The operators count an ID once. So a line whose fate is unknown can be sent again under the same seed, in a report
 //! that is otherwise new, and nothing has to be saved. The IDs do not depend on the measurements, so the seed tells
 //! nothing of those.
+//!
+//! They forget an ID once its batch is collected, so in another bucket it could count again. A seed is therefore never
+//! given out without its upload's time.
 
 use std::{fmt, str::FromStr};
 
 use anyhow::Context;
-use dap::ReportId;
+use dap::{ReportId, Time};
 
 use super::lines::Lines;
 
@@ -23,32 +26,57 @@ impl Seed {
     }
 }
 
-/// The lines to send, written as `3-7,500-`, or as `3-7,500-@SEED` to resume an upload.
+/// What the reports of one upload have in common, however often it is resumed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Origin {
+    /// When they were measured.
+    pub at: Time,
+    pub seed: Seed,
+}
+
+impl Origin {
+    /// That of a new upload.
+    pub(super) fn fresh(at: Time) -> Self {
+        Self { at, seed: Seed(rand::random()) }
+    }
+}
+
+impl FromStr for Origin {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let parse = || {
+            let (at, seed) = text.split_once('-').filter(|(_, seed)| seed.len() == 32)?;
+            Some(Self { at: Time(at.parse().ok()?), seed: Seed(u128::from_str_radix(seed, 16).ok()?) })
+        };
+        parse().context("what follows the @ must be just as the upload printed it")
+    }
+}
+
+impl fmt::Display for Origin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{:032x}", self.at.0, self.seed.0)
+    }
+}
+
+/// The lines to send, written as `3-7,500-`, or as `3-7,500-@TIME-SEED` to resume an upload.
 ///
-/// They are one word, so that lines that may be stored are never copied without their seed.
+/// They are one word, so that lines that may be stored are never copied without their origin.
 #[derive(Clone, Debug)]
 pub(super) struct Selection {
     pub lines: Lines,
-    /// It is drawn afresh unless it was given.
-    pub seed: Seed,
+    /// The upload that is resumed, if any.
+    pub origin: Option<Origin>,
 }
 
 impl FromStr for Selection {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
-        let Some((lines, seed)) = text.split_once('@') else {
-            return Ok(Self { lines: text.parse()?, seed: Seed(rand::random()) });
-        };
-        let number = if seed.len() == 32 { u128::from_str_radix(seed, 16).ok() } else { None };
-        let seed = number.context("what follows the @ must be the 32 characters that the upload printed")?;
-        Ok(Self { lines: lines.parse()?, seed: Seed(seed) })
-    }
-}
-
-impl fmt::Display for Selection {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}@{:032x}", self.lines, self.seed.0)
+        Ok(match text.split_once('@') {
+            Some((lines, origin)) => Self { lines: lines.parse()?, origin: Some(origin.parse()?) },
+            None => Self { lines: text.parse()?, origin: None },
+        })
     }
 }
 
@@ -58,12 +86,11 @@ mod tests {
 
     #[test]
     fn only_the_same_line_of_the_same_upload_has_the_same_id() {
-        let [first, other] = ["1-", "1-"].map(|text| text.parse::<Selection>().unwrap());
-        let resumed: Selection = first.to_string().parse().unwrap();
-        assert_eq!(resumed.seed.id_of(7), first.seed.id_of(7));
+        let [first, other] = [Time(1_799_161_200); 2].map(Origin::fresh);
+        let text = format!("1-@{first}");
+        assert_eq!(text.parse::<Selection>().unwrap().origin, Some(first));
         assert_ne!(first.seed.id_of(7), first.seed.id_of(8));
         assert_ne!(first.seed.id_of(7), other.seed.id_of(7));
-        let text = first.to_string();
         assert!(text[..text.len() - 1].parse::<Selection>().is_err());
     }
 }

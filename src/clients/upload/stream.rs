@@ -8,11 +8,11 @@ use std::{collections::VecDeque, future::pending, pin::pin, sync::Arc};
 use anyhow::Result;
 use client::{Client, Error, Measurement, SealedReport};
 use crypto::Sharder;
-use dap::{Shape, Time, Uploads};
+use dap::{Shape, Uploads};
 use futures::{StreamExt, stream::FuturesOrdered};
 use tokio::sync::Mutex;
 
-use super::{resume::Seed, tally::Tally};
+use super::{resume::Origin, tally::Tally};
 use crate::signals::interruptible;
 
 /// How many chunks are under way at once.
@@ -22,16 +22,15 @@ const CHUNK_BYTES: usize = 512 << 10;
 /// The most reports in a chunk, if each takes a request of its own.
 const MAX_SINGLE_REPORTS: usize = 256;
 
-/// Uploads `total` measurements, which were made `at` this time, and records each line's outcome.
+/// Uploads `total` measurements, and records each line's outcome.
 pub(super) async fn upload(
     client: &Client,
     mut measurements: impl Iterator<Item = Result<(u64, Measurement)>>,
     total: usize,
-    at: Time,
-    seed: Seed,
+    origin: Origin,
     tally: &mut Tally<'_>,
 ) -> Result<()> {
-    let sealer = Sealer { client, at, seed, sharder: Mutex::default() };
+    let sealer = Sealer { client, origin, sharder: Mutex::default() };
     let sealer = &sealer;
     let chunk_len = chunk_len(client)?;
     let mut chunks = FuturesOrdered::new();
@@ -103,8 +102,7 @@ fn chunk_len(client: &Client) -> Result<usize> {
 /// Makes reports with the batch kernels, which cost far less than the library's stock crates.
 struct Sealer<'a> {
     client: &'a Client,
-    at: Time,
-    seed: Seed,
+    origin: Origin,
     /// It serves until a key changes.
     sharder: Mutex<Option<Arc<Sharder>>>,
 }
@@ -112,8 +110,9 @@ struct Sealer<'a> {
 impl Sealer<'_> {
     async fn seal(&self, chunk: &[(u64, Measurement)]) -> Result<Vec<SealedReport>, Error> {
         let task = self.client.task();
-        let time = task.start_of(task.bucket_of(self.at));
-        let items = Vec::from_iter(chunk.iter().map(|(line, it)| (self.seed.id_of(*line), time, it.clone())));
+        let Origin { at, seed } = self.origin;
+        let time = task.start_of(task.bucket_of(at));
+        let items = Vec::from_iter(chunk.iter().map(|(line, it)| (seed.id_of(*line), time, it.clone())));
         let sharder = self.sharder().await?;
         let seal = move || {
             let reports = sharder.reports(&items).map_err(|error| Error::Input(error.to_string()))?;

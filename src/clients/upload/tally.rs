@@ -4,11 +4,11 @@ use std::io::{BufWriter, Stdout, Write, stdout};
 
 use anyhow::{Result, anyhow, bail};
 use client::Error;
-use dap::{ReportId, Time};
+use dap::ReportId;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
-use super::{lines::Lines, resume::Selection};
+use super::{lines::Lines, resume::Origin};
 use crate::print;
 
 /// How many times, at most, a long upload says how to resume it after a kill.
@@ -16,8 +16,8 @@ const KILL_NOTES: u64 = 100;
 
 /// Takes each line's outcome, in the order of the lines.
 pub(super) struct Tally<'a> {
-    selected: &'a Selection,
-    at: Time,
+    selected: &'a Lines,
+    origin: Origin,
     total: u64,
     accepted: u64,
     /// The last line that has an outcome.
@@ -34,13 +34,13 @@ pub(super) struct Tally<'a> {
 }
 
 impl<'a> Tally<'a> {
-    /// For `total` measurements on the `selected` lines, made `at` this time.
-    pub(super) fn new(selected: &'a Selection, total: u64, at: Time, json: bool) -> Self {
+    /// For `total` measurements on the `selected` lines.
+    pub(super) fn new(selected: &'a Lines, total: u64, origin: Origin, json: bool) -> Self {
         let style = ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len}, {eta} left\n{msg}");
         let bar = ProgressBar::new(total).with_style(style.expect("the template is sound"));
         Self {
             selected,
-            at,
+            origin,
             total,
             accepted: 0,
             settled: 0,
@@ -60,8 +60,8 @@ impl<'a> Tally<'a> {
         }
         self.next_note = self.bar.position() + self.total.div_ceil(KILL_NOTES);
         let mut left = self.left.clone();
-        left.add(&self.selected.lines, self.settled + 1..=u64::MAX);
-        let note = format!("if killed now: `{}` sends the rest", self.options(left));
+        left.add(self.selected, self.settled + 1..=u64::MAX);
+        let note = format!("if killed now: `{}` sends the rest", self.options(&left));
         if self.bar.is_hidden() {
             self.say(&note);
         } else {
@@ -85,7 +85,7 @@ impl<'a> Tally<'a> {
         if let Some(lines) = lines {
             // Blank lines between two of one kind are taken in, which keeps the ranges few.
             let first = if lines.contains(self.settled) { self.settled } else { line };
-            lines.add(&self.selected.lines, first..=line);
+            lines.add(self.selected, first..=line);
         }
         if let Some(out) = &mut self.json {
             let entry = match &outcome {
@@ -109,7 +109,7 @@ impl<'a> Tally<'a> {
             return;
         }
         let cause = unreadable.unwrap_or_else(|| anyhow!("it is shorter"));
-        self.left.add(&self.selected.lines, self.settled + 1..=u64::MAX);
+        self.left.add(self.selected, self.settled + 1..=u64::MAX);
         let error = Error::Input(format!("the input has changed since it was checked: {cause:#}"));
         self.first_failure.get_or_insert((self.settled + 1, error));
     }
@@ -127,13 +127,13 @@ impl<'a> Tally<'a> {
             text += &format!("\nrefused: lines {}", self.refused);
         }
         if !self.left.is_empty() {
-            text += &format!("\nto send the rest, run it again with `{}`", self.options(self.left.clone()));
+            text += &format!("\nto send the rest, run it again with `{}`", self.options(&self.left));
         }
         bail!(text)
     }
 
     /// The options that send `lines` to the same bucket, under the same report IDs.
-    fn options(&self, lines: Lines) -> String {
-        format!("--at {} --lines {}", self.at.0, Selection { lines, seed: self.selected.seed })
+    fn options(&self, lines: &Lines) -> String {
+        format!("--at {} --lines {lines}@{}", self.origin.at.0, self.origin)
     }
 }
