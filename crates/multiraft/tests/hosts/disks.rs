@@ -19,16 +19,18 @@ fn assert_votes(rig: &mut Rig, node: u32, heads: &str) {
 
 #[test]
 fn a_torn_tail_is_cut_off_and_the_replica_keeps_its_identity() {
-    let mut rig = Rig::grown_unshared(3, timing());
-    rig.propose(1, "kept");
-    rig.await_state(3, "kept");
-    rig.kill(3);
-    let identity = identity_of(&rig, 3);
-    let path = rig.segments(3).pop().unwrap();
-    fs::write(&path, [fs::read(&path).unwrap(), vec![0xab; 5000]].concat()).unwrap();
-    rig.start(3);
-    assert_votes(&mut rig, 3, "kept");
-    assert_eq!(identity_of(&rig, 3), identity);
+    for grown in [Rig::grown, Rig::grown_unshared] {
+        let mut rig = grown(3, timing());
+        rig.propose(1, "kept");
+        rig.await_state(3, "kept");
+        rig.kill(3);
+        let identity = identity_of(&rig, 3);
+        let path = rig.newest_segment(3);
+        fs::write(&path, [fs::read(&path).unwrap(), vec![0xab; 5000]].concat()).unwrap();
+        rig.start(3);
+        assert_votes(&mut rig, 3, "kept");
+        assert_eq!(identity_of(&rig, 3), identity);
+    }
 }
 
 #[test]

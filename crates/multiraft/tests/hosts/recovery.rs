@@ -69,21 +69,23 @@ fn an_old_disk_neither_stands_nor_backs_a_candidate_who_is_behind_what_it_learnt
 /// Without a mark this cannot be told from a torn tail, and is cut off as one.
 #[test]
 fn a_last_batch_that_was_synced_and_reads_as_zeros_after_a_reboot_loses_nothing() {
-    let mut rig = Rig::grown_unshared(3, timing());
-    rig.propose(1, "early");
-    (2..=3).for_each(|node| rig.await_state(node, "early"));
-    rig.cut(&[(1, 2)]);
-    rig.propose(1, "fragile");
-    rig.kill(3);
-    rig.clear_marks(3);
-    let path = rig.segments(3).pop().unwrap();
-    let mut bytes = fs::read(&path).unwrap();
-    bytes.rchunks_mut(4096).next().unwrap().fill(0);
-    fs::write(path, bytes).unwrap();
-    rig.cut(&[(1, 2), (1, 3)]);
-    rig.start(3);
-    assert_no_quorum(&rig, 2);
-    assert_heals(&rig, "early fragile");
+    for grown in [Rig::grown, Rig::grown_unshared] {
+        let mut rig = grown(3, timing());
+        rig.propose(1, "early");
+        (2..=3).for_each(|node| rig.await_state(node, "early"));
+        rig.cut(&[(1, 2)]);
+        rig.propose(1, "fragile");
+        rig.kill(3);
+        rig.clear_marks(3);
+        let path = rig.newest_segment(3);
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.rchunks_mut(4096).next().unwrap().fill(0);
+        fs::write(path, bytes).unwrap();
+        rig.cut(&[(1, 2), (1, 3)]);
+        rig.start(3);
+        assert_no_quorum(&rig, 2);
+        assert_heals(&rig, "early fragile");
+    }
 }
 
 #[test]

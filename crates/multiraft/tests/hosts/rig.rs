@@ -287,6 +287,12 @@ impl Rig {
         }
     }
 
+    /// The file that holds a node's newest entries, if they are small.
+    pub fn newest_segment(&self, node: u32) -> PathBuf {
+        let shared = files_under(&self.configs[&node].data_dir.join("shared/log")).pop();
+        shared.or_else(|| self.segments(node).pop()).unwrap()
+    }
+
     pub fn segments(&self, node: u32) -> Vec<PathBuf> {
         files_under(&self.group_dir(node).join("log"))
     }

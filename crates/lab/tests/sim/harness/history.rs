@@ -74,6 +74,8 @@ pub struct Record {
     shares: BTreeMap<(TaskKey, Interval), Bytes>,
     /// Each reply that turned uploads away.
     pub refusals: Vec<HeardRefusal>,
+    /// The latest start that each task has had when the Helper called a report not started.
+    helper_starts: BTreeMap<TaskKey, Time>,
     pub asked: BTreeSet<(TaskKey, Interval)>,
     pub results: BTreeMap<(TaskKey, Interval), Bytes>,
 }
@@ -204,6 +206,11 @@ impl History {
         }
     }
 
+    pub fn note_helper_start(&self, task: TaskKey, start: Time) {
+        let starts = &mut self.record.lock().helper_starts;
+        starts.insert(task, starts.get(&task).map_or(start, |&known| known.max(start)));
+    }
+
     /// A reply from one of the Helper's nodes, whether or not it reaches the Leader.
     pub fn helper_answered(&self, sent: &Sent, now: Time, reply: &Response<Bytes>) {
         if reply.status().is_server_error() {
@@ -232,7 +239,13 @@ impl History {
         assert!(answers.iter().map(|(id, _)| id).eq(&sent.reports), "the Helper answers for other reports");
         for (key, (_, answer)) in reports.iter().zip(answers) {
             let mut verdict = if let Answer::Reject(reason) = answer { Err(reason) } else { Ok(()) };
-            if verdict.is_err() && Some(record.fates[key].report.time) < not_started_before(reply.headers()) {
+            let time = record.fates[key].report.time;
+            if verdict.is_err() && Some(time) < not_started_before(reply.headers()) {
+                let start = record.helper_starts.get(&task.key);
+                assert!(
+                    Some(&time) < start,
+                    "P1: {time:?} is said to be before the Helper's start, {start:?}"
+                );
                 // Like "too early", that is no final verdict.
                 verdict = Err(Reason::ReportTooEarly);
             } else {

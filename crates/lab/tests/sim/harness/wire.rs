@@ -192,6 +192,10 @@ impl Wire {
             request.headers_mut().remove(TEST_HEADER);
         }
         let reply = self.helper.serve(to, request).await.ok_or_else(broken)?;
+        if reply.headers().contains_key(aggregator::test_job::NOT_STARTED_HEADER) {
+            let start = self.helper.metadata().tasks[&sent.task.key].starts_at;
+            self.history.note_helper_start(sent.task.key, start.unwrap_or_default());
+        }
         self.history.helper_answered(&sent, self.helper.time(), &reply);
         self.helper.env.transit().await.then_some(reply).ok_or_else(broken)
     }
