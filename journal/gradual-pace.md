@@ -47,6 +47,16 @@ Before, a worker cut the entry only if it was the only active one. Otherwise a t
 again in its entry. Now all workers wake on the same grid, and the last to finish reading cuts. An entry for each worker would have
 needed no agreement, but costs a browser about 3 µs on paper, and multiplies the disk's operations.
 
+## One very slow disk
+With every sync taking 8 ms, and one node's 150, a proxy sent 3,000 a second on 96 connections. That needs a mean latency under 32 ms.
+I expected the new rule to mend it, and it did not: p99 went from 7.0 s to 4.9. Each node's own latency showed why. Two of the three lanes
+needed their standby for every commit, the one that the slow node leads and the one that it follows first. Each entry there first waited out
+the standby's patience.
+
+- The first fix ended the rests after four entries in a row had called for the standby. That helped one lane, until the shared log made syncs a
+  little longer. Entries overlap, so one call also commits the next few in good time, and there were never four in a row.
+- The second compares the times themselves: no rests while the other follower's round trip, or the leader's own sync, is longer than that patience.
+
 ## Known limits
 - A pool that reuses its most recent connection first, as nginx does, looks like one in lockstep. So does a busy HTTP/2 connection.
   Both get 4 ms, as they did before. Comparing the requests in flight with their recent peak would tell them apart, and is untried.
