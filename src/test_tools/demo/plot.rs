@@ -15,8 +15,6 @@ const FULL_PEAK: u64 = 60_000;
 const PEAK_A_CORE: u64 = 7_500;
 /// With more nodes than this on each core, a machine is crowded: its nodes slow their pace, and reply later.
 const CROWDED_NODES_A_CORE: usize = 24;
-/// The peak that one core of a crowded machine can carry.
-const CROWDED_PEAK_A_CORE: u64 = 2_500;
 /// The peak, as a multiple of the usual rate.
 const BURST_TIMES: u64 = 20;
 /// The times below are those of a story that lasts this many seconds.
@@ -62,21 +60,24 @@ impl Plot {
     pub(super) fn new(nodes: usize, cores: usize, length: Duration) -> Result<Self> {
         let (leaders, helpers) = (nodes.div_ceil(2), nodes / 2);
         let is_crowded = nodes >= CROWDED_NODES_A_CORE * cores;
-        let peak_a_core = if is_crowded { CROWDED_PEAK_A_CORE } else { PEAK_A_CORE };
-        let peak = FULL_PEAK.min(peak_a_core * cores as u64);
+        let peak = FULL_PEAK.min(PEAK_A_CORE * cores as u64);
         let usual = peak / BURST_TIMES;
-        let [usual_text, peak_text] = [usual, peak].map(HumanCount);
+        // Each node gets a few connections, and the whole fleet enough for the peak.
+        let at_scale = if is_crowded { Mode::Pooled.connections_at_scale(leaders, peak as f64) } else { 0 };
+        let connections = (peak as usize / 16).max(8 * leaders).max(at_scale);
+        let [usual_text, peak_text, connections_text] = [usual, peak, connections as u64].map(HumanCount);
         let scale = match 100 * peak / FULL_PEAK {
             100 => "the full rates".into(),
             percent => format!(
                 "rates scaled to {percent}% of the full ones, which need {} cores",
-                FULL_PEAK / peak_a_core
+                FULL_PEAK / PEAK_A_CORE
             ),
         };
         let setting = format!(
             "A Leader of {leaders} nodes, a Helper of {helpers} and their clients share {cores} cores, at {scale}: \
-             {usual_text} reports a second, and {peak_text} at the peak. One report in a hundred is forged, and \
-             one is sent twice."
+             {usual_text} reports a second, and {peak_text} at the peak. They come one to a request, on \
+             {connections_text} kept HTTP/1.1 connections, as from a proxy. Browsers, which each open their own, would \
+             cost several times as much. One report in a hundred is forged, and one is sent twice."
         );
 
         let time = |secs: u32| length * secs / USUAL_SECS as u32;
@@ -110,9 +111,6 @@ impl Plot {
         };
         let between_operators =
             |secs, kind, lasts| Fault { others: vec!["helper".into()], ..fault(secs, kind, lasts, "leader") };
-        // Each node gets a few connections, and the whole fleet enough for the peak.
-        let at_scale = if is_crowded { Mode::Pooled.connections_at_scale(leaders, peak as f64) } else { 0 };
-        let connections = (peak as usize / 16).max(8 * leaders).max(at_scale);
         let workers = Mode::Pooled.default_workers(peak as f64);
         let fleet = format!("[[fleet]]\nrate = {usual}\nconnections = {connections}\nworkers = {workers}");
         let text = format!("duration = '{}s'\n{TASKS}\n{fleet}", length.as_secs());
