@@ -18,8 +18,14 @@ to 360 µs), so only the ratio within a pair means anything.
 | A triple shares one lane, with all else on | 402 | 315 | 0.78 | 1.8 to 1.2 |
 | A light worker runs on the runtime's thread, with all else on | 358 | 329 | 0.92 | 1.4 to 1.15 |
 | A runtime without work stealing, with all else on | 354 | 347 | 0.98 | noise |
-| Code in huge pages, with all else on | 355 | 339 | 0.95 | |
 | All of them, against 0.3.0; the same on a quieter host | 487; 322 | 381; 226 | 0.78; 0.70 | 2.2 to 1.2 |
+
+Two builds that in fact did the same differed by 5% in one such pair, so that is the noise.
+
+**Code in huge pages** gained 2.1 µs of 77 in the prototype for a thousand nodes. My first try was that pair: it seemed to gain 5%, but the
+linker had not aligned the code, so nothing can have been mapped. With 24 MB mapped, it gained 0 and 2% on 3 + 3. With every other one
+of 500 Leader nodes using it, the median node used 3,634 against 3,499 µs a second under load, then 3,294 against 3,287, and 286 against 311 when idle. It
+needed `unsafe` and a linker flag, so it was dropped.
 
 ## Sharing a lane
 An earlier prototype had tried one lane for a triple, and gained nothing. Its nodes were not in step, so the lane still ran three
@@ -34,6 +40,9 @@ append. Syncs fell from 0.29 a report to 0.15.
 
 **The price** is a hop: 0.4 to 0.7 ms at the median, and 0.4 to 2 ms at p99. And while the shared lane's leader is paused, every node's
 uploads wait the 60 ms until a hedge, where before only its own did. So a triple shares only while entries are quick and no sender is in a hurry.
+
+"Quick" first meant that the quickest entry took under 3.3 ms. On separate machines, behind tunnels and with clocks that were not closely
+set, that held, but the hop took p99 from 22 to 29 ms. It now goes by what entries usually take, the hop included.
 
 ## One thread
 The prototype ran the worker as a task only on nodes that are set to one core. A real node has more, and is nearly idle for most of
