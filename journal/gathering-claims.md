@@ -1,0 +1,50 @@
+# One gatherer for claims, and larger jobs
+
+**Problem.** Every job has claims for every shard, and each node wrote its own. So a round cost an entry for each pair of a node and a shard,
+on three replicas. In bulk, half of all entries were of that kind. A prototype saved 9% with 3 shards in place of 16, and on a thousand
+nodes 64 shards cost 17 µs a report more than 16. Fewer shards are no answer, since their number limits a cluster for good.
+
+## Options
+With *N* nodes that claim and *S* shards:
+
+| | Messages a round | Entries | Verdict |
+|---|---|---|---|
+| As it was | *N* × *S* | *N* × *S* | |
+| A shard's leader waits longer for other nodes' proposals (the prototype) | *N* × *S* | *N* × *S*, in fewer syncs | It saved 3.2 µs on a thousand nodes, and still grows as the square. |
+| One message to each triple (the first plan) | *N* × triples | *N* × *S* | Not built. A large cluster has a shard on each triple, so nothing is saved where it matters. |
+| **One node gathers for up to 32 shards** | *N* × *S*/32 + *S* | *S* | Chosen. |
+
+A gatherer only joins encoded requests, and all of them are safe to repeat. So it needs no election, no state and no new argument about
+safety. A node that gets no answer in 2 s sends the same requests itself, and uses the next node of the triple for a minute. The old way is
+the case in which each node is its own gatherer, so there is one path, and a cluster that has not raised its format takes it.
+
+After a quiet spell a round stays open for 75 ms. Without that, the first job of a burst would have a round to itself.
+
+The price is at a Helper whose Leader sends one job at a time, to each node in turn. Its jobs now share one period of 250 ms, where each node
+had its own. That was not measured.
+
+## Larger jobs
+A job grew from 2 MB to 8. Three things had to come with that, all found by reading:
+
+- A job that is too large for the Helper is halved, but each half reads and is charged for the whole. Behind nginx's default of 1 MB, that
+  would have quartered the rate. So jobs are now cut to fit a limit once it is known.
+- 8 MB of Count reports is 40,000 of them, which a slower Helper cannot answer in 5 s. A job stops at 16,384.
+- A job is at most a twelfth of its task's window, so a small `jobs_memory_mb`, or an overloaded Helper, gets small jobs again.
+
+A job that is filling used to wait 2 s, which few ever did. With 8 MB, every job at 3,000 reports a second does, and the oldest report's age
+read 4 s, where 5 counts as a backlog. The wait is now 1.5 s.
+
+## Measured
+Four pairs of clusters ran at the same moment on the same 8 cores of a virtual Zen 5 (yardstick 230 to 350 µs), from one build with a switch
+for each change. Each row is one run of 25 s, with an exact total.
+
+| | Bulk at 35,000/s: µs a report | Entries a report | Pooled at 3,000/s, two tasks: µs | Entries |
+|---|--:|--:|--:|--:|
+| Neither | 42.3 | 0.032 | 314 | 0.386 |
+| The gatherer alone | 38.1 | 0.021 | 302 | 0.346 |
+| Jobs of 8 MB alone | 38.7 | 0.025 | 307 | 0.362 |
+| Both | 37.0 | 0.019 | 298 | 0.342 |
+
+In bulk, 0.012 of those entries are the uploads' own. The two changes overlap, because a Helper's rounds follow its jobs. In turns at about
+157,000 a second, where the disk set the rate, both together cost 26.3 µs against 28.9 and 29.4, and the largest node took 477 MB against 447
+and 464. A second run with both settled at 90,000 a second and 28.9 µs, with its cores a third busy.
