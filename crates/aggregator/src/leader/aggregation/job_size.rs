@@ -19,6 +19,8 @@ const MAX_JOB_BYTES: u64 = MAX_MIXED_JOB_BYTES;
 const MAX_JOB_REPORTS: u64 = 16_384;
 /// A job of this size, or of a quarter of the usual one, is filling.
 const FILLING_BYTES: u64 = 512 << 10;
+/// A job of this size is large: its reports cost far more than the job does.
+const LARGE_BYTES: u64 = 1792 << 10;
 
 /// How far one task's jobs grow for now. A job always takes one run, however large that is.
 #[derive(Clone, Copy)]
@@ -55,6 +57,11 @@ impl JobSize {
     /// Whether it has so many reports that more are worth a longer wait.
     pub(super) fn is_filling(&self) -> bool {
         self.bytes > FILLING_BYTES.min(self.usual_bytes / 4)
+    }
+
+    /// See [`LARGE_BYTES`].
+    pub(super) fn is_large(&self) -> bool {
+        self.bytes > LARGE_BYTES && !self.wants_more()
     }
 
     pub(super) fn try_add(&mut self, run: &Run) -> bool {
