@@ -56,6 +56,7 @@ the standby's patience.
 - The first fix ended the rests after four entries in a row had called for the standby. That helped one lane, until the shared log made syncs a
   little longer. Entries overlap, so one call also commits the next few in good time, and there were never four in a row.
 - The second compares the times themselves: no rests while the other follower's round trip, or the leader's own sync, is longer than that patience.
+  The median is then 22 ms, and p99 43 to 45.
 
 ## Known limits
 - A pool that reuses its most recent connection first, as nginx does, looks like one in lockstep. So does a busy HTTP/2 connection.

@@ -44,6 +44,14 @@ uploads wait the 60 ms until a hedge, where before only its own did. So a triple
 "Quick" first meant that the quickest entry took under 3.3 ms. On separate machines, behind tunnels and with clocks that were not closely
 set, that held, but the hop took p99 from 22 to 29 ms. It now goes by what entries usually take, the hop included.
 
+**The period pays for the hop.** With later gains elsewhere there was CPU to spare, so three periods for a pool were each run beside 0.3.0.
+
+| Period, ms | CPU, as a share of 0.3.0's | p99, ms; 0.3.0's |
+|--:|--:|---|
+| 10 | 0.60 | 15.8; 14.5 |
+| 9.1 | 0.62 and 0.63 | 16.0; 15.2 and 16.9; 17.2 |
+| **8.3** | 0.64 and 0.66 | 15.8; 15.6 and 15.3; 15.6 |
+
 ## One thread
 The prototype ran the worker as a task only on nodes that are set to one core. A real node has more, and is nearly idle for most of
 the day. So the first worker now moves between its own thread and the runtime by its load, with one loop for both. As a task it sleeps

@@ -9,7 +9,7 @@ it, and 14.5 in sending's own code. About 8 of the last were tasks, timers and w
 thousands of uploads after its request, and each of them is by then a cache miss.
 
 So a first try on a kept connection now has no task. It is parked with its connection, and one loop polls all sockets at
-intervals. An upload gets a task only if it must wait for something else: a connection, a simulated network, another try or a
+intervals. An upload gets a task only if it must wait for something else: a new connection, a simulated network, another try or a
 repeat. Both kinds use the same sockets and the same bookkeeping. A prototype had the loop as a second path beside the first,
 which left out observers and repeats, so the story could not have used it.
 
@@ -17,7 +17,7 @@ which left out observers and repeats, so the story could not have used it.
 |---|--:|--:|
 | The fleet's µs a report at 60,000 a second, in two pairs | 58.0; 52.7 | 51.6; 46.5 |
 
-The nodes were saturated in these runs, so 19 to 93% of uploads waited for a connection, and had a task all the same.
+The nodes were saturated in these runs, so 19 to 93% of uploads waited for a connection, and at that time had a task all the same.
 
 ## Which part goes into other processes
 | Option | |

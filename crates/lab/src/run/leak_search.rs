@@ -45,6 +45,8 @@ const MAX_PLANTED: usize = 1000;
 /// How often one node is searched during the drill, since finished reports leave the disks. All are searched
 /// at the end.
 const SEARCH_EVERY: Duration = Duration::from_secs(20);
+/// More nodes than this are searched less often, in proportion. Preparing to search for all their secrets takes seconds.
+const NODES_A_SEARCH: usize = 200;
 
 pub(super) fn tasks() -> Result<Vec<TaskSpec>> {
     TaskSpec::parse(TASKS, "the planted tasks")
@@ -79,8 +81,9 @@ impl<'a> LeakSearch<'a> {
             anyhow::Ok(())
         };
         let searching = async {
+            let gap = SEARCH_EVERY * self.nodes().len().div_ceil(NODES_A_SEARCH) as u32;
             for (role, node) in self.nodes().into_iter().cycle() {
-                if stop.run_until_cancelled(sleep(SEARCH_EVERY)).await.is_none() {
+                if stop.run_until_cancelled(sleep(gap)).await.is_none() {
                     break;
                 }
                 let searcher = Arc::new(self.secrets.lock().needles.searcher()?);
