@@ -1,15 +1,15 @@
 //! A task that comes from another server, or is proposed again, releases no bucket a second time.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use admin::files::read_json;
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use client::{Client, CollectorCredential, Measurement, SealedReport};
 use crypto::Sharder;
 use dap::{HpkeConfig, ReportId, Task, TaskId, Time};
-use lab::local::Operator;
+use lab::{faults::start_skewed, local::Operator};
 
-use crate::{Clusters, PATIENCE, common, eventually, fails, run, sum_task};
+use crate::{Clusters, PATIENCE, SPLITSUM, common, eventually, fails, run, sum_task};
 
 impl Clusters {
     /// Writes `moved.toml`, whose task is the same each time but for the line `start`.
@@ -149,4 +149,33 @@ async fn a_proposal_to_another_cluster_from_the_same_folder_shares_nothing_with_
     let next: Task = serde_json::from_value(offer()["task"].clone()).unwrap();
     let salt = |task: &Task| task.id.0[6..11].to_vec();
     assert_ne!(salt(&task), salt(&next));
+}
+
+/// After a long outage the watermark is hours old, and it is all that decides between two clocks that disagree.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs libfaketime"]
+async fn no_task_is_imported_or_ended_by_a_time_that_may_be_hours_behind() {
+    const OUTAGE: Duration = Duration::from_hours(3);
+    let (clusters, credential) = (Clusters::up().await, CollectorCredential::generate());
+    let (leader, http) = (&clusters.local.leader, common::http(&clusters.local));
+    let [right, behind, missing] = &leader.nodes[..] else { panic!("it has three nodes") };
+    for node in &leader.nodes {
+        node.kill().await.unwrap();
+    }
+    start_skewed(right, SPLITSUM.as_ref(), true, OUTAGE).await.unwrap();
+    behind.start(SPLITSUM.as_ref()).await.unwrap();
+    for node in [right, behind] {
+        node.ready(&http).await.unwrap();
+    }
+    clusters.write_moved(&credential, "");
+    let import = "task import moved.toml --profile leader/admin.toml";
+    for line in [import, "task end sums --profile leader/admin.toml"] {
+        fails(clusters.dir(), line, &["clocks disagree"]).await;
+    }
+
+    start_skewed(missing, SPLITSUM.as_ref(), true, OUTAGE).await.unwrap();
+    missing.ready(&http).await.unwrap();
+    eventually("it is imported", async || run(clusters.dir(), import).await.status.success()).await;
+    let start = clusters.json(leader, "task list").await[1]["starts_at"].as_u64().unwrap();
+    assert!(start + 60 > client::now().0 + OUTAGE.as_secs());
 }

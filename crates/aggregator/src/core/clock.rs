@@ -136,6 +136,11 @@ impl ClusterClock {
         self.time_by(Readings::proven)
     }
 
+    /// Whether only two clocks gave the last reading, and disagreed. Cluster time may then be far behind.
+    pub(crate) fn is_disputed(&self) -> bool {
+        self.readings.load().as_deref().is_some_and(|readings| !readings.disputed.is_zero())
+    }
+
     fn time_by(&self, rule: impl FnOnce(&Readings, Instant) -> Duration) -> Option<Time> {
         self.readings.load().as_deref().map(|readings| Time(rule(readings, Instant::now()).as_secs()))
     }

@@ -5,7 +5,7 @@ use admin::{
     setup::{Terms, base_url, check_task, helper_address, task_name},
 };
 use anyhow::{Context, Result, ensure};
-use dap::{Role, Task};
+use dap::{Role, Task, Time};
 use http::StatusCode;
 use state::{
     Capability, TaskKey,
@@ -71,7 +71,10 @@ impl Session<'_> {
     }
 
     pub(super) async fn end_task(&self, api::EndTask { task, after_secs }: api::EndTask) -> Outcome<()> {
-        let command = control::EndTask { task: self.task(&task)?.0, at: self.now()?.plus(after_secs) };
+        let command = control::EndTask {
+            task: self.task(&task)?.0,
+            at: self.undisputed_time().await?.plus(after_secs),
+        };
         Ok(self.propose_as_admin(&command).await??)
     }
 
@@ -150,6 +153,14 @@ impl Session<'_> {
         self.import_task(api::ImportTask { task, start: Start::default() }).await
     }
 
+    /// The time that a start or an end is counted from. If that were behind, the start would open buckets that may have
+    /// been released, and the end would reject acknowledged reports.
+    async fn undisputed_time(&self) -> Outcome<Time> {
+        let cause =
+            "one of control's voters is missing, and the other two clocks disagree: put that right first";
+        self.node.undisputed_time().await?.ok_or_else(|| ApiError(StatusCode::CONFLICT, cause.into()))
+    }
+
     pub(super) async fn start_task(&self, call: api::StartTask) -> Outcome<()> {
         let api::StartTask { task, at, may_expire } = call;
         let settings = self.task(&task)?.1.settings.clone();
@@ -177,7 +188,8 @@ impl Session<'_> {
             if start.at.is_some() || start.may_expire {
                 self.require(Capability::ImportGuards)?;
             }
-            self.propose_as_admin(&control::ImportTask { settings, start, now: self.now()? }).await??;
+            let now = self.undisputed_time().await?;
+            self.propose_as_admin(&control::ImportTask { settings, start, now }).await??;
         }
         if let Some(leader) = self.node.leader()
             && let Some(task) = self.node.refresh().await?.task(&id)
