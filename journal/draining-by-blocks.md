@@ -63,3 +63,32 @@ Bulk uploads were offered at 290,000 reports/s, with a proxy before each of the 
 So the delay cost up to 9%, and the memory for jobs limits the rate even without it, since a job holds its memory while it waits
 for claims on both sides. The limit binds only at over three times the peak load, and a larger one raises every node's worst
 case. The default became 192 all the same, once [the pace](pace.md) had a Leader's jobs wait twice as long for their claims.
+
+## After a real outage, on a real disk
+The runs above kept their data in memory, where reading an entry again is cheap. These had it on a virtual disk, on 8 cores of a Zen 5. The
+Helper was killed under load, 2 to 2.8 million reports were stored, a fifth of them late, and the middle 94% of the drain was timed. Each figure is one
+run, and one build's runs differ by a quarter. Totals were not collected.
+
+| | Reports/s, in thousands | CPU a report, µs |
+|---|--:|--:|
+| 0.3.0, one task | 280 | 24 |
+| 0.3.0, 500 uneven tasks | 51 | 136 |
+| Now, one task | 384 | 19 |
+| Now, 500 tasks, but for the turns below | 60 | 119 |
+| With blocks taking turns | 175 | 38 |
+| And three blocks listed, not two (kept) | 200, 159 and 155 | 36, 43 and 41 |
+| And jobs that span two blocks | 199 and 183 | 35 and 36 |
+
+Nearly two thirds of 0.3.0's CPU went to reading the log. The memory for jobs holds three or four blocks, and the cache one and a half. Jobs of several
+blocks read at the same time and pushed each other's entries out, which made reading slower, which kept more blocks reading. Now one block reads at a
+time. Listing a third block gained 14% within one build, which is inside the noise.
+
+- **A wrong guess:** that the tasks scatter over the log because each resumes with a window of one job. Keeping half of the window through an outage gave
+  175,000 a second, against 193,000 without it, and was removed.
+- **Jobs that span two blocks** gain about a fifth, but need a larger cache. The largest node took up to 1,015 MB, against about 890, and 808 in 0.3.0. They were left out.
+
+So 500 tasks drain at 40 to 50% of one task's rate. What binds them is the size of a job, which is 79 reports on average and under 20 for most tasks. Each
+costs a request, three commands and half-empty vector lanes, and each late report has a sum of its own, which is written six times.
+
+With a proxy that added 100 ms before each of the Helper's nodes, one task drained at 352,000 a second, against 374,000 with the same proxy and no delay.
+The proxy delays bytes, and so does not show TCP's slow start.

@@ -29,7 +29,10 @@ and decodes it whole once, on the thread that verifies it. The Helper decodes on
 
 **A wrong guess** was that this would make the index much cheaper. It does while the index is small: `index_bench` took 0.23 µs for each of its
 first six million IDs, against 0.38. Over 60 million it took 0.58 against 0.59, because by then a third of the time goes to probing the files'
-filters, which no short benchmark of a cluster ever sees.
+filters, which no short benchmark of a cluster ever sees. With calls of 1,900 IDs, side by side, 50 million took 0.50 against 0.59.
+
+The probes were then rewritten with half the instructions: small probes on the stack, and four parities folded together. They took 22% *longer*,
+and that was undone. Over half of their time is in the loads that wait for memory, so only fewer files, or one filter before a whole tier, can help.
 
 ## Tried, with no gain
 Page faults were 2.4 µs of the 35.5. Each row is three clusters side by side, at about 42,000 reports a second for 50 s.
@@ -40,6 +43,7 @@ Page faults were 2.4 µs of the 35.5. Each row is three clusters side by side, a
 | As it is; one arena that keeps free pages for 30 s; one arena on huge pages | 0.46; 0.27; 0.08 | 40.0; 39.0; 41.5 |
 
 ## What binds the rest
+- **Probing the filters** of a large index costs about 0.2 µs an ID on each of six replicas, in cache misses.
 - **Writing the index's files** through the page cache costs up to 0.7 µs, nearly all of it fresh pages. Direct writes would avoid that. They were
   not tried, because a file of reports that is uploaded twice would then cost a disk read for each, on three replicas.
 - **Solving the filters** costs 0.3 µs, half of it in branches that cannot be predicted.

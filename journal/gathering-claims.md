@@ -31,9 +31,6 @@ A job grew from 2 MB to 8. Three things had to come with that, all found by read
 - 8 MB of Count reports is 40,000 of them, which a slower Helper cannot answer in 5 s. A job stops at 16,384.
 - A job is at most a twelfth of its task's window, so a small `jobs_memory_mb`, or an overloaded Helper, gets small jobs again.
 
-A job that is filling used to wait 2 s, which few ever did. With 8 MB, every job at 3,000 reports a second does, and the oldest report's age
-read 4 s, where 5 counts as a backlog. The wait is now 1.5 s.
-
 ## Measured
 Four pairs of clusters ran at the same moment on the same 8 cores of a virtual Zen 5 (yardstick 230 to 350 µs), from one build with a switch
 for each change. Each row is one run of 25 s, with an exact total.
@@ -48,3 +45,17 @@ for each change. Each row is one run of 25 s, with an exact total.
 In bulk, 0.012 of those entries are the uploads' own. The two changes overlap, because a Helper's rounds follow its jobs. In turns at about
 157,000 a second, where the disk set the rate, both together cost 26.3 µs against 28.9 and 29.4, and the largest node took 477 MB against 447
 and 464. A second run with both settled at 90,000 a second and 28.9 µs, with its cores a third busy.
+
+## The mistake: jobs that waited to be large
+As first built, a job waited for up to 2 s to reach 8 MB. That run of 90,000 a second was the warning, and was taken for noise. In others,
+`bench` with no `--rate` settled at 11,000 a second with idle cores. It steers by the backlog, and averages what is finished over 1.5 s. Jobs that
+finish in bursts 2 s apart look like a stall, so it slows down, which makes jobs take longer to fill. Any sender that steers by the backlog
+could do the same, so the cure is in the nodes:
+
+- A job of 2 MB, the old full size, waits 0.3 s at most. So jobs reach 8 MB only above about 25,000 reports a second in one lane, and at 3,000 a
+  second they are as they were. That gives up the table's gain from larger jobs at that rate, and some of it at 35,000.
+- A Leader's rounds come every 250 ms, like a Helper's, and not every 500. The gatherer had made them three times cheaper.
+- A smaller job that is filling waits 1.5 s, not 2, since the oldest report's age had read 4 s, where 5 counts as a backlog.
+
+The three were not measured apart. With them, 0.3.0's `bench` found 210,000, 177,000 and 186,000 a second, and 166,000 for 0.3.0's own nodes, with
+the disk as the limit. That build had other changes too.

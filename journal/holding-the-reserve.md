@@ -83,3 +83,7 @@ This is the cleaning cost of any log-structured store: with a share *u* of the r
 
 The least that is worth freeing rose from 2 MB to 8, since the log is freed in segments of 16 MB. In the new test, a paused task holds six
 tenths of the room. Before, the other tasks' uploads stopped for good. Now they store as much again as the whole room, and the totals are exact.
+
+That test passed on a busy machine, and then failed every time on a quiet one. There a burst of moves copied 50 MB between two checkpoints. The log is deleted
+only up to a checkpoint, so each lane kept 25 MB that the rule for moving could not see, and nothing was ever worth moving again. Counting those bytes would have
+moved a plain backlog for ever. Instead, checkpoints lie closer together [while room is short](../docs/replication.md).
