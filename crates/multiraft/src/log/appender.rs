@@ -13,13 +13,12 @@ use super::segments::{self, Segments, Spares};
 use crate::disk::Disk;
 use crate::raft::LogEntry;
 
-/// No zeros are written in a shorter segment, so that a quiet log writes none.
-const MIN_BYTES_BEFORE_ZEROS: u64 = 128 << 10;
-
 /// A batch that makes its file longer is followed by zeros, for later batches to write over. A sync that changes no
 /// metadata is much cheaper.
 #[derive(Clone, Copy)]
 pub(crate) struct Zeros {
+    /// None are written in a shorter segment, so that a quiet log writes none.
+    pub min_bytes: u64,
     /// There are as many zeros as the segment is long, up to this many.
     pub max_bytes: u64,
     /// A larger batch is followed by none.
@@ -154,7 +153,7 @@ impl Appender {
         if batch.end >= self.disk.segment_bytes {
             // This batch is the segment's last, and the file may have held a longer one before.
             batch.end.max(file_bytes)
-        } else if has_room && batch.end > file_bytes && is_small && batch.end >= MIN_BYTES_BEFORE_ZEROS {
+        } else if has_room && batch.end > file_bytes && is_small && batch.end >= self.zeros.min_bytes {
             (batch.end + batch.end.min(self.zeros.max_bytes)).min(self.disk.segment_bytes)
         } else {
             batch.end

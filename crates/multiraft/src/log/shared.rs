@@ -46,8 +46,9 @@ const SETTLE_AFTER_INTERVALS: Range<f64> = 1.0..1.5;
 /// The shared log takes nothing while it is this long, as when a replica that has stopped cannot settle. Nor does it
 /// while the disk is this close to its reserve, so that settling never needs the reserve.
 const MAX_BYTES: u64 = 96 << 20;
-/// The shared log's segments grow in large steps, since every append on the node waits for its syncs.
-const ZEROS: Zeros = Zeros { max_bytes: 4 << 20, max_batch_bytes: u64::MAX };
+/// The shared log's segments grow in large steps, since every append on the node waits for its syncs. They begin
+/// late, since the trickles of all of an idle node's logs add up here.
+const ZEROS: Zeros = Zeros { min_bytes: 1 << 20, max_bytes: 4 << 20, max_batch_bytes: u64::MAX };
 /// After damage, records are numbered from this far past the damaged segment's first. No segment holds so many.
 const RECORDS_PAST_DAMAGE: u64 = 1 << 32;
 
