@@ -19,7 +19,7 @@ const MAX_IDLE_INTERVALS: u32 = 20;
 
 /// While the disk is short of room, a long log takes its checkpoints this many times as often, by time and by size. The
 /// log is freed only up to a checkpoint, so what lies between that and the oldest needed entry is dead space.
-pub(super) const SHORT_SPEED_UP: u32 = 10;
+pub(super) const SHORT_SPEED_UP: u32 = 16;
 
 /// A checkpoint after the snapshot, or the one that could be taken now.
 #[derive(Clone, Copy)]
