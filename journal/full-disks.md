@@ -60,3 +60,14 @@ until the balancer noticed.
 ## Disposable data
 A key in `node.toml` would stop an operator from going back, since 0.1.0 refuses unknown keys. An option of `splitsum node` would be
 forgotten by whoever restarts a local node by hand. A file beside `node.toml` has neither fault.
+
+## Dead log before the oldest report
+
+A paused task with 65% of the room still stopped the others, in every run. Its reports had been moved to the end of the log, and 153 MB of
+them kept 269 MB. The rest lay before the oldest pending report, where relocation does not count it: a log is freed only up to a checkpoint, and
+the moves had come in a burst between two checkpoints that were 3 s apart.
+
+Checkpoints by size, every 13 MB, still failed two runs of three. Each lane's segment had been ended a moment after the checkpoint's last entry, so
+13 MB stayed for the sake of one entry. Near the reserve, a segment now ends first, the checkpoint waits until all of it is applied, and the step is 8 MB.
+
+Counting the dead log as a reason to move reports was rejected. Purging lags behind moving, so a full disk might never stop moving them.
