@@ -1,5 +1,7 @@
 # HPKE in batches
 
+Later work replaced several of these choices: see [a report's cryptography](report-cryptography.md).
+
 ## The problem
 Each side opens one share for each report. That took 20 µs with `aws-lc-rs`, 18 of them in X25519, out of 35 µs for the
 whole product. The load generator seals two shares a report, at 25 µs each.

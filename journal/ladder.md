@@ -1,0 +1,76 @@
+# The X25519 ladder, again
+
+The work and the choices are a model's. Times are µs for one ladder, the best of 2,000 calls, with every variant timed in turns
+in one process. Zen 3 was a quiet machine at 3.2 GHz, and Zen 5 a busy one at about 3.3.
+
+## The problem
+Two ladders are three quarters of a short report's cryptography. In 0.3.0 a step took 2,350 instructions and about 550 cycles on
+AVX2, and 980 and 290 with IFMA, where the multipliers alone would allow about 190. Three rewrites in a prototype had reached 273 at best.
+
+## Fewer multiplications: no
+These were counted on paper, with a squaring as 0.65 of a multiplication. The ladder costs 7.6 a bit.
+
+| Idea | Why not |
+|---|---|
+| Edwards form with windows | 7.7 a bit, and a square root for each point besides, which cannot be shared |
+| An addition chain made for the fixed private key | No fewer products, and the sequence would show the key |
+| Affine points with a shared inversion | The three products that sharing costs are more than it saves |
+| Squarings in place of the doubling's two products | 354 instructions against 348 |
+| Skipping the additions of the first step and the last three | Under 1%, for a second loop |
+
+## AVX2: fewer instructions
+0.3.0 took five instructions for a product of limbs, added the halves as integers, and converted them back to doubles to carry.
+Now the fused multiply-add that rounds a product also adds it to its column, which makes four, and everything stays a double.
+The fold by 19 and the carry become one step, in which an estimate chooses the carry. A step has 1,280 operations where it had 1,555.
+
+The bounds are tight. Only three products fit the range in which doubles are 2^51 apart, so the long columns take two chains,
+which start from opposite constants. The middle column could pass 2^53 by a hair, so it is folded as 20u − u.
+
+| Variant | Zen 3 | Zen 5 |
+|---|--:|--:|
+| 0.3.0 | 10.6 | 10.2 to 10.8 |
+| Its integers, with results pinned and a one-instruction select | 10.1 | 9.8 |
+| The same, with the step reordered | 9.7 | 9.4 |
+| Doubles throughout, in the RFC's order, by columns | 10.1 | 9.1 |
+| The same by rows | 10.4 | 9.1 |
+| Doubles by columns, with each fold put off until the next product has begun (**chosen**) | 9.5 | 8.9 |
+| The same by rows | 9.4 | 8.8 |
+| The chosen one, with products as called functions | not timed quietly | 9.2 |
+| Generated assembly for the chosen one | 8.7 | 8.2 |
+| Generated assembly for the integers | 9.05 | 8.8 |
+
+The wrong guess was that a fifth fewer operations would take a fifth less time. At first it gained almost nothing on Zen 3: the
+fold is a chain of 21 cycles behind a product's own 14, and the processor cannot look far enough ahead to fill that. So a
+script generated the step as assembly in 300 orders, each of which kept dependent operations apart, and timed them all. The best
+order was the same on both processors, and is the one in the source.
+
+Also tried, and slower: one factor read from memory at each use (9 to 13%, since loads then bind), chains that are not pinned (14%), and the
+ladder's state kept in memory (2%). Interleaving operations instruction by instruction only added spills, with sixteen registers.
+
+Generated assembly would gain another 7 to 9%. It was not taken: it would be 1,900 lines that nobody can read, with a generator,
+beside the Rust that the tables and the inversion still need.
+
+**Not timed: Intel without IFMA.** Skylake has two ports for doubles and three for integers, and `llvm-mca`'s model of it put doubles
+5% behind 0.3.0. Rows were left aside for columns, whose code is plainer.
+
+## IFMA
+No order of the same instructions went below 270 cycles, in generated assembly either. With the core's other thread busy, the time
+follows the number of instructions and nothing else.
+
+| Variant | Zen 5 | With the other thread busy |
+|---|--:|--:|
+| The new order | 2.65 | 3.44 |
+| Two upper columns used as their lower ones' starting values, and no zeroed register in the small product | 2.61 | 3.36 |
+| Each product pinned | 2.47 | 3.52 |
+| Both (**chosen**) | 2.47 | 3.41 |
+
+Sharing an inversion among 64 vectors instead of 16 saved about 0.03 µs with IFMA, and 0.1 on AVX2.
+
+## What binds it
+On AVX2, 1,280 operations on four ports are 320 cycles, and a step takes about 480 on Zen 3. A random mix of independent multiply-adds and
+additions already loses 13% there, and the rest is latency and 850 moves, loads and stores. With IFMA, about 800 operations are 200 cycles,
+against about 255. What is left on paper there is 4%: multiples of x₁ made ahead, and the subtraction's offset put into the products.
+
+## How it is checked
+The field is compared with big integers at its bounds, with limbs chosen so that their products round off nearly half a limb. The
+ladder is compared with AWS-LC on edge points and on 10,000 seeded batches. The branch tracer now runs on AVX2 too.
