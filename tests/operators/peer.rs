@@ -2,10 +2,11 @@
 
 use std::{fs, net::TcpListener, path::Path};
 
+use admin::Profile;
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use client::{Client, Collector, CollectorCredential, Measurement};
 use dap::{HpkeConfig, Interval, Task, TaskId, Time};
-use lab::local::Operator;
+use lab::local::{Operator, Options};
 
 use crate::{Clusters, PATIENCE, SPLITSUM, common, eventually, fails, serving, succeeds, sum_task};
 
@@ -25,6 +26,43 @@ async fn upload(client: &Client, measurement: Measurement, count: usize, time: T
     }
 }
 
+/// Writes a task to `right.toml`, and the same with a slash missing from the Helper's URL to `wrong.toml`.
+fn write_task_files(clusters: &Clusters, name: &str, number: u8, credential: &CollectorCredential) {
+    let (local, dir) = (&clusters.local, clusters.dir());
+    let text = format!(
+        "{}[task.agreed]\nid = '{}'\nleader_url = '{}v18/'\nhelper_url = '{}v18/'\nverify_key = '{}'\n\
+         collector_hpke_config = '{}'\naggregator_token = 'a-token-from-elsewhere'\ncollector_token = '{}'\n\
+         helper_ca = 'helper/ca.pem'\n",
+        sum_task(name, 18),
+        TaskId([number; 32]),
+        local.leader.url,
+        local.helper.url,
+        BASE64_URL_SAFE_NO_PAD.encode([number; 32]),
+        BASE64_URL_SAFE_NO_PAD.encode(&HpkeConfig::encode_list(&[credential.hpke_config()])[2..]),
+        str::from_utf8(credential.token().expose()).unwrap(),
+    );
+    fs::write(dir.join("right.toml"), &text).unwrap();
+    fs::write(dir.join("wrong.toml"), text.replace("v18/'\nverify_key", "v18'\nverify_key")).unwrap();
+}
+
+#[tokio::test]
+#[ignore = "takes ten seconds or more on two cores"]
+async fn a_spare_node_too_refuses_a_repair_that_would_lose_the_waiting_reports() {
+    let clusters = Clusters::up_with(Options { leaders: Some(4), ..Options::default() }).await;
+    let (leader, dir) = (&clusters.local.leader, clusters.dir());
+    write_task_files(&clusters, "moved", 1, &CollectorCredential::generate());
+    let mut tasks = clusters.json(leader, "task import right.toml --never-ran-elsewhere").await;
+    clusters.json(&clusters.local.helper, "task import wrong.toml --floor 10 --never-ran-elsewhere").await;
+    clusters.upload(&clusters.client_of(&serde_json::from_value(tasks[1].take()).unwrap()), 3).await;
+
+    let profile: Profile = admin::files::read_toml(&leader.profile).unwrap();
+    assert_eq!(profile.urls.len(), 4);
+    for url in profile.urls.clone() {
+        Profile { urls: vec![url], ..profile.clone() }.write(&dir.join("one.toml")).unwrap();
+        fails(dir, "task repair wrong.toml --profile one.toml", &["would be lost"]).await;
+    }
+}
+
 #[tokio::test]
 #[ignore = "takes ten seconds or more on two cores"]
 async fn reports_wait_while_a_url_differs_and_count_after_a_repair() {
@@ -35,20 +73,7 @@ async fn reports_wait_while_a_url_differs_and_count_after_a_repair() {
     for (right, wrong) in [(&local.leader, &local.helper), (&local.helper, &local.leader)] {
         number += 1;
         let name = format!("task-{number}");
-        let text = format!(
-            "{}[task.agreed]\nid = '{}'\nleader_url = '{}v18/'\nhelper_url = '{}v18/'\nverify_key = '{}'\n\
-             collector_hpke_config = '{}'\naggregator_token = 'a-token-from-elsewhere'\ncollector_token = '{}'\n\
-             helper_ca = 'helper/ca.pem'\n",
-            sum_task(&name, 18),
-            TaskId([number; 32]),
-            local.leader.url,
-            local.helper.url,
-            BASE64_URL_SAFE_NO_PAD.encode([number; 32]),
-            BASE64_URL_SAFE_NO_PAD.encode(&HpkeConfig::encode_list(&[credential.hpke_config()])[2..]),
-            str::from_utf8(credential.token().expose()).unwrap(),
-        );
-        fs::write(dir.join("right.toml"), &text).unwrap();
-        fs::write(dir.join("wrong.toml"), text.replace("v18/'\nverify_key", "v18'\nverify_key")).unwrap();
+        write_task_files(&clusters, &name, number, &credential);
         let mut tasks = clusters.json(right, "task import right.toml --floor 10 --never-ran-elsewhere").await;
         let task: Task = serde_json::from_value(tasks[usize::from(number)].take()).unwrap();
         clusters.json(wrong, "task import wrong.toml --floor 10 --never-ran-elsewhere").await;
