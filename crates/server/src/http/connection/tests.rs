@@ -266,6 +266,19 @@ fn a_body_that_has_arrived_is_never_evicted_and_one_that_has_stalled_is_refused_
     }
 }
 
+#[test]
+fn an_http2_body_that_has_arrived_is_not_evicted_while_the_node_is_slow() {
+    for (path, is_whole) in [("/reports", true), ("/slow", true), ("/reports", false), ("/slow", false)] {
+        let mut peer = Peer::new();
+        let flags = if is_whole { END_STREAM } else { 0 };
+        peer.send(&[post(1, path, &[]), frame(DATA, flags, 1, b"report")].concat());
+        assert_eq!(peer.rig.connection.standing(0, Instant::now()).0.is_none(), is_whole, "{path}");
+        peer.rig.wait(MAX_TIME + Duration::from_secs(1));
+        peer.run_handlers(path);
+        assert_eq!(peer.has_succeeded(1), is_whole, "{path}");
+    }
+}
+
 /// One step of a client that sends sound frames in a senseless order, and ignores its windows and the node's settings.
 fn hostile_frames(rng: &mut StdRng, last_stream: &mut u32) -> Vec<u8> {
     let stream = rng.random_range(last_stream.saturating_sub(80)..=*last_stream) | 1;
