@@ -1,0 +1,24 @@
+# A relay that recovers, and a client that does not believe a filter
+
+## The relay
+After a pause of a second, the manual's nginx made handshakes without end. The first guess was that `keepalive 512` closed the
+connections that the pause had opened, and that a larger pool would cure it. That was half of it.
+
+Four nginx workers, the fleet and 3 + 3 nodes shared 8 busy cores. The Leader was frozen for a second, 8 s into a run of 25.
+
+| nginx | 10,000 a second | 5,000 a second |
+|---|---|---|
+| `keepalive 512` | The fleet had not finished 20 s after the end. | The same, with about 2,000 new connections a second throughout. |
+| `keepalive 16384` | The same. | Not run. |
+| And `max_conns=1000` | All accepted, 72% at the first try. No new connection after 3 s. | All accepted, 87% at the first try. None after 13 s. |
+
+nginx opens a connection for each request that finds none idle, and a handshake costs many requests. So once it is behind, its demand for
+connections grows faster than its pool, even from a cold start. A limit ends that, at the price of a quick 502 for the excess. At
+10,000 a second this machine had no CPU to spare, so the 72% says more about it than about the limit.
+
+## The client
+The collector already took a reply that is no problem document for an outage. That rule now serves uploads and fetches of keys too.
+Its relative was worse: under DAP-09 any 2xx counted as stored, so a captive portal's page lost the report in silence.
+
+A relay may also replace the gateway's word on a closed key with its own 502. Any failure outside the encryption now has the key fetched again,
+at most every 5 s. The old key stands in if the Leader cannot be reached, so a relay's outage does not become two.
