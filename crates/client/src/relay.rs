@@ -48,7 +48,14 @@ impl Relay {
         let request = Request::post(&self.url).header(CONTENT_TYPE, REQUEST_TYPE).body(sealed.into());
         let outer =
             self.http.send(request.map_err(Error::input)?, REQUEST_TIMEOUT).await.map_err(Error::from);
-        let outer = outer.and_then(|outer| Ok(check_status(&outer).map(|()| outer)?));
+        let outer = outer.and_then(|outer| match check_status(&outer).map_err(Error::from) {
+            // DAP's own problems come only inside. Believing this one could have the report made again, and count twice.
+            Err(Error::Refused(problem)) if problem.is_dap() => Err(Error::Unknown {
+                cause: format!("the reply is not the gateway's: {problem}"),
+                after: None,
+            }),
+            checked => checked.map(|()| outer),
+        });
         let outer = outer.map_err(|error| error.context(format!("the relay at {}", self.url)))?;
         // Only the gateway can make a reply that decrypts, so nobody else can claim that a report was stored.
         let inner = reader.decapsulate(outer.body()).ok();

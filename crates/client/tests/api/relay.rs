@@ -1,6 +1,9 @@
 //! A relay that answers by itself.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use splitsum_client::{Client, Error, Measurement, Relay, http::Http};
 
@@ -48,4 +51,27 @@ async fn a_relay_s_own_error_has_the_gateway_s_key_fetched_again_but_not_at_ever
     }
     // An encapsulated request starts with its key's ID.
     assert_eq!(Vec::from_iter(relay.bodies().iter().map(|body| body[0])), [0, 0, 1, 1]);
+}
+
+/// The relay may have passed the report on. A new one for the same measurement would then count too.
+#[tokio::test]
+async fn a_relay_cannot_have_a_measurement_sent_again_in_a_new_report() {
+    let outdated = dap::Problem::new(dap::Draft::V09, dap::ProblemType::OutdatedConfig, "says the relay");
+    let relay = StandIn::start(move |_, _| reply(400, serde_json::to_vec(&outdated).unwrap())).await;
+    let operators = StandIn::start(|_, _| None).await;
+    let http = || Http::new(None).unwrap();
+    let client = Client::new(operators.task(dap::Draft::V09), http(), http()).unwrap();
+    let reports = client.seal(&[Measurement::Histogram(1)], splitsum_client::now()).await.unwrap();
+    let keys = transport::oblivious::encode_keys(&crypto::hpke::PrivateKey::generate().config(1));
+    let relay = Relay::new(http(), &relay.url).unwrap().with_gateway_keys(&keys).unwrap();
+    let client = client.with_patience(Duration::ZERO).through(relay);
+
+    let made = AtomicUsize::new(0);
+    let seal = async |_: &[()]| {
+        made.fetch_add(1, Relaxed);
+        Ok(reports.clone())
+    };
+    let outcomes = client.upload_with(&[()], seal).await.unwrap();
+    assert_eq!(made.into_inner(), 1);
+    assert!(matches!(outcomes[..], [Err(Error::Unknown { .. })]), "{outcomes:?}");
 }
