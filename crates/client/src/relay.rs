@@ -54,6 +54,8 @@ impl Relay {
                 cause: format!("the reply is not the gateway's: {problem}"),
                 after: None,
             }),
+            // Whatever it says, a relay that has the request may have passed it on.
+            Err(Error::Retry { cause, after }) => Err(Error::Unknown { cause, after }),
             checked => checked.map(|()| outer),
         });
         let outer = outer.map_err(|error| error.context(format!("the relay at {}", self.url)))?;

@@ -10,8 +10,15 @@ use splitsum_client::{Client, Error, Measurement, Relay, http::Http};
 use crate::stand_in::{StandIn, reply};
 
 #[tokio::test]
-async fn a_relay_sees_no_task_and_cannot_forge_a_success() {
-    let (operators, relay) = (StandIn::start(|_, _| None).await, StandIn::start(|_, _| reply(200, "")).await);
+async fn a_relay_sees_no_task_and_can_show_neither_that_a_report_was_stored_nor_that_it_was_not() {
+    for status in [200, 403, 429] {
+        assert_unknown_after_a_relay_s(status).await;
+    }
+}
+
+async fn assert_unknown_after_a_relay_s(status: u16) {
+    let (operators, relay) =
+        (StandIn::start(|_, _| None).await, StandIn::start(move |_, _| reply(status, "")).await);
     let http = || Http::new(None).unwrap();
     let task = operators.task(dap::Draft::V09);
     let client = Client::new(task.clone(), http(), http()).unwrap().with_patience(Duration::ZERO);
