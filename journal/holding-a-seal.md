@@ -40,6 +40,11 @@ A lone request for an old hour takes half a second longer than before. And a rus
 as in a task with a few thousand reports an hour, is missed unless the request was already standing. Waiting longer is the
 only remedy, since such a rush looks like an upload that has just ended. That is what `--lag` is for.
 
+| One run each, on 3 + 3 nodes | 0.3.0 | Now |
+|---|--:|--:|
+| Late reports refused, of 3,399 that came at 170 a second into an hour of 300,000 | 2,711 | 0 |
+| A follower catches up on 20 old hours | 24.9 s | 4.1 s |
+
 ## The limit
 The first plan counted it from the request. But the usual request has stood at a short hour for the whole outage, so its
 limit would have passed before the rush began. It counts from the first time that a request finds the batch ready but for
