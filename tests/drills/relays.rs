@@ -45,6 +45,16 @@ impl Relay {
     }
 }
 
+/// Clusters with little memory for bodies, and a relay that is not the first client of its node.
+async fn crowded() -> (Clusters, [Relay; 2]) {
+    let settings = ["requests_memory_mb=4", "max_connections=40"];
+    let clusters = Clusters::up(&task("sums", 18, "1h", 10), "info", &settings).await;
+    let (mut first, upload) = (Relay::open(&clusters).await, clusters.upload(1).await);
+    assert_eq!(first.send(&upload, &[upload.body().clone()]).await, 200);
+    let second = Relay::open(&clusters).await;
+    (clusters, [first, second])
+}
+
 /// As many copies of the upload's report as fit in `bytes`.
 fn copies(upload: &Request<Bytes>, bytes: usize) -> [Bytes; 1] {
     [upload.body().repeat(bytes / upload.body().len()).into()]
@@ -52,9 +62,9 @@ fn copies(upload: &Request<Bytes>, bytes: usize) -> [Bytes; 1] {
 
 #[tokio::test]
 async fn long_uploads_that_pile_up_during_a_pause_are_all_stored_though_they_outnumber_the_memory() {
-    let clusters = Clusters::up(&task("sums", 18, "1h", 10), "info", &["requests_memory_mb=4"]).await;
+    let (clusters, [_first, mut relay]) = crowded().await;
     let (node, upload) = (&clusters.local.leader.nodes[0], clusters.upload(1).await);
-    let (mut relay, body) = (Relay::open(&clusters).await, copies(&upload, 40 << 10));
+    let body = copies(&upload, 60 << 10);
     assert_eq!(relay.send(&upload, &body).await, 200);
     node.pause().unwrap();
     let replies = Vec::from_iter((0..400).map(|_| relay.send(&upload, &body)));
@@ -82,10 +92,9 @@ async fn a_lone_upload_is_answered_ahead_of_bulk_ones_that_wait_for_memory() {
 
 #[tokio::test]
 async fn uploads_in_small_frames_that_pile_up_during_a_pause_are_all_stored() {
-    let clusters = Clusters::up(&task("sums", 18, "1h", 10), "info", &["max_connections=40"]).await;
+    let (clusters, [_first, mut relay]) = crowded().await;
     let (node, upload) = (&clusters.local.leader.nodes[0], clusters.upload(1).await);
     let pieces = Vec::from_iter(upload.body().chunks(40).map(Bytes::copy_from_slice));
-    let mut relay = Relay::open(&clusters).await;
     assert_eq!(relay.send(&upload, &pieces).await, 200);
     node.pause().unwrap();
     let replies = Vec::from_iter((0..200).map(|_| relay.send(&upload, &pieces)));
