@@ -90,10 +90,10 @@ async fn an_upload_whose_client_goes_away_is_not_counted_as_malformed() {
     assert_eq!(refused().await, json!({ "too_slow": 1 }));
 }
 
-/// A lone report over HTTP/1.1 takes the fast path, which the simulator does not have.
+/// A lone report joins a worker's batch, which the simulator does not have.
 #[tokio::test]
 #[ignore = "waits out an upload's ten seconds"]
-async fn a_503_on_the_fast_path_reaches_the_ledger_once_the_lanes_are_back() {
+async fn a_503_for_a_batched_upload_reaches_the_ledger_once_the_lanes_are_back() {
     let clusters = Clusters::up_with(serving(&sum_task("sums", 9))).await;
     let (local, client) = (&clusters.local, clusters.local.client("sums").unwrap());
     let report = client.seal(&[Measurement::Sum(1)], clusters.time).await.unwrap().remove(0).bytes;
