@@ -66,3 +66,18 @@ are answered, which takes one entry's time, and moves with nothing owed.
   for their freed bodies until the cycle's replies came, which was 7 MB of the 16. With that mended it passed 12 of 12.
 - A browser's reply was lost when its `close_notify` lay unread: closing then resets the connection, and the reply, held
   back to share a packet with the FIN, was dropped. The node now shuts its half first, and reads once before it closes.
+
+## Checks
+
+- h2spec passes 145 of the 146 cases that it ran. A client that agrees on HTTP/2 and then sends another preface gets an
+  HTTP/1.1 400 before the close, since the version is told from the first bytes.
+- Go 1.26 sent 400 bodies at once on one connection, of 700 bytes, 40 KB and 1.5 MB, with and without `Expect`. The bodies
+  were junk, and every one was read to its end and got 400. That makes the node narrow and widen its windows.
+- Two of the new relay tests at first passed on 0.3.0 too, because their connection was the node's first and so got its
+  wide window. With another connection ahead of them they fail there.
+
+## Known weaknesses
+
+- `h2` keeps a header that joins its table as a slice of the buffer that it arrived in. By reading, a client that spaces
+  out a hundred such headers could pin a megabyte or more that is not charged. 0.3.0 had the same.
+- The code is no smaller than what it replaced. Parsing chunks and keeping time take back what the estimates gave up.
