@@ -59,3 +59,14 @@ could do the same, so the cure is in the nodes:
 
 The three were not measured apart. With them, 0.3.0's `bench` found 210,000, 177,000 and 186,000 a second, and 166,000 for 0.3.0's own nodes, with
 the disk as the limit. That build had other changes too.
+
+## More nodes and more shards
+48 + 48 nodes and their fleet shared 8 cores, at about 11,000 pooled reports a second, one run each. The Helper's CPU shows claims nearly alone.
+
+| µs a report | Helper, 16 shards | Helper, 64 | Leader, 16 | Leader, 64 |
+|---|--:|--:|--:|--:|
+| 0.3.0 | 132 | 229 | 369 | 341, and overloaded |
+| With the gatherer, and the other changes of that build | 49 | 96 | 444 | 415 |
+
+So 48 more shards cost the Helper 47 µs, where they cost 97. What is left is the rounds themselves, which do not grow with the nodes or the rate, and each
+group's upkeep. The Leader's cost is its uploads' entries, and the noise there hides its claims.
