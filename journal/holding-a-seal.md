@@ -54,3 +54,6 @@ after a minute and asks again would never get a result from an hour that someone
 ## Standing requests
 A killed collector's request could have been made to lapse. But DAP lets a collector come back days later for its result,
 so requests stay, and the Leader's operator can list and cancel them.
+
+## Tasks that collect early
+A task with `collect_early` is not held. Its operator has asked for totals before an interval has ended, when its reports are always still arriving.

@@ -42,7 +42,9 @@ pub struct TaskSpec {
     /// How long after its end a bucket expires, if it has not been collected.
     #[serde(with = "files::duration", default = "secs::<{ TaskSettings::DEFAULT_EXPIRE_AFTER_SECS }>")]
     pub expire_after: Duration,
-    /// Whether a batch may be collected before its interval has ended.
+    /// Whether a batch may be collected before its interval has ended, and with no hold for a rush of late reports.
+    /// That gives a total at once. It is off by default, since the rest of the batch's reports are then refused.
+    /// Turn it on for demonstrations and tests, which cannot wait for an hour to end (`journal/holding-a-seal.md`).
     #[serde(default)]
     pub collect_early: bool,
     /// The parameters that were agreed by hand, if the other operator runs another implementation.
