@@ -15,6 +15,19 @@ kept connections. Each build also holds whatever else had been done by then, so 
 | That cluster, a minute later | 60,000 | 37,600 | 140 | 18 s |
 | Later hedges and less hurry; also claims through one gatherer, and the shared log | 60,000 | 59,400 | about 65 | 0.83 s |
 
+Then, cold and through `splitsum bench`, with every total exact:
+
+| | Nodes and fleet, µs a report | p50; p99 | Oldest pending | |
+|---|--:|--:|--:|---|
+| Ten minutes (floor 41 before, 45 after) | 62 and 36 | 0.23; 1.02 s | 8 s | all at the first try; 10.4 GB |
+| A minute, with the busiest node of each side killed | 71 and 37 | 0.25; 1.29 s | 13 s | 187 resent |
+| 40 s with 16 shards | 70 and 37 | 0.23; 0.93 s | 10 s | before jobs' wait was shortened |
+| 40 s with 64 shards | 90 and 39 | 0.50; 3.5 s | 10 s | the same, and profiled for 5 s of it |
+
+So 64 shards still cost far more than the 4 µs that was hoped for, although claims are gathered. The cause was not found. Threads for the disks'
+chores took 2% of the machine in that profile, against 0.5% in an earlier one with 16. On the second machine (yardstick about 340), the story kept every promise at its full
+rate, but took only some 45,000 a second in its burst, with a p99 of 12 s.
+
 ## The collapse
 My first runs all started cold and over capacity, so I took the cost of the collapsed state for the cost of the design, and blamed the host. The
 floor program showed that the host was fine. One cluster that was kept running, and sampled every 6 s by kind of node, then carried 45,000 a second
@@ -40,4 +53,4 @@ that did not prevent the collapse.
 - Jobs waited 5 s to fill at this tick, and the oldest pending report reached 10 s, which is the limit. They now wait 2.
 - Every minute all 500 lanes took the new watermark at once. Each now takes it every ten minutes, at its own moment.
 - The prototype did not save a directory that differed only in its version. That is unsafe: recovery picks the newest directory by its version.
-- In the story, preparing the search for a thousand nodes' secrets stopped the timeline for 5 s of the burst. A large cluster is now searched less often.
+- In the story, preparing the search for a thousand nodes' secrets stopped the timeline for 5 s of the burst. Searching less often would have been a weaker check, so it is prepared on another thread.

@@ -189,7 +189,7 @@ fn replay_control(storage_key: &[u8; 32], data_dir: &Path) -> Result<Option<Clus
 }
 
 /// The byte patterns to search for, each with the secret that it stands for.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Needles {
     patterns: Vec<Vec<u8>>,
     /// For each pattern: what it is, and the operators that may hold it under their storage keys.

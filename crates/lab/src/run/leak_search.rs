@@ -45,8 +45,6 @@ const MAX_PLANTED: usize = 1000;
 /// How often one node is searched during the drill, since finished reports leave the disks. All are searched
 /// at the end.
 const SEARCH_EVERY: Duration = Duration::from_secs(20);
-/// More nodes than this are searched less often, in proportion. Preparing to search for all their secrets takes seconds.
-const NODES_A_SEARCH: usize = 200;
 
 pub(super) fn tasks() -> Result<Vec<TaskSpec>> {
     TaskSpec::parse(TASKS, "the planted tasks")
@@ -81,12 +79,11 @@ impl<'a> LeakSearch<'a> {
             anyhow::Ok(())
         };
         let searching = async {
-            let gap = SEARCH_EVERY * self.nodes().len().div_ceil(NODES_A_SEARCH) as u32;
             for (role, node) in self.nodes().into_iter().cycle() {
-                if stop.run_until_cancelled(sleep(gap)).await.is_none() {
+                if stop.run_until_cancelled(sleep(SEARCH_EVERY)).await.is_none() {
                     break;
                 }
-                let searcher = Arc::new(self.secrets.lock().needles.searcher()?);
+                let searcher = self.searcher().await?;
                 self.search(&searcher, role, node).await?;
             }
             anyhow::Ok(())
@@ -96,7 +93,7 @@ impl<'a> LeakSearch<'a> {
 
     /// Searches every node, and what passed between the operators, and records what was found.
     pub(super) async fn finish(&self) -> Result<()> {
-        let searcher = Arc::new(self.secrets.lock().needles.searcher()?);
+        let searcher = self.searcher().await?;
         try_join_all(self.nodes().into_iter().map(|(role, node)| self.search(&searcher, role, node))).await?;
         let mut findings = std::mem::take(&mut *self.findings.lock());
         let http = Http::new(Some(&self.rig.local.ca_pem()?))?;
@@ -144,6 +141,12 @@ impl<'a> LeakSearch<'a> {
         to.send(SealedReport { id, bytes: bytes.into() }, task.bucket_of(time), &content).await;
         self.recorder.count("reports planted", 1);
         Ok(())
+    }
+
+    /// A searcher for the secrets so far. For a thousand nodes that takes seconds, which must not hold up the drill.
+    async fn searcher(&self) -> Result<Arc<Searcher>> {
+        let needles = self.secrets.lock().needles.clone();
+        Ok(Arc::new(spawn_blocking(move || needles.searcher()).await??))
     }
 
     async fn search(&self, searcher: &Arc<Searcher>, role: Role, node: &LocalNode) -> Result<()> {
