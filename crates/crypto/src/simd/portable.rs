@@ -2,7 +2,7 @@
 
 use std::hint::black_box;
 
-use super::{Kind, Lanes, MASK_52, MAX_LANES, operators};
+use super::{Kind, Lanes, MAX_LANES, operators};
 
 #[derive(Clone, Copy)]
 pub(super) struct Portable(u64);
@@ -22,11 +22,6 @@ impl Portable {
     #[inline(always)]
     fn mask(set: bool) -> Self {
         Self(black_box(u64::from(set).wrapping_neg()))
-    }
-
-    #[inline(always)]
-    fn product_52(self, other: Self) -> u128 {
-        u128::from(self.0 & MASK_52) * u128::from(other.0 & MASK_52)
     }
 
     #[inline(always)]
@@ -94,16 +89,6 @@ impl Lanes for Portable {
     #[inline(always)]
     fn mul_32(self, other: Self) -> Self {
         Self(u64::from(self.0 as u32) * u64::from(other.0 as u32))
-    }
-
-    #[inline(always)]
-    fn mul_add_low(self, a: Self, b: Self) -> Self {
-        self + Self(a.product_52(b) as u64 & MASK_52)
-    }
-
-    #[inline(always)]
-    fn mul_add_high(self, a: Self, b: Self) -> Self {
-        self + Self((a.product_52(b) >> 52) as u64)
     }
 
     #[inline(always)]
