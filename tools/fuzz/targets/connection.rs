@@ -6,8 +6,10 @@ mod hello;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     hello::may_be_browser(bytes);
-    if let Some(share) = hello::x25519_share(bytes) {
-        assert!(bytes.windows(32).any(|window| window == share));
+    let keys = hello::ClientKeys::forecast(bytes);
+    let parts = [keys.curve().map(|key| &key[..]), keys.lattice().map(|key| &key[..])];
+    for part in parts.into_iter().flatten() {
+        assert!(bytes.windows(part.len()).any(|window| window == part));
     }
     // The fuzzer would take long to find either start by itself.
     let starts: [&[u8]; 3] =
