@@ -71,3 +71,5 @@ Checkpoints by size, every 13 MB, still failed two runs of three. Each lane's se
 13 MB stayed for the sake of one entry. Near the reserve, a segment now ends first, the checkpoint waits until all of it is applied, and the step is 8 MB.
 
 Counting the dead log as a reason to move reports was rejected. Purging lags behind moving, so a full disk might never stop moving them.
+
+That passed four runs of four, but one only just. The slack that relocation leaves in each lane was then halved, to 4 MB.

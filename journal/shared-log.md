@@ -46,6 +46,21 @@ there is a gap. On a good disk it would write a standby's batches twice, for 11.
 
 The last row is worse because founding a cluster spends the ration and sends the gap to 100 ms, from which it then takes a minute to fall.
 
+At 60,000 reports/s over HTTP/2, on 500 operations a second, lanes write to their own segments. One run of 30 s each:
+
+| | p50 ms | p99 ms |
+|---|--:|--:|
+| Each log by itself, with no governor | 173 | 477 |
+| **As built**, twice | 75, 71 | 171, 158 |
+| The same, with the Helper paused for 22 s | 84 | 161 |
+| Checkpoints a third as often | 65 | 175 |
+| That, and segments of 64 MB | 62 | 156 |
+
+The aim was 110 ms, and **it is missed**. Chores were the guess at why, and the last two rows show that the guess was wrong, so neither was kept. By estimate, the bytes take a
+fifth of the ration. Three lanes that each sync by themselves take most of the rest, at a gap of 40 to 60 ms, and a commit waits for the gap on two nodes. One log for all
+three would need a third of the syncs, but would write the peak twice. Giving all of a triple's uploads to one lane while its disks are rationed would not, and is the next thing to try.
+Spacing the chores' syncs was not measured by itself.
+
 On one machine, five clusters at once on the same 8 cores, at 3,000 reports/s with the new pace:
 
 | | Syncs a report | Wake-ups | µs a report |

@@ -1,6 +1,6 @@
 //! The calls by which a node changes its files.
 //!
-//! Every write that a promise rests on goes through [`Storage`], so that a test can see what was synced when, and
+//! Every write of a log, a vote or a mark goes through [`Storage`], so that a test can see what was synced when, and
 //! lose, tear or reorder the rest. Reads go straight to the files.
 
 use std::fs::{self, File};
