@@ -46,6 +46,10 @@ there is a gap. On a good disk it would write a standby's batches twice, for 11.
 
 The last row is worse because founding a cluster spends the ration and sends the gap to 100 ms, from which it then takes a minute to fall.
 
+The finished build and 0.3.0 then ran in turns, after 25 s of warming up. The p99 was 54 and 46 ms, against 287. **The Leader's CPU was higher,** at 217 and 255 µs a
+report against 151. The rise came between the table's third row and its fourth, so with the new pace, and it is there without the governor. A likely cause, which was not
+checked, is that 0.3.0 reads its sockets and cuts entries far less often on a disk that stalls.
+
 At 60,000 reports/s over HTTP/2, on 500 operations a second, lanes write to their own segments. One run of 30 s each:
 
 | | p50 ms | p99 ms |
