@@ -7,6 +7,27 @@ runs in turns could not show a change of 1 µs. Instead each of the Leader's thr
 fleet at a fixed rate, and the variants were rotated over the nodes. The figure is the CPU time of a node's serving
 threads for each report that it took. Equal nodes differ by up to 0.7 µs in one run, and a rotation resolves about 0.2.
 
+## Against 0.3.0
+
+Both clusters' CPU, in µs a report, with every total exact. The first pair is the new connection type alone, saturated on
+4 cores, one run each in turns. The second has the other changes of that hour too (the pace, jobs, the log and the
+kernels), with both builds on the same cores at the same moment, at 20,000 a second.
+
+| Mode | 0.3.0, saturated | The connection type alone | 0.3.0, at 20,000/s | With the other changes |
+|---|--:|--:|--:|--:|
+| Pooled | 65.7 | 58.8 | 98.4, 91.3 | 76.7, 70.1 |
+| Oblivious HTTP, 8 connections | 70.9 | 61.7 | 108.8, 111.9 | 99.0, 103.1 |
+| HTTP/2, 96 connections | 53.7 | 48.6 | 101.0, 102.8 | 97.3, 96.2 |
+| HTTP/2, 1,000 connections | | | 111.5 | 78.3 |
+| Bulk | 31.6 | 36.8 | | |
+
+Bulk's loss is probably noise, since the Helper rose as much, and a later pair gave 33.4 against 31.1.
+
+At 20,000 a second the Leader gained nothing on busy HTTP/2 connections, and 96 of them cost it 18 µs *more* than 1,000.
+The likely cause is the cadence. A connection asks for a short cycle if it sends soon after a reply, which a multiplexed
+one always does, though it waits for none. Its median latency is 8 ms against 13, which fits. Giving such connections the
+long cycle is untried. It needs a way to tell them from a proxy with few streams, which would lose rate.
+
 ## Pooled: the kernel binds it
 
 With 8,192 connections, the serving threads took 17 to 18 µs a report. One profile, in a run with `rustls`'s records:

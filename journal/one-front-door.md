@@ -47,7 +47,7 @@ their own, past which the most overdue goes after 50 ms.
 | A quarter of the port's memory, for all requests' bytes | 232 MB | 0.12 s |
 | An eighth, only for such connections, with `h2` charged 52 KB and not 36 | 131 MB (147 with 4,000 of four streams) | 0.13 s |
 
-It is now a twelfth. The first version also gave the short patience to an HTTP/1.1 client with 6 KB of a body. That would
+It is now a twelfth, with peaks of 137 and 142 MB. The first version also gave the short patience to an HTTP/1.1 client with 6 KB of a body. That would
 have cut off live browsers with long reports, a round trip apart, on a node with 280 MB free. One small upload never counts.
 
 **Moving a connection** between threads needed replies that follow it. Now it is simply not read until its last uploads
@@ -73,6 +73,11 @@ are answered, which takes one entry's time, and moves with nothing owed.
   HTTP/1.1 400 before the close, since the version is told from the first bytes.
 - Go 1.26 sent 400 bodies at once on one connection, of 700 bytes, 40 KB and 1.5 MB, with and without `Expect`. The bodies
   were junk, and every one was read to its end and got 400. That makes the node narrow and widen its windows.
+- A relay sent SumVec(1000) with 4 bits at 1,200 a second, and all of the Leader's nodes were paused for 4 s. Every report
+  was accepted at the first try, and the backlog was gone four samples of about 1.3 s after the thaw. 0.3.0 gave 416 of
+  them 503, but did not collapse in this run. With 1 bit at 1,500 a second neither gave any. In both runs the new build's
+  first sample after the thaw showed only the usual rate, so its p99 was 0.4 to 1.2 s worse. I did not find out why.
+- The fuzzer ran 670,000 scripts with no failure.
 - Two of the new relay tests at first passed on 0.3.0 too, because their connection was the node's first and so got its
   wide window. With another connection ahead of them they fail there.
 
