@@ -57,6 +57,19 @@ The replay index's table, the lazy sums' bounds, held reports, ends and withdraw
 | Three to six copies of a planted body; damage to a replica's own segment | As strict. No copy of a secret is allowed, and the shared log has its own test of damage. |
 | Version numbers, renamed calls, batch sizes, prepared key exchanges, the stock front end, the recovery model | As strict, or stricter. |
 
+## The cryptography and the framing
+A second model, which wrote none of this code either, read the following, and found no fault. It ran no test of its own.
+
+| Read | What was checked |
+|---|---|
+| ECDSA | A nonce depends on the key, fresh bytes and the digest. One that is out of range gives no signature. Only the point, and never the signature, uses the negated nonce. The private key meets only library code. |
+| The nested signer | The depth is at most 32. Signatures are popped in the order in which the calls return, and nothing is left to begin once the deepest has signed. |
+| ML-KEM and the prepared exchanges | Each lane has its own message, a key out of range spoils only its own lane, and an exchange is used once, for the share that it answers. Only public values decide a branch. |
+| AES-GCM, and SHA-256's instructions | Every `unsafe` block there: masks stay within their slices, and types are named only after their instructions are found. A wrong tag leaves no plaintext. |
+| X25519's doubles | The bounds of the chains, the columns and the fold were worked again, given that each input is within its limb's bound. |
+| The record layer | Key updates, also in pieces; the limit of 2²⁴ records; padding; runs of empty records. |
+| HTTP/1's head and chunks | Conflicting lengths, a length beside chunks, and bare line feeds in a chunk's size are all refused. |
+
 ## Not read
-The vector kernels (X25519, SHA-256, Keccak, BLAKE3, Prio3's arithmetic, ML-KEM, ECDSA and GCM), the record layer and the handshake, the table of connections and its evictions, the
-pace, the failure detector, the recovery model's new steps, the crash recorder, the fleet, and the manual.
+The order of X25519's ladder, Keccak, BLAKE3, Prio3's arithmetic, HTTP/2's windows, the table of connections and its evictions, the pace, the failure detector,
+the recovery model's new steps, the crash recorder, the fleet, and the manual.
