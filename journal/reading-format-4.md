@@ -10,7 +10,7 @@ Each has a test that failed before its fix.
 |---|---|---|
 | [The watermark as a stand-in for a voter](../crates/aggregator/src/core/clock.rs), and [a moved task's start](start-guards.md) | After an outage of three hours, one voter stays down and one clock is behind. The restarted nodes then go by the old watermark, where 0.3.0's had no time at all. `task import` at 12:09 gave a start of 10:00, so two past hours were open again. By reading, a Helper's `task end` would have rejected those hours' acknowledged reports. | Both commands read the clocks afresh, and refuse while two of them disagree without a third. |
 | [Resumed uploads](resuming-uploads.md), and IDs that leave with their batch | The printed `--lines` was passed on without the printed `--at`, after the hour had been collected. All 5,000 lines were accepted again, in the present hour. | The time is part of the word that holds the seed. |
-| A relay, and the client's retry after `outdatedConfig` | A relay passes a report on, and gives that problem itself, in the clear. The library made a new report under a new ID, so both would count. 0.3.0 has this too. | A relay's own reply leaves the outcome unknown. |
+| A relay, and the client's retry after `outdatedConfig` | A relay passes a report on, and gives that problem itself, in the clear. The library made a new report under a new ID, so both would count. 0.3.0 has this too. | A DAP problem in the clear leaves the outcome unknown, as does a relay's 429 or error page. |
 
 For the first, going by the later clock was the other option. But if that is the wrong one, `--expire-earlier` expires up to a day too much. Refusing every command would
 stop the very ones that replace the missing voter. For the third, a second report under the first one's ID would also be exact, but DAP asks for a fresh report.
@@ -47,10 +47,10 @@ The replay index's table, the lazy sums' bounds, held reports, ends and withdraw
 | The simulator's check of each verdict | **Weaker:** it believed any "not started". It now checks that against the Helper's start. |
 | A torn tail, and a last batch of zeros, between real hosts | **Weaker:** they had come to run only without the shared log. They now run both ways. |
 | A slow node evicts no request that has arrived | **Narrower:** the old pair used HTTP/2, and its successor HTTP/1. HTTP/2 has a case again. |
-| The drill's search for leaks | **Weaker** beyond 200 nodes, where it samples less often during the run. The search of every node at the end is as it was. |
+| The drill's search for leaks | **Weaker** for a while: beyond 200 nodes it sampled less often, to avoid a stall. The stall is gone, and the period is 20 s again. |
 | Every forgery is sent to a foreign Helper | Slightly narrower: it looks at the reports that are made, and no longer at those that are sent. |
 | The connection's fuzz target | It now drives the whole connection. That a head means the same however it is cut is left to a unit test. |
-| A full disk stays flat; resumed uploads; a clock step with restarts; purged bodies leave the disk; the audit's sample | Stricter. |
+| A full disk stays flat; resumed uploads; a clock step with restarts; purged bodies leave the disk; the audit's sample; relays that pile up; a relay's own replies | Stricter. |
 | Reports from before the Helper's start; a file's past start; a short batch with pending reports; a restart beside a wrong clock; when a backlog moves | The old ones pinned the faults. Each new one is as exact about the new rule. |
 | The pace, the follower's guess at a rush, HTTP/2's first windows, the queue for memory | Gone with their mechanisms. The successors bound the same things: periods, holds, and bytes held. |
 | Format 2's checkpoints are compared by state | As strict as can be, since nothing writes them. Format 3's are compared by their bytes. |
