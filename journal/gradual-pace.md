@@ -47,6 +47,27 @@ Before, a worker cut the entry only if it was the only active one. Otherwise a t
 again in its entry. Now all workers wake on the same grid, and the last to finish reading cuts. An entry for each worker would have
 needed no agreement, but costs a browser about 3 µs on paper, and multiplies the disk's operations.
 
+## Measured
+Separate 4-core machines with uncapped disks, pooled, both Larkspur tasks, 14 s, every total exact. The network is tunnelled through the
+machines' own cores, and carried no more than about 50,000 uploads a second, so 60,000 could not be judged. Later builds hold other changes too.
+
+| p99, ms | 0.3.0 | Now |
+|---|---|---|
+| 3,000 a second | 22; 19 | 20 |
+| 24,000 | | 44; and 367 once, cause unknown |
+| 30,000 | 108 | 33 |
+| 42,000 | 346 | 75; 40 |
+| 24,000, the worse of the other nodes while one is killed | 205; 438 | 67; 463; 127; 47 |
+| 24,000, the same while one is paused for 8 s | 83; 253 | 142; 187; 87 |
+| 42,000, killed; paused | | 237; 334 (an earlier build: 1,180; 1,966) |
+
+The 463 and the 187 came just before that 367, so the network was probably disturbed then. At 42,000 each survivor takes more than
+one node could when all three were offered 60,000. So the aim of 60 ms beside a failed node was met in only one run.
+
+On one machine, a looping `GET hpke_config` on each node added nothing to the cost of 3,000 browsers a second (402 and 417 µs without, 382 and 398 with).
+That loop was a slow script, which cost 0.3.0 only 7 to 20%. At 50,000 pooled a second on 5 shared cores, a report cost 59 to 61 µs against 61 to 65, but p99
+was 43 to 56 ms against 31 to 45. Turning off the grid, the shared lane and the single thread did not clearly change that. Saturated on 4 cores, it cost 50 against 56.
+
 ## One very slow disk
 With every sync taking 8 ms, and one node's 150, a proxy sent 3,000 a second on 96 connections. That needs a mean latency under 32 ms.
 I expected the new rule to mend it, and it did not: p99 went from 7.0 s to 4.9. Each node's own latency showed why. Two of the three lanes
@@ -61,3 +82,5 @@ the standby's patience.
 ## Known limits
 - A pool that reuses its most recent connection first, as nginx does, looks like one in lockstep. So does a busy HTTP/2 connection.
   Both get 4 ms, as they did before. Comparing the requests in flight with their recent peak would tell them apart, and is untried.
+- A machine that is short of cores, but has the usual tick, now makes more entries than before, since they wait for one queueing delay and not four.
+  In one run of 48 + 48 nodes on 8 cores at 11,000 a second, the Leader cost 444 µs a report against 369. That is the likely cause, and was not confirmed.

@@ -35,3 +35,4 @@ An observer now sees plain data, so that a drill's history can be fed from the c
 - **Network bytes** were those of the whole loopback interface, other programs' included. They are now the kernel's counts for the
   sockets between the nodes. The fleet's own are left out, since its connections have closed by the end, and counting them
   as they close would cost a system call for each browser. At 60,000 a second that is 4,100 bytes a report, where the interface carried 6,300.
+  A connection between nodes that closes during the run is missed too. In ten minutes on a thousand nodes, whose shared lanes change, it read 1,100 where a minute reads 5,400.
