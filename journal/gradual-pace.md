@@ -84,3 +84,6 @@ the standby's patience.
   Both get 4 ms, as they did before. Comparing the requests in flight with their recent peak would tell them apart, and is untried.
 - A machine that is short of cores, but has the usual tick, now makes more entries than before, since they wait for one queueing delay and not four.
   In one run of 48 + 48 nodes on 8 cores at 11,000 a second, the Leader cost 444 µs a report against 369. That is the likely cause, and was not confirmed.
+- So does a disk that is short of operations. At 3,000 a second on 250 IOPS, the Leader cost 217 to 255 µs a report against 0.3.0's 151. There 0.3.0 wrote far fewer
+  entries, with a p99 of about 400 ms against 62. The log now merges entries into few syncs, but each still costs a round of Raft. Taking the log's
+  gap between syncs as the least period should win most of that back, and is untried.

@@ -36,3 +36,7 @@ An observer now sees plain data, so that a drill's history can be fed from the c
   sockets between the nodes. The fleet's own are left out, since its connections have closed by the end, and counting them
   as they close would cost a system call for each browser. At 60,000 a second that is 4,100 bytes a report, where the interface carried 6,300.
   A connection between nodes that closes during the run is missed too. In ten minutes on a thousand nodes, whose shared lanes change, it read 1,100 where a minute reads 5,400.
+
+A third turned up later. With short reports in bulk, the search steered itself down to 220 a second on idle cores, with 0.3.0's nodes too. A slow stream's reports wait
+for their jobs to fill, for about the two seconds of queue that the throttle aims for. That is not mended: give `--rate` there. Aiming for three
+seconds while the cores are under half busy was tried, but missed the bounds of its test against a model, and was not run on real nodes.
