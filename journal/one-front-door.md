@@ -47,7 +47,9 @@ their own, past which the most overdue goes after 50 ms.
 | A quarter of the port's memory, for all requests' bytes | 232 MB | 0.12 s |
 | An eighth, only for such connections, with `h2` charged 52 KB and not 36 | 131 MB (147 with 4,000 of four streams) | 0.13 s |
 
-It is now a twelfth, with peaks of 137 and 142 MB. The first version also gave the short patience to an HTTP/1.1 client with 6 KB of a body. That would
+A twelfth gave 137 and 142 MB, but once 158 on a loaded machine: what arrives during the 50 ms was not bounded. So at twice
+the budget, an HTTP/2 connection that has never been served may hold only one short upload. That gave 132 and 134 MB.
+The first version also gave the short patience to an HTTP/1.1 client with 6 KB of a body. That would
 have cut off live browsers with long reports, a round trip apart, on a node with 280 MB free. One small upload never counts.
 
 **Moving a connection** between threads needed replies that follow it. Now it is simply not read until its last uploads
