@@ -20,11 +20,14 @@ Then, cold and through `splitsum bench`, with every total exact:
 | | Nodes and fleet, µs a report | p50; p99 | Oldest pending | |
 |---|--:|--:|--:|---|
 | Ten minutes (floor 41 before, 45 after) | 62 and 36 | 0.23; 1.02 s | 8 s | all at the first try; 10.4 GB |
+| Ten minutes, with jobs that finish in a steady stream (floor 49 after) | 68 and 38 | 0.27; 0.89 s | 7 s | all at the first try; 10.4 GB |
 | A minute, with the busiest node of each side killed | 71 and 37 | 0.25; 1.29 s | 13 s | 187 resent |
 | 40 s with 16 shards | 70 and 37 | 0.23; 0.93 s | 10 s | before jobs' wait was shortened |
 | 40 s with 64 shards | 90 and 39 | 0.50; 3.5 s | 10 s | the same, and profiled for 5 s of it |
 
-So 64 shards still cost far more than the 4 µs that was hoped for, although claims are gathered. The cause was not found. Threads for the disks'
+At 12,000 a second, which 0.3.0 can carry too, a report cost 226 µs against 333, in turns (yardsticks 214 and 346), and p99 was 0.78 s against 0.39.
+
+With 64 shards, reports still cost far more than the 4 µs that was hoped for, although claims are gathered. The cause was not found. Threads for the disks'
 chores took 2% of the machine in that profile, against 0.5% in an earlier one with 16. On the second machine (yardstick about 340), the story kept every promise at its full
 rate, but took only some 45,000 a second in its burst, with a p99 of 12 s.
 

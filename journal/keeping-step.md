@@ -52,6 +52,8 @@ set, that held, but the hop took p99 from 22 to 29 ms. It now goes by what entri
 | 9.1 | 0.62 and 0.63 | 16.0; 15.2 and 16.9; 17.2 |
 | **8.3** | 0.64 and 0.66 | 15.8; 15.6 and 15.3; 15.6 |
 
+Jobs were later made to finish in a steadier stream, which took the share to 0.70, with a p99 of 14.1 against 14.4.
+
 ## One thread
 The prototype ran the worker as a task only on nodes that are set to one core. A real node has more, and is nearly idle for most of
 the day. So the first worker now moves between its own thread and the runtime by its load, with one loop for both. As a task it sleeps
