@@ -25,8 +25,21 @@ Bulk's loss is probably noise, since the Helper rose as much, and a later pair g
 
 At 20,000 a second the Leader gained nothing on busy HTTP/2 connections, and 96 of them cost it 18 µs *more* than 1,000.
 The likely cause is the cadence. A connection asks for a short cycle if it sends soon after a reply, which a multiplexed
-one always does, though it waits for none. Its median latency is 8 ms against 13, which fits. Giving such connections the
-long cycle is untried. It needs a way to tell them from a proxy with few streams, which would lose rate.
+one always does, though it waits for none. Its median latency is 8 ms against 13, which fits.
+
+A trial build confirmed it, by giving every sender the long cycle (8.3 ms for 4). It ran at the same moment as the usual build, on the same 8 Zen 5 cores as
+both fleets, for 12 s. The yardstick was 200 to 390 µs, and every total was exact.
+
+| Both clusters, usual → long cycle | CPU a report, µs | p99, ms |
+|---|---|---|
+| Relay, 3,000/s | 409 → 238 | 9 → 13 |
+| Relay, 20,000/s, twice | 79 → 62; 101 → 78 | 12 → 16; 18 → 22 |
+| HTTP/2 on 96 connections, 20,000/s, twice, on a slower host | 95 → 89; 102 → 88 | 272 → 268; 186 → 200 |
+| The same at 3,000/s, where connections rest anyway | 329 → 331 | 24 → 24 |
+| Pooled, as a control: 3,000/s, and 20,000/s twice | 309 → 306; 101 → 100; 102 → 100 | 20 → 20; 44 → 40; 38 → 36 |
+
+So a fifth to two fifths of a relayed report's cost is this. It is not adopted: a sender that keeps a fixed few requests in flight would lose up to half of
+its rate, and the cadence cannot yet tell it from a relay. One candidate is to call a multiplexed connection hurried only near its limit of streams.
 
 ## Pooled: the kernel binds it
 
