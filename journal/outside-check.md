@@ -16,7 +16,7 @@ types. A misreading of a draft would be on both sides of them, and DAP-18 has no
 |---|---|
 | P1: an accepted upload is in exactly one batch, or in the ledger | Here: each batch's count, and each bucket's ledger row by reason, against the record |
 | P1: no report counts twice | Here: resends, repeats, twins that race under one ID, and counted IDs reused in another hour after all the faults |
-| P1: accepted means synced | **In part.** On one machine a killed process keeps what it wrote. The separate machines' power loss drops unsynced writes but keeps direct ones, and the log's are direct. So a missing sync of the log would not show. |
+| P1: accepted means synced | Here, on separate machines whose logs' writes are [made buffered](#power-loss-that-can-fail). On one machine a killed process keeps what it wrote. |
 | P1: a report of an uncollected bucket ends as expired | Not here: it takes 90 days. The simulator |
 | P2: the exact sum, with a matching count | Here: every place of every total |
 | P2: invalid reports never contribute | Here: seven flaws. Tests show that stock `prio` rejects the three forged proofs. |
@@ -138,6 +138,132 @@ From e075ba3 on, the binary exported `jemalloc` as `malloc`, and hung before `ma
 whether the node had come up. So each clock fault only kept a node down, in the drills of 1073b46 below too. The
 [export is gone](upload-path.md), and a clock fault now fails unless the node's `Date` shows the wrong time. With the export, that
 check was seen to fail.
+
+## Results at format version 4
+
+6 January 2027. A model that wrote none of the product made these runs, on release builds: first of d30e703, and again of 344ea59,
+after the last change to the nodes. **No promise was broken, and no run failed,** but for a control that had to. One
+[loss of speed](#one-connection-a-node-among-a-thousand) was found, and is not fixed.
+
+### What is promised
+
+The README and [the promises](../docs/promises.md) make the same five promises, at 3,000 and at 60,000 reports a second. These rules and
+mechanisms are new or changed.
+
+| Promise | Check |
+|---|---|
+| R1, R16b: an entry in the shared log is durable, and damage to it loses nothing | Here, through power losses. The drills `disks` and `random` damaged it ten times. |
+| R17: the folder `shared` holds no share | Here: it was also searched by itself, and the Leader's showed the planted ciphertexts and nothing else. Drills decrypt it too. |
+| R1, R2: one HTTP server gives each upload its true answer | Here under HTTP/1.1 and HTTP/2. Browsers and Oblivious HTTP only in drills. |
+| The handshake's own cryptography, and the new kernels | Here, against stock `rustls`, `prio` and `hpke`, with IFMA and with AVX2 |
+| R3: claims that are gathered on one node count an ID once | Here: resends, twins and reused IDs |
+| R19: 0.3.0 nodes run beside new ones until the raise | Here, under faults, and with a whole cluster's power loss within 5 s of its raise. Going back is not tried. |
+| R8: a wrong clock condemns no report | Drills, for one clock at a time |
+| R11a: a seal waits for a rush | Here only that every such batch came out, and was right. The limit is not checked. |
+| R2c, R7d, R11b, R14a, R14b: ends, starts, withdrawals, and no count before the result | **Not here** |
+| R16a: old copies of every disk serve nothing. R18b: nonces | **Not here** |
+
+### Power loss that can fail
+
+The separate machines' power loss keeps direct writes, and the log's are direct, so earlier runs could not have shown a missing sync. This
+time a preloaded library took `O_DIRECT` out of each node's `open64`, and the flags of the open files showed that it had. A power loss then
+dropped whatever was not synced, and the node's marks were deleted too.
+
+As a control, that library also skipped `fdatasync` on the Leader's shared log. Two power losses of the Leader then gave **72 findings**: lost
+reports, changed results and wrong ledgers.
+
+Each run had 3 + 3 machines of 4 cores, and two that ran `drive`, with two tasks of each draft. Each cell has d30e703 and then 344ea59.
+
+| Separate machines | The usual rate | The peak | From 0.3.0 |
+|---|--:|--:|--:|
+| Offered a second | 4,000 | 60,000 | 8,000; 3,000 |
+| Accepted a second during the load, with repeats | 4,031; 4,035 | 50,711; 54,831 | 7,914; 3,040 |
+| Seconds of load | 200 | 80; 90 | 130; 140 |
+| Power losses | 11 | 5; 6 | 13 |
+| Of those, of a whole cluster | 8 | 4 | 7 |
+| Other faults | a partition, a pause, an empty disk | none; a partition | 300 IOPS for 80 s |
+| Reports sent | 848,538; 848,461 | 5,017,437; 5,626,377 | 1,091,774; 462,145 |
+| Batches held to equality | 201; 203 | 111; 118 | 261; 110 |
+| Batches held to bounds | 7; 5 | 17; 22 | 11; 6 |
+| The slowest collection, in seconds | 196; 198 | 61; 87 | 32; 16 |
+
+The rates are averages, which include the times without a Leader. No node ended by itself. `search` ran on every node throughout, and found no
+leak. Up to half of a Leader node's passes called themselves blind, since it also ran before the load and after the reports had left the disk.
+
+**Hourly batches now race their uploads less.** The check's strays are enough to count as a rush, so a seal is held until they stop. That fits
+the slow collections, which took about as long as the load. The runs from 0.3.0 therefore had buckets of 4 s and a `max_report_age` of 30 minutes, where a
+hold lasts 2 s at most. The drills' short buckets race too.
+
+### On one machine
+
+Each had 8 virtual cores for both clusters and the checker.
+
+| The outside check | Seed 2 | Seed 4, AVX2 | Seed 1, from 0.3.0 | Seed 3 |
+|---|--:|--:|--:|--:|
+| Offered a second | 3,000 | 16,000 | 32,000 | 48,000 |
+| Accepted a second during the load, with repeats | 3,052; 3,095 | 17,262; 17,269 | 32,193; 32,169 | 46,713; 49,517 |
+| Seconds of load | 90 | 75 | 90 | 75 |
+| Faults | 29; 30 | 20 | 27 | 24 |
+| Batches held to equality | 68; 66 | 30; 31 | 67; 62 | 76; 90 |
+| Batches held to bounds | 4; 6 | 6; 5 | 13; 18 | 20; 6 |
+
+The first run with AVX2 was of a34b0d8.
+
+| Drill, with its file unchanged | Faults | Reports accepted | Batches held to equality | To bounds |
+|---|--:|--:|--:|--:|
+| `relay` | 16 | 98,817; 98,847 | 18 | 0 |
+| `browsers` | 6 | 456,000; 453,489 | 161; 159 | 0; 2 |
+| `mid-job` | 7 | 180,055; 180,056 | 29 | 0 |
+| `one-node` | 6 | 2,550,109; 2,550,336 | 40 | 0 |
+| `helper-outage` | 3 | 990,289; 990,293 | 150; 151 | 0 |
+| `burst`, 344ea59 only | 2 | 1,571,166 | 25 | 0 |
+| `burst`, AVX2, which fell behind its rate | 2 | 1,462,518; 1,061,584 | 25; 23 | 0; 2 |
+| `disks` | 150 | 3,262,510; 3,238,195 | 204; 210 | 1; 2 |
+| `churn` | 128 | 4,769,861; 4,842,862 | 264; 272 | 0; 3 |
+| `random` | 128 | 6,140,749; 6,022,813 | 357; 355 | 0 |
+| `large` | 183 | 333,717; 390,699 | 10; 11 | 5; 1 |
+| Every kind of client at once | 48 | 4,818,203; 4,116,673 | 163; 134 | 40; 29 |
+
+The last is no file in `scenarios/`. It offered 25,000 reports a second over HTTP/2, through a relay, in bulk, on new connections and from
+browsers, which overloaded the machine, with every kind of random fault but a full disk. At d30e703 it also passed with seed 2 and AVX2, as did
+`disks` with seed 7. At a34b0d8, `disks` with seed 8, `ci-browsers` and `large` passed.
+
+**Not covered:** hours of load, 60,000 a second *accepted* on average through faults, another operator's software, real browsers, full
+disks beyond the drills' one, and torn sectors. Nothing independent speaks to the gateway under faults.
+
+### One connection a node, among a thousand
+
+`large` keeps its promises, but takes only 1,600 to 1,900 of its 3,000 reports a second, and the nodes that were looked at took under a fifth at the first try. Its
+fleet has one connection to each node, which must carry six uploads a second. The same clusters were then run for 30 s with no faults, once each, on
+different machines:
+
+| Nodes | Connections a node | Accepted a second |
+|---|--:|--:|
+| 0.3.0 | 1 | 2,990 |
+| 344ea59 | 1 | 1,879 |
+| 344ea59 | 12 | 2,972 |
+| 344ea59, with the change below | 1 | 1,849 |
+
+Where the tick is long, the [pace](a-thousand-at-the-peak.md) leaves at least 225 ms between a node's entries, even for a lone connection. That
+looked like the whole cause. The pace's model showed 3.95 uploads a second, and all six once that limit was scaled by the sockets served. But real nodes
+gained nothing, with or without faults, so the change was dropped. (In the run above, the drill's proxies also ran out of files.) The next suspect is the lane's
+round, which at that tick waits up to 100 ms for senders that are out of step. The scenario was left as it is. 0.3.0's own `large` ran only on a machine that
+lost much of its time to its host, where it took 1,078 a second, so it says nothing.
+
+To see what that change would cost, `bench --nodes 1000 --rate 60000 --seconds 45` ran with and without it on each of two machines. All four totals were exact, with every
+upload taken at the first try. **Only one run, with the change, counted as sustained.** In both of 344ea59's, the oldest pending report reached 10 or 11 s, at yardsticks of 315 and 281 µs.
+
+### Tests that were replaced
+
+The same model read the changes since 0.3.0 to most tests under `tests/`, to the simulator's tests of clocks and waiting, to the tests of hosts, and to the drill's recorder. It did not run
+them. No file in `scenarios/` changed, and the outside check only gained an assertion. Four tests ask for less than they did:
+
+| Test | Asks for less | Because |
+|---|---|---|
+| The stock front end answers alike | It no longer compares two HTTP servers, and only pins each status. | There is one server. |
+| Heads are never on a disk in the clear | The planted body may be in three to six files, and not just three. The secret must still be in none. | The shared log may hold it too. |
+| The transcript of format 2 | Checkpoints are compared by state, and not by bytes. | Nothing writes that layout. |
+| Few connections may send much | It is gone. | Wide windows are no longer rationed. Other tests bound the memory. |
 
 ## Results at format version 3
 
