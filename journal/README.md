@@ -126,5 +126,6 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 | [audit](audit.md) | What a model-made reading of the code against its specifications found. |
 | [reading-format-4](reading-format-4.md) | A model-made review of the shared log, the guards, the kernels and the changed tests. |
 | [separate-machines](separate-machines.md) | What runs on separate machines showed about power cuts, real links and growth. |
+| [figures-of-0.4.0](figures-of-0.4.0.md) | Every run behind this release's figures, the targets that were missed, and what got worse. |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | The first release's measurements, with the cases that have not been measured again. |
 | [janus-interop](janus-interop.md) | Totals are exact with the Janus server as either peer. |
