@@ -52,8 +52,8 @@ the budget, an HTTP/2 connection that has never been served may hold only one sh
 
 On 32 quiet cores the same test then failed, at 154 MB. A smaller budget was the wrong guess: a sixteenth gave 153, 153 and 187 MB. With it, though, 8 cores gave 127,
 one jemalloc arena 105, and returning freed pages at once 95. So the rest was pages that had been freed, and that each thread's arena kept.
-With the twelfth again, four arenas gave 127 MB, two gave 111 to 118 in three runs, and one gave 100. A node now has two. One had [cost no CPU](each-thing-once.md) on 8 cores,
-and the second is a margin against waiting for its lock on larger machines, which was not measured.
+With the twelfth again, four arenas gave 127 MB, two gave 111 to 118 in three runs, and one gave 100. A node now has two. Side by side on 8 cores, 32 arenas and two cost
+33.0 and 33.0 µs a report in bulk, 73.0 and 73.1 pooled, and 197 and 198 from browsers. Waiting for their locks on larger machines was not measured.
 
 The first version also gave the short patience to an HTTP/1.1 client with 6 KB of a body. That would
 have cut off live browsers with long reports, a round trip apart, on a node with 280 MB free. One small upload never counts.
