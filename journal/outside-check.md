@@ -265,6 +265,26 @@ them. No file in `scenarios/` changed, and the outside check only gained an asse
 | The transcript of format 2 | Checkpoints are compared by state, and not by bytes. | Nothing writes that layout. |
 | Few connections may send much | It is gone. | Wide windows are no longer rationed. Other tests bound the memory. |
 
+### After the allocator's change
+
+A model that wrote none of the product repeated the check on a release build of 05cdc3c, which gives jemalloc two arenas. **No promise was broken, and no run failed.**
+The exported symbol has the type that jemalloc reads and overrides a weak one, and the binary's own statistics show `opt.narenas: 2`. Each run had one
+machine of 8 virtual cores. Power losses that drop unsynced writes were not repeated.
+
+| The outside check, for 60 s | Seed 2 | Seed 4, from 0.3.0 | Seed 1, from 0.3.0 | Seed 3 |
+|---|--:|--:|--:|--:|
+| Offered a second | 3,000 | 3,000 | 32,000 | 32,000 |
+| Minimum batch size | 500 | 500 | 10,000 | 10,000 |
+| Accepted a second during the load, with repeats | 3,090 | 3,067 | 32,107 | **23,781** |
+| Batches held to equality; to bounds | 89; 7 | 91; 5 | 42; 14 | 38; 18 |
+
+The drills `relay`, `browsers` and `mid-job` passed unchanged, with 98,809, 460,094 and 180,054 reports accepted. They held 207 batches to equality, and one to bounds.
+
+With seed 3, the two DAP-09 tasks fell behind, at 3,600 of their 8,000 a second each. The cause was not found. With no faults, the same machine sustained 32,000 a second
+under DAP-09, at 107 and 106 µs a report with two arenas, and at 105 and 109 with 32. Seed 3 then ran on six other machines, to compare the settings. With two arenas they accepted
+28,935, 33,401 and 33,687 a second, and with 32 arenas 32,976 and 33,687. None of those five broke a promise. The sixth, with 32, had not ended when this was written.
+Both slow runs had two arenas, but the machines differ, so these few runs neither show nor rule out a cost under faults.
+
 ## Results at format version 3
 
 5 January 2027. A model that wrote none of the product made these runs. **In a release build of fae37aa, no promise was broken,
