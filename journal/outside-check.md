@@ -282,8 +282,8 @@ The drills `relay`, `browsers` and `mid-job` passed unchanged, with 98,809, 460,
 
 With seed 3, the two DAP-09 tasks fell behind, at 3,600 of their 8,000 a second each. The cause was not found. With no faults, the same machine sustained 32,000 a second
 under DAP-09, at 107 and 106 µs a report with two arenas, and at 105 and 109 with 32. Seed 3 then ran on six other machines, to compare the settings. With two arenas they accepted
-28,935, 33,401 and 33,687 a second, and with 32 arenas 32,976 and 33,687. None of those five broke a promise. The sixth, with 32, had not ended when this was written.
-Both slow runs had two arenas, but the machines differ, so these few runs neither show nor rule out a cost under faults.
+28,935, 33,401 and 33,687 a second, and with 32 arenas 32,976 and 33,687. None of those five broke a promise. Nor did the sixth, with 32,
+whose DAP-09 tasks fell behind in the same way, at 3,300 a second each. So the shortfall does not need two arenas.
 
 ## Results at format version 3
 
