@@ -68,7 +68,9 @@ fn replay<M: Machine, S: Checkpoint>(
                 assert_eq!(machine.apply(index, command).unwrap(), reply, "step {at}, tag {}", command[1]);
             }
             Step::Answered { query, .. } if RETIRED_QUERIES.contains(&query[1]) => {}
-            Step::Answered { query, reply } if ReadMetadata::is(query) && !reply.starts_with(&[1, 0, 0]) => {
+            Step::Answered { query, reply }
+                if ReadMetadata::is(query) && !matches!(reply, [1, 0, 0, 4..=u8::MAX, ..]) =>
+            {
                 let reply = append(&ReadMetadata::decode_reply(reply).unwrap(), Vec::new());
                 assert_eq!(machine.query(query).unwrap(), reply, "the metadata at step {at}");
             }
@@ -141,7 +143,7 @@ fn trailing_bytes_and_unknown_formats_are_refused_as_unsupported() {
     empty_shard().apply(1, &close).unwrap();
     for (command, cause) in [
         ([&close[..], &[0]].concat(), "follow the last known field"),
-        ([&[5], &close[1..]].concat(), "state format 5"),
+        ([&[6], &close[1..]].concat(), "state format 6"),
         ([&[2], &close[1..]].concat(), "request 1 of format 2 is unknown"),
         (Raise { marked: Default::default() }.encode(), "is unknown"),
     ] {

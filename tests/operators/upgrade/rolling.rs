@@ -20,8 +20,8 @@ use state::{Format, GroupKind};
 
 use crate::{Clusters, PATIENCE, SPLITSUM, common, eventually};
 
-/// The commit of release 0.3.0.
-const RELEASE: &str = "50255ff";
+/// The commit of release 0.4.0.
+const RELEASE: &str = "20e89ab";
 const TASKS: [&str; 2] = ["page-load", "errors-09"];
 
 /// What a node runs.
@@ -132,7 +132,7 @@ impl Upgrade {
         start.args(["node", "--config"]).arg(&node.config);
         let refusal = tokio::time::timeout(PATIENCE, common::output(start)).await.expect("it does not run");
         let said = String::from_utf8_lossy(&refusal.stderr);
-        assert!(said.contains("is in format 4, and this release reads format 3"), "{said}");
+        assert!(said.contains("is in format 5, and this release reads format 4"), "{said}");
 
         // With an empty disk it starts, and the members shut it out.
         let aside = node.data_dir.with_extension("aside");

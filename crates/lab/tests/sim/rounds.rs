@@ -21,8 +21,8 @@ async fn answer_jobs(sim: &Arc<Sim>, time: Time, nodes: &[NodeId]) {
 }
 
 #[test]
-fn the_claims_of_all_nodes_share_one_entry_in_each_shard_once_the_format_is_raised() {
-    for (format, entries_each) in [(Format::PREVIOUS, 6), (Format::LATEST, 1)] {
+fn the_claims_of_all_nodes_share_one_entry_in_each_shard() {
+    for format in [Format::PREVIOUS, Format::LATEST] {
         scenario(Setup { format, nodes: [3, 6], ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
             let time = sim.past(&sim.task(0)).0;
             answer_jobs(sim, time, &[NodeId(1)]).await;
@@ -30,7 +30,7 @@ fn the_claims_of_all_nodes_share_one_entry_in_each_shard_once_the_format_is_rais
             let before = sim.helper.entries::<Several>();
             answer_jobs(sim, time, &sim.helper.ids()).await;
             let shards = sim.helper.metadata().placement.shards.len();
-            assert_eq!(sim.helper.entries::<Several>() - before, entries_each * shards);
+            assert_eq!(sim.helper.entries::<Several>() - before, shards);
         });
     }
 }

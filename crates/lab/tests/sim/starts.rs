@@ -112,8 +112,8 @@ fn held_reports_expire_when_the_leaders_operator_takes_the_helpers_start() {
 }
 
 #[test]
-fn a_task_that_the_last_release_left_without_a_start_raises_an_alarm_until_it_has_one() {
-    scenario(Setup { format: Format::PREVIOUS, ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
+fn a_task_that_format_3_left_without_a_start_raises_an_alarm_until_it_has_one() {
+    scenario(Setup { format: Format::V3, ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
         let (task, now) = (sim.task(0), sim.helper.time());
         let key = ImportKey { id: 77, secret: Secret::new([7; 32]), replace: false, now };
         sim.helper.order(&key).await.unwrap();

@@ -373,7 +373,7 @@ impl Founded {
             key.since.get_or_insert(now);
             let is_due = match format {
                 Format::V1 => key.has_lasted(2 * Key::CACHE_SECS, watermark),
-                Format::V2 | Format::V3 | Format::V4 => {
+                Format::V2 | Format::V3 | Format::V4 | Format::V5 => {
                     retired > MANY_RETIRED_KEYS
                         && !key.usage.is_imported
                         && key.has_idled(ABANDONED_AFTER_SECS, watermark)
@@ -394,7 +394,7 @@ impl Founded {
             // until its newest bucket expires.
             let until_in_job = match self.metadata.format {
                 Format::V1 => 0,
-                Format::V2 | Format::V3 | Format::V4 => {
+                Format::V2 | Format::V3 | Format::V4 | Format::V5 => {
                     max_report_age_secs.saturating_add(task.time_precision_secs + TaskSettings::ID_GRACE_SECS)
                 }
             };

@@ -312,7 +312,7 @@ impl Founded {
             self.change_metadata().format = to;
             // The one-time changes that each version brings.
             match to {
-                Format::V1 | Format::V3 => {}
+                Format::V1 | Format::V3 | Format::V5 => {}
                 Format::V4 => self.dismiss_withheld(),
                 Format::V2 => {
                     self.metadata.pins = marked;

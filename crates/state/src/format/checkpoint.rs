@@ -9,6 +9,7 @@ use super::{
     v1::{aggregates::AggregatesV1, control::ControlV1, lane::LaneV1},
     v2::{aggregates::AggregatesV2, lane::LaneV2},
     v3::control::ControlV3,
+    v4::control::ControlV4,
 };
 use crate::{control::Control, lane::Lane, shard::Accounts};
 
@@ -16,18 +17,19 @@ use crate::{control::Control, lane::Lane, shard::Accounts};
 pub fn save(state: &impl Checkpoint) -> Vec<u8> {
     match state.format() {
         // The state itself says which of these its group has reached.
-        Format::V1 | Format::V2 | Format::V3 => append(&state.to_v3(), vec![Format::V3.into()]),
-        Format::V4 => append(state, vec![Format::V4.into()]),
+        Format::V1 | Format::V2 | Format::V3 | Format::V4 => append(&state.to_v4(), vec![Format::V4.into()]),
+        Format::V5 => append(state, vec![Format::V5.into()]),
     }
 }
 
 /// Decodes a checkpoint of any version.
 pub fn load<T: Checkpoint>(bytes: &[u8]) -> io::Result<T> {
     match Format::split(bytes)? {
-        (Format::V1, rest) => decode(rest).map(T::v1_to_v2).map(T::v2_to_v3).map(T::from_v3),
-        (Format::V2, rest) => decode(rest).map(T::v2_to_v3).map(T::from_v3),
-        (Format::V3, rest) => decode(rest).map(T::from_v3),
-        (Format::V4, rest) => decode(rest),
+        (Format::V1, rest) => decode(rest).map(T::v1_to_v2).map(T::v2_to_v3).map(T::v3_to_v4).map(T::from_v4),
+        (Format::V2, rest) => decode(rest).map(T::v2_to_v3).map(T::v3_to_v4).map(T::from_v4),
+        (Format::V3, rest) => decode(rest).map(T::v3_to_v4).map(T::from_v4),
+        (Format::V4, rest) => decode(rest).map(T::from_v4),
+        (Format::V5, rest) => decode(rest),
     }
 }
 
@@ -38,7 +40,9 @@ pub trait Checkpoint: Serialize + DeserializeOwned {
     /// Its layout in version 2.
     type V2: DeserializeOwned;
     /// Its layout in version 3.
-    type V3: Serialize + DeserializeOwned;
+    type V3: DeserializeOwned;
+    /// Its layout in version 4.
+    type V4: Serialize + DeserializeOwned;
 
     /// The version that the group has switched to.
     fn format(&self) -> Format;
@@ -46,16 +50,19 @@ pub trait Checkpoint: Serialize + DeserializeOwned {
     fn v1_to_v2(stored: Self::V1) -> Self::V2;
     /// Converts a checkpoint of version 2 to the next layout.
     fn v2_to_v3(stored: Self::V2) -> Self::V3;
-    /// The state that a checkpoint of version 3 holds.
-    fn from_v3(stored: Self::V3) -> Self;
-    /// The same state in version 3's layout. It is called only before the switch, so nothing is lost.
-    fn to_v3(&self) -> Self::V3;
+    /// Converts a checkpoint of version 3 to the next layout.
+    fn v3_to_v4(stored: Self::V3) -> Self::V4;
+    /// The state that a checkpoint of version 4 holds.
+    fn from_v4(stored: Self::V4) -> Self;
+    /// The same state in version 4's layout. It is called only before the switch, so nothing is lost.
+    fn to_v4(&self) -> Self::V4;
 }
 
 impl Checkpoint for Control {
     type V1 = Option<ControlV1>;
     type V2 = Self::V3;
     type V3 = Option<ControlV3>;
+    type V4 = Option<ControlV4>;
 
     fn format(&self) -> Format {
         self.0.as_ref().map_or(Format::V1, |state| state.metadata.format)
@@ -69,11 +76,15 @@ impl Checkpoint for Control {
         stored
     }
 
-    fn from_v3(stored: Self::V3) -> Self {
+    fn v3_to_v4(stored: Self::V3) -> Self::V4 {
+        stored.map(Into::into)
+    }
+
+    fn from_v4(stored: Self::V4) -> Self {
         Self(stored.map(Into::into))
     }
 
-    fn to_v3(&self) -> Self::V3 {
+    fn to_v4(&self) -> Self::V4 {
         self.0.clone().map(Into::into)
     }
 }
@@ -81,7 +92,8 @@ impl Checkpoint for Control {
 impl Checkpoint for Lane {
     type V1 = LaneV1;
     type V2 = LaneV2;
-    type V3 = Self;
+    type V3 = Self::V4;
+    type V4 = Self;
 
     fn format(&self) -> Format {
         self.aggregates.format
@@ -95,11 +107,15 @@ impl Checkpoint for Lane {
         stored.into()
     }
 
-    fn from_v3(stored: Self::V3) -> Self {
+    fn v3_to_v4(stored: Self::V3) -> Self::V4 {
         stored
     }
 
-    fn to_v3(&self) -> Self::V3 {
+    fn from_v4(stored: Self::V4) -> Self {
+        stored
+    }
+
+    fn to_v4(&self) -> Self::V4 {
         self.clone()
     }
 }
@@ -107,7 +123,8 @@ impl Checkpoint for Lane {
 impl Checkpoint for Accounts {
     type V1 = AggregatesV1;
     type V2 = AggregatesV2;
-    type V3 = Self;
+    type V3 = Self::V4;
+    type V4 = Self;
 
     fn format(&self) -> Format {
         self.0.format
@@ -121,11 +138,15 @@ impl Checkpoint for Accounts {
         Self(stored.into())
     }
 
-    fn from_v3(stored: Self::V3) -> Self {
+    fn v3_to_v4(stored: Self::V3) -> Self::V4 {
         stored
     }
 
-    fn to_v3(&self) -> Self::V3 {
+    fn from_v4(stored: Self::V4) -> Self {
+        stored
+    }
+
+    fn to_v4(&self) -> Self::V4 {
         self.clone()
     }
 }
@@ -135,6 +156,7 @@ impl<T: Checkpoint, Extra: Clone + Serialize + DeserializeOwned> Checkpoint for 
     type V1 = (T::V1, Extra);
     type V2 = (T::V2, Extra);
     type V3 = (T::V3, Extra);
+    type V4 = (T::V4, Extra);
 
     fn format(&self) -> Format {
         self.0.format()
@@ -148,11 +170,15 @@ impl<T: Checkpoint, Extra: Clone + Serialize + DeserializeOwned> Checkpoint for 
         (T::v2_to_v3(stored), extra)
     }
 
-    fn from_v3((stored, extra): Self::V3) -> Self {
-        (T::from_v3(stored), extra)
+    fn v3_to_v4((stored, extra): Self::V3) -> Self::V4 {
+        (T::v3_to_v4(stored), extra)
     }
 
-    fn to_v3(&self) -> Self::V3 {
-        (self.0.to_v3(), self.1.clone())
+    fn from_v4((stored, extra): Self::V4) -> Self {
+        (T::from_v4(stored), extra)
+    }
+
+    fn to_v4(&self) -> Self::V4 {
+        (self.0.to_v4(), self.1.clone())
     }
 }

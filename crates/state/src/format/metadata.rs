@@ -11,7 +11,10 @@ use serde::{
     de::{Error, SeqAccess, Visitor},
 };
 
-use super::{Format, v1::metadata::MetadataV1, v2::metadata::MetadataV2, v3::metadata::MetadataV3};
+use super::{
+    Format, v1::metadata::MetadataV1, v2::metadata::MetadataV2, v3::metadata::MetadataV3,
+    v4::metadata::MetadataV4,
+};
 use crate::control::ClusterMetadata;
 
 /// The metadata's fields as they are declared.
@@ -25,10 +28,10 @@ impl Serialize for ClusterMetadata {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         match self.format {
             // The metadata itself says which of these the cluster has reached.
-            Format::V1 | Format::V2 | Format::V3 => {
-                (0_u64, 0_u64, Format::V3, MetadataV3::from(self.clone())).serialize(to)
+            Format::V1 | Format::V2 | Format::V3 | Format::V4 => {
+                (0_u64, 0_u64, Format::V4, MetadataV4::from(self.clone())).serialize(to)
             }
-            Format::V4 => (0_u64, 0_u64, Format::V4, LatestRef(self)).serialize(to),
+            Format::V5 => (0_u64, 0_u64, Format::V5, LatestRef(self)).serialize(to),
         }
     }
 }
@@ -50,17 +53,22 @@ impl<'de> Visitor<'de> for AnyLayout {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<ClusterMetadata, A::Error> {
         if let version @ 1_u64.. = next(&mut parts)? {
-            return Ok(MetadataV2::from(next::<MetadataV1, _>(&mut parts)?).into_v3(version).into());
+            return Ok(from_v3(MetadataV2::from(next::<MetadataV1, _>(&mut parts)?).into_v3(version)));
         }
         if let version @ 1_u64.. = next(&mut parts)? {
-            return Ok(next::<MetadataV2, _>(&mut parts)?.into_v3(version).into());
+            return Ok(from_v3(next::<MetadataV2, _>(&mut parts)?.into_v3(version)));
         }
         match next(&mut parts)? {
             Format::V1 | Format::V2 => Err(A::Error::custom("the metadata has no version number")),
-            Format::V3 => next::<MetadataV3, _>(&mut parts).map(Into::into),
-            Format::V4 => next(&mut parts).map(|Latest(metadata)| metadata),
+            Format::V3 => next(&mut parts).map(from_v3),
+            Format::V4 => next::<MetadataV4, _>(&mut parts).map(Into::into),
+            Format::V5 => next(&mut parts).map(|Latest(metadata)| metadata),
         }
     }
+}
+
+fn from_v3(stored: MetadataV3) -> ClusterMetadata {
+    MetadataV4::from(stored).into()
 }
 
 fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(parts: &mut A) -> Result<T, A::Error> {

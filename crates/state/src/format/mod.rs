@@ -15,6 +15,7 @@ mod stored;
 mod v1;
 mod v2;
 mod v3;
+mod v4;
 
 use std::{fmt, io};
 
@@ -34,8 +35,10 @@ pub enum Format {
     V2 = 2,
     /// That of release 0.3.0.
     V3 = 3,
-    /// What this build adds.
+    /// That of release 0.4.0.
     V4 = 4,
+    /// What this build adds.
+    V5 = 5,
 }
 
 /// Something that a cluster can do only from some version on. Code asks for one of these, never for a version.
@@ -45,35 +48,26 @@ pub enum Capability {
     TaskStanding,
     /// No run of a lane grows past the end of its block of the log.
     Blocks,
-    /// Control records when a seal was first held for late reports.
-    Holds,
     /// Control itself keeps an imported key from opening the buckets that a task has had elsewhere.
     ImportGuards,
     /// Control knows when a task ends at its Helper, and releases nothing of a task that has been withdrawn.
     HelperEnds,
-    /// A node can hand its claims to another, which gathers those of all nodes.
-    Gatherers,
-    /// Members pass on a new watermark without the rest of the metadata.
-    BareWatermarks,
 }
 
 impl Format {
     /// The newest version that this build reads.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
     /// The last release's version, which is the oldest that this build serves.
-    pub const PREVIOUS: Self = Self::V3;
+    pub const PREVIOUS: Self = Self::V4;
     /// Every version, the oldest first.
-    pub const ALL: [Self; 4] = [Self::V1, Self::V2, Self::V3, Self::V4];
+    pub const ALL: [Self; 5] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5];
 
     /// Whether a cluster or a group at this version has `capability`.
     pub fn has(self, capability: Capability) -> bool {
         self >= match capability {
             Capability::TaskStanding | Capability::Blocks => Self::V3,
             Capability::ImportGuards => Self::V4,
-            Capability::Holds => Self::V4,
             Capability::HelperEnds => Self::V4,
-            Capability::Gatherers => Self::V4,
-            Capability::BareWatermarks => Self::V4,
         }
     }
 

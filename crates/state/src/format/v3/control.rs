@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use dap::Time;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::{
     NodeId,
-    control::{Batches, Bearer, ClusterMetadata, Founded, TokenHash},
+    control::{Batches, Bearer, ClusterMetadata, TokenHash},
+    format::v4::control::ControlV4,
 };
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct ControlV3 {
     /// It names its own layout.
     pub(crate) metadata: ClusterMetadata,
@@ -21,20 +22,7 @@ pub struct ControlV3 {
     pub(crate) index: u64,
 }
 
-impl From<Founded> for ControlV3 {
-    fn from(live: Founded) -> Self {
-        Self {
-            metadata: live.metadata,
-            batches: live.batches,
-            invitations: live.invitations,
-            lapsing: live.lapsing,
-            key_holders: live.key_holders,
-            index: live.index,
-        }
-    }
-}
-
-impl From<ControlV3> for Founded {
+impl From<ControlV3> for ControlV4 {
     fn from(ControlV3 { metadata, batches, invitations, lapsing, key_holders, index }: ControlV3) -> Self {
         Self { metadata, batches, invitations, lapsing, key_holders, index, holds: BTreeMap::new() }
     }

@@ -1,20 +1,20 @@
-//! Control's metadata, as version 3 stores and sends it.
+//! Control's metadata, as version 3 stores it.
 
 use std::collections::BTreeMap;
 
 use dap::Time;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::{
     Closed, Format, NodeId, TaskKey,
     control::{
-        Authority, ClusterMetadata, Identity, Key, KeyPin, Member, Placement, Policy, Standing, TaskRecord,
-        TaskSettings, TokenHash,
+        Authority, Identity, Key, KeyPin, Member, Placement, Policy, Standing, TaskSettings, TokenHash,
     },
+    format::v4::metadata::{MetadataV4, TaskRecordV4},
 };
 
 /// What follows the numbers that name the layout.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(crate) struct MetadataV3 {
     pub version: u64,
     pub format: Format,
@@ -32,7 +32,7 @@ pub(crate) struct MetadataV3 {
     pub watermark: Option<Time>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(crate) struct TaskRecordV3 {
     pub settings: TaskSettings,
     pub closed: Closed,
@@ -41,41 +41,13 @@ pub(crate) struct TaskRecordV3 {
     pub standing: Standing,
 }
 
-impl From<TaskRecord> for TaskRecordV3 {
-    fn from(live: TaskRecord) -> Self {
-        let TaskRecord { settings, closed, starts_at, ends_at, standing, helper_ends_at: _ } = live;
-        Self { settings, closed, starts_at, ends_at, standing }
-    }
-}
-
-impl From<TaskRecordV3> for TaskRecord {
+impl From<TaskRecordV3> for TaskRecordV4 {
     fn from(TaskRecordV3 { settings, closed, starts_at, ends_at, standing }: TaskRecordV3) -> Self {
         Self { settings, closed, starts_at, ends_at, helper_ends_at: None, standing }
     }
 }
 
-impl From<ClusterMetadata> for MetadataV3 {
-    fn from(live: ClusterMetadata) -> Self {
-        Self {
-            version: live.version,
-            format: live.format,
-            identity: live.identity,
-            admin_tokens: live.admin_tokens,
-            authority: live.authority,
-            members: live.members,
-            pins: live.pins,
-            last_node: live.last_node,
-            placement: live.placement,
-            tasks: live.tasks.into_iter().map(|(key, record)| (key, record.into())).collect(),
-            keys: live.keys,
-            rotate_keys_every_secs: live.rotate_keys_every_secs,
-            policy: live.policy,
-            watermark: live.watermark,
-        }
-    }
-}
-
-impl From<MetadataV3> for ClusterMetadata {
+impl From<MetadataV3> for MetadataV4 {
     fn from(stored: MetadataV3) -> Self {
         Self {
             version: stored.version,
