@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use multiraft::Objection;
+use multiraft::{NodeId, Objection, Survivors};
 use server::config::Config;
 use state::{GroupId, GroupKind};
 
@@ -12,7 +12,7 @@ use crate::print;
 /// The last resort for a group that has lost its majority for good. It can lose or repeat reports.
 ///
 /// It makes one stopped node's replica the group's only voter. When that node starts, the group grows again.
-/// Leave any other survivor running: a group is left alone if that one holds more of it.
+/// Leave every other node running: a group is left alone if it is up, or if another node holds more of it.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// The configuration of the node that survives. It must be stopped
@@ -50,9 +50,15 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         bail!("nothing was changed: add --accept-risk to go ahead");
     }
     let asked = Vec::from_iter(groups.iter().map(|group| multiraft::GroupId(group.0)));
-    let objections = multiraft::objections(&config.cluster()?, &asked).await;
-    let objections =
-        objections.with_context(|| format!("cannot recover {} on {}", groups[0], config.name))?;
+    let survivors = multiraft::ask_survivors(&config.cluster()?, &asked).await;
+    let Survivors { members, lost, objections } =
+        survivors.with_context(|| format!("cannot recover {} on {}", groups[0], config.name))?;
+    let name = |node: &NodeId| format!("node {node} ({})", members[node]);
+    let list = |is_lost| {
+        let names = Vec::from_iter(members.keys().filter(|node| lost.contains(node) == is_lost).map(name));
+        if names.is_empty() { "no other node".into() } else { names.join(", ") }
+    };
+    eprintln!("Running: {}\nTaken to be lost: {}", list(false), list(true));
     for group in groups.into_iter().filter(|group| !objections.contains_key(&multiraft::GroupId(group.0))) {
         let forced = multiraft::force_sole_voter(&config.cluster()?, multiraft::GroupId(group.0));
         let forced = forced.with_context(|| format!("cannot recover {group} on {}", config.name))?;
@@ -69,6 +75,12 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         Objection::IsFurtherOn(node) => {
             format!("node {node} holds more of {}: recover it there", GroupId(group.0))
         }
+        Objection::IsUnheard(node) => format!(
+            "{} runs, but did not say what it holds of {}: try again, or stop that node to go on without it",
+            name(&node),
+            GroupId(group.0)
+        ),
+        Objection::WasRemoved => format!("{} went on without this node, which was removed", GroupId(group.0)),
     }));
     ensure!(left.is_empty(), "these groups were left alone:\n  {}", left.join("\n  "));
     Ok(())

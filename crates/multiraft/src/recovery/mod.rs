@@ -16,6 +16,7 @@
 
 mod inquiry;
 pub(crate) mod sole_voter;
+pub(crate) mod survey;
 pub(crate) mod survivors;
 
 use std::io;

@@ -10,3 +10,4 @@ mod recovery;
 mod rig;
 mod standby;
 mod storm;
+mod survivors;

@@ -412,7 +412,7 @@ fn a_damaged_replica_deletes_its_files_when_the_next_move_waits_for_that() {
 
 /// As node 4 sees it, which holds no replica.
 fn can_spare(rig: &Rig, node: u32) -> bool {
-    rig.on(4, |host| async move { host.has_quorum_without(GROUP, NodeId(node), A_WHILE).await })
+    rig.on(4, |host| async move { host.survey(GROUP, A_WHILE).await.is_up_without(NodeId(node)) })
 }
 
 #[test]

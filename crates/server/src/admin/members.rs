@@ -36,7 +36,7 @@ impl Session<'_> {
             let control = multiraft::GroupId(GroupId::CONTROL.0);
             let node = multiraft::NodeId(id.0);
             self.answers(id).await
-                || !self.endpoint.host.has_quorum_without(control, node, ANSWER_WITHIN / 2).await
+                || !self.endpoint.host.survey(control, ANSWER_WITHIN / 2).await.is_up_without(node)
         };
         if !placement.is_placed(id) && !placement.is_steady() && is_needed().await {
             return Err(control::Declined(control::STILL_MOVING.into()).into());

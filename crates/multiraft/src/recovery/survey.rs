@@ -1,0 +1,66 @@
+//! What a group's replicas say of its members. The directory only says where a group should be, so whoever must know
+//! who votes asks the replicas.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+
+use super::status_of;
+use crate::api::{GroupId, NodeId};
+use crate::message::RecoveryStatus;
+use crate::raft::{ReplicaId, is_quorum, members};
+use crate::replica::Context;
+
+/// The answers of those replicas of one group that could be reached. Its members are those of the furthest log.
+#[derive(Default)]
+pub struct Survey {
+    pub(super) answers: Vec<RecoveryStatus>,
+}
+
+impl Survey {
+    /// Asks this node and the group's wanted nodes, and then each member that the answers name. Each of these rounds
+    /// takes at most `timeout`.
+    pub(crate) async fn take(context: &Context, group: GroupId, timeout: Duration) -> Self {
+        let directory = context.directory.get();
+        let ask =
+            async |node| tokio::time::timeout(timeout, status_of(context, node, group)).await.ok()?.ok();
+        let mut survey = Self::default();
+        let mut asked = BTreeSet::new();
+        let mut next = BTreeSet::from_iter(directory.wanted(group).iter().copied().chain([context.node]));
+        while !next.is_empty() {
+            survey.answers.extend(join_all(next.iter().copied().map(&ask)).await.into_iter().flatten());
+            asked.append(&mut next);
+            let named = survey.furthest().into_iter().flat_map(|it| members(it.membership.membership()));
+            next.extend(named.map(|id| id.node).filter(|node| !asked.contains(node)));
+        }
+        survey
+    }
+
+    /// The answer of the replica whose log reaches furthest, of those that know a membership.
+    pub(super) fn furthest(&self) -> Option<&RecoveryStatus> {
+        let informed = self.answers.iter().filter(|answer| answer.membership.log_id().is_some());
+        informed.max_by_key(|answer| answer.last)
+    }
+
+    /// Whether the voters whose answers `count` make a quorum.
+    fn has_quorum_of(&self, counts: impl Fn(&RecoveryStatus) -> bool) -> bool {
+        let counts = |id: &ReplicaId| self.answers.iter().any(|answer| answer.id == *id && counts(answer));
+        self.furthest().is_some_and(|furthest| is_quorum(furthest.membership.membership(), counts))
+    }
+
+    /// The nodes that vote, on either side of a change. There are none if no replica answered.
+    pub fn voters(&self) -> BTreeSet<NodeId> {
+        self.furthest().into_iter().flat_map(|it| it.membership.voter_ids()).map(|id| id.node).collect()
+    }
+
+    /// Whether a quorum of the voters is in service.
+    pub fn is_up(&self) -> bool {
+        self.has_quorum_of(|answer| !answer.recovering)
+    }
+
+    /// Whether a quorum of the voters is in service on other nodes than `node`.
+    pub fn is_up_without(&self, node: NodeId) -> bool {
+        self.has_quorum_of(|answer| !answer.recovering && answer.id.node != node)
+    }
+}

@@ -1,0 +1,64 @@
+//! What the other nodes say before the operator forces a stopped node's replica to go on alone.
+
+use multiraft::{Objection, Survivors};
+
+use crate::rig::*;
+
+fn ask(rig: &Rig, node: u32) -> Survivors {
+    rig.runtime.block_on(multiraft::ask_survivors(&rig.configs[&node], &[GROUP])).unwrap()
+}
+
+fn objection(rig: &Rig, node: u32) -> Option<Objection> {
+    ask(rig, node).objections.get(&GROUP).copied()
+}
+
+#[test]
+fn a_survivor_whose_place_was_given_away_objects_if_it_holds_more() {
+    let mut rig = Rig::grown(4, timing());
+    rig.stop(3);
+    rig.propose(1, "missed");
+    (1..=2).for_each(|node| rig.kill(node));
+    rig.start(3);
+    rig.place(&[1, 4, 3]);
+    rig.stop(3);
+    rig.start(2);
+    let survivors = ask(&rig, 3);
+    assert_eq!(survivors.objections[&GROUP], Objection::IsFurtherOn(NodeId(2)));
+    assert_eq!(survivors.lost, [NodeId(1)].into());
+    rig.start(3);
+    rig.stop(2);
+    assert_eq!(objection(&rig, 2), None);
+}
+
+#[test]
+fn a_group_is_found_on_nodes_that_joined_while_this_one_was_off() {
+    let mut rig = Rig::grown(6, timing());
+    rig.directory.source = None;
+    let everyone = rig.directory.nodes.clone();
+    rig.directory.nodes.retain(|node, _| node.0 <= 3);
+    rig.publish();
+    rig.stop(3);
+    rig.directory.nodes = everyone;
+    rig.place(&[4, 5, 6]);
+    rig.await_voters(&[4, 5, 6]);
+    until("the old replicas are gone", || (1..=2).all(|node| rig.status(node).is_none()));
+    assert_eq!(objection(&rig, 3), Some(Objection::IsUp));
+
+    rig.directory.nodes.remove(&NodeId(3));
+    rig.directory.removed.insert(NodeId(3));
+    rig.publish();
+    assert_eq!(objection(&rig, 3), Some(Objection::WasRemoved));
+}
+
+#[test]
+fn a_survivor_that_is_paused_is_not_taken_for_lost() {
+    let mut rig = Rig::grown(3, timing());
+    rig.stop(3);
+    rig.propose(1, "missed");
+    rig.kill(1);
+    let paused = rig.pause(2);
+    assert_eq!(objection(&rig, 3), Some(Objection::IsUnheard(NodeId(2))));
+    drop(paused);
+    rig.kill(2);
+    assert_eq!(objection(&rig, 3), None);
+}
