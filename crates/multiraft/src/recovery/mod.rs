@@ -19,6 +19,7 @@ pub(crate) mod sole_voter;
 pub(crate) mod survey;
 pub(crate) mod survivors;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -111,8 +112,7 @@ async fn inquire(context: &Context, replica: &Replica) -> Target {
         asked.extend(context.directory.get().wanted(group));
         asked.extend(replica.callers());
         asked.remove(&context.node);
-        let answers = join_all(asked.iter().map(|&other| ask(context, group, other))).await;
-        let round: Round = answers.into_iter().flatten().collect();
+        let round = ask_all(context, group, &asked).await;
         asked.retain(|other| !round.contains_key(other));
         let directory = usable_directory(context, group);
         match inquiry.take(round, directory.as_deref()) {
@@ -142,16 +142,40 @@ fn usable_directory(context: &Context, group: GroupId) -> Option<Arc<Directory>>
     Some(context.directory.get()).filter(|directory| is_fresh || directory.source == Some(group))
 }
 
+/// Asks one round. A node that was removed from the cluster will never answer, and counts as empty.
+async fn ask_all(context: &Context, group: GroupId, asked: &BTreeSet<NodeId>) -> Round {
+    let removed = asked & &context.directory.get().removed;
+    let answers =
+        join_all(asked.difference(&removed).map(|&other| ask(context, group, other, &removed))).await;
+    answers.into_iter().flatten().chain(removed.iter().map(|&node| (node, None))).collect()
+}
+
 /// One node's part of a [`Round`], or `None` if it gave no answer.
-async fn ask(context: &Context, group: GroupId, other: NodeId) -> Option<(NodeId, Option<RecoveryStatus>)> {
+///
+/// A `removed` node may still run, and count a vote or an acknowledgement that the asker has forgotten. To use that,
+/// it needs another's too. So only a node that has already shut it out is asked.
+async fn ask(
+    context: &Context,
+    group: GroupId,
+    other: NodeId,
+    removed: &BTreeSet<NodeId>,
+) -> Option<(NodeId, Option<RecoveryStatus>)> {
+    let their_directory =
+        async || message::call::<Directory>(&context.net, other, &Request::Directory).await.ok();
+    if !removed.is_empty() && !their_directory().await?.removed.is_superset(removed) {
+        return None;
+    }
     let status = match status_of(context, other, group).await {
         Ok(status) => Some(status),
         Err(Refusal::Empty) => None,
         Err(_) => return None,
     };
-    if context.directory.get().source == Some(group) {
-        // A node deletes its replica only under a directory that says where the group went.
-        context.set_directory(message::call(&context.net, other, &Request::Directory).await.ok()?);
+    // A node deletes its replica only under a directory that says where the group went. And a learner may have been
+    // removed, which this disk may have forgotten.
+    let has_learners =
+        |it: &RecoveryStatus| it.membership.membership().non_write_voter_ids().next().is_some();
+    if context.directory.get().source == Some(group) || status.as_ref().is_some_and(has_learners) {
+        context.set_directory(their_directory().await?);
     }
     Some((other, status))
 }

@@ -8,7 +8,9 @@
 //!    it.
 //! 4. The same membership is committed once more. Once *every* voter holds that entry, unwanted learners are
 //!    dropped, and may delete their data. Any sooner, a lagging voter and one restored from an old copy could
-//!    hear "empty" from the third, and elect a leader under the old membership.
+//!    hear "empty" from the third, and elect a leader under the old membership. A learner that is silent is
+//!    dropped without that wait, since a voter that has rebooted could never catch up without its answer. The
+//!    directory under which it later deletes its data then tells of the change.
 //!
 //! The leader also transfers the lead to the group's preferred node, and away from a disk that is out of
 //! service.
@@ -207,9 +209,9 @@ impl Reconciler<'_> {
         false
     }
 
-    /// Commits the membership once more or, if every voter holds that entry, drops the unwanted learners.
+    /// Commits the membership once more or, after that, drops the unwanted learners that may go.
     async fn drop_learners(&mut self, group: &Observation) {
-        let spare: BTreeSet<_> =
+        let mut spare: BTreeSet<_> =
             group.stored.membership().non_write_voter_ids().filter(|id| !group.is_wanted(*id)).collect();
         if spare.is_empty() || !group.voters.contains(&self.replica.id) {
             return;
@@ -221,7 +223,12 @@ impl Reconciler<'_> {
         if self.repeated != *group.stored.log_id() {
             self.repeated =
                 self.change(&group.stored, ChangeMembers::ReplaceAllVoters(group.voters.clone())).await;
-        } else if group.voters.iter().all(holds_it) {
+            return;
+        }
+        if !group.voters.iter().all(holds_it) {
+            spare.retain(|id| group.follower(*id).is_some_and(|learner| !learner.alive));
+        }
+        if !spare.is_empty() {
             self.change(&group.stored, ChangeMembers::RemoveNodes(spare)).await;
         }
     }

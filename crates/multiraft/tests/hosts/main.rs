@@ -7,6 +7,7 @@ mod compaction;
 mod disks;
 mod machine;
 mod recovery;
+mod removal;
 mod rig;
 mod standby;
 mod storm;

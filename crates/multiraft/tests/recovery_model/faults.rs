@@ -8,8 +8,7 @@ use crate::system::{Replica, Status, Step, System};
 impl System {
     pub fn fault_steps(&self, rules: Rules, id: Id, steps: &mut Vec<Step>) {
         let replica = &self[id];
-        let is_minority = self.retired.has(id) || self.faulty.without(id) == Set::NONE;
-        let may_fail = self.is_recorded() && is_minority && !self.is_last_to_remember(id);
+        let may_fail = self.may_fail(id);
         let removed_lingers =
             self.retired.len() > 1 && self.retired.iter().any(|id| self[id].status != Status::Empty);
         let may_restore = may_fail && !(removed_lingers && rules.has(Clause::NoRestoreBesideRemoved));
@@ -34,6 +33,11 @@ impl System {
         }
     }
 
+    pub fn may_fail(&self, id: Id) -> bool {
+        let is_minority = self.retired.has(id) || self.faulty.without(id) == Set::NONE;
+        self.is_recorded() && is_minority && !self.is_last_to_remember(id)
+    }
+
     fn is_last_to_remember(&self, id: Id) -> bool {
         let mut triples =
             self.committed.memberships().map(|(_, each)| each.new).filter(|voters| voters.len() == 3);
@@ -48,7 +52,7 @@ impl System {
         let replica = &mut self[id];
         replica.disk = if restore { replica.backup.clone() } else { replica.disk.durable() };
         if restore {
-            replica.loss_on_disk = None;
+            (replica.loss_on_disk, replica.shut_out) = (None, Set::NONE);
         }
         if reboot {
             (replica.mark, replica.loss_beside_marks) = (None, None);
@@ -74,7 +78,7 @@ impl System {
         self[id] = Replica { status: Status::Empty, ..Replica::default() };
     }
 
-    fn blame(&mut self, rules: Rules, id: Id) {
+    pub fn blame(&mut self, rules: Rules, id: Id) {
         if rules.has(Clause::OneOfThreeRemembers) {
             self.forgetful = self.forgetful.with(id);
         }

@@ -14,6 +14,7 @@ impl System {
             return true;
         }
         let mut system = self.clone();
+        system.finish_removals(rules);
         (0..PASSES).any(|_| {
             system.ids().for_each(|id| system.inquire(rules, id));
             system.ids().any(|id| system.elect(rules, id) && system.replicate(rules, id))
@@ -35,7 +36,7 @@ impl System {
                 !self[id].membership().voters().has(id)
                     && self[id].disk.log.position() > replica.disk.log.position()
             };
-            joint.new.iter().any(|id| self[id].status == Status::Empty)
+            joint.new.iter().any(|id| self[id].status == Status::Empty || self.removed.has(id))
                 && joint.new.minus(joint.old).iter().any(blocks)
         })
     }

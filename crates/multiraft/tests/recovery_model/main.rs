@@ -3,7 +3,8 @@
 //! It shares no code with the crate: it checks the rules, not their implementation. `groups` searches for
 //! a way to break the rules as they stand. `clauses` shows that the search can fail, by removing each
 //! clause in turn. `control` does both for the clauses that only the control group needs.
-//! `marks` does both for many old disks at once, which only their marks can stop.
+//! `marks` does both for many old disks at once, which only their marks can stop, and `removal` for nodes that are
+//! removed from the cluster.
 
 mod clauses;
 mod control;
@@ -15,6 +16,7 @@ mod marks;
 mod members;
 mod raft;
 mod recovery;
+mod removal;
 mod rules;
 mod script;
 mod search;

@@ -49,7 +49,7 @@ impl System {
             return;
         }
         let newcomers = log.memberships().fold(learners, |rest, (_, earlier)| rest.minus(earlier.voters()));
-        for new in newcomers.iter().filter(|_| self.is_last_swap_confirmed(rules, id)) {
+        for new in newcomers.minus(self.removed).iter().filter(|_| self.is_last_swap_confirmed(rules, id)) {
             voters.iter().for_each(|old| offer(Change::Swap { old, new }));
         }
         if learners == Set::NONE {
@@ -58,7 +58,9 @@ impl System {
         if log.previous_membership() != membership && rules.has(Clause::RepeatBeforeDrop) {
             offer(Change::Repeat);
         } else if voters.has(id)
-            && (self.holders(id, len).covers(voters) || !rules.has(Clause::AllSyncedBeforeDrop))
+            && (self.holders(id, len).covers(voters)
+                || !rules.has(Clause::AllSyncedBeforeDrop)
+                || rules.has(Clause::HeedDirectory))
         {
             offer(Change::DropLearners);
         }
@@ -109,9 +111,15 @@ impl System {
         self.ids().end - 1
     }
 
-    pub fn can_record(&self) -> bool {
-        let Some((len, membership)) = self.committed.memberships().next() else { return false };
+    /// With no fresh directory, a replaced voter's disk still matters until every voter knows of the change.
+    pub fn can_record(&self, rules: Rules) -> bool {
+        let mut memberships = self.committed.memberships();
+        let Some((len, membership)) = memberships.next() else { return false };
+        let repeated = memberships.next().map_or(0, |(len, _)| len);
+        let knows = |id: Id| self.known_committed(id).min(self[id].disk.synced) >= repeated;
+        let is_unaided = rules.has(Clause::HeedDirectory) && !rules.has(Clause::FreshDirectory);
         len > self.record.0.len
+            && (!is_unaided || membership.new.iter().all(knows))
             && membership == Membership::uniform(membership.new, Set::NONE)
             && membership.new.len() >= 3
     }

@@ -219,7 +219,23 @@ impl System {
 
     pub fn ask(&mut self, rules: Rules, from: Id, to: Id) {
         let mut inquiry = self[from].inquiry.expect("only a replica with an inquiry asks");
-        if self[to].status == Status::Empty && !rules.has(Clause::EmptyAnswers) {
+        let is_removed = self[from].shut_out.has(to);
+        let has_news = !self[from].shut_out.with(from).covers(self[to].shut_out);
+        if !is_removed
+            && has_news
+            && self[to].membership().learners != Set::NONE
+            && rules.has(Clause::LearnOfRemovals)
+        {
+            return self.hear_of_removal(rules, from);
+        }
+        let answers = if is_removed {
+            rules.has(Clause::RemovedIsEmpty)
+        } else if self[to].status == Status::Empty {
+            rules.has(Clause::EmptyAnswers)
+        } else {
+            self[to].shut_out.covers(self[from].shut_out) || !rules.has(Clause::AnswerersShutOutRemoved)
+        };
+        if !answers {
             return;
         }
         if inquiry.is_round_complete(rules, from, inquiry.first_round) {
@@ -233,7 +249,11 @@ impl System {
         if !rules.has(Clause::AnswerAtOnce) {
             self.sync(to);
         }
-        inquiry.hear(rules, to, &self[to]);
+        if is_removed {
+            inquiry.empty = inquiry.empty.with(to);
+        } else {
+            inquiry.hear(rules, to, &self[to]);
+        }
         // An answer may name a member that the first round has missed.
         if !inquiry.is_round_complete(rules, from, inquiry.first_round) {
             inquiry.second_round = Set::NONE;
@@ -271,6 +291,8 @@ impl System {
             }
             if replica.status == Status::Ready {
                 (replica.loss_on_disk, replica.loss_beside_marks) = (None, None);
+            }
+            if replica.status == Status::Ready && !self.removed.has(id) {
                 (self.faulty, self.forgetful) = (self.faulty.without(id), self.forgetful.without(id));
             }
         }

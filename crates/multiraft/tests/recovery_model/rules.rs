@@ -18,6 +18,12 @@ pub enum Clause {
     AdoptMembership,
     /// "Empty" is an answer.
     EmptyAnswers,
+    /// A node that was removed from the cluster counts as empty.
+    RemovedIsEmpty,
+    /// Only a replica that has shut out every node that the asker has gives an answer.
+    AnswerersShutOutRemoved,
+    /// The asker hears of removals from an answerer that lists learners.
+    LearnOfRemovals,
     /// The replica and those who are not empty must make a quorum.
     QuorumPresent,
     /// An answer's position includes unsynced entries.
@@ -50,7 +56,7 @@ pub enum Clause {
     DemoteFirst,
     /// The membership is committed once more, unchanged, before learners are dropped.
     RepeatBeforeDrop,
-    /// Every voter has synced the membership before learners are dropped.
+    /// Every voter has synced the membership before learners are dropped. Rules that heed the directory do without.
     AllSyncedBeforeDrop,
     /// If a voter is empty or recovering, the directory must have the group settled on these voters, or else
     /// every replica in it must answer.

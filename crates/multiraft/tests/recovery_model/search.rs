@@ -42,6 +42,7 @@ pub struct Budget {
     pub backups: u8,
     pub fresh_asks: u8,
     pub strays: u8,
+    pub removals: u8,
 }
 
 impl Budget {
@@ -56,6 +57,7 @@ impl Budget {
         backups: 0,
         fresh_asks: 0,
         strays: 0,
+        removals: 0,
     };
     /// For random walks.
     pub const AMPLE: Self = Self {
@@ -69,6 +71,7 @@ impl Budget {
         backups: 4,
         fresh_asks: 6,
         strays: 4,
+        removals: 0,
     };
 
     fn allowance(&mut self, step: Step) -> Option<&mut u8> {
@@ -83,6 +86,7 @@ impl Budget {
             Step::Backup(_) => &mut self.backups,
             Step::AskAfresh(_) => &mut self.fresh_asks,
             Step::DeliverStray(_) => &mut self.strays,
+            Step::Remove(_) => &mut self.removals,
             _ => return None,
         })
     }
@@ -270,6 +274,8 @@ impl Spell {
             Step::Restart { restore: false, .. } | Step::PowerCut => (15, 2, &[]),
             Step::Restart { restore: true, .. } => (16, 4, &[]),
             Step::Wipe(_) => (17, 1, &[]),
+            Step::Remove(_) => (18, 2, &[]),
+            Step::HearOfRemoval(id) => (19, 20, &[id]),
         };
         let is_slow = |slot: u8| self.slow >> (2 * slot) & 3 == 0;
         let for_kind = if is_slow(8 + kind) { 1 } else { 16 };

@@ -33,6 +33,8 @@ pub struct Replica {
     pub old_answers: Option<Inquiry>,
     /// The newest committed membership that it has ever synced, by length. Kept only for `Clause::AwaitReplaced`.
     pub confirmed: u8,
+    /// The removed replicas that it has heard of.
+    pub shut_out: Set,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -77,6 +79,8 @@ pub struct System {
     pub record: (Position, Membership),
     /// Replicas that the record has left behind.
     pub retired: Set,
+    /// Replicas whose nodes the operator has removed from the cluster.
+    pub removed: Set,
     // The rest is the observer's: no replica reads it, save to learn that an entry of its own is committed.
     pub faulty: Set,
     /// Old copies that have not recovered, and wiped disks, members or not. Kept only for
@@ -125,6 +129,8 @@ pub enum Step {
     },
     PowerCut,
     Wipe(Id),
+    Remove(Id),
+    HearOfRemoval(Id),
 }
 
 impl System {
@@ -156,8 +162,10 @@ impl System {
             self.recovery_steps(rules, id, steps);
             self.change_steps(rules, id, steps);
             self.fault_steps(rules, id, steps);
+            self.removal_steps(id, steps);
         }
-        if self.can_record() {
+        steps.retain(|&step| !self.is_refused(step));
+        if self.can_record(rules) {
             steps.push(Step::Record);
         }
         steps.push(Step::PowerCut);
@@ -192,6 +200,8 @@ impl System {
             Step::Restart { id, reboot, restore } => self.restart(rules, id, reboot, restore),
             Step::PowerCut => self.power_cut(rules),
             Step::Wipe(id) => self.wipe(rules, id),
+            Step::Remove(id) => self.remove(rules, id),
+            Step::HearOfRemoval(id) => self.hear_of_removal(rules, id),
         }
         self.finish_recoveries(rules);
         self.note_confirmations(rules);
