@@ -10,6 +10,7 @@ mod files;
 mod keys;
 mod loaded;
 mod local;
+mod members;
 mod moving;
 mod peer;
 mod races;
