@@ -18,6 +18,7 @@ mod operators;
 mod requests;
 mod rounds;
 mod seeds;
+mod shares;
 mod starts;
 mod time;
 mod too_early;

@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::census::Censuses;
+use super::{answers::{Answers, is_borne_out}, census::Censuses};
 use crate::{
     core::{Core, alarms::AlarmKind, metadata::KnownTask},
     error::TransientError,
@@ -39,14 +39,16 @@ const FIRST_TRY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRIES_AT_ONCE: usize = 8;
 /// A retry that fails keeps its place for this long, which limits a task to 32 failed retries a second.
 const RETRY_SPACING: Duration = Duration::from_millis(250);
-/// The wait before a Helper that was unavailable is asked for its share again.
-const ASK_UNAVAILABLE_AFTER: Duration = Duration::from_secs(1);
+/// The wait before a Helper is asked for its share again, if it was unavailable or its answer is not yet believed.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// How much longer than its plaintext the Helper's encrypted share may be.
 const SHARE_SLACK_BYTES: usize = 4096;
 /// How long each of the Helper's addresses has to give its share.
 const SHARE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The wait before a Helper that has refused the batch is asked again.
 const ASK_REFUSED_AFTER: Duration = Duration::from_secs(10);
+/// How many copies of the share one step may fetch.
+const FETCHES_IN_A_ROW: usize = 3;
 
 /// The time until the next look at something that has been awaited `since`. The longer the wait, the rarer the looks.
 pub(super) fn wait_since(core: &Core, since: Instant) -> Duration {
@@ -104,6 +106,7 @@ pub(super) struct BatchDriver {
     lanes: Option<Vec<GroupId>>,
     /// When the present wait began. The longer it has lasted, the less often the driver looks.
     since: Instant,
+    answers: Answers,
     /// The task's name, once this driver has raised an alarm for it.
     alarm: Option<String>,
 }
@@ -124,7 +127,7 @@ impl BatchDriver {
         interval: Interval,
         aggregated: Option<u64>,
     ) -> Self {
-        Self { context, task, interval, aggregated, lanes: None, since: Instant::now(), alarm: None }
+        Self { context, task, interval, aggregated, lanes: None, since: Instant::now(), answers: Answers::default(), alarm: None }
     }
 
     pub(super) async fn run(mut self, limits: Arc<Limits>) {
@@ -202,34 +205,18 @@ impl BatchDriver {
 
     /// Gets the Helper's share of the drained batch, and stores the result in control.
     async fn finish(&mut self, task: &KnownTask, sums: Sums) -> Result<Step, TransientError> {
-        let core = &self.context.core;
         let interval = self.interval;
-        let name = Some(task.dap().name.as_str());
         let request = ShareRequest {
             query: interval,
             batch: interval,
             count: sums.aggregation.count,
             checksum: sums.aggregation.checksum,
         };
-        let helper_share = match self.fetch_share(task, &request).await {
+        let helper_share = match self.confirmed_share(task, &request).await? {
             Ok(share) => share,
-            Err(error) => {
-                let start = task.dap().start_of(interval.start).0;
-                core.alarms.raise(
-                    AlarmKind::BatchRefused,
-                    name,
-                    format!("the batch that starts at {start}: {error}"),
-                );
-                self.alarm = name.map(Into::into);
-                let PeerError::Refused(problem) = error else {
-                    return Ok(Step::HelperFailed(ASK_UNAVAILABLE_AFTER));
-                };
-                if let Some(cause) = batch_error(&problem) {
-                    core.propose(GroupId::CONTROL, &Fail { task: self.task, interval, cause }).await?;
-                }
-                return Ok(Step::HelperFailed(ASK_REFUSED_AFTER));
-            }
+            Err(wait) => return Ok(Step::HelperFailed(wait)),
         };
+        let core = &self.context.core;
         let leader_share = encrypt_share(task, Role::Leader, interval, &sums.aggregation)?;
         let collection = Collection {
             count: request.count,
@@ -243,6 +230,49 @@ impl BatchDriver {
         }
         core.metrics.batches_finished.inc();
         Ok(Step::Finished)
+    }
+
+    /// The Helper's share, once it is [believed](super::answers). Otherwise how long to wait before asking again.
+    async fn confirmed_share(
+        &mut self,
+        task: &KnownTask,
+        request: &ShareRequest,
+    ) -> Result<Result<Bytes, Duration>, TransientError> {
+        let mut error = PeerError::unavailable("its copies of the share differ, so the path damages them");
+        for _ in 0..FETCHES_IN_A_ROW {
+            match self.fetch_share(task, request).await.map(|share| self.answers.note_share(share)) {
+                Ok(Some(share)) => return Ok(Ok(share)),
+                Ok(None) => {}
+                Err(failure) => {
+                    error = failure;
+                    break;
+                }
+            }
+        }
+        let (core, interval) = (&self.context.core, self.interval);
+        let (name, start) = (&task.dap().name, task.dap().start_of(interval.start).0);
+        core.alarms.raise(AlarmKind::BatchRefused, Some(name), format!("the batch that starts at {start}: {error}"));
+        self.alarm = Some(name.clone());
+        let PeerError::Refused(problem) = error else {
+            self.answers.note_nothing();
+            return Ok(Err(ASK_AGAIN_AFTER));
+        };
+        let cause = batch_error(&problem);
+        // Other problems of DAP's own are timed as an overlap, which is what a second request is to some Helpers.
+        let timed = cause.or(problem.is_dap().then_some(BatchError::Overlap));
+        let Some(timed) = timed else {
+            self.answers.note_nothing();
+            return Ok(Err(ASK_REFUSED_AFTER));
+        };
+        let has_lasted = self.answers.note_refusal(timed, Instant::now());
+        match (self.answers.last_copy(), cause) {
+            (Some(share), _) if has_lasted => Ok(Ok(share)),
+            (None, Some(cause)) if has_lasted || is_borne_out(task, interval, cause) => {
+                core.propose(GroupId::CONTROL, &Fail { task: self.task, interval, cause }).await?;
+                Ok(Err(ASK_REFUSED_AFTER))
+            }
+            _ => Ok(Err(if has_lasted { ASK_REFUSED_AFTER } else { ASK_AGAIN_AFTER })),
+        }
     }
 
     async fn fetch_share(&self, task: &KnownTask, request: &ShareRequest) -> Result<Bytes, PeerError> {
@@ -261,7 +291,9 @@ impl BatchDriver {
         if share.len() > task.verifier.work() + SHARE_SLACK_BYTES {
             return Err(PeerError::unavailable("the share is too long for the task"));
         }
-        Ciphertext::decode(&share).map_err(PeerError::unavailable)?;
+        if Ciphertext::decode(&share).map_err(PeerError::unavailable)?.config_id != task.settings.collector.id {
+            return Err(PeerError::unavailable("the share is not for the collector's key"));
+        }
         Ok(share)
     }
 }

@@ -3,7 +3,7 @@
 //! DAP has no way to say why a result is not ready, so these replies add two headers of splitsum's own.
 
 use aggregator::{KnownTask, leader::CollectionState};
-use dap::{JobNaming, Media, Role};
+use dap::{JobNaming, Media};
 use http::{HeaderValue, StatusCode, header::RETRY_AFTER};
 use state::control::BatchError;
 use transport::Stage;
@@ -18,7 +18,12 @@ pub(super) fn answer(task: &KnownTask, state: CollectionState) -> Reply {
     match state {
         CollectionState::Finished(body) => message(StatusCode::OK, task.dap().draft, Media::Collection, body),
         CollectionState::Waiting { stage, secs_until_due } => not_yet(task, stage, secs_until_due),
-        CollectionState::TooSmall(according_to) => too_small(task, according_to),
+        CollectionState::TooSmall => {
+            refusal(task, BatchError::TooSmall, ", and can take no more: ask for a wider interval", Stage::Short)
+        }
+        CollectionState::HelperRefuses(cause) => {
+            refusal(task, cause, ", says the Helper, which the Leader goes on asking", Stage::Closed)
+        }
     }
 }
 
@@ -41,12 +46,8 @@ fn not_yet(task: &KnownTask, stage: Stage, secs_until_due: u64) -> Reply {
     with_stage(reply, stage)
 }
 
-fn too_small(task: &KnownTask, according_to: Role) -> Reply {
-    let (stage, detail) = match according_to {
-        Role::Helper => (Stage::Closed, ", says the Helper, although the Leader counts enough"),
-        Role::Leader => (Stage::Short, ", and can take no more: ask for a wider interval"),
-    };
-    let mut problem = batch_problem(task.dap().draft, BatchError::TooSmall);
+fn refusal(task: &KnownTask, cause: BatchError, detail: &str, stage: Stage) -> Reply {
+    let mut problem = batch_problem(task.dap().draft, cause);
     problem.detail += detail;
     with_stage(Refusal::Problem(problem).into_reply(Some(task.dap().id)), stage)
 }

@@ -1,0 +1,110 @@
+//! When the Helper's answer to a request for its share is believed. This has no I/O.
+//!
+//! The path to the Helper may damage a request or a reply, so no single answer is acted on. A share is stored for good,
+//! and only the collector can decrypt it. A refusal makes collectors give up.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use dap::{Ciphertext, Interval};
+use state::control::BatchError;
+use tokio::time::Instant;
+
+use crate::core::metadata::KnownTask;
+
+/// How long the Helper must have given the same refusal before collectors hear of it.
+const REFUSAL_LASTS: Duration = Duration::from_secs(10);
+/// How many copies of a share are compared. With fewer, one that was replaced whole would look like a fresh encryption.
+const COPIES_COMPARED: usize = 3;
+
+/// What the Helper has answered about one batch.
+#[derive(Default)]
+pub(super) struct Answers {
+    /// The latest copies of its share, the oldest first. Each is a well-formed ciphertext.
+    copies: Vec<Bytes>,
+    /// The refusal that every answer has been since this moment.
+    refusal: Option<(BatchError, Instant)>,
+}
+
+impl Answers {
+    /// Notes a copy of the share, and returns it if it can be stored.
+    ///
+    /// That is so once it has come twice. Some Helpers encrypt afresh for each reply, and their copies have nothing in
+    /// common. Those cannot confirm each other, so the last is taken as it is.
+    pub(super) fn note_share(&mut self, share: Bytes) -> Option<Bytes> {
+        self.refusal = None;
+        if self.copies.contains(&share) {
+            return Some(share);
+        }
+        if self.copies.len() == COPIES_COMPARED {
+            self.copies.remove(0);
+        }
+        self.copies.push(share.clone());
+        let parts = Vec::from_iter(self.copies.iter().filter_map(|copy| Ciphertext::decode(copy).ok()));
+        let is_fresh = |(at, one): (usize, &Ciphertext<'_>)| {
+            parts[..at].iter().all(|other| other.enc != one.enc && other.payload != one.payload)
+        };
+        (parts.len() == COPIES_COMPARED && parts.iter().enumerate().all(is_fresh)).then_some(share)
+    }
+
+    /// Notes an answer that was neither a share nor a refusal of the batch.
+    pub(super) fn note_nothing(&mut self) {
+        self.refusal = None;
+    }
+
+    /// Notes a refusal, and returns whether it has lasted.
+    pub(super) fn note_refusal(&mut self, cause: BatchError, now: Instant) -> bool {
+        let since = self.refusal.filter(|&(earlier, _)| earlier == cause).map_or(now, |(_, since)| since);
+        self.refusal = Some((cause, since));
+        now - since >= REFUSAL_LASTS
+    }
+
+    /// The latest copy, confirmed or not. It is all that there will be from a Helper that gives its share only once.
+    pub(super) fn last_copy(&self) -> Option<Bytes> {
+        self.copies.last().cloned()
+    }
+}
+
+/// Whether the Leader can see the reason for a refusal itself: the batch's first bucket is from before the task's start,
+/// so no report of it can count, and an operator may have expired it.
+pub(super) fn is_borne_out(task: &KnownTask, interval: Interval, cause: BatchError) -> bool {
+    cause == BatchError::Expired && task.precedes_start(interval.start)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Which of these copies, each given by its `enc` and its payload, is the first to be believed.
+    fn believed(copies: &[(u8, u8)]) -> Option<usize> {
+        let mut answers = Answers::default();
+        copies.iter().position(|&(enc, payload)| {
+            let mut bytes = Vec::new();
+            Ciphertext { config_id: 1, enc: &[enc], payload: &[payload] }.encode(&mut bytes);
+            answers.note_share(bytes.into()).is_some()
+        })
+    }
+
+    #[test]
+    fn a_share_is_believed_once_it_has_come_twice() {
+        assert_eq!(believed(&[(1, 1), (1, 1)]), Some(1));
+        assert_eq!(believed(&[(1, 2), (1, 1), (1, 1)]), Some(2));
+        assert_eq!(believed(&[(1, 1), (9, 9), (1, 1)]), Some(2));
+        assert_eq!(believed(&[(1, 2), (2, 1), (1, 3), (1, 4), (1, 1)]), None);
+    }
+
+    #[test]
+    fn a_helper_that_encrypts_afresh_is_believed_at_its_third_copy() {
+        assert_eq!(believed(&[(1, 1), (2, 2), (3, 3)]), Some(2));
+    }
+
+    #[test]
+    fn a_refusal_is_timed_from_the_first_of_an_unbroken_series() {
+        let (mut answers, start) = (Answers::default(), Instant::now());
+        assert!(!answers.note_refusal(BatchError::Expired, start));
+        assert!(!answers.note_refusal(BatchError::Mismatch, start + REFUSAL_LASTS));
+        answers.note_nothing();
+        assert!(!answers.note_refusal(BatchError::Mismatch, start + 2 * REFUSAL_LASTS));
+        assert!(answers.note_refusal(BatchError::Mismatch, start + 3 * REFUSAL_LASTS));
+    }
+}
