@@ -31,7 +31,9 @@ pub(crate) async fn check(core: &Core, new: &TaskSettings) -> Result<Result<(), 
     }
     // Jobs are looked at first, so one that finishes meanwhile shows here.
     let ledger = ledger::read(core, task.key).await?;
-    if ledger.iter().any(|row| row.counts.aggregated + row.counts.expired > 0) {
+    // Expired reports may have been aggregated or only waiting. Control knows that an unused task has counted none.
+    let may_hide_counts = task.standing.phase == Phase::Inherited;
+    if ledger.iter().any(|row| row.counts.aggregated > 0 || (may_hide_counts && row.counts.expired > 0)) {
         return decline("it has counted reports, so it can no longer change");
     }
     let now = core.now().ok_or(TransientError::Starting)?;
