@@ -8,6 +8,7 @@ use state::{
     control::{Declined, HoldKey, KeyState, NoteKeyUse, RotateKey},
 };
 
+use super::watermark::FIRST_WAIT_SECS;
 use crate::{core::Core, error::TransientError, failure_watch::FailureWatch};
 
 /// How often a node looks for something to tell control about its keys.
@@ -53,8 +54,9 @@ async fn note_use(core: &Core, used: &mut BTreeSet<u8>) -> Result<(), TransientE
 /// Rotates the HPKE key whenever that is due. It runs on control's leader.
 pub(super) async fn rotate_on_schedule(core: Arc<Core>) {
     let mut watch = FailureWatch::new(&core, "rotate the HPKE key on schedule");
+    let mut wait = Duration::from_secs(FIRST_WAIT_SECS);
     loop {
-        core.rest(CHECK_SCHEDULE_EVERY).await;
+        core.rest(std::mem::replace(&mut wait, CHECK_SCHEDULE_EVERY)).await;
         if let Some((cache, now)) = core.cache().zip(core.clock.proven())
             && cache.metadata.is_rotation_due(now)
         {

@@ -7,7 +7,8 @@
 //! | [`keys`] | every node, and control's leader | rotates the HPKE keys |
 //! | [`detector`] | every node, and control's leader | finds lost members |
 //! | [`follow`] | each group's leader | brings control's decisions to the group |
-//! | [`placement`] | control's leader | places groups, replaces lost members, and moves the watermark |
+//! | [`placement`] | control's leader | places groups, and replaces lost members |
+//! | [`watermark`] | control's leader | moves the watermark |
 //! | [`format`](mod@format) | control's leader | raises the cluster's format version |
 
 pub(crate) mod detector;
@@ -17,6 +18,7 @@ pub(crate) mod keys;
 mod placement;
 pub(crate) mod tree;
 mod watch;
+mod watermark;
 
 use std::sync::Arc;
 
@@ -42,7 +44,7 @@ pub(crate) fn lead(core: &Arc<Core>, group: GroupId) -> JoinSet<()> {
     tasks.spawn(follow::follow(core.clone(), group));
     if group.kind() == GroupKind::Control {
         tasks.spawn(placement::arrange(core.clone()));
-        tasks.spawn(placement::advance_watermark(core.clone()));
+        tasks.spawn(watermark::advance_watermark(core.clone()));
         tasks.spawn(format::raise_format(core.clone()));
         tasks.spawn(keys::rotate_on_schedule(core.clone()));
     }

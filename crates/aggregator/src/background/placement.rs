@@ -1,16 +1,15 @@
-//! What control's leader does for the whole cluster: it places groups on the members that answer, and
-//! moves the watermark.
+//! What control's leader does for the whole cluster: it places groups on the members that answer.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use state::{
     GroupId, NodeId,
-    control::{Advance, Arrange, ClusterMetadata, Placement},
+    control::{Arrange, ClusterMetadata, Placement},
 };
 use tokio::time::sleep;
 
 use super::detector::FailureDetector;
-use crate::{core::Core, error::TransientError, failure_watch::FailureWatch, settings::STARTUP_POLL};
+use crate::{core::Core, error::TransientError, failure_watch::FailureWatch};
 
 /// The time between two rounds while groups are being founded or moved.
 const BUSY_ROUND: Duration = Duration::from_secs(1);
@@ -79,23 +78,6 @@ fn replace_by_spares(metadata: &ClusterMetadata, command: &mut Arrange, overdue:
         match spares_left(command) {
             fewer if fewer < left => left = fewer,
             _ => _ = command.lost.remove(&id),
-        }
-    }
-}
-
-/// Moves control's watermark towards proven time, so a brief jump of the wall clocks makes nothing expire. Each step
-/// is bounded and each wait is on the monotonic clock, so a lasting one makes little expire at once.
-pub(super) async fn advance_watermark(core: Arc<Core>) {
-    let mut watch = FailureWatch::new(&core, "move the watermark");
-    loop {
-        let started = core.cache().is_some_and(|cache| cache.metadata.watermark.is_some());
-        sleep(if started { Duration::from_secs(Advance::EVERY_SECS) } else { STARTUP_POLL }).await;
-        // Until control has three voters, cluster time is the founder's clock alone.
-        if !core.refresh().await.is_ok_and(|cache| cache.metadata.placement.serves(GroupId::CONTROL)) {
-            continue;
-        }
-        if let Some(now) = core.read_clocks().await.min(core.clock.proven()) {
-            watch.note(core.propose(GroupId::CONTROL, &Advance { now }).await);
         }
     }
 }

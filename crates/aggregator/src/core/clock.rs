@@ -6,12 +6,14 @@
 //!
 //! All of an operator's clocks can step together, since they share a time server. Cluster time follows them at once,
 //! but no upload is refused, nothing is sealed and nothing expires by a step until it has lasted ten minutes: see
-//! [`ClusterClock::bounds`] and [`ClusterClock::proven`].
+//! [`ClusterClock::bounds`] and [`ClusterClock::proven`]. A Leader believes a step forward only once a Helper's clock
+//! has made it too, and lets that [witness](Witness) decide between two of its own that disagree.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use arc_swap::ArcSwapOption;
 use dap::Time;
+use parking_lot::Mutex;
 use state::{NodeId, control::Advance};
 use tokio::time::Instant;
 
@@ -23,17 +25,44 @@ const SAME_WITHIN: Duration = Duration::from_secs(2);
 const STEP_DOUBTED_FOR: Duration = Duration::from_secs(600);
 /// Control's watermark trails the right time by no more than this, unless the cluster has been down.
 const WATERMARK_LAG: Duration = Duration::from_secs(2 * Advance::EVERY_SECS);
-/// The most that a clock which no other bears out can add to [`TimeBounds::latest`]. A report that is admitted on its
-/// word is held until it is due, so this bounds for how long.
-const MAX_DISPUTED: Duration = Duration::from_secs(24 * 3600);
+/// How far the other operator's time may be from a clock that it bears out.
+const WITNESS_WITHIN: Duration = Duration::from_secs(60);
+/// How long the other operator's word counts, and so how long before a step would be believed it is first asked.
+const WITNESS_LASTS: Duration = Duration::from_secs(60);
 
 /// The span in which the true time lies. It is one instant unless the clocks have stepped or disagree.
 #[derive(Clone, Copy)]
-pub(crate) struct TimeBounds {
+pub struct TimeBounds {
     /// Only what is too late by this time is refused as too late.
     pub earliest: Time,
+    /// Cluster time.
+    pub now: Time,
     /// Only what is too early by this time is refused as too early.
     pub latest: Time,
+}
+
+/// What the other operator's clocks say.
+#[derive(Clone, Copy, Default)]
+enum Witness {
+    /// There is nobody to ask: this is a Helper, or a Leader with no task.
+    #[default]
+    Nobody,
+    /// A Helper has given this time, if any has.
+    Helper(Option<Reading>),
+}
+
+impl Witness {
+    /// The Helper's time at `moment`, if it has given that lately.
+    fn at(self, moment: Instant) -> Option<Duration> {
+        let Self::Helper(Some(reading)) = self else { return None };
+        (moment.saturating_duration_since(reading.1) < WITNESS_LASTS).then(|| reading.at(moment))
+    }
+
+    /// Whether the time may be as late as `reading` says.
+    fn allows(self, reading: Reading) -> bool {
+        matches!(self, Self::Nobody)
+            || self.at(reading.1).is_some_and(|time| time >= reading.0.saturating_sub(WITNESS_WITHIN))
+    }
 }
 
 /// A time since the epoch, and the moment on the monotonic clock at which it held.
@@ -43,7 +72,7 @@ struct Reading(Duration, Instant);
 impl Reading {
     /// The time that follows from it at `moment`.
     fn at(self, moment: Instant) -> Duration {
-        self.0 + moment.saturating_duration_since(self.1)
+        self.0.saturating_add(moment.saturating_duration_since(self.1))
     }
 
     fn bears_out(self, later: Self) -> bool {
@@ -62,7 +91,7 @@ struct Readings {
     /// Control's watermark when this node first knew of one. The clocks may have stepped before the node started.
     origin: Option<Reading>,
     /// How far the later clock was ahead of the last reading, if only two answered and they disagreed.
-    disputed: Duration,
+    disputed: Option<Duration>,
 }
 
 impl Readings {
@@ -75,15 +104,17 @@ impl Readings {
             Some(origin) => (origin, Some((last.1, last))),
             None => (last, None),
         };
-        Self { last, believed, step, origin, disputed: Duration::ZERO }
+        Self { last, believed, step, origin, disputed: None }
     }
 
-    fn followed_by(self, last: Reading) -> Self {
+    fn followed_by(self, last: Reading, witness: Witness) -> Self {
         let (since, earliest) = self.step.unwrap_or((last.1, last));
         let earliest = Reading(earliest.at(last.1).min(last.0), last.1);
         if self.believed.bears_out(last) {
             Self { last, believed: last, step: None, ..self }
-        } else if last.1 - since >= STEP_DOUBTED_FOR {
+        } else if last.1 - since >= STEP_DOUBTED_FOR
+            && (earliest.0 <= self.believed.at(last.1) + SAME_WITHIN || witness.allows(earliest))
+        {
             Self { last, believed: earliest, step: None, ..self }
         } else {
             Self { last, step: Some((since, earliest)), ..self }
@@ -98,7 +129,7 @@ impl Readings {
         let (last, believed) = (self.last.at(moment), self.believed.at(moment));
         // The watermark stands still during a step back, so a node that started in one is behind by the step's age.
         let before_step = if believed > last { believed + STEP_DOUBTED_FOR } else { last };
-        before_step.max(last + self.disputed.min(MAX_DISPUTED))
+        before_step.max(last + self.disputed.unwrap_or_default())
     }
 
     fn proven(&self, moment: Instant) -> Duration {
@@ -111,6 +142,7 @@ impl Readings {
 #[derive(Default)]
 pub(crate) struct ClusterClock {
     readings: ArcSwapOption<Readings>,
+    witness: Mutex<Witness>,
 }
 
 impl ClusterClock {
@@ -119,7 +151,7 @@ impl ClusterClock {
         self.time_by(|readings, moment| readings.last.at(moment))
     }
 
-    /// Cluster time, without any step forward of the last ten minutes. A node that has just started notices only a
+    /// Cluster time, without any step forward that is still in doubt. A node that has just started notices only a
     /// step of over two minutes.
     pub(crate) fn steady(&self) -> Option<Time> {
         self.time_by(Readings::steady)
@@ -127,7 +159,11 @@ impl ClusterClock {
 
     /// The times by which uploads are judged. Both give a report the benefit of any doubt.
     pub(crate) fn bounds(&self) -> Option<TimeBounds> {
-        Some(TimeBounds { earliest: self.steady()?, latest: self.time_by(Readings::latest)? })
+        let (readings, moment) = (self.readings.load(), Instant::now());
+        let readings = readings.as_deref()?;
+        let times = [readings.steady(moment), readings.last.at(moment), readings.latest(moment)];
+        let [earliest, now, latest] = times.map(|time| Time(time.as_secs()));
+        Some(TimeBounds { earliest, now, latest })
     }
 
     /// The time that has surely passed, for what cannot be undone. It is [steady](Self::steady) time, except that a
@@ -138,7 +174,31 @@ impl ClusterClock {
 
     /// Whether only two clocks gave the last reading, and disagreed. Cluster time may then be far behind.
     pub(crate) fn is_disputed(&self) -> bool {
-        self.readings.load().as_deref().is_some_and(|readings| !readings.disputed.is_zero())
+        self.readings.load().as_deref().is_some_and(|readings| readings.disputed.is_some())
+    }
+
+    /// Says whether this cluster has a Helper, without whose word no step forward is believed.
+    pub(crate) fn expect_witness(&self, has_helper: bool) {
+        let mut witness = self.witness.lock();
+        *witness = match *witness {
+            _ if !has_helper => Witness::Nobody,
+            Witness::Nobody => Witness::Helper(None),
+            known => known,
+        };
+    }
+
+    /// Whether a Helper's time would settle a doubt: a dispute, or a step forward that has lasted nearly long enough.
+    pub(crate) fn wants_witness(&self) -> bool {
+        self.readings.load().as_deref().is_some_and(|&Readings { last, believed, step, disputed, .. }| {
+            let has_lasted =
+                step.is_some_and(|(since, _)| since.elapsed() + WITNESS_LASTS >= STEP_DOUBTED_FOR);
+            disputed.is_some() || (has_lasted && last.0 > believed.at(last.1))
+        })
+    }
+
+    /// Notes the time that a Helper has just given.
+    pub(crate) fn hear_witness(&self, Time(secs): Time) {
+        *self.witness.lock() = Witness::Helper(Some(Reading(Duration::from_secs(secs), Instant::now())));
     }
 
     fn time_by(&self, rule: impl FnOnce(&Readings, Instant) -> Duration) -> Option<Time> {
@@ -167,24 +227,34 @@ impl ClusterClock {
         readings.sort_unstable_by(|a, b| b.cmp(a));
         let (latest, passed) = ((*readings.first()?)?, readings[readings.len() / 2]?);
         let at = Instant::now();
+        let is_borne_out =
+            self.witness.lock().at(at).is_some_and(|time| time.abs_diff(latest) <= WITNESS_WITHIN);
         self.take(watermark, |known| {
             if all_answered || latest - passed <= AGREE_WITHIN {
-                return Some((Reading(passed, at), Duration::ZERO));
+                return Some((Reading(passed, at), None));
+            }
+            if is_borne_out && latest - passed > 2 * WITNESS_WITHIN {
+                return Some((Reading(latest, at), Some(Duration::ZERO)));
             }
             // Either of the two may be the wrong one. A time that has surely passed stands in for the missing voter.
             let own = known.map(|known| known.last.at(at));
             let time = own.or(watermark.map(|Time(secs)| Duration::from_secs(secs)))?.clamp(passed, latest);
-            Some((Reading(time, at), latest - time))
+            Some((Reading(time, at), Some(latest - time)))
         });
         self.now()
     }
 
     /// Takes the reading that `next` makes of the earlier ones, if any, and by how much it is disputed.
-    fn take(&self, watermark: Option<Time>, next: impl Fn(Option<&Readings>) -> Option<(Reading, Duration)>) {
+    fn take(
+        &self,
+        watermark: Option<Time>,
+        next: impl Fn(Option<&Readings>) -> Option<(Reading, Option<Duration>)>,
+    ) {
+        let witness = *self.witness.lock();
         self.readings.rcu(|own| {
             let Some((reading, disputed)) = next(own.as_deref()) else { return own.clone() };
             let readings = match own.as_deref() {
-                Some(known) if known.origin.is_some() => known.followed_by(reading),
+                Some(known) if known.origin.is_some() => known.followed_by(reading, witness),
                 // Until there is a watermark, the time may be the founder's alone, and its correction is no step.
                 _ => Readings::first(reading, watermark),
             };
@@ -238,7 +308,18 @@ mod tests {
         let right = Some(1_000_050);
         assert_eq!(first_bounds([None, right, Some(5)]), [1_000_000, 1_000_050]);
         assert_eq!(first_bounds([None, right, Some(1_000_110)]), [1_000_050, 1_000_110]);
-        assert_eq!(first_bounds([None, right, Some(999_000_000)]), [1_000_050, 1_086_450]);
+        assert_eq!(first_bounds([None, right, Some(999_000_000)]), [1_000_050, 999_000_000]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_helper_decides_between_two_clocks_that_disagree() {
+        for (helper, time) in [(1_000_040, 1_000_050), (2_000_010, 2_000_000), (u64::MAX, 1_000_050)] {
+            let clock = ClusterClock::default();
+            clock.hear_witness(Time(helper));
+            let clocks = [None, Some(1_000_050), Some(2_000_000)].map(|secs| secs.map(Duration::from_secs));
+            assert_eq!(clock.set(clocks.into(), Some(Time(1_000_000))), Some(Time(time)));
+            assert!(clock.is_disputed());
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -9,7 +9,7 @@
 //!    runs on control's leader.
 //!
 //! The last two reach the Helper through `peer`. Stored reports are read back by `log_reader`, for jobs and for a
-//! `sample`.
+//! `sample`. `witness` asks the Helpers for their time, when the cluster's own is in doubt.
 
 pub(crate) mod aggregation;
 pub(crate) mod collection;
@@ -17,6 +17,7 @@ mod log_reader;
 pub(crate) mod peer;
 pub(crate) mod sample;
 pub(crate) mod upload;
+mod witness;
 
 use std::sync::Arc;
 
@@ -58,6 +59,7 @@ impl Leader {
     pub(crate) fn new(core: &Arc<Core>) -> Self {
         let throttle = Arc::new(Throttle::default());
         let helper = Arc::new(HelperClient::new(core));
+        core.spawn(witness::ask_while_in_doubt(helper.clone()));
         let censuses = Arc::new(Censuses::new(core));
         Self {
             uploads: Uploads::new(core, &throttle),

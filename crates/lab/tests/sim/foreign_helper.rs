@@ -112,7 +112,7 @@ fn a_helper_that_answers_later_is_polled() {
         let (time, batch) = sim.past(&task);
         sim.store(&task, time, 4).await;
         assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
-        assert_eq!(sends(), 2, "the job and the request for a share are each sent once");
+        assert_eq!(sends(), 3, "the job is sent once, and the share is fetched once and confirmed once");
     });
 }
 

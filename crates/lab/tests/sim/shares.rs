@@ -33,7 +33,8 @@ fn a_helper_that_gives_its_share_only_once_is_believed() {
         sim.store(task, time, 3).await;
         sim.drain(task).await;
         let (mut asks, overlap) = (0.., Problem::new(task.dap.draft, ProblemType::BatchOverlap, "again"));
-        sim.wire.script(move |_| if asks.next() == Some(0) { Act::Pass } else { Act::Refuse(overlap.clone()) });
+        sim.wire
+            .script(move |_| if asks.next() == Some(0) { Act::Pass } else { Act::Refuse(overlap.clone()) });
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
     });
 }

@@ -229,3 +229,35 @@ fn a_helper_node_that_has_not_heard_of_a_repair_encrypts_no_share_to_the_old_col
         assert_eq!(leader.totals(batch, &aggregation).await, Ok(leader.truth(&reports)));
     });
 }
+
+#[test]
+fn a_node_that_has_not_heard_of_a_lifted_start_refuses_no_upload_for_it() {
+    scenario(Setup::new([]), async |sim| {
+        let spec = TaskSpec::new(Draft::V09);
+        let task = Arc::new(TaskInfo::new(&sim.env, TaskKey(1), &spec, &sim.leader, &sim.helper));
+        sim.history.record.lock().tasks.push(task.clone());
+        sim.helper.order(&AddTask(task.settings.clone())).await.unwrap();
+        let settings = task.leader_settings(&sim.helper);
+        start_at(&sim.leader, &settings, sim.leader.time(), false).await;
+        sleep(secs(3)).await;
+        let news = sim.leader.hold_from::<ReadMetadata>(Leg::Request, NodeId(2));
+        start_at(&sim.leader, &settings, StartTask::NEVER_RAN_ELSEWHERE, false).await;
+        let reports = sim.reports(&task, sim.past(&task).0, 1);
+        assert_eq!(sim.upload(NodeId(2), &reports).await, [Upload::Unknown]);
+        drop(news);
+        assert_eq!(sim.deliver(&reports).await, [Upload::Stored]);
+    });
+}
+
+#[test]
+fn an_unused_task_can_be_repaired_after_its_first_reports_have_expired() {
+    scenario(Setup::new([]), async |sim| {
+        let task = propose(sim, Draft::V18).await;
+        let (settings, (time, _)) = (task.leader_settings(&sim.helper), sim.past(&task));
+        sim.store(&task, time, 2).await;
+        start_at(&sim.leader, &settings, time.plus(60), true).await;
+        until("they expire", async || sim.counts(&sim.leader, &task).await.expired == 2).await;
+        let verify_key = Secret::new([5; 32]);
+        assert_eq!(sim.leader.repair(TaskSettings { verify_key, ..settings }).await, Ok(()));
+    });
+}

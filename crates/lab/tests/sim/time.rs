@@ -153,7 +153,9 @@ fn one_wrong_clock_or_a_wild_timestamp_moves_nothing() {
 fn when_every_clock_leaps_the_watermark_ignores_it_for_ten_minutes_and_then_keeps_its_pace() {
     scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
         let leapt_at = sim.leader.time();
-        sim.set_clocks(&sim.leader, 400 * DAY_SECS as i64);
+        for cluster in [&sim.leader, &sim.helper] {
+            sim.set_clocks(cluster, 400 * DAY_SECS as i64);
+        }
         sleep(secs(590)).await;
         assert!(sim.leader.watermark() <= leapt_at.plus(590));
         sleep(secs(2 * Advance::EVERY_SECS)).await;

@@ -7,12 +7,15 @@
 use std::sync::Arc;
 
 use dap::{Bucket, Time};
-use state::lane::{Job, Stretch};
+use state::{
+    control::TaskSettings,
+    lane::{Job, Stretch},
+};
 
 use super::{
     attempt::{Attempt, Failure},
     dates::Hold,
-    held::awaited_start,
+    held::{awaited_start, latest_bucket},
 };
 use crate::{
     core::metadata::KnownTask,
@@ -96,7 +99,11 @@ impl<'a> Preflight<'a> {
         let watermark = core.cache().and_then(|cache| cache.metadata.watermark);
         let has_expired =
             |one: &Stretch| watermark >= Some(self.task.settings.remembers_until(one.buckets.start));
-        if stretches.iter().all(has_expired) || !is_at_reserve(core, *lane).await {
+        // The date is untested, and a job with a report from the future would hold all of its others back.
+        let surely_due = core.time_bounds()?.earliest.plus(TaskSettings::MAX_LEAD_SECS);
+        let may_be_early =
+            stretches.iter().any(|one| self.task.dap().start_of(latest_bucket(one)) > surely_due);
+        if !may_be_early && (stretches.iter().all(has_expired) || !is_at_reserve(core, *lane).await) {
             return Ok(());
         }
         let failure = error.clone().into();

@@ -21,7 +21,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{answers::{Answers, is_borne_out}, census::Censuses};
+use super::{
+    answers::{Answers, is_borne_out},
+    census::Censuses,
+};
 use crate::{
     core::{Core, alarms::AlarmKind, metadata::KnownTask},
     error::TransientError,
@@ -127,7 +130,16 @@ impl BatchDriver {
         interval: Interval,
         aggregated: Option<u64>,
     ) -> Self {
-        Self { context, task, interval, aggregated, lanes: None, since: Instant::now(), answers: Answers::default(), alarm: None }
+        Self {
+            context,
+            task,
+            interval,
+            aggregated,
+            lanes: None,
+            since: Instant::now(),
+            answers: Answers::default(),
+            alarm: None,
+        }
     }
 
     pub(super) async fn run(mut self, limits: Arc<Limits>) {
@@ -251,7 +263,11 @@ impl BatchDriver {
         }
         let (core, interval) = (&self.context.core, self.interval);
         let (name, start) = (&task.dap().name, task.dap().start_of(interval.start).0);
-        core.alarms.raise(AlarmKind::BatchRefused, Some(name), format!("the batch that starts at {start}: {error}"));
+        core.alarms.raise(
+            AlarmKind::BatchRefused,
+            Some(name),
+            format!("the batch that starts at {start}: {error}"),
+        );
         self.alarm = Some(name.clone());
         let PeerError::Refused(problem) = error else {
             self.answers.note_nothing();
@@ -291,7 +307,8 @@ impl BatchDriver {
         if share.len() > task.verifier.work() + SHARE_SLACK_BYTES {
             return Err(PeerError::unavailable("the share is too long for the task"));
         }
-        if Ciphertext::decode(&share).map_err(PeerError::unavailable)?.config_id != task.settings.collector.id {
+        if Ciphertext::decode(&share).map_err(PeerError::unavailable)?.config_id != task.settings.collector.id
+        {
             return Err(PeerError::unavailable("the share is not for the collector's key"));
         }
         Ok(share)

@@ -11,7 +11,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use dap::{Bucket, Malformed, Reason, Report, ReportId, Time};
 use smallvec::SmallVec;
-use state::{BucketState, TaskKey, control::TaskSettings, lane::QueueKey, refusals::RefusalReason};
+use state::{
+    BucketState, TaskKey,
+    control::{Phase, TaskSettings},
+    lane::QueueKey,
+    refusals::RefusalReason,
+};
 
 use super::{
     refusals::{RefusalCounter, ledger_bucket},
@@ -139,8 +144,8 @@ impl Uploads {
     pub async fn upload(&self, task: &KnownTask, body: Bytes) -> Result<UploadOutcome, Malformed> {
         let reports = dap::upload::decode_request(task.dap(), &body)?;
         let _turn = self.turns.take(body.len()).await;
-        let (cache, now, bounds) = match self.fresh_view(&reports).await {
-            Ok(view) => view,
+        let upload = match self.check_afresh(task, &reports).await {
+            Ok(upload) => upload,
             Err(error) => {
                 for report in &reports {
                     self.refusals.count(task, Some(report.metadata.time), RefusalReason::Unavailable);
@@ -148,23 +153,30 @@ impl Uploads {
                 return Ok(UploadOutcome::Unknown(error));
             }
         };
-        let upload = check(&cache, task, now, bounds, &reports);
         let write = PendingWrite(self.writer.submit(&body, upload.reports(&body), Source::Request));
         write.wait().await;
         Ok(self.conclude(upload, &write))
     }
 
-    /// Metadata and a time by which `reports` may be refused.
-    async fn fresh_view(
+    /// Admits or refuses `reports` by the task as it is now, which may have changed while they were arriving.
+    async fn check_afresh(
         &self,
+        task: &KnownTask,
         reports: &[Report<'_>],
-    ) -> Result<(Arc<MetadataCache>, Time, TimeBounds), TransientError> {
-        // A key that the cache lacks may be new, and one that it calls closed may have been reopened.
-        let mut key_ids = reports.iter().map(|report| report.leader_share.config_id);
-        let cache = self.core.cache_with(|cache| key_ids.all(|id| cache.metadata.admits_key(id))).await?;
+    ) -> Result<CheckedUpload, TransientError> {
         self.core.catch_up_with(reports.iter().map(|report| report.metadata.time)).await?;
-        let now = self.core.now().ok_or(TransientError::Starting)?;
-        Ok((cache, now, self.core.clock.bounds().ok_or(TransientError::Starting)?))
+        let check_by = |cache: &MetadataCache| {
+            let task = cache.task_by_key(task.key).ok_or(TransientError::Starting)?;
+            let upload = check(cache, task, self.core.time_bounds()?, reports);
+            let mut reasons = upload.reports.iter().filter_map(|report| Some(report.fate.err()?.0));
+            Ok((reasons.any(|reason| may_be_lifted(task, reason)), upload))
+        };
+        let cache = self.core.cache().ok_or(TransientError::Starting)?;
+        match check_by(&cache)? {
+            // Boxed, because this is rare and every request's future would carry it.
+            (true, _) => check_by(&*Box::pin(self.core.refresh()).await?).map(|(_, upload)| upload),
+            (false, upload) => Ok(upload),
+        }
     }
 
     /// Checks an upload that needs no [credit](Self::await_credit), if all of its reports pass. It refuses nothing, so
@@ -173,14 +185,14 @@ impl Uploads {
     pub fn check_quickly(
         cache: &MetadataCache,
         task: &KnownTask,
-        now: Time,
+        bounds: TimeBounds,
         body: &[u8],
     ) -> Option<CheckedUpload> {
         if body.is_empty() || body.len() > max_report_bytes(task) {
             return None;
         }
         let reports = dap::upload::decode_request(task.dap(), body).ok()?;
-        let upload = check(cache, task, now, TimeBounds { earliest: now, latest: now }, &reports);
+        let upload = check(cache, task, bounds, &reports);
         upload.reports.iter().all(|report| report.fate.is_ok()).then_some(upload)
     }
 
@@ -260,13 +272,12 @@ impl Uploads {
 fn check(
     cache: &MetadataCache,
     task: &KnownTask,
-    now: Time,
     bounds: TimeBounds,
     reports: &[Report<'_>],
 ) -> CheckedUpload {
     let check = |report: &Report<'_>| {
-        let row = || ledger_bucket(&task.settings, Some(report.metadata.time), now);
-        let fate = admit(cache, task, now, bounds, report).map_err(|reason| (reason, row()));
+        let row = || ledger_bucket(&task.settings, Some(report.metadata.time), bounds.now);
+        let fate = admit(cache, task, bounds, report).map_err(|reason| (reason, row()));
         CheckedReport { id: report.metadata.id, bytes: report.bytes.len(), fate }
     };
     CheckedUpload { task: task.key, reports: reports.iter().map(check).collect() }
@@ -282,7 +293,6 @@ fn max_report_bytes(task: &KnownTask) -> usize {
 fn admit(
     cache: &MetadataCache,
     task: &KnownTask,
-    now: Time,
     bounds: TimeBounds,
     report: &Report<'_>,
 ) -> Result<QueueKey, Reason> {
@@ -295,7 +305,9 @@ fn admit(
         Err(Reason::InvalidMessage)
     } else if task.precedes_start(bucket) {
         Err(Reason::TaskNotStarted)
-    } else if task.ends_at.is_some_and(|end| time.max(bounds.earliest) >= end) {
+    } else if task.standing.phase == Phase::Withdrawn
+        || task.ends_at.is_some_and(|end| time.max(bounds.earliest) >= end)
+    {
         Err(Reason::TaskExpired)
     } else if !cache.metadata.admits_key(report.leader_share.config_id) {
         Err(Reason::OutdatedConfig)
@@ -305,14 +317,29 @@ fn admit(
         Err(Reason::ReportDropped)
     } else {
         check_open(task.closed.state(bucket))?;
-        Ok(QueueKey { task: task.key, bucket, due: due(time, now, task.dap().start_of(bucket.next())) })
+        Ok(QueueKey { task: task.key, bucket, due: due(time, bounds, task.dap().start_of(bucket.next())) })
+    }
+}
+
+/// Whether a command can undo the cause of this refusal. A cache that is behind may then not be the judge of it.
+fn may_be_lifted(task: &KnownTask, reason: Reason) -> bool {
+    match reason {
+        // A key that the cache lacks may be new, and one that it calls closed may have been reopened.
+        Reason::OutdatedConfig | Reason::TaskNotStarted => true,
+        Reason::TaskExpired => task.helper_ends_at.is_some() && task.helper_ends_at == task.ends_at,
+        Reason::ReportDropped => task.standing.helper_max_report_age_secs.is_some(),
+        Reason::InvalidMessage => task.standing.is_open_to_repair(),
+        _ => false,
     }
 }
 
 /// Until when a report is held, or zero if it is not. That is never past its bucket's end, when a collector may want it.
-fn due(time: Time, now: Time, bucket_end: Time) -> Time {
-    if time <= now {
+fn due(time: Time, TimeBounds { earliest, now, .. }: TimeBounds, bucket_end: Time) -> Time {
+    if time <= earliest {
         return Time(0);
+    } else if time <= now {
+        // It is due at once. But should the clocks step back, it must wait apart from the reports that are not early.
+        return Time(time.0 - time.0 % FAR_DUE_STEP_SECS);
     }
     let step = if time <= now.plus(NEAR_DUE_STEP_SECS) { NEAR_DUE_STEP_SECS } else { FAR_DUE_STEP_SECS };
     Time(time.0.next_multiple_of(step)).min(bucket_end)

@@ -3,7 +3,7 @@
 use aggregator::AlarmKind;
 use dap::{Draft, Interval};
 use state::{
-    NodeId,
+    GroupId, NodeId,
     control::{GiveUp, Seal},
 };
 use tokio::time::sleep;
@@ -108,13 +108,70 @@ fn a_node_that_restarts_during_a_step_either_way_takes_what_the_others_take() {
 }
 
 #[test]
-fn a_step_seals_once_it_has_lasted_ten_minutes() {
-    with_this_hour_awaited(async |sim, _| {
-        sim.set_clocks(&sim.leader, 7200);
-        sleep(secs(590)).await;
-        assert!(!is_sealed(sim));
-        sleep(secs(30)).await;
-        assert!(is_sealed(sim));
+fn a_lasting_step_closes_and_expires_nothing_while_the_helpers_clock_does_not_agree() {
+    for is_reachable in [true, false] {
+        with_this_hour_awaited(async |sim, task| {
+            if !is_reachable {
+                sim.wire.proxy(|_| Act::Unreachable);
+            }
+            sim.set_clocks(&sim.leader, 9 * DAY_SECS as i64);
+            sleep(secs(800)).await;
+            sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
+            sleep(secs(800)).await;
+            assert!(!is_sealed(sim) && sim.leader.committed::<GiveUp>().is_empty());
+            assert!(sim.leader.watermark() <= sim.helper.time());
+            assert_eq!(sim.deliver(&sim.reports(task, sim.helper.time(), 1)).await, [Upload::Stored]);
+        });
+    }
+}
+
+#[test]
+fn reports_from_the_future_that_a_step_lets_in_hold_no_others_back() {
+    for is_reachable in [true, false] {
+        each_draft(async |sim, task| {
+            let (time, batch) = sim.past(task);
+            sim.store(task, time, 2).await;
+            sim.drain(task).await;
+            if !is_reachable {
+                sim.wire.proxy(|_| Act::Unreachable);
+            }
+            sim.set_clocks(&sim.leader, 365 * DAY_SECS as i64);
+            sleep(secs(6)).await;
+            let times = [time.plus(300 * DAY_SECS), time.plus(200 * DAY_SECS), time];
+            for _ in 0..3 {
+                sim.upload(NodeId(1), &times.map(|time| sim.reports(task, time, 1)).concat()).await;
+            }
+            sleep(secs(30)).await;
+            sim.set_clocks(&sim.leader, 0);
+            sleep(secs(6)).await;
+            sim.heal();
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 5);
+        });
+    }
+}
+
+#[test]
+fn after_a_long_stop_one_voter_down_and_one_clock_behind_refuse_nothing_and_stop_nothing() {
+    const STOP_SECS: i64 = 60 * 3600;
+    each_draft(async |sim, task| {
+        sim.leader.ids().into_iter().for_each(|id| sim.leader.crash(id));
+        [&sim.leader, &sim.helper].into_iter().for_each(|cluster| sim.set_clocks(cluster, STOP_SECS));
+        sim.leader.host(NodeId(2), |host| host.clock_error_secs = -STOP_SECS);
+        [NodeId(1), NodeId(2)].into_iter().for_each(|id| sim.leader.start(id));
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 4).await;
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+    });
+}
+
+#[test]
+fn the_watermark_keeps_up_while_controls_lead_changes_every_half_minute() {
+    scenario(Setup::new([]), async |sim| {
+        for _ in 0..12 {
+            sim.leader.restart(sim.leader.leader_of(GroupId::CONTROL));
+            sleep(secs(30)).await;
+        }
+        assert!(sim.leader.watermark() >= sim.leader.time().minus(180));
     });
 }
 

@@ -18,9 +18,12 @@ pub(super) fn answer(task: &KnownTask, state: CollectionState) -> Reply {
     match state {
         CollectionState::Finished(body) => message(StatusCode::OK, task.dap().draft, Media::Collection, body),
         CollectionState::Waiting { stage, secs_until_due } => not_yet(task, stage, secs_until_due),
-        CollectionState::TooSmall => {
-            refusal(task, BatchError::TooSmall, ", and can take no more: ask for a wider interval", Stage::Short)
-        }
+        CollectionState::TooSmall => refusal(
+            task,
+            BatchError::TooSmall,
+            ", and can take no more: ask for a wider interval",
+            Stage::Short,
+        ),
         CollectionState::HelperRefuses(cause) => {
             refusal(task, cause, ", says the Helper, which the Leader goes on asking", Stage::Closed)
         }

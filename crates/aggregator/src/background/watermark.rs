@@ -1,0 +1,34 @@
+//! Moves control's watermark. It runs on control's leader.
+
+use std::{sync::Arc, time::Duration};
+
+use state::{GroupId, control::Advance};
+use tokio::time::sleep;
+
+use crate::{core::Core, failure_watch::FailureWatch, settings::STARTUP_POLL};
+
+/// How long a new leader of control waits before its first step. A whole period would stop the watermark for as long as
+/// the lead changed more often than that.
+pub(super) const FIRST_WAIT_SECS: u64 = 10;
+
+/// Moves the watermark towards proven time, so a brief jump of the wall clocks makes nothing expire. Each step is
+/// bounded by the wait before it, which is on the monotonic clock, so a lasting one makes little expire at once.
+pub(super) async fn advance_watermark(core: Arc<Core>) {
+    let mut watch = FailureWatch::new(&core, "move the watermark");
+    let mut next_wait_secs = FIRST_WAIT_SECS;
+    loop {
+        let wait_secs = std::mem::replace(&mut next_wait_secs, Advance::EVERY_SECS);
+        let started = core.cache().is_some_and(|cache| cache.metadata.watermark.is_some());
+        sleep(if started { Duration::from_secs(wait_secs) } else { STARTUP_POLL }).await;
+        let Ok(cache) = core.refresh().await else { continue };
+        // Until control has three voters, cluster time is the founder's clock alone.
+        if cache.metadata.placement.serves(GroupId::CONTROL)
+            && let Some(mut now) = core.read_clocks().await.min(core.clock.proven())
+        {
+            if let Some(watermark) = cache.metadata.watermark.filter(|_| wait_secs < Advance::EVERY_SECS) {
+                now = now.min(watermark.plus(wait_secs * Advance::MAX_STEP_SECS / Advance::EVERY_SECS));
+            }
+            watch.note(core.propose(GroupId::CONTROL, &Advance { now }).await);
+        }
+    }
+}
