@@ -256,5 +256,7 @@ async fn upload_goes_through_a_relay_and_follows_the_gateways_key_unless_that_is
         let hour = Interval::of(clusters.local.task(name).unwrap().bucket_of(clusters.time));
         let batch = clusters.local.collector(name).unwrap().collect(hour, PATIENCE).await.unwrap();
         assert_eq!((batch.count, batch.totals[5]), (120, 120));
+        // The relay may have sent it before the hour closed, so the Leader's refusal does not show that it was not stored.
+        fails(dir, &line(name, " --json"), &[r#""line":1,"outcome":"unknown""#]).await;
     }
 }

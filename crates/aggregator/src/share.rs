@@ -2,12 +2,13 @@
 //! their sums, and encrypting the total to the collector.
 
 use crypto::BatchAggregation;
-use dap::{Interval, JobId, Role};
+use dap::{Interval, Role};
 use futures::future::try_join_all;
 use state::{
     GroupId, TaskKey,
     aggregates::{Close, Gone, ReadSums, Sums},
 };
+pub(crate) use transport::interval_name;
 
 use crate::{
     core::{Core, metadata::KnownTask},
@@ -25,12 +26,6 @@ pub(crate) fn encrypt_share(
     let aad = dap::collect::share_aad(task.dap(), query);
     crypto::hpke::seal(&task.settings.collector, &info, &aad, aggregation.expose_share())
         .map_err(TransientError::local)
-}
-
-/// The ID of a collection job or aggregate share that the server names. It follows from the interval, so that a
-/// repeated request gets the same ID.
-pub(crate) fn interval_name(interval: Interval) -> JobId {
-    JobId((u128::from(interval.start.0) << 64 | u128::from(interval.end.0)).to_be_bytes())
 }
 
 /// The sums of an interval over all of `groups`.

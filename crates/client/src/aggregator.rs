@@ -57,6 +57,11 @@ impl Aggregator {
         &self.bases[0]
     }
 
+    /// How many addresses the operator has.
+    pub(crate) fn addresses(&self) -> usize {
+        self.bases.len()
+    }
+
     /// The absolute path of a resource.
     pub(crate) fn path(&self, resource: &str) -> String {
         format!("{}{resource}", self.bases[0].path())
@@ -112,6 +117,11 @@ impl Backoff {
     /// Waits before another try, or says at once that there should be none.
     pub async fn wait(&mut self, error: &Error) -> bool {
         error.is_transient() && self.pause(error.retry_after()).await
+    }
+
+    /// How much patience is left.
+    pub(crate) fn left(&self) -> Duration {
+        self.patience.saturating_sub(self.began.elapsed())
     }
 
     /// Waits before another try, for at least as long as the server `asked`, or says at once that there is no time.

@@ -1,6 +1,12 @@
 //! Collecting: asking the Leader for a batch, waiting for it, and adding up the two shares.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use dap::{Interval, JobId, JobNaming, Media, ProblemType, Role, ShareError, Task, collect::Collection};
@@ -13,9 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Aggregator, Backoff, CollectorCredential, Error, Stage,
-    error::{Failure, is_page},
+    error::{Failure, is_labelled},
     hpke,
-    http::Http,
+    http::{Http, UNTRUSTED},
     prio3::Prio3,
     retry_after,
 };
@@ -26,12 +32,48 @@ const WAITING: &str = "splitsum-waiting";
 /// The longest wait after a failure, whatever its `Retry-After` says. A proxy's page may ask for an hour.
 const MAX_OUTAGE_WAIT: Duration = Duration::from_secs(20);
 
+/// The refusals that are about a batch, and not about the collector.
+const BATCH_PROBLEMS: [ProblemType; 4] = [
+    ProblemType::BatchInvalid,
+    ProblemType::BatchMismatch,
+    ProblemType::BatchOverlap,
+    ProblemType::InvalidBatchSize,
+];
+
+/// How long a collector that gives up waits for the Leader to confirm that its request is withdrawn.
+const WITHDRAWAL_PATIENCE: Duration = Duration::from_secs(5);
+
 /// Collects one task's batches.
+#[derive(Clone)]
 pub struct Collector {
     task: Task,
     leader: Aggregator,
-    key: hpke::PrivateKey,
+    key: Arc<hpke::PrivateKey>,
     authorization: HeaderValue,
+    trust: Arc<Trust>,
+}
+
+/// What a collector has seen of the Leader's certificates.
+#[derive(Default)]
+struct Trust {
+    /// A reply has come, so the collector has the right authority.
+    is_proven: AtomicBool,
+    /// How many tries have met a certificate that it does not trust.
+    failures: AtomicUsize,
+}
+
+/// The request of [`Collector::collect`], which its caller never sees, and so cannot withdraw if it drops the call.
+struct OwnJob<'a>(&'a Collector, Option<CollectionJob>);
+
+impl Drop for OwnJob<'_> {
+    fn drop(&mut self) {
+        if let Some(mut job) = self.1.take().filter(CollectionJob::may_stand)
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            let collector = self.0.clone();
+            runtime.spawn(async move { collector.give_up(&mut job).await });
+        }
+    }
 }
 
 /// A request for one batch. It holds no secret; store it to go on waiting after a restart.
@@ -43,12 +85,13 @@ pub struct CollectionJob {
     id: JobId,
     /// The job's path, once the Leader has made it.
     path: Option<String>,
-    /// The Leader has said that it has no such job, and has not been asked since.
+    /// Whether the Leader may be waiting to close the interval for this job. It is `None` until this process has polled
+    /// or withdrawn it.
     #[serde(skip)]
-    is_gone: bool,
-    /// A poll has begun, so the Leader may have the job even if its path is unknown.
+    stands: Option<bool>,
+    /// The path got a 404 that may have been a proxy's. So the job is made again, and is not forgotten.
     #[serde(skip)]
-    was_sent: bool,
+    is_in_doubt: bool,
     #[serde(skip)]
     stage: Option<Stage>,
 }
@@ -56,7 +99,7 @@ pub struct CollectionJob {
 impl CollectionJob {
     /// A request for the reports in `query`. Nothing is sent until the job is polled.
     pub fn new(query: Interval) -> Self {
-        Self { query, id: JobId(rand::random()), path: None, is_gone: false, was_sent: false, stage: None }
+        Self { query, id: JobId(rand::random()), path: None, stands: None, is_in_doubt: false, stage: None }
     }
 
     /// What the job waits for, if the Leader said so in its reply to the last poll. With `invalidBatchSize`,
@@ -65,14 +108,14 @@ impl CollectionJob {
         self.stage
     }
 
-    /// Whether the job has been polled and not withdrawn, so that the Leader may have it.
+    /// Whether the Leader may have the job, and may yet close its interval for it.
     pub fn may_stand(&self) -> bool {
-        self.path.is_some() || (self.was_sent && !self.is_gone)
+        self.stands.unwrap_or(self.path.is_some())
     }
 
     /// Makes the next poll ask afresh.
     fn start_again(&mut self, reason: String) -> Progress {
-        *self = Self { is_gone: true, ..Self::new(self.query) };
+        *self = Self { stands: Some(false), ..Self::new(self.query) };
         Progress::Waiting { reason: Some(reason), retry_after: None }
     }
 }
@@ -117,7 +160,7 @@ impl Collector {
         let mut authorization = HeaderValue::from_bytes(&[b"Bearer ", credential.token().expose()].concat())
             .map_err(Error::input)?;
         authorization.set_sensitive(true);
-        Ok(Self { task, leader, key, authorization })
+        Ok(Self { task, leader, key: key.into(), authorization, trust: Arc::default() })
     }
 
     /// The task that this collector collects.
@@ -126,8 +169,19 @@ impl Collector {
     }
 
     /// Asks for a batch and waits for it. Asking again for the same interval gives the same result.
+    ///
+    /// If the call fails, it withdraws its request, or else the error says that the request may still stand. If it is
+    /// dropped, a Tokio task does so.
     pub async fn collect(&self, query: Interval, patience: Duration) -> Result<Batch, Error> {
-        self.wait(&mut CollectionJob::new(query), patience, |_| {}).await
+        let mut own = OwnJob(self, None);
+        let job = own.1.insert(CollectionJob::new(query));
+        let outcome = self.wait(job, patience, |_| {}).await;
+        let withdrawal = self.give_up(job).await;
+        own.1 = None;
+        outcome.map_err(|error| match withdrawal {
+            Ok(()) => error,
+            Err(cause) => error.context(format!("the request may still stand ({cause})")),
+        })
     }
 
     /// Polls through transient failures until the batch is ready, and tells `waiting` why it is not yet.
@@ -151,32 +205,50 @@ impl Collector {
             };
             waiting(&cause);
             if !backoff.pause(after).await {
-                return Err(Error::Retry { cause, after });
+                if backoff.left().is_zero() {
+                    return Err(Error::Retry { cause, after });
+                }
+                // The Leader may ask for a minute, in which the result can come. So there is a last look at the end.
+                tokio::time::sleep(backoff.left()).await;
             }
         }
     }
 
     /// Makes the job if the Leader does not have it yet, and asks for its state once.
     ///
-    /// A reply that is neither DAP's nor a problem document, such as a proxy's error page, is a transient error.
+    /// A reply that is not DAP's, such as a proxy's page, is a transient error.
     pub async fn poll(&self, job: &mut CollectionJob) -> Result<Progress, Error> {
         if job.query.start >= job.query.end {
             return Err(Error::input("an interval must end after it starts"));
         }
-        let jobs = self.jobs_path();
-        (job.is_gone, job.was_sent) = (false, true);
         job.stage = None;
+        let progress = self.ask(job).await;
+        let is_settled = |error: &Error| match error {
+            // A batch that is closed, or that cannot be made, waits for no request.
+            Error::Refused(problem) => BATCH_PROBLEMS.into_iter().any(|kind| problem.is(kind)),
+            other => matches!(other, Error::Reply(_)),
+        };
+        if progress.as_ref().map_or_else(is_settled, |progress| matches!(progress, Progress::Ready(_))) {
+            job.stands = Some(false);
+        }
+        progress
+    }
+
+    async fn ask(&self, job: &mut CollectionJob) -> Result<Progress, Error> {
         let naming = self.task.draft.rules().job_naming;
-        let response = match (naming, job.path.clone()) {
+        let response = match (naming, job.path.clone().filter(|_| !job.is_in_doubt)) {
             (JobNaming::ByRequester, None) => {
-                let path = format!("{jobs}/{}", job.id);
-                self.create(Method::PUT, &path, job).await.map_err(judge)?;
+                let path = self.usual_path(job);
+                self.create(Method::PUT, &path, job).await?;
                 self.fetch(Method::POST, job.path.insert(path), &mut job.stage).await.map_err(judge)?
             }
             (JobNaming::ByServer, None) => {
-                let response = self.create(Method::POST, &jobs, job).await.map_err(judge)?;
-                job.path =
-                    response.headers().get(LOCATION).map(|to| resolve_location(&jobs, to)).transpose()?;
+                let jobs = self.jobs_path();
+                let response = self.create(Method::POST, &jobs, job).await?;
+                if let Some(location) = response.headers().get(LOCATION) {
+                    let path = resolve_location(&jobs, location);
+                    job.path = Some(path.map_err(|_| Error::page("a collection job"))?);
+                }
                 response
             }
             (_, Some(path)) => {
@@ -186,59 +258,81 @@ impl Collector {
                 };
                 match self.fetch(method, &path, &mut job.stage).await {
                     // It has been withdrawn: under DAP-18 perhaps by another collector of the interval.
-                    Err(failure) if failure.is(StatusCode::NOT_FOUND) => {
+                    Err(failure) if failure.is(StatusCode::NOT_FOUND) && failure.is_dap => {
                         return Ok(job.start_again(failure.error.to_string()));
                     }
-                    other => other.map_err(judge)?,
+                    Err(failure) => {
+                        // Janus says the same with a bare 404, but so does a proxy that has no backend.
+                        job.is_in_doubt = failure.is(StatusCode::NOT_FOUND);
+                        return Err(judge(failure));
+                    }
+                    Ok(response) => response,
                 }
             }
         };
         let is_waiting = match (naming, response.status()) {
             (JobNaming::ByRequester, StatusCode::NO_CONTENT) => {
+                // The job's ID is about to be forgotten, and that reply could be anybody's.
+                self.withdraw(job).await?;
                 return Ok(job.start_again("the Leader has deleted this job".into()));
             }
             (JobNaming::ByRequester, status) => status == StatusCode::ACCEPTED,
             (JobNaming::ByServer, _) => response.body().is_empty(),
         };
         if !is_waiting {
-            if is_page(&response) {
-                return Err(Error::Retry {
-                    cause: "a page has come in place of the result".into(),
-                    after: None,
-                });
-            }
-            return self.decrypt_result(job.query, response.body()).map(Progress::Ready);
+            let is_claimed = is_labelled(&response, self.task.draft, Media::Collection) == Some(true);
+            let collection = Collection::decode(&self.task, response.body())
+                .map_err(|fault| if is_claimed { Error::reply(fault) } else { Error::page("the result") })?;
+            return self.decrypt_result(job.query, collection).map(Progress::Ready);
         }
         let reason = response.headers().get(WAITING).and_then(|text| text.to_str().ok()).map(String::from);
         Ok(Progress::Waiting { reason, retry_after: retry_after(response.headers()) })
     }
 
     /// Takes back a request, which would otherwise close its interval once that has enough reports. A batch
-    /// that is closed already stays closed, and can still be collected.
+    /// that is closed already stays closed, and can still be collected. It never makes a request.
     ///
-    /// Under DAP-18 only the Leader's reply names a job. If none has come, this makes the request once more, which
-    /// closes an interval that is due. So do not withdraw a job that was never polled.
+    /// Under DAP-18 only the Leader's reply names a job. If none has come, only a splitsum Leader's can be withdrawn.
     pub async fn withdraw(&self, job: &mut CollectionJob) -> Result<(), Error> {
-        // The Leader may have made the job although its reply never came.
-        match (self.task.draft.rules().job_naming, &job.path) {
-            (_, Some(_)) => {}
-            _ if job.is_gone => {}
-            (JobNaming::ByRequester, None) => job.path = Some(format!("{}/{}", self.jobs_path(), job.id)),
-            (JobNaming::ByServer, None) => match self.poll(job).await {
-                // The job has failed, so nothing stands.
-                Err(Error::Refused(problem)) if problem.is(ProblemType::InvalidBatchSize) => {}
-                outcome => _ = outcome?,
-            },
+        if job.path.is_none() && job.stands == Some(false) {
+            return Ok(());
         }
-        let Some(path) = &job.path else { return Ok(()) };
-        match self.fetch(Method::DELETE, path, &mut job.stage).await {
-            Err(failure) if failure.is(StatusCode::NOT_FOUND) => {}
-            outcome => _ = outcome.map_err(judge)?,
+        let is_guess = job.path.is_none() && self.task.draft.rules().job_naming == JobNaming::ByServer;
+        // The Leader may have made the job although its reply never came.
+        let path = job.path.clone().unwrap_or_else(|| self.usual_path(job));
+        match self.fetch(Method::DELETE, &path, &mut job.stage).await {
+            Ok(response) if response.body().is_empty() => {}
+            Ok(_) => return Err(Error::page("the Leader's reply")),
+            Err(failure) if failure.is(StatusCode::NOT_FOUND) && failure.is_dap && !is_guess => {}
+            Err(failure) => return Err(judge(failure)),
         }
         // Only now is the path forgotten, so that a withdrawal that failed can be tried again.
-        job.path = None;
-        job.is_gone = true;
+        (job.path, job.stands) = (None, Some(false));
         Ok(())
+    }
+
+    /// Withdraws a request if it may stand, and tries again for up to five seconds. An error means that it still may.
+    pub async fn give_up(&self, job: &mut CollectionJob) -> Result<(), Error> {
+        let mut backoff = Backoff::new(WITHDRAWAL_PATIENCE);
+        while job.may_stand() {
+            let silence = Error::Unknown { cause: "no answer".into(), after: None };
+            if let Err(error) =
+                tokio::time::timeout(backoff.left(), self.withdraw(job)).await.unwrap_or(Err(silence))
+                && !(error.is_transient() && backoff.pause(None).await)
+            {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Where a job is, if the collector names it, or if a splitsum Leader does.
+    fn usual_path(&self, job: &CollectionJob) -> String {
+        let id = match self.task.draft.rules().job_naming {
+            JobNaming::ByRequester => job.id,
+            JobNaming::ByServer => transport::interval_name(job.query),
+        };
+        format!("{}/{id}", self.jobs_path())
     }
 
     fn jobs_path(&self) -> String {
@@ -250,10 +344,18 @@ impl Collector {
         method: Method,
         path: &str,
         job: &mut CollectionJob,
-    ) -> Result<Response<Bytes>, Failure> {
+    ) -> Result<Response<Bytes>, Error> {
         let head = self.head(method).header(CONTENT_TYPE, Media::CollectionRequest.name(self.task.draft));
         let body = dap::collect::encode_request(&self.task, job.query).into();
-        self.send(head, path, body, &mut job.stage).await
+        let stood = job.may_stand();
+        // This is set first, since the call may be dropped while the request is under way.
+        job.stands = Some(true);
+        let outcome = self.send(head, path, body, &mut job.stage).await;
+        match &outcome {
+            Ok(_) => job.is_in_doubt = false,
+            Err(failure) => job.stands = Some(stood || !failure.took_no_effect()),
+        }
+        outcome.map_err(judge)
     }
 
     async fn fetch(
@@ -272,16 +374,30 @@ impl Collector {
         body: Bytes,
         stage: &mut Option<Stage>,
     ) -> Result<Response<Bytes>, Failure> {
-        self.leader.send_inspecting(head, path, body, |headers| *stage = Stage::of(headers)).await
+        let Trust { is_proven, failures } = &*self.trust;
+        let inspect = |headers: &_| {
+            is_proven.store(true, Relaxed);
+            *stage = Stage::of(headers);
+        };
+        match self.leader.send_inspecting(head, path, body, inspect).await {
+            // Waiting cures an outage, but not a wrong authority.
+            Err(Failure { error: Error::Retry { cause, .. }, .. })
+                if cause.contains(UNTRUSTED)
+                    && !is_proven.load(Relaxed)
+                    && failures.fetch_add(1, Relaxed) >= self.leader.addresses() =>
+            {
+                Err(Error::Input(cause).into())
+            }
+            outcome => outcome,
+        }
     }
 
     fn head(&self, method: Method) -> request::Builder {
         Request::builder().method(method).header(AUTHORIZATION, &self.authorization)
     }
 
-    fn decrypt_result(&self, query: Interval, body: &[u8]) -> Result<Batch, Error> {
-        let Collection { count, span, leader_share, helper_share } =
-            Collection::decode(&self.task, body).map_err(Error::reply)?;
+    fn decrypt_result(&self, query: Interval, collection: Collection<'_>) -> Result<Batch, Error> {
+        let Collection { count, span, leader_share, helper_share } = collection;
         if count < self.task.min_batch_size {
             let least = self.task.min_batch_size;
             return Err(Error::reply(format!("a batch of {count} reports is below the minimum of {least}")));

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use dap::{Problem, ProblemType, Reason};
-use http::{HeaderMap, Response, StatusCode, header::CONTENT_TYPE};
+use dap::{Draft, Media, Problem, ProblemType, Reason};
+use http::{Response, StatusCode, header::CONTENT_TYPE};
 use transport::{oblivious::KEY_PROBLEM, retry_after};
 
 /// The type of the problem, with status 500, by which Janus says that it will never finish a collection job.
@@ -85,6 +85,11 @@ impl Error {
         self
     }
 
+    /// A successful reply that is not the `expected` one of DAP's, such as a captive portal's or a proxy's notice.
+    pub(crate) fn page(expected: &str) -> Self {
+        Self::Unknown { cause: format!("a page has come in place of {expected}"), after: None }
+    }
+
     pub(crate) fn input(cause: impl ToString) -> Self {
         Self::Input(cause.to_string())
     }
@@ -109,8 +114,9 @@ impl From<crate::http::Error> for Error {
 #[derive(Clone)]
 pub(crate) struct Failure {
     pub error: Error,
-    /// The reply was a problem document (RFC 9457), and not a proxy's or a filter's own page.
-    is_document: bool,
+    /// The reply was a DAP server's. Gateways write problem documents (RFC 9457) too, but theirs have neither one of
+    /// DAP's types nor a task's ID.
+    pub is_dap: bool,
 }
 
 impl Failure {
@@ -118,19 +124,28 @@ impl Failure {
     pub(crate) fn is(&self, status: StatusCode) -> bool {
         matches!(&self.error, Error::Refused(problem) if problem.status == status.as_u16())
     }
+
+    /// Whether the request surely changed nothing at the server.
+    pub(crate) fn took_no_effect(&self) -> bool {
+        match self.error {
+            Error::Retry { .. } | Error::Input(_) => true,
+            Error::Refused(_) => self.is_dap || self.is(StatusCode::UNAUTHORIZED),
+            _ => false,
+        }
+    }
 }
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self { error, is_document: false }
+        Self { error, is_dap: false }
     }
 }
 
 /// Only a DAP server can refuse for good. Any other reply is an outage, so that no report is dropped for it.
 impl From<Failure> for Error {
-    fn from(Failure { error, is_document }: Failure) -> Self {
+    fn from(Failure { error, is_dap }: Failure) -> Self {
         match &error {
-            Self::Refused(problem) if !is_document && !error.is_abandoned_job() => {
+            Self::Refused(problem) if !is_dap => {
                 Self::Retry { cause: format!("the reply is not a DAP server's: {problem}"), after: None }
             }
             _ => error,
@@ -145,8 +160,9 @@ pub(crate) fn check_status(response: &Response<Bytes>) -> Result<(), Failure> {
         return Ok(());
     }
     let document = serde_json::from_slice::<Problem>(response.body()).ok();
-    let is_document = media_type(response.headers()).starts_with(Problem::MEDIA_TYPE)
-        || document.as_ref().is_some_and(|problem| problem.is_dap() || problem.uri == KEY_PROBLEM);
+    let is_dap = document.as_ref().is_some_and(|problem| {
+        problem.is_dap() || problem.taskid.is_some() || [KEY_PROBLEM, JOB_ABANDONED].contains(&&*problem.uri)
+    });
     let problem = document
         .unwrap_or_else(|| Problem::plain(status.as_u16(), status.canonical_reason().unwrap_or_default()))
         .with_status(status.as_u16());
@@ -160,14 +176,10 @@ pub(crate) fn check_status(response: &Response<Bytes>) -> Result<(), Failure> {
         }
         _ => Error::Refused(Box::new(problem)),
     };
-    Err(Failure { error, is_document })
+    Err(Failure { error, is_dap })
 }
 
-/// Whether a successful reply is a page for a person, such as a captive portal's, in place of DAP's.
-pub(crate) fn is_page(response: &Response<Bytes>) -> bool {
-    !response.body().is_empty() && media_type(response.headers()).starts_with("text/")
-}
-
-fn media_type(headers: &HeaderMap) -> &str {
-    headers.get(CONTENT_TYPE).and_then(|name| name.to_str().ok()).unwrap_or_default()
+/// Whether a reply says that it holds this message of DAP's. It is `None` if the reply names no media type.
+pub(crate) fn is_labelled(response: &Response<Bytes>, draft: Draft, media: Media) -> Option<bool> {
+    response.headers().get(CONTENT_TYPE).map(|name| media.matches(draft, name.as_bytes()))
 }

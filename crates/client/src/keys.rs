@@ -7,15 +7,16 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use dap::{HpkeConfig, Task, Time};
+use dap::{HpkeConfig, Media, Task, Time};
 use http::{
     HeaderMap, Request, Response,
-    header::{AGE, CACHE_CONTROL},
+    header::{AGE, CACHE_CONTROL, CONTENT_TYPE},
 };
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use transport::oblivious::{self, GATEWAY_PATH};
 
-use crate::{Aggregator, Backoff, Error, hpke::PublicKey, relay::Route};
+use crate::{Aggregator, Backoff, Error, error::is_labelled, hpke::PublicKey, relay::Route};
 
 /// The lifetime of a key whose operator names none.
 const DEFAULT_LIFETIME_SECS: u64 = 3600;
@@ -125,51 +126,88 @@ impl KeySource<'_> {
         }
     }
 
+    /// The keys in a reply. One that holds none, and does not claim to, is not the operator's.
+    fn decode(self, response: &Response<Bytes>) -> Result<Vec<HpkeConfig>, Error> {
+        let (configs, is_claimed) = match self {
+            Self::Gateway(_) => (
+                oblivious::decode_keys(response.body()).map(|key| vec![key]),
+                response.headers().get(CONTENT_TYPE).map(|name| name == oblivious::KEYS_TYPE),
+            ),
+            Self::Operator(_, task) | Self::Relayed(_, task) => (
+                HpkeConfig::decode_list(response.body()),
+                is_labelled(response, task.draft, Media::HpkeConfigList),
+            ),
+        };
+        configs
+            .map_err(|fault| if is_claimed == Some(true) { Error::reply(fault) } else { Error::page("keys") })
+    }
+
     async fn fetch(self, patience: Duration) -> Result<FetchedKey, Error> {
         let mut backoff = Backoff::new(patience);
-        let (response, asked_at) = loop {
+        let ((configs, response), asked_at) = loop {
             let asked_at = crate::now();
-            match self.ask().await {
-                Ok(response) => break (response, asked_at),
+            match self.ask().await.and_then(|response| Ok((self.decode(&response)?, response))) {
+                Ok(answer) => break (answer, asked_at),
                 Err(error) if backoff.wait(&error).await => {}
                 Err(Error::Unknown { cause, after }) => return Err(Error::Retry { cause, after }),
                 Err(error) => return Err(error),
             }
         };
-        let configs = match self {
-            Self::Gateway(_) => oblivious::decode_keys(response.body()).map(|key| vec![key]),
-            Self::Operator(..) | Self::Relayed(..) => HpkeConfig::decode_list(response.body()),
-        };
-        let usable =
-            configs.map_err(Error::reply)?.into_iter().find(|config| PublicKey::new(config).is_some());
+        let usable = configs.into_iter().find(|config| PublicKey::new(config).is_some());
         let config =
             usable.ok_or_else(|| Error::reply("no HPKE key is for X25519, HKDF-SHA256 and AES-128-GCM"))?;
         Ok(FetchedKey::new(config, response.headers(), asked_at))
     }
 }
 
-/// The operator's key for a report made now: the one in `cached` if that will do, or else one that replaces it.
-pub(crate) async fn current(
-    cached: &mut Option<FetchedKey>,
-    source: KeySource<'_>,
-    patience: Duration,
-) -> Result<HpkeConfig, Error> {
-    let now = crate::now();
-    let fetched = match cached.as_mut().filter(|key| key.is_before(key.usable_until, now)) {
-        None => source.fetch(patience).await?,
-        Some(key) if key.is_before(key.fresh_until, now) => return Ok(key.config.clone()),
-        Some(key) => {
-            let fetch = source.fetch(patience.min(REVALIDATION_TIMEOUT / 4));
-            match tokio::time::timeout(REVALIDATION_TIMEOUT, fetch).await {
-                Ok(Ok(fetched)) => fetched,
-                // An operator that answers with a refusal may have dropped the task, and its key with it.
-                Ok(Err(error)) if !error.is_transient() => return Err(error),
+/// Where a client keeps one key. Its callers take turns at it, so that only one of them asks the operator.
+#[derive(Default)]
+pub(crate) struct KeySlot {
+    pub key: Option<FetchedKey>,
+    /// The last fetch that failed, and when it ended.
+    failure: Option<(Instant, Error)>,
+}
+
+impl From<Option<FetchedKey>> for KeySlot {
+    fn from(key: Option<FetchedKey>) -> Self {
+        Self { key, failure: None }
+    }
+}
+
+impl KeySlot {
+    /// The operator's key for a report made now: the one that is here if that will do, or else one that replaces it.
+    /// `patience` counts from when the caller `began` to wait for its turn.
+    pub(crate) async fn current(
+        &mut self,
+        source: KeySource<'_>,
+        began: Instant,
+        patience: Duration,
+    ) -> Result<HpkeConfig, Error> {
+        let now = crate::now();
+        let patience = patience.saturating_sub(began.elapsed());
+        let fetched = match self.key.as_mut().filter(|key| key.is_before(key.usable_until, now)) {
+            None => match &self.failure {
+                // This caller has waited out another's fetch, which stands for its own.
+                Some((ended, error)) if patience.is_zero() && *ended > began => return Err(error.clone()),
                 _ => {
-                    key.fresh_until = now.plus(REVALIDATION_GAP_SECS).min(key.usable_until);
-                    return Ok(key.config.clone());
+                    let fetched = source.fetch(patience).await;
+                    fetched.inspect_err(|error| self.failure = Some((Instant::now(), error.clone())))?
+                }
+            },
+            Some(key) if key.is_before(key.fresh_until, now) => return Ok(key.config.clone()),
+            Some(key) => {
+                let fetch = source.fetch(patience.min(REVALIDATION_TIMEOUT / 4));
+                match tokio::time::timeout(REVALIDATION_TIMEOUT, fetch).await {
+                    Ok(Ok(fetched)) => fetched,
+                    // An operator that answers with a refusal may have dropped the task, and its key with it.
+                    Ok(Err(error)) if !error.is_transient() => return Err(error),
+                    _ => {
+                        key.fresh_until = now.plus(REVALIDATION_GAP_SECS).min(key.usable_until);
+                        return Ok(key.config.clone());
+                    }
                 }
             }
-        }
-    };
-    Ok(cached.insert(fetched).config.clone())
+        };
+        Ok(self.key.insert(fetched).config.clone())
+    }
 }

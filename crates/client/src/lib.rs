@@ -28,5 +28,7 @@ pub fn now() -> Time {
 
 /// Reads a task's public file, which its operators publish.
 pub fn task_from_json(json: &[u8]) -> Result<Task, Error> {
-    serde_json::from_slice(json).map_err(|error| Error::input(format!("not a task's public file: {error}")))
+    serde_json::from_slice(json).map_err(|error| {
+        Error::input(format!("not a task's public file: {}", transport::without_secrets(&error.to_string())))
+    })
 }

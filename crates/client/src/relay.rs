@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use dap::HpkeConfig;
+use dap::{HpkeConfig, ProblemType, Reason};
 use futures::future::BoxFuture;
 use http::{Request, Response, Uri, header::CONTENT_TYPE, request};
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::Instant};
 use transport::oblivious::{self, KEY_PROBLEM, REQUEST_TYPE};
 
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
     aggregator::REQUEST_TIMEOUT,
     error::check_status,
     http::{Http, check_url},
-    keys::{self, FetchedKey, KeySource},
+    keys::{FetchedKey, KeySlot, KeySource},
 };
 
 /// A relay, which hides a client's address from the Leader. See [`crate::Client::through`].
@@ -74,7 +74,7 @@ pub(crate) struct Route<'a> {
     pub relay: &'a Relay,
     pub leader: &'a Aggregator,
     /// The gateway's key, unless the relay has one pinned.
-    pub key: &'a Mutex<Option<FetchedKey>>,
+    pub key: &'a Mutex<KeySlot>,
     /// How long fetching that key is retried.
     pub patience: Duration,
 }
@@ -97,23 +97,25 @@ impl<'a> Route<'a> {
                     outcome => outcome?,
                 },
             };
-            check_status(&response)?;
-            Ok(response)
+            match check_status(&response).map_err(Error::from) {
+                // The relay may have sent the request before, to a node that took it.
+                Err(Error::Retry { cause, after }) => Err(Error::Unknown { cause, after }),
+                checked => checked.map(|()| response),
+            }
         })
     }
 
     async fn send_under_fetched_key(self, request: &[u8]) -> Result<Response<Bytes>, Error> {
-        let source = KeySource::Gateway(self.leader);
-        let key =
-            keys::current(&mut *self.key.lock().await, source, self.patience).await.map_err(|error| {
-                error.context(format!("cannot get the gateway's key from {}", self.leader.url()))
-            })?;
+        let (source, began) = (KeySource::Gateway(self.leader), Instant::now());
+        let key = self.key.lock().await.current(source, began, self.patience).await.map_err(|error| {
+            error.context(format!("cannot get the gateway's key from {}", self.leader.url()))
+        })?;
         let outcome = self.relay.send(&key, request).await;
         match &outcome {
             Ok(_) => {}
-            Err(error) if is_key_refused(error) => *self.key.lock().await = None,
+            Err(error) if is_key_refused(error) => self.key.lock().await.key = None,
             // A relay may put an error of its own in place of the gateway's word that the key is closed.
-            Err(_) => self.key.lock().await.iter_mut().for_each(FetchedKey::mark_suspect),
+            Err(_) => self.key.lock().await.key.iter_mut().for_each(FetchedKey::mark_suspect),
         }
         outcome
     }
@@ -122,4 +124,27 @@ impl<'a> Route<'a> {
 /// Whether the gateway says that the request was encrypted to a key that it does not have.
 fn is_key_refused(error: &Error) -> bool {
     matches!(error, Error::Refused(problem) if problem.uri == KEY_PROBLEM)
+}
+
+/// What a report's refusal shows, if the report went through a relay.
+///
+/// A relay may send a request twice, and pass on only the second reply. The report may then have been stored and counted
+/// before, say, its batch closed. So a refusal stands only if the same bytes could not have been taken earlier. An
+/// outdated key stands too, since the client must hear of it, and the report is then made again under the same ID.
+pub(crate) fn discount(refusal: Error) -> Error {
+    use ProblemType::{InvalidMessage, ReportTooEarly, UnrecognizedTask};
+    let stands = match &refusal {
+        Error::Rejected(reason) => matches!(reason, Reason::InvalidMessage | Reason::ReportTooEarly),
+        Error::Refused(problem) => {
+            problem.status == http::StatusCode::PAYLOAD_TOO_LARGE
+                || [InvalidMessage, ReportTooEarly, UnrecognizedTask].into_iter().any(|kind| problem.is(kind))
+        }
+        _ => true,
+    };
+    if stands || refusal.is_outdated_config() {
+        return refusal;
+    }
+    let cause =
+        format!("the relay may have delivered it before, and the reply that it passed on is: {refusal}");
+    Error::Unknown { cause, after: None }
 }

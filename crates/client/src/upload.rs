@@ -1,19 +1,23 @@
 //! Uploading: the [`Client`], and the requests and replies for programs with a transport of their own.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use dap::{Draft, HpkeConfig, Media, Reason, ReportId, Task, Time, Uploads};
 use futures::future::join_all;
-use http::{Method, Request, Response, header::CONTENT_TYPE, request};
-use tokio::sync::Mutex;
+use http::{Method, Request, Response, StatusCode, header::CONTENT_TYPE, request};
+use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
     Aggregator, Backoff, Error, Measurement, Relay, SavedKeys, Sharder,
-    error::{check_status, is_page},
+    error::{check_status, is_labelled},
     http::Http,
-    keys::{self, FetchedKey, KeySource},
-    relay::Route,
+    keys::{FetchedKey, KeySlot, KeySource},
+    relay::{self, Route},
 };
 
 /// A bulk request is cut at this size, unless one report alone is larger.
@@ -32,14 +36,14 @@ pub struct Client {
     patience: Duration,
     keys: Mutex<Keys>,
     /// Locked apart from the other keys, since the Leader's is fetched under it.
-    gateway_key: Mutex<Option<FetchedKey>>,
+    gateway_key: Mutex<KeySlot>,
 }
 
 /// The operators' keys, as far as the client has them.
 #[derive(Default)]
 struct Keys {
-    leader: Option<FetchedKey>,
-    helper: Option<FetchedKey>,
+    leader: KeySlot,
+    helper: KeySlot,
     /// The last sharder that was made, which serves until a key changes.
     sharder: Option<Arc<Sharder>>,
 }
@@ -98,8 +102,8 @@ impl Client {
             return self;
         }
         Self {
-            keys: Mutex::new(Keys { leader, helper, sharder: None }),
-            gateway_key: Mutex::new(gateway),
+            keys: Mutex::new(Keys { leader: leader.into(), helper: helper.into(), sharder: None }),
+            gateway_key: Mutex::new(gateway.into()),
             ..self
         }
     }
@@ -109,9 +113,9 @@ impl Client {
         let Keys { leader, helper, .. } = &*self.keys.lock().await;
         SavedKeys {
             task: self.task.clone(),
-            leader: leader.clone(),
-            helper: helper.clone(),
-            gateway: self.gateway_key.lock().await.clone(),
+            leader: leader.key.clone(),
+            helper: helper.key.clone(),
+            gateway: self.gateway_key.lock().await.key.clone(),
         }
     }
 
@@ -134,46 +138,79 @@ impl Client {
         measurements: &[Measurement],
         time: Time,
     ) -> Result<Vec<Result<ReportId, Error>>, Error> {
-        self.upload_with(measurements, async |measurements| self.seal(measurements, time).await).await
+        let reports = &self.seal(measurements, time).await?;
+        let remake = |places: Vec<usize>| async move {
+            // A relay may have delivered the first report before its key was closed, and only one of an ID counts.
+            let id = |place: usize| {
+                if self.relay.is_some() { reports[place].id } else { ReportId(rand::random()) }
+            };
+            let again = Vec::from_iter(places.into_iter().map(|place| (id(place), &measurements[place])));
+            self.seal_under(again, time).await
+        };
+        Ok(self.send_or_remake(reports, remake).await)
     }
 
     /// Like [`Client::upload_all`], for a program that has a faster way to make reports than [`Client::seal`]. Each call
     /// of `seal` must use the keys that [`Client::sharder`] then has.
     ///
-    /// Each of `measurements` is whatever `seal` makes one report of.
+    /// Each of `measurements` is whatever `seal` makes one report of. Through a relay, `seal` must give one the same ID
+    /// each time.
     pub async fn upload_with<M: Clone>(
         &self,
         measurements: &[M],
         seal: impl AsyncFn(&[M]) -> Result<Vec<SealedReport>, Error>,
     ) -> Result<Vec<Result<ReportId, Error>>, Error> {
-        let mut outcomes = self.send(&seal(measurements).await?).await;
+        let seal = &seal;
+        let remake = |places: Vec<usize>| async move {
+            seal(&Vec::from_iter(places.into_iter().map(|place| measurements[place].clone()))).await
+        };
+        Ok(self.send_or_remake(&seal(measurements).await?, remake).await)
+    }
+
+    /// Sends `reports`, and then what `remake` gives for the places of those whose key is outdated.
+    ///
+    /// It takes no async closure, since the compiler cannot show that the future of one may move between threads.
+    async fn send_or_remake<F: Future<Output = Result<Vec<SealedReport>, Error>>>(
+        &self,
+        reports: &[SealedReport],
+        remake: impl FnOnce(Vec<usize>) -> F,
+    ) -> Vec<Result<ReportId, Error>> {
+        let mut outcomes = self.send(reports).await;
         let is_outdated = |index: &usize| outcomes[*index].as_ref().is_err_and(Error::is_outdated_config);
         let outdated: Vec<_> = (0..outcomes.len()).filter(is_outdated).collect();
         if !outdated.is_empty() {
             self.forget_keys().await;
-            let again: Vec<_> = outdated.iter().map(|&index| measurements[index].clone()).collect();
-            let second = match seal(&again).await {
+            let second = match remake(outdated.clone()).await {
                 Ok(reports) => self.send(&reports).await,
-                Err(error) => vec![Err(error); again.len()],
+                Err(error) => vec![Err(error); outdated.len()],
             };
             outdated.into_iter().zip(second).for_each(|(index, outcome)| outcomes[index] = outcome);
         }
-        Ok(outcomes)
+        outcomes
     }
 
     /// Makes reports without sending them, for a program that keeps them until they have an outcome.
     /// `time` is rounded down to the task's precision, so that it tells no more than the bucket.
     pub async fn seal(&self, measurements: &[Measurement], time: Time) -> Result<Vec<SealedReport>, Error> {
+        let named =
+            Vec::from_iter(measurements.iter().map(|measurement| (ReportId(rand::random()), measurement)));
+        self.seal_under(named, time).await
+    }
+
+    async fn seal_under(
+        &self,
+        measurements: Vec<(ReportId, &Measurement)>,
+        time: Time,
+    ) -> Result<Vec<SealedReport>, Error> {
         let time = self.task.start_of(self.task.bucket_of(time));
         let sharder = self.sharder().await?;
         // One invalid measurement fails the call, so find it before spending time on the others.
         measurements
             .iter()
-            .try_for_each(|measurement| measurement.check(&self.task.vdaf))
+            .try_for_each(|(_, measurement)| measurement.check(&self.task.vdaf))
             .map_err(Error::input)?;
         let mut reports = Vec::with_capacity(measurements.len());
-        for measurement in measurements {
-            let id = ReportId(rand::random());
+        for (id, measurement) in measurements {
             let bytes = sharder.report(id, time, measurement).map_err(Error::input)?;
             reports.push(SealedReport { id, bytes: bytes.into() });
             // Thousands of reports take seconds, for which the thread's other tasks must not stall.
@@ -194,11 +231,13 @@ impl Client {
         let mut at_once = 1;
         while at_once > 0 && requests.len() > 0 {
             let wave = Vec::from_iter(requests.by_ref().take(at_once));
-            let replies =
-                join_all(Vec::from_iter(wave.iter().map(|&reports| self.deliver(join(reports))))).await;
+            let replies = join_all(Vec::from_iter(wave.iter().map(|&reports| self.deliver(reports)))).await;
             at_once = most_at_once;
             for (reports, (delivery, reply)) in wave.into_iter().zip(replies) {
-                outcomes.extend(reports.iter().map(|report| delivery.outcome(&reply, report.id)));
+                outcomes.extend(reports.iter().map(|report| match delivery.outcome(&reply, report.id) {
+                    Err(refusal) if self.relay.is_some() => Err(relay::discount(refusal)),
+                    outcome => outcome,
+                }));
                 if reply.is_err_and(|error| error.is_transient()) {
                     at_once = 0;
                 }
@@ -214,14 +253,15 @@ impl Client {
     /// Each key is fetched again once the lifetime that its
     /// operator gave it has passed. If the operator then cannot be reached, the key serves for half as long again.
     pub async fn sharder(&self) -> Result<Arc<Sharder>, Error> {
+        let began = Instant::now();
         let Keys { leader, helper, sharder, .. } = &mut *self.keys.lock().await;
         let of_leader = match self.route() {
             Some(route) => KeySource::Relayed(route, &self.task),
             None => KeySource::Operator(&self.leader, &self.task),
         };
         let configs: [_; 2] = tokio::try_join!(
-            self.key_of("Leader", &self.leader, of_leader, leader),
-            self.key_of("Helper", &self.helper, KeySource::Operator(&self.helper, &self.task), helper)
+            self.key_of("Leader", &self.leader, of_leader, leader, began),
+            self.key_of("Helper", &self.helper, KeySource::Operator(&self.helper, &self.task), helper, began)
         )?
         .into();
         if let Some(sharder) = sharder.as_ref().filter(|sharder| *sharder.keys() == configs) {
@@ -237,8 +277,8 @@ impl Client {
     /// That says nothing about the Helper's key, which still stands in if the Helper cannot be reached.
     pub async fn forget_keys(&self) {
         let mut keys = self.keys.lock().await;
-        keys.leader = None;
-        keys.helper.iter_mut().for_each(FetchedKey::mark_stale);
+        keys.leader.key = None;
+        keys.helper.key.iter_mut().for_each(FetchedKey::mark_stale);
     }
 
     async fn key_of(
@@ -246,9 +286,10 @@ impl Client {
         name: &str,
         operator: &Aggregator,
         source: KeySource<'_>,
-        cached: &mut Option<FetchedKey>,
+        slot: &mut KeySlot,
+        began: Instant,
     ) -> Result<HpkeConfig, Error> {
-        let key = keys::current(cached, source, self.patience).await;
+        let key = slot.current(source, began, self.patience).await;
         key.map_err(|error| error.context(format!("cannot get the {name}'s key from {}", operator.url())))
     }
 
@@ -270,11 +311,13 @@ impl Client {
     }
 
     /// Sends one request until it gets a final reply or patience runs out.
-    async fn deliver(&self, body: Bytes) -> (Delivery, Reply) {
+    async fn deliver(&self, reports: &[SealedReport]) -> (Delivery, Reply) {
+        let body = join(reports);
         let mut delivery = Delivery::default();
         let mut backoff = Backoff::new(self.patience);
         loop {
             let reply = self.post(&body).await.and_then(|response| read_reply(self.task.draft, &response));
+            let reply = reply.and_then(|refused| check_names(refused, reports));
             let reply = reply.map_err(|error| error.context(format!("the Leader at {}", self.leader.url())));
             delivery.note(&reply);
             match &reply {
@@ -287,6 +330,14 @@ impl Client {
 
 /// The answer to one request: the reports in it that were refused, or why all of them failed.
 pub type Reply = Result<HashMap<ReportId, Reason>, Error>;
+
+/// Believes a list of refused reports only if they are among those that were `sent`. Other bytes can read as such a
+/// list, which would call every report accepted.
+fn check_names(refused: HashMap<ReportId, Reason>, sent: &[SealedReport]) -> Reply {
+    let named: HashSet<_> =
+        sent.iter().map(|report| report.id).filter(|id| refused.contains_key(id)).collect();
+    if named.len() == refused.len() { Ok(refused) } else { Err(Error::page("the Leader's reply")) }
+}
 
 /// The path of a task's uploads, below the Leader's URL.
 pub fn resource(task: &Task) -> String {
@@ -312,18 +363,18 @@ pub fn join<'a>(reports: impl IntoIterator<Item = &'a SealedReport>) -> Bytes {
 /// Interprets the Leader's response to an upload, whatever its status.
 pub fn read_reply(draft: Draft, response: &Response<Bytes>) -> Reply {
     check_status(response)?;
-    if is_page(response) {
-        return Err(Error::Unknown {
-            cause: "a page has come in place of the Leader's reply".into(),
-            after: None,
-        });
-    }
-    let unreadable = |fault| Error::Unknown { cause: format!("unreadable reply: {fault}"), after: None };
-    let failures = match draft.rules().uploads {
-        Uploads::Single => Vec::new(),
-        Uploads::Bulk => dap::upload::decode_failures(draft, response.body()).map_err(unreadable)?,
+    let failures = match (draft.rules().uploads, response.status(), &response.body()[..]) {
+        (_, StatusCode::OK | StatusCode::CREATED, []) | (Uploads::Bulk, StatusCode::NO_CONTENT, []) => {
+            Some(Vec::new())
+        }
+        (Uploads::Bulk, _, list @ [_, ..])
+            if is_labelled(response, draft, Media::UploadErrors) != Some(false) =>
+        {
+            dap::upload::decode_failures(draft, list).ok()
+        }
+        _ => None,
     };
-    Ok(failures.into_iter().collect())
+    failures.map(HashMap::from_iter).ok_or_else(|| Error::page("the Leader's reply"))
 }
 
 /// The history of one request over its retries, from which each report's outcome follows.

@@ -57,6 +57,7 @@ impl CollectorCredential {
     /// Reads a credential's file.
     pub fn from_json(json: &[u8]) -> serde_json::Result<Self> {
         serde_json::from_slice(json)
+            .map_err(|error| Error::custom(crate::without_secrets(&error.to_string())))
     }
 
     /// The public key to which both aggregators encrypt their shares.

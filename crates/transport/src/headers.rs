@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use dap::{Interval, JobId};
 use http::{HeaderMap, HeaderValue, Uri, header::RETRY_AFTER};
 
 /// The longest wait that a server can ask for.
@@ -30,4 +31,10 @@ pub fn resolve_location(request_path: &str, location: &HeaderValue) -> Result<St
     let url = if is_relative { format!("{folder}/{text}") } else { text.into() };
     let url: Uri = url.parse().map_err(|_| BadLocation("the job's location is not a URL".into()))?;
     Ok(url.path_and_query().map_or("/", |path| path.as_str()).into())
+}
+
+/// The ID that a splitsum server gives a collection job or an aggregate share. It follows from the interval, so that a
+/// repeated request gets the same one, and a collector that has missed the `Location` can still withdraw its job.
+pub fn interval_name(interval: Interval) -> JobId {
+    JobId((u128::from(interval.start.0) << 64 | u128::from(interval.end.0)).to_be_bytes())
 }

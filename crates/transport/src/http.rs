@@ -6,7 +6,7 @@ mod tests;
 use std::{fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use http::{Request, Response, Uri};
+use http::{Method, Request, Response, Uri, header::CONTENT_LENGTH};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper_util::{
     client::legacy::{Client, connect::capture_connection},
@@ -21,6 +21,9 @@ use crate::dial::{Dialer, literal_address, system_resolver};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(25);
 /// The most that a server can make this side hold in memory for one response.
 const MAX_RESPONSE_BYTES: usize = 64 << 20;
+
+/// What the cause of an [`Error::Connect`] holds if no trusted authority has signed the server's certificate.
+pub const UNTRUSTED: &str = "no trusted authority has signed the server's certificate";
 
 /// Why a request got no complete response.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -98,6 +101,10 @@ impl Http {
         timeout: Duration,
     ) -> Result<Response<Bytes>, Error> {
         check_url(request.uri())?;
+        // `hyper` states no length for an empty body, and some proxies refuse such a POST with 411.
+        if request.body().is_empty() && [Method::POST, Method::PUT].contains(request.method()) {
+            request.headers_mut().insert(CONTENT_LENGTH, 0.into());
+        }
         let is_named = request.uri().host().and_then(literal_address).is_none();
         let connection = capture_connection(&mut request);
         let pool = self.0.pool.lock().clone();
@@ -161,7 +168,9 @@ pub fn roots(ca_pem: Option<&str>) -> Result<Arc<rustls::RootCertStore>, Error> 
         Some(pem) => {
             let certificates = CertificateDer::pem_slice_iter(pem.trim_start_matches('\u{feff}').as_bytes());
             for certificate in certificates {
-                let certificate = certificate.map_err(|error| Error::Authority(error.to_string()))?;
+                // The parser's own error can hold a line, and the file may be a private key.
+                let certificate =
+                    certificate.map_err(|_| Error::Authority("the text is not sound PEM".into()))?;
                 roots.add(certificate).map_err(|error| Error::Authority(error.to_string()))?;
             }
             if roots.is_empty() {
@@ -188,5 +197,16 @@ pub fn check_url(url: &Uri) -> Result<(), Error> {
 
 /// The innermost error, which is the one that says what happened.
 fn cause(error: &(dyn std::error::Error + 'static)) -> String {
-    std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error).to_string()
+    use rustls::CertificateError::{BadSignature, UnknownIssuer};
+    let mut error = std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error);
+    // An I/O error does not give the one that it wraps as its source.
+    while let Some(inner) = error.downcast_ref().and_then(std::io::Error::get_ref) {
+        error = inner;
+    }
+    match error.downcast_ref() {
+        Some(rustls::Error::InvalidCertificate(UnknownIssuer | BadSignature)) => {
+            format!("{UNTRUSTED} ({error})")
+        }
+        _ => error.to_string(),
+    }
 }

@@ -6,10 +6,12 @@ mod dial;
 mod headers;
 pub mod http;
 pub mod oblivious;
+mod secrecy;
 mod stage;
 
 pub use self::{
     credential::CollectorCredential,
-    headers::{BadLocation, resolve_location, retry_after},
+    headers::{BadLocation, interval_name, resolve_location, retry_after},
+    secrecy::{shown_name, without_secrets},
     stage::Stage,
 };

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use ::http::Response;
-use dap::{Bucket, Ciphertext, Draft, Interval, ProblemType, Role, Task, collect::Collection};
+use dap::{Bucket, Ciphertext, Draft, Interval, Problem, ProblemType, Role, Task, collect::Collection};
 use splitsum_client::{Batch, CollectionJob, Collector, CollectorCredential, Error, Progress};
 
 use crate::{
@@ -22,6 +22,13 @@ fn result(task: &Task, credential: &CollectorCredential, count: u64) -> Scripted
         });
     let [leader_share, helper_share] = [&leader, &helper].map(|share| Ciphertext::decode(share).unwrap());
     reply(200, Collection { count, span: HOUR, leader_share, helper_share }.encode(task))
+}
+
+/// A splitsum Leader's word that it has no such job.
+fn no_such_job(draft: Draft) -> Scripted {
+    let problem =
+        Problem { taskid: Some(dap::TaskId([draft.into(); 32])), ..Problem::plain(404, "no such job") };
+    reply(404, serde_json::to_vec(&problem).unwrap())
 }
 
 fn waiting(status: u16, header: &str, value: &str) -> Scripted {
@@ -78,25 +85,26 @@ async fn dap18_polls_the_location_on_the_leader_and_resumes_from_a_stored_job() 
 
 #[tokio::test]
 async fn dap09_withdraws_a_job_that_may_not_exist_without_making_it() {
-    let (server, collector) = leader(Draft::V09, vec![reply(404, "")], 10).await;
+    let (server, collector) = leader(Draft::V09, vec![no_such_job(Draft::V09)], 10).await;
     collector.withdraw(&mut CollectionJob::new(HOUR)).await.unwrap();
     assert!(matches!(&request_lines(&server)[..], [only] if only.starts_with("DELETE")));
 }
 
 #[tokio::test]
 async fn dap09_asks_under_a_new_id_for_a_job_that_was_withdrawn() {
-    for gone in [204, 404] {
-        let replies = vec![reply(201, ""), reply(202, ""), reply(gone, ""), reply(201, "")];
+    for gone in [vec![reply(204, ""), reply(204, "")], vec![no_such_job(Draft::V09)]] {
+        let again = 2 + gone.len();
+        let replies = [vec![reply(201, ""), reply(202, "")], gone, vec![reply(201, "")]].concat();
         let (server, collector) = leader(Draft::V09, replies, 10).await;
         assert_eq!(collector.collect(HOUR, PATIENCE).await.unwrap().count, 10);
         let lines = request_lines(&server);
-        assert!(lines[3].starts_with("PUT") && lines[3] != lines[0], "{lines:?}");
+        assert!(lines[again].starts_with("PUT") && lines[again] != lines[0], "{lines:?}");
     }
 }
 
 #[tokio::test]
 async fn dap18_does_not_make_a_job_again_to_withdraw_it() {
-    let first = vec![waiting(201, "location", "collection_jobs/j"), reply(404, "")];
+    let first = vec![waiting(201, "location", "collection_jobs/j"), no_such_job(Draft::V18)];
     let (server, collector) = leader(Draft::V18, first, 10).await;
     let mut job = CollectionJob::new(HOUR);
     for _ in 0..2 {
@@ -142,6 +150,89 @@ async fn a_proxys_pages_are_an_outage_that_is_looked_at_again_within_a_minute() 
     let mut job = CollectionJob::new(HOUR);
     assert!(collector.poll(&mut job).await.unwrap_err().retry_after() < Some(Duration::from_secs(60)));
     assert_eq!(collector.wait(&mut job, PATIENCE, |_| {}).await.unwrap().count, 10);
+}
+
+#[tokio::test]
+async fn a_successful_page_of_any_type_is_an_outage() {
+    let page = |media| Response::builder().header("content-type", media).body("{\"up\":false}".into()).ok();
+    let pages = vec![page("application/json"), page("image/gif"), reply(200, "OK")];
+    let (_server, collector) = leader(Draft::V18, pages, 10).await;
+    assert_eq!(collector.collect(HOUR, PATIENCE).await.unwrap().count, 10);
+}
+
+#[tokio::test]
+async fn a_proxy_s_404_or_page_neither_loses_a_job_nor_withdraws_it() {
+    let page = || reply(404, "<html>");
+    let replies = vec![
+        reply(201, ""),
+        reply(202, ""),
+        page(),
+        reply(201, ""),
+        reply(202, ""),
+        page(),
+        reply(200, "OK"),
+        reply(204, ""),
+    ];
+    let (server, collector) = leader(Draft::V09, replies, 10).await;
+    let mut job = CollectionJob::new(HOUR);
+    for _ in 0..3 {
+        _ = collector.poll(&mut job).await;
+    }
+    for is_last in [false, false, true] {
+        assert_eq!((collector.withdraw(&mut job).await.is_ok(), job.may_stand()), (is_last, !is_last));
+    }
+    let lines = request_lines(&server);
+    assert!(lines.iter().all(|line| line.ends_with(&lines[0]["PUT".len()..])), "{lines:?}");
+}
+
+#[tokio::test]
+async fn dap18_withdraws_a_job_whose_reply_never_came_without_making_it() {
+    let (server, collector) = leader(Draft::V18, vec![reply(503, ""), reply(204, "")], 10).await;
+    let mut job = CollectionJob::new(HOUR);
+    collector.poll(&mut job).await.unwrap_err();
+    collector.withdraw(&mut job).await.unwrap();
+    let lines = request_lines(&server);
+    assert_eq!(
+        lines[1..],
+        [format!("{}/{}", lines[0].replace("POST", "DELETE"), transport::interval_name(HOUR))]
+    );
+}
+
+#[tokio::test]
+async fn a_collection_that_runs_out_of_patience_or_is_dropped_withdraws_its_request() {
+    let server = StandIn::start(|_, request| match request.method().as_str() {
+        "DELETE" => reply(204, ""),
+        _ => waiting(202, "retry-after", "60"),
+    })
+    .await;
+    let collector = Collector::new(server.task(Draft::V09), http(), CollectorCredential::generate()).unwrap();
+    let count = |method| request_lines(&server).iter().filter(|line| line.starts_with(method)).count();
+    let until = async |method, wanted| {
+        while count(method) < wanted {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let (began, patience) = (std::time::Instant::now(), Duration::from_millis(300));
+    collector.collect(HOUR, patience).await.unwrap_err();
+    assert_eq!(count("DELETE"), 1);
+    assert!(began.elapsed() >= patience, "it gave up early");
+
+    tokio::select! {
+        ended = collector.collect(HOUR, Duration::MAX) => panic!("{ended:?}"),
+        () = until("PUT", 2) => {}
+    }
+    tokio::time::timeout(PATIENCE, until("DELETE", 2))
+        .await
+        .expect("the dropped call's request is withdrawn");
+}
+
+#[test]
+fn a_credential_that_is_one_string_is_not_quoted() {
+    let credential = CollectorCredential::generate();
+    let quoted = serde_json::to_vec(&serde_json::to_string(&credential).unwrap()).unwrap();
+    let token = str::from_utf8(credential.token().expose()).unwrap();
+    assert!(!CollectorCredential::from_json(&quoted).unwrap_err().to_string().contains(token));
+    assert!(!splitsum_client::task_from_json(&quoted).unwrap_err().to_string().contains(token));
 }
 
 #[test]

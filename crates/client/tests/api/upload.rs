@@ -114,3 +114,51 @@ async fn a_filter_s_page_neither_refuses_nor_accepts_a_report() {
         assert_eq!(server.bodies(), vec![server.bodies()[0].clone(); 3], "{status}");
     }
 }
+
+#[tokio::test]
+async fn no_reply_but_dap_s_own_accepts_or_refuses_a_report() {
+    let typed = |status: u16, media, body: &'static str| {
+        ::http::Response::builder().status(status).header("content-type", media).body(body.into()).ok()
+    };
+    let replies = [
+        typed(200, "application/json", r#"{"status": "down"}"#),
+        typed(403, "application/problem+json", r#"{"type": "about:blank", "title": "Forbidden"}"#),
+        reply(200, "OK"),
+        reply(202, ""),
+        // These 17 bytes read as the refusal of some other report.
+        reply(200, "down for repairs\t"),
+    ];
+    for (draft, odd) in
+        [Draft::V09, Draft::V18].into_iter().flat_map(|draft| replies.clone().map(|odd| (draft, odd)))
+    {
+        let shown = format!("{draft:?}, {odd:?}");
+        let server = StandIn::start(move |_, _| odd.clone()).await;
+        let outcome = client(&server, draft).with_patience(Duration::ZERO).upload(&SLOW_PAGE).await;
+        assert!(outcome.as_ref().is_err_and(Error::is_transient), "{shown}: {outcome:?}");
+    }
+}
+
+/// That it compiles also shows that an upload can move between threads.
+#[tokio::test]
+async fn callers_of_one_client_do_not_add_up_their_patience() {
+    const CALLERS: u32 = 100;
+    let (server, (dead, _socket)) = (StandIn::start(|_, _| reply(200, "")).await, dead_url());
+    let patience = Duration::from_millis(500);
+    let client =
+        Client::new(dap::Task { helper_url: dead, ..server.task(Draft::V18) }, http(), http()).unwrap();
+    let (client, began) = (std::sync::Arc::new(client.with_patience(patience)), std::time::Instant::now());
+    let mut callers = tokio::task::JoinSet::new();
+    for client in std::iter::repeat_n(client, CALLERS as usize) {
+        callers.spawn(async move { client.upload(&SLOW_PAGE).await.unwrap_err() });
+    }
+    assert!(callers.join_all().await.iter().all(Error::is_transient));
+    assert!(began.elapsed() < patience * CALLERS / 4, "{:?}", began.elapsed());
+}
+
+#[tokio::test]
+async fn a_post_with_no_body_states_its_length() {
+    let server = StandIn::start(|_, _| reply(200, "")).await;
+    let request = ::http::Request::post(&server.url).body("".into()).unwrap();
+    http().send(request, Duration::from_secs(60)).await.unwrap();
+    assert_eq!(server.seen.lock().unwrap().requests[0].headers()["content-length"], "0");
+}
