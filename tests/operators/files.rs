@@ -153,6 +153,25 @@ async fn what_is_not_an_invitation_a_profile_or_an_offer_is_refused_without_bein
     fails(dir, "task review offer.json", &["offer.json", "format 2"]).await;
 }
 
+#[tokio::test]
+async fn a_secret_in_the_wrong_shape_or_place_is_never_quoted() {
+    const SECRET: &str = "c2VjcmV0LWtleS1ieXRlcw";
+    let folder = tempfile::tempdir().unwrap();
+    let files = [
+        ("task review f", format!("{:?}", format!("{{\"verify_key\": \"{SECRET}\"}}"))),
+        ("task review f", format!("{{\"format\": 1, \"{SECRET}\": 1}}")),
+        ("key new-collector f", format!("{{\"id\": 1, \"kem\": \"{SECRET}\"}}")),
+        ("status --profile f", format!("{SECRET}==")),
+        ("status --profile f", format!("urls = '{SECRET}'")),
+        ("task propose f --helper-url https://helper.example/", format!("[[task]]\nagreed = '{SECRET}'")),
+    ];
+    for (line, text) in files {
+        fs::write(folder.path().join("f"), &text).unwrap();
+        let said = String::from_utf8(crate::run(folder.path(), line).await.stderr).unwrap();
+        assert!(said.starts_with("error: ") && !said.contains(SECRET), "{text}: {said}");
+    }
+}
+
 /// Planning binds and sends nothing.
 #[test]
 fn admin_and_metrics_do_not_listen_on_a_public_address_by_default() {

@@ -151,6 +151,32 @@ async fn a_rotation_that_was_cut_short_is_finished_by_the_next() {
     }
 }
 
+#[tokio::test]
+async fn a_token_that_was_left_staged_and_then_revoked_stays_revoked() {
+    let clusters = Clusters::up().await;
+    let (leader, dir) = (&clusters.local.leader, clusters.dir());
+    fs::copy(&leader.profile, dir.join("leaked.toml")).unwrap();
+    clusters.json(leader, &format!("key reset-admin --config {}", leader.nodes[0].config.display())).await;
+    fs::copy(dir.join("leaked.toml"), leader.profile.with_added_extension("new")).unwrap();
+    clusters.json(leader, "key rotate-admin").await;
+    fails(dir, "member invite --profile leaked.toml", &["admin token"]).await;
+}
+
+#[tokio::test]
+async fn an_offer_that_was_left_staged_gives_nothing_to_the_proposal_after_its_withdrawal() {
+    let clusters = Clusters::up().await;
+    let (dir, propose) = (clusters.dir(), clusters.proposing("one", &sum_task("one", 18)));
+    succeeds(dir, &propose).await;
+    let first: Value = read_json(&dir.join("one.offer.json")).unwrap();
+    fs::copy(dir.join("one.offer.json"), dir.join("one.offer.json.new")).unwrap();
+    clusters.json(&clusters.local.leader, "task withdraw one --drop-reports").await;
+    succeeds(dir, &propose).await;
+    let second: Value = read_json(&dir.join("one.offer.json")).unwrap();
+    for key in ["/task/id", "/verify_key", "/aggregator_token"] {
+        assert_ne!(first.pointer(key), second.pointer(key), "{key}");
+    }
+}
+
 /// Asserts that the profile and the node's keys in `dir` are of one cluster.
 fn assert_one_cluster(dir: &Path, name: &str) {
     let profile: Profile = read_toml(&dir.join("admin.toml")).unwrap();

@@ -12,12 +12,12 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use dap::Secret;
-use http::{HeaderValue, Request, header};
+use http::{HeaderValue, Request, StatusCode, header};
 use serde::{Deserialize, Serialize};
 use transport::http::Http;
 
 use crate::{
-    api::{Call, Failure, PREFIX},
+    api::{Call, Describe, Failure, PREFIX},
     files::{self, Access, LockedDir},
     url::base_url,
 };
@@ -67,6 +67,16 @@ pub struct Admin {
     /// The index of the node that answered last. It is asked first, so a node that hangs delays only one
     /// call.
     first: Arc<AtomicUsize>,
+}
+
+/// The cluster's words for a token that it does not hold.
+#[derive(Debug)]
+struct NotAdmitted(String);
+
+impl std::fmt::Display for NotAdmitted {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
 }
 
 /// Why one attempt failed.
@@ -132,6 +142,16 @@ impl Admin {
         }
     }
 
+    /// Whether control holds this client's token. An error means that the cluster cannot say now.
+    pub async fn is_admitted(&self) -> Result<bool> {
+        match self.call(&Describe {}).await {
+            Ok(cluster) if cluster.fresh => Ok(true),
+            Ok(_) => Err(anyhow!("the node cannot reach a majority of the control group")),
+            Err(error) if error.is::<NotAdmitted>() => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Asks one node, once, for something that it knows by itself.
     pub async fn call_node<C: Call>(&self, url: &str, call: &C) -> Result<C::Reply> {
         self.attempt(url, call, NODE_TIMEOUT).await.map_err(|error| match error {
@@ -158,6 +178,9 @@ impl Admin {
         }
         match serde_json::from_slice(response.body()) {
             Ok(Failure { error }) if status.is_server_error() => Err(AttemptError::Later(error)),
+            Ok(Failure { error }) if status == StatusCode::UNAUTHORIZED => {
+                Err(AttemptError::Refused(anyhow!(NotAdmitted(error))))
+            }
             Ok(Failure { error }) => Err(AttemptError::Refused(anyhow!(error))),
             Err(_) => {
                 Err(AttemptError::Unreachable(format!("it answers {status}, and is not an admin endpoint")))

@@ -12,6 +12,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Serialize, de::DeserializeOwned};
+use serde_path_to_error::Segment;
+use transport::{shown_name, without_secrets};
 
 /// The largest file that is read, so that a wrong path cannot fill memory.
 const MAX_BYTES: u64 = 4 << 20;
@@ -144,25 +146,27 @@ pub fn parse_toml<T: DeserializeOwned>(text: &str, origin: &str) -> Result<T> {
     let explain = |error: &toml::de::Error, key: Option<String>| {
         let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or("");
         let line = before.matches('\n').count() + 1;
-        let written_key = || Some(before.rsplit('\n').next()?.split_once('=')?.0.trim().to_owned());
+        let written_key =
+            || Some(shown_name(before.rsplit('\n').next()?.split_once('=')?.0.trim()).to_owned());
         let key = key.or_else(written_key).map_or(String::new(), |key| format!("{key}: "));
-        anyhow!("{origin}:{line}: {key}{}", error.message())
+        anyhow!("{origin}:{line}: {key}{}", without_secrets(error.message()))
     };
     let document = toml::Deserializer::parse(text).map_err(|error| explain(&error, None))?;
     serde_path_to_error::deserialize(document).map_err(|error| explain(error.inner(), key_of(error.path())))
 }
 
-/// Reads a file with [`read_text`], and parses it as JSON.
+/// Reads a file with [`read_text`], and parses it as JSON. Errors quote no value, which may be a secret.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text = read_text(path)?;
     serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_str(&text)).map_err(|error| {
         let key = key_of(error.path()).map_or(String::new(), |key| format!("{key}: "));
-        anyhow!("{}: {key}{}", path.display(), error.inner())
+        anyhow!("{}: {key}{}", path.display(), without_secrets(&error.inner().to_string()))
     })
 }
 
 fn key_of(path: &serde_path_to_error::Path) -> Option<String> {
-    path.iter().next().map(|_| path.to_string()).filter(|key| key != "?")
+    let is_shown = |step: &Segment| !matches!(step, Segment::Map { key } if shown_name(key) != key);
+    path.iter().next().map(|_| path.to_string()).filter(|key| key != "?" && path.iter().all(is_shown))
 }
 
 /// Replaces a file atomically and durably.

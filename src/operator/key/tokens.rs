@@ -1,7 +1,8 @@
 //! The `key` commands that replace a bearer token.
 //!
 //! The new token is staged in a file of its own until the cluster has confirmed it, so no failure locks anybody out.
-//! Commands on one file take turns, and each first finishes a rotation that was cut short.
+//! Commands on one file take turns. A token that an earlier one left staged is never put in force, since it may have been
+//! revoked meanwhile: the next rotation replaces it too.
 
 use std::{
     path::{Path, PathBuf},
@@ -95,11 +96,15 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
                 order(key.token_sha256).await?;
             } else if let Some(file) = &credential {
                 let contents = |token: &Secret| credential_with_token(&files::read_json(file)?, token);
-                replace(file, Some(task), contents, async |staged| {
-                    order(CollectorKey::of(&files::read_json::<CollectorCredential>(staged)?).token_sha256)
+                Staging::lock(file, Some(task))
+                    .await?
+                    .replace(contents, async |staged| {
+                        order(
+                            CollectorKey::of(&files::read_json::<CollectorCredential>(staged)?).token_sha256,
+                        )
                         .await
-                })
-                .await?;
+                    })
+                    .await?;
             }
             (collector_key.or(credential).context("give --collector-key or --credential")?, overlap)
         }
@@ -107,11 +112,13 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             let admin = operator.admin()?;
             let task = find_task(&admin, Role::Helper, &task).await?.task.id;
             let contents = |token: &Secret| Ok(format!("{}\n", str::from_utf8(token.expose())?));
-            replace(&out, Some(task), contents, async |staged| {
-                let token = token_hash(files::read_text(staged)?.trim().as_bytes());
-                admin.call(&rotation(Some(task), token, overlap)).await
-            })
-            .await?;
+            Staging::lock(&out, Some(task))
+                .await?
+                .replace(contents, async |staged| {
+                    let token = token_hash(files::read_text(staged)?.trim().as_bytes());
+                    admin.call(&rotation(Some(task), token, overlap)).await
+                })
+                .await?;
             (out, overlap)
         }
     };
@@ -125,18 +132,27 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
 }
 
 async fn rotate_admin(path: &Path, overlap: Duration) -> Result<()> {
+    let staging = Staging::lock(path, None).await?;
+    // If the rotation that was cut short took effect, its token may be the only one that still works.
+    if let Ok(Profile { token, .. }) = files::read_toml(&staging.file) {
+        let profile = Profile { token, ..files::read_toml(path)? };
+        if Admin::new(profile.clone())?.is_admitted().await? {
+            profile.write(path)?;
+        }
+    }
     let contents =
         |token: &Secret| Ok(toml::to_string(&Profile { token: token.clone(), ..files::read_toml(path)? })?);
-    replace(path, None, contents, async |staged| {
-        let new = Admin::open(staged)?;
-        let call = rotation(None, token_hash(new.profile().token.expose()), overlap);
-        match Admin::open(path)?.call(&call).await {
-            // An earlier try may have worked unheard, and ended the old token. Then the new one is taken.
-            Err(error) => new.call(&call).await.map_err(|_| error),
-            done => done,
-        }
-    })
-    .await
+    staging
+        .replace(contents, async |staged| {
+            let new = Admin::open(staged)?;
+            let call = rotation(None, token_hash(new.profile().token.expose()), overlap);
+            match Admin::open(path)?.call(&call).await {
+                // An earlier try may have worked unheard, and ended the old token. Then the new one is taken.
+                Err(error) => new.call(&call).await.map_err(|_| error),
+                done => done,
+            }
+        })
+        .await
 }
 
 /// Sets a new admin token on the strength of a node's own keys, and writes it into the profile at `path`.
@@ -151,11 +167,13 @@ async fn reset_admin(path: &Path, config: &Config) -> Result<()> {
         );
         Ok(toml::to_string(&Profile { token: token.clone(), ..node.profile().clone() })?)
     };
-    replace(path, None, contents, async |staged| {
-        let token = token_hash(files::read_toml::<Profile>(staged)?.token.expose());
-        node.call(&api::ResetAdmin { token }).await
-    })
-    .await
+    Staging::lock(path, None)
+        .await?
+        .replace(contents, async |staged| {
+            let token = token_hash(files::read_toml::<Profile>(staged)?.token.expose());
+            node.call(&api::ResetAdmin { token }).await
+        })
+        .await
 }
 
 async fn find_task(admin: &Admin, role: Role, word: &str) -> Result<api::TaskInfo> {
@@ -170,26 +188,31 @@ fn rotation(task: Option<TaskId>, token: TokenHash, overlap: Duration) -> api::R
     api::RotateToken { task: task.map(|id| id.to_string()), token, overlap_secs: overlap.as_secs() }
 }
 
-/// Gives the file at `path` a new token. `contents` makes the file's text, and `activate` tells the cluster of the token
-/// in a staged file. A task's token is staged under that task's ID, so that it is never taken up for another task.
-async fn replace(
-    path: &Path,
-    task: Option<TaskId>,
-    contents: impl Fn(&Secret) -> Result<String>,
-    activate: impl AsyncFn(&Path) -> Result<()>,
-) -> Result<()> {
-    let _lock = LockedDir::around(path).await?;
-    let staged = path.with_added_extension(task.map_or("new".into(), |id| format!("{id}.new")));
-    let finish = async || {
-        activate(&staged).await.with_context(|| {
-            format!("the token in {} may or may not be in force: run this command again", staged.display())
-        })?;
-        files::rename(&staged, path)
-    };
-    let text = contents(&new_token())?;
-    if staged.exists() {
-        finish().await?;
+/// The sole right to give a file a new token.
+struct Staging<'a> {
+    path: &'a Path,
+    /// Where the file's new text waits for the cluster. A rotation that was cut short may have left one.
+    file: PathBuf,
+    _lock: LockedDir,
+}
+
+impl<'a> Staging<'a> {
+    /// A task's token is staged under that task's ID.
+    async fn lock(path: &'a Path, task: Option<TaskId>) -> Result<Self> {
+        let file = path.with_added_extension(task.map_or("new".into(), |id| format!("{id}.new")));
+        Ok(Self { path, file, _lock: LockedDir::around(path).await? })
     }
-    files::write(&staged, text, Access::Private)?;
-    finish().await
+
+    /// Draws a token. `contents` makes the file's text, and `activate` tells the cluster of the token in a staged file.
+    async fn replace(
+        self,
+        contents: impl FnOnce(&Secret) -> Result<String>,
+        activate: impl AsyncFnOnce(&Path) -> Result<()>,
+    ) -> Result<()> {
+        files::write(&self.file, contents(&new_token())?, Access::Private)?;
+        activate(&self.file).await.with_context(|| {
+            format!("the token in {} may or may not be in force: run this command again", self.file.display())
+        })?;
+        files::rename(&self.file, self.path)
+    }
 }

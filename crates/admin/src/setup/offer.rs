@@ -155,8 +155,8 @@ impl Offer {
 
 /// Adds a task to the Leader, and writes its public file and its offer in `out`.
 ///
-/// The offer's secrets are on disk before the cluster hears of them, and a second run takes them up again. So a run
-/// that was cut short can be repeated. The offer gets its proper name only once the cluster has taken the task, so an
+/// The offer's secrets are on disk before the cluster hears of them, and a second run takes them up again if the cluster
+/// holds that very task. So a run that was cut short can be repeated. The offer gets its proper name only once the cluster has taken the task, so an
 /// offer that lost a race is never sent to the Helper. The files of a proposal that this cluster does not hold are
 /// set aside, with its ID added to their names.
 pub async fn propose(
@@ -193,11 +193,17 @@ pub async fn propose(
     let staged_file = offer_file.with_added_extension("new");
     let read = |path: &Path| path.exists().then(|| Offer::read(path)).transpose();
     let mut published = read(&offer_file)?;
-    let staged = read(&staged_file)?;
+    let mut staged = read(&staged_file)?;
     let existing = cluster.tasks.iter().find(|other| other.task.name == spec.name);
-    // Such an offer was for another cluster, or was withdrawn. Its ID may have had reports and results.
-    let outdated =
-        published.take_if(|offer| existing.is_none_or(|existing| existing.task.id != offer.task.id));
+    // Such an offer may have been another cluster's, or withdrawn. Its ID may have had reports, and its secrets readers.
+    let is_not_held = |offer: &mut Offer| existing.is_none_or(|existing| existing.task.id != offer.task.id);
+    let outdated = published.take_if(is_not_held);
+    let abandoned = staged.take_if(is_not_held);
+    let aside = |id: TaskId| offer_file.with_added_extension(id.to_string());
+    if let (None, None, Some(existing)) = (&published, &staged, existing) {
+        // A killed run's call can reach the cluster after the next run has set its offer aside.
+        staged = read(&aside(existing.task.id))?;
+    }
     let earlier = published.as_ref().or(staged.as_ref());
     let taken = || format!("the cluster already has a task named {:?}, and {NEVER_CHANGES}", spec.name);
     ensure!(earlier.is_some() || existing.is_none(), taken());
@@ -229,11 +235,14 @@ pub async fn propose(
     );
     ensure!(existing.is_none_or(|existing| existing.fingerprint == fingerprint), taken());
 
+    if let Some(abandoned) = abandoned {
+        files::rename(&staged_file, &aside(abandoned.task.id))?;
+    }
     files::write_json(&staged_file, &offer, Access::Private)?;
     let settings = offer.for_leader(spec, collector.token_sha256, addresses, helper.ca_pem.clone());
     admin.call(&api::AddTask { settings, terms: Terms::default() }).await?;
     if let Some(Offer { task: Task { id, .. }, .. }) = outdated {
-        files::rename(&offer_file, &offer_file.with_added_extension(id.to_string()))?;
+        files::rename(&offer_file, &aside(id))?;
     }
     let task_file = write_task_file(out, spec, &offer.task)?;
     files::rename(&staged_file, &offer_file)?;
