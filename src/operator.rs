@@ -79,7 +79,7 @@ impl Operator {
         if urls != admin.profile().urls
             && let Err(error) = Profile::set_urls(self.profile()?, urls).await
         {
-            eprintln!("warning: the profile does not list every node: {error:#}");
+            print::say!("warning: the profile does not list every node: {error:#}");
         }
         Ok(members)
     }

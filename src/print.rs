@@ -11,6 +11,16 @@ use admin::files::Access;
 use anyhow::Result;
 use dap::Time;
 
+/// Writes a line on standard error. Unlike `eprintln!` it does not panic if nobody reads that any longer, which would
+/// end a command before it had cleaned up.
+macro_rules! say {
+    ($($text:tt)*) => {{
+        use std::io::Write as _;
+        _ = writeln!(std::io::stderr(), $($text)*);
+    }};
+}
+pub(crate) use say;
+
 /// Writes to standard output. A reader that has seen enough, such as `head`, is no error.
 pub(crate) fn text(text: String) -> Result<()> {
     match writeln!(std::io::stdout(), "{}", text.trim_end()) {

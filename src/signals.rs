@@ -1,5 +1,7 @@
 //! Ending a command's work on a signal, so that the command can clean up.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail};
 use futures::future::select_all;
 use tokio::signal::unix::{SignalKind, signal};
@@ -23,6 +25,24 @@ pub(crate) async fn interruptible<T>(work: impl Future<Output = Result<T>>) -> R
         outcome = work => outcome,
         (cause, ..) = select_all(arrivals) => bail!(cause),
     }
+}
+
+/// Like [`interruptible`], for work that writes to a reader which may have stalled. Such a write holds up the thread, so
+/// a task on another ends the process if the signal goes unheeded. It needs a runtime with several threads.
+pub(crate) async fn interruptible_despite_output<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    /// How long the work has to notice a signal.
+    const NOTICE: Duration = Duration::from_secs(3);
+    /// How long the command then has to clean up.
+    const CLEAN_UP: Duration = Duration::from_secs(12);
+    let (_at_work, ended) = tokio::sync::oneshot::channel::<()>();
+    tokio::spawn(async move {
+        _ = interruptible(std::future::pending::<Result<()>>()).await;
+        if tokio::time::timeout(NOTICE, ended).await.is_ok() {
+            tokio::time::sleep(CLEAN_UP).await;
+        }
+        std::process::exit(1);
+    });
+    interruptible(work).await
 }
 
 fn is_ignored(kind: SignalKind) -> bool {

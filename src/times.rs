@@ -29,6 +29,11 @@ fn parse_at(text: &str, now: Time) -> anyhow::Result<Time> {
     } else if let Ok(timestamp) = text.parse() {
         timestamp
     } else if let Ok(civil) = text.parse::<civil::DateTime>() {
+        // The parser would drop the zone's name.
+        ensure!(
+            !text.contains('['),
+            "a zone's name is not enough: give its offset, as in 2027-01-05T09:00-05:00"
+        );
         Offset::UTC.to_timestamp(civil)?
     } else {
         bail!("write a time like 2027-01-05T14:00:00Z, \"2027-01-05 14:00\", 1799157600 or \"3h ago\"");
@@ -95,8 +100,17 @@ mod tests {
     }
 
     #[test]
-    fn milliseconds_and_nonsense_are_refused() {
-        for text in ["1799157600000", "-5", "yesterday-ish", "2027-13-01", "3M ago", ""] {
+    fn milliseconds_a_zone_without_its_offset_and_nonsense_are_refused() {
+        for text in [
+            "1799157600000",
+            "-5",
+            "yesterday-ish",
+            "2027-13-01",
+            "3M ago",
+            "",
+            "2027-01-05T09:00[America/Bogota]",
+            "2027-01-05[Asia/Tokyo]",
+        ] {
             assert!(parse_at(text, TWO_PM).is_err(), "{text}");
         }
     }

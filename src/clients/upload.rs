@@ -4,6 +4,7 @@ mod input;
 mod lines;
 mod measurement;
 mod resume;
+mod steady;
 mod stream;
 mod tally;
 
@@ -20,7 +21,7 @@ use self::{
     tally::Tally,
 };
 use super::{Source, trusting};
-use crate::times;
+use crate::{print::say, times};
 
 /// Upload measurements, one report each.
 #[derive(clap::Args)]
@@ -79,16 +80,16 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let input =
         args.input.as_deref().map_or_else(|| Ok(Input::of_arguments(&args.measurements)), Input::open)?;
     // Every line is checked before any is sent, so that a slip does not leave half a file uploaded.
-    let total = input.read(vdaf, &args.lines.lines)?.try_fold(0, |count, read| read.map(|_| count + 1))?;
+    let total = input.read(vdaf, &args.lines.lines).try_fold(0, |count, read| read.map(|_| count + 1))?;
     ensure!(total > 0, "there is no measurement to upload");
     let cache = KeyCache::open(&args, client.task())?;
     let client = cache.restore(client);
     let upload = async {
         client.sharder().await?;
         let origin = args.lines.origin.unwrap_or_else(|| Origin::fresh(args.at));
-        let mut tally = Tally::new(&args.lines.lines, total as u64, origin, args.json);
-        let measurements = input.read(vdaf, &args.lines.lines)?.take(total);
-        stream::upload(&client, measurements, total, origin, &mut tally).await?;
+        let mut tally = Tally::new(&args.lines, total as u64, origin, args.json);
+        let measurements = input.read(vdaf, &args.lines.lines).take(total);
+        stream::upload(&client, measurements, origin, &mut tally).await?;
         tally.finish()
     };
     let outcome = upload.await;
@@ -136,9 +137,7 @@ impl KeyCache {
         }
         let path = self.path.as_deref().context("there is no home folder: give --key-cache");
         if let Err(error) = path.and_then(|path| files::write_json(path, &keys, Access::Private)) {
-            eprintln!(
-                "warning: the operators' keys were not saved, so the next upload needs both: {error:#}"
-            );
+            say!("warning: the operators' keys were not saved, so the next upload needs both: {error:#}");
         }
     }
 }

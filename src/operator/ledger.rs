@@ -29,7 +29,7 @@ pub(crate) async fn run(Args { operator, task }: Args) -> Result<()> {
     let admin = operator.admin()?;
     let (rows, gaps) = tokio::try_join!(read_rows(&admin, &task), find_gaps(&admin))?;
     if !gaps.is_empty() {
-        eprintln!("warning: the counts of refused uploads may be incomplete:\n  {}", gaps.join("\n  "));
+        print::say!("warning: the counts of refused uploads may be incomplete:\n  {}", gaps.join("\n  "));
     }
     operator.report(&rows, |rows| {
         let headings = [

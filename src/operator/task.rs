@@ -174,7 +174,7 @@ async fn propose(operator: &Operator, args: Propose) -> Result<()> {
         proposals.push(setup::propose(&admin, spec, &helper, &args.out, &collector).await?);
     }
     if public.is_none() {
-        eprintln!(
+        print::say!(
             "warning: the collector's private key is on this machine. Whoever has both it and the Leader can read \
              single measurements. With --collector-key it never comes here."
         );
@@ -240,7 +240,7 @@ async fn accept(operator: &Operator, offers: &[Offer], terms: Terms) -> Result<(
     let admin = operator.admin()?;
     for offer in offers {
         setup::accept(&admin, offer, terms).await?;
-        eprintln!("accepted {}", offer.task.name);
+        print::say!("accepted {}", offer.task.name);
     }
     tell_starts(&admin, &Vec::from_iter(offers.iter().map(|offer| offer.task.id))).await?;
     operator.learn_members(&admin).await?;
@@ -256,7 +256,7 @@ async fn import(operator: &Operator, args: Import) -> Result<()> {
         let imported = setup::import(&admin, &spec, folder, floor, expire_earlier, never_ran_elsewhere).await;
         let task = imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
         let public = setup::write_task_file(&out, &spec, &task)?;
-        eprintln!("imported {}, and wrote {} for its clients and collector", task.name, public.display());
+        print::say!("imported {}, and wrote {} for its clients and collector", task.name, public.display());
         ids.push(task.id);
     }
     tell_starts(&admin, &ids).await?;
@@ -267,7 +267,7 @@ async fn import(operator: &Operator, args: Import) -> Result<()> {
 async fn tell_starts(admin: &admin::Admin, ids: &[dap::TaskId]) -> Result<()> {
     for api::TaskInfo { task, starts_at, .. } in admin.call(&api::Describe {}).await?.tasks {
         if let Some(start) = starts_at.filter(|_| ids.contains(&task.id)) {
-            eprintln!(
+            print::say!(
                 "{} starts at {}. Earlier reports are refused, since another server may have released their buckets. \
                  If it has not, see `splitsum task start --help`",
                 task.name,

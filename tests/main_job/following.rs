@@ -16,7 +16,7 @@ use tokio::process::{Child, Command};
 
 use crate::{
     Clusters, PATIENCE, SPLITSUM,
-    common::{command, eventually, http, serving, succeeds},
+    common::{command, eventually, fails, http, serving, succeeds},
 };
 
 const TASKS: [&str; 2] = ["old", "new"];
@@ -304,4 +304,72 @@ async fn a_killed_collector_s_request_can_be_cancelled_and_a_lag_leaves_an_hour_
     eventually("it leaves the third hour", async || hours.said().contains("any lag to pass")).await;
     assert_eq!(task("requests old").await, json!([]));
     hours.upload(2, &[1]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "waits for a refusal to be confirmed"]
+async fn a_follower_that_starts_inside_a_batch_prints_the_joined_ones_after_it() {
+    let clusters = start().await;
+    let follow = async |name| {
+        let mut hours = Hours { first: client::now().0 / 3600 - 10, ..Hours::new(&clusters, name) };
+        hours.upload(0, &[2; 7]).await;
+        for (start, end) in [(0, 2), (2, 5), (5, 7)] {
+            hours.collect(start, end).await;
+        }
+        hours.first += 1;
+        hours.assert_prints(&mut hours.follow(""), &[[1, 4, 6], [4, 6, 4]]).await;
+        assert_eq!(hours.said().matches("skipped:").count(), 1, "{}", hours.said());
+    };
+    futures::future::join_all(TASKS.map(follow)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_waits_for_a_closed_batch_whose_end_is_within_its_lag() {
+    let clusters = start().await;
+    let hours = Hours { first: client::now().0 / 3600 - 10, ..Hours::new(&clusters, "new") };
+    hours.upload(0, &[1; 3]).await;
+    hours.collect(0, 3).await;
+    let lag = client::now().0 - (hours.first + 1) * 3600;
+    let mut follower = hours.follow(&format!(" --lag {lag}s"));
+    eventually("it waits", async || hours.said().contains("any lag to pass")).await;
+    follower.kill().await.unwrap();
+    assert!(!hours.said().contains("skipped"), "{}", hours.said());
+    hours.assert_prints(&mut hours.follow(""), &[[0, 3, 3]]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "waits for a refusal to be confirmed"]
+async fn a_follower_skips_hours_that_expired_early_and_none_that_was_refused_once() {
+    const INVALID: &str = r#"{"type":"urn:ietf:params:ppm:dap:error:batchInvalid"}"#;
+    let clusters = start().await;
+    let recent = Hours { first: client::now().0 / 3600 - 5, ..Hours::new(&clusters, "new") };
+    let old = Hours::new(&clusters, "old");
+    recent.upload(0, &[3, 3, 4]).await;
+    old.upload(0, &[3, 4]).await;
+    let start = (recent.first + 2) * 3600;
+    succeeds(
+        clusters.dir(),
+        &format!("task start new --at {start} --expire-earlier --profile leader/admin.toml"),
+    )
+    .await;
+    let mut refused = Some(dap::collect::encode_request(old.client.task(), old.interval(0, 1)));
+    let script =
+        move |_: &str, body: &[u8]| refused.take_if(|refused| *refused == body).map(|_| (400, INVALID));
+    start_proxy(&clusters, Arc::new(Mutex::new(script))).await;
+    let mut followers = [old.follow(""), recent.follow("")];
+    old.assert_prints(&mut followers[0], &[[0, 1, 3], [1, 2, 4]]).await;
+    recent.assert_prints(&mut followers[1], &[[2, 3, 4]]).await;
+    assert_eq!(recent.said().matches("has expired").count(), 2, "{}", recent.said());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "waits for the first follower's lock"]
+async fn a_second_follower_on_one_position_is_refused() {
+    let clusters = start().await;
+    let hours = Hours { first: client::now().0 / 3600 - 1, ..Hours::new(&clusters, "new") };
+    hours.upload(0, &[3]).await;
+    let mut first = hours.follow("");
+    hours.assert_prints(&mut first, &[[0, 1, 3]]).await;
+    let second = fails(clusters.dir(), "collect --dir . new --follow new.position", &["another follower"]);
+    tokio::time::timeout(Duration::from_secs(60), second).await.expect("the second follower ends");
 }

@@ -7,6 +7,7 @@ mod common;
 mod exact;
 mod following;
 mod framing;
+mod giving_up;
 mod outages;
 mod report_size;
 mod resuming;

@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     Clusters,
-    common::{SPLITSUM, command, eventually, fails, run, serving, succeeds},
+    common::{SPLITSUM, command, eventually, run, serving, succeeds},
 };
 
 const LINES: usize = 50_000;
@@ -88,5 +88,28 @@ async fn lines_that_are_resumed_without_their_time_do_not_count_again_in_another
     let said = String::from_utf8(first.stderr).unwrap();
     let lines = said.split('`').nth(1).unwrap().split(' ').next_back().unwrap();
     assert_eq!(clusters.collect("a").await.totals[0], (LINES / 10) as u128);
-    fails(clusters.dir(), &format!("{line} --lines {lines}"), &["refused: lines 1-"]).await;
+    let resumed = run(clusters.dir(), &format!("{line} --lines {lines} --json")).await;
+    let outcomes: Vec<serde_json::Value> = serde_json::from_slice(&resumed.stdout).unwrap();
+    assert_eq!((resumed.status.code(), outcomes.len()), (Some(1), LINES / 10));
+    // They have all counted, and `refused` would say that none was stored.
+    for line in outcomes {
+        assert!(
+            line["outcome"] == "unknown" && line["error"].as_str().unwrap().contains("batch_collected"),
+            "{line}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_shortest_upload_says_how_to_resume_and_a_full_output_does_not_fail_it() {
+    let clusters = Clusters::start(&serving(&task("a", 18))).await;
+    let line = format!("upload --dir . a 0 0 0 --at {}", clusters.time.0);
+    let mut upload = tokio::process::Command::from(command(clusters.dir(), &line));
+    let upload =
+        upload.stdout(fs::File::create("/dev/full").unwrap()).stderr(Stdio::piped()).spawn().unwrap();
+    let first = upload.wait_with_output().await.unwrap();
+    let said = String::from_utf8(first.stderr).unwrap();
+    assert!(first.status.success(), "{said}");
+    succeeds(clusters.dir(), &format!("{line} {}", said.split('`').nth(1).unwrap())).await;
+    assert_eq!(clusters.collect("a").await.count, 3);
 }

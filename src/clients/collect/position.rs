@@ -9,16 +9,20 @@ use std::{
     io::{self, Read, Seek, SeekFrom, Write, stdout},
     os::fd::AsFd,
     path::Path,
+    time::{Duration, Instant},
 };
 
 use admin::files::{self, Access};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use client::CollectionJob;
 use dap::TaskId;
 use serde::{Deserialize, Serialize};
 
 /// The version of the file's layout.
 const VERSION: u32 = 1;
+
+/// How long a follower waits for another on the same file to end. One that was just stopped takes a few seconds.
+const LOCK_PATIENCE: Duration = Duration::from_secs(8);
 
 /// The file's contents.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -37,25 +41,46 @@ pub(super) struct PositionFile<'a> {
     task: TaskId,
     /// What the file is known to hold durably.
     saved: Option<Position>,
+    /// Keeps a second follower away. It is a file of its own, since the position's is replaced at every step.
+    _lock: File,
 }
 
 impl<'a> PositionFile<'a> {
-    pub(super) fn new(path: &'a Path, task: TaskId) -> Self {
-        Self { path, task, saved: None }
+    /// Takes the position at `path`, until this process ends.
+    pub(super) async fn lock(path: &'a Path, task: TaskId) -> Result<Self> {
+        let lock_path = path.with_added_extension("lock");
+        let folder = path.parent().unwrap_or(path);
+        files::check_expanded(folder)?;
+        let lock = fs::create_dir_all(folder)
+            .and_then(|()| File::options().create(true).append(true).open(&lock_path))
+            .with_context(|| format!("cannot write {}", lock_path.display()))?;
+        let began = Instant::now();
+        loop {
+            match lock.try_lock() {
+                Ok(()) => return Ok(Self { path, task, saved: None, _lock: lock }),
+                Err(fs::TryLockError::WouldBlock) if began.elapsed() < LOCK_PATIENCE => {}
+                Err(fs::TryLockError::WouldBlock) => bail!("another follower is using {}", path.display()),
+                Err(fs::TryLockError::Error(error)) => bail!("cannot lock {}: {error}", lock_path.display()),
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
     }
 
-    /// The request that the last follower was at.
-    pub(super) fn load(&mut self) -> Result<CollectionJob> {
-        let json: serde_json::Value = files::read_json(self.path)?;
+    /// The request that the last follower was at, if there was one.
+    pub(super) fn load(&mut self) -> Result<Option<CollectionJob>> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+        if !self.path.try_exists()? {
+            return Ok(None);
+        }
         let file = self.path.display();
-        let version = &json["version"];
-        ensure!(
-            *version == VERSION,
-            "{file}: version is {version}, and this program reads version {VERSION}"
-        );
-        let position: Position = serde_json::from_value(json).with_context(|| file.to_string())?;
+        let Versioned { version } = files::read_json(self.path)?;
+        ensure!(version == VERSION, "{file}: version is {version}, and this program reads version {VERSION}");
+        let position: Position = files::read_json(self.path)?;
         ensure!(position.task == self.task, "{file} follows another task, {}", position.task);
-        Ok(self.saved.insert(position).job.clone())
+        Ok(Some(self.saved.insert(position).job.clone()))
     }
 
     /// Records the present request, if it has changed.

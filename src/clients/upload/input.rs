@@ -12,12 +12,10 @@ use client::Measurement;
 use dap::Vdaf;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
-use super::{lines::Lines, measurement};
+use super::{lines::Lines, measurement, steady::SteadyFile};
 
 /// The longest line. It leaves 100 bytes for each entry of the longest vector.
 const MAX_LINE_BYTES: usize = 1 << 20;
-/// The longest that a line's error is shown.
-const MAX_ERROR_BYTES: usize = 300;
 
 /// Measurements, one a line.
 pub(super) struct Input {
@@ -28,7 +26,7 @@ pub(super) struct Input {
 
 enum Text {
     /// A regular file, which may be larger than memory.
-    File(File),
+    File(SteadyFile),
     /// What cannot be read twice. It is not put in a temporary file, since measurements are private.
     Held(Arc<[u8]>),
 }
@@ -46,7 +44,7 @@ impl Input {
         };
         let text = match path.to_str() {
             Some("-") => hold(Box::new(std::io::stdin())),
-            _ if path.is_file() => File::open(path).map(Text::File),
+            _ if path.is_file() => File::open(path).and_then(SteadyFile::new).map(Text::File),
             _ => File::open(path).and_then(|file| hold(Box::new(file))),
         };
         let text = text.with_context(|| format!("cannot read {}", path.display()))?;
@@ -58,12 +56,9 @@ impl Input {
         &self,
         vdaf: Vdaf,
         selected: &Lines,
-    ) -> Result<impl Iterator<Item = Result<(u64, Measurement)>>> {
+    ) -> impl Iterator<Item = Result<(u64, Measurement)>> {
         let bytes: Box<dyn Read> = match &self.text {
-            Text::File(file) => {
-                std::io::Seek::rewind(&mut &*file)?;
-                Box::new(file)
-            }
+            Text::File(file) => Box::new(file.reader()),
             Text::Held(bytes) => Box::new(Cursor::new(bytes)),
         };
         let decoder = DecodeReaderBytesBuilder::new()
@@ -72,12 +67,14 @@ impl Input {
             .build(bytes);
         let lines = split_lines(BufReader::new(decoder));
         let mut parser = measurement::Parser::new(vdaf);
-        Ok((1..).zip(lines).filter(|(number, _)| selected.contains(*number)).filter_map(
-            move |(number, line)| {
-                let parsed = line.and_then(|line| parser.parse(&line)).map_err(abridge).transpose()?;
-                Some(parsed.map(|it| (number, it)).with_context(|| format!("{} {number}", self.place)))
-            },
-        ))
+        // A read that fails would fail for every later line too.
+        let is_wanted = |(number, line): &(u64, Result<String>)| {
+            selected.contains(*number) || line.as_ref().is_err_and(|error| error.is::<std::io::Error>())
+        };
+        (1..).zip(lines).filter(is_wanted).filter_map(move |(number, line)| {
+            let parsed = line.and_then(|line| parser.parse(&line)).transpose()?;
+            Some(parsed.map(|it| (number, it)).with_context(|| format!("{} {number}", self.place)))
+        })
     }
 }
 
@@ -106,16 +103,6 @@ fn split_lines(text: impl BufRead) -> impl Iterator<Item = Result<String>> {
     })
 }
 
-/// Cuts the middle out of an error that quotes a long line.
-fn abridge(error: anyhow::Error) -> anyhow::Error {
-    let text = format!("{error:#}");
-    if text.len() <= MAX_ERROR_BYTES {
-        return error;
-    }
-    let head = &text[..text.floor_char_boundary(MAX_ERROR_BYTES / 2)];
-    anyhow!("{head}...{}", &text[text.ceil_char_boundary(text.len() - MAX_ERROR_BYTES / 2)..])
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -125,7 +112,7 @@ mod tests {
     fn read(bytes: &[u8], lines: &str) -> Result<Vec<(u64, Measurement)>> {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, bytes).unwrap();
-        Input::open(file.path())?.read(COUNTERS, &lines.parse()?)?.collect()
+        Input::open(file.path())?.read(COUNTERS, &lines.parse()?).collect()
     }
 
     #[test]
@@ -142,6 +129,38 @@ mod tests {
         let mut text = Cursor::new(b"1,2,3\r".repeat(10_000));
         assert_eq!(split_lines(&mut text).next().unwrap().unwrap(), "1,2,3");
         assert!(text.position() < 100);
+    }
+
+    #[test]
+    fn a_file_that_changes_after_its_check_gives_no_line_that_was_not_checked() {
+        let (sum, all) = (Vdaf::Sum { max: 1 << 31 }, "1-".parse().unwrap());
+        let whole = "1234567890\n".repeat(100_000);
+        let changes = [
+            (&whole[..], &whole[..700_005]),
+            (&whole[..], &whole.replace('0', "1")),
+            (whole.trim_end(), &format!("{}0\n", whole.trim_end())),
+        ];
+        for (before, after) in changes {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, before).unwrap();
+            let input = Input::open(file.path()).unwrap();
+            assert_eq!(input.read(sum, &all).map(Result::unwrap).count(), 100_000);
+            let mut again = input.read(sum, &all);
+            again.next().unwrap().unwrap();
+            std::fs::write(&file, after).unwrap();
+            let odd = again.find(|read| !matches!(read, Ok((_, Measurement::Sum(1_234_567_890)))));
+            assert!(matches!(odd, Some(Err(_))), "{odd:?}");
+        }
+    }
+
+    #[test]
+    fn a_secret_file_is_not_quoted() {
+        let secret = "Zm9vYmFyLXNlY3JldC10b2tlbg";
+        for text in [secret.into(), format!("{{\"token\":\"{secret}\"}}"), format!("token = '{secret}'\tx y")]
+        {
+            let message = format!("{:#}", read(text.as_bytes(), "1-").unwrap_err());
+            assert!(message.contains("line 1: ") && !message.contains(&secret[..8]), "{message}");
+        }
     }
 
     #[test]

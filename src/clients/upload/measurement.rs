@@ -34,7 +34,10 @@ impl Parser {
                 Measurement::Multihot(values.into_iter().map(flag).collect::<Result<_, _>>()?)
             }
             _ => {
-                bail!("this task takes one number for each report, with no separator in it, and not {line:?}")
+                bail!(
+                    "this task takes one number for each report, with no separator in it, and not {}",
+                    shown(line)
+                )
             }
         };
         measurement.check(&self.vdaf)?;
@@ -54,7 +57,11 @@ impl Parser {
         for (place, cell) in cells.iter().enumerate() {
             if *separator == '\t' && cell.trim().contains(' ') {
                 let mut words = cell.split_ascii_whitespace();
-                ensure!(!words.clone().skip(1).any(is_thousands), "{cell:?} may be one number or several");
+                ensure!(
+                    !words.clone().skip(1).any(is_thousands),
+                    "{} may be one number or several",
+                    shown(cell)
+                );
                 words.try_for_each(|word| number(word).map(|value| values.push(value)))?;
             } else {
                 let is_spaced = || cells.iter().any(|cell| cell.starts_with(' '));
@@ -89,6 +96,14 @@ fn cells(reader: &mut Reader, line: &str) -> Vec<String> {
     cells
 }
 
+/// How a message names a part of a line. Only what is short and like a number is quoted, since a file of keys or
+/// tokens may have been given by mistake.
+fn shown(text: &str) -> String {
+    let is_numeric =
+        text.len() < 16 && !text.contains(|c: char| c.is_alphabetic() && !matches!(c, 'e' | 'E'));
+    if is_numeric { format!("{text:?}") } else { "its text".into() }
+}
+
 /// Whether `word` could follow a separator of thousands.
 fn is_thousands(word: &str) -> bool {
     word.len() == 3 && word.bytes().all(|byte| byte.is_ascii_digit())
@@ -105,14 +120,14 @@ fn number(cell: &str) -> Result<u64> {
     if let Ok(flag) = text.parse::<bool>() {
         return Ok(flag.into());
     }
-    let not_whole = || format!("{word:?} is not a whole number from 0 up, with no separator in it");
+    let not_whole = || format!("{} is not a whole number from 0 up, with no separator in it", shown(word));
     let (mantissa, exponent) = text.split_once('e').unwrap_or((&text, "0"));
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let exponent: usize = exponent.parse().ok().with_context(not_whole)?;
     whole.parse::<u64>().ok().with_context(not_whole)?;
     let (moved, rest) = fraction
         .split_at_checked(exponent)
-        .with_context(|| format!("{word:?} may have been rounded: write all of its digits"))?;
+        .with_context(|| format!("{} may have been rounded: write all of its digits", shown(word)))?;
     ensure!(
         !(is_thousands(fraction) && mantissa == text && whole.len() <= 3 && whole != "0"),
         "the point in {word:?} may separate thousands: write the number without it"

@@ -22,11 +22,10 @@ const CHUNK_BYTES: usize = 512 << 10;
 /// The most reports in a chunk, if each takes a request of its own.
 const MAX_SINGLE_REPORTS: usize = 256;
 
-/// Uploads `total` measurements, and records each line's outcome.
+/// Uploads the measurements, and records each line's outcome.
 pub(super) async fn upload(
     client: &Client,
     mut measurements: impl Iterator<Item = Result<(u64, Measurement)>>,
-    total: usize,
     origin: Origin,
     tally: &mut Tally<'_>,
 ) -> Result<()> {
@@ -47,9 +46,7 @@ pub(super) async fn upload(
             if chunk.is_empty() {
                 break;
             }
-            if total > chunk_len {
-                tally.say_how_to_resume();
-            }
+            tally.say_how_to_resume();
             lines_under_way.push_back(Vec::from_iter(chunk.iter().map(|&(line, _)| line)));
             chunks.push_back(async move {
                 let outcomes = client.upload_with(&chunk, async |chunk| sealer.seal(chunk).await).await;

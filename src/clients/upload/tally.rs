@@ -8,8 +8,11 @@ use dap::ReportId;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
-use super::{lines::Lines, resume::Origin};
-use crate::print;
+use super::{
+    lines::Lines,
+    resume::{Origin, Selection},
+};
+use crate::print::{self, say};
 
 /// How many times, at most, a long upload says how to resume it after a kill.
 const KILL_NOTES: u64 = 100;
@@ -18,6 +21,8 @@ const KILL_NOTES: u64 = 100;
 pub(super) struct Tally<'a> {
     selected: &'a Lines,
     origin: Origin,
+    /// Whether an earlier run may have stored any of the lines.
+    is_resumed: bool,
     total: u64,
     accepted: u64,
     /// The last line that has an outcome.
@@ -25,6 +30,8 @@ pub(super) struct Tally<'a> {
     /// How many lines must have an outcome before the next note on how to resume.
     next_note: u64,
     refused: Lines,
+    /// The lines that are refused now, but that an earlier run may have stored.
+    untold: Lines,
     /// The lines that were not sent, or whose outcome is unknown.
     left: Lines,
     first_failure: Option<(u64, Error)>,
@@ -34,18 +41,20 @@ pub(super) struct Tally<'a> {
 }
 
 impl<'a> Tally<'a> {
-    /// For `total` measurements on the `selected` lines.
-    pub(super) fn new(selected: &'a Lines, total: u64, origin: Origin, json: bool) -> Self {
+    /// For `total` measurements on the lines of `selection`.
+    pub(super) fn new(selection: &'a Selection, total: u64, origin: Origin, json: bool) -> Self {
         let style = ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len}, {eta} left\n{msg}");
         let bar = ProgressBar::new(total).with_style(style.expect("the template is sound"));
         Self {
-            selected,
+            selected: &selection.lines,
             origin,
+            is_resumed: selection.origin.is_some(),
             total,
             accepted: 0,
             settled: 0,
             next_note: 0,
             refused: Lines::default(),
+            untold: Lines::default(),
             left: Lines::default(),
             first_failure: None,
             json: json.then(|| BufWriter::new(stdout())),
@@ -53,7 +62,7 @@ impl<'a> Tally<'a> {
         }
     }
 
-    /// Now and then, says how to resume after a kill. Each note stays true, and a later one only saves work.
+    /// Before the first line is sent, and now and then after that, says how to resume after a kill. Each note stays true, and a later one only saves work.
     pub(super) fn say_how_to_resume(&mut self) {
         if self.bar.position() < self.next_note {
             return;
@@ -70,17 +79,31 @@ impl<'a> Tally<'a> {
         }
     }
 
-    /// Writes a line on standard error, which may have been closed with its terminal.
+    /// Writes a line on standard error, above the progress bar.
     pub(super) fn say(&self, text: &str) {
-        _ = self.bar.suspend(|| writeln!(std::io::stderr(), "{text}"));
+        self.bar.suspend(|| say!("{text}"));
     }
 
     pub(super) fn record(&mut self, line: u64, outcome: Result<ReportId, Error>) {
-        let (name, lines) = match &outcome {
-            Ok(_) => ("accepted", None),
-            Err(Error::Unknown { .. }) => ("unknown", Some(&mut self.left)),
-            Err(Error::Retry { .. }) => ("retry", Some(&mut self.left)),
-            Err(_) => ("refused", Some(&mut self.refused)),
+        let lines = match &outcome {
+            Ok(_) => None,
+            Err(error) if error.is_transient() => Some(&mut self.left),
+            Err(_) if self.is_resumed => Some(&mut self.untold),
+            Err(_) => Some(&mut self.refused),
+        };
+        let outcome = outcome.map_err(|error| match error {
+            Error::Unknown { .. } => error,
+            _ if self.is_resumed => Error::Unknown {
+                cause: format!("an earlier run may have stored it, and this one ended in: {error}"),
+                after: None,
+            },
+            _ => error,
+        });
+        let name = match &outcome {
+            Ok(_) => "accepted",
+            Err(Error::Unknown { .. }) => "unknown",
+            Err(Error::Retry { .. }) => "retry",
+            Err(_) => "refused",
         };
         if let Some(lines) = lines {
             // Blank lines between two of one kind are taken in, which keeps the ranges few.
@@ -114,17 +137,29 @@ impl<'a> Tally<'a> {
         self.first_failure.get_or_insert((self.settled + 1, error));
     }
 
-    /// Prints the summary. It fails unless every report was accepted.
+    /// Prints the summary. It fails just if a report was not accepted, since a failure invites another run.
     pub(super) fn finish(mut self) -> Result<()> {
         self.bar.finish_and_clear();
-        match self.json.take() {
-            Some(mut out) => _ = writeln!(out, "{}]", if self.settled == 0 { "[" } else { "" }),
-            None => print::text(format!("{} of {} reports accepted", self.accepted, self.total))?,
+        let summary = format!("{} of {} reports accepted", self.accepted, self.total);
+        let printed = match self.json.take() {
+            Some(mut out) => writeln!(out, "{}]", if self.settled == 0 { "[" } else { "" })
+                .and_then(|()| out.flush())
+                .map_err(Into::into),
+            None => print::text(summary.clone()),
+        };
+        if let Err(error) = printed {
+            say!("warning: cannot write to standard output: {error}\n{summary}");
         }
         let Some((line, error)) = &self.first_failure else { return Ok(()) };
         let mut text = format!("{} failed; the first was number {line}: {error}", self.total - self.accepted);
         if !self.refused.is_empty() {
             text += &format!("\nrefused: lines {}", self.refused);
+        }
+        if !self.untold.is_empty() {
+            text += &format!(
+                "\nno longer taken, but perhaps counted before, so never send them anew: lines {}",
+                self.untold
+            );
         }
         if !self.left.is_empty() {
             text += &format!("\nto send the rest, run it again with `{}`", self.options(&self.left));

@@ -138,7 +138,7 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
                 addresses: changes.helper_address,
             };
             admin.call(&call).await?;
-            eprintln!("The link has been changed. Checking it:");
+            print::say!("The link has been changed. Checking it:");
             check(operator, task).await
         }
         Command::Start { named: Named { task }, start, expire_earlier } => {
@@ -190,7 +190,7 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
                 if !admin.call(&api::HalveJob { task: task.clone(), job, accept_risk }).await? {
                     bail!("job {job} is not open: it has settled, has been halved, or never was");
                 }
-                eprintln!("halved {job}");
+                print::say!("halved {job}");
             }
             operator.report(&serde_json::json!({ "halved": jobs }), |_| "The halves are being sent.".into())
         }
