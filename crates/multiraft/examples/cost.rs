@@ -149,6 +149,10 @@ impl Machines for Idle {
     fn open(&self, _: GroupId, _: &Path, _: Option<(&[u8], &Path)>) -> io::Result<Box<dyn Machine>> {
         Ok(Box::new(Idle))
     }
+
+    fn verify(&self, _: GroupId, _: &[u8], _: &Path) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 impl Machine for Idle {

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
 use super::standby::Standby;
-use crate::api::GroupId;
+use crate::api::{GroupId, Machines};
 use crate::disk::{Disk, FaultLatch};
 use crate::message::{Append, RaftMessage, Refusal, Request, decode_reply};
 use crate::net::{ConnectionClass, Net, Packet};
@@ -22,6 +22,7 @@ use crate::raft::{ReplicaId, Types};
 pub(crate) struct Network {
     pub net: Arc<Net>,
     pub disk: Arc<Disk>,
+    pub machines: Arc<dyn Machines>,
     /// Tripped if a checkpoint that is being sent cannot be read.
     pub latch: FaultLatch,
     pub group: GroupId,

@@ -203,7 +203,7 @@ impl Replica {
                 let raft = self.raft.get().ok_or(Refusal::Unavailable)?;
                 Box::pin(snapshot::receive(
                     &self.incoming,
-                    &self.applier.resources.disk,
+                    &self.applier.resources,
                     raft,
                     transfer,
                     step,

@@ -1,9 +1,12 @@
 //! Both ends of a snapshot transfer, which streams a checkpoint to a follower who is behind the log's start.
+//!
+//! A machine reads its files only as it needs them, so damage can lie in one unseen. Each end therefore verifies them
+//! whole. A sender that finds damage is rebuilt. A receiver that finds it refuses the snapshot, and stays as it was.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,9 +15,10 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use openraft::raft::SnapshotResponse;
 
-use super::applier::{Raft, Snapshot};
-use super::client::Client;
-use crate::checkpoint::{Checkpoint, Manifest, StagedCheckpoint};
+use super::applier::{Raft, Resources, Snapshot};
+use super::client::{Client, Network};
+use crate::api::{GroupId, Machines};
+use crate::checkpoint::{Checkpoint, CompleteCheckpoint, Manifest, StagedCheckpoint};
 use crate::disk::{Disk, files};
 use crate::message::{RaftMessage, Refusal, SnapshotStep, next_blob, reply};
 use crate::net::{ConnectionClass, Packet};
@@ -38,7 +42,7 @@ pub(crate) async fn send(
     sender.step(SnapshotStep::Begin(manifest.clone()), Bytes::new()).await?;
     sender.wait_until_at_most(0).await?;
     let owner = disk.clone();
-    let dir = checkpoint.dir.clone();
+    let (dir, files_dir) = (checkpoint.dir.clone(), checkpoint.files_dir());
     // A checkpoint that was deleted meanwhile is not damaged. Raft tries again, with the next.
     let unreadable = |error: io::Error| {
         if dir.exists() {
@@ -47,6 +51,8 @@ pub(crate) async fn send(
         Refusal::Failed(error.to_string())
     };
     let (state, opened) = disk.reads.run(move || checkpoint.open(&owner)).await.map_err(unreadable)?;
+    let Network { machines, group, .. } = &client.network;
+    verify(&disk, machines, *group, state.clone(), files_dir).await.map_err(unreadable)?;
     for chunk in state.chunks(CHUNK_BYTES) {
         sender.step(SnapshotStep::State, state.slice_ref(chunk)).await?;
     }
@@ -61,6 +67,18 @@ pub(crate) async fn send(
     sender.wait_until_at_most(0).await?;
     let install = RaftMessage::Snapshot { transfer: sender.transfer, step: SnapshotStep::Install(vote) };
     client.send(ConnectionClass::Snapshots, install, Vec::new()).await?.await
+}
+
+/// Has the machine read all of a checkpoint's files.
+async fn verify(
+    disk: &Disk,
+    machines: &Arc<dyn Machines>,
+    group: GroupId,
+    state: Bytes,
+    files_dir: PathBuf,
+) -> io::Result<()> {
+    let machines = machines.clone();
+    disk.verifying.run(move || machines.verify(group, &state, &files_dir)).await
 }
 
 /// The sliding window of one transfer.
@@ -97,7 +115,7 @@ pub(crate) struct Incoming {
 /// Takes one step of a transfer. `slot` holds the replica's snapshot in progress.
 pub(crate) async fn receive(
     slot: &tokio::sync::Mutex<Option<Incoming>>,
-    disk: &Arc<Disk>,
+    Resources { disk, machines, group, .. }: &Resources,
     raft: &Raft,
     transfer: u64,
     step: SnapshotStep,
@@ -105,7 +123,7 @@ pub(crate) async fn receive(
 ) -> Result<Packet, Refusal> {
     // The lock is fair, so steps take effect in the order in which they arrived.
     let mut slot = slot.lock().await;
-    let disk = disk.clone();
+    let (disk, group) = (disk.clone(), *group);
     let failed = |error: io::Error| Refusal::Failed(format!("cannot store a snapshot: {error}"));
     let mut current = || slot.take_if(|incoming| incoming.transfer == transfer).ok_or(Refusal::Unavailable);
     let background = disk.background.clone();
@@ -124,11 +142,16 @@ pub(crate) async fn receive(
             background.run(move || incoming.append(&disk, position, &chunk).map(|()| incoming)).await
         }
         SnapshotStep::Install(vote) => {
-            let incoming = current()?;
-            let (staged, manifest) =
-                background.run(move || incoming.complete(&disk)).await.map_err(failed)?;
+            let mut incoming = current()?;
+            let state = Bytes::from(std::mem::take(&mut incoming.state));
+            let verified = verify(&disk, machines, group, state.clone(), incoming.staged.files_dir()).await;
+            verified
+                .inspect_err(|error| tracing::warn!(%group, %error, "refused a snapshot"))
+                .map_err(failed)?;
+            let received =
+                background.run(move || incoming.complete(&disk, group, state)).await.map_err(failed)?;
             let snapshot =
-                openraft::Snapshot { meta: manifest.meta(), snapshot: Snapshot::Received(staged, manifest) };
+                openraft::Snapshot { meta: received.manifest.meta(), snapshot: Snapshot::Received(received) };
             return Ok(reply(
                 raft.install_full_snapshot(vote, snapshot).await.map_err(|_| Refusal::Unavailable),
             ));
@@ -172,15 +195,15 @@ impl Incoming {
         file.sync_data()
     }
 
-    fn complete(self, disk: &Disk) -> io::Result<(StagedCheckpoint, Manifest)> {
+    fn complete(self, disk: &Disk, group: GroupId, state: Bytes) -> io::Result<CompleteCheckpoint> {
         for file in fs::read_dir(self.staged.files_dir())? {
             File::open(file?.path())?.sync_all()?;
         }
         let Manifest { last, membership, files } = self.manifest;
-        let manifest = self.staged.complete(disk, last, membership, self.state.into())?;
-        if manifest.files != files {
+        let complete = self.staged.complete(disk, group, last, membership, state)?;
+        if complete.manifest.files != files {
             return Err(files::damage("its files are incomplete"));
         }
-        Ok((self.staged, manifest))
+        Ok(complete)
     }
 }

@@ -1,6 +1,7 @@
 //! Disks that come back empty, damaged or torn, and disks that fail or hang.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use crate::rig::*;
@@ -35,18 +36,57 @@ fn a_torn_tail_is_cut_off_and_the_replica_keeps_its_identity() {
 
 #[test]
 fn damage_to_a_synced_entry_has_the_replica_rebuilt_under_a_new_identity() {
-    let mut rig = Rig::grown_unshared(3, timing());
-    for heads in ["one", "one two", "one two three"] {
-        rig.propose(1, heads.rsplit(' ').next().unwrap());
-        rig.await_state(3, heads);
+    for grown in [Rig::grown, Rig::grown_unshared] {
+        let mut rig = grown(3, timing());
+        for heads in ["one", "one two", "one two three"] {
+            // The shared log never takes so large a body, so each is a batch of the replica's own segment.
+            let head = heads.rsplit(' ').next().unwrap();
+            rig.try_propose(1, head, head.repeat(400_000).into(), TIMEOUT).unwrap();
+            rig.await_state(3, heads);
+        }
+        rig.kill(3);
+        let identity = identity_of(&rig, 3);
+        let path = rig.segments(3).pop().unwrap();
+        flip_byte(
+            &path,
+            fs::read(&path).unwrap().windows(9).position(|bytes| bytes == b"twotwotwo").unwrap(),
+        );
+        rig.start(3);
+        assert_votes(&mut rig, 3, "one two three");
+        assert_ne!(identity_of(&rig, 3), identity);
     }
+}
+
+/// Nodes 1 and 2 have a snapshot with a file, which node 3 needs. Returns node 1's copy of the file.
+fn rig_that_owes_a_snapshot() -> (Rig, PathBuf) {
+    let mut rig = Rig::grown(3, crate::compaction::eager());
     rig.kill(3);
-    let identity = identity_of(&rig, 3);
-    let path = rig.segments(3).pop().unwrap();
-    flip_byte(&path, fs::metadata(&path).unwrap().len() as usize - 2 * 4096 + 45);
+    rig.propose(1, "attach");
+    let is_at_rest = |node| {
+        let checkpoints = fs::read_dir(rig.group_dir(node).join("checkpoints")).unwrap().count();
+        let is_applied = rig.read_stale(node).as_deref() == Some("attach");
+        is_applied && rig.status(node).unwrap().log_bytes == 0 && checkpoints == 1
+    };
+    until("only the snapshot is left", || (1..=2).all(is_at_rest));
+    let attachment =
+        || files_under(&rig.group_dir(1)).into_iter().filter(|path| path.ends_with("attachment"));
+    until("only its file is left", || attachment().count() == 1);
+    let path = attachment().next().unwrap();
+    (rig, path)
+}
+
+#[test]
+fn a_leader_whose_snapshot_is_damaged_is_rebuilt_and_the_follower_that_needed_it_is_not() {
+    let (mut rig, attachment) = rig_that_owes_a_snapshot();
+    let identities = [1, 3].map(|node| identity_of(&rig, node));
+    flip_byte(&attachment, 1 << 20);
     rig.start(3);
-    assert_votes(&mut rig, 3, "one two three");
-    assert_ne!(identity_of(&rig, 3), identity);
+    rig.await_state(3, "attach");
+    assert_eq!(identity_of(&rig, 3), identities[1]);
+    until("the sender is rebuilt", || {
+        fs::read(rig.mark_path(1)).is_ok_and(|mark| mark.len() > 10 && mark[..10] != identities[0])
+    });
+    assert_votes(&mut rig, 1, "attach");
 }
 
 /// Only nodes 1 and 3 have the committed entry "fragile", and 3 has it in the shared log, which is then damaged.

@@ -28,18 +28,23 @@ fn attachment() -> Vec<u8> {
 impl Machines for Diaries {
     fn open(
         &self,
-        _: GroupId,
+        group: GroupId,
         work_dir: &Path,
         from: Option<(&[u8], &Path)>,
     ) -> io::Result<Box<dyn Machine>> {
         assert_eq!(fs::read_dir(work_dir)?.count(), 0);
         fs::write(work_dir.join("litter"), "")?;
         let Some((state, files)) = from else { return Ok(Box::new(Diary::default())) };
+        self.verify(group, state, files)?;
+        Ok(Box::new(postcard::from_bytes::<Diary>(state).unwrap()))
+    }
+
+    fn verify(&self, _: GroupId, state: &[u8], files: &Path) -> io::Result<()> {
         let diary: Diary = postcard::from_bytes(state).unwrap();
         if diary.attached && fs::read(files.join("attachment"))? != attachment() {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        Ok(Box::new(diary))
+        Ok(())
     }
 }
 

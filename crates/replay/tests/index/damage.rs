@@ -4,6 +4,9 @@ use std::io::{self, ErrorKind};
 
 use super::*;
 
+/// The size of a page whose records have one expiry.
+const PAGE_BYTES: usize = 128 * 24 + 4;
+
 fn saved_file(disk: &Disk, records: &[Record]) -> (Saved, PathBuf, Vec<u8>) {
     let saved = disk.add(&mut disk.empty(), records);
     let path = files(saved.dir.path()).remove(0);
@@ -25,9 +28,23 @@ fn a_flipped_bit_anywhere_in_a_file_is_an_error() {
     for (at, &byte) in bytes.iter().enumerate() {
         put(at, byte ^ 1 << (at % 8));
         assert_damaged(disk.open(&saved).and_then(|mut index| index.insert(&records)));
+        assert_damaged(Index::verify("ids", &saved.manifest, saved.dir.path()));
         put(at, byte);
     }
+    Index::verify("ids", &saved.manifest, saved.dir.path()).unwrap();
     assert_holds(&mut disk.open(&saved).unwrap(), &records);
+}
+
+#[test]
+fn verifying_reads_every_page_of_a_long_file() {
+    let disk = Disk::new();
+    let (saved, path, bytes) = saved_file(&disk, &records(0..40 * 128, 9));
+    for page in 0..40 {
+        let mut damaged = bytes.clone();
+        damaged[page * PAGE_BYTES] ^= 1;
+        fs::write(&path, damaged).unwrap();
+        assert_damaged(Index::verify("ids", &saved.manifest, saved.dir.path()));
+    }
 }
 
 #[test]
@@ -45,7 +62,6 @@ fn a_short_long_foreign_or_missing_file_is_refused_at_opening() {
 
 #[test]
 fn sound_pages_in_the_wrong_place_are_an_error_and_insert_nothing() {
-    const PAGE_BYTES: usize = 128 * 24 + 4;
     let disk = Disk::new();
     let (saved, path, mut bytes) = saved_file(&disk, &records(0..256, 9));
     bytes[..2 * PAGE_BYTES].rotate_left(PAGE_BYTES);

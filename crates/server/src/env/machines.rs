@@ -32,6 +32,16 @@ impl multiraft::Machines for Machines {
             GroupKind::Shard => Box::new(ShardMachine::open(work_dir, from)?),
         })
     }
+
+    fn verify(&self, group: multiraft::GroupId, state: &[u8], files: &Path) -> io::Result<()> {
+        match GroupId(group.0).kind() {
+            GroupKind::Control | GroupKind::Lane => Ok(()),
+            GroupKind::Shard => {
+                let (_, (ids, jobs)): ShardCheckpoint = state::load(state)?;
+                Index::verify("ids", &ids, files).and_then(|()| Index::verify("jobs", &jobs, files))
+            }
+        }
+    }
 }
 
 /// A machine whose whole state is in memory, so that a checkpoint is an encoded clone: control or a lane.

@@ -143,6 +143,7 @@ impl Node {
 
     /// Appends to several replicas through the shared log.
     pub(super) fn append_shared(&mut self, batches: &[(usize, Vec<LogEntry>)]) -> io::Result<()> {
+        batches.iter().try_for_each(|(group, entries)| self.stores[*group].admit(entries))?;
         let tagged = batches.iter().map(|(group, entries)| (self.stores[*group].tag(), &entries[..]));
         self.shared.append(&Vec::from_iter(tagged))?;
         batches.iter().try_for_each(|(group, entries)| self.stores[*group].note_shared(entries))
@@ -150,22 +151,36 @@ impl Node {
 
     /// What each replica holds. All of it must be settled, as it is when they have just been opened.
     pub(super) fn held(&self) -> io::Result<Vec<Held>> {
-        let read = |store: &Store| {
-            let mut held = Held { term: store.term(), purged: store.meta.purged, entries: Vec::new() };
-            for index in store.meta.purged.next_index()..store.synced.next_index() {
-                held.extend(&[store.read(index)?]);
-            }
-            Ok(held)
-        };
-        self.stores.iter().map(read).collect()
+        self.stores.iter().map(Held::by).collect()
     }
 }
 
-fn open_shared(root: &Path, recorder: &Arc<Recorder>, interval: Duration) -> io::Result<Arc<SharedLog>> {
+pub(super) fn files_under(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|file| file.path());
+    let mut files =
+        Vec::from_iter(paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }));
+    files.sort();
+    files
+}
+
+pub(super) fn open_shared(
+    root: &Path,
+    recorder: &Arc<Recorder>,
+    interval: Duration,
+) -> io::Result<Arc<SharedLog>> {
     SharedLog::open(Disk::open_on(&config_in(root), recorder.clone(), SEGMENT_BYTES)?, interval)
 }
 
 impl Held {
+    /// What a store holds, all of which must be settled.
+    pub(super) fn by(store: &Store) -> io::Result<Self> {
+        let mut held = Self { term: store.term(), purged: store.meta.purged, entries: Vec::new() };
+        for index in store.meta.purged.next_index()..store.synced.next_index() {
+            held.extend(&[store.read(index)?]);
+        }
+        Ok(held)
+    }
+
     pub(super) fn extend(&mut self, entries: &[LogEntry]) {
         self.entries.extend(entries.iter().map(|entry| (entry.log_id, encode(entry))));
     }

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use openraft::storage::IOFlushed;
 use openraft::type_config::TypeConfigExt;
 
-use super::node::{GROUPS, Held, Node, USUAL_SECTORS};
+use super::node::{GROUPS, Held, Node, USUAL_SECTORS, files_under};
 use crate::api::GroupId;
 use crate::disk::recorder::Crash;
 use crate::disk::{Fault, FaultLatch, MIN_BLOCK_BYTES, Sectors};
@@ -17,14 +17,6 @@ use crate::log::{Continuity, Log};
 use crate::raft::{LogEntry, Types};
 
 const BLOCK: usize = MIN_BLOCK_BYTES as usize;
-
-fn files_under(dir: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|file| file.path());
-    let mut files =
-        Vec::from_iter(paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }));
-    files.sort();
-    files
-}
 
 fn flip(path: &Path, offset: usize) {
     let mut bytes = fs::read(path).unwrap();
