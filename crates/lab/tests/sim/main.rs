@@ -21,6 +21,7 @@ mod seeds;
 mod shares;
 mod starts;
 mod time;
+mod tokens;
 mod too_early;
 mod tree;
 mod uploads;

@@ -57,6 +57,12 @@ impl Session<'_> {
             Some(task) => Bearer::Task(self.task(task)?.0),
             None => Bearer::Admin,
         };
+        // An earlier format ignores a token that it has already. That is right only for a rotation that is run again.
+        let tokens = self.cache.metadata.tokens(bearer);
+        let is_repeat = tokens.last() == Some(&call.token) && (call.overlap_secs > 0 || tokens.len() == 1);
+        if tokens.contains(&call.token) && !is_repeat {
+            self.require(Capability::TokenLapses)?;
+        }
         let command = control::RotateToken {
             bearer,
             token: call.token,

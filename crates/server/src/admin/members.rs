@@ -20,6 +20,12 @@ impl Session<'_> {
             return Err(ApiError::invalid("an invitation lasts from a second to 7 days"));
         }
         let until = self.now()?.plus(valid_secs);
+        // An invitation ends with the token that made it.
+        let until = self
+            .cache
+            .metadata
+            .lapses_at(control::Bearer::Admin, self.token)
+            .map_or(until, |end| end.min(until));
         self.propose_as_admin(&control::Invite { token, until }).await
     }
 

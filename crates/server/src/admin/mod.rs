@@ -22,7 +22,7 @@ use http::{Method, Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use state::{
     Capability, Command, Format, GroupId,
-    control::{AsAdmin, Declined, TokenHash},
+    control::{AsAdmin, Bearer, Declined, TokenHash},
 };
 use tokio::time::timeout;
 
@@ -144,7 +144,7 @@ impl AdminEndpoint {
             }
             return answer(body, |call| session.reset_admin(call)).await;
         }
-        if !session.cache.metadata.admin_tokens.contains(&token) {
+        if !self.node.accepts_token(&session.cache, Bearer::Admin, token)? {
             session.require_fresh()?;
             return Err(ApiError::unauthorized(NOT_AN_ADMIN));
         }

@@ -141,6 +141,8 @@ pub struct ClusterMetadata {
     pub identity: Identity,
     /// The tokens that the admin API accepts.
     pub admin_tokens: Vec<TokenHash>,
+    /// When each replaced token stops working. Before format 5, only control itself has these.
+    pub(crate) lapsing: BTreeMap<(Bearer, TokenHash), Time>,
     /// The authority that signs every node's certificates.
     pub authority: Authority,
     /// The nodes that have joined, and have not been removed.
@@ -173,8 +175,6 @@ pub(crate) struct Founded {
     pub metadata: ClusterMetadata,
     pub batches: Batches,
     pub invitations: BTreeMap<TokenHash, Time>,
-    /// When each replaced token stops working.
-    pub lapsing: BTreeMap<(Bearer, TokenHash), Time>,
     /// The nodes that hold the pending key.
     pub key_holders: BTreeSet<NodeId>,
     pub holds: requests::Holds,
@@ -276,6 +276,7 @@ impl Control {
             format: Format::V1,
             identity,
             admin_tokens: vec![admin_token],
+            lapsing: BTreeMap::new(),
             authority,
             members: [(first, member)].into(),
             pins: BTreeMap::new(),
@@ -297,7 +298,6 @@ impl Control {
             metadata,
             batches: Default::default(),
             invitations: BTreeMap::new(),
-            lapsing: BTreeMap::new(),
             key_holders: BTreeSet::new(),
             holds: BTreeMap::new(),
             index,

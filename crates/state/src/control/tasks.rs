@@ -335,9 +335,11 @@ impl Founded {
         let tasks = &mut self.change_metadata().tasks;
         tasks.remove(&old_key);
         tasks.insert(key, TaskRecord { closed, ..record });
-        let lapsing =
-            Vec::from_iter(self.lapsing.extract_if(.., |(bearer, _), _| *bearer == Bearer::Task(old_key)));
-        self.lapsing
+        let lapsing = Vec::from_iter(
+            self.metadata.lapsing.extract_if(.., |(bearer, _), _| *bearer == Bearer::Task(old_key)),
+        );
+        self.metadata
+            .lapsing
             .extend(lapsing.into_iter().map(|((_, token), until)| ((Bearer::Task(key), token), until)));
     }
 

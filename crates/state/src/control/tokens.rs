@@ -4,8 +4,8 @@ use bytes::Bytes;
 use dap::Time;
 use serde::{Deserialize, Serialize};
 
-use super::{Declined, Founded, TokenHash};
-use crate::{Format, TaskKey, message::requests};
+use super::{ClusterMetadata, Declined, Founded, TokenHash};
+use crate::{Capability, Format, TaskKey, message::requests};
 
 /// The most tokens of one bearer that may overlap.
 const MAX_TOKENS: usize = 16;
@@ -24,7 +24,8 @@ pub enum Bearer {
     Task(TaskKey),
 }
 
-/// Adds a token, and lets the older ones lapse. Adding one that is already there changes nothing.
+/// Adds a token, and lets the older ones lapse. Adding it again can shorten their overlap, and never
+/// lengthens it. A token that was itself lapsing is kept for good.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RotateToken {
     /// Whose token is replaced.
@@ -47,35 +48,68 @@ pub struct AsAdmin {
     pub command: Bytes,
 }
 
+impl ClusterMetadata {
+    /// The tokens that `bearer` may show, the newest last. Some may have [lapsed](Self::lapses_at) already.
+    pub fn tokens(&self, bearer: Bearer) -> &[TokenHash] {
+        match bearer {
+            Bearer::Admin => &self.admin_tokens,
+            Bearer::Task(key) => self.tasks.get(&key).map_or(&[], |record| &record.settings.tokens),
+        }
+    }
+
+    /// When a token stops working, if it has been replaced. Control deletes it only later, once that time is proven.
+    pub fn lapses_at(&self, bearer: Bearer, token: TokenHash) -> Option<Time> {
+        self.lapsing.get(&(bearer, token)).copied()
+    }
+}
+
 impl Founded {
     pub(super) fn rotate_token(&mut self, command: RotateToken) -> Result<(), Declined> {
         let RotateToken { bearer, token, now, overlap_secs } = command;
+        let nodes_judge = self.metadata.format.has(Capability::TokenLapses);
         let tokens = self.tokens_of(bearer).ok_or_else(|| Declined("there is no such task".into()))?;
-        if tokens.contains(&token) {
+        let is_known = tokens.contains(&token);
+        if is_known && !nodes_judge {
             return Ok(());
         }
-        if tokens.len() >= MAX_TOKENS && overlap_secs > 0 {
+        if tokens.len() >= MAX_TOKENS && overlap_secs > 0 && !is_known {
             return Err(Declined(format!(
                 "{MAX_TOKENS} tokens overlap already: wait, or rotate with no overlap"
             )));
         }
+        tokens.retain(|other| *other != token);
         let older = tokens.clone();
-        let until = now.plus(overlap_secs);
         tokens.push(token);
-        for old in older {
-            self.lapsing.entry((bearer, old)).and_modify(|at| *at = until.min(*at)).or_insert(until);
+        let until = now.plus(overlap_secs);
+        let lapsing = &mut self.metadata.lapsing;
+        lapsing.remove(&(bearer, token));
+        for &old in &older {
+            lapsing.entry((bearer, old)).and_modify(|at| *at = until.min(*at)).or_insert(until);
         }
-        self.lapse_tokens(now);
+        if !nodes_judge {
+            self.lapse_tokens(now);
+        } else if overlap_secs == 0 {
+            // The clocks may have stepped, so `now` ends no other bearer's overlap.
+            self.delete_tokens(|of, _| of == bearer);
+        } else if bearer == Bearer::Admin && !older.is_empty() {
+            self.invitations.values_mut().for_each(|end| *end = until.min(*end));
+        }
         Ok(())
     }
 
-    /// The newest token never lapses. An admin token takes every invitation with it, since it may have made them.
+    /// Deletes the tokens and invitations whose time has come. The newest token never lapses.
     pub(super) fn lapse_tokens(&mut self, now: Time) {
         if self.metadata.format >= Format::V2 {
             // Otherwise invitations that nobody uses would pile up until the next join.
             self.invitations.retain(|_, until| *until > now);
         }
-        let lapsed: Vec<_> = self.lapsing.extract_if(.., |_, until| *until <= now).collect();
+        self.delete_tokens(|_, until| until <= now);
+    }
+
+    /// Deletes replaced tokens. An admin token takes every invitation with it, since it may have made them.
+    fn delete_tokens(&mut self, is_over: impl Fn(Bearer, Time) -> bool) {
+        let lapsed =
+            Vec::from_iter(self.metadata.lapsing.extract_if(.., |&(of, _), until| is_over(of, *until)));
         for ((bearer, old), _) in lapsed {
             self.tokens_of(bearer).into_iter().for_each(|tokens| tokens.retain(|token| *token != old));
             if bearer == Bearer::Admin {

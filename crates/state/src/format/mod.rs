@@ -48,6 +48,8 @@ pub enum Capability {
     TaskStanding,
     /// No run of a lane grows past the end of its block of the log.
     Blocks,
+    /// Each node knows when a replaced token lapses, and a rotation that is made again can shorten the overlap.
+    TokenLapses,
     /// Control itself keeps an imported key from opening the buckets that a task has had elsewhere.
     ImportGuards,
     /// Control knows when a task ends at its Helper, and releases nothing of a task that has been withdrawn.
@@ -66,6 +68,7 @@ impl Format {
     pub fn has(self, capability: Capability) -> bool {
         self >= match capability {
             Capability::TaskStanding | Capability::Blocks => Self::V3,
+            Capability::TokenLapses => Self::V5,
             Capability::ImportGuards => Self::V4,
             Capability::HelperEnds => Self::V4,
         }

@@ -15,7 +15,7 @@ mod upload;
 use std::sync::Arc;
 
 use aggregator::{
-    KnownTask, Node,
+    KnownTask, MetadataCache, Node,
     helper::{AggregationJobs, Helper},
     leader::{Leader, Uploads},
     test_job::{self, SPANS_HEADER, TEST_HEADER, TIME_HEADER},
@@ -30,7 +30,7 @@ use http::{
         CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE, ORIGIN,
     },
 };
-use state::control::Key;
+use state::control::{Bearer, Key};
 use transport::oblivious::GATEWAY_PATH;
 
 pub(crate) use self::{
@@ -126,15 +126,21 @@ impl DapEndpoint {
         body: B,
     ) -> Result<Reply, Refusal> {
         let action = route.action(method)?;
-        let is_allowed = |task: &KnownTask| action == Action::Upload || is_authorized(task, headers);
-        let cache =
-            self.node.cache_with(|cache| cache.task(&id).is_some_and(|task| is_allowed(task))).await?;
+        let is_allowed = |cache: &MetadataCache, task: &KnownTask| match (action, token(headers)) {
+            (Action::Upload, _) => Ok(true),
+            (_, Some(token)) => self.node.accepts_token(cache, Bearer::Task(task.key), token_hash(token)),
+            (_, None) => Ok(false),
+        };
+        let suffices = |cache: &MetadataCache| {
+            cache.task(&id).is_some_and(|task| matches!(is_allowed(cache, task), Ok(true)))
+        };
+        let cache = self.node.cache_with(suffices).await?;
         let task = find_task(&cache, route.draft, id)?;
         if cache.role() != action.role() {
             let detail = format!("this is a {}, which has no such resource", cache.role());
             return Err(Problem::plain(404, detail).into());
         }
-        if !is_allowed(task) {
+        if !is_allowed(&cache, task)? {
             let problem =
                 Problem::new(route.draft, ProblemType::UnauthorizedRequest, "the token is missing or wrong");
             return Err(problem.with_status(401).into());
@@ -310,11 +316,6 @@ fn check_encoding(headers: &HeaderMap) -> Result<(), Refusal> {
     let name = name[..name.len().min(MAX_ENCODING_BYTES)].escape_ascii();
     Err(Problem::plain(415, format!("the content encoding {name} is not supported: send the body as it is"))
         .into())
-}
-
-/// Only hashes are compared, so the time that this takes says nothing about a token.
-fn is_authorized(task: &KnownTask, headers: &HeaderMap) -> bool {
-    token(headers).is_some_and(|token| task.settings.tokens.contains(&token_hash(token)))
 }
 
 /// The token that a request carries, in either of the headers that DAP allows.

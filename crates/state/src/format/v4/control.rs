@@ -23,12 +23,12 @@ pub struct ControlV4 {
 }
 
 impl From<Founded> for ControlV4 {
-    fn from(live: Founded) -> Self {
+    fn from(mut live: Founded) -> Self {
         Self {
+            lapsing: std::mem::take(&mut live.metadata.lapsing),
             metadata: live.metadata,
             batches: live.batches,
             invitations: live.invitations,
-            lapsing: live.lapsing,
             key_holders: live.key_holders,
             holds: live.holds,
             index: live.index,
@@ -40,6 +40,13 @@ impl From<ControlV4> for Founded {
     fn from(
         ControlV4 { metadata, batches, invitations, lapsing, key_holders, holds, index }: ControlV4,
     ) -> Self {
-        Self { metadata, batches, invitations, lapsing, key_holders, holds, index }
+        Self {
+            metadata: ClusterMetadata { lapsing, ..metadata },
+            batches,
+            invitations,
+            key_holders,
+            holds,
+            index,
+        }
     }
 }

@@ -85,6 +85,7 @@ impl From<MetadataV4> for ClusterMetadata {
             format: stored.format,
             identity: stored.identity,
             admin_tokens: stored.admin_tokens,
+            lapsing: BTreeMap::new(),
             authority: stored.authority,
             members: stored.members,
             pins: stored.pins,
