@@ -217,6 +217,17 @@ impl Aggregates {
         self.tasks.get(&task).map_or(BucketState::Open, |of_task| of_task.closed.state(bucket))
     }
 
+    /// The state in which an upload finds `bucket`. Once its task has ended, none is open.
+    pub(crate) fn state_for_upload(&self, task: TaskKey, bucket: Bucket) -> BucketState {
+        let Some(closed) = self.tasks.get(&task).map(|of_task| &of_task.closed) else {
+            return BucketState::Open;
+        };
+        match closed.state(bucket) {
+            BucketState::Open if closed.has_ended() => BucketState::Sealed,
+            state => state,
+        }
+    }
+
     /// Whether nothing in `buckets` can count any more. Of several, some may have been collected before they expired.
     pub(crate) fn has_expired(&self, task: TaskKey, buckets: Interval) -> bool {
         if buckets == Interval::of(buckets.start) {

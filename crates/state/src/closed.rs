@@ -18,12 +18,17 @@ pub enum BucketState {
     Expired,
 }
 
+/// The bit of a revision that says that the task takes no more uploads. It is kept there, from format 5 on, so that
+/// every format's lanes and commands share one layout. Setting it makes the revision grow, like any other change.
+const ENDED: u64 = 1 << 63;
+
 /// The buckets of one task that take no more reports.
 ///
 /// A bucket only ever moves forward: from open to sealed to collected, or from either of the first two to
 /// expired.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Closed {
+    /// Its top bit is [`ENDED`].
     revision: u64,
     sealed: RangeSet<Bucket>,
     collected: RangeSet<Bucket>,
@@ -47,6 +52,15 @@ impl Closed {
     /// Whether `bucket` takes reports.
     pub fn is_open(&self, bucket: Bucket) -> bool {
         self.state(bucket) == BucketState::Open
+    }
+
+    /// Whether the task has been ended with immediate effect, so that no bucket takes uploads, whatever the time.
+    pub fn has_ended(&self) -> bool {
+        self.revision & ENDED != 0
+    }
+
+    pub(crate) fn end(&mut self) {
+        self.revision |= ENDED;
     }
 
     /// A number that grows with every change, so that a copy is only ever replaced by a later one.

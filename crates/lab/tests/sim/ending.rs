@@ -3,7 +3,10 @@
 use dap::{Draft, Reason, Time};
 use state::{
     GroupId, NodeId,
-    control::{BatchError, CreateCollectionJob, EndTask, ReadPendingCollections, Seal, WithdrawTask},
+    control::{
+        BatchError, CreateCollectionJob, EndTask, EndTaskNow, ReadMetadata, ReadPendingCollections, Seal,
+        WithdrawTask,
+    },
 };
 use tokio::time::sleep;
 
@@ -75,5 +78,39 @@ fn a_task_with_a_batch_is_not_withdrawn() {
         for cluster in [&sim.leader, &sim.helper] {
             assert!(cluster.order(&WithdrawTask { task: task.key, now: cluster.time() }).await.is_err());
         }
+    });
+}
+
+#[test]
+fn a_task_that_is_ended_or_withdrawn_just_after_an_outage_takes_no_upload() {
+    for is_withdrawn in [false, true] {
+        each_draft(async |sim, task| {
+            let (time, _) = sim.past(task);
+            sim.leader.ids().into_iter().for_each(|id| sim.leader.crash(id));
+            sleep(secs(600)).await;
+            sim.heal();
+            let (key, now) = (task.key, sim.leader.time());
+            match is_withdrawn {
+                true => sim.leader.order(&WithdrawTask { task: key, now }).await.unwrap(),
+                false => sim.leader.order(&EndTaskNow(EndTask { task: key, at: now })).await.unwrap(),
+            }
+            sleep(secs(5)).await;
+            assert_eq!(stored_of_one_each(sim, task, time).await, 0);
+        });
+    }
+}
+
+#[test]
+fn a_node_that_has_not_heard_of_a_withdrawal_stores_no_upload() {
+    each_draft(async |sim, task| {
+        let news = sim.leader.hold_from::<ReadMetadata>(Leg::Request, NodeId(2));
+        sim.leader.order(&WithdrawTask { task: task.key, now: sim.leader.time() }).await.unwrap();
+        sim.leader.nodes()[0].close_lanes(task.key).await.unwrap();
+        sim.leader
+            .serve(NodeId(2), task.upload_request(&sim.reports(task, sim.past(task).0, 1)))
+            .await
+            .unwrap();
+        drop(news);
+        assert_eq!(sim.counts(&sim.leader, task).await.stored, 0);
     });
 }

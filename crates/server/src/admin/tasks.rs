@@ -17,7 +17,10 @@ use super::{ApiError, Outcome, Session};
 /// How long an import waits to hear of the Helper's start.
 const HELPER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
 
-/// About how long it takes until every node refuses the uploads of a task that has ended.
+/// How long a command waits for the lanes to apply a task's end.
+const LANES_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
+
+/// Before format 5, about how long it takes until every node refuses the uploads of a task that has ended.
 const END_SPREADS_IN: std::time::Duration = std::time::Duration::from_secs(3);
 
 impl Session<'_> {
@@ -71,11 +74,19 @@ impl Session<'_> {
     }
 
     pub(super) async fn end_task(&self, api::EndTask { task, after_secs }: api::EndTask) -> Outcome<()> {
-        let command = control::EndTask {
-            task: self.task(&task)?.0,
-            at: self.undisputed_time().await?.plus(after_secs),
-        };
-        Ok(self.propose_as_admin(&command).await??)
+        let task = self.task(&task)?.0;
+        let end = control::EndTask { task, at: self.undisputed_time().await?.plus(after_secs) };
+        if after_secs > 0 || !self.node.can(Capability::FirmEnds) {
+            return Ok(self.propose_as_admin(&end).await??);
+        }
+        self.propose_as_admin(&control::EndTaskNow(end)).await??;
+        self.hurry_end(task).await;
+        Ok(())
+    }
+
+    /// Tells the lanes of an end before the command returns. One that does not answer hears of it when it is back.
+    async fn hurry_end(&self, task: TaskKey) {
+        _ = tokio::time::timeout(LANES_PATIENCE, self.node.close_lanes(task)).await;
     }
 
     pub(super) async fn pause_task(&self, api::PauseTask { task, paused }: api::PauseTask) -> Outcome<()> {
@@ -87,12 +98,20 @@ impl Session<'_> {
         let (task, _) = self.task(&call.task)?;
         self.check_withdrawal(task, call.drop_reports).await?;
         if !call.drop_reports {
-            // Uploads are taken until every node has heard of the end, and none of those may be lost unasked.
-            self.propose_as_admin(&control::EndTask { task, at: self.now()? }).await??;
-            tokio::time::sleep(END_SPREADS_IN).await;
+            // Uploads are taken until the end has spread, and none of those may be lost unasked.
+            let end = control::EndTask { task, at: self.now()? };
+            if self.node.can(Capability::FirmEnds) {
+                self.propose_as_admin(&control::EndTaskNow(end)).await??;
+                self.node.close_lanes(task).await?;
+            } else {
+                self.propose_as_admin(&end).await??;
+                tokio::time::sleep(END_SPREADS_IN).await;
+            }
             self.check_withdrawal(task, false).await?;
         }
-        Ok(self.propose_as_admin(&control::WithdrawTask { task, now: self.now()? }).await??)
+        self.propose_as_admin(&control::WithdrawTask { task, now: self.now()? }).await??;
+        self.hurry_end(task).await;
+        Ok(())
     }
 
     async fn check_withdrawal(&self, task: TaskKey, drop_reports: bool) -> Outcome<()> {

@@ -44,7 +44,10 @@ pub use self::{
     requests::{CancelRequests, HoldSeal},
     standing::{FixTask, NoteHelperEnd, NoteTest, PauseTask, Phase, Standing, WithdrawTask},
     start::{ImportTask, Start, StartTask},
-    tasks::{AddTask, Advance, EndTask, HelperLink, RepairTask, SetHelperLink, TaskRecord, TaskSettings},
+    tasks::{
+        AddTask, Advance, EndTask, EndTaskNow, HelperLink, RepairTask, SetHelperLink, TaskRecord,
+        TaskSettings,
+    },
     tokens::{AsAdmin, Bearer, RotateToken},
 };
 use crate::{
@@ -220,6 +223,7 @@ impl Machine for Control {
             PauseTask::TAG => message.answer(|command| state.pause_task(command)),
             WithdrawTask::TAG => message.answer(|command| state.withdraw_task(command)),
             EndTask::TAG => message.answer(|command| state.end_task(command)),
+            EndTaskNow::TAG => message.answer(|command| state.end_task_now(command)),
             RotateKey::TAG => message.answer(|command| state.rotate_key(command)),
             HoldKey::TAG => message.answer(|command| state.hold_key(command)),
             NoteKeyUse::TAG => message.answer(|command| state.note_key_use(command)),

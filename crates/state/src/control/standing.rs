@@ -7,7 +7,7 @@
 use dap::Time;
 use serde::{Deserialize, Serialize};
 
-use super::{Declined, Founded};
+use super::{Declined, EndTask, EndTaskNow, Founded};
 use crate::{Capability, TaskKey, message::requests};
 
 requests! {
@@ -186,6 +186,6 @@ impl Founded {
         }
         self.change_standing(task, |old| Standing { phase: Phase::Withdrawn, is_paused: false, ..old })?;
         self.dismiss_withheld();
-        self.end_task(super::EndTask { task, at: now })
+        self.end_task_now(EndTaskNow(EndTask { task, at: now }))
     }
 }

@@ -23,6 +23,11 @@ requests! {
     120: Command RepairTask => Result<(), Declined>;
 }
 
+requests! {
+    since V5;
+    230: Command EndTaskNow => Result<(), Declined>;
+}
+
 /// Adds a task that [needs no start](super::ClusterMetadata::needs_start). Asking again for the very same one succeeds and changes nothing.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AddTask(pub TaskSettings);
@@ -51,6 +56,11 @@ pub struct EndTask {
     /// See [`TaskRecord::ends_at`].
     pub at: Time,
 }
+
+/// Ends a task at the present time. The Leader's lanes then [take no upload](Closed::has_ended), even from a node whose
+/// time or cache is behind.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct EndTaskNow(pub EndTask);
 
 /// Moves the watermark toward cluster time, by at most [`Advance::MAX_STEP_SECS`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -294,6 +304,15 @@ impl Founded {
         let record = self.change_metadata().tasks.get_mut(&task);
         let ends_at = &mut record.ok_or_else(|| Declined("there is no such task".into()))?.ends_at;
         *ends_at = Some(ends_at.map_or(at, |earlier| earlier.min(at)));
+        Ok(())
+    }
+
+    pub(super) fn end_task_now(&mut self, EndTaskNow(end): EndTaskNow) -> Result<(), Declined> {
+        let task = end.task;
+        self.end_task(end)?;
+        if self.metadata.identity.role == Role::Leader && self.metadata.format.has(Capability::FirmEnds) {
+            self.metadata.tasks.entry(task).and_modify(|record| record.closed.end());
+        }
         Ok(())
     }
 

@@ -50,6 +50,8 @@ pub enum Capability {
     Blocks,
     /// Each node knows when a replaced token lapses, and a rotation that is made again can shorten the overlap.
     TokenLapses,
+    /// The lanes themselves refuse the uploads of a task that was ended at once, or withdrawn.
+    FirmEnds,
     /// Control itself keeps an imported key from opening the buckets that a task has had elsewhere.
     ImportGuards,
     /// Control knows when a task ends at its Helper, and releases nothing of a task that has been withdrawn.
@@ -69,6 +71,7 @@ impl Format {
         self >= match capability {
             Capability::TaskStanding | Capability::Blocks => Self::V3,
             Capability::TokenLapses => Self::V5,
+            Capability::FirmEnds => Self::V5,
             Capability::ImportGuards => Self::V4,
             Capability::HelperEnds => Self::V4,
         }

@@ -60,7 +60,7 @@ impl Lane {
         let mut late = BTreeMap::<TaskKey, LateSections>::new();
         for Section { queue: key, count, bytes } in command.sections {
             let run = self.append(index, command.now, count, bytes.into());
-            let state = self.aggregates.state(key.task, key.bucket);
+            let state = self.aggregates.state_for_upload(key.task, key.bucket);
             let is_open = state == BucketState::Open;
             if is_open {
                 self.aggregates.account(key.task, key.bucket).store(count.into());

@@ -306,6 +306,7 @@ fn admit(
     } else if task.precedes_start(bucket) {
         Err(Reason::TaskNotStarted)
     } else if task.standing.phase == Phase::Withdrawn
+        || task.closed.has_ended()
         || task.ends_at.is_some_and(|end| time.max(bounds.earliest) >= end)
     {
         Err(Reason::TaskExpired)
