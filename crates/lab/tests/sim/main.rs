@@ -4,6 +4,7 @@
 //! checks apply to them too: `finish` heals, demands progress, and accounts for every report.
 
 mod collection;
+mod edges;
 mod ending;
 mod foreign_helper;
 mod format;

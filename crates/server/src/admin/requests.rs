@@ -4,7 +4,7 @@ use admin::api;
 use dap::Interval;
 use state::{
     GroupId, TaskKey,
-    control::{CancelRequests, ReadPendingCollections},
+    control::{CancelRequests, ReadBatch, ReadPendingCollections},
 };
 
 use super::{Outcome, Session};
@@ -12,12 +12,18 @@ use super::{Outcome, Session};
 impl Session<'_> {
     pub(super) async fn requests(&self, call: api::ListRequests) -> Outcome<Vec<api::RequestInfo>> {
         let (key, record) = self.task(&call.task)?;
-        let info = |interval: Interval| {
-            let task = &record.settings.task;
-            let (start, end) = (task.start_of(interval.start), task.start_of(interval.end));
-            api::RequestInfo { start, end, sealed: !record.closed.is_open(interval.start) }
-        };
-        Ok(self.requested(key).await?.into_iter().map(info).collect())
+        let mut requests = Vec::new();
+        for interval in self.requested(key).await? {
+            // Buckets can also be closed by another batch, which cannot be released.
+            let sealed = !record.closed.is_open(interval.start)
+                && matches!(
+                    self.node.read(GroupId::CONTROL, &ReadBatch { task: key, interval }).await?,
+                    Ok(Some(_))
+                );
+            let [start, end] = [interval.start, interval.end].map(|edge| record.settings.task.start_of(edge));
+            requests.push(api::RequestInfo { start, end, sealed });
+        }
+        Ok(requests)
     }
 
     pub(super) async fn cancel_requests(&self, call: api::CancelRequests) -> Outcome<()> {

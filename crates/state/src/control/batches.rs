@@ -1,7 +1,9 @@
 //! Batches, and the collectors' requests for them.
 //!
 //! Invariants:
-//! - A task's batches never overlap, and none is made from an expired bucket or below the minimum size.
+//! - No batch overlaps one that has a result, and none is made from an expired bucket or below the minimum size.
+//! - A seal closes buckets for good, but from format 5 on it does not fix a batch's edges. A batch that the Helper
+//!   refuses, or whose first bucket has expired, [leaves its other buckets](super::overlap) to other intervals.
 //! - A request closes nothing. A sealed batch is driven on whether or not anybody still asks.
 //! - The first result stored for a batch is its result for good.
 //! - A job waits exactly while its interval is among the [`PendingCollections`].
@@ -17,7 +19,7 @@ use super::{
     Founded,
     collection_jobs::{CollectionJobs, Job, JobState, MAX_JOBS},
 };
-use crate::{Closed, Format, GroupId, TaskKey, format::StoredLayout, message::requests};
+use crate::{Capability, Closed, Format, GroupId, TaskKey, format::StoredLayout, message::requests};
 
 requests! {
     80: Command CreateCollectionJob => Result<(), BatchError>;
@@ -35,6 +37,20 @@ requests! {
     140: Command GiveUp => ();
     141: Command RenewJob => ();
     142: Query IsJobAging => bool;
+}
+
+requests! {
+    since V5;
+    231: Command AskHelper => bool;
+}
+
+/// Records that the Helper is about to be asked for its share of a sealed batch. The reply says whether it may be.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskHelper {
+    /// The batch's task.
+    pub task: TaskKey,
+    /// The batch's buckets.
+    pub interval: Interval,
 }
 
 /// Fails the jobs that wait for these intervals, which can never reach the minimum size. It closes nothing: the
@@ -165,6 +181,12 @@ pub enum Batch {
     },
     /// It has its result, for good.
     Finished(Finished),
+    /// It is sealed, and the Helper may have released its share. Its buckets could then be collected in no other
+    /// interval, so none of them expires before the last.
+    Asked {
+        /// As in [`Self::Sealed`].
+        lanes: Vec<GroupId>,
+    },
 }
 
 /// How far a collection job has got.
@@ -250,12 +272,15 @@ impl Batches {
     }
 
     pub(super) fn dismiss_where(&mut self, task: TaskKey, is_answered: impl Fn(Interval) -> bool) {
-        let first = (task, Interval { start: Bucket(0), end: Bucket(0) });
-        let asked =
-            self.pending.range(first..).map_while(|&(key, interval)| (key == task).then_some(interval));
-        for interval in Vec::from_iter(asked.filter(|&interval| is_answered(interval))) {
+        for interval in Vec::from_iter(self.pending_of(task).filter(|&interval| is_answered(interval))) {
             self.dismiss(task, interval, JobState::Answered);
         }
+    }
+
+    /// One task's pending intervals, in order.
+    pub(super) fn pending_of(&self, task: TaskKey) -> impl Iterator<Item = Interval> {
+        let first = (task, Interval { start: Bucket(0), end: Bucket(0) });
+        self.pending.range(first..).map_while(move |&(key, interval)| (key == task).then_some(interval))
     }
 
     /// Follows the deletion or eviction of a job. An interval that nobody waits for must not be sealed.
@@ -283,7 +308,7 @@ impl Founded {
         let closed = &self.metadata.tasks.get(&task).ok_or(BatchError::Expired)?.closed;
         match self.batches.batches.get(&(task, interval)) {
             Some(batch @ Batch::Finished(_)) => Ok(Some(batch.clone())),
-            None if closed.any_sealed(interval) => Err(BatchError::Overlap),
+            None if self.is_taken(task, closed, interval) => Err(BatchError::Overlap),
             _ if closed.any_final(interval) || self.withholds(task) => Err(BatchError::Expired),
             batch => Ok(batch.cloned()),
         }
@@ -302,7 +327,10 @@ impl Founded {
             return Some((interval, Err(BatchError::TooSmall)));
         }
         let progress = self.batch(ReadBatch { task, interval }).and_then(|batch| match batch {
+            // The batch that it overlapped has since been refused, but nothing is done for a job that has its answer.
+            None if state == JobState::Answered => Err(BatchError::Overlap),
             None => Ok(Progress::Waiting),
+            Some(Batch::Asked { .. }) => Ok(Progress::Sealed),
             Some(Batch::Sealed { failure, .. }) => failure.map_or(Ok(Progress::Sealed), Err),
             Some(Batch::Finished(result)) => Ok(Progress::Finished(result.body)),
         });
@@ -371,15 +399,28 @@ impl Founded {
         }
         let lanes = self.metadata.placement.lanes().collect();
         self.batches.batches.insert((task, interval), Batch::Sealed { lanes, failure: None });
-        self.batches.dismiss_where(task, |other| other != interval && other.overlaps(&interval));
+        // A batch that the Helper refuses is still driven on, since the Helper may have released it all the same.
+        let refused = self.batches.unfinished(task);
+        self.batches
+            .dismiss_where(task, |other| other.overlaps(&interval) && refused.binary_search(&other).is_err());
         self.closed(task).seal(interval);
         true
     }
 
     pub(super) fn fail(&mut self, Fail { task, interval, cause }: Fail) {
-        if let Some(Batch::Sealed { failure, .. }) = self.batches.batches.get_mut(&(task, interval)) {
-            *failure = Some(cause);
+        if let Some(batch) = self.batches.batches.get_mut(&(task, interval))
+            && let Batch::Sealed { lanes, .. } | Batch::Asked { lanes } = batch
+        {
+            *batch = Batch::Sealed { lanes: std::mem::take(lanes), failure: Some(cause) };
         }
+    }
+
+    pub(super) fn ask_helper(&mut self, AskHelper { task, interval }: AskHelper) -> bool {
+        let Some(batch) = self.batches.batches.get_mut(&(task, interval)) else { return false };
+        if let Batch::Sealed { lanes, failure: None } = batch {
+            *batch = Batch::Asked { lanes: std::mem::take(lanes) };
+        }
+        true
     }
 
     pub(super) fn finish(&mut self, Finish { task, result }: Finish) -> Result<Finished, BatchError> {
@@ -393,6 +434,9 @@ impl Founded {
         self.batches.batches.insert((task, interval), Batch::Finished(result.clone()));
         self.batches.dismiss(task, interval, JobState::Answered);
         self.closed(task).collect(interval);
+        if self.metadata.format.has(Capability::LooseEdges) {
+            self.batches.dissolve_where(task, |other| other.overlaps(&interval));
+        }
         Ok(result)
     }
 }

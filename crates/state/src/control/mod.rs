@@ -7,6 +7,7 @@ mod batches;
 mod collection_jobs;
 mod keys;
 mod members;
+mod overlap;
 mod placement;
 mod policy;
 mod repair;
@@ -28,9 +29,9 @@ use serde_with::As;
 pub(crate) use self::batches::Batches;
 pub use self::{
     batches::{
-        Batch, BatchError, CreateCollectionJob, DeleteCollectionJob, Fail, Finish, Finished, GiveUp,
-        IsJobAging, PendingCollections, Progress, ReadBatch, ReadPendingCollections, ReadProgress, RenewJob,
-        Seal,
+        AskHelper, Batch, BatchError, CreateCollectionJob, DeleteCollectionJob, Fail, Finish, Finished,
+        GiveUp, IsJobAging, PendingCollections, Progress, ReadBatch, ReadPendingCollections, ReadProgress,
+        RenewJob, Seal,
     },
     keys::{
         CloseKey, HoldKey, ImportKey, Key, KeyState, KeyUsage, NoteKeyUse, ReopenKey, RotateKey, ScheduleKeys,
@@ -241,6 +242,7 @@ impl Machine for Control {
             CancelRequests::TAG => message.answer(|command| state.cancel_requests(command)),
             HoldSeal::TAG => message.answer(|command| state.hold_seal(command)),
             Seal::TAG => message.answer(|command| state.seal(command)),
+            AskHelper::TAG => message.answer(|command| state.ask_helper(command)),
             Fail::TAG => message.answer(|command| state.fail(command)),
             Finish::TAG => message.answer(|command| state.finish(command)),
             _ => message.unknown(),
@@ -316,7 +318,8 @@ impl Founded {
             self.change_metadata().format = to;
             // The one-time changes that each version brings.
             match to {
-                Format::V1 | Format::V3 | Format::V5 => {}
+                Format::V1 | Format::V3 => {}
+                Format::V5 => self.loosen_edges(),
                 Format::V4 => self.dismiss_withheld(),
                 Format::V2 => {
                     self.metadata.pins = marked;

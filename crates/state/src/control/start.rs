@@ -156,7 +156,7 @@ impl Founded {
         {
             self.change_task(key).standing.repairs += 1;
         } else if may_expire {
-            self.expire_before(key, to);
+            self.expire_before(key, to)?;
         } else {
             return Err(Declined(
                 "a later start expires the task's earlier uncollected buckets: give --expire-earlier".into(),
@@ -198,7 +198,7 @@ impl Founded {
                     "the task has begun, so a later start loses its earlier uncollected buckets: give --expire-earlier",
                 );
             }
-            self.expire_before(key, to);
+            self.expire_before(key, to)?;
         }
         self.change_task(key).starts_at = Some(to);
         Ok(())
@@ -227,11 +227,19 @@ impl Founded {
         self.change_metadata().tasks.get_mut(&key).expect("the task was just added or found")
     }
 
-    fn expire_before(&mut self, key: TaskKey, edge: Time) {
-        let record = self.change_task(key);
-        let before = record.settings.task.bucket_of(edge);
-        record.closed.expire_before(before);
-        self.batches.expire(key, before);
+    fn expire_before(&mut self, key: TaskKey, edge: Time) -> Result<(), Declined> {
+        let task = &self.metadata.tasks[&key].settings.task;
+        let before = task.bucket_of(edge);
+        if let Some(batch) = self.batches.asked_across(key, before) {
+            let [start, end] = [batch.start, batch.end].map(|edge| task.start_of(edge).0);
+            return Err(Declined(format!(
+                "the Helper may have released the batch from {start} to {end}, whose later buckets would then be \
+                 lost too: wait until the Helper has answered for it, or give a start that is outside it"
+            )));
+        }
+        self.change_metadata();
+        self.expire_buckets(key, before);
+        Ok(())
     }
 }
 

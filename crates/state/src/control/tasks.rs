@@ -370,12 +370,12 @@ impl Founded {
         metadata.watermark = Some(watermark);
         self.age_keys(watermark, now);
         self.lapse_tokens(now);
-        for (&key, record) in &mut self.metadata.tasks {
-            let before = record.settings.expired_before(watermark);
-            if before > record.closed.expired_before() {
-                record.closed.expire_before(before);
-                self.batches.expire(key, before);
-            }
+        let edges = self.metadata.tasks.iter().filter_map(|(&key, record)| {
+            let edge = record.settings.expired_before(watermark);
+            (edge > record.closed.expired_before()).then_some((key, edge))
+        });
+        for (key, edge) in Vec::from_iter(edges) {
+            self.expire_buckets(key, edge);
         }
     }
 }

@@ -52,6 +52,8 @@ pub enum Capability {
     TokenLapses,
     /// The lanes themselves refuse the uploads of a task that was ended at once, or withdrawn.
     FirmEnds,
+    /// A sealed batch that cannot be released leaves its buckets to other intervals.
+    LooseEdges,
     /// Control itself keeps an imported key from opening the buckets that a task has had elsewhere.
     ImportGuards,
     /// Control knows when a task ends at its Helper, and releases nothing of a task that has been withdrawn.
@@ -72,6 +74,7 @@ impl Format {
             Capability::TaskStanding | Capability::Blocks => Self::V3,
             Capability::TokenLapses => Self::V5,
             Capability::FirmEnds => Self::V5,
+            Capability::LooseEdges => Self::V5,
             Capability::ImportGuards => Self::V4,
             Capability::HelperEnds => Self::V4,
         }

@@ -12,9 +12,9 @@ use dap::{
 };
 use http::Method;
 use state::{
-    GroupId, TaskKey,
+    Capability, GroupId, TaskKey,
     aggregates::Sums,
-    control::{Batch, BatchError, Fail, Finish, Finished, ReadBatch, Seal},
+    control::{AskHelper, Batch, BatchError, Fail, Finish, Finished, ReadBatch, Seal},
 };
 use tokio::{
     sync::Semaphore,
@@ -109,6 +109,8 @@ pub(super) struct BatchDriver {
     lanes: Option<Vec<GroupId>>,
     /// When the present wait began. The longer it has lasted, the less often the driver looks.
     since: Instant,
+    /// Whether control knows that the Helper is being asked.
+    is_asked: bool,
     answers: Answers,
     /// The task's name, once this driver has raised an alarm for it.
     alarm: Option<String>,
@@ -137,6 +139,7 @@ impl BatchDriver {
             aggregated,
             lanes: None,
             since: Instant::now(),
+            is_asked: false,
             answers: Answers::default(),
             alarm: None,
         }
@@ -177,6 +180,9 @@ impl BatchDriver {
             _ => return Ok(Step::Draining),
         };
         drop(lane_step);
+        if !self.may_ask_helper().await? {
+            return Ok(Step::Stalled);
+        }
         let task = self.context.core.task(self.task).await?;
         let mut finish = pin!(self.finish(&task, sums));
         let _place = if is_retry {
@@ -209,10 +215,22 @@ impl BatchDriver {
             core.propose(GroupId::CONTROL, &Seal { task, interval, aggregated, now }).await?;
             batch = core.read(GroupId::CONTROL, &ReadBatch { task, interval }).await?;
         }
-        let Ok(Some(Batch::Sealed { lanes, .. })) = batch else { return Ok(None) };
+        let Ok(Some(Batch::Sealed { lanes, .. } | Batch::Asked { lanes })) = batch else { return Ok(None) };
         spread_seals(core, &lanes, task).await?;
         self.since = Instant::now();
         Ok(Some(lanes))
+    }
+
+    /// Has control record that the Helper may release the batch from now on. It is false if the batch has been dissolved.
+    async fn may_ask_helper(&mut self) -> Result<bool, TransientError> {
+        let core = &self.context.core;
+        // The raise to format 5 records this of every batch that is sealed by then.
+        if !self.is_asked && core.can(Capability::LooseEdges) {
+            let ask = AskHelper { task: self.task, interval: self.interval };
+            self.is_asked = core.propose(GroupId::CONTROL, &ask).await?;
+            return Ok(self.is_asked);
+        }
+        Ok(true)
     }
 
     /// Gets the Helper's share of the drained batch, and stores the result in control.

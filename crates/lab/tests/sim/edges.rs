@@ -1,0 +1,97 @@
+//! Batches that are sealed and cannot be released, and what becomes of their sound buckets.
+
+use std::sync::Arc;
+
+use dap::{Draft, Interval, Problem, ProblemType};
+use state::{
+    Format,
+    control::{Declined, StartTask, TaskSettings},
+    lane::FinishJob,
+};
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+/// Counts two reports in an old bucket and three in one two hours later. Returns the interval of both, and the later.
+async fn two_buckets(sim: &Sim, task: &Arc<TaskInfo>, age_secs: u64) -> [Interval; 2] {
+    let times = [0, 7200].map(|later| sim.leader.time().minus(age_secs).plus(later));
+    sim.store(task, times[0], 2).await;
+    sim.store(task, times[1], 3).await;
+    sim.drain(task).await;
+    let [old, new] = times.map(|time| Interval::of(task.dap.bucket_of(time)));
+    [old.spanning(new), new]
+}
+
+async fn start_with(cluster: &Cluster, settings: TaskSettings, first: Interval) -> Result<(), Declined> {
+    let at = settings.task.start_of(first.start);
+    cluster.order(&StartTask { settings, at, may_expire: true, now: cluster.time() }).await
+}
+
+fn lives_three_hours_longer(task: &mut TaskSpec) {
+    (task.max_age_secs, task.expire_after_secs) = (3 * 3600, DAY_SECS + 3 * 3600);
+}
+
+#[test]
+fn a_batch_whose_first_bucket_has_expired_at_the_helper_leaves_the_others_to_another_interval() {
+    each_draft(async |sim, task| {
+        let [wide, new] = two_buckets(sim, task, 9000).await;
+        start_with(&sim.helper, task.settings.clone(), new).await.unwrap();
+        assert!(sim.collect(task, wide).await.unwrap_err().is(ProblemType::BatchInvalid));
+        assert_eq!(sim.collect(task, new).await.unwrap().count, 3);
+        assert!(sim.collect(task, wide).await.unwrap_err().is(ProblemType::BatchOverlap));
+    });
+}
+
+#[test]
+fn a_start_that_cuts_a_sealed_batch_expires_only_its_earlier_buckets_also_before_the_raise() {
+    for format in [Format::PREVIOUS, Format::LATEST] {
+        scenario(Setup { format, ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
+            let task = &sim.task(0);
+            let [wide, new] = two_buckets(sim, task, 9000).await;
+            let draining = sim.leader.hold::<FinishJob>(Leg::Request, None);
+            sim.store(task, task.dap.start_of(new.start), 1).await;
+            let mut job = sim.collection(task, wide);
+            sim.keeps_waiting(&mut job, secs(5)).await;
+            start_with(&sim.leader, task.leader_settings(&sim.helper), new).await.unwrap();
+            drop(draining);
+            assert!(sim.wait(&mut job).await.unwrap_err().is(ProblemType::BatchInvalid));
+            sim.raise_formats().await;
+            assert_eq!(sim.collect(task, new).await.unwrap().count, 4);
+        });
+    }
+}
+
+#[test]
+fn a_batch_that_the_helper_may_have_released_outlives_its_first_bucket_and_is_cut_by_no_start() {
+    each_draft_with(lives_three_hours_longer, async |sim, task| {
+        let [wide, new] = two_buckets(sim, task, 9000).await;
+        sim.wire.script(|_| Act::LoseReply);
+        let mut job = sim.collection(task, wide);
+        sim.keeps_waiting(&mut job, secs(10)).await;
+        assert!(start_with(&sim.leader, task.leader_settings(&sim.helper), new).await.is_err());
+        sim.skip(secs(DAY_SECS + 3600)).await;
+        assert!(sim.leader.watermark() > task.settings.expires_at(wide.start));
+        sim.heal();
+        assert_eq!(sim.wait(&mut job).await.unwrap().count, 5);
+    });
+}
+
+#[test]
+fn a_false_refusal_of_a_released_batch_loses_nothing_to_an_interval_that_overlaps_it() {
+    each_draft(async |sim, task| {
+        let [wide, new] = two_buckets(sim, task, 9000).await;
+        sim.wire.script(|_| Act::LoseReply);
+        let mut job = sim.collection(task, wide);
+        sim.keeps_waiting(&mut job, secs(10)).await;
+        let mismatch = Problem::new(task.dap.draft, ProblemType::BatchMismatch, "no");
+        sim.wire.script(move |_| Act::Refuse(mismatch.clone()));
+        assert!(sim.wait(&mut job).await.unwrap_err().is(ProblemType::BatchMismatch));
+        let mut narrow = sim.collection(task, new);
+        sim.keeps_waiting(&mut narrow, secs(3)).await;
+        sim.heal();
+        sleep(secs(30)).await;
+        assert!(sim.wait(&mut narrow).await.unwrap_err().is(ProblemType::BatchOverlap));
+        assert_eq!(sim.wait(&mut job).await.unwrap().count, 5);
+        sim.finish().await;
+    });
+}

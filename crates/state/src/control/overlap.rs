@@ -1,0 +1,81 @@
+//! Which batches keep their buckets from other intervals, and what expiry does to a batch that has no result.
+//!
+//! Sealed buckets never change, so they can be added up in any interval. Only a result must overlap no other. From
+//! format 5 on, a batch that cannot be released therefore costs only the buckets that are at fault:
+//!
+//! - One that the Helper refuses stands in nobody's way. It is still driven on, and whichever of two overlapping batches
+//!   gets its result first dissolves the other. The Helper releases only one of them, so no refusal, true or false, can
+//!   make the operators choose differently.
+//! - One whose first bucket expires is dissolved. While the Helper [may have released it](Batch::Asked), that waits
+//!   until its last bucket expires too.
+
+use dap::{Bucket, Interval};
+
+use super::{Batch, Batches, Founded};
+use crate::{Capability, Closed, TaskKey};
+
+impl Batches {
+    /// The intervals of the task's batches that have no result, in order.
+    pub(super) fn unfinished(&self, task: TaskKey) -> Vec<Interval> {
+        self.pending_of(task).filter(|&interval| self.batches.contains_key(&(task, interval))).collect()
+    }
+
+    /// Answers the jobs for each pending interval that `is_over`, and deletes its batch if it has one.
+    pub(super) fn dissolve_where(&mut self, task: TaskKey, is_over: impl Fn(Interval) -> bool) {
+        for interval in self.unfinished(task).into_iter().filter(|&interval| is_over(interval)) {
+            self.batches.remove(&(task, interval));
+        }
+        self.dismiss_where(task, is_over);
+    }
+
+    /// The earliest batch that the Helper may have released, and that has buckets on both sides of `edge`.
+    pub(super) fn asked_across(&self, task: TaskKey, edge: Bucket) -> Option<Interval> {
+        let is_asked =
+            |&interval: &Interval| matches!(self.batches.get(&(task, interval)), Some(Batch::Asked { .. }));
+        self.pending_of(task).take_while(|it| it.start < edge).filter(|it| it.end > edge).find(is_asked)
+    }
+}
+
+impl Founded {
+    /// Whether some bucket of `interval`, which is no batch, belongs to one that has or may get a result.
+    pub(super) fn is_taken(&self, task: TaskKey, closed: &Closed, interval: Interval) -> bool {
+        if !closed.any_sealed(interval) || !self.metadata.format.has(Capability::LooseEdges) {
+            return closed.any_sealed(interval);
+        }
+        let key = |start| (task, Interval { start, end: Bucket(0) });
+        let earlier = self.batches.batches.range(key(Bucket(0))..key(interval.end)).rev();
+        for (&(_, other), batch) in earlier {
+            match batch {
+                // No batch overlaps this one, so those before it end before it.
+                Batch::Finished(_) => return other.overlaps(&interval),
+                Batch::Sealed { failure: Some(_), .. } => {}
+                Batch::Sealed { .. } | Batch::Asked { .. } if other.overlaps(&interval) => return true,
+                Batch::Sealed { .. } | Batch::Asked { .. } => {}
+            }
+        }
+        false
+    }
+
+    /// Expires the task's buckets before `edge`, as far as they may be. The caller tells the nodes.
+    pub(super) fn expire_buckets(&mut self, task: TaskKey, edge: Bucket) {
+        let edge = self.batches.asked_across(task, edge).map_or(edge, |batch| batch.start);
+        self.metadata.tasks.entry(task).and_modify(|record| record.closed.expire_before(edge));
+        if self.metadata.format.has(Capability::LooseEdges) {
+            self.batches.dissolve_where(task, |interval| interval.start < edge);
+        } else {
+            self.batches.expire(task, edge);
+        }
+    }
+
+    /// Frees the buckets of the batches that died in an earlier format. That did not record which of the others the
+    /// Helper had been asked for, so it may have released any.
+    pub(super) fn loosen_edges(&mut self) {
+        let Batches { batches, pending, .. } = &mut self.batches;
+        batches.retain(|key, batch| matches!(batch, Batch::Finished(_)) || pending.contains(key));
+        for batch in batches.values_mut() {
+            if let Batch::Sealed { lanes, failure: None } = batch {
+                *batch = Batch::Asked { lanes: std::mem::take(lanes) };
+            }
+        }
+    }
+}
