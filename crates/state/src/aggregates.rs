@@ -31,6 +31,49 @@ requests! {
     182: Query ReadFormat => Format;
 }
 
+requests! {
+    since V5;
+    234: Query ReadFills => Vec<Fill>;
+}
+
+/// Asks a lane how full each of some intervals is. The reply is in their order.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadFills {
+    /// The task whose reports are counted.
+    pub task: TaskKey,
+    /// The intervals.
+    pub intervals: Vec<Interval>,
+}
+
+/// How many reports an interval has had, and how many of them count towards its minimum size or still may.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Fill {
+    /// As in [`Counts`].
+    pub stored: u64,
+    /// As in [`Counts`].
+    pub aggregated: u64,
+    /// As in [`Counts`].
+    pub pending: u64,
+}
+
+impl Fill {
+    /// The fill of the buckets that have these `counts`.
+    pub fn of<'a>(counts: impl Iterator<Item = &'a Counts>) -> Self {
+        counts.fold(Self::default(), |fill, &Counts { stored, aggregated, pending, .. }| {
+            fill.plus(Self { stored, aggregated, pending })
+        })
+    }
+
+    /// The two together.
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            stored: self.stored + other.stored,
+            aggregated: self.aggregated + other.aggregated,
+            pending: self.pending + other.pending,
+        }
+    }
+}
+
 /// Asks which format version a lane or a shard has switched to.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadFormat;
@@ -298,6 +341,13 @@ impl Aggregates {
             sums.may_change |= account.counts.pending > 0;
         }
         Ok(sums)
+    }
+
+    pub(crate) fn fills(&self, ReadFills { task, intervals }: ReadFills) -> Vec<Fill> {
+        let accounts = |interval: Interval| {
+            self.tasks.get(&task).into_iter().flat_map(move |it| it.accounts.range(interval.range()))
+        };
+        intervals.into_iter().map(|interval| Fill::of(accounts(interval).map(|(_, it)| &it.counts))).collect()
     }
 
     pub(crate) fn ledger(&self, ReadLedger { task }: ReadLedger) -> Vec<(Bucket, Counts)> {

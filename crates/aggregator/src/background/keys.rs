@@ -4,15 +4,18 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use dap::Secret;
 use state::{
-    GroupId,
-    control::{Declined, HoldKey, KeyState, NoteKeyUse, RotateKey},
+    Capability, GroupId,
+    control::{Declined, HoldKey, Key, KeyState, NoteKeyUse, NoteKeyUseAt, RotateKey},
 };
+use tokio::time::Instant;
 
 use super::watermark::FIRST_WAIT_SECS;
 use crate::{core::Core, error::TransientError, failure_watch::FailureWatch};
 
 /// How often a node looks for something to tell control about its keys.
 const REPORT_EVERY: Duration = Duration::from_millis(500);
+/// When a node says again that it holds a key that is still pending: just after the wait for silent members is over.
+const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(Key::WAIT_FOR_SILENT_SECS + 2);
 /// How often control's leader looks whether a rotation is due.
 const CHECK_SCHEDULE_EVERY: Duration = Duration::from_secs(60);
 
@@ -26,10 +29,10 @@ pub(super) async fn hold_keys(core: Arc<Core>) {
         if let Ok((cache, now)) = core.metadata_and_time()
             && let key = cache.metadata.newest_key()
             && key.state == KeyState::Pending
-            && told != Some(key.id)
+            && told.is_none_or(|(id, at): (u8, Instant)| id != key.id || at.elapsed() >= HOLD_AGAIN_AFTER)
         {
             let outcome = core.propose(GroupId::CONTROL, &HoldKey { node: core.id, id: key.id, now }).await;
-            told = holding.note(outcome).map(|_| key.id);
+            told = holding.note(outcome).map(|_| (key.id, Instant::now()));
         } else {
             holding.reset();
         }
@@ -41,11 +44,17 @@ pub(super) async fn hold_keys(core: Arc<Core>) {
 /// Tells control which keys have decrypted reports. `used` keeps the IDs that it has yet to hear of, so that a rare
 /// key's one report is not forgotten in an election.
 async fn note_use(core: &Core, used: &mut BTreeSet<u8>) -> Result<(), TransientError> {
-    let Some(cache) = core.cache() else { return Ok(()) };
+    let Ok((cache, now)) = core.metadata_and_time() else { return Ok(()) };
+    let is_dated = core.can(Capability::KeyTimes);
+    let now = if is_dated { now } else { cache.metadata.watermark.unwrap_or_default() };
     used.extend(cache.keys.take_used());
-    used.retain(|&id| cache.metadata.wants_use_noted(id));
+    used.retain(|&id| cache.metadata.wants_use_noted(id, now));
     if !used.is_empty() {
-        core.propose(GroupId::CONTROL, &NoteKeyUse { ids: used.iter().copied().collect() }).await?;
+        let ids = used.iter().copied().collect();
+        match is_dated {
+            true => core.propose(GroupId::CONTROL, &NoteKeyUseAt { ids, now }).await?,
+            false => core.propose(GroupId::CONTROL, &NoteKeyUse { ids }).await?,
+        }
         used.clear();
     }
     Ok(())

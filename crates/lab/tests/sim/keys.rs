@@ -3,7 +3,7 @@
 use dap::Draft;
 use futures::future::join_all;
 use state::{
-    Format,
+    Format, NodeId,
     control::{CloseKey, KeyState, ReopenKey},
 };
 use tokio::time::sleep;
@@ -85,6 +85,25 @@ fn every_node_takes_uploads_under_a_key_as_soon_as_it_is_reopened() {
         let upload = async |node| sim.upload(node, &sim.reports(task, sim.past(task).0, 1)).await;
         assert_eq!(join_all(sim.leader.ids().into_iter().map(upload)).await, [[Upload::Stored]; 3]);
         sim.finish().await;
+    });
+}
+
+#[test]
+fn after_a_stop_a_keys_use_is_dated_rightly_and_a_new_key_waits_a_minute_for_a_silent_node() {
+    scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
+        let (task, leader) = (sim.task(0), &sim.leader);
+        leader.ids().into_iter().for_each(|id| leader.crash(id));
+        [leader, &sim.helper].into_iter().for_each(|cluster| sim.set_clocks(cluster, 6 * 3600));
+        [NodeId(1), NodeId(2)].into_iter().for_each(|id| leader.start(id));
+        let (time, _) = sim.past(&task);
+        sim.store(&task, time, 1).await;
+        let used =
+            until("control hears of the use", async || leader.metadata().keys[0].usage.last_used).await;
+        assert!(used > time);
+
+        leader.any_node().unwrap().rotate_key(1).await.unwrap().unwrap();
+        sleep(secs(70)).await;
+        assert_eq!(leader.metadata().newest_key().state, KeyState::Advertised);
     });
 }
 

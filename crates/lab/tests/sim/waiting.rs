@@ -8,7 +8,7 @@ use dap::{Bucket, Draft, Interval, JobId, ProblemType, Time};
 use futures::future::join_all;
 use state::{
     BucketState, GroupId,
-    aggregates::{ReadLedger, ReadSums},
+    aggregates::{ReadFills, ReadSums},
     control::{
         CancelRequests, CreateCollectionJob, EndTask, PendingCollections, ReadBatch, ReadPendingCollections,
     },
@@ -140,6 +140,44 @@ fn a_batch_that_has_its_minimum_stays_open_until_a_rush_has_passed() {
 }
 
 #[test]
+fn a_held_seal_waits_through_a_pause_although_its_watcher_or_its_request_is_new() {
+    for loses_leader in [true, false] {
+        each_draft_with(hourly, async |sim, task| {
+            let (time, batch) = sim.past(task);
+            let mut job = sim.collection(task, batch);
+            let (first, ()) =
+                tokio::join!(rush(sim, task, time, secs(5)), sim.keeps_waiting(&mut job, secs(5)));
+            if loses_leader {
+                sim.leader.restart(sim.leader.leader_of(GroupId::CONTROL));
+            } else {
+                sim.delete(&mut job).await;
+                sleep(secs(1)).await;
+            }
+            sim.keeps_waiting(&mut job, secs(4)).await;
+            sim.store(task, time, 1).await;
+            assert_eq!(sim.wait(&mut job).await.unwrap().count, first + 1);
+        });
+    }
+}
+
+#[test]
+fn copies_that_turn_out_to_be_duplicates_do_not_end_a_hold() {
+    each_draft_with(hourly, async |sim, task| {
+        let (time, batch) = sim.past(task);
+        let reports = sim.store(task, time, 100).await;
+        sim.drain(task).await;
+        let claims = sim.leader.hold::<state::shard::Claims>(Leg::Request, None);
+        sim.deliver(&reports).await;
+        let (late, result, ()) =
+            tokio::join!(rush(sim, task, time, secs(15)), sim.collect(task, batch), async {
+                sleep(secs(3)).await;
+                drop(claims);
+            });
+        assert!(late > 55 && result.unwrap().count == 100 + late, "{late}");
+    });
+}
+
+#[test]
 fn a_hold_ends_at_its_limit_although_the_request_is_made_anew() {
     let limit_of_a_minute = TaskSpec { precision_secs: 120, ..TaskSpec::new(Draft::V09) };
     scenario(Setup::new([limit_of_a_minute]), async |sim| {
@@ -213,7 +251,7 @@ fn no_batch_is_called_short_while_a_lane_does_not_answer() {
         };
         let lane = sim.leader.lanes().into_iter().find(has_reports).unwrap();
         let (silent, mut job) =
-            (sim.leader.hold::<ReadLedger>(Leg::Request, Some(lane)), sim.collection(task, batch));
+            (sim.leader.hold::<ReadFills>(Leg::Request, Some(lane)), sim.collection(task, batch));
         sim.keeps_waiting(&mut job, secs(30)).await;
         assert_eq!(job.stage, Some(Stage::Filling));
         drop(silent);
@@ -226,7 +264,7 @@ fn three_hundred_waiting_jobs_cost_no_more_reads_than_one() {
     scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
         let (task, leader) = (sim.task(0), &sim.leader);
         let first = sim.past(&task).1.start.0;
-        let reads = || leader.sent::<ReadLedger>() + leader.sent::<ReadSums>() + leader.sent::<ReadBatch>();
+        let reads = || leader.sent::<ReadFills>() + leader.sent::<ReadSums>() + leader.sent::<ReadBatch>();
         let mut costs = Vec::new();
         for jobs in [0..1, 1..300] {
             join_all(jobs.map(|back| ask(sim, &task, Interval::of(Bucket(first - back))))).await;

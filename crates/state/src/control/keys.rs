@@ -19,11 +19,9 @@ use dap::{Secret, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMetadata, Declined, Founded, TaskSettings};
-use crate::{Format, NodeId, message::requests};
+use crate::{Capability, Format, NodeId, message::requests};
 
 const DAY_SECS: u64 = 86_400;
-/// How long a pending key waits for members that have not said that they hold it.
-const WAIT_FOR_SILENT_SECS: u64 = 60;
 /// The most keys that a cluster holds. It leaves some of the 256 IDs unused, so that a deleted key's ID is
 /// not given out again at once.
 const MAX_KEYS: usize = 200;
@@ -52,7 +50,21 @@ requests! {
     153: Command ImportKey => Result<(), Declined>;
 }
 
+requests! {
+    since V5;
+    232: Command NoteKeyUseAt => ();
+}
+
 /// A node says that it has just decrypted reports with these keys.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteKeyUseAt {
+    /// The keys' HPKE config IDs.
+    pub ids: Vec<u8>,
+    /// Cluster time when the request was made.
+    pub now: Time,
+}
+
+/// [`NoteKeyUseAt`] before format 5. It goes by the watermark, which lags after a stop.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NoteKeyUse {
     /// The keys' HPKE config IDs.
@@ -105,7 +117,8 @@ pub struct RotateKey {
     pub now: Time,
 }
 
-/// A node says that it can decrypt with the pending key.
+/// A node says that it can decrypt with the pending key. It says so again while the key stays pending, and from format 5
+/// on that ends the wait for silent members.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct HoldKey {
     /// The member that holds the key.
@@ -141,7 +154,7 @@ pub struct Key {
 /// What is known of who still needs a key. It is empty in format version 1.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct KeyUsage {
-    /// The watermark at which the key last decrypted a report, to within an hour.
+    /// When the key last decrypted a report, to within an hour.
     pub last_used: Option<Time>,
     /// It came from another server, so clients hold on to it, and it never closes by itself.
     pub is_imported: bool,
@@ -164,6 +177,8 @@ pub enum KeyState {
 }
 
 impl Key {
+    /// How long a pending key waits for members that have not said that they hold it.
+    pub const WAIT_FOR_SILENT_SECS: u64 = 60;
     /// How long clients may cache the advertised key.
     pub const CACHE_SECS: u64 = DAY_SECS;
     /// How long a key is advertised, until an operator sets another schedule.
@@ -201,9 +216,11 @@ impl ClusterMetadata {
         self.keys.iter().any(|key| key.id == id && key.state != KeyState::Closed)
     }
 
-    /// Whether control should be told that this key has just decrypted a report.
-    pub fn wants_use_noted(&self, id: u8) -> bool {
-        let is_stale = |used: Time| Some(used.plus(NOTE_USE_EVERY_SECS)) <= self.watermark;
+    /// Whether control should be told that this key has decrypted a report at `now`. A use that is on record for a later
+    /// time was dated by clocks that had stepped.
+    pub fn wants_use_noted(&self, id: u8, now: Time) -> bool {
+        let now = now.max(self.watermark.unwrap_or_default());
+        let is_stale = |used: Time| used.0.abs_diff(now.0) >= NOTE_USE_EVERY_SECS;
         self.keys.iter().any(|key| key.id == id && key.usage.last_used.is_none_or(is_stale))
     }
 
@@ -257,12 +274,22 @@ impl Founded {
     }
 
     pub(super) fn note_key_use(&mut self, NoteKeyUse { ids }: NoteKeyUse) {
-        let watermark = self.metadata.watermark;
+        if let Some(now) = self.metadata.watermark {
+            let is_dated_later = |id: &u8| {
+                self.metadata.keys.iter().any(|key| key.id == *id && key.usage.last_used > Some(now))
+            };
+            let ids = ids.into_iter().filter(|id| !is_dated_later(id)).collect();
+            self.note_key_use_at(NoteKeyUseAt { ids, now });
+        }
+    }
+
+    pub(super) fn note_key_use_at(&mut self, NoteKeyUseAt { ids, now }: NoteKeyUseAt) {
+        let used = Some(now).max(self.metadata.watermark);
         for id in ids {
-            if self.metadata.wants_use_noted(id)
+            if self.metadata.wants_use_noted(id, now)
                 && let Ok(key) = self.change_key(id)
             {
-                key.usage.last_used = watermark;
+                key.usage.last_used = used;
             }
         }
     }
@@ -334,8 +361,10 @@ impl Founded {
     pub(super) fn hold_key(&mut self, HoldKey { node, id, now }: HoldKey) {
         let newest = self.metadata.newest_key();
         if newest.id == id && newest.state == KeyState::Pending {
+            let has_waited = self.metadata.format.has(Capability::KeyTimes)
+                && newest.has_lasted(Key::WAIT_FOR_SILENT_SECS, now);
             self.key_holders.insert(node);
-            if self.metadata.members.keys().all(|member| self.key_holders.contains(member)) {
+            if has_waited || self.metadata.members.keys().all(|member| self.key_holders.contains(member)) {
                 self.advertise_newest_key(now);
             }
         }
@@ -356,7 +385,7 @@ impl Founded {
     pub(super) fn age_keys(&mut self, watermark: Time, now: Time) {
         let now = now.max(watermark);
         let newest = self.metadata.newest_key();
-        if newest.state == KeyState::Pending && newest.has_lasted(WAIT_FOR_SILENT_SECS, now) {
+        if newest.state == KeyState::Pending && newest.has_lasted(Key::WAIT_FOR_SILENT_SECS, now) {
             self.advertise_newest_key(now);
         }
         let format = self.metadata.format;

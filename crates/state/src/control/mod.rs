@@ -34,7 +34,8 @@ pub use self::{
         RenewJob, Seal,
     },
     keys::{
-        CloseKey, HoldKey, ImportKey, Key, KeyState, KeyUsage, NoteKeyUse, ReopenKey, RotateKey, ScheduleKeys,
+        CloseKey, HoldKey, ImportKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt, ReopenKey,
+        RotateKey, ScheduleKeys,
     },
     members::{
         Authority, Drain, Invite, IsInvited, Join, JoinWithKey, KeyPin, Member, Remove, STILL_MOVING,
@@ -42,7 +43,7 @@ pub use self::{
     },
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
     policy::{ChangePolicy, Policy},
-    requests::{CancelRequests, HoldSeal},
+    requests::{CancelRequests, HoldSeal, ReadHolds},
     standing::{FixTask, NoteHelperEnd, NoteTest, PauseTask, Phase, Standing, WithdrawTask},
     start::{ImportTask, Start, StartTask},
     tasks::{
@@ -228,6 +229,7 @@ impl Machine for Control {
             RotateKey::TAG => message.answer(|command| state.rotate_key(command)),
             HoldKey::TAG => message.answer(|command| state.hold_key(command)),
             NoteKeyUse::TAG => message.answer(|command| state.note_key_use(command)),
+            NoteKeyUseAt::TAG => message.answer(|command| state.note_key_use_at(command)),
             CloseKey::TAG => message.answer(|command| state.close_key(command)),
             ReopenKey::TAG => message.answer(|command| state.reopen_key(command)),
             ImportKey::TAG => message.answer(|command| state.import_key(command)),
@@ -258,6 +260,9 @@ impl Machine for Control {
             }),
             IsInvited::TAG => message.answer(|query| state.is_some_and(|state| state.is_invited(query))),
             ReadProgress::TAG => message.answer(|query| state.and_then(|state| state.progress(query))),
+            ReadHolds::TAG => {
+                message.answer(|query| state.map(|state| state.holds(query)).unwrap_or_default())
+            }
             IsJobAging::TAG => message.answer(|query| state.is_some_and(|state| state.is_job_aging(query))),
             ReadBatch::TAG => message.answer(|query| state.map_or(Ok(None), |state| state.batch(query))),
             ReadPendingCollections::TAG => message

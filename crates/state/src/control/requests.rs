@@ -14,6 +14,15 @@ requests! {
     241: Command CancelRequests => ();
 }
 
+requests! {
+    since V5;
+    233: Query ReadHolds => BTreeMap<Bucket, Time>;
+}
+
+/// Asks when each of a task's holds began, by its batch's first bucket.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadHolds(pub TaskKey);
+
 /// Records that a requested batch could be sealed, and waits for late reports. The reply is when that was first
 /// recorded, so neither a new request nor a new leader of control makes the wait longer.
 #[derive(Debug, Serialize, Deserialize)]
@@ -43,6 +52,11 @@ impl Founded {
         let tasks = &self.metadata.tasks;
         self.holds.retain(|(task, start), _| tasks.get(task).is_some_and(|it| it.closed.is_open(*start)));
         *self.holds.entry((task, start)).or_insert(now)
+    }
+
+    pub(super) fn holds(&self, ReadHolds(task): ReadHolds) -> BTreeMap<Bucket, Time> {
+        let of_task = self.holds.range((task, Bucket(0))..=(task, Bucket(u64::MAX)));
+        of_task.map(|(&(_, start), &since)| (start, since)).collect()
     }
 
     pub(super) fn cancel_requests(&mut self, CancelRequests { task, intervals }: CancelRequests) {

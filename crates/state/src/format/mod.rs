@@ -54,6 +54,10 @@ pub enum Capability {
     FirmEnds,
     /// A sealed batch that cannot be released leaves its buckets to other intervals.
     LooseEdges,
+    /// A key's use, and its wait for silent members, go by cluster time and not by the watermark.
+    KeyTimes,
+    /// Control tells which seals are held, and a lane counts only the buckets that it is asked about.
+    CheapWatching,
     /// Control itself keeps an imported key from opening the buckets that a task has had elsewhere.
     ImportGuards,
     /// Control knows when a task ends at its Helper, and releases nothing of a task that has been withdrawn.
@@ -75,6 +79,8 @@ impl Format {
             Capability::TokenLapses => Self::V5,
             Capability::FirmEnds => Self::V5,
             Capability::LooseEdges => Self::V5,
+            Capability::KeyTimes => Self::V5,
+            Capability::CheapWatching => Self::V5,
             Capability::ImportGuards => Self::V4,
             Capability::HelperEnds => Self::V4,
         }

@@ -35,7 +35,7 @@ pub use self::{
 };
 use crate::{
     BucketState, Format, Machine, Request, Several, Switch, TaskKey,
-    aggregates::{Account, Aggregates, Close, ReadFormat, ReadLedger, ReadRevisions, ReadSums},
+    aggregates::{Account, Aggregates, Close, ReadFills, ReadFormat, ReadLedger, ReadRevisions, ReadSums},
     format::{StoredLayout, broken_invariant},
     message::{Message, requests},
     refusals::{CountRefusals, ReadRefusals},
@@ -240,6 +240,7 @@ impl Machine for Lane {
             ReadRevisions::TAG => message.answer(|query| self.aggregates.revisions(query)),
             ReadSums::TAG => message.answer(|query| self.aggregates.sums(query)),
             ReadRefusals::TAG => message.answer(|query| self.aggregates.refusals.read(query)),
+            ReadFills::TAG => message.answer(|query| self.aggregates.fills(query)),
             ReadLedger::TAG => message.answer(|query| self.aggregates.ledger(query)),
             _ => message.unknown(),
         }

@@ -164,7 +164,7 @@ impl BatchDriver {
     async fn step(&mut self, last: Step, limits: &Limits) -> Result<Step, TransientError> {
         // All of a task's draining batches share one census, where each would read sums of its own.
         if last == Step::Draining
-            && self.context.censuses.take(self.task).await?.fill(self.interval).pending > 0
+            && self.context.censuses.take(self.task, &[self.interval]).await?.fill(self.interval).pending > 0
         {
             return Ok(Step::Draining);
         }

@@ -1,16 +1,20 @@
 //! Counts a task's reports in every lane, once for all of the batches and pollers that wait on them.
 //!
-//! One census answers for any interval, so the cost of waiting does not grow with the number of collection jobs.
+//! One census answers for every interval that somebody waits on, and reads no other buckets. So its cost grows neither
+//! with the number of pollers nor with the task's history.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use dap::{Bucket, Interval, Time};
 use futures::future::join_all;
-use state::{GroupId, TaskKey, aggregates::ReadLedger};
+use state::{
+    Capability, GroupId, TaskKey,
+    aggregates::{Fill, ReadFills, ReadLedger},
+};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
@@ -25,23 +29,6 @@ const CENSUS_GAP: Duration = Duration::from_millis(200);
 /// covers an upload's wait for a lane, and nodes that differ a little on the time or hear late that a task has ended.
 const IN_FLIGHT_SECS: u64 = 20;
 
-/// The reports of an interval that count towards its minimum size, or still may.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Fill {
-    pub aggregated: u64,
-    pub pending: u64,
-}
-
-impl Fill {
-    /// Whether it is below the task's minimum, and has no report left to verify.
-    ///
-    /// Collectors are told this, so it must not depend on how many reports are pending. Anyone can add to those, with
-    /// uploads that will be rejected, and the number that changed the answer would give away the count.
-    pub(crate) fn is_short(&self, task: &KnownTask) -> bool {
-        self.pending == 0 && self.aggregated < task.dap().min_batch_size
-    }
-}
-
 /// When every report of `interval` that the Leader will ever acknowledge has been stored.
 pub(crate) fn last_report_at(task: &KnownTask, interval: Interval) -> Time {
     let too_old_at = task.settings.admits_until(Bucket(interval.end.0.saturating_sub(1)));
@@ -55,17 +42,34 @@ pub(crate) struct Census {
     /// Whether every lane that was asked has answered.
     pub is_whole: bool,
     lanes: Vec<GroupId>,
-    /// For each bucket with reports, the fill of it and all earlier buckets together.
+    /// The intervals that were counted.
+    intervals: BTreeSet<Interval>,
+    /// For each of their edges, the fill of all counted buckets before it.
     running_totals: BTreeMap<Bucket, Fill>,
 }
 
 impl Census {
+    pub(crate) fn covers(&self, interval: Interval) -> bool {
+        self.intervals.contains(&interval)
+    }
+
+    /// The fill of an interval that it [covers](Self::covers).
     pub(crate) fn fill(&self, interval: Interval) -> Fill {
-        let before =
-            |edge| self.running_totals.range(..edge).next_back().map_or(Fill::default(), |(_, &fill)| fill);
-        let start = before(interval.start);
-        let end = before(interval.end);
-        Fill { aggregated: end.aggregated - start.aggregated, pending: end.pending - start.pending }
+        let [start, end] = [interval.start, interval.end].map(|edge| self.running_totals[&edge]);
+        Fill {
+            stored: end.stored - start.stored,
+            aggregated: end.aggregated - start.aggregated,
+            pending: end.pending - start.pending,
+        }
+    }
+
+    /// Whether such an interval is below the task's minimum, and has no report left to verify.
+    ///
+    /// Collectors are told this, so it must not depend on how many reports are pending. Anyone can add to those, with
+    /// uploads that will be rejected, and the number that changed the answer would give away the count.
+    pub(crate) fn is_short(&self, task: &KnownTask, interval: Interval) -> bool {
+        let fill = self.fill(interval);
+        fill.pending == 0 && fill.aggregated < task.dap().min_batch_size
     }
 
     /// Checks that no lane is missing, not even one that this node had not heard of. Only then can it show that an
@@ -78,8 +82,14 @@ impl Census {
     }
 }
 
-/// The latest census of one task. It is locked while the next is taken.
-type Slot = tokio::sync::Mutex<Option<Arc<Census>>>;
+/// What the callers that want a census of one task share.
+#[derive(Default)]
+struct Slot {
+    /// The intervals that the next census is to count.
+    wanted: parking_lot::Mutex<BTreeSet<Interval>>,
+    /// The latest census. It is locked while the next is taken.
+    latest: tokio::sync::Mutex<Option<Arc<Census>>>,
+}
 
 /// Lets callers that want a census of one task at about the same time share it (single flight).
 pub(crate) struct Censuses {
@@ -92,19 +102,29 @@ impl Censuses {
         Self { core: core.clone(), slots: Default::default() }
     }
 
-    /// A census that began after this call did, so each lane in it has counted every report acknowledged before.
-    pub(crate) async fn take(&self, task: TaskKey) -> Result<Arc<Census>, TransientError> {
+    /// A census of `intervals` that began after this call did, so each lane in it has counted every report acknowledged
+    /// before.
+    pub(crate) async fn take(
+        &self,
+        task: TaskKey,
+        intervals: &[Interval],
+    ) -> Result<Arc<Census>, TransientError> {
         let called_at = Instant::now();
         let slot = self.slot(task);
-        let mut latest = slot.lock().await;
+        slot.wanted.lock().extend(intervals);
+        let mut latest = slot.latest.lock().await;
+        let covers_all = |census: &Census| intervals.iter().all(|&interval| census.covers(interval));
         match &*latest {
-            Some(census) if census.began_at > called_at => return Ok(census.clone()),
+            Some(census) if census.began_at > called_at && covers_all(census) => return Ok(census.clone()),
             Some(census) => {
                 sleep_until(census.began_at + self.core.spaced(CENSUS_GAP, FULL_RATE_POLLERS)).await
             }
             None => {}
         }
-        let census = Arc::new(count(&self.core, task).await?);
+        let mut wanted = slot.wanted.lock().clone();
+        wanted.extend(intervals);
+        let census = Arc::new(count(&self.core, task, wanted).await?);
+        slot.wanted.lock().retain(|&interval| !census.covers(interval));
         *latest = Some(census.clone());
         Ok(census)
     }
@@ -119,28 +139,59 @@ impl Censuses {
     }
 }
 
-async fn count(core: &Core, task: TaskKey) -> Result<Census, TransientError> {
+async fn count(core: &Core, task: TaskKey, intervals: BTreeSet<Interval>) -> Result<Census, TransientError> {
     let began_at = Instant::now();
     let asked = Vec::from_iter(core.metadata_and_time()?.0.metadata.placement.lanes());
-    let query = ReadLedger { task };
-    let ledgers = join_all(asked.iter().map(|&lane| core.read(lane, &query))).await;
-    let is_whole = ledgers.iter().all(Result::is_ok);
-    let mut lanes = Vec::new();
-    let mut fills = BTreeMap::<Bucket, Fill>::new();
-    for (lane, ledger) in asked.into_iter().zip(ledgers) {
-        let Ok(ledger) = ledger else { continue };
-        lanes.push(lane);
-        for (bucket, counts) in ledger {
-            let fill = fills.entry(bucket).or_default();
-            fill.aggregated += counts.aggregated;
-            fill.pending += counts.pending;
-        }
+    let query = ReadFills { task, intervals: pieces(&intervals) };
+    let answers = join_all(asked.iter().map(|&lane| read_fills(core, lane, &query))).await;
+    let is_whole = answers.iter().all(Result::is_ok);
+    let (lanes, answers): (Vec<_>, Vec<_>) =
+        asked.into_iter().zip(answers).filter_map(|(lane, fills)| Some((lane, fills.ok()?))).unzip();
+    let (mut total, mut running_totals) = (Fill::default(), BTreeMap::new());
+    for (at, piece) in query.intervals.iter().enumerate() {
+        running_totals.insert(piece.start, total);
+        total = answers.iter().fold(total, |total, fills| total.plus(fills[at]));
+        running_totals.insert(piece.end, total);
     }
-    let mut total = Fill::default();
-    for fill in fills.values_mut() {
-        total =
-            Fill { aggregated: total.aggregated + fill.aggregated, pending: total.pending + fill.pending };
-        *fill = total;
+    Ok(Census { began_at, is_whole, lanes, intervals, running_totals })
+}
+
+/// The buckets of `intervals` in order, cut at every edge, so that none is read twice however they overlap.
+fn pieces(intervals: &BTreeSet<Interval>) -> Vec<Interval> {
+    let mut changes = BTreeMap::<Bucket, i64>::new();
+    for interval in intervals {
+        *changes.entry(interval.start).or_default() += 1;
+        *changes.entry(interval.end).or_default() -= 1;
     }
-    Ok(Census { began_at, is_whole, lanes, running_totals: fills })
+    let mut depth = 0;
+    let between = changes.iter().zip(changes.keys().skip(1)).filter_map(|((&start, change), &end)| {
+        depth += change;
+        (depth > 0).then_some(Interval { start, end })
+    });
+    between.collect()
+}
+
+/// One lane's answer. Before format 5 it can give only its whole ledger.
+async fn read_fills(core: &Core, lane: GroupId, query: &ReadFills) -> Result<Vec<Fill>, TransientError> {
+    if core.can(Capability::CheapWatching) {
+        return core.read(lane, query).await;
+    }
+    let ledger = BTreeMap::from_iter(core.read(lane, &ReadLedger { task: query.task }).await?);
+    Ok(query
+        .intervals
+        .iter()
+        .map(|piece| Fill::of(ledger.range(piece.range()).map(|(_, counts)| counts)))
+        .collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_buckets_that_somebody_waits_on_are_read_and_each_once() {
+        let interval = |(start, end)| Interval { start: Bucket(start), end: Bucket(end) };
+        let wanted = [(1, 5), (3, 7), (7, 8), (1000, 1001)].map(interval);
+        assert_eq!(pieces(&wanted.into()), [(1, 3), (3, 5), (5, 7), (7, 8), (1000, 1001)].map(interval));
+    }
 }

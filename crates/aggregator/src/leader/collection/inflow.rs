@@ -6,9 +6,8 @@
 use std::time::Duration;
 
 use dap::{Interval, Task, Time};
+use state::aggregates::Fill;
 use tokio::time::Instant;
-
-use super::census::Fill;
 
 /// Growth by up to this share of the interval's own average rate is a trickle, and is not waited for.
 const TRICKLE: f64 = 1.0 / 8.0;
@@ -65,9 +64,10 @@ pub(super) struct Inflow {
 }
 
 impl Inflow {
-    pub(super) fn new(patience: Patience, interval: Interval) -> Self {
+    /// If an earlier watch may have seen a rush, and `was_held`, a glance could fall into one of its pauses.
+    pub(super) fn new(patience: Patience, interval: Interval, was_held: bool) -> Self {
         let interval_secs = (interval.end.0 - interval.start.0).saturating_mul(patience.bucket_secs);
-        Self { patience, interval_secs, mark: None, has_grown: false }
+        Self { patience, interval_secs, mark: None, has_grown: was_held }
     }
 
     /// Notes the interval's count at `now`.
@@ -75,7 +75,8 @@ impl Inflow {
     /// A count from before the watch began, `earlier`, saves the glance if it shows calm, so that a collector that
     /// asks for one old bucket after another pays for a single glance. It never shows a rush, which may be long over.
     pub(super) fn see(&mut self, now: Instant, fill: Fill, earlier: Option<(Instant, Fill)>) -> Flow {
-        let count = fill.aggregated + fill.pending;
+        // No other count only grows. One that fell as copies were found to be duplicates would hide a rush.
+        let count = fill.stored;
         let needed = if self.has_grown { self.patience.quiet() } else { self.patience.glance() };
         // The count is rounded, or a collector could learn it by finding the rate at which the hold ends.
         let trickle_per_sec =
@@ -85,9 +86,7 @@ impl Inflow {
         };
 
         let (marked_at, marked) = *self.mark.get_or_insert_with(|| match earlier {
-            Some((at, fill)) if !exceeds_trickle(fill.aggregated + fill.pending, needed) => {
-                (at, fill.aggregated + fill.pending)
-            }
+            Some((at, fill)) if !self.has_grown && !exceeds_trickle(fill.stored, needed) => (at, fill.stored),
             _ => (now, count),
         });
         let span = now - marked_at;
@@ -117,8 +116,10 @@ mod tests {
     /// When an hour is first calm, if its count at each millisecond is looked at ten times a second from `first_ms`.
     /// `earlier_ms` is the time of a count from before that.
     fn calm_at_ms(earlier_ms: Option<u64>, first_ms: u64, count: impl Fn(u64) -> u64) -> u64 {
-        let (mut inflow, began) = (Inflow::new(HOURLY, Interval::of(Bucket(7))), Instant::now());
-        let look = |ms| (began + Duration::from_millis(ms), Fill { aggregated: count(ms), pending: 0 });
+        let (mut inflow, began) = (Inflow::new(HOURLY, Interval::of(Bucket(7)), false), Instant::now());
+        let look = |ms| {
+            (began + Duration::from_millis(ms), Fill { stored: count(ms), aggregated: count(ms), pending: 0 })
+        };
         let is_calm = |&ms: &u64| inflow.see(look(ms).0, look(ms).1, earlier_ms.map(look)) == Flow::Calm;
         (first_ms..1_000_000).step_by(100).find(is_calm).unwrap()
     }
