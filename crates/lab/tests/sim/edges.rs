@@ -36,6 +36,7 @@ fn a_batch_whose_first_bucket_has_expired_at_the_helper_leaves_the_others_to_ano
     each_draft(async |sim, task| {
         let [wide, new] = two_buckets(sim, task, 9000).await;
         start_with(&sim.helper, task.settings.clone(), new).await.unwrap();
+        sim.history.note_helper_start(task.key, task.dap.start_of(new.start));
         assert!(sim.collect(task, wide).await.unwrap_err().is(ProblemType::BatchInvalid));
         assert_eq!(sim.collect(task, new).await.unwrap().count, 3);
         assert!(sim.collect(task, wide).await.unwrap_err().is(ProblemType::BatchOverlap));

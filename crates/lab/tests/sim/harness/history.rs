@@ -296,7 +296,14 @@ impl History {
         let ShareRequest { batch, count, .. } = ShareRequest::decode(&task.dap, sent.request.body()).unwrap();
         if !reply.status().is_success() {
             let accepted = record.fates_in(task.key, batch).filter(|fate| fate.is_accepted()).count() as u64;
-            let has_cause = now >= task.settings.expires_at(batch.start) || accepted != count;
+            let is_before_start = record.helper_starts.get(&task.key) > Some(&task.dap.start_of(batch.start));
+            let overlaps = |&(key, other): &(_, dap::Interval)| {
+                key == task.key && other != batch && other.overlaps(&batch)
+            };
+            let has_cause = now >= task.settings.expires_at(batch.start)
+                || accepted != count
+                || is_before_start
+                || record.shares.keys().any(overlaps);
             return assert!(has_cause, "the Helper refuses a sound batch: {reply:?}");
         }
         if let Some(first) = record.shares.insert((task.key, batch), reply.body().clone()) {
