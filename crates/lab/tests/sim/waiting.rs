@@ -260,6 +260,16 @@ fn no_batch_is_called_short_while_a_lane_does_not_answer() {
 }
 
 #[test]
+fn a_collection_reads_no_ledger() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 2).await;
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 2);
+        assert_eq!(sim.leader.sent::<state::aggregates::ReadLedger>(), 0);
+    });
+}
+
+#[test]
 fn three_hundred_waiting_jobs_cost_no_more_reads_than_one() {
     scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
         let (task, leader) = (sim.task(0), &sim.leader);
