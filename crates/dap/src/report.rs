@@ -112,7 +112,7 @@ impl<'a> Report<'a> {
     }
 
     #[inline(always)]
-    fn read(task: &Task, reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+    pub(crate) fn read(task: &Task, reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         let start = *reader;
         let ReportShare { metadata, public_share, ciphertext: leader_share } =
             ReportShare::read(task, reader)?;

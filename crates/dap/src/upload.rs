@@ -4,11 +4,21 @@ use crate::{Draft, Malformed, Reason, Report, ReportId, Task, Uploads, codec::Re
 
 /// Decodes an upload's body into its reports. One that is malformed fails them all.
 pub fn decode_request<'a>(task: &Task, body: &'a [u8]) -> Result<Vec<Report<'a>>, Malformed> {
-    let reports = Report::decode_all(task, body)?;
-    if task.draft.rules().uploads == Uploads::Single && reports.len() != 1 {
+    Ok(reports(task, body)?.collect())
+}
+
+/// The same, but each report is decoded when it is asked for. A decoded report takes more memory than the shortest takes bytes.
+pub fn reports<'a>(
+    task: &Task,
+    body: &'a [u8],
+) -> Result<impl ExactSizeIterator<Item = Report<'a>> + Clone, Malformed> {
+    let mut count = 0;
+    Report::decode_each(task, body, |_| count += 1)?;
+    if task.draft.rules().uploads == Uploads::Single && count != 1 {
         return Err(Malformed("a DAP-09 upload holds exactly one report"));
     }
-    Ok(reports)
+    let mut reader = Reader(body);
+    Ok((0..count).map(move |_| Report::read(task, &mut reader).expect("it has been decoded before")))
 }
 
 /// Encodes `UploadErrors`, the reply to a bulk upload that lists its refused reports.

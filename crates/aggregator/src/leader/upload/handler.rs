@@ -142,12 +142,12 @@ impl Uploads {
 
     /// Checks the reports in `body`, and stores those that pass. A malformed body is not counted here.
     pub async fn upload(&self, task: &KnownTask, body: Bytes) -> Result<UploadOutcome, Malformed> {
-        let reports = dap::upload::decode_request(task.dap(), &body)?;
+        let reports = dap::upload::reports(task.dap(), &body)?;
         let _turn = self.turns.take(body.len()).await;
-        let upload = match self.check_afresh(task, &reports).await {
+        let upload = match self.check_afresh(task, reports.clone()).await {
             Ok(upload) => upload,
             Err(error) => {
-                for report in &reports {
+                for report in reports {
                     self.refusals.count(task, Some(report.metadata.time), RefusalReason::Unavailable);
                 }
                 return Ok(UploadOutcome::Unknown(error));
@@ -159,15 +159,15 @@ impl Uploads {
     }
 
     /// Admits or refuses `reports` by the task as it is now, which may have changed while they were arriving.
-    async fn check_afresh(
+    async fn check_afresh<'a>(
         &self,
         task: &KnownTask,
-        reports: &[Report<'_>],
+        reports: impl Iterator<Item = Report<'a>> + Clone,
     ) -> Result<CheckedUpload, TransientError> {
-        self.core.catch_up_with(reports.iter().map(|report| report.metadata.time)).await?;
+        self.core.catch_up_with(reports.clone().map(|report| report.metadata.time)).await?;
         let check_by = |cache: &MetadataCache| {
             let task = cache.task_by_key(task.key).ok_or(TransientError::Starting)?;
-            let upload = check(cache, task, self.core.time_bounds()?, reports);
+            let upload = check(cache, task, self.core.time_bounds()?, reports.clone());
             let mut reasons = upload.reports.iter().filter_map(|report| Some(report.fate.err()?.0));
             Ok((reasons.any(|reason| may_be_lifted(task, reason)), upload))
         };
@@ -191,8 +191,8 @@ impl Uploads {
         if body.is_empty() || body.len() > max_report_bytes(task) {
             return None;
         }
-        let reports = dap::upload::decode_request(task.dap(), body).ok()?;
-        let upload = check(cache, task, bounds, &reports);
+        let reports = dap::upload::reports(task.dap(), body).ok()?;
+        let upload = check(cache, task, bounds, reports);
         upload.reports.iter().all(|report| report.fate.is_ok()).then_some(upload)
     }
 
@@ -269,18 +269,18 @@ impl Uploads {
 
 /// Admits or refuses each of an upload's `reports`.
 #[inline]
-fn check(
+fn check<'a>(
     cache: &MetadataCache,
     task: &KnownTask,
     bounds: TimeBounds,
-    reports: &[Report<'_>],
+    reports: impl Iterator<Item = Report<'a>>,
 ) -> CheckedUpload {
-    let check = |report: &Report<'_>| {
+    let check = |report: Report<'_>| {
         let row = || ledger_bucket(&task.settings, Some(report.metadata.time), bounds.now);
-        let fate = admit(cache, task, bounds, report).map_err(|reason| (reason, row()));
+        let fate = admit(cache, task, bounds, &report).map_err(|reason| (reason, row()));
         CheckedReport { id: report.metadata.id, bytes: report.bytes.len(), fate }
     };
-    CheckedUpload { task: task.key, reports: reports.iter().map(check).collect() }
+    CheckedUpload { task: task.key, reports: reports.map(check).collect() }
 }
 
 /// The longest that one report may be. The Leader cannot see what the Helper's share holds, so it allows for any

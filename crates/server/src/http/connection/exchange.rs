@@ -201,7 +201,9 @@ impl Exchange {
             load.funded_bytes += memory;
         }
         load.is_working |= self.has_ended && !self.is_answered;
-        load.awaits_client |= !self.has_ended;
+        if !self.has_ended {
+            load.oldest_body = Some(load.oldest_body.map_or(self.began, |oldest| oldest.min(self.began)));
+        }
         load.has_large_body |= self.gathered.is_none() && !self.has_ended;
         load.awaits_handler |= self.gathered.is_none() && held > 0;
     }

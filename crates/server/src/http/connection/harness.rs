@@ -65,6 +65,9 @@ pub(super) struct Rig {
     /// How much of that the client has left in the socket, if it has stopped reading.
     pub blocked_bytes: Option<usize>,
     pub holding: Holding,
+    pub steps_a_turn: usize,
+    /// The least pressure on the port, from its other connections.
+    pub pressure: Pressure,
     now: Instant,
 }
 
@@ -80,6 +83,8 @@ impl Rig {
             sent: Vec::new(),
             blocked_bytes: None,
             holding,
+            steps_a_turn: usize::MAX,
+            pressure: Pressure::Easy,
             now,
         };
         rig.turn(|connection, turn| connection.begin(Greeting::default(), turn));
@@ -143,7 +148,8 @@ impl Rig {
                 bytes if bytes > PORT_BYTES => Pressure::Full,
                 bytes if bytes > PORT_BYTES / 2 => Pressure::Tight,
                 _ => Pressure::Easy,
-            };
+            }
+            .max(self.pressure);
             let (date, mut wire) = (HeaderValue::from_static("today"), Vec::new());
             let mut turn = Turn {
                 now: self.now,
@@ -151,6 +157,7 @@ impl Rig {
                 pressure,
                 is_shedding: false,
                 unsent_bytes: self.blocked_bytes.unwrap_or(0),
+                steps_left: self.steps_a_turn,
                 service: &mut self.node,
                 output: &mut Vec::new(),
                 wire: &mut wire,
@@ -181,6 +188,14 @@ impl Rig {
             let mut read = Vec::from_iter(self.unread.drain(..self.unread.len().min(READ_BYTES)));
             self.connection.decrypt((&mut read, 0), &mut input, &mut wire).expect("it has no TLS");
         }
+    }
+
+    /// Frees what the rig holds, so that what is left is the connection's and its requests'.
+    #[cfg(test)]
+    pub(super) fn free_own_memory(&mut self) {
+        (self.unread, self.sent, self.node.stored) = Default::default();
+        self.node.taken.shrink_to_fit();
+        self.node.handlers.shrink_to_fit();
     }
 
     /// Checks that the connection ends by itself once its client falls silent, and leaves no request unanswered.

@@ -1,3 +1,5 @@
+mod http2_limits;
+
 use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -264,6 +266,19 @@ fn a_body_that_has_arrived_is_never_evicted_and_one_that_has_stalled_is_refused_
         rig.run_handlers(|_| true);
         assert_eq!(statuses(&rig), [if is_whole { 200 } else { 408 }]);
     }
+}
+
+#[test]
+fn a_slow_http1_body_is_not_refused_for_memory_that_others_hold() {
+    let mut rig = Rig::new();
+    rig.pressure = Pressure::Short;
+    rig.send(b"PUT /reports HTTP/1.1\r\ncontent-type: a\r\ncontent-length: 6\r\n\r\n");
+    for byte in b"report" {
+        rig.wait(Duration::from_secs(1));
+        rig.send(&[*byte]);
+    }
+    rig.run_handlers(|_| true);
+    assert_eq!(statuses(&rig), [200]);
 }
 
 #[test]

@@ -36,7 +36,7 @@ use transport::oblivious::GATEWAY_PATH;
 pub(crate) use self::{
     batch::{UploadBatch, UploadHead},
     body::{BodyError, Content, SMALL_BYTES},
-    reply::{Refusal, Reply, empty},
+    reply::{Refusal, Reply, allow_any_page, empty},
     upload::may_be_upload,
 };
 use self::{

@@ -154,10 +154,13 @@ pub(super) fn conclude(
     task: Option<TaskId>,
     is_for_any_page: bool,
 ) -> Reply {
-    let mut reply = outcome.unwrap_or_else(|refusal| refuse(core, refusal, task));
-    if is_for_any_page {
-        reply.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
-        reply.headers_mut().insert(ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("retry-after"));
-    }
+    let reply = outcome.unwrap_or_else(|refusal| refuse(core, refusal, task));
+    if is_for_any_page { allow_any_page(reply) } else { reply }
+}
+
+/// Lets a page of any origin read `reply`, and its `Retry-After`.
+pub(crate) fn allow_any_page(mut reply: Reply) -> Reply {
+    reply.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
+    reply.headers_mut().insert(ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("retry-after"));
     reply
 }

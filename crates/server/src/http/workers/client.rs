@@ -16,12 +16,37 @@ use crate::{
 
 /// The most that one read takes.
 const READ_BYTES: usize = 64 << 10;
-/// The most that is read from a connection at one go, so that the worker's others get their turn.
-pub(super) const BYTES_A_TURN: usize = 256 << 10;
+/// The most that is read from a connection in one cycle, so that the worker's others get their turn.
+const BYTES_A_CYCLE: usize = 256 << 10;
+/// The same for its [steps](Turn::steps_left). They are enough for that many bytes of the shortest uploads.
+const STEPS_A_CYCLE: usize = 32 << 10;
+
+/// What is left of a connection's share of one cycle, however many turns it has in that.
+pub(super) struct Share {
+    /// When the cycle began.
+    cycle: Instant,
+    pub bytes: usize,
+    pub steps: usize,
+    /// Whether the worker has noted that the connection needs the next cycle too.
+    pub is_held_back: bool,
+}
+
+impl Share {
+    pub(super) fn of(cycle: Instant) -> Self {
+        Self { cycle, bytes: BYTES_A_CYCLE, steps: STEPS_A_CYCLE, is_held_back: false }
+    }
+
+    /// Makes it whole again, if `cycle` is a new one.
+    pub(super) fn renew(&mut self, cycle: Instant) {
+        if self.cycle != cycle {
+            *self = Self::of(cycle);
+        }
+    }
+}
 
 /// Names a client among its worker's. A slot is reused, but never with the same generation, so a reply or a wake-up that
 /// is late finds no other client there.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ClientKey {
     pub slot: usize,
     pub generation: u64,
@@ -33,6 +58,7 @@ pub(super) struct Client {
     pub connection: Connection,
     pub permit: ConnectionPermit,
     pub habit: Habit,
+    pub share: Share,
     /// It has one once it is reused.
     pub seat: Option<Seat>,
     pub generation: u64,

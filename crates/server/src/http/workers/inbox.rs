@@ -35,6 +35,8 @@ pub(super) enum Message {
     Replied(Replies),
     /// The node is stopping.
     Drain,
+    /// The drain has run out of time.
+    Stop,
 }
 
 /// A worker's queue of messages. Sending wakes the worker, whether it is blocked in `epoll` or parked between

@@ -17,7 +17,7 @@ use std::{io, sync::Arc, thread};
 
 use mio::Poll;
 use tokio::runtime::Handle;
-use tokio_util::task::TaskTracker;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use self::{
     crew::Crew,
@@ -28,13 +28,14 @@ use self::{
 
 pub(super) use self::worker::Shared;
 
-/// Starts the workers, which `tracker` waits for: one for each core on the DAP port, and otherwise one. Returns a function that tells them to finish
-/// their requests and end.
+/// Starts the workers, which `tracker` waits for: one for each core on the DAP port, and otherwise one. Once
+/// `draining` is cancelled they finish their requests and end, and once `stopped` is they end at once.
 pub(super) fn start(
     listener: std::net::TcpListener,
     shared: Shared,
     tracker: &TaskTracker,
-) -> io::Result<impl FnOnce() + use<>> {
+    [draining, stopped]: [CancellationToken; 2],
+) -> io::Result<()> {
     let shared = Arc::new(shared);
     let count = if shared.is_dap { shared.node.settings.cores() } else { 1 };
     let polls = (0..count).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
@@ -51,5 +52,11 @@ pub(super) fn start(
             worker.run(&runtime);
         })?;
     }
-    Ok(move || crew.inboxes.iter().for_each(|inbox| inbox.send(Message::Drain)))
+    tokio::spawn(async move {
+        draining.cancelled().await;
+        crew.inboxes.iter().for_each(|inbox| inbox.send(Message::Drain));
+        stopped.cancelled().await;
+        crew.inboxes.iter().for_each(|inbox| inbox.send(Message::Stop));
+    });
+    Ok(())
 }

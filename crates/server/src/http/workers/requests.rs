@@ -7,7 +7,7 @@ use std::{sync::Arc, task::Waker, time::Instant};
 
 use aggregator::{Cadence, Habit, TransientError, memory::BUSY};
 use futures::FutureExt;
-use http::Request;
+use http::{Request, header::ORIGIN};
 use tokio::task::AbortHandle;
 
 use super::{
@@ -18,7 +18,7 @@ use super::{
 use crate::http::{
     admission::Pressure,
     connection::{RequestBody, Service, StreamKey},
-    dap::{Refusal, Reply, UploadBatch, UploadHead, token},
+    dap::{Refusal, Reply, UploadBatch, UploadHead, allow_any_page, may_be_upload, token},
 };
 
 /// A cycle's reports are submitted early once there are this many bytes of them.
@@ -80,7 +80,8 @@ impl Requests {
     /// Gives a request to the port's handler. An upload is stored even if its client has gone. The peer, the collector
     /// and the administrator ask again, so their work may be stopped.
     fn start(&self, asker: Asker, request: Request<RequestBody>) -> Option<AbortHandle> {
-        let is_authorized = token(request.headers()).is_some();
+        let may_stop = token(request.headers()).is_some() && !may_be_upload(request.uri().path());
+        let is_from_page = self.shared.is_dap && request.headers().contains_key(ORIGIN);
         let mut work = (self.shared.handler)(request);
         let owed = OwedReply { inbox: self.inbox.clone(), asker, reply: None };
         // Keys, preflights and most refusals are ready at once, and need wake no other thread.
@@ -90,11 +91,12 @@ impl Requests {
         }
         if self.shared.table.pressure() == Pressure::Full {
             self.shared.node.losses.note_deferred(&BUSY);
-            owed.give(Refusal::Later(BUSY).into_reply(None));
+            let reply = Refusal::Later(BUSY).into_reply(None);
+            owed.give(if is_from_page { allow_any_page(reply) } else { reply });
             return None;
         }
         let task = tokio::spawn(async move { owed.give(work.await) });
-        is_authorized.then(|| task.abort_handle())
+        may_stop.then(|| task.abort_handle())
     }
 
     pub(super) fn submit_if_full(&mut self) {

@@ -226,7 +226,7 @@ impl Http1 {
         match &self.exchange {
             Some((exchange, _)) => exchange.add_to(load),
             None if self.is_unanswered => load.is_working = true,
-            None => load.awaits_client |= !self.unread.is_empty() || self.discarded.is_some(),
+            None => load.awaits_other |= !self.unread.is_empty() || self.discarded.is_some(),
         }
     }
 }

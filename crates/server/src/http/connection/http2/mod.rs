@@ -1,6 +1,7 @@
 //! HTTP/2, by the `h2` crate, which is given buffers in place of a socket and polled by hand.
 //!
-//! Every frame is taken from `h2` as soon as it is parsed, so nothing waits there unseen. Two rules of flow control keep
+//! `h2` is given [a few frames at a time](inlet), and each is taken from it as soon as it is parsed, so nothing waits there
+//! unseen. The connection is charged for [its tables](tables), and for the [steps](Turn::steps_left) that it causes. Two rules of flow control keep
 //! requests out of each other's way:
 //!
 //! - The connection's window is opened again at once, also for bytes that wait for a handler. So a request that has
@@ -9,8 +10,13 @@
 //! - A stream's window is opened only as its handler takes its bytes, so that window bounds what a waiting request
 //!   holds. The more requests are arriving on a connection, the narrower each one's is.
 
+mod header_block;
+mod inlet;
+mod tables;
+
 use std::{
     io,
+    ops::Range,
     pin::Pin,
     sync::{
         Arc,
@@ -29,11 +35,16 @@ use h2::{
 use http::{
     Method, Request, Response, StatusCode,
     header::{CONTENT_LENGTH, DATE},
+    request::Parts,
 };
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use self::{
+    inlet::{BadFrame, Inlet},
+    tables::Tables,
+};
 use super::{
     Load, Service, StreamKey, Turn, UploadHead,
     exchange::{Exchange, MAX_DISCARDED_BYTES},
@@ -53,22 +64,33 @@ const MAX_HEADER_BYTES: u32 = 16 << 10;
 const WINDOW_BYTES: usize = 1 << 20;
 /// What the windows of a connection's unfinished requests come to together, unless each is as narrow as it gets.
 const ALL_WINDOWS_BYTES: usize = 8 << 20;
-/// What `h2` may spend on keeping track of small DATA frames. One read of nothing but one-byte frames costs less, and
+/// What `h2` may spend on keeping track of small DATA frames. A slice of nothing but one-byte frames costs far less, and
 /// they are all taken before the next.
 const SMALL_FRAMES_BYTES: usize = 4 << 20;
 /// The memory of `h2`'s own state: its buffers for frames, and the tables of headers.
 const CONNECTION_BYTES: usize = 52 << 10;
-/// The memory of a stream's place in `h2`'s tables and in ours, which never shrink.
-const STREAM_BYTES: usize = 768;
+/// The most frames in a slice. While the port is full, it is as many as the smallest table has room for.
+const SLICE_FRAMES: usize = 64;
+const FULL_SLICE_FRAMES: usize = 4;
+/// The [steps](Turn::steps_left) that a frame takes.
+const FRAME_STEPS: usize = 8;
 
 pub(super) struct Http2 {
     state: State,
     wire: Wire,
+    inlet: Inlet,
+    /// What has arrived, and has not been given to `h2`: the start of a frame's head or of a block of headers, or a backlog.
+    held: Vec<u8>,
+    /// Whether that is waiting for a turn with steps left, and not for the client.
+    has_backlog: bool,
+    tables: Tables,
+    /// Whether every new request is refused.
+    is_refusing: bool,
     streams: Slab<Stream>,
     /// The keys of the streams that have an exchange.
     exchanging: Vec<usize>,
     unanswered: usize,
-    /// The bytes of replies that wait in `h2` for the client's window.
+    /// The bytes of replies that wait in `h2` for the client's window. Each of those replies holds a clone.
     queued_bytes: Arc<AtomicUsize>,
     /// The window of each stream, and the bytes for which the connection's has been opened early.
     stream_window: usize,
@@ -83,7 +105,7 @@ enum State {
 
 /// A request keeps its key until it is answered, even if its client cancels it, so a reply never finds another there.
 struct Stream {
-    /// It is `None` once the request is answered.
+    /// It is `None` once the request is answered, or the connection has ended.
     respond: Option<SendResponse<ReplyBody>>,
     is_head: bool,
     /// It is `None` if the request arrived whole and was taken at once.
@@ -92,18 +114,21 @@ struct Stream {
 
 struct Arriving {
     exchange: Box<Exchange>,
-    body: RecvStream,
+    /// It is `None` once the connection has ended.
+    body: Option<RecvStream>,
     /// For how many of its bytes the stream's window has been opened again.
     released: usize,
 }
 
 impl Http2 {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(now: Instant) -> Self {
         let wire = Wire::default();
         let handshake = server::Builder::new()
             .max_concurrent_streams(MAX_STREAMS as u32)
             // A proxy passes on its clients' cancellations, and they pile up while the node is paused.
             .max_pending_accept_reset_streams(MAX_STREAMS)
+            // It also passes on their malformed requests. A reset costs no memory, since it is written at once.
+            .max_local_error_reset_streams(None)
             .max_header_list_size(MAX_HEADER_BYTES)
             .initial_window_size(WINDOW_BYTES as u32)
             .initial_connection_window_size(WINDOW_BYTES as u32)
@@ -112,6 +137,11 @@ impl Http2 {
         Self {
             state: State::Opening(Box::new(handshake)),
             wire,
+            inlet: Inlet::new(),
+            held: Vec::new(),
+            has_backlog: false,
+            tables: Tables::new(now),
+            is_refusing: false,
             streams: Slab::new(),
             exchanging: Vec::new(),
             unanswered: 0,
@@ -121,16 +151,65 @@ impl Http2 {
         }
     }
 
-    /// Takes all of `input`, and writes whatever is ready to be sent.
+    /// Takes all of `input`, deals with as much as the turn has steps for, and writes whatever is ready to be sent.
     pub(super) fn advance(&mut self, input: &mut Vec<u8>, turn: &mut Turn<'_>) {
-        let has_input = !input.is_empty();
-        self.wire.trade(input, turn.output);
+        let mut held = std::mem::take(&mut self.held);
+        let is_held = !held.is_empty();
+        if is_held {
+            held.append(input);
+        }
+        let bytes = if is_held { &mut held } else { input };
+        // This sends the replies that have been queued, which frees their streams.
+        self.give(bytes, 0..0, turn);
+        let mut given = 0;
+        self.has_backlog = !bytes.is_empty();
+        while self.has_backlog && turn.steps_left > 0 && !self.has_ended() {
+            given += self.give_slice(bytes, given, turn);
+        }
+        if self.has_ended() {
+            self.has_backlog = false;
+        } else {
+            self.held = if is_held && given == 0 { held } else { bytes[given..].to_vec() };
+        }
+    }
+
+    /// Gives `h2` the slice of `bytes` that begins at `start`, and returns its length.
+    fn give_slice(&mut self, bytes: &mut Vec<u8>, start: usize, turn: &mut Turn<'_>) -> usize {
+        let most = if turn.pressure == Pressure::Full { FULL_SLICE_FRAMES } else { SLICE_FRAMES };
+        let slice = match self.inlet.cut(bytes, start, most) {
+            Ok(slice) => slice,
+            Err(BadFrame) => {
+                if let State::Open(connection) = &mut self.state {
+                    connection.abrupt_shutdown(Reason::PROTOCOL_ERROR);
+                }
+                self.give(bytes, 0..0, turn);
+                self.abandon(turn.service);
+                return 0;
+            }
+        };
+        self.has_backlog = !slice.is_last;
+        let streams = self.open_streams();
+        self.tables.note(&slice, streams, self.inlet.table.pseudo_headers(), turn.now);
+        let visits = self.exchanging.len() + if slice.has_settings { streams } else { 0 };
+        turn.steps_left = turn.steps_left.saturating_sub(slice.frames * FRAME_STEPS + visits);
+        self.give(bytes, start..start + slice.len, turn);
+        slice.len
+    }
+
+    /// Has `h2` read this `part` of `bytes`, takes what it finds there, and lets it write.
+    fn give(&mut self, bytes: &mut Vec<u8>, part: Range<usize>, turn: &mut Turn<'_>) {
+        self.wire.trade(bytes, part.clone(), turn.output);
         self.poll(turn);
-        if has_input || !self.exchanging.is_empty() {
+        if !part.is_empty() || !self.exchanging.is_empty() {
             self.read_bodies(turn);
             self.poll(turn);
         }
-        self.wire.trade(input, turn.output);
+        self.wire.trade(bytes, 0..0, turn.output);
+    }
+
+    /// How many streams `h2` has: those with a request under way, and those whose reply waits for the client's window.
+    fn open_streams(&self) -> usize {
+        self.streams.len() + Arc::strong_count(&self.queued_bytes) - 1
     }
 
     /// Lets `h2` read and write, and begins the requests that it finds.
@@ -160,7 +239,12 @@ impl Http2 {
         turn: &mut Turn<'_>,
     ) {
         // `h2` stops counting a stream that is cancelled, but its upload is still stored.
-        if self.streams.len() >= 2 * MAX_STREAMS {
+        let most = match turn.pressure {
+            // The tables may not grow, so room is left in them for the next slice.
+            Pressure::Full => self.tables.room().saturating_sub(FULL_SLICE_FRAMES).max(FULL_SLICE_FRAMES),
+            _ => 2 * MAX_STREAMS - SLICE_FRAMES,
+        };
+        if self.is_refusing || self.open_streams() >= most {
             return respond.send_reset(Reason::REFUSED_STREAM);
         }
         if turn.is_shedding {
@@ -183,10 +267,11 @@ impl Http2 {
         } else {
             let declared = head.headers.get(CONTENT_LENGTH).and_then(|len| len.to_str().ok()?.parse().ok());
             let declared = if is_whole { Some(first.len() as u64) } else { declared };
-            let mut exchange = Exchange::begin(StreamKey(key), head, declared, turn.now, turn.service);
+            let mut exchange =
+                Exchange::begin(StreamKey(key), detached(head), declared, turn.now, turn.service);
             exchange.push(&first, is_whole, turn.service);
             self.exchanging.push(key);
-            Some(Box::new(Arriving { exchange, body, released: 0 }))
+            Some(Box::new(Arriving { exchange, body: Some(body), released: 0 }))
         };
         self.unanswered += 1;
         self.streams.insert(Stream { respond: Some(respond), is_head, exchange });
@@ -231,13 +316,13 @@ impl Http2 {
     /// Queues a reply, for the next [`Self::advance`] to write.
     pub(super) fn reply(&mut self, StreamKey(key): StreamKey, reply: Reply, turn: &mut Turn<'_>) {
         let stream = &mut self.streams[key];
-        let (mut respond, is_head) =
-            (stream.respond.take().expect("a request has one reply"), stream.is_head);
+        let (respond, is_head) = (stream.respond.take(), stream.is_head);
         match &mut stream.exchange {
             Some(arriving) => arriving.exchange.is_answered = true,
             None => drop(self.streams.remove(key)),
         }
         self.unanswered -= 1;
+        let Some(mut respond) = respond else { return };
         let (mut head, body) = reply.into_parts();
         head.headers.insert(DATE, turn.date.clone());
         if !body.is_empty() {
@@ -260,9 +345,18 @@ impl Http2 {
         }
     }
 
-    /// Notes that no reply can reach the client.
+    /// Refuses every request from now on, in a way that tells the client to send it elsewhere.
+    pub(super) fn refuse_more(&mut self) {
+        self.is_refusing = true;
+    }
+
+    /// Notes that no reply can reach the client, and frees `h2`'s tables, which any of its streams would keep alive.
     pub(super) fn abandon(&mut self, service: &mut dyn Service) {
-        self.state = State::Ended;
+        (self.state, self.held, self.has_backlog) = (State::Ended, Vec::new(), false);
+        for (_, stream) in &mut self.streams {
+            stream.respond = None;
+            stream.exchange.iter_mut().for_each(|arriving| arriving.body = None);
+        }
         self.for_each_exchange(|exchange| exchange.abandon(service));
     }
 
@@ -290,6 +384,21 @@ impl Http2 {
         matches!(self.state, State::Ended)
     }
 
+    /// Whether frames have arrived that the last turn had no steps for.
+    pub(super) fn has_backlog(&self) -> bool {
+        self.has_backlog
+    }
+
+    /// See [`Tables::are_bloated`].
+    pub(super) fn is_bloated(&self, now: Instant) -> bool {
+        self.tables.are_bloated(now)
+    }
+
+    /// Whether it holds more of an unfinished block of headers than a request may have.
+    pub(super) fn holds_oversized_head(&self) -> bool {
+        !self.has_backlog && self.held.len() > 2 * MAX_HEADER_BYTES as usize
+    }
+
     /// Whether some request needs a handler of its own.
     pub(super) fn has_exchanges(&self) -> bool {
         !self.exchanging.is_empty()
@@ -297,10 +406,14 @@ impl Http2 {
 
     pub(super) fn add_to(&self, load: &mut Load) {
         let queued_bytes = self.queued_bytes.load(Relaxed);
-        load.own_bytes += if self.has_ended() { 0 } else { CONNECTION_BYTES };
-        load.own_bytes += self.streams.capacity() * STREAM_BYTES;
-        load.request_bytes += queued_bytes;
-        load.awaits_client |= queued_bytes > 0;
+        let unfinished_bytes = if self.has_backlog { 0 } else { self.held.len() };
+        load.own_bytes += match self.state {
+            State::Ended => self.streams.capacity() * size_of::<Stream>(),
+            _ => CONNECTION_BYTES + self.tables.bytes(),
+        };
+        load.request_bytes += queued_bytes + self.held.capacity();
+        load.unfunded_bytes += unfinished_bytes;
+        load.awaits_other |= queued_bytes + unfinished_bytes > 0;
         load.owes_reply |= self.unanswered > 0;
         load.is_working |= self.streams.len() > self.exchanging.len();
         for &key in &self.exchanging {
@@ -309,9 +422,18 @@ impl Http2 {
     }
 }
 
+/// A copy of `head` that holds only what it is charged for. As `h2` makes it, its target keeps a whole buffer of frames
+/// alive, and its map is as large as the last requests' were.
+fn detached(mut head: Parts) -> Parts {
+    head.uri = head.uri.to_string().try_into().unwrap_or_default();
+    head.headers = head.headers.iter().map(|(name, value)| (name.clone(), value.clone())).collect();
+    head.extensions.clear();
+    head
+}
+
 impl Arriving {
     fn read(&mut self, respond: Option<&mut SendResponse<ReplyBody>>, service: &mut dyn Service) {
-        let Self { exchange, body, released } = self;
+        let Self { exchange, body: Some(body), released } = self else { return };
         let context = &mut Context::from_waker(Waker::noop());
         while !exchange.has_ended {
             match body.poll_data(context) {
@@ -323,6 +445,8 @@ impl Arriving {
                 Poll::Ready(Some(_)) => exchange.abandon(service),
             }
         }
+        // Trailers are ignored, and would stay in `h2` until the reply.
+        _ = body.poll_trailers(context);
         let taken = exchange.received - if exchange.has_ended { 0 } else { exchange.held() };
         if taken > *released {
             _ = body.flow_control().release_capacity(taken - std::mem::replace(released, taken));
@@ -379,25 +503,26 @@ struct Wire(Arc<Mutex<WireBuffers>>);
 #[derive(Default)]
 struct WireBuffers {
     input: Vec<u8>,
-    read: usize,
+    /// The part of the input that `h2` has yet to read.
+    unread: Range<usize>,
     output: Vec<u8>,
 }
 
 impl Wire {
-    fn trade(&self, input: &mut Vec<u8>, output: &mut Vec<u8>) {
+    fn trade(&self, input: &mut Vec<u8>, unread: Range<usize>, output: &mut Vec<u8>) {
         let mut buffers = self.0.lock();
         std::mem::swap(&mut buffers.input, input);
         std::mem::swap(&mut buffers.output, output);
-        buffers.read = 0;
+        buffers.unread = unread;
     }
 }
 
 impl AsyncRead for Wire {
     fn poll_read(self: Pin<&mut Self>, _: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let WireBuffers { input, read, .. } = &mut *self.0.lock();
-        let len = out.remaining().min(input.len() - *read);
-        out.put_slice(&input[*read..][..len]);
-        *read += len;
+        let WireBuffers { input, unread, .. } = &mut *self.0.lock();
+        let len = out.remaining().min(unread.len());
+        out.put_slice(&input[unread.start..][..len]);
+        unread.start += len;
         if len == 0 { Poll::Pending } else { Poll::Ready(Ok(())) }
     }
 }
