@@ -82,12 +82,18 @@ async fn reports_wait_while_a_url_differs_and_count_after_a_repair() {
         let paused = format!("task_paused for {name}");
         eventually("the task is paused", async || clusters.has_problem(&local.leader, &paused).await).await;
         fails(dir, &format!("task check {name} --profile leader/admin.toml"), &["helper_url differs"]).await;
-        assert_eq!(clusters.json(&local.leader, &format!("ledger {name}")).await[0]["pending"], 10);
+        // The ledger counts copies, and a write that is slow is hedged. Every copy waits, and the total below is of ten.
+        let waiting = clusters.json(&local.leader, &format!("ledger {name}")).await[0].take();
+        assert!(
+            waiting["pending"] == waiting["stored"] && waiting["stored"].as_u64() >= Some(10),
+            "{waiting}"
+        );
 
         clusters.json(wrong, "task repair right.toml --floor 10").await;
         let hour = Interval::of(task.bucket_of(clusters.time));
         let collector = Collector::new(task, common::http(local), credential.clone()).unwrap();
-        assert_eq!(collector.collect(hour, PATIENCE).await.unwrap().totals, [30]);
+        let batch = collector.collect(hour, PATIENCE).await.unwrap();
+        assert_eq!((batch.count, batch.totals), (10, vec![30]));
         eventually("the alarm ends", async || !clusters.has_problem(&local.leader, &paused).await).await;
         let again = format!("task repair wrong.toml --floor 10 --profile {}", wrong.profile.display());
         fails(dir, &again, &["has counted reports"]).await;
