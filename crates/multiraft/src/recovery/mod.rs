@@ -30,6 +30,7 @@ use openraft::Vote;
 use crate::api::{Directory, GroupId, NodeId, OLD_DISKS};
 use crate::log::Store;
 use crate::message::{self, RecoveryStatus, Refusal, Request};
+use crate::net::{ConnectionClass, Packet};
 use crate::raft::ReplicaId;
 use crate::replica::{Context, Phase, Replica};
 
@@ -189,5 +190,12 @@ pub(crate) async fn status_of(
     if node == context.node {
         return Ok(context.replicas.get(group)?.answer_inquiry(context.node));
     }
-    message::call(&context.net, node, &Request::RecoveryStatus { group, asker: context.node }).await
+    let request = Request::RecoveryStatus { group, asker: context.node };
+    let Ok(own) = context.replicas.get(group) else {
+        return message::call(&context.net, node, &request).await;
+    };
+    let request = Packet::new(&(request, &*own.incarnations.known()), Vec::new());
+    let reply = context.net.call(node, ConnectionClass::Urgent, request).await?;
+    own.hear_incarnations(reply.blobs.first().map_or(&[], |known| known))?;
+    message::decode_reply(&reply)
 }

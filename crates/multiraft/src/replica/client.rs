@@ -10,6 +10,7 @@ use openraft::raft::{AppendEntriesRequest, AppendResult, StreamAppendResult};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
+use super::incarnations::Incarnations;
 use super::standby::Standby;
 use crate::api::{GroupId, Machines};
 use crate::disk::{Disk, FaultLatch};
@@ -26,6 +27,7 @@ pub(crate) struct Network {
     /// Tripped if a checkpoint that is being sent cannot be read.
     pub latch: FaultLatch,
     pub group: GroupId,
+    pub incarnations: Arc<Incarnations>,
     /// Raft has been asked to purge the entries before this index.
     pub purging: watch::Receiver<u64>,
     pub standby: Arc<Standby>,
@@ -48,8 +50,8 @@ impl Client {
         blobs: Vec<Bytes>,
     ) -> Result<impl Future<Output = Result<T, Refusal>> + use<T>, Refusal> {
         let slot = self.network.net.reserve(self.target.node, class).await?;
-        let reply = slot
-            .send(Packet::new(&Request::Raft { group: self.network.group, to: self.target, message }, blobs));
+        let request = Request::Raft { group: self.network.group, to: self.target, message };
+        let reply = slot.send(Packet::new(&(request, &*self.network.incarnations.known()), blobs));
         Ok(async { decode_reply(&reply.await?) })
     }
 

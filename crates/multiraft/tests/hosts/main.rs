@@ -6,6 +6,7 @@ mod catching_up;
 mod compaction;
 mod disks;
 mod machine;
+mod moving;
 mod recovery;
 mod removal;
 mod rig;
