@@ -15,6 +15,8 @@ pub(crate) enum Fault {
     Damage,
     /// An operation failed. It is opened again once the disk works.
     Failure,
+    /// The same, but the device reported it. If that recurs on a disk that otherwise works, one of the replica's files is lost.
+    Device,
     /// No more files could be opened. It is opened again shortly, and the disk is not to blame.
     OutOfFiles,
     /// It is a sole voter without a mark. See [`Stranded`].
@@ -50,11 +52,12 @@ impl FaultLatch {
             _ if files::is_damage(error) => Fault::Damage,
             _ if files::is_out_of_files(error) => Fault::OutOfFiles,
             _ if error.kind() == io::ErrorKind::Unsupported => Fault::Halted(error.to_string()),
+            _ if files::is_device_error(error) => Fault::Device,
             _ => Fault::Failure,
         };
         if self.fault.send_if_modified(|first| first.is_none() && first.replace(fault.clone()).is_none()) {
             tracing::error!(group = %self.group, %error, ?fault, "a replica stops");
-            if fault == Fault::Failure {
+            if matches!(fault, Fault::Failure | Fault::Device) {
                 self.disk.fail(error);
             }
         }

@@ -103,7 +103,7 @@ struct Unsettled {
 }
 
 impl SharedLog {
-    /// Reads the node's shared log, if it has one. Damage is no error.
+    /// Reads the node's shared log, if it has one. Damage is no error, nor is a file that cannot be read on a disk that works.
     pub(crate) fn open(disk: Arc<Disk>, checkpoint_interval: Duration) -> io::Result<Arc<Self>> {
         let (writer, state) = Default::default();
         let shared = Self { disk, rota: Rota::default(), checkpoint_interval, writer, state };
@@ -127,7 +127,8 @@ impl SharedLog {
                 }
                 Ok(())
             };
-            is_whole = appender.segments.salvage(appender.codec(), keep)?;
+            is_whole =
+                appender.segments.salvage(appender.codec(), |error| self.disk.blames_file(error), keep)?;
         }
         if !is_whole {
             tracing::error!("the shared log is damaged: every replica here will recover as an old copy");
@@ -200,6 +201,15 @@ impl SharedLog {
             return Vec::new();
         };
         entries[first..].iter().take((range.end - range.start) as usize).cloned().collect()
+    }
+
+    /// Drops whatever a replica that has just opened did not take for its entries.
+    pub(super) fn keep_only(&self, group: GroupId, entries: Vec<LogEntry>) {
+        if entries.is_empty() {
+            self.forget(group);
+        } else if let Some(unsettled) = self.state.lock().unsettled.get_mut(&group) {
+            unsettled.entries = entries;
+        }
     }
 
     /// Notes that a group needs none of its records any more, because it has settled them or has been deleted.
@@ -317,7 +327,7 @@ fn open_appender(disk: &Arc<Disk>) -> io::Result<Option<Appender>> {
     let open = || {
         let salt = files::read(&disk.cipher, &disk.shared_dir().join("salt"))?;
         match Appender::open(disk.clone(), dir.clone(), salt, ZEROS) {
-            Err(error) if files::is_damage(&error) => {
+            Err(error) if disk.blames_file(&error) => {
                 skip_damage(disk, &dir)?;
                 Appender::open(disk.clone(), dir.clone(), salt, ZEROS)
             }
@@ -327,7 +337,7 @@ fn open_appender(disk: &Arc<Disk>) -> io::Result<Option<Appender>> {
     // A process that was killed may have renamed what it never synced.
     disk.storage.sync_dir(disk.shared_dir().parent().expect("it is in the data directory"))?;
     match open() {
-        Err(error) if files::is_damage(&error) => disk.discard(&disk.shared_dir()).map(|()| None),
+        Err(error) if disk.blames_file(&error) => disk.discard(&disk.shared_dir()).map(|()| None),
         result => result.map(Some),
     }
 }

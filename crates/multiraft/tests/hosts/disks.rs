@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use crate::rig::*;
 
-fn identity_of(rig: &Rig, node: u32) -> Vec<u8> {
+pub fn identity_of(rig: &Rig, node: u32) -> Vec<u8> {
     fs::read(rig.mark_path(node)).unwrap()[..10].to_vec()
 }
 
 /// Shows that `node` is a working voter: the group commits with it and one other.
-fn assert_votes(rig: &mut Rig, node: u32, heads: &str) {
+pub fn assert_votes(rig: &mut Rig, node: u32, heads: &str) {
     rig.await_state(node, heads);
     rig.await_voters(&[1, 2, 3]);
     rig.kill(2);
@@ -233,6 +233,24 @@ fn a_leader_whose_disk_fills_leaves_service_and_returns_when_there_is_room() {
     fs::remove_file(ballast).unwrap();
     rig.await_leader(1);
     assert!(rig.read_stale(1).unwrap().ends_with("during"));
+    assert_eq!(identity_of(&rig, 1), identity);
+}
+
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+fn two_sound_nodes_recover_from_a_power_cut_beside_one_whose_disk_has_not_a_byte_free() {
+    let (mut rig, small) = rig_with_a_small_disk(timing());
+    let identity = identity_of(&rig, 1);
+    rig.propose(1, "before");
+    (1..=3).for_each(|node| rig.await_state(node, "before"));
+    (1..=3).for_each(|node| rig.kill(node));
+    (1..=3).for_each(|node| rig.clear_marks(node));
+    let ballast = small.path().join("ballast");
+    assert_eq!(fs::write(&ballast, vec![1; 100 << 20]).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+    (1..=3).for_each(|node| rig.start(node));
+    rig.propose(2, "during");
+    fs::remove_file(ballast).unwrap();
+    assert_votes(&mut rig, 1, "before during");
     assert_eq!(identity_of(&rig, 1), identity);
 }
 

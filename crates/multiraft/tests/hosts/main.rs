@@ -10,6 +10,7 @@ mod moving;
 mod recovery;
 mod removal;
 mod rig;
+mod sick_disks;
 mod standby;
 mod storm;
 mod survivors;

@@ -223,11 +223,19 @@ async fn logs_share_syncs_and_each_entry_outlasts_a_power_cut_at_the_moment_of_i
 async fn no_append_succeeds_whose_sync_fails_and_no_replica_is_taken_for_damaged() {
     for body_bytes in [10, 300_000] {
         let mut node = Node::new(USUAL_SECTORS, 4);
+        for group in 0..GROUPS {
+            // Otherwise the sync that fails would be that of the table of terms.
+            let entries = node.next_entries(group, 1, &[0]);
+            node.stores[group].admit(&entries).unwrap();
+        }
         let logs = logs(&mut node, body_bytes);
         node.recorder.fail_from(Some(0));
         for (log, entries) in logs {
             assert!(append_and_wait(&log, &entries[0]).await.is_err());
-            assert_eq!((log.position().synced, log.latch.silence()), (None, Fault::Failure));
+            assert!(matches!(
+                (log.position().synced, log.latch.silence()),
+                (None, Fault::Failure | Fault::Device)
+            ));
         }
     }
 }

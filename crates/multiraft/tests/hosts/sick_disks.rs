@@ -1,0 +1,108 @@
+//! Disks that fail in part or in silence: a file that cannot be read, reads that hang, and folders that vanish.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use crate::disks::{assert_votes, identity_of};
+use crate::rig::*;
+
+fn impatient() -> Timing {
+    Timing { disk_timeout: Duration::from_secs(1), ..timing() }
+}
+
+/// Makes each read of a file's start fail with `EIO`, as that of an address which is not mapped does.
+fn make_unreadable(path: &Path) {
+    fs::remove_file(path).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
+}
+
+fn tells_the_time(rig: &Rig, node: u32) -> bool {
+    rig.on(2, |host| async move { host.clock_of(NodeId(node), TIMEOUT).await }).is_ok()
+}
+
+fn agrees_to_a_format(rig: &Rig, node: u32) -> bool {
+    rig.on(2, |host| async move { host.agrees_to(NodeId(node), 1, false, TIMEOUT).await }).is_some()
+}
+
+#[test]
+fn a_replica_with_a_file_that_cannot_be_read_is_rebuilt() {
+    let mut rig = Rig::grown(3, timing());
+    rig.propose(1, "kept");
+    rig.kill(3);
+    let identity = identity_of(&rig, 3);
+    make_unreadable(&rig.group_dir(3).join("meta"));
+    rig.start(3);
+    assert_votes(&mut rig, 3, "kept");
+    assert_ne!(identity_of(&rig, 3), identity);
+}
+
+#[test]
+fn a_node_starts_and_catches_up_although_its_own_file_or_its_shared_log_cannot_be_read() {
+    for name in ["node", "shared/salt"] {
+        let mut rig = Rig::grown(3, timing());
+        rig.propose(1, "kept");
+        rig.kill(3);
+        make_unreadable(&rig.configs[&3].data_dir.join(name));
+        rig.start(3);
+        assert_votes(&mut rig, 3, "kept");
+    }
+}
+
+#[test]
+fn a_node_whose_reads_hang_leaves_service_and_returns_with_them() {
+    let rig = Rig::grown(3, impatient());
+    let held = rig.propose(1, "hold");
+    let index = rig.propose(1, "checkpoint");
+    rig.await_checkpoint(3, index);
+    // Opening a pipe that nobody writes never returns.
+    let (segment, [whole, pipe]) =
+        (rig.segments(3).remove(0), ["whole", "pipe"].map(|it| rig.root.path().join(it)));
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    fs::rename(&segment, &whole).unwrap();
+    fs::hard_link(&pipe, &segment).unwrap();
+    let read = |host: Host| async move { tokio::time::timeout(A_WHILE, host.entry(GROUP, held)).await };
+    assert!(rig.on(3, read).is_err());
+    until("the node is out of service", || !rig.host(3).healthy());
+    fs::rename(whole, segment).unwrap();
+    fs::write(pipe, "").unwrap();
+    until("it is back", || rig.host(3).healthy());
+}
+
+#[test]
+fn a_spare_whose_disk_fails_finds_out_and_passes_for_silent_until_it_works_again() {
+    let rig = Rig::grown(4, impatient());
+    until("the spare answers", || tells_the_time(&rig, 4));
+    let scratch = rig.configs[&4].data_dir.join("scratch");
+    // With a file in this directory's place, nothing new can be made on the disk.
+    until("the disk is broken", || fs::remove_dir(&scratch).and_then(|()| fs::write(&scratch, "")).is_ok());
+    until("the spare is out of service", || !rig.host(4).healthy());
+    assert!(!tells_the_time(&rig, 4) && !agrees_to_a_format(&rig, 4));
+    fs::remove_file(&scratch).unwrap();
+    until("it is back", || rig.host(4).healthy() && tells_the_time(&rig, 4) && agrees_to_a_format(&rig, 4));
+}
+
+fn remove_empty_folders(dir: &Path) {
+    for file in fs::read_dir(dir).into_iter().flatten().flatten() {
+        remove_empty_folders(&file.path());
+    }
+    _ = fs::remove_dir(dir);
+}
+
+#[test]
+fn no_replica_misses_the_empty_folders_that_are_cleared_out_of_every_node() {
+    let mut rig = Rig::grown(4, timing());
+    let identities = [1, 2, 3].map(|node| identity_of(&rig, node));
+    let clear_out =
+        |rig: &Rig| rig.configs.values().for_each(|config| remove_empty_folders(&config.data_dir));
+    clear_out(&rig);
+    let index = rig.propose(1, "checkpoint");
+    (1..=3).for_each(|node| rig.await_checkpoint(node, index));
+    (1..=3).for_each(|node| rig.kill(node));
+    clear_out(&rig);
+    (1..=3).for_each(|node| rig.start(node));
+    (1..=3).for_each(|node| rig.await_state(node, "checkpoint"));
+    assert_eq!([1, 2, 3].map(|node| identity_of(&rig, node)), identities);
+    rig.place(&[1, 2, 4]);
+    rig.await_voters(&[1, 2, 4]);
+}
