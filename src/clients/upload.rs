@@ -38,14 +38,14 @@ pub(crate) struct Args {
     measurements: Vec<String>,
     /// Read the measurements from a file, one a line; - is standard input
     #[arg(long, value_name = "FILE")]
-    input: Option<PathBuf>,
+    input: Vec<PathBuf>,
     /// Send only these lines, such as 3-7,12,500-. An upload that stops says what to give here, so that each
     /// line counts once
     #[arg(long, value_name = "RANGES", default_value = "1-")]
-    lines: Selection,
+    lines: Vec<Selection>,
     /// When they were measured: RFC 3339, Unix seconds or "2h ago". A resumed upload keeps its time
     #[arg(long, value_name = "TIME", value_parser = times::parse, default_value = "now")]
-    at: Time,
+    at: Vec<Time>,
     /// How long a request is sent again while it has no outcome
     #[arg(long, value_name = "SPAN", value_parser = files::duration::parse, default_value = "30s")]
     timeout: Duration,
@@ -66,7 +66,25 @@ pub(crate) struct Args {
     json: bool,
 }
 
+impl Args {
+    /// The lines to send, and their origin. Only the options for resuming may replace earlier ones, since any other
+    /// repeat would leave measurements out, or in another bucket, without a word.
+    fn selection(&self) -> Result<(&Selection, Origin)> {
+        ensure!(self.input.len() <= 1, "--input takes one file: run the command once for each");
+        let last = self.lines.last().expect("it has a default");
+        let Some(origin) = last.origin else {
+            ensure!(self.lines.len() == 1, "give --lines once, with commas between its ranges");
+            ensure!(self.at.len() == 1, "give --at once: all of an upload's reports have one time");
+            return Ok((last, Origin::fresh(self.at[0])));
+        };
+        let is_same = |earlier: &Selection| earlier.origin.is_none_or(|other| other == origin);
+        ensure!(self.lines.iter().all(is_same), "--lines names two uploads: resume one at a time");
+        Ok((last, origin))
+    }
+}
+
 pub(crate) async fn run(args: Args) -> Result<()> {
+    let (selection, origin) = args.selection()?;
     let mut client = args.source.client(args.helper_ca.as_deref())?.with_patience(args.timeout);
     if let Some(url) = &args.relay {
         let mut relay = Relay::new(trusting(args.relay_ca.as_deref())?, url)?;
@@ -77,18 +95,19 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         client = client.through(relay);
     }
     let vdaf = client.task().vdaf;
-    let input =
-        args.input.as_deref().map_or_else(|| Ok(Input::of_arguments(&args.measurements)), Input::open)?;
+    let input = args
+        .input
+        .first()
+        .map_or_else(|| Ok(Input::of_arguments(&args.measurements)), |path| Input::open(path))?;
     // Every line is checked before any is sent, so that a slip does not leave half a file uploaded.
-    let total = input.read(vdaf, &args.lines.lines).try_fold(0, |count, read| read.map(|_| count + 1))?;
+    let total = input.read(vdaf, &selection.lines).try_fold(0, |count, read| read.map(|_| count + 1))?;
     ensure!(total > 0, "there is no measurement to upload");
     let cache = KeyCache::open(&args, client.task())?;
     let client = cache.restore(client);
     let upload = async {
         client.sharder().await?;
-        let origin = args.lines.origin.unwrap_or_else(|| Origin::fresh(args.at));
-        let mut tally = Tally::new(&args.lines, total as u64, origin, args.json);
-        let measurements = input.read(vdaf, &args.lines.lines).take(total);
+        let mut tally = Tally::new(selection, total as u64, origin, args.json);
+        let measurements = input.read(vdaf, &selection.lines).take(total);
         stream::upload(&client, measurements, origin, &mut tally).await?;
         tally.finish()
     };

@@ -159,8 +159,8 @@ async fn a_follower_finds_its_way_past_batches_that_were_closed_behind_its_back(
     }
 }
 
-/// What a proxy answers in the Leader's place, given a request's path and body.
-type Script = Arc<Mutex<dyn FnMut(&str, &[u8]) -> Option<(u16, &'static str)> + Send>>;
+/// What a proxy answers in the Leader's place, given a request's head and body.
+type Script = Arc<Mutex<dyn FnMut(&http::request::Parts, &[u8]) -> Option<(u16, &'static str)> + Send>>;
 
 /// Puts a proxy before the Leader, for the commands that read `local.json`.
 async fn start_proxy(clusters: &Clusters, script: Script) {
@@ -178,7 +178,7 @@ async fn start_proxy(clusters: &Clusters, script: Script) {
         async move {
             let (mut head, body) = request.into_parts();
             let body = body.collect().await?.to_bytes();
-            if let Some((status, page)) = script.lock().unwrap()(head.uri.path(), &body) {
+            if let Some((status, page)) = script.lock().unwrap()(&head, &body) {
                 return Ok(http::Response::builder().status(status).body(Full::from(page))?);
             }
             head.uri = format!("{}{}", node.trim_end_matches('/'), head.uri).parse()?;
@@ -207,9 +207,9 @@ async fn one_follower_outlives_a_manual_collection_error_pages_an_abandoned_job_
         hours.first += 1;
         let doomed = dap::collect::encode_request(hours.client.task(), hours.interval(2, 3));
         let mut pages = 0;
-        let script = move |path: &str, body: &[u8]| {
+        let script = move |head: &http::request::Parts, body: &[u8]| {
             pages += 1;
-            let is_doomed = body == doomed && path.contains("collection_jobs");
+            let is_doomed = body == doomed && head.uri.path().contains("collection_jobs");
             match pages {
                 1..=4 => Some((404, "<html>Not Found</html>")),
                 _ => is_doomed.then_some((500, ABANDONED)),
@@ -353,8 +353,9 @@ async fn a_follower_skips_hours_that_expired_early_and_none_that_was_refused_onc
     )
     .await;
     let mut refused = Some(dap::collect::encode_request(old.client.task(), old.interval(0, 1)));
-    let script =
-        move |_: &str, body: &[u8]| refused.take_if(|refused| *refused == body).map(|_| (400, INVALID));
+    let script = move |_: &http::request::Parts, body: &[u8]| {
+        refused.take_if(|refused| *refused == body).map(|_| (400, INVALID))
+    };
     start_proxy(&clusters, Arc::new(Mutex::new(script))).await;
     let mut followers = [old.follow(""), recent.follow("")];
     old.assert_prints(&mut followers[0], &[[0, 1, 3], [1, 2, 4]]).await;
@@ -372,4 +373,14 @@ async fn a_second_follower_on_one_position_is_refused() {
     hours.assert_prints(&mut first, &[[0, 1, 3]]).await;
     let second = fails(clusters.dir(), "collect --dir . new --follow new.position", &["another follower"]);
     tokio::time::timeout(Duration::from_secs(60), second).await.expect("the second follower ends");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_joins_short_hours_behind_a_proxy_that_forbids_withdrawals() {
+    let clusters = start().await;
+    let hours = Hours::new(&clusters, "new");
+    hours.upload(0, &[1, 2]).await;
+    let script = |head: &http::request::Parts, _: &[u8]| (head.method == "DELETE").then_some((403, "<html>"));
+    start_proxy(&clusters, Arc::new(Mutex::new(script))).await;
+    hours.assert_prints(&mut hours.follow(""), &[[0, 2, 3]]).await;
 }

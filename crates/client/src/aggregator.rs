@@ -18,7 +18,7 @@ use crate::{
     http::{Http, check_url},
 };
 
-/// How long one try may take, from connecting to the end of the reply.
+/// How long a first try may take, from connecting to the end of the reply.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// The first wait between tries. It is short, since the next address is likely to work.
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -73,8 +73,9 @@ impl Aggregator {
         head: request::Builder,
         path: &str,
         body: Bytes,
+        timeout: Duration,
     ) -> Result<Response<Bytes>, Error> {
-        Ok(self.send_inspecting(head, path, body, |_| {}).await?)
+        Ok(self.send_inspecting(head, path, body, timeout, |_| {}).await?)
     }
 
     /// The same, but `inspect` sees the response's headers, whatever its status is.
@@ -83,14 +84,14 @@ impl Aggregator {
         head: request::Builder,
         path: &str,
         body: Bytes,
+        timeout: Duration,
         inspect: impl FnOnce(&HeaderMap),
     ) -> Result<Response<Bytes>, Failure> {
         let current = self.current.load(Relaxed);
         let mut url = self.bases[current].clone().into_parts();
         url.path_and_query = Some(PathAndQuery::try_from(path).map_err(Error::input)?);
         let request = head.uri(url).body(body).map_err(Error::input)?;
-        let result =
-            self.http.send(request, REQUEST_TIMEOUT).await.map_err(|error| Error::from(error).into());
+        let result = self.http.send(request, timeout).await.map_err(|error| Error::from(error).into());
         let result = result.inspect(|response| inspect(response.headers()));
         let result = result.and_then(|response| check_status(&response).map(|()| response));
         if result.as_ref().is_err_and(|failure: &Failure| Error::from(failure.clone()).is_transient()) {

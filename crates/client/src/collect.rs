@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Aggregator, Backoff, CollectorCredential, Error, Stage,
+    aggregator::REQUEST_TIMEOUT,
     error::{Failure, is_labelled},
     hpke,
     http::{Http, UNTRUSTED},
@@ -93,19 +94,34 @@ pub struct CollectionJob {
     #[serde(skip)]
     is_in_doubt: bool,
     #[serde(skip)]
+    has_overflowed: bool,
+    #[serde(skip)]
     stage: Option<Stage>,
 }
 
 impl CollectionJob {
     /// A request for the reports in `query`. Nothing is sent until the job is polled.
     pub fn new(query: Interval) -> Self {
-        Self { query, id: JobId(rand::random()), path: None, stands: None, is_in_doubt: false, stage: None }
+        Self {
+            query,
+            id: JobId(rand::random()),
+            path: None,
+            stands: None,
+            is_in_doubt: false,
+            has_overflowed: false,
+            stage: None,
+        }
     }
 
     /// What the job waits for, if the Leader said so in its reply to the last poll. With `invalidBatchSize`,
     /// [`Stage::Closed`] means that the Leader has enough reports, and it is the Helper that refuses the batch.
     pub fn stage(&self) -> Option<Stage> {
         self.stage
+    }
+
+    /// Whether a poll has failed because the batch's sum may have passed the field's modulus. It then has no total.
+    pub fn has_overflowed(&self) -> bool {
+        self.has_overflowed
     }
 
     /// Whether the Leader may have the job, and may yet close its interval for it.
@@ -283,7 +299,7 @@ impl Collector {
             let is_claimed = is_labelled(&response, self.task.draft, Media::Collection) == Some(true);
             let collection = Collection::decode(&self.task, response.body())
                 .map_err(|fault| if is_claimed { Error::reply(fault) } else { Error::page("the result") })?;
-            return self.decrypt_result(job.query, collection).map(Progress::Ready);
+            return self.decrypt_result(job, collection).map(Progress::Ready);
         }
         let reason = response.headers().get(WAITING).and_then(|text| text.to_str().ok()).map(String::from);
         Ok(Progress::Waiting { reason, retry_after: retry_after(response.headers()) })
@@ -379,7 +395,7 @@ impl Collector {
             is_proven.store(true, Relaxed);
             *stage = Stage::of(headers);
         };
-        match self.leader.send_inspecting(head, path, body, inspect).await {
+        match self.leader.send_inspecting(head, path, body, REQUEST_TIMEOUT, inspect).await {
             // Waiting cures an outage, but not a wrong authority.
             Err(Failure { error: Error::Retry { cause, .. }, .. })
                 if cause.contains(UNTRUSTED)
@@ -396,7 +412,8 @@ impl Collector {
         Request::builder().method(method).header(AUTHORIZATION, &self.authorization)
     }
 
-    fn decrypt_result(&self, query: Interval, collection: Collection<'_>) -> Result<Batch, Error> {
+    fn decrypt_result(&self, job: &mut CollectionJob, collection: Collection<'_>) -> Result<Batch, Error> {
+        let query = job.query;
         let Collection { count, span, leader_share, helper_share } = collection;
         if count < self.task.min_batch_size {
             let least = self.task.min_batch_size;
@@ -415,6 +432,7 @@ impl Collector {
         let totals = Prio3::new(&self.task)
             .map_err(ShareError::from)
             .and_then(|prio3| prio3.unshard([&shares[0], &shares[1]], count));
+        job.has_overflowed = matches!(totals, Err(ShareError::Wrapped(_)));
         Ok(Batch { count, span, totals: totals.map_err(Error::reply)? })
     }
 }

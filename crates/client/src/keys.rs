@@ -16,7 +16,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use transport::oblivious::{self, GATEWAY_PATH};
 
-use crate::{Aggregator, Backoff, Error, error::is_labelled, hpke::PublicKey, relay::Route};
+use crate::{
+    Aggregator, Backoff, Error, aggregator::REQUEST_TIMEOUT, error::is_labelled, hpke::PublicKey,
+    relay::Route,
+};
 
 /// The lifetime of a key whose operator names none.
 const DEFAULT_LIFETIME_SECS: u64 = 3600;
@@ -114,7 +117,12 @@ impl KeySource<'_> {
         match self {
             Self::Operator(operator, task) => {
                 operator
-                    .send(Request::builder(), &operator.path(&task.hpke_config_resource()), Bytes::new())
+                    .send(
+                        Request::builder(),
+                        &operator.path(&task.hpke_config_resource()),
+                        Bytes::new(),
+                        REQUEST_TIMEOUT,
+                    )
                     .await
             }
             Self::Relayed(route, task) => {
@@ -122,7 +130,9 @@ impl KeySource<'_> {
                     format!("{}/{}", task.leader_url.trim_end_matches('/'), task.hpke_config_resource());
                 route.send(Request::get(url), &[]).await
             }
-            Self::Gateway(leader) => leader.send(Request::builder(), GATEWAY_PATH, Bytes::new()).await,
+            Self::Gateway(leader) => {
+                leader.send(Request::builder(), GATEWAY_PATH, Bytes::new(), REQUEST_TIMEOUT).await
+            }
         }
     }
 

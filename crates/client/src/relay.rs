@@ -11,7 +11,6 @@ use transport::oblivious::{self, KEY_PROBLEM, REQUEST_TYPE};
 
 use crate::{
     Aggregator, Error,
-    aggregator::REQUEST_TIMEOUT,
     error::check_status,
     http::{Http, check_url},
     keys::{FetchedKey, KeySlot, KeySource},
@@ -41,16 +40,20 @@ impl Relay {
     }
 
     /// Sends one request to the gateway that has `key`, and returns the response inside, whatever its status.
-    async fn send(&self, key: &HpkeConfig, inner: &[u8]) -> Result<Response<Bytes>, Error> {
+    async fn send(
+        &self,
+        key: &HpkeConfig,
+        inner: &[u8],
+        timeout: Duration,
+    ) -> Result<Response<Bytes>, Error> {
         let (sealed, reader) = ohttp::ClientRequest::from_encoded_config(&oblivious::encode_key(key))
             .and_then(|request| request.encapsulate(inner))
             .map_err(|error| Error::input(format!("the gateway's key is unusable: {error}")))?;
         let request = Request::post(&self.url).header(CONTENT_TYPE, REQUEST_TYPE).body(sealed.into());
-        let outer =
-            self.http.send(request.map_err(Error::input)?, REQUEST_TIMEOUT).await.map_err(Error::from);
+        let outer = self.http.send(request.map_err(Error::input)?, timeout).await.map_err(Error::from);
         let outer = outer.and_then(|outer| match check_status(&outer).map_err(Error::from) {
             // DAP's own problems come only inside. Believing this one could have the report made again, and count twice.
-            Err(Error::Refused(problem)) if problem.is_dap() => Err(Error::Unknown {
+            Err(Error::Refused(problem)) if problem.uri != KEY_PROBLEM => Err(Error::Unknown {
                 cause: format!("the reply is not the gateway's: {problem}"),
                 after: None,
             }),
@@ -77,6 +80,8 @@ pub(crate) struct Route<'a> {
     pub key: &'a Mutex<KeySlot>,
     /// How long fetching that key is retried.
     pub patience: Duration,
+    /// How long the relay has to answer.
+    pub timeout: Duration,
 }
 
 impl<'a> Route<'a> {
@@ -91,9 +96,11 @@ impl<'a> Route<'a> {
         Box::pin(async move {
             let request = oblivious::encode_request(&head.body(body).map_err(Error::input)?);
             let response = match &self.relay.pinned_key {
-                Some(key) => self.relay.send(key, &request).await?,
+                Some(key) => self.relay.send(key, &request, self.timeout).await?,
                 None => match self.send_under_fetched_key(&request).await {
-                    Err(error) if is_key_refused(&error) => self.send_under_fetched_key(&request).await?,
+                    Err(error) if is_key_refused(&error) => {
+                        self.send_under_fetched_key(&request).await.map_err(after_a_try)?
+                    }
                     outcome => outcome?,
                 },
             };
@@ -110,7 +117,7 @@ impl<'a> Route<'a> {
         let key = self.key.lock().await.current(source, began, self.patience).await.map_err(|error| {
             error.context(format!("cannot get the gateway's key from {}", self.leader.url()))
         })?;
-        let outcome = self.relay.send(&key, request).await;
+        let outcome = self.relay.send(&key, request, self.timeout).await;
         match &outcome {
             Ok(_) => {}
             Err(error) if is_key_refused(error) => self.key.lock().await.key = None,
@@ -118,6 +125,17 @@ impl<'a> Route<'a> {
             Err(_) => self.key.lock().await.key.iter_mut().for_each(FetchedKey::mark_suspect),
         }
         outcome
+    }
+}
+
+/// The failure of a second try, after the relay has had the first, whatever it said of that.
+pub(crate) fn after_a_try(error: Error) -> Error {
+    match error {
+        Error::Unknown { .. } => error,
+        _ => Error::Unknown {
+            cause: format!("the relay may have delivered an earlier try, and the last ended in: {error}"),
+            after: error.retry_after(),
+        },
     }
 }
 

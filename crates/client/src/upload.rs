@@ -14,6 +14,7 @@ use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
     Aggregator, Backoff, Error, Measurement, Relay, SavedKeys, Sharder,
+    aggregator::REQUEST_TIMEOUT,
     error::{check_status, is_labelled},
     http::Http,
     keys::{FetchedKey, KeySlot, KeySource},
@@ -22,6 +23,8 @@ use crate::{
 
 /// A bulk request is cut at this size, unless one report alone is larger.
 const BULK_BYTES: usize = 512 << 10;
+/// After a timeout, the next try gets as much longer as its body takes at this rate, since the link may just be slow.
+const SLOW_BYTES_PER_SEC: usize = 16 << 10;
 /// How many requests one call has under way, if each holds a single report.
 const SINGLE_REQUESTS_AT_ONCE: usize = 32;
 /// How long a request is retried by default: long enough for an operator to fail over to another node.
@@ -184,7 +187,10 @@ impl Client {
                 Ok(reports) => self.send(&reports).await,
                 Err(error) => vec![Err(error); outdated.len()],
             };
-            outdated.into_iter().zip(second).for_each(|(index, outcome)| outcomes[index] = outcome);
+            for (index, outcome) in outdated.into_iter().zip(second) {
+                outcomes[index] =
+                    if self.relay.is_some() { outcome.map_err(relay::after_a_try) } else { outcome };
+            }
         }
         outcomes
     }
@@ -255,7 +261,7 @@ impl Client {
     pub async fn sharder(&self) -> Result<Arc<Sharder>, Error> {
         let began = Instant::now();
         let Keys { leader, helper, sharder, .. } = &mut *self.keys.lock().await;
-        let of_leader = match self.route() {
+        let of_leader = match self.route(REQUEST_TIMEOUT) {
             Some(route) => KeySource::Relayed(route, &self.task),
             None => KeySource::Operator(&self.leader, &self.task),
         };
@@ -293,20 +299,20 @@ impl Client {
         key.map_err(|error| error.context(format!("cannot get the {name}'s key from {}", operator.url())))
     }
 
-    fn route(&self) -> Option<Route<'_>> {
+    fn route(&self, timeout: Duration) -> Option<Route<'_>> {
         let relay = self.relay.as_ref()?;
-        Some(Route { relay, leader: &self.leader, key: &self.gateway_key, patience: self.patience })
+        Some(Route { relay, leader: &self.leader, key: &self.gateway_key, patience: self.patience, timeout })
     }
 
     /// Sends one upload once, directly or through the relay.
-    async fn post(&self, body: &Bytes) -> Result<Response<Bytes>, Error> {
+    async fn post(&self, body: &Bytes, timeout: Duration) -> Result<Response<Bytes>, Error> {
         let (head, path) = (head(self.task.draft), resource(&self.task));
-        match self.route() {
+        match self.route(timeout) {
             Some(route) => {
                 let url = format!("{}/{path}", self.task.leader_url.trim_end_matches('/'));
                 route.send(head.uri(url), body).await
             }
-            None => self.leader.send(head, &self.leader.path(&path), body.clone()).await,
+            None => self.leader.send(head, &self.leader.path(&path), body.clone(), timeout).await,
         }
     }
 
@@ -315,11 +321,17 @@ impl Client {
         let body = join(reports);
         let mut delivery = Delivery::default();
         let mut backoff = Backoff::new(self.patience);
+        let mut timeout = REQUEST_TIMEOUT;
         loop {
-            let reply = self.post(&body).await.and_then(|response| read_reply(self.task.draft, &response));
+            let began = Instant::now();
+            let reply =
+                self.post(&body, timeout).await.and_then(|response| read_reply(self.task.draft, &response));
             let reply = reply.and_then(|refused| check_names(refused, reports));
             let reply = reply.map_err(|error| error.context(format!("the Leader at {}", self.leader.url())));
             delivery.note(&reply);
+            if began.elapsed() >= timeout {
+                timeout += Duration::from_secs((body.len() / SLOW_BYTES_PER_SEC) as u64);
+            }
             match &reply {
                 Err(error) if backoff.wait(error).await => {}
                 _ => return (delivery, reply),

@@ -15,6 +15,8 @@ pub(super) const REFUSAL_LASTS: Duration = Duration::from_secs(12);
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
 /// How many jobs for one interval the Leader may abandon before the interval is skipped.
 const MAX_ABANDONED_JOBS: u32 = 3;
+/// How many withdrawals in a row may fail, with polls that succeed between them, before one is taken to be forbidden.
+const MAX_FAILED_WITHDRAWALS: u32 = 3;
 /// The reason given for a batch that has too few reports.
 const BELOW_MINIMUM: &str = "is below the minimum";
 
@@ -46,6 +48,8 @@ pub(super) struct Asker<'a> {
     pub reread: &'a dyn Fn() -> Result<Collector>,
     /// Whether the follower has waited, or had an answer. Until then a token that is refused is taken for a mistake.
     pub is_under_way: bool,
+    /// How many withdrawals have failed since the last that did not.
+    pub failed_withdrawals: u32,
     pub timeout: Option<Duration>,
     /// How long each bucket is left open after its end.
     pub lag: Duration,
@@ -131,6 +135,9 @@ impl Asker<'_> {
         loop {
             let job = self.waiting.as_mut().expect("a request is set before it is polled");
             let progress = self.collector.poll(job).await;
+            if job.has_overflowed() {
+                return Ok(Answer::Settled(Outcome::Lost("the sum may have passed 64 bits in")));
+            }
             let (query, stage) = (job.query, job.stage());
             let was_under_way = std::mem::replace(&mut self.is_under_way, true);
             let error = match progress {
@@ -182,13 +189,14 @@ impl Asker<'_> {
     async fn withdraw(&mut self, narrator: &mut Narrator) -> bool {
         let job = self.waiting.as_mut().expect("a request is set before it is withdrawn");
         match self.collector.withdraw(job).await {
-            Ok(()) => {}
+            Ok(()) => self.failed_withdrawals = 0,
             // The caller polls before it tries again, since Janus answers like a proxy for a job that is gone.
-            Err(error) if error.is_transient() => {
+            Err(error) if error.is_transient() && self.failed_withdrawals < MAX_FAILED_WITHDRAWALS => {
+                self.failed_withdrawals += 1;
                 narrator.say(&error.to_string());
                 return false;
             }
-            // A Leader need not allow it. Should the request be sealed later, the search finds its batch.
+            // A Leader, or its proxy, need not allow it. Should the request be sealed later, the search finds its batch.
             Err(error) => say!("warning: the request still stands: {error}"),
         }
         *self.waiting = Some(CollectionJob::new(job.query));
@@ -201,6 +209,8 @@ impl Asker<'_> {
         let mut backoff = Backoff::new(Duration::MAX);
         while job.may_stand() && !self.is_due(job.query.end) {
             *self.waiting = Some(job.clone());
+            // No poll comes between these tries, so their failures may just be an outage.
+            self.failed_withdrawals = 0;
             if self.withdraw(&mut narrator).await {
                 *job = self.job().clone();
             } else {

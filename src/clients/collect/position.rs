@@ -99,7 +99,7 @@ impl<'a> PositionFile<'a> {
         // the printing and the move.
         let ready = self.path.with_added_extension("next");
         files::write_json(&ready, &self.at(next, None), Access::Private)?;
-        print_durably(text, begun_at)?;
+        print_durably(text, &printed_since(begun_at, text)?)?;
         fs::rename(&ready, self.path).with_context(|| format!("cannot write {}", self.path.display()))?;
         // The next save writes the file again, which makes the move durable.
         self.saved = None;
@@ -130,21 +130,26 @@ fn output_len() -> io::Result<Option<u64>> {
     output_file()?.map(|file| Ok(file.metadata()?.len())).transpose()
 }
 
-/// Prints `text`, and makes it durable if standard output is a file. If an earlier process began to print it when the
-/// file had the length `begun_at`, only what that process left out is printed.
-fn print_durably(text: &[u8], begun_at: Option<u64>) -> io::Result<()> {
-    let file = output_file()?;
-    // Output that cannot be read back is printed again, which loses nothing.
-    let tail = file.as_ref().and(begun_at).and_then(|at| read_output_from(at).ok()).unwrap_or_default();
-    let mut out = stdout().lock();
-    out.write_all(missing(text, &tail))?;
-    out.flush()?;
-    file.map_or(Ok(()), |file| file.sync_data())
+/// What standard output's file has gained since it had the length `begun_at`, when a process began to print `text`.
+fn printed_since(begun_at: Option<u64>, text: &[u8]) -> io::Result<Vec<u8>> {
+    let Some((at, len)) = begun_at.zip(output_len()?) else { return Ok(Vec::new()) };
+    // Another user may have opened the file. If it has then grown by any other length, printing again loses nothing.
+    let by_length = || if len == at + text.len() as u64 { text.into() } else { Vec::new() };
+    Ok(read_output_from(at).unwrap_or_else(|_| by_length()))
 }
 
-/// Prints `text`, unless standard output is a file that ends with it.
+/// Prints what `tail` lacks of `text`, and makes it durable if standard output is a file.
+fn print_durably(text: &[u8], tail: &[u8]) -> io::Result<()> {
+    let mut out = stdout().lock();
+    out.write_all(missing(text, tail))?;
+    out.flush()?;
+    output_file()?.map_or(Ok(()), |file| file.sync_data())
+}
+
+/// Prints `text`, unless standard output is a file that is seen to end with it.
 pub(super) fn print_unless_last(text: &[u8]) -> io::Result<()> {
-    print_durably(text, output_len()?.map(|len| len.saturating_sub(text.len() as u64)))
+    let tail = output_len()?.and_then(|len| read_output_from(len.saturating_sub(text.len() as u64)).ok());
+    print_durably(text, &tail.unwrap_or_default())
 }
 
 /// Reads standard output's file from `offset` on. A shell opens it for writing only, so it is opened again.

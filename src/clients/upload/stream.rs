@@ -3,7 +3,13 @@
 //! A failure that may pass, or a signal, stops the upload. The chunks under way are then seen through, so that as few
 //! lines as possible are left with an unknown fate.
 
-use std::{collections::VecDeque, future::pending, pin::pin, sync::Arc};
+use std::{
+    collections::VecDeque,
+    future::pending,
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use client::{Client, Error, Measurement, SealedReport};
@@ -15,8 +21,11 @@ use tokio::sync::Mutex;
 use super::{resume::Origin, tally::Tally};
 use crate::signals::interruptible;
 
-/// How many chunks are under way at once.
+/// The most chunks that are under way at once.
 const CHUNKS_AT_ONCE: usize = 8;
+/// One more may be under way after each that took less than this, and one fewer after each that took longer. They share
+/// the link, so on a slow one too many would all time out together.
+const CHUNK_TIME: Duration = Duration::from_secs(3);
 /// The size of a chunk's reports. It fills one bulk request.
 const CHUNK_BYTES: usize = 512 << 10;
 /// The most reports in a chunk, if each takes a request of its own.
@@ -35,11 +44,12 @@ pub(super) async fn upload(
     let mut chunks = FuturesOrdered::new();
     let mut lines_under_way = VecDeque::new();
     let mut unreadable = None;
+    let mut window = 1;
     let mut stop = None;
     let mut is_interrupted = false;
     let mut signal = pin!(interruptible(pending::<Result<()>>()));
     loop {
-        while stop.is_none() && unreadable.is_none() && chunks.len() < CHUNKS_AT_ONCE {
+        while stop.is_none() && unreadable.is_none() && chunks.len() < window {
             let read = measurements.by_ref().take(chunk_len);
             let chunk =
                 Vec::from_iter(read.map_while(|read| read.map_err(|error| unreadable = Some(error)).ok()));
@@ -49,9 +59,10 @@ pub(super) async fn upload(
             tally.say_how_to_resume();
             lines_under_way.push_back(Vec::from_iter(chunk.iter().map(|&(line, _)| line)));
             chunks.push_back(async move {
+                let began = Instant::now();
                 let outcomes = client.upload_with(&chunk, async |chunk| sealer.seal(chunk).await).await;
                 let unsent = |error: Error| Error::Retry { cause: error.to_string(), after: None };
-                outcomes.unwrap_or_else(|error| vec![Err(unsent(error)); chunk.len()])
+                (outcomes.unwrap_or_else(|error| vec![Err(unsent(error)); chunk.len()]), began.elapsed())
             });
         }
         tokio::select! {
@@ -65,7 +76,8 @@ pub(super) async fn upload(
                 signal.set(interruptible(pending()));
             }
             outcomes = chunks.next() => {
-                let Some((outcomes, lines)) = outcomes.zip(lines_under_way.pop_front()) else { break };
+                let Some(((outcomes, took), lines)) = outcomes.zip(lines_under_way.pop_front()) else { break };
+                window = if took < CHUNK_TIME { window + 1 } else { window - 1 }.clamp(1, CHUNKS_AT_ONCE);
                 if outcomes.iter().any(|outcome| outcome.as_ref().is_err_and(Error::is_transient)) {
                     stop.get_or_insert_with(|| "an earlier request failed".into());
                 }

@@ -82,3 +82,21 @@ async fn a_relay_cannot_have_a_measurement_sent_again_in_a_new_report() {
     assert_eq!(made.into_inner(), 1);
     assert!(matches!(outcomes[..], [Err(Error::Unknown { .. })]), "{outcomes:?}");
 }
+
+#[tokio::test]
+async fn a_relay_that_has_had_a_report_cannot_forge_a_word_that_it_was_not_stored() {
+    let closed = dap::Problem { uri: transport::oblivious::KEY_PROBLEM.into(), ..Default::default() };
+    let too_large = dap::Problem { taskid: Some(dap::TaskId([9; 32])), ..Default::default() };
+    for (status, forged) in [(400, closed), (413, too_large)] {
+        let relay = StandIn::start(move |_, _| reply(status, serde_json::to_vec(&forged).unwrap())).await;
+        // The gateway's key can be fetched only once, so a second try ends before it reaches the relay.
+        let keys = transport::oblivious::encode_keys(&crypto::hpke::PrivateKey::generate().config(1));
+        let operators = StandIn::start(move |n, _| reply(if n == 0 { 200 } else { 429 }, keys.clone())).await;
+        let http = || Http::new(None).unwrap();
+        let client = Client::new(operators.task(dap::Draft::V09), http(), http()).unwrap();
+        let reports = client.seal(&[Measurement::Histogram(1)], splitsum_client::now()).await.unwrap();
+        let client = client.with_patience(Duration::ZERO).through(Relay::new(http(), &relay.url).unwrap());
+        let outcomes = client.send(&reports).await;
+        assert!(matches!(outcomes[..], [Err(Error::Unknown { .. })]), "{status}: {outcomes:?}");
+    }
+}

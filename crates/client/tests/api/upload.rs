@@ -162,3 +162,12 @@ async fn a_post_with_no_body_states_its_length() {
     http().send(request, Duration::from_secs(60)).await.unwrap();
     assert_eq!(server.seen.lock().unwrap().requests[0].headers()["content-length"], "0");
 }
+
+/// A known issue: DAP's reply to a stored upload is an empty success, which anything on the path can give.
+#[tokio::test]
+#[should_panic(expected = "a proxy's empty 200 is believed")]
+async fn a_proxy_s_empty_success_accepts_no_report() {
+    let proxy = StandIn::start(|_, _| reply(200, "")).await;
+    let outcome = client(&proxy, Draft::V09).with_patience(Duration::ZERO).upload(&SLOW_PAGE).await;
+    assert!(outcome.is_err(), "a proxy's empty 200 is believed");
+}
