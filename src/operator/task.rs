@@ -102,7 +102,7 @@ pub(crate) struct Propose {
     /// Send jobs to these URLs in place of the Helper's. Give it once for each
     #[arg(long, value_name = "URL")]
     helper_address: Vec<String>,
-    /// The collector's public file, from `key new-collector` [default: make the collector's private key here]
+    /// The collector's public file, from `key new-collector`. Only a trial with both operators on this machine can do without
     #[arg(long, value_name = "FILE")]
     collector_key: Option<PathBuf>,
     /// The folder for each task's files
@@ -165,11 +165,21 @@ async fn propose(operator: &Operator, args: Propose) -> Result<()> {
     let url = setup::base_url(&args.helper_url).context("--helper-url")?;
     let helper = HelperPlan { url, addresses: args.helper_address, ca_pem };
     let public = args.collector_key.as_deref().map(CollectorKey::read).transpose()?;
+    let credential = |spec: &TaskSpec| args.out.join(format!("{}.collector.json", spec.file_stem()));
+    if public.is_none() && !specs.iter().all(|spec| credential(spec).exists()) {
+        // With both operators on this machine, it can read every measurement anyway.
+        let urls = [admin.call(&api::Describe {}).await?.url, helper.url.clone()];
+        ensure!(
+            urls.iter().all(|url| url.parse().is_ok_and(|url| client::http::is_loopback(&url))),
+            "give --collector-key, with the public file that `splitsum key new-collector` writes on the collector's \
+             machine: whoever has both the private key and the Leader can read single measurements"
+        );
+    }
     let mut proposals = Vec::new();
     for spec in &specs {
         let collector = match &public {
             Some(key) => CollectorPlan::Public(key.clone()),
-            None => CollectorPlan::Credential(args.out.join(format!("{}.collector.json", spec.file_stem()))),
+            None => CollectorPlan::Credential(credential(spec)),
         };
         proposals.push(setup::propose(&admin, spec, &helper, &args.out, &collector).await?);
     }
@@ -253,6 +263,7 @@ async fn import(operator: &Operator, args: Import) -> Result<()> {
     let admin = operator.admin()?;
     let mut ids = Vec::new();
     for spec in TaskSpec::read(&file)? {
+        setup::check_import_files(&admin, &spec, &out).await?;
         let imported = setup::import(&admin, &spec, folder, floor, expire_earlier, never_ran_elsewhere).await;
         let task = imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
         let public = setup::write_task_file(&out, &spec, &task)?;

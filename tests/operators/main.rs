@@ -7,6 +7,7 @@ mod common;
 mod deployment;
 mod elastic;
 mod files;
+mod ignoring;
 mod keys;
 mod loaded;
 mod local;

@@ -27,7 +27,12 @@ async fn upload(client: &Client, measurement: Measurement, count: usize, time: T
 }
 
 /// Writes a task to `right.toml`, and the same with a slash missing from the Helper's URL to `wrong.toml`.
-fn write_task_files(clusters: &Clusters, name: &str, number: u8, credential: &CollectorCredential) {
+pub(crate) fn write_task_files(
+    clusters: &Clusters,
+    name: &str,
+    number: u8,
+    credential: &CollectorCredential,
+) {
     let (local, dir) = (&clusters.local, clusters.dir());
     let text = format!(
         "{}[task.agreed]\nid = '{}'\nleader_url = '{}v18/'\nhelper_url = '{}v18/'\nverify_key = '{}'\n\

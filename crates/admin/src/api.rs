@@ -3,7 +3,7 @@
 //! Each call is a JSON `POST` to its name below [`PREFIX`], with a bearer token, and is idempotent. Fields
 //! that a release adds have defaults, so that a command can talk to nodes of an older one.
 
-use dap::{HpkeConfig, JobId, Role, Secret, Task, Time};
+use dap::{HpkeConfig, JobId, Role, Secret, Task, TaskId, Time};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{
     GroupId, GroupKind, NodeId,
@@ -73,6 +73,7 @@ calls! {
     "change-policy": ChangePolicy => ();
     "schedule-keys": ScheduleKeys => ();
     "rotate-token": RotateToken => ();
+    "find-token": FindToken => Vec<TaskId>;
     "reset-admin": ResetAdmin => ();
 }
 
@@ -571,6 +572,13 @@ pub struct RotateToken {
     pub token: TokenHash,
     /// How long the old token is still accepted.
     pub overlap_secs: u64,
+}
+
+/// Asks which tasks have a token as their newest.
+#[derive(Serialize, Deserialize)]
+pub struct FindToken {
+    /// The token's hash.
+    pub token: TokenHash,
 }
 
 /// Replaces every admin token, for an operator who has lost theirs. It is authorised by the answering node's

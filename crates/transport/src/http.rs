@@ -184,15 +184,19 @@ pub fn roots(ca_pem: Option<&str>) -> Result<Arc<rustls::RootCertStore>, Error> 
 
 /// Allows `https://` to any host, and `http://` only to loopback.
 pub fn check_url(url: &Uri) -> Result<(), Error> {
-    let is_loopback = |host: &str| {
-        host.eq_ignore_ascii_case("localhost")
-            || literal_address(host).is_some_and(|address| address.is_loopback())
-    };
     match (url.scheme_str(), url.host()) {
         (Some("https"), Some(_)) => Ok(()),
-        (Some("http"), Some(host)) if is_loopback(host) => Ok(()),
+        (Some("http"), _) if is_loopback(url) => Ok(()),
         _ => Err(Error::Url(url.to_string())),
     }
+}
+
+/// Whether `url` names this machine's loopback interface.
+pub fn is_loopback(url: &Uri) -> bool {
+    url.host().is_some_and(|host| {
+        host.eq_ignore_ascii_case("localhost")
+            || literal_address(host).is_some_and(|address| address.is_loopback())
+    })
 }
 
 /// The innermost error, which is the one that says what happened.

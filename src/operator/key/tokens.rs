@@ -17,7 +17,7 @@ use admin::{
 use aggregator::token_hash;
 use anyhow::{Context, Result, ensure};
 use client::CollectorCredential;
-use dap::{Role, Secret, Task, TaskId};
+use dap::{Role, Secret, TaskId};
 use serde_json::json;
 use server::config::Config;
 use state::control::TokenHash;
@@ -45,7 +45,7 @@ pub(crate) enum Command {
         /// The public file from the collector's `key new-collector --same-key-as`, which names the new token
         #[arg(long, value_name = "FILE", required_unless_present = "credential")]
         collector_key: Option<PathBuf>,
-        /// Instead, the collector's credential, if it is on this machine. It gets the new token
+        /// Instead, the collector's credential, if it is on this machine. It gets the new token, for every task that uses it
         #[arg(long, value_name = "FILE", conflicts_with = "collector_key")]
         credential: Option<PathBuf>,
     },
@@ -83,28 +83,13 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
         }
         Command::RotateCollector { token: TaskToken { task, overlap }, collector_key, credential } => {
             let admin = operator.admin()?;
-            let api::TaskInfo { task: Task { id: task, .. }, collector, .. } =
-                find_task(&admin, Role::Leader, &task).await?;
-            let order = async |token| admin.call(&rotation(Some(task), token, overlap)).await;
+            let task = find_task(&admin, Role::Leader, &task).await?;
             if let Some(file) = &collector_key {
                 let key = CollectorKey::read(file)?;
-                ensure!(
-                    collector.is_none_or(|collector| collector == key.hpke_config),
-                    "{} has another key than the task's, which never changes: make it with --same-key-as",
-                    file.display()
-                );
-                order(key.token_sha256).await?;
+                check_key(&task, &key, file)?;
+                admin.call(&rotation(Some(task.task.id), key.token_sha256, overlap)).await?;
             } else if let Some(file) = &credential {
-                let contents = |token: &Secret| credential_with_token(&files::read_json(file)?, token);
-                Staging::lock(file, Some(task))
-                    .await?
-                    .replace(contents, async |staged| {
-                        order(
-                            CollectorKey::of(&files::read_json::<CollectorCredential>(staged)?).token_sha256,
-                        )
-                        .await
-                    })
-                    .await?;
+                rotate_credential(&admin, &task, file, overlap).await?;
             }
             (collector_key.or(credential).context("give --collector-key or --credential")?, overlap)
         }
@@ -129,6 +114,54 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             print::span(overlap.as_secs())
         )
     })
+}
+
+fn check_key(task: &api::TaskInfo, key: &CollectorKey, file: &Path) -> Result<()> {
+    ensure!(
+        task.collector.as_ref().is_none_or(|collector| *collector == key.hpke_config),
+        "{} has another key than the task's, which never changes: name the task's own credential, or make the public \
+         file with --same-key-as",
+        file.display()
+    );
+    Ok(())
+}
+
+/// Gives a collector's credential a new token, for `task` and for every other task that still relies on its present one.
+async fn rotate_credential(
+    admin: &Admin,
+    task: &api::TaskInfo,
+    file: &Path,
+    overlap: Duration,
+) -> Result<()> {
+    let key_in = |file: &Path| anyhow::Ok(CollectorKey::of(&files::read_json::<CollectorCredential>(file)?));
+    let staging = Staging::lock(file, Some(task.task.id)).await?;
+    let key = key_in(file)?;
+    check_key(task, &key, file)?;
+    let mut others = admin.call(&api::Describe {}).await?.tasks;
+    others
+        .retain(|other| other.task.id != task.task.id && other.collector.as_ref() == Some(&key.hpke_config));
+    if !others.is_empty() {
+        // A rotation that was cut short may have moved some of them to its own token.
+        let mut sharing = Vec::new();
+        for CollectorKey { token_sha256: token, .. } in key_in(&staging.file).into_iter().chain([key]) {
+            let found = admin.call(&api::FindToken { token }).await;
+            sharing.extend(found.context("cannot tell which other tasks use this credential")?);
+        }
+        others.retain(|other| sharing.contains(&other.task.id));
+    }
+    let contents = |token: &Secret| credential_with_token(&files::read_json(file)?, token);
+    let activate = async |staged: &Path| {
+        let token = key_in(staged)?.token_sha256;
+        for api::TaskInfo { task, .. } in others.iter().chain([task]) {
+            admin.call(&rotation(Some(task.id), token, overlap)).await?;
+        }
+        Ok(())
+    };
+    staging.replace(contents, activate).await?;
+    for other in others {
+        print::say!("{} has the same credential, so its token was replaced too", other.task.name);
+    }
+    Ok(())
 }
 
 async fn rotate_admin(path: &Path, overlap: Duration) -> Result<()> {

@@ -10,7 +10,7 @@ use state::control::Start;
 
 use super::{
     Offer, TaskSpec, Terms, base_url,
-    offer::{check_helper_url, check_offer},
+    offer::{check_files_are_free, check_helper_url, check_offer},
     task_file::Token,
 };
 use crate::{Admin, api, files};
@@ -34,6 +34,11 @@ pub async fn import(
     let start = Start { at: spec.agreed.as_ref().and_then(|agreed| agreed.starts_at), may_expire };
     admin.call(&api::ImportTask { task, start }).await?;
     Ok(offer.task)
+}
+
+/// Refuses an import whose public file in `out` would replace that of another of the cluster's tasks.
+pub async fn check_import_files(admin: &Admin, spec: &TaskSpec, out: &Path) -> Result<()> {
+    check_files_are_free(out, spec, &admin.call(&api::Describe {}).await?)
 }
 
 impl TaskSpec {

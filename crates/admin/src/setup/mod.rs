@@ -19,12 +19,12 @@ pub use self::{
         CollectorKey, CollectorPlan, collector_fingerprint, credential_with_token, encode_collector,
         make_collector,
     },
-    import::import,
+    import::{check_import_files, import},
     invitation::{Invitation, invite},
     key_file::read_keys,
     offer::{HelperPlan, Offer, Proposal, accept, fingerprint, propose, write_task_file},
     secrets::new_token,
-    task_file::{TaskSpec, VdafSpec, check_task},
+    task_file::{TaskSpec, VdafSpec, check_sum_fits, check_task},
 };
 pub use crate::{
     terms::Terms,

@@ -11,7 +11,9 @@ use state::control::{HelperLink, TaskSettings, TokenHash};
 
 use super::{
     CollectorKey, CollectorPlan, TaskSpec, Terms, base_url, collector, helper_address, new_token,
-    secrets::short_hash, task_file::check_task, task_name,
+    secrets::short_hash,
+    task_file::{check_task, file_stem},
+    task_name,
 };
 use crate::{
     Admin, api,
@@ -189,6 +191,8 @@ pub async fn propose(
     task_name::check_distinct(&spec.name, cluster.tasks.iter().map(|info| &info.task))
         .with_context(|| format!("task {:?}", spec.name))?;
 
+    check_files_are_free(out, spec, &cluster)?;
+
     let offer_file = out.join(format!("{}.offer.json", spec.file_stem()));
     let staged_file = offer_file.with_added_extension("new");
     let read = |path: &Path| path.exists().then(|| Offer::read(path)).transpose();
@@ -247,6 +251,24 @@ pub async fn propose(
     let task_file = write_task_file(out, spec, &offer.task)?;
     files::rename(&staged_file, &offer_file)?;
     Ok(Proposal { fingerprint, task: offer.task, task_file, offer_file, collector_credential })
+}
+
+/// Refuses a task whose files in `out` are those of another of the cluster's tasks, as `a>1` and `a<1` have one name as
+/// files. They would replace the other's offer, and share its collector's key.
+pub(super) fn check_files_are_free(out: &Path, spec: &TaskSpec, cluster: &api::Cluster) -> Result<()> {
+    for api::TaskInfo { task: Task { name, .. }, .. } in &cluster.tasks {
+        let stem = file_stem(name);
+        let has_files = || {
+            let kinds = ["task.json", "offer.json", "offer.json.new", "collector.json"];
+            kinds.iter().any(|kind| out.join(format!("{stem}.{kind}")).exists())
+        };
+        ensure!(
+            *name == spec.name || !stem.eq_ignore_ascii_case(&spec.file_stem()) || !has_files(),
+            "task {:?} would take the files {stem}.* of the task {name:?}: give another --out",
+            spec.name
+        );
+    }
+    Ok(())
 }
 
 /// Writes the public file of `task` in `out`, and returns its path. Another task's file of that name is set aside, with

@@ -144,17 +144,10 @@ impl TaskSpec {
             "expire_after: it is {} days, and must be at least a day longer than max_report_age",
             self.expire_after.as_secs() / 86_400
         );
-        // The batch is closed before anybody can tell that its total has passed the field's modulus.
-        let sums_in_64_bits = match self.dap.rules().vdaf {
-            dap::VdafVersion::V08 => false,
-            dap::VdafVersion::V18 => true,
-        };
-        let can_overflow = sums_in_64_bits && self.agreed.is_none();
-        ensure!(
-            !(can_overflow && matches!(self.vdaf.0, Vdaf::Sum { max } if max > 1 << 32)),
-            "vdaf.max: above 4294967296, a DAP-18 sum can overflow its 64 bits and lose its batch; \
-             use type \"sumvec\" with length = 1, which cannot"
-        );
+        // A cluster may hold an imported task from before this limit, so it judges those itself.
+        if self.agreed.is_none() {
+            check_sum_fits(self.dap, self.vdaf.0)?;
+        }
         check_task(&self.task(TaskId([0; 32]), "https://leader/".into(), "https://helper/".into()))
     }
 
@@ -174,9 +167,27 @@ impl TaskSpec {
 
     /// The task's name, made safe as the start of a file's name.
     pub fn file_stem(&self) -> String {
-        let safe = |c: char| if c.is_alphanumeric() || c == '-' { c } else { '_' };
-        self.name.chars().take(50).map(safe).collect()
+        file_stem(&self.name)
     }
+}
+
+pub(super) fn file_stem(name: &str) -> String {
+    let safe = |c: char| if c.is_alphanumeric() || c == '-' { c } else { '_' };
+    name.chars().take(50).map(safe).collect()
+}
+
+/// Refuses a sum whose total can pass the field's modulus. Nobody could tell before its batch was closed.
+pub fn check_sum_fits(draft: Draft, vdaf: Vdaf) -> Result<()> {
+    let sums_in_64_bits = match draft.rules().vdaf {
+        dap::VdafVersion::V08 => false,
+        dap::VdafVersion::V18 => true,
+    };
+    ensure!(
+        !(sums_in_64_bits && matches!(vdaf, Vdaf::Sum { max } if max > 1 << 32)),
+        "vdaf.max: above 4294967296, a DAP-18 sum can overflow its 64 bits and lose its batch; \
+         use type \"sumvec\" with length = 1, which cannot"
+    );
+    Ok(())
 }
 
 /// Checks that this version can run `task`.

@@ -75,6 +75,8 @@ impl Session<'_> {
         }
         let halves = [(); 2].map(|()| JobId(rand::random()));
         let halve = lane::SplitJob { id: job, halves, even_in_doubt: accept_risk };
+        // A lane knows no tokens, and the steps above may have taken seconds.
+        self.confirm_admin().await?;
         let is_halved = self.node.propose(info.lane, &halve).await?;
         if !is_halved && self.job(info.lane, job).await?.is_some() {
             let cause = format!(

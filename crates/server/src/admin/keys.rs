@@ -11,7 +11,8 @@ use super::{ApiError, Outcome, Session};
 
 impl Session<'_> {
     pub(super) async fn rotate_key(&self, api::RotateKey { after }: api::RotateKey) -> Outcome<()> {
-        Ok(self.node.rotate_key(after).await??)
+        let secret = crypto::hpke::PrivateKey::generate().to_secret();
+        Ok(self.propose_as_admin(&control::RotateKey { after, secret, now: self.now()? }).await??)
     }
 
     pub(super) async fn close_key(&self, api::CloseKey { id, force }: api::CloseKey) -> Outcome<()> {
@@ -32,7 +33,7 @@ impl Session<'_> {
         if no_task_moved {
             // The word covers the tasks that exist now. Control refuses the key if another is added meanwhile.
             let tasks = self.cache.metadata.tasks_without_start();
-            try_join_all(Vec::from_iter(tasks.map(|record| self.lift_start(record.settings.clone()))))
+            try_join_all(Vec::from_iter(tasks.map(|record| self.lift_start(&record.settings, |_| Ok(())))))
                 .await?;
         }
         Ok(self.propose_as_admin(&control::ImportKey { id, secret, replace, now: self.now()? }).await??)
@@ -50,6 +51,18 @@ impl Session<'_> {
         let command =
             control::RotateToken { bearer: Bearer::Admin, token, now: self.now()?, overlap_secs: 0 };
         Ok(self.node.propose(GroupId::CONTROL, &command).await??)
+    }
+
+    pub(super) async fn find_token(
+        &self,
+        api::FindToken { token }: api::FindToken,
+    ) -> Outcome<Vec<dap::TaskId>> {
+        self.require_fresh()?;
+        let all = self.tasks().map(|(_, record)| &record.settings);
+        Ok(all
+            .filter(|settings| settings.tokens.last() == Some(&token))
+            .map(|settings| settings.task.id)
+            .collect())
     }
 
     pub(super) async fn rotate_token(&self, call: api::RotateToken) -> Outcome<()> {

@@ -10,6 +10,7 @@ mod keys;
 mod members;
 mod requests;
 mod status_page;
+mod task_checks;
 mod tasks;
 mod traffic;
 
@@ -22,7 +23,7 @@ use http::{Method, Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use state::{
     Capability, Command, Format, GroupId,
-    control::{AsAdmin, Bearer, Declined, TokenHash},
+    control::{AsAdmin, Bearer, ClusterMetadata, Declined, IfUnchanged, ReadMetadata, TokenHash},
 };
 use tokio::time::timeout;
 
@@ -47,6 +48,8 @@ pub(crate) struct AdminEndpoint {
     /// See [`api::Health::crashed_before`].
     crashed_before: Option<dap::Time>,
     samples: Arc<traffic::Samples>,
+    /// Calls take turns at [`Session::decide`], where all but one would have to start again.
+    deciding: tokio::sync::Mutex<()>,
 }
 
 /// The context of one call. Each handler is a method of it.
@@ -77,7 +80,15 @@ impl AdminEndpoint {
         let keys_share_data_device = config.keys_share_data_device()?;
         let samples = Arc::default();
         node.spawn(traffic::keep_sampling(node.clone(), Arc::clone(&samples)));
-        Ok(Self { node, host, reset_token, keys_share_data_device, crashed_before, samples })
+        Ok(Self {
+            node,
+            host,
+            reset_token,
+            keys_share_data_device,
+            crashed_before,
+            samples,
+            deciding: Default::default(),
+        })
     }
 
     /// Answers one request to the node's admin address.
@@ -158,6 +169,7 @@ impl AdminEndpoint {
             api::CheckTask::NAME => answer(body, |call| session.check(call)).await,
             api::ListJobs::NAME => answer(body, |call| session.jobs(call)).await,
             api::ListRequests::NAME => answer(body, |call| session.requests(call)).await,
+            api::FindToken::NAME => answer(body, |call| session.find_token(call)).await,
             _ => session.change(name, body).await,
         }
     }
@@ -209,6 +221,32 @@ impl<'a> Session<'a> {
         let reply = self.node.propose(GroupId::CONTROL, &order).await?;
         C::decode_reply(&reply.ok_or_else(|| ApiError::unauthorized(NOT_AN_ADMIN))?)
             .map_err(ApiError::unavailable)
+    }
+
+    /// Proposes the command that `make` derives from control's metadata, so that it applies only to that very metadata.
+    /// If another call gets in between, the command is made again. The call's timeout ends that.
+    async fn decide<C: Command>(&self, make: impl Fn(&ClusterMetadata) -> Outcome<C>) -> Outcome<C::Reply> {
+        let _turn = self.endpoint.deciding.lock().await;
+        loop {
+            let known = self.cache.metadata.version;
+            let newer = self.node.read(GroupId::CONTROL, &ReadMetadata { known }).await?;
+            let metadata = newer.as_ref().unwrap_or(&self.cache.metadata);
+            let command = make(metadata)?;
+            if !self.node.can(Capability::Conditions) {
+                return self.propose_as_admin(&command).await;
+            }
+            let order =
+                IfUnchanged { version: metadata.version, command: self.node.encode(&command)?.into() };
+            if let Some(reply) = self.propose_as_admin(&order).await? {
+                return C::decode_reply(&reply).map_err(ApiError::unavailable);
+            }
+        }
+    }
+
+    /// Fails unless control still holds the session's token.
+    async fn confirm_admin(&self) -> Outcome<()> {
+        let is_held = self.node.accepts_token(&*self.node.refresh().await?, Bearer::Admin, self.token)?;
+        is_held.then_some(()).ok_or_else(|| ApiError::unauthorized(NOT_AN_ADMIN))
     }
 
     /// Fails until the cluster's format version has `capability`.

@@ -2,17 +2,20 @@
 
 use admin::{
     api,
-    setup::{Terms, base_url, check_task, helper_address, task_name},
+    setup::{base_url, helper_address, task_name},
 };
-use anyhow::{Context, Result, ensure};
-use dap::{Role, Task, Time};
+use anyhow::{Context, Result};
+use dap::{Role, Time};
 use http::StatusCode;
 use state::{
     Capability, TaskKey,
-    control::{self, HelperLink, Phase, Start, StartTask, TaskRecord, TaskSettings},
+    control::{self, ClusterMetadata, HelperLink, Phase, Start, StartTask, TaskRecord, TaskSettings},
 };
 
-use super::{ApiError, Outcome, Session};
+use super::{
+    ApiError, Outcome, Session,
+    task_checks::{check_addition, check_among_others, check_link, check_same_access, known, named},
+};
 
 /// How long an import waits to hear of the Helper's start.
 const HELPER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
@@ -60,17 +63,22 @@ impl Session<'_> {
     }
 
     pub(super) async fn link_task(&self, call: api::LinkTask) -> Outcome<()> {
-        let (task, old) = self.led_task(&call.task)?;
-        let helper_url = &self.cache.metadata.tasks[&task].settings.task.helper_url;
-        let urls = call.addresses.iter().map(|address| helper_address(address, helper_url));
-        let urls = urls.collect::<Result<Vec<_>>>().map_err(ApiError::invalid)?;
-        let link = HelperLink {
-            token: call.token.unwrap_or_else(|| old.token.clone()),
-            urls: if urls.is_empty() { old.urls.clone() } else { urls },
-            ca_pem: call.ca_pem.or_else(|| old.ca_pem.clone()).filter(|_| !call.system_ca),
+        let (task, _) = self.led_task(&call.task)?;
+        let relink = |metadata: &ClusterMetadata| {
+            let settings = &metadata.tasks[&task].settings;
+            let old = settings.helper.as_ref().expect("a Leader's tasks keep their keys and have links");
+            let urls =
+                call.addresses.iter().map(|address| helper_address(address, &settings.task.helper_url));
+            let urls = urls.collect::<Result<Vec<_>>>().map_err(ApiError::invalid)?;
+            let link = HelperLink {
+                token: call.token.as_ref().unwrap_or(&old.token).clone(),
+                urls: if urls.is_empty() { old.urls.clone() } else { urls },
+                ca_pem: call.ca_pem.as_ref().or(old.ca_pem.as_ref()).filter(|_| !call.system_ca).cloned(),
+            };
+            check_link(&link).map_err(ApiError::invalid)?;
+            Ok(control::SetHelperLink { task, link })
         };
-        check_link(&link).map_err(ApiError::invalid)?;
-        Ok(self.propose_as_admin(&control::SetHelperLink { task, link }).await??)
+        Ok(self.decide(relink).await??)
     }
 
     pub(super) async fn end_task(&self, api::EndTask { task, after_secs }: api::EndTask) -> Outcome<()> {
@@ -139,37 +147,18 @@ impl Session<'_> {
         Ok(self.propose_as_admin(&change).await??)
     }
 
-    /// Refuses a task that is unusable, looks like one of the `others`, or is one that this Helper does not take.
-    pub(super) fn check_task<'t>(
-        &self,
-        settings: &TaskSettings,
-        terms: Terms,
-        others: impl Iterator<Item = &'t Task> + Clone,
-    ) -> Outcome<()> {
-        let metadata = &self.cache.metadata;
-        check(settings)
-            .and_then(|()| task_name::check_distinct(&settings.task.name, others.clone()))
-            .and_then(|()| match metadata.identity.role {
-                Role::Leader => Ok(()),
-                Role::Helper => terms.check(&metadata.policy, settings, others),
-            })
-            .with_context(|| format!("task {:?}", settings.task.name))
-            .map_err(ApiError::invalid)
-    }
-
     pub(super) async fn add_task(&self, task: api::AddTask) -> Outcome<()> {
-        if task.terms.never_ran_elsewhere {
-            return self.import_task(api::ImportTask { task, start: Start::default() }).await;
-        }
-        if !self.cache.metadata.needs_start(&task.settings.task) {
-            self.check_addition(&task)?;
-            let added = self.propose_as_admin(&control::AddTask(task.settings.clone())).await?;
+        let check = |metadata: &ClusterMetadata| check_addition(metadata, &task);
+        if !task.terms.never_ran_elsewhere && !self.cache.metadata.needs_start(&task.settings.task) {
+            let added = self
+                .decide(|metadata| check(metadata).map(|()| control::AddTask(task.settings.clone())))
+                .await?;
             // Control declines it too if a key has been imported meanwhile.
             if added.is_ok() || !self.node.refresh().await?.metadata.needs_start(&task.settings.task) {
                 return Ok(added.map(drop)?);
             }
         }
-        self.import_task(api::ImportTask { task, start: Start::default() }).await
+        self.add_with_start(&task, Start::default(), check).await
     }
 
     /// The time that a start or an end is counted from. If that were behind, the start would open buckets that may have
@@ -186,29 +175,50 @@ impl Session<'_> {
         Ok(self.propose_as_admin(&StartTask { settings, at, may_expire, now: self.now()? }).await??)
     }
 
-    /// Records the operator's word that a task has never run elsewhere, and adds the task if it is new.
-    pub(super) async fn lift_start(&self, settings: TaskSettings) -> Outcome<()> {
+    /// Records the operator's word that a task has never run elsewhere, and adds the task if it is new and passes `check`.
+    pub(super) async fn lift_start(
+        &self,
+        settings: &TaskSettings,
+        check: impl Fn(&ClusterMetadata) -> Outcome<()>,
+    ) -> Outcome<()> {
         let (at, now) = (StartTask::NEVER_RAN_ELSEWHERE, self.now()?);
+        let checked = |metadata: &ClusterMetadata| check(metadata).map(|()| settings.clone());
         let has_start = self.cache.task(&settings.task.id).is_some_and(|task| task.starts_at > Some(at));
         if has_start || self.node.can(Capability::ImportGuards) {
-            return Ok(self.propose_as_admin(&StartTask { settings, at, may_expire: false, now }).await??);
+            let lift =
+                |metadata: &_| Ok(StartTask { settings: checked(metadata)?, at, may_expire: false, now });
+            return Ok(self.decide(lift).await??);
         }
         let start = Start { at: Some(at), may_expire: false };
-        Ok(self.propose_as_admin(&control::ImportTask { settings, start, now }).await??)
+        Ok(self
+            .decide(|metadata| Ok(control::ImportTask { settings: checked(metadata)?, start, now }))
+            .await??)
     }
 
     pub(super) async fn import_task(&self, api::ImportTask { task, start }: api::ImportTask) -> Outcome<()> {
-        self.check_addition(&task)?;
-        let api::AddTask { settings, terms } = task;
+        let check = |metadata: &ClusterMetadata| {
+            check_addition(metadata, &task)?;
+            known(metadata, &task.settings).map_or(Ok(()), |old| check_same_access(old, &task.settings))
+        };
+        self.add_with_start(&task, start, check).await
+    }
+
+    async fn add_with_start(
+        &self,
+        api::AddTask { settings, terms }: &api::AddTask,
+        start: Start,
+        check: impl Fn(&ClusterMetadata) -> Outcome<()>,
+    ) -> Outcome<()> {
         let id = settings.task.id;
         if terms.never_ran_elsewhere {
-            self.lift_start(settings).await?;
+            self.lift_start(settings, check).await?;
         } else {
             if start.at.is_some() || start.may_expire {
                 self.require(Capability::ImportGuards)?;
             }
             let now = self.undisputed_time().await?;
-            self.propose_as_admin(&control::ImportTask { settings, start, now }).await??;
+            let import = || control::ImportTask { settings: settings.clone(), start, now };
+            self.decide(|metadata| check(metadata).map(|()| import())).await??;
         }
         if let Some(leader) = self.node.leader()
             && let Some(task) = self.node.refresh().await?.task(&id)
@@ -219,66 +229,37 @@ impl Session<'_> {
         }
         Ok(())
     }
-
-    fn check_addition(&self, api::AddTask { settings, terms }: &api::AddTask) -> Outcome<()> {
-        let metadata = &self.cache.metadata;
-        let others = self.tasks().map(|(_, record)| &record.settings.task);
-        self.check_task(settings, *terms, others)?;
-        if metadata.watermark.is_none() {
-            let joined = metadata.members.len();
-            return Err(ApiError::unavailable(format!(
-                "the cluster takes tasks once three nodes run, and {joined} have joined"
-            )));
-        }
-        Ok(())
-    }
-}
-
-/// Validates a task's settings, so that nothing enters control that a node could not then use.
-fn check(settings: &TaskSettings) -> Result<()> {
-    check_task(&settings.task)?;
-    settings.task.check_id().map_err(anyhow::Error::msg)?;
-    let draft = settings.task.draft;
-    let len = settings.verify_key.expose().len();
-    let wanted = crypto::verify_key_len(draft);
-    ensure!(len == wanted, "verify_key: it has {len} bytes, and DAP-{:02} needs {wanted}", u8::from(draft));
-    ensure!(
-        crypto::hpke::supports(&settings.collector),
-        "the collector's key must be for X25519, HKDF-SHA256 and AES-128-GCM"
-    );
-    ensure!(!settings.tokens.is_empty(), "it has no token");
-    settings.helper.as_ref().map_or(Ok(()), check_link)
-}
-
-fn check_link(HelperLink { token, urls, ca_pem }: &HelperLink) -> Result<()> {
-    let is_token = !token.expose().is_empty() && token.expose().iter().all(u8::is_ascii_graphic);
-    ensure!(is_token, "the Helper's token must be ASCII without spaces");
-    for url in urls {
-        ensure!(base_url(url)? == *url, "the Helper's address {url:?} must end with a slash");
-    }
-    if let Some(pem) = ca_pem {
-        transport::http::tls_config(Some(pem)).context("the Helper's CA")?;
-    }
-    Ok(())
 }
 
 impl Session<'_> {
     /// Corrects the parameters of a task that has counted no report.
     pub(super) async fn repair_task(&self, api::RepairTask(call): api::RepairTask) -> Outcome<()> {
         self.require_fresh()?;
-        let api::AddTask { mut settings, terms } = call;
+        let api::AddTask { settings, terms } = call;
         let (_, record) = self.task(&settings.task.id.to_string())?;
         let old = &record.settings;
-        if old.has_same_parameters(&settings) && old.has_same_ages(&settings) {
-            return Ok(());
+        if old.has_same_parameters(&settings)
+            && old.has_same_ages(&settings)
+            && old.collect_early == settings.collect_early
+        {
+            return check_same_access(old, &settings);
         }
-        let others = self.tasks().map(|(_, record)| &record.settings.task);
-        self.check_task(&settings, terms, others.filter(|other| other.id != old.task.id))?;
-        if self.cache.role() == Role::Leader {
-            settings.helper = Some(link_after_repair(old, &settings).map_err(ApiError::invalid)?);
-        }
-        self.node.check_repair(&settings).await??;
-        Ok(self.propose_as_admin(&control::RepairTask(settings)).await??)
+        let repair = |metadata: &ClusterMetadata| {
+            let old = known(metadata, &settings).unwrap_or(old);
+            check_among_others(
+                metadata,
+                &settings,
+                terms,
+                named(metadata).filter(|other| other.id != old.task.id),
+            )?;
+            let link = (self.cache.role() == Role::Leader).then(|| link_after_repair(old, &settings));
+            Ok(control::RepairTask(TaskSettings {
+                helper: link.transpose().map_err(ApiError::invalid)?,
+                ..settings.clone()
+            }))
+        };
+        self.node.check_repair(&repair(&self.cache.metadata)?.0).await??;
+        Ok(self.decide(repair).await??)
     }
 }
 

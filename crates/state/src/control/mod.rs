@@ -5,6 +5,7 @@
 
 mod batches;
 mod collection_jobs;
+mod condition;
 mod keys;
 mod members;
 mod overlap;
@@ -33,6 +34,7 @@ pub use self::{
         GiveUp, IsJobAging, PendingCollections, Progress, ReadBatch, ReadPendingCollections, ReadProgress,
         RenewJob, Seal,
     },
+    condition::IfUnchanged,
     keys::{
         CloseKey, HoldKey, ImportKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt, ReopenKey,
         RotateKey, ScheduleKeys,
@@ -204,6 +206,12 @@ impl Machine for Control {
                 let is_admin = state.metadata.admin_tokens.contains(&message.decode::<AsAdmin>()?.token);
                 message.try_answer(|AsAdmin { command, .. }| {
                     is_admin.then(|| self.apply(index, &command).map(Into::into)).transpose()
+                })
+            }
+            IfUnchanged::TAG => {
+                let current = state.metadata.version;
+                message.try_answer(|IfUnchanged { version, command }| {
+                    (version == current).then(|| self.apply(index, &command).map(Into::into)).transpose()
                 })
             }
             Invite::TAG => message.answer(|command| state.invite(command)),

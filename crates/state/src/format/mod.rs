@@ -46,6 +46,8 @@ pub enum Format {
 pub enum Capability {
     /// Control knows whether a task is in use, and checks each repair against that.
     TaskStanding,
+    /// Control can apply a command on the condition that its metadata has not changed.
+    Conditions,
     /// No run of a lane grows past the end of its block of the log.
     Blocks,
     /// Each node knows when a replaced token lapses, and a rotation that is made again can shorten the overlap.
@@ -81,6 +83,7 @@ impl Format {
             Capability::LooseEdges => Self::V5,
             Capability::KeyTimes => Self::V5,
             Capability::CheapWatching => Self::V5,
+            Capability::Conditions => Self::V5,
             Capability::ImportGuards => Self::V4,
             Capability::HelperEnds => Self::V4,
         }

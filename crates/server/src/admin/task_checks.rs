@@ -1,0 +1,118 @@
+//! The checks of a task that is added or repaired.
+
+use admin::{
+    api,
+    setup::{Terms, base_url, check_sum_fits, check_task, task_name},
+};
+use anyhow::{Context, Result, ensure};
+use dap::{Role, Task};
+use http::StatusCode;
+use state::control::{ClusterMetadata, HelperLink, Phase, TaskSettings};
+
+use super::{ApiError, Outcome};
+
+/// The tasks that have a name, which are all but the withdrawn ones.
+pub(super) fn named(metadata: &ClusterMetadata) -> impl Iterator<Item = &Task> + Clone {
+    let records = metadata.tasks.values().filter(|record| record.standing.phase != Phase::Withdrawn);
+    records.map(|record| &record.settings.task)
+}
+
+/// What the cluster holds under the ID of `new`.
+pub(super) fn known<'a>(metadata: &'a ClusterMetadata, new: &TaskSettings) -> Option<&'a TaskSettings> {
+    metadata.tasks.values().map(|record| &record.settings).find(|old| old.task.id == new.task.id)
+}
+
+/// Refuses a task that cannot be added. Control takes one with known parameters for a repeat, and would keep its other
+/// settings without a word.
+pub(super) fn check_addition(
+    metadata: &ClusterMetadata,
+    api::AddTask { settings, terms }: &api::AddTask,
+) -> Outcome<()> {
+    check_among_others(metadata, settings, *terms, named(metadata))?;
+    if metadata.watermark.is_none() {
+        let joined = metadata.members.len();
+        return Err(ApiError::unavailable(format!(
+            "the cluster takes tasks once three nodes run, and {joined} have joined"
+        )));
+    }
+    let Some(old) = known(metadata, settings).filter(|old| old.has_same_parameters(settings)) else {
+        return Ok(());
+    };
+    let advice = "`task repair` changes that, until the task is in use";
+    refuse_unless(old.has_same_ages(settings), "max_report_age or expire_after", advice)?;
+    refuse_unless(old.collect_early == settings.collect_early, "collect_early", advice)
+}
+
+/// Refuses a task's file whose tokens or authority are not those in force, since no file changes them.
+pub(super) fn check_same_access(old: &TaskSettings, new: &TaskSettings) -> Outcome<()> {
+    // Control's own refusal of other parameters says more.
+    if !old.has_same_parameters(new) {
+        return Ok(());
+    }
+    let has_same_token = old.tokens.last() == new.tokens.last();
+    let Some((old, new)) = old.helper.as_ref().zip(new.helper.as_ref()) else {
+        return refuse_unless(has_same_token, "aggregator_token", "only `key rotate-peer` changes that");
+    };
+    refuse_unless(has_same_token, "collector_token", "only `key rotate-collector` changes that")?;
+    let advice = "only `task link` changes that";
+    refuse_unless(old.token.expose() == new.token.expose(), "aggregator_token", advice)?;
+    refuse_unless(
+        old.ca_pem.as_deref().map(str::trim) == new.ca_pem.as_deref().map(str::trim),
+        "helper_ca",
+        advice,
+    )
+}
+
+fn refuse_unless(is_same: bool, key: &str, advice: &str) -> Outcome<()> {
+    let refusal =
+        || ApiError(StatusCode::CONFLICT, format!("the cluster has this task with another {key}: {advice}"));
+    is_same.then_some(()).ok_or_else(refusal)
+}
+
+/// Refuses a task that is unusable, looks like one of the `others`, or is one that this Helper does not take.
+pub(super) fn check_among_others<'t>(
+    metadata: &ClusterMetadata,
+    settings: &TaskSettings,
+    terms: Terms,
+    others: impl Iterator<Item = &'t Task> + Clone,
+) -> Outcome<()> {
+    let Task { name, draft, vdaf, .. } = &settings.task;
+    let is_held = known(metadata, settings).is_some_and(|old| old.task.vdaf == *vdaf);
+    check(settings)
+        .and_then(|()| if is_held { Ok(()) } else { check_sum_fits(*draft, *vdaf) })
+        .and_then(|()| task_name::check_distinct(name, others.clone()))
+        .and_then(|()| match metadata.identity.role {
+            Role::Leader => Ok(()),
+            Role::Helper => terms.check(&metadata.policy, settings, others),
+        })
+        .with_context(|| format!("task {name:?}"))
+        .map_err(ApiError::invalid)
+}
+
+/// Validates a task's settings, so that nothing enters control that a node could not then use.
+fn check(settings: &TaskSettings) -> Result<()> {
+    check_task(&settings.task)?;
+    settings.task.check_id().map_err(anyhow::Error::msg)?;
+    let draft = settings.task.draft;
+    let len = settings.verify_key.expose().len();
+    let wanted = crypto::verify_key_len(draft);
+    ensure!(len == wanted, "verify_key: it has {len} bytes, and DAP-{:02} needs {wanted}", u8::from(draft));
+    ensure!(
+        crypto::hpke::supports(&settings.collector),
+        "the collector's key must be for X25519, HKDF-SHA256 and AES-128-GCM"
+    );
+    ensure!(!settings.tokens.is_empty(), "it has no token");
+    settings.helper.as_ref().map_or(Ok(()), check_link)
+}
+
+pub(super) fn check_link(HelperLink { token, urls, ca_pem }: &HelperLink) -> Result<()> {
+    let is_token = !token.expose().is_empty() && token.expose().iter().all(u8::is_ascii_graphic);
+    ensure!(is_token, "the Helper's token must be ASCII without spaces");
+    for url in urls {
+        ensure!(base_url(url)? == *url, "the Helper's address {url:?} must end with a slash");
+    }
+    if let Some(pem) = ca_pem {
+        transport::http::tls_config(Some(pem)).context("the Helper's CA")?;
+    }
+    Ok(())
+}

@@ -1,0 +1,23 @@
+//! Commands that apply only to the metadata that their proposer has checked them against.
+//!
+//! Some checks cannot run in control. Whether two names look alike depends on Unicode's tables, for one, which differ
+//! between builds. Such a check still holds when its command is applied, if the metadata has not changed since.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::message::requests;
+
+requests! {
+    since V5;
+    246: Command IfUnchanged => Option<Bytes>;
+}
+
+/// Applies an encoded command only if the metadata has this version.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct IfUnchanged {
+    /// The [version](super::ClusterMetadata::version) that the proposer has read.
+    pub version: u64,
+    /// The encoded command. The reply is its reply, or `None` if the metadata has changed.
+    pub command: Bytes,
+}

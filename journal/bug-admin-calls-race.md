@@ -1,0 +1,20 @@
+# Two admin calls at once undid or passed each other
+
+Found by a model tester of an earlier release.
+
+**How it showed.** Of two `task link` through two nodes, one was lost in 13 tries of 24. Two names that look alike both
+passed in 6 of 10.
+
+**Cause.** Each call was checked against, or merged with, metadata that another call had changed by the time that it was
+applied.
+
+**Fix.** From format 5 such a command is wrapped in `IfUnchanged`, which control applies only to the version that the node
+read. Otherwise the node reads again and repeats its checks. Links, additions, imports and repairs go that way.
+
+**What did not work, or was turned down.** Comparing names inside control would make replicas depend on their builds' Unicode
+tables.
+
+**Cost.** One node makes these changes one at a time, with one more read each.
+
+**Test.** `two_changes_of_a_link_through_two_nodes_both_hold` and
+`of_two_names_that_look_alike_and_come_at_once_one_is_refused`.
