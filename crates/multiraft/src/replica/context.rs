@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -15,6 +15,7 @@ use crate::log::SharedLog;
 use crate::message::Refusal;
 use crate::net::Net;
 use crate::raft::ReplicaId;
+use crate::reach::Reach;
 
 /// All that a replica can reach outside itself. It is lent to each call that needs it, and no replica keeps it.
 pub(crate) struct Context {
@@ -26,6 +27,7 @@ pub(crate) struct Context {
     pub net: Arc<Net>,
     pub machines: Arc<dyn Machines>,
     pub directory: DirectoryCache,
+    pub reach: Mutex<Reach>,
     pub replicas: ReplicaTable,
     /// Notified when any replica applies a leader's first entry.
     pub new_term: Arc<Notify>,
@@ -48,6 +50,7 @@ impl Context {
             net,
             machines,
             directory: DirectoryCache::default(),
+            reach: Reach::new(node).into(),
             replicas: ReplicaTable::default(),
             new_term: Arc::default(),
         }

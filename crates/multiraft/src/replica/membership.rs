@@ -13,7 +13,7 @@
 //!    directory under which it later deletes its data then tells of the change.
 //!
 //! The leader also transfers the lead to the group's preferred node, and away from a disk that is out of
-//! service.
+//! service or a node that is [outclassed](crate::reach).
 //!
 //! # The directory's source
 //!
@@ -132,10 +132,15 @@ impl Reconciler<'_> {
     fn transferee(&self, group: &Observation) -> Option<ReplicaId> {
         let is_ready = |one: &&Follower| {
             let has_caught_up = one.matched >= self.recent && one.applied >= self.recent.index();
-            group.voters.contains(&one.id) && one.fit_acks > 0 && has_caught_up
+            group.voters.contains(&one.id)
+                && one.fit_acks > 0
+                && has_caught_up
+                && !self.context.reach.lock().stands_back(one.id.node)
         };
         let mut ready = group.followers.iter().filter(is_ready).filter(|_| self.recent.is_some());
-        let must_go = !self.context.disk.healthy() || !group.voters.contains(&self.replica.id);
+        let is_outclassed = self.context.reach.lock().is_outclassed();
+        let must_go =
+            is_outclassed || !self.context.disk.healthy() || !group.voters.contains(&self.replica.id);
         let transferee = if must_go {
             ready.max_by_key(|one| (group.is_wanted(one.id), one.matched))
         } else {

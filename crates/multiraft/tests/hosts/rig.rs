@@ -167,6 +167,11 @@ impl Rig {
         self.cuts.send_replace(pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).collect());
     }
 
+    /// The first node of each pair cannot call the second, but answers its calls.
+    pub fn cut_calls(&self, pairs: &[(u32, u32)]) {
+        self.cuts.send_replace(pairs.iter().copied().collect());
+    }
+
     pub fn place(&mut self, voters: &[u32]) {
         self.directory.groups.insert(GROUP, voters.iter().copied().map(NodeId).collect());
         self.publish();
