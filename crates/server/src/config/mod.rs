@@ -2,6 +2,7 @@
 //!
 //! `init` and `join` write the file. Nothing in it can found a cluster or change its membership.
 
+pub(crate) mod address;
 pub mod pins;
 
 use std::{

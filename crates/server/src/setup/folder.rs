@@ -14,7 +14,10 @@ use rcgen::KeyPair;
 use state::{NodeId, control::Member};
 
 use super::unfinished::{Resource, Unfinished};
-use crate::config::{CertificateFiles, Config, KeyFile, Listen, declare_disposable};
+use crate::config::{CertificateFiles, Config, KeyFile, Listen, address::is_private, declare_disposable};
+
+/// What Debian and others map a machine's own name to, while other machines resolve its real address.
+const OWN_NAME: IpAddr = IpAddr::V4(Ipv4Addr::new(127, 0, 1, 1));
 
 /// The operator's choices for a new node.
 #[derive(Clone, Debug)]
@@ -56,6 +59,11 @@ impl NodePlan {
             !ip.is_unspecified(),
             "the host must be an address at which other nodes reach this one, not {ip}"
         );
+        ensure!(
+            ip != OWN_NAME || host.parse::<IpAddr>().is_ok(),
+            "{host:?} is the loopback address {ip} on this machine, where no other node could reach it: give that \
+             name the machine's real address in /etc/hosts, or use that address as the host"
+        );
         let loopback = IpAddr::from(Ipv4Addr::LOCALHOST);
         let everywhere =
             if ip.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
@@ -89,14 +97,6 @@ impl NodePlan {
     pub fn config_path(&self, dir: &Path) -> PathBuf {
         dir.join(&self.member.name).join("node.toml")
     }
-}
-
-fn is_private(ip: IpAddr) -> bool {
-    ip.is_loopback()
-        || match ip {
-            IpAddr::V4(ip) => ip.is_private() || matches!(ip.octets(), [100, 64..128, ..]),
-            IpAddr::V6(ip) => ip.is_unique_local(),
-        }
 }
 
 /// A node that has its keys, and awaits its number and certificates.
