@@ -191,6 +191,23 @@ fn a_node_with_an_empty_disk_trusts_only_the_keys_that_it_was_given() {
 }
 
 #[test]
+fn an_old_disk_does_not_make_a_node_forget_the_keys_that_it_was_given() {
+    let mut rig = Rig::grown(3, timing());
+    pin(&mut rig, &[1]);
+    rig.stop(1);
+    rig.back_up(1);
+    rig.start(1);
+    pin(&mut rig, &[1, 2, 3]);
+    rig.kill(1);
+    rig.restore(1);
+    rig.configs.get_mut(&1).unwrap().pins = rig.directory.pins.clone();
+    rig.start(1);
+    until("it reaches the others", || reaches(&rig, 1, 2) && reaches(&rig, 1, 3));
+    pin(&mut rig, &[1, 2]);
+    assert!(!reaches(&rig, 1, 3), "a directory from the source has the last word");
+}
+
+#[test]
 fn a_format_that_a_machine_cannot_read_halts_its_replica_and_is_no_fault_of_the_disk() {
     let rig = Rig::grown(3, timing());
     _ = rig.try_propose(1, "unknown", Vec::new(), TIMEOUT / 10);
