@@ -1,9 +1,12 @@
 //! `splitsum member`: lists the cluster's nodes, invites new ones, and drains and removes old ones.
 
-use std::time::Duration;
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
-use admin::{Admin, api, files, setup};
-use anyhow::{Context, Result, bail};
+use admin::{Admin, api, files, setup, status::Status};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressFinish};
 use state::control::{Member, STILL_MOVING, STILL_PLACED};
 use tokio::time::sleep;
@@ -13,6 +16,8 @@ use crate::print;
 
 /// The time between two looks at a drain that is under way.
 const POLL: Duration = Duration::from_millis(500);
+/// After this long with one group left to move, a drain asks whether that waits for the operator.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
 
 pub(crate) type Args = CommandGroup<Command>;
 
@@ -63,10 +68,14 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
             operator.report(&named(&admin, &names).await?, |members| table(members))
         }
         Command::Remove { names } => {
-            let gone = named(&admin, &names).await?;
-            for info in &gone {
-                remove(&admin, info).await.with_context(|| format!("cannot remove {}", info.member.name))?;
+            // Some names are unknown if an earlier run was cut short. But a name alone may be mistyped.
+            let (gone, unknown) = look_up(&admin, &names).await?;
+            ensure!(!gone.is_empty(), "no node is named {:?}", unknown[0]);
+            for name in unknown {
+                print::say!("no node is named {name:?}, or none any longer");
             }
+            remove(&admin, &gone).await?;
+            let names = Vec::from_iter(gone.iter().map(|info| &*info.member.name));
             let is_gone = |url: &String| gone.iter().any(|info| info.member.admin_url == *url);
             let urls = admin.profile().urls.iter().filter(|url| !is_gone(url)).cloned().collect();
             operator.complete_profile(&admin, urls).await?;
@@ -86,32 +95,49 @@ fn table(members: &[api::MemberInfo]) -> String {
     print::table(["id", "name", "zone", "duty", "address", "url"], rows)
 }
 
-/// The members with these names. It fails if one does not exist.
-async fn named(admin: &Admin, names: &[String]) -> Result<Vec<api::MemberInfo>> {
+/// The members with these names, and the names that no member has.
+async fn look_up<'a>(admin: &Admin, names: &'a [String]) -> Result<(Vec<api::MemberInfo>, Vec<&'a String>)> {
     let mut members = admin.call(&api::Describe {}).await?.members;
     members.retain(|info| names.contains(&info.member.name));
-    match names.iter().find(|name| members.iter().all(|info| info.member.name != **name)) {
-        Some(name) => bail!("no node is named {name:?}"),
-        None => Ok(members),
-    }
+    let unknown = names.iter().filter(|name| members.iter().all(|info| info.member.name != **name)).collect();
+    Ok((members, unknown))
 }
 
-/// Removes a member. While it is draining, or the cluster is still rebalancing after that, the removal is
-/// tried again.
-async fn remove(admin: &Admin, info: &api::MemberInfo) -> Result<()> {
-    while let Err(error) = admin.call(&api::RemoveMember { id: info.id }).await {
+/// The members with these names. It fails if one does not exist.
+async fn named(admin: &Admin, names: &[String]) -> Result<Vec<api::MemberInfo>> {
+    let (members, unknown) = look_up(admin, names).await?;
+    unknown.first().map_or(Ok(members), |name| bail!("no node is named {name:?}"))
+}
+
+/// Removes members. One that is still draining is tried again after the others, since its groups may be waiting for
+/// one of those to go.
+async fn remove(admin: &Admin, members: &[api::MemberInfo]) -> Result<()> {
+    let mut left = VecDeque::from_iter(members);
+    while let Some(info) = left.pop_front() {
+        let Err(error) = admin.call(&api::RemoveMember { id: info.id }).await else { continue };
         let is_early = [STILL_PLACED, STILL_MOVING].iter().any(|why| error.to_string().contains(why));
         let is_leaving = |now: &api::MemberInfo| matches!(now.duty, api::Duty::Draining | api::Duty::Drained);
         if !is_early || !named(admin, std::slice::from_ref(&info.member.name)).await?.iter().all(is_leaving) {
-            return Err(error);
+            return Err(error.context(format!("cannot remove {}", info.member.name)));
         }
+        left.push_back(info);
         sleep(POLL).await;
     }
     Ok(())
 }
 
+/// A drained member that control waits for before it moves another vote.
+async fn awaited_by_control(admin: &Admin) -> Result<Option<String>> {
+    let nodes = Status::gather(admin).await?.nodes;
+    let replicas = nodes.iter().flat_map(|node| &node.health).flat_map(|health| &health.replicas);
+    let awaited = Vec::from_iter(replicas.flat_map(|replica| &replica.awaited).map(|id| id.0));
+    let mut drained = nodes.iter().map(|node| &node.info).filter(|info| info.duty == api::Duty::Drained);
+    Ok(drained.find(|info| awaited.contains(&info.id.0)).map(|info| info.member.name.clone()))
+}
+
 async fn wait_until_drained(admin: &Admin, names: &[String]) -> Result<()> {
     let bar = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+    let mut moved_at = Instant::now();
     loop {
         let cluster = admin.call(&api::Describe {}).await?;
         let members = cluster.members.iter().filter(|info| names.contains(&info.member.name));
@@ -122,6 +148,18 @@ async fn wait_until_drained(admin: &Admin, names: &[String]) -> Result<()> {
             return Ok(());
         }
         let moving = cluster.groups.iter().filter(|group| group.stage == "moving").count();
+        // A member is drained while a group still moves only if it is gone.
+        if moving > 1 || cluster.members.iter().all(|info| info.duty != api::Duty::Drained) {
+            moved_at = Instant::now();
+        } else if moved_at.elapsed() > STUCK_AFTER {
+            if let Some(name) = awaited_by_control(admin).await? {
+                bail!(
+                    "control moves no further until {name} is back: if it is gone for good, destroy its data, run \
+                     `splitsum member remove {name}`, and then this command for the others"
+                );
+            }
+            moved_at = Instant::now();
+        }
         bar.set_message(format!("{} nodes are draining, and {moving} groups are moving", left.len()));
         sleep(POLL).await;
     }

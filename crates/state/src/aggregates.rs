@@ -314,7 +314,7 @@ impl Aggregates {
                 }
                 Arc::make_mut(account).aggregation = BatchAggregation::default();
             }
-            of_task.closed = closed;
+            of_task.closed.advance_to(closed);
         }
     }
 

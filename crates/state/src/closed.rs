@@ -86,6 +86,20 @@ impl Closed {
         self.expired_before
     }
 
+    /// Moves the revision on by `steps`, with no other change.
+    pub(crate) fn skip_revisions(&mut self, steps: u64) {
+        self.revision += steps;
+    }
+
+    /// Takes a later revision. That holds all that this one does, unless control has been recovered and has forgotten
+    /// some of it. No bucket opens again even then, since its sums may be gone.
+    pub(crate) fn advance_to(&mut self, mut later: Self) {
+        later.sealed.extend(self.sealed.iter().cloned());
+        later.collected.extend(self.collected.iter().cloned());
+        later.expired_before = later.expired_before.max(self.expired_before);
+        *self = later;
+    }
+
     pub(crate) fn seal(&mut self, interval: Interval) {
         self.sealed.insert(interval.range());
         self.revision += 1;
@@ -110,6 +124,16 @@ mod tests {
 
     use super::*;
     use crate::format::{append, decode};
+
+    #[test]
+    fn a_later_revision_that_has_forgotten_a_collected_bucket_does_not_open_it() {
+        let (mut held, mut recovered) = (Closed::default(), Closed::default());
+        held.collect(Interval::of(Bucket(1)));
+        recovered.skip_revisions(100);
+        recovered.seal(Interval::of(Bucket(2)));
+        held.advance_to(recovered);
+        assert_eq!([1, 2].map(|at| held.state(Bucket(at))), [BucketState::Collected, BucketState::Sealed]);
+    }
 
     #[test]
     fn sealed_buckets_are_stored_as_the_start_and_end_of_each_unbroken_interval() {

@@ -12,9 +12,10 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::join_all;
-use state::{GroupId, NodeId, control::ClusterMetadata, format};
+use state::{Capability, GroupId, NodeId, control::ClusterMetadata, format};
 use tokio::time::Instant;
 
+use super::silences;
 use crate::core::Core;
 
 /// The first byte of a call that names suspects.
@@ -36,6 +37,12 @@ pub(super) struct FailureDetector {
 impl FailureDetector {
     /// Asks every member that is new, silent or suspected, and those that answered longest ago.
     pub(super) async fn poll(&mut self, core: &Core, metadata: &ClusterMetadata) {
+        let is_shared = metadata.format.has(Capability::Mending);
+        if is_shared && self.answered.is_empty() && self.silent_since.is_empty() {
+            silences::exchange(core, metadata).await;
+            self.silent_since = silences::recall(core);
+        }
+        let were_any_silent = !self.silent_since.is_empty();
         self.answered.retain(|id, _| metadata.members.contains_key(id));
         self.silent_since.retain(|id, _| metadata.members.contains_key(id));
         for suspect in std::mem::take(&mut *core.suspects.lock()) {
@@ -53,6 +60,10 @@ impl FailureDetector {
                 self.answered.remove(&id);
                 self.silent_since.entry(id).or_insert_with(Instant::now);
             }
+        }
+        if is_shared && (were_any_silent || !self.silent_since.is_empty()) {
+            silences::record(core, &self.silent_since);
+            silences::exchange(core, metadata).await;
         }
     }
 

@@ -6,6 +6,7 @@
 //! | [`tree`] | every node | passes both down a tree of members, to spare control |
 //! | [`keys`] | every node, and control's leader | rotates the HPKE keys |
 //! | [`detector`] | every node, and control's leader | finds lost members |
+//! | [`silences`] | control's voters | remembers for how long members have been silent |
 //! | [`follow`] | each group's leader | brings control's decisions to the group |
 //! | [`placement`] | control's leader | places groups, and replaces lost members |
 //! | [`watermark`] | control's leader | moves the watermark |
@@ -16,6 +17,7 @@ mod follow;
 mod format;
 pub(crate) mod keys;
 mod placement;
+pub(crate) mod silences;
 pub(crate) mod tree;
 mod watch;
 mod watermark;

@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use state::{
-    GroupId, NodeId,
-    control::{Arrange, ClusterMetadata, Placement},
+    Capability, GroupId, NodeId,
+    control::{Arrange, BeginEra, ClusterMetadata, Placement},
 };
 use tokio::time::sleep;
 
@@ -19,6 +20,8 @@ const IDLE_ROUND: Duration = Duration::from_secs(3);
 const SPARE_SOONER_BY: u32 = 20;
 /// But no sooner than this, unless `replace_after_secs` is less. So a restart or a quick reboot moves nothing.
 const SPARE_AFTER_AT_LEAST: Duration = Duration::from_secs(30);
+/// How long a group's replicas have to say whether it is up.
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
 /// Proposes a new placement whenever the members or their health call for one.
 pub(super) async fn arrange(core: Arc<Core>) {
@@ -34,21 +37,40 @@ pub(super) async fn arrange(core: Arc<Core>) {
 /// Returns whether groups are being founded or moved.
 async fn arrange_once(core: &Core, detector: &mut FailureDetector) -> Result<bool, TransientError> {
     let cache = core.refresh().await?;
+    let era = core.env.groups.recoveries(GroupId::CONTROL);
+    if era > cache.metadata.era() && cache.metadata.format.has(Capability::Mending) {
+        return core.propose(GroupId::CONTROL, &BeginEra(era)).await.map(|()| true);
+    }
     let now = core.now().ok_or(TransientError::Starting)?;
     detector.poll(core, &cache.metadata).await;
     let replace_after = Duration::from_secs(core.settings.replace_after_secs.into());
     let spare_after = (replace_after / SPARE_SOONER_BY).max(SPARE_AFTER_AT_LEAST);
+    let overdue = detector.silent_for(spare_after.min(replace_after));
+    let overdue = replaceable(core, &cache.metadata.placement, overdue).await;
     let mut command = Arrange {
         now,
         silent: detector.silent_for(Duration::ZERO),
-        lost: detector.silent_for(replace_after),
+        lost: &overdue & &detector.silent_for(replace_after),
     };
-    replace_by_spares(&cache.metadata, &mut command, detector.silent_for(spare_after));
+    replace_by_spares(&cache.metadata, &mut command, overdue);
     let next = Placement::arranged(&cache.metadata, &command);
     if next != cache.metadata.placement {
         core.propose(GroupId::CONTROL, &command).await?;
     }
     Ok(!next.is_steady())
+}
+
+/// Those of the `silent` members whose groups could move.
+///
+/// A group with no quorum cannot. Ordering it to would only unsettle it, so that its recovery had to hear from every
+/// node of the cluster, and it would move for nothing once its own nodes were back.
+async fn replaceable(core: &Core, placement: &Placement, silent: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    let is_up = |group| async move { !core.env.groups.voters_if_up(group, ANSWER_WITHIN).await.is_empty() };
+    let judge = |id| async move {
+        let groups = Vec::from_iter(placement.settled_on(id));
+        (groups.is_empty() || join_all(groups.into_iter().map(is_up)).await.contains(&true)).then_some(id)
+    };
+    join_all(silent.into_iter().map(judge)).await.into_iter().flatten().collect()
 }
 
 /// Also calls those of the `overdue` members lost whose places would go to spares.

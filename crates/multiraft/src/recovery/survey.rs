@@ -9,7 +9,7 @@ use futures::future::join_all;
 use super::status_of;
 use crate::api::{GroupId, NodeId};
 use crate::message::RecoveryStatus;
-use crate::raft::{ReplicaId, is_quorum, members};
+use crate::raft::{ReplicaId, awaited, is_quorum, members};
 use crate::replica::Context;
 
 /// The answers of those replicas of one group that could be reached. Its members are those of the furthest log.
@@ -19,15 +19,14 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// Asks this node and the group's wanted nodes, and then each member that the answers name. Each of these rounds
-    /// takes at most `timeout`.
-    pub(crate) async fn take(context: &Context, group: GroupId, timeout: Duration) -> Self {
-        let directory = context.directory.get();
+    /// Asks this node and the `first`, and then each member that the answers name. Each of these rounds takes at most
+    /// `timeout`.
+    pub(crate) async fn take(context: &Context, group: GroupId, first: &[NodeId], timeout: Duration) -> Self {
         let ask =
             async |node| tokio::time::timeout(timeout, status_of(context, node, group)).await.ok()?.ok();
         let mut survey = Self::default();
         let mut asked = BTreeSet::new();
-        let mut next = BTreeSet::from_iter(directory.wanted(group).iter().copied().chain([context.node]));
+        let mut next = BTreeSet::from_iter(first.iter().copied().chain([context.node]));
         while !next.is_empty() {
             survey.answers.extend(join_all(next.iter().copied().map(&ask)).await.into_iter().flatten());
             asked.append(&mut next);
@@ -38,7 +37,7 @@ impl Survey {
     }
 
     /// The answer of the replica whose log reaches furthest, of those that know a membership.
-    pub(super) fn furthest(&self) -> Option<&RecoveryStatus> {
+    fn furthest(&self) -> Option<&RecoveryStatus> {
         let informed = self.answers.iter().filter(|answer| answer.membership.log_id().is_some());
         informed.max_by_key(|answer| answer.last)
     }
@@ -59,8 +58,23 @@ impl Survey {
         self.has_quorum_of(|answer| !answer.recovering)
     }
 
-    /// Whether a quorum of the voters is in service on other nodes than `node`.
-    pub fn is_up_without(&self, node: NodeId) -> bool {
-        self.has_quorum_of(|answer| !answer.recovering && answer.id.node != node)
+    /// Whether a quorum of the voters has answered.
+    pub(crate) fn is_conclusive(&self) -> bool {
+        self.has_quorum_of(|_| true)
+    }
+
+    /// Whether the group loses nothing if `node` is shut out for good: a quorum knows that it does not vote.
+    ///
+    /// A group that [awaits](crate::ReplicaStatus::awaited) a confirmation cannot take a vote away. It is enough then
+    /// that a quorum is in service without it.
+    pub(crate) fn releases(&self, node: NodeId) -> bool {
+        let counts_it = |answer: &RecoveryStatus| answer.membership.voter_ids().any(|id| id.node == node);
+        match self.furthest().filter(|furthest| counts_it(furthest)) {
+            None => self.has_quorum_of(|answer| !counts_it(answer)),
+            Some(furthest) => {
+                !awaited(&furthest.membership).is_empty()
+                    && self.has_quorum_of(|answer| !answer.recovering && answer.id.node != node)
+            }
+        }
     }
 }

@@ -14,8 +14,12 @@ use crate::disk::Disk;
 use crate::log::SharedLog;
 use crate::message::Refusal;
 use crate::net::Net;
-use crate::raft::ReplicaId;
+use crate::raft::{LogId, ReplicaId};
 use crate::reach::Reach;
+
+/// What the operator is told of a stranded replica.
+const STRANDED: &str = "it was its group's only voter, and its node has rebooted: if `splitsum recover` made it that, \
+                        run that on this node again";
 
 /// All that a replica can reach outside itself. It is lent to each call that needs it, and no replica keeps it.
 pub(crate) struct Context {
@@ -73,6 +77,8 @@ pub(crate) struct ReplicaTable {
 
 struct Slot {
     state: SlotState,
+    /// Where the log of a stranded replica ends.
+    stranded_at: Option<LogId>,
     /// Tells the replica's task to stop.
     stop: CancellationToken,
     /// Cancelled once it has.
@@ -125,7 +131,11 @@ impl ReplicaTable {
 
     /// What the operator is told of a replica, open or not.
     pub(crate) fn status(&self, group: GroupId) -> ReplicaStatus {
-        let halted = if let Some(SlotState::Halted(cause)) = self.state(group) { Some(cause) } else { None };
+        let halted = match self.state(group) {
+            Some(SlotState::Halted(cause)) => Some(cause),
+            Some(SlotState::Stranded) => Some(STRANDED.into()),
+            _ => None,
+        };
         let closed = ReplicaStatus { group, recovering: true, halted, ..ReplicaStatus::default() };
         self.get(group).map_or(closed, |replica| replica.status())
     }
@@ -133,6 +143,16 @@ impl ReplicaTable {
     /// `None` if the group has no slot.
     pub(crate) fn state(&self, group: GroupId) -> Option<SlotState> {
         self.slots.read().get(&group).map(|slot| slot.state.clone())
+    }
+
+    /// Notes where the log ends of a replica that has turned out to be stranded.
+    pub(crate) fn note_stranded(&self, group: GroupId, last: Option<LogId>) {
+        self.slots.write().entry(group).and_modify(|slot| slot.stranded_at = last);
+    }
+
+    /// Where the group's log ends, if its replica is stranded.
+    pub(crate) fn stranded_at(&self, group: GroupId) -> Option<LogId> {
+        self.slots.read().get(&group)?.stranded_at
     }
 
     /// Only the replica's own task calls this.
@@ -145,7 +165,7 @@ impl ReplicaTable {
     pub(crate) fn insert(&self, group: GroupId, stop: CancellationToken) -> DropGuard {
         let stopped = CancellationToken::new();
         let running = stopped.clone().drop_guard();
-        self.slots.write().insert(group, Slot { state: SlotState::Closed, stop, stopped });
+        self.slots.write().insert(group, Slot { state: SlotState::Closed, stranded_at: None, stop, stopped });
         running
     }
 

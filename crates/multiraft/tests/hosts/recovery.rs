@@ -410,29 +410,6 @@ fn a_damaged_replica_deletes_its_files_when_the_next_move_waits_for_that() {
     rig.await_voters(&[3, 4, 5]);
 }
 
-/// As node 4 sees it, which holds no replica.
-fn can_spare(rig: &Rig, node: u32) -> bool {
-    rig.on(4, |host| async move { host.survey(GROUP, A_WHILE).await.is_up_without(NodeId(node)) })
-}
-
-#[test]
-fn a_voter_is_not_spare_while_another_has_been_removed() {
-    let mut rig = Rig::grown(4, timing());
-    assert!(can_spare(&rig, 2));
-    rig.directory.removed.insert(NodeId(3));
-    rig.publish();
-    assert_eq!([2, 4].map(|node| can_spare(&rig, node)), [false, true]);
-}
-
-#[test]
-fn a_voter_that_is_out_of_reach_is_not_spare_while_another_is_dead() {
-    let mut rig = Rig::grown(4, timing());
-    rig.kill(2);
-    assert!(can_spare(&rig, 2));
-    rig.cut(&[(4, 3)]);
-    assert!(!can_spare(&rig, 3));
-}
-
 /// Node 2 is down while 4 takes the place of 3, so it still believes in the first three.
 #[test]
 fn the_directorys_source_replaces_no_voter_that_missed_the_last_move() {

@@ -38,3 +38,48 @@ fn in_a_group_with_no_leader_a_removal_ends_the_wait() {
     rig.await_voters(&[1, 2, 4]);
     assert_eq!(rig.read(2), "before");
 }
+
+/// As the rig's last node sees it, which holds no replica.
+fn can_do_without(rig: &Rig, node: u32) -> bool {
+    rig.on(
+        rig.configs.len() as u32,
+        |host| async move { host.can_do_without(GROUP, NodeId(node), A_WHILE).await },
+    )
+}
+
+#[test]
+fn a_group_with_no_leader_needs_its_voters_and_no_stranger_wherever_it_should_be() {
+    let mut rig = Rig::grown(7, timing());
+    (1..=6).for_each(|node| rig.stop(node));
+    rig.place(&[4, 5, 6]);
+    assert!(!can_do_without(&rig, 4), "nothing shows who votes");
+    (1..=2).for_each(|node| rig.clear_marks(node));
+    (1..=2).for_each(|node| rig.start(node));
+    until("a stranger may go", || can_do_without(&rig, 4));
+    assert!(!can_do_without(&rig, 3));
+}
+
+/// Node 2 is dead. It has missed a move, so the group awaits it, and cannot take its vote away.
+fn rig_that_awaits_a_voter() -> Rig {
+    let mut rig = Rig::grown(5, timing());
+    rig.kill(2);
+    rig.place(&[1, 2, 4]);
+    until("it is awaited", || rig.status(1).unwrap().awaited == [NodeId(2)]);
+    until("the others can do without it", || can_do_without(&rig, 2));
+    rig
+}
+
+#[test]
+fn a_voter_is_not_spare_while_another_has_been_removed() {
+    let mut rig = rig_that_awaits_a_voter();
+    rig.directory.removed.insert(NodeId(4));
+    rig.publish();
+    assert!(!can_do_without(&rig, 2));
+}
+
+#[test]
+fn a_voter_that_is_out_of_reach_is_not_spare_while_another_is_dead() {
+    let rig = rig_that_awaits_a_voter();
+    rig.cut(&[(5, 4)]);
+    assert!(!can_do_without(&rig, 4));
+}

@@ -62,3 +62,18 @@ fn a_survivor_that_is_paused_is_not_taken_for_lost() {
     rig.kill(2);
     assert_eq!(objection(&rig, 3), None);
 }
+
+#[test]
+fn a_survivor_that_went_on_alone_and_has_rebooted_objects() {
+    let mut rig = Rig::grown(3, timing());
+    (1..=3).for_each(|node| rig.stop(node));
+    multiraft::force_sole_voter(&rig.configs[&3], GROUP).unwrap();
+    rig.start(3);
+    rig.propose(3, "alone");
+    assert_eq!(rig.host(3).times_forced(GROUP), 1);
+    rig.stop(3);
+    rig.clear_marks(3);
+    rig.start(3);
+    assert_eq!(objection(&rig, 2), Some(Objection::IsFurtherOn(NodeId(3))));
+    assert!(rig.status(3).unwrap().halted.unwrap().contains("on this node again"));
+}

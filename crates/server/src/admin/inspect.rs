@@ -18,12 +18,14 @@ const LANE_TIMEOUT: Duration = Duration::from_secs(2);
 impl Session<'_> {
     pub(super) async fn describe(&self, _: api::Describe) -> Outcome<api::Cluster> {
         let metadata = &self.cache.metadata;
-        let is_steady = metadata.placement.is_steady();
+        let if_drained = |id| async move { self.groups_that_release(id).await.map(|_| id) };
+        let drained =
+            join_all(Vec::from_iter(metadata.placement.draining.iter().copied().map(if_drained))).await;
         let members = metadata.members.iter().map(|(&id, member)| {
             let duty = match (metadata.placement.draining.contains(&id), metadata.placement.is_placed(id)) {
                 (false, true) => api::Duty::Placed,
                 (false, false) => api::Duty::Spare,
-                (true, false) if is_steady => api::Duty::Drained,
+                (true, false) if drained.contains(&Some(id)) => api::Duty::Drained,
                 (true, _) => api::Duty::Draining,
             };
             api::MemberInfo { id, member: member.clone(), duty }

@@ -1,9 +1,7 @@
 //! The calls that add, drain and remove nodes.
 
-use std::time::Duration;
-
 use admin::{api, authority::CertificateRequest};
-use state::{Format, GroupId, NodeId, control};
+use state::{Format, GroupId, control};
 
 use super::{ApiError, Outcome, Session};
 
@@ -11,8 +9,6 @@ use super::{ApiError, Outcome, Session};
 const MAX_INVITATION_SECS: u64 = 7 * 86_400;
 /// How many other members' addresses a new node is given.
 const SEEDS: usize = 8;
-/// How long a node has to answer before it is taken to be down.
-const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
 impl Session<'_> {
     pub(super) async fn invite(&self, api::Invite { token, valid_secs }: api::Invite) -> Outcome<()> {
@@ -35,30 +31,15 @@ impl Session<'_> {
     }
 
     pub(super) async fn remove(&self, api::RemoveMember { id }: api::RemoveMember) -> Outcome<()> {
-        // A node that runs may still be one of control's voters, and the operator stops it next. One that is
-        // only out of this node's reach may be a voter too, and a removed node is shut out for good.
-        let placement = &self.cache.metadata.placement;
-        let is_needed = async || {
-            let control = multiraft::GroupId(GroupId::CONTROL.0);
-            let node = multiraft::NodeId(id.0);
-            self.answers(id).await
-                || !self.endpoint.host.survey(control, ANSWER_WITHIN / 2).await.is_up_without(node)
-        };
-        if !placement.is_placed(id) && !placement.is_steady() && is_needed().await {
+        let by = self.groups_that_release(id).await;
+        if by.is_none() && !self.cache.metadata.placement.is_placed(id) {
             return Err(control::Declined(control::STILL_MOVING.into()).into());
         }
-        Ok(self.propose_as_admin(&control::Remove(id)).await??)
-    }
-
-    /// Whether a node is running. It is asked repeatedly, because the first call to a node that was down
-    /// fails at once, and only starts a new connection.
-    async fn answers(&self, id: NodeId) -> bool {
-        let ask = async {
-            while self.node.env.groups.clock_of(id, ANSWER_WITHIN).await.is_none() {
-                tokio::time::sleep(ANSWER_WITHIN / 10).await;
-            }
+        let outcome = match by.filter(|_| self.node.can(state::Capability::Mending)) {
+            Some(by) => self.propose_as_admin(&control::RemoveReleased { node: id, by }).await,
+            None => self.propose_as_admin(&control::Remove(id)).await,
         };
-        tokio::time::timeout(ANSWER_WITHIN, ask).await.is_ok()
+        Ok(outcome??)
     }
 
     pub(super) async fn check_invitation(&self) -> Outcome<()> {

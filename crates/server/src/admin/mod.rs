@@ -8,6 +8,7 @@ mod inspect;
 mod jobs;
 mod keys;
 mod members;
+mod needs;
 mod requests;
 mod status_page;
 mod task_checks;

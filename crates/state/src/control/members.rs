@@ -27,6 +27,11 @@ requests! {
     183: Command JoinWithKey => Result<NodeId, Declined>;
 }
 
+requests! {
+    since V5;
+    208: Command RemoveReleased => Result<(), Declined>;
+}
+
 /// The operator's certificate authority, which signs each node's certificates.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Authority {
@@ -92,6 +97,15 @@ pub struct JoinWithKey(pub Join, pub KeyPin);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Remove(pub NodeId);
 
+/// [`Remove`], which does not wait for the groups that have said that they no longer need the node.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RemoveReleased {
+    /// The member to forget.
+    pub node: NodeId,
+    /// Those groups.
+    pub by: BTreeSet<GroupId>,
+}
+
 /// Moves every group off some nodes, or with `undo` lets them hold groups again.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Drain {
@@ -124,11 +138,17 @@ impl Founded {
     }
 
     pub(super) fn remove(&mut self, Remove(node): Remove) -> Result<(), Declined> {
+        // Control may be waiting for this very removal before it moves on.
+        self.remove_released(RemoveReleased { node, by: [GroupId::CONTROL].into() })
+    }
+
+    pub(super) fn remove_released(
+        &mut self,
+        RemoveReleased { node, by }: RemoveReleased,
+    ) -> Result<(), Declined> {
         let ClusterMetadata { members, placement, .. } = &self.metadata;
         let stays = |other: &&NodeId| **other != node && !placement.draining.contains(other);
-        // Control may be waiting for this very removal before it moves on.
-        let is_done =
-            |(&id, group): (&GroupId, &Group)| id == GroupId::CONTROL || group.stage == Stage::Settled;
+        let is_done = |(id, group): (&GroupId, &Group)| by.contains(id) || group.stage == Stage::Settled;
         if placement.is_placed(node) {
             Err(Declined(STILL_PLACED.into()))
         } else if !placement.groups.iter().all(is_done) {

@@ -6,6 +6,7 @@
 mod batches;
 mod collection_jobs;
 mod condition;
+mod era;
 mod keys;
 mod members;
 mod overlap;
@@ -35,13 +36,14 @@ pub use self::{
         RenewJob, Seal,
     },
     condition::IfUnchanged,
+    era::BeginEra,
     keys::{
         CloseKey, HoldKey, ImportKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt, ReopenKey,
         RotateKey, ScheduleKeys,
     },
     members::{
-        Authority, Drain, Invite, IsInvited, Join, JoinWithKey, KeyPin, Member, Remove, STILL_MOVING,
-        STILL_PLACED,
+        Authority, Drain, Invite, IsInvited, Join, JoinWithKey, KeyPin, Member, Remove, RemoveReleased,
+        STILL_MOVING, STILL_PLACED,
     },
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
     policy::{ChangePolicy, Policy},
@@ -219,6 +221,8 @@ impl Machine for Control {
             JoinWithKey::TAG => message.answer(|command| state.join_with_key(command)),
             Drain::TAG => message.answer(|command| state.drain(command)),
             Remove::TAG => message.answer(|command| state.remove(command)),
+            RemoveReleased::TAG => message.answer(|command| state.remove_released(command)),
+            BeginEra::TAG => message.answer(|command| state.begin_era(command)),
             Arrange::TAG => message.answer(|command| state.arrange(command)),
             TakeOrder::TAG => message.answer(|command| state.take_order(command)),
             Settled::TAG => message.answer(|command| state.settled(command)),
@@ -346,7 +350,7 @@ impl Founded {
 
     /// The metadata, for a change that nodes must hear of.
     fn change_metadata(&mut self) -> &mut ClusterMetadata {
-        self.metadata.version = self.index;
+        self.metadata.version = self.metadata.version_at(self.index);
         &mut self.metadata
     }
 }

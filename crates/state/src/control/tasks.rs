@@ -273,7 +273,7 @@ impl Founded {
             };
             return other.has_same_parameters(&settings).then_some((key, false)).ok_or_else(taken);
         }
-        let key = self.next_task_key();
+        let key = self.metadata.next_task_key();
         let mut closed = Closed::default();
         closed.expire_before(settings.expired_before(watermark));
         let phase =
@@ -284,10 +284,6 @@ impl Founded {
             TaskRecord { settings, closed, starts_at: None, ends_at: None, helper_ends_at: None, standing },
         );
         Ok((key, true))
-    }
-
-    fn next_task_key(&self) -> TaskKey {
-        TaskKey(self.metadata.tasks.last_key_value().map_or(1, |(key, _)| key.0 + 1))
     }
 
     pub(super) fn set_helper_link(
@@ -348,7 +344,7 @@ impl Founded {
 
     /// Moves a Helper's task to a new key, so that nothing that its shards hold under the old one is used again.
     fn start_afresh(&mut self, old_key: TaskKey, record: TaskRecord) {
-        let key = self.next_task_key();
+        let key = self.metadata.next_task_key();
         let mut closed = Closed::default();
         closed.expire_before(record.settings.expired_before(self.metadata.watermark.unwrap_or_default()));
         let tasks = &mut self.change_metadata().tasks;

@@ -64,6 +64,9 @@ pub enum Capability {
     ImportGuards,
     /// Control knows when a task ends at its Helper, and releases nothing of a task that has been withdrawn.
     HelperEnds,
+    /// Placement mends zones first, and lets no stuck move hold up a drain or a removal. Control counts on from beyond
+    /// what a recovery made it forget, and its voters share their timers.
+    Mending,
 }
 
 impl Format {
@@ -84,6 +87,7 @@ impl Format {
             Capability::KeyTimes => Self::V5,
             Capability::CheapWatching => Self::V5,
             Capability::Conditions => Self::V5,
+            Capability::Mending => Self::V5,
             Capability::ImportGuards => Self::V4,
             Capability::HelperEnds => Self::V4,
         }

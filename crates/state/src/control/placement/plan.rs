@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use dap::Role;
 
 use super::{Arrange, Group, Placement, Stage};
-use crate::{Format, GroupId, GroupKind, NodeId, control::ClusterMetadata};
+use crate::{Capability, Format, GroupId, GroupKind, NodeId, control::ClusterMetadata};
 
 /// How long a new group has to reach three voters, before it is scrapped.
 const FOUNDING_SECS: u64 = 120;
@@ -18,14 +18,15 @@ pub(super) const MAX_MOVING: usize = 4;
 const TRIPLES_PER_MOVE: usize = 16;
 
 /// The next placement, while it is being worked out.
-struct Round<'a> {
-    next: Placement,
-    metadata: &'a ClusterMetadata,
+#[derive(Clone)]
+pub(super) struct Round<'a> {
+    pub next: Placement,
+    pub metadata: &'a ClusterMetadata,
     command: &'a Arrange,
     /// The members that answer and are not draining, with how many triples each is in.
-    usable: BTreeMap<NodeId, usize>,
+    pub usable: BTreeMap<NodeId, usize>,
     /// A cluster with three zones waits for a node in each, so that losing a zone stops no group.
-    spans_zones: bool,
+    pub spans_zones: bool,
 }
 
 impl Placement {
@@ -44,7 +45,7 @@ impl Placement {
         metadata.placement.triples.iter().flatten().for_each(|&node| round.count(node, 1));
         round.replace_lost();
         if round.is_founded() {
-            round.mend_triples();
+            round.mend_triples(Round::may_swap);
         }
         round.form_triples();
         if round.is_founded() {
@@ -67,15 +68,15 @@ impl Round<'_> {
         self.usable.entry(node).and_modify(|count| *count = count.saturating_add_signed(triples));
     }
 
-    fn is_whole(&self, triple: usize) -> bool {
+    pub(super) fn is_whole(&self, triple: usize) -> bool {
         !self.next.triples[triple].iter().any(|node| self.command.silent.contains(node))
     }
 
-    fn is_leaving(&self, triple: usize) -> bool {
+    pub(super) fn is_leaving(&self, triple: usize) -> bool {
         self.next.triples[triple].iter().any(|node| self.next.draining.contains(node))
     }
 
-    fn staying(&self) -> impl Iterator<Item = usize> {
+    pub(super) fn staying(&self) -> impl Iterator<Item = usize> {
         let triples = 0..self.next.triples.len();
         triples.filter(|&triple| self.next.triples[triple].len() == 3 && !self.is_leaving(triple))
     }
@@ -87,7 +88,7 @@ impl Round<'_> {
         moving.count() < MAX_MOVING + self.next.triples.len() / TRIPLES_PER_MOVE
     }
 
-    fn shares_zone(&self, node: NodeId, others: impl IntoIterator<Item = NodeId>) -> bool {
+    pub(super) fn shares_zone(&self, node: NodeId, others: impl IntoIterator<Item = NodeId>) -> bool {
         let zone = |node| &self.metadata.members[&node].zone;
         others.into_iter().any(|other| zone(other) == zone(node))
     }
@@ -120,20 +121,40 @@ impl Round<'_> {
         }
     }
 
-    /// Gives a spare the place of a node that is draining, shares its zone with another, or is in two triples.
-    fn mend_triples(&mut self) {
-        for triple in 0..self.next.triples.len() {
-            let nodes = self.next.triples[triple].clone();
-            let swap = nodes.iter().find_map(|&old| Some((old, self.better_than(triple, old)?)));
-            let is_steady =
-                || self.next.groups.values().all(|it| it.triple != triple || it.stage == Stage::Settled);
-            if let Some((old, new)) = swap.filter(|_| is_steady() && self.may_move()) {
-                self.replace(triple, old, new);
-            }
+    fn mends(&self) -> bool {
+        self.metadata.format.has(Capability::Mending)
+    }
+
+    /// Whether it is the turn of `old` to leave its triple. A move toward a draining node may never end, as when its
+    /// disk is full, so that one is not waited for.
+    fn may_swap(&self, triple: usize, old: NodeId) -> bool {
+        if self.next.groups.values().all(|it| it.triple != triple || it.stage == Stage::Settled) {
+            self.may_move()
+        } else {
+            self.mends() && self.next.draining.contains(&old)
         }
     }
 
-    fn better_than(&self, triple: usize, old: NodeId) -> Option<NodeId> {
+    /// Gives another the place of a node that is draining, shares its zone with another, or is in two triples, at
+    /// most once in each triple. Returns whether it did.
+    pub(super) fn mend_triples(&mut self, may_swap: fn(&Self, usize, NodeId) -> bool) -> bool {
+        let mut surplus = self.surplus();
+        let mut has_swapped = false;
+        for triple in 0..self.next.triples.len() {
+            let swap = if self.mends() {
+                self.best_swap(triple, &surplus)
+            } else {
+                self.next.triples[triple].iter().find_map(|&old| Some((old, self.better_than(triple, old)?)))
+            };
+            if let Some((old, new)) = swap.filter(|&(old, _)| may_swap(self, triple, old)) {
+                self.replace(triple, old, new);
+                (surplus, has_swapped) = (self.surplus(), true);
+            }
+        }
+        has_swapped
+    }
+
+    pub(super) fn better_than(&self, triple: usize, old: NodeId) -> Option<NodeId> {
         if self.next.draining.contains(&old) {
             // With no triple to dissolve into, one is made whole from the nodes that stay.
             let is_last_resort = self.staying().next().is_none();
@@ -151,9 +172,14 @@ impl Round<'_> {
             .map(|(.., new)| new)
     }
 
+    /// The members that answer, are not draining, and are in no triple.
+    pub(super) fn spares(&self) -> BTreeSet<NodeId> {
+        self.usable.iter().filter(|(_, count)| **count == 0).map(|(&node, _)| node).collect()
+    }
+
     fn form_triples(&mut self) {
-        let mut spare: Vec<_> =
-            self.usable.iter().filter(|(_, count)| **count == 0).map(|(&node, _)| node).collect();
+        let spare = if self.mends() && self.is_founded() { self.unclaimed_spares() } else { self.spares() };
+        let mut spare = Vec::from_iter(spare);
         loop {
             let triples = &self.next.triples;
             let slot = triples.iter().position(|triple| triple.len() < 3).unwrap_or(triples.len());
@@ -259,10 +285,9 @@ impl Round<'_> {
             }
             let groups = self.next.groups.iter().filter(|(_, group)| group.triple == triple);
             for (id, stage) in groups.map(|(&id, group)| (id, group.stage)).collect::<Vec<_>>() {
-                if stage == Stage::Settled
-                    && self.may_move()
-                    && let Some(place) = self.place_for(id.kind())
-                {
+                let may_go =
+                    stage == Stage::Settled && self.may_move() || stage == Stage::Moving && self.mends();
+                if may_go && let Some(place) = self.place_for(id.kind()) {
                     self.send(id, place, id.kind() == GroupKind::Lane);
                 }
             }

@@ -1,7 +1,9 @@
 use dap::Secret;
 
 use super::{plan::MAX_MOVING, *};
-use crate::control::{Authority, Control, Drain, Found, Identity, Member, Remove, TokenHash};
+use crate::control::{
+    Authority, BeginEra, Control, Drain, Found, Identity, Member, Remove, RemoveReleased, TokenHash,
+};
 
 /// A Leader's control group, with node `n` in zone `n % 3`.
 struct Cluster {
@@ -33,6 +35,7 @@ impl Cluster {
         };
         control.found(1, found);
         let mut cluster = Self { state: control.0.unwrap(), down: BTreeSet::new(), most_moving: 0 };
+        cluster.state.metadata.format = crate::Format::LATEST;
         cluster.join(2..=size);
         cluster
     }
@@ -183,4 +186,88 @@ fn an_order_that_a_wrong_clock_dated_in_the_future_does_not_wait_for_that_time()
         Stage::Founding(Time(900_000_000));
     cluster.arrange();
     assert!(cluster.placement().scrapped.contains(&shard));
+}
+
+/// Every order in which the nodes of two triples can have joined.
+fn pairs_of_triples() -> impl Iterator<Item = Cluster> {
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    orders.into_iter().map(|order| {
+        let mut cluster = Cluster::of(6);
+        cluster.state.metadata.placement.triples[1] = order.map(|at| NodeId(4 + at)).into();
+        cluster
+    })
+}
+
+#[test]
+fn any_lost_nodes_take_their_share_again_in_any_order_and_add_no_lane() {
+    let losses = [&[3, 6][..], &[6, 3], &[1, 4], &[2, 5], &[4, 5, 6], &[6, 4, 5], &[1, 5, 6], &[3, 6, 2]];
+    for lost in losses {
+        for (mut cluster, is_at_once) in
+            pairs_of_triples().map(|it| (it, false)).chain(pairs_of_triples().map(|it| (it, true)))
+        {
+            for &node in lost {
+                cluster.down.insert(NodeId(node));
+                cluster.settle();
+            }
+            for &node in lost {
+                cluster.down.remove(&NodeId(node));
+                if !is_at_once {
+                    cluster.settle();
+                }
+            }
+            cluster.settle();
+            cluster.assert_even_over(1..=6);
+            assert_eq!(cluster.placement().lanes().count(), 6, "{lost:?}");
+        }
+    }
+}
+
+#[test]
+fn triples_that_each_have_two_nodes_in_one_zone_exchange_them() {
+    let mut cluster = Cluster::of(6);
+    cluster.state.metadata.placement.triples = [[3, 2, 5], [1, 4, 6]].map(|it| it.map(NodeId).into()).into();
+    cluster.settle();
+    cluster.assert_even_over(1..=6);
+}
+
+#[test]
+fn a_drain_calls_off_a_move_toward_the_drained_node() {
+    // In the first a spare takes its place, and in the second its triple is dissolved.
+    for (size, leaving, stuck) in [(5, 3, 4), (7, 4, 7)] {
+        let mut cluster = Cluster::of(size);
+        cluster.drain([leaving], false);
+        cluster.arrange();
+        assert!(cluster.placement().is_placed(NodeId(stuck)));
+        cluster.drain([stuck], false);
+        cluster.arrange();
+        assert!(!cluster.placement().is_placed(NodeId(stuck)));
+    }
+}
+
+#[test]
+fn a_removal_waits_only_for_the_moving_groups_that_have_not_released_the_node() {
+    let mut cluster = Cluster::of(8);
+    cluster.drain([4], false);
+    cluster.arrange();
+    let mut by: BTreeSet<_> = cluster.placement().groups.keys().copied().collect();
+    by.retain(|id| cluster.placement().groups[id].stage == Stage::Moving);
+    let mut remove = |by| cluster.state.remove_released(RemoveReleased { node: NodeId(8), by });
+    assert!(remove(by.iter().copied().skip(1).collect()).is_err());
+    remove(by).unwrap();
+}
+
+#[test]
+fn a_control_that_was_recovered_uses_no_number_of_the_entries_that_it_lost() {
+    let numbers = |cluster: &mut Cluster, index| {
+        cluster.state.index = index;
+        cluster.join(4..=6);
+        let metadata = &cluster.state.metadata;
+        let new_lanes = metadata.placement.lanes().skip(3);
+        (metadata.version, metadata.next_task_key().0, new_lanes.collect::<Vec<_>>())
+    };
+    let lost = numbers(&mut Cluster::of(3), 1000);
+    let mut recovered = Cluster::of(3);
+    recovered.state.begin_era(BeginEra(1));
+    let later = numbers(&mut recovered, 10);
+    assert!(later.0 > lost.0 && later.1 > lost.1 && later.2.first() > lost.2.last());
 }

@@ -1,0 +1,57 @@
+//! Eras, which keep a control group that has gone back in time from using a number twice.
+//!
+//! `splitsum recover` can make control go on from a replica that lacks its last entries. Other groups and nodes still
+//! hold what those entries did: sums under a task's key, replicas under a group's ID, and later versions of the
+//! metadata and of each task's closed buckets. So each recovery begins an *era*, in which all of these count on from beyond any that came before.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterMetadata, Founded};
+use crate::{TaskKey, message::requests};
+
+/// A version of the metadata is its era, followed by this many bits of an index in control's log.
+const INDEX_BITS: u32 = 40;
+/// How far apart the first task keys of two eras are, and likewise their first serial numbers of groups.
+const NUMBERS_PER_ERA: u32 = 100_000;
+
+requests! {
+    since V5;
+    209: Command BeginEra => ();
+}
+
+/// Says how often control has been recovered. Nothing changes unless that is more often than it knew.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BeginEra(pub u16);
+
+impl ClusterMetadata {
+    /// How often control is known to have been recovered.
+    pub fn era(&self) -> u16 {
+        (self.version >> INDEX_BITS) as u16
+    }
+
+    /// The version of a change that the entry at `index` makes.
+    pub(super) fn version_at(&self, index: u64) -> u64 {
+        u64::from(self.era()) << INDEX_BITS | index
+    }
+
+    /// The key for a new task.
+    pub(super) fn next_task_key(&self) -> TaskKey {
+        let last = self.tasks.last_key_value().map_or(0, |(key, _)| key.0);
+        TaskKey(last.max(first_number(self.era())) + 1)
+    }
+}
+
+fn first_number(era: u16) -> u32 {
+    u32::from(era).saturating_mul(NUMBERS_PER_ERA)
+}
+
+impl Founded {
+    pub(super) fn begin_era(&mut self, BeginEra(era): BeginEra) {
+        if era > self.metadata.era() {
+            let steps = u64::from(era - self.metadata.era()) << INDEX_BITS;
+            self.metadata.tasks.values_mut().for_each(|task| task.closed.skip_revisions(steps));
+            self.metadata.version = u64::from(era) << INDEX_BITS;
+            self.change_metadata().placement.skip_serials_below(first_number(era).into());
+        }
+    }
+}
