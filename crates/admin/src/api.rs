@@ -276,6 +276,12 @@ pub struct Sample {
     pub deferred: f32,
     /// Not a rate: the reports that waited at `time`.
     pub pending: u64,
+    /// How many lanes `pending` covers: those that the node led.
+    #[serde(default)]
+    pub lanes_counted: u32,
+    /// How many lanes the cluster had. A sum that covers fewer is not the whole backlog.
+    #[serde(default)]
+    pub lanes: u32,
 }
 
 impl Sample {
@@ -289,6 +295,8 @@ impl Sample {
         self.rejected += other.rejected;
         self.deferred += other.deferred;
         self.pending += other.pending;
+        self.lanes_counted += other.lanes_counted;
+        self.lanes = self.lanes.max(other.lanes);
     }
 }
 

@@ -78,6 +78,37 @@ test("the page shows nodes, rates, the Helper and the ledger, and a name with ma
   );
 });
 
+test("the page follows a replaced task, and shows what it does not know as unknown", async () => {
+  const { page, token, faults } = await open(local.leader);
+  let id = "first";
+  await page.route("**/v1/overview", async (route) => {
+    const overview = await page.evaluate(async (token) => {
+      const headers = { authorization: `Bearer ${token}` };
+      return (await fetch("v1/overview?direct", { method: "POST", headers, body: "{}" })).json();
+    }, token);
+    const { status } = overview;
+    const real = status.tasks.find((task: { name: string }) => task.name === MARKUP);
+    status.tasks = [{ ...real, time_precision_secs: 150, ...(id === "real" ? {} : { id }) }];
+    status.nodes[0].crashed_before = status.time;
+    const sample = { stored: 0, aggregated: 0, rejected: 0, deferred: 0, lanes: 3 };
+    overview.recent = [3, 3, 1, 3].map((counted, at) => ({
+      ...sample,
+      time: status.time - 20 + 5 * at,
+      pending: counted === 3 ? 900 : 0,
+      lanes_counted: counted,
+    }));
+    await route.fulfill({ json: overview });
+  });
+  await signIn(page, token);
+  await shows(page, "#about", /Buckets of 150 s/);
+  const line = page.locator("#strain path.pending");
+  assert.equal(await line.evaluate((path: SVGPathElement) => path.getBBox().height), 0);
+  id = "real";
+  await shows(page, "#ledger", /Refusals may be undercounted: leader-1 crashed/);
+  assert.deepEqual(faults, []);
+  await page.close();
+});
+
 test("the pages say when the Helper's nodes stop, and name the task in the alarm as text", async () => {
   const [leader, helper] = [await open(local.leader), await open(local.helper)];
   for (const { page, token } of [leader, helper]) await signIn(page, token);
@@ -95,6 +126,7 @@ test("the pages say when the Helper's nodes stop, and name the task in the alarm
   splitsum("upload", "--dir", localDir, MARKUP, "3");
   process.kill(first);
   await shows(helper.page, "#verdict", /^No answer$/);
+  assert.match(await helper.page.title(), /^! /);
 
   await shows(leader.page, "#problems", /alarm helper_unavailable/);
   assert((await leader.page.locator("#problems").innerText()).includes(`for ${MARKUP}`));

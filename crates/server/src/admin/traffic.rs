@@ -39,10 +39,23 @@ pub(super) async fn keep_sampling(node: Arc<Node>, samples: Arc<Samples>) {
         let [stored, aggregated, rejected, deferred] =
             std::array::from_fn(|at| (last.1[at] - before[at]) as f32 / (last.0 - then).as_secs_f32());
         let pending = node.own_backlog().await.reports;
+        let lanes = Vec::from_iter(node.cache().iter().flat_map(|cache| cache.metadata.placement.lanes()));
+        let led = node.env.groups.leading();
+        let (lanes_counted, lanes) =
+            (lanes.iter().filter(|lane| led.contains(lane)).count() as u32, lanes.len() as u32);
         let mut recent = samples.lock();
         if recent.len() == SAMPLES_KEPT {
             recent.pop_front();
         }
-        recent.push_back(Sample { time, stored, aggregated, rejected, deferred, pending });
+        recent.push_back(Sample {
+            time,
+            stored,
+            aggregated,
+            rejected,
+            deferred,
+            pending,
+            lanes_counted,
+            lanes,
+        });
     }
 }

@@ -8,7 +8,10 @@ export interface Calls {
 
 export interface Overview {
   status: Status;
-  recent: Record<"time" | "stored" | "aggregated" | "rejected" | "deferred" | "pending", number>[];
+  recent: Record<
+    "time" | "stored" | "aggregated" | "rejected" | "deferred" | "pending" | "lanes" | "lanes_counted",
+    number
+  >[];
 }
 
 export interface Status {
@@ -19,7 +22,7 @@ export interface Status {
   problems: string[];
   notes: string[];
   nodes: NodeStatus[];
-  groups: { leader: number | null }[];
+  groups: { leader: number | null; kind: string; stage: string }[];
   backlog: { waiting: { reports: number; bytes: number; since: number | null } | null }[];
   tasks: Task[];
 }
@@ -35,6 +38,9 @@ export interface NodeStatus {
   version?: string;
   replicas?: { log_bytes: number }[];
   alarms?: unknown[];
+  room_bytes?: number | null;
+  crashed_before?: number | null;
+  holds_refusals?: boolean;
 }
 
 export interface Task {

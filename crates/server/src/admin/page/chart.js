@@ -38,17 +38,22 @@ function withLegend(root, names) {
   return [root, html("p", "legend", ...names.map((name) => html("span", name, name)))];
 }
 
-/** A line for each of `names`, over the samples' span or the last two minutes.
- * @template {string} Name @param {number} width @param {({time: number} & Record<Name, number>)[]} samples
+/** A line for each of `names`, over the samples' span or the last two minutes. It breaks where a value is null.
+ * @template {string} Name @param {number} width @param {({time: number} & Record<Name, number | null>)[]} samples
  * @param {Name[]} names */
 export function lines(width, samples, names) {
   const [first, last] = [samples[0], samples.at(-1)];
   if (!first || !last) return [html("p", "note", "The first sample is being taken.")];
-  const most = Math.max(...samples.flatMap((sample) => names.map((name) => sample[name])));
+  const most = Math.max(...samples.flatMap((sample) => names.map((name) => sample[name] ?? 0)));
   const { root, x, y } = frame(width, Math.min(first.time, last.time - 120), last.time, most, 60);
   for (const name of names) {
-    const points = [first, ...samples].map((sample) => `${x(sample.time)},${y(sample[name])}`);
-    root.append(svg("path", { class: name, d: `M${points.join("L")}` }));
+    const steps = samples.map((sample, at) => {
+      const value = sample[name];
+      if (value === null) return "";
+      const point = `${x(sample.time)},${y(value)}`;
+      return typeof samples[at - 1]?.[name] === "number" ? `L${point}` : `M${point}L${point}`;
+    });
+    root.append(svg("path", { class: name, d: steps.join("") }));
   }
   return withLegend(root, names);
 }

@@ -46,8 +46,16 @@ function duration(secs) {
   return secs >= 120 ? `${count(secs / 60)} min` : `${count(secs)} s`;
 }
 
+/** A length that must not be rounded, in the largest unit that divides it. @param {number} secs */
+function exactDuration(secs) {
+  if (secs % 3600 === 0) return `${count(secs / 3600)} h`;
+  return secs % 60 === 0 ? `${count(secs / 60)} min` : `${count(secs)} s`;
+}
+
 /** @param {string} verdict @param {string[]} problems */
 function showVerdict(verdict, problems) {
+  const role = latest?.role === "leader" ? "Leader" : "Helper";
+  document.title = `${problems.length ? "! " : ""}${role} - splitsum`;
   find("verdict").className = problems.length ? "bad" : "good";
   show("verdict", verdict);
   const list = html("ul", "", ...problems.map((problem) => html("li", "", problem)));
@@ -57,7 +65,6 @@ function showVerdict(verdict, problems) {
 /** @param {Overview} overview */
 function showOverview({ status, recent }) {
   const role = status.role === "leader" ? "Leader" : "Helper";
-  document.title = `${status.healthy ? "" : "! "}${role} - splitsum`;
   show("cluster", `${role} at ${status.url}`);
   show("updated", status.time ? `${utc(status.time)} UTC` : "");
   showVerdict(status.healthy ? "Healthy" : "Needs attention", status.problems);
@@ -70,16 +77,30 @@ function showOverview({ status, recent }) {
     ...lines(width, recent, leads ? ["stored", "aggregated", "rejected"] : ["aggregated", "rejected"]),
   );
   show("strain-title", leads ? "Backlog, in reports" : "Requests answered with 503, a second");
-  show("strain", ...lines(width, recent, [leads ? "pending" : "deferred"]));
+  // A lane that had no leader, or whose leader does not answer, has a backlog that nobody knows.
+  const strain = recent.map((sample) => ({
+    ...sample,
+    pending: sample.lanes > 0 && sample.lanes_counted >= sample.lanes ? sample.pending : null,
+  }));
+  show("strain", ...lines(width, strain, [leads ? "pending" : "deferred"]));
   show("nodes", nodeTable(status));
-  show("notes", ...status.notes.map((note) => html("p", "note", `Note: ${note}`)));
+  const notes = [describeGroups(status), ...status.notes.map((note) => `Note: ${note}`)];
+  show("notes", ...notes.map((note) => html("p", "note", note)));
   // Replacing the options would close the list under the reader's pointer.
-  if (status.tasks.length !== taskField.length) {
+  const tasks = [...status.tasks].sort((one, other) => one.name.localeCompare(other.name));
+  const listed = [...taskField.options].map(({ textContent, value }) => [textContent, value]);
+  if (String(tasks.map(({ name, id }) => [name, id])) !== String(listed)) {
     const chosen = taskField.value;
-    const tasks = [...status.tasks].sort((one, other) => one.name.localeCompare(other.name));
     show("task", ...tasks.map(({ name, id }) => new Option(name, id, false, id === chosen)));
     taskDue = 0;
   }
+}
+
+/** @param {Status} status */
+function describeGroups({ groups }) {
+  const [lanes, shards] = ["lane", "shard"].map((kind) => groups.filter((one) => one.kind === kind).length);
+  const moving = groups.filter((group) => group.stage === "moving").length;
+  return `Groups: control, ${lanes} lanes and ${shards} shards; ${moving} moving.`;
 }
 
 /** @param {Overview} overview */
@@ -103,6 +124,7 @@ function figures({ status, recent }) {
     ["Stored/s", rate("stored")],
     ...common.slice(1),
     ["Reports waiting", isWhole ? count(sum(lanes.map((lane) => lane.reports))) : "unknown"],
+    ["Their size", isWhole ? megabytes(sum(lanes.map((lane) => lane.bytes))) : "unknown"],
     ["Longest wait", isWhole ? duration(now - oldest) : "unknown"],
   ];
 }
@@ -127,16 +149,20 @@ function nodeTable({ nodes, groups }) {
       ({ replicas }) => (replicas ? megabytes(sum(replicas.map((one) => one.log_bytes))) : "-"),
       "number",
     ],
+    ["Room", ({ room_bytes: room }) => (typeof room === "number" ? megabytes(room) : "-"), "number"],
   ]);
 }
 
 function showTask() {
   taskDue = Date.now() + TASK_REFRESH_MS;
   const task = latest?.tasks.find((task) => task.id === taskField.value);
-  if (!task) return show("about", "The cluster has no tasks yet.");
+  if (!task) {
+    for (const id of ["peer", "ledger"]) show(id);
+    return show("about", "The cluster has no tasks yet.");
+  }
   const starts = task.starts_at ? ` Starts ${utc(task.starts_at)} UTC.` : "";
   const ends = task.ends_at ? ` Ends ${utc(task.ends_at)} UTC.` : "";
-  const batches = `Buckets of ${duration(task.time_precision_secs)}, batches of ${count(task.min_batch_size)} or more.`;
+  const batches = `Buckets of ${exactDuration(task.time_precision_secs)}, batches of ${count(task.min_batch_size)} or more.`;
   show("about", `${batches} Fingerprint ${task.fingerprint}.${starts}${ends}`);
   const fill = async (/** @type {string} */ id, /** @type {Promise<(Node | string)[]>} */ contents) => {
     const children = await contents.catch((error) => [html("p", "bad", cause(error))]);
@@ -154,8 +180,10 @@ async function helperCheck(task) {
   const verdict = (/** @type {string} */ address) => {
     const own = findings.filter((finding) => finding.address === address);
     const faults = own.filter((finding) => !finding.ok).map(({ subject, detail }) => `${subject}: ${detail}`);
-    const passed = `passed: ${own.map((finding) => finding.subject).join(", ")}`;
-    return html("span", faults.length ? "bad" : "good", faults.join("; ") || passed);
+    const open = own.filter((finding) => finding.detail.includes("not compared"));
+    const passed = own.filter((finding) => !open.includes(finding)).map((finding) => finding.subject);
+    const remarks = [`passed: ${passed.join(", ")}`, ...open.map((one) => `${one.subject}: ${one.detail}`)];
+    return html("span", faults.length ? "bad" : "good", (faults.length ? faults : remarks).join("; "));
   };
   const addresses = [...new Set(findings.map((finding) => finding.address))];
   return [
@@ -164,6 +192,13 @@ async function helperCheck(task) {
       ["Check", verdict, "prose"],
     ]),
   ];
+}
+
+/** Why the ledger may lack some of this node's refusals, if it may. @param {NodeStatus} node */
+function gapInRefusals({ name, error, holds_refusals: holds, crashed_before: crashed }) {
+  if (error) return [`${name} does not answer`];
+  if (holds) return [`${name} has counts that it cannot write yet`];
+  return crashed ? [`${name} crashed before ${utc(crashed)} UTC`] : [];
 }
 
 /** @param {Task} task */
@@ -175,7 +210,9 @@ async function ledger(task) {
     Object.entries(counts).map(([reason, reports]) => `${count(reports)} ${reason}`);
   const totals = rows.map((row) => ({ ...row, rejected: rejected(row) }));
   const parts = /** @type {const} */ (["aggregated", "pending", "rejected", "duplicate", "expired"]);
+  const gaps = latest?.role === "leader" ? latest.nodes.flatMap(gapInRefusals) : [];
   return [
+    ...(gaps.length ? [html("p", "note", `Refusals may be undercounted: ${gaps.join("; ")}.`)] : []),
     ...bars(find("ledger").clientWidth, totals, [...parts], task.time_precision_secs),
     table(rows, [
       ["Start (UTC)", (row) => utc(row.start)],
