@@ -12,6 +12,10 @@ takes the later clock if one of them bears it out (`leader/witness.rs`).
 
 **Not taken.** Always taking the later clock would judge the Helper's certificate by a clock that may be years ahead.
 
+**Still open.** A Helper in the same state has nobody to ask, so reports wait at the Leader until its third voter is back or
+the clock is put right. Letting it go by the later clock was tried. The simulator's seeds then showed it accepting reports
+from the future whenever the later clock was the wrong one, so that was undone.
+
 **Cost.** While two clocks disagree, each Leader node sends a test job every 5 s, and a clock that is far ahead admits
 reports that then wait until their time.
 

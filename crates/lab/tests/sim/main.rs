@@ -16,6 +16,7 @@ mod keys;
 mod late;
 mod losses;
 mod operators;
+mod padding;
 mod requests;
 mod rounds;
 mod seeds;

@@ -98,6 +98,13 @@ mod tests {
         assert_eq!(believed(&[(1, 1), (2, 2), (3, 3)]), Some(2));
     }
 
+    /// This is open: only the collector's key could tell a damaged third copy from a fresh encryption.
+    #[test]
+    #[should_panic(expected = "the damaged copy is stored")]
+    fn a_damaged_copy_from_a_helper_that_encrypts_afresh_is_not_believed() {
+        assert_ne!(believed(&[(1, 1), (2, 2), (3, 3 ^ 0x80)]), Some(2), "the damaged copy is stored");
+    }
+
     #[test]
     fn a_refusal_is_timed_from_the_first_of_an_unbroken_series() {
         let (mut answers, start) = (Answers::default(), Instant::now());

@@ -150,17 +150,35 @@ fn reports_from_the_future_that_a_step_lets_in_hold_no_others_back() {
     }
 }
 
+/// Stops one operator for a weekend. Two of its nodes come back, one with a clock that still shows the time of the stop.
+fn come_back_with_one_clock_behind(sim: &Sim, stopped: &std::sync::Arc<Cluster>) {
+    const STOP_SECS: i64 = 60 * 3600;
+    stopped.ids().into_iter().for_each(|id| stopped.crash(id));
+    [&sim.leader, &sim.helper].into_iter().for_each(|cluster| sim.set_clocks(cluster, STOP_SECS));
+    stopped.host(NodeId(2), |host| host.clock_error_secs = -STOP_SECS);
+    [NodeId(1), NodeId(2)].into_iter().for_each(|id| stopped.start(id));
+}
+
 #[test]
 fn after_a_long_stop_one_voter_down_and_one_clock_behind_refuse_nothing_and_stop_nothing() {
-    const STOP_SECS: i64 = 60 * 3600;
     each_draft(async |sim, task| {
-        sim.leader.ids().into_iter().for_each(|id| sim.leader.crash(id));
-        [&sim.leader, &sim.helper].into_iter().for_each(|cluster| sim.set_clocks(cluster, STOP_SECS));
-        sim.leader.host(NodeId(2), |host| host.clock_error_secs = -STOP_SECS);
-        [NodeId(1), NodeId(2)].into_iter().for_each(|id| sim.leader.start(id));
+        come_back_with_one_clock_behind(sim, &sim.leader);
         let (time, batch) = sim.past(task);
         sim.store(task, time, 4).await;
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+    });
+}
+
+/// This is open. A Helper has nobody to ask which of its two clocks is right, so the reports wait for the third.
+#[test]
+#[should_panic(expected = "nothing is counted")]
+fn after_a_long_stop_of_the_helper_one_voter_down_and_one_clock_behind_stop_nothing() {
+    each_draft(async |sim, task| {
+        come_back_with_one_clock_behind(sim, &sim.helper);
+        until("the Helper has a time", async || sim.helper.is_ready()).await;
+        sim.store(task, sim.past(task).0, 4).await;
+        sleep(secs(120)).await;
+        assert!(sim.counts(&sim.leader, task).await.aggregated > 0, "nothing is counted");
     });
 }
 
