@@ -51,6 +51,37 @@ fn late_uploads_are_in_their_buckets_row_within_ten_seconds_and_outlast_a_restar
 }
 
 #[test]
+fn a_refusal_that_a_client_has_seen_outlasts_a_crash_just_after_it() {
+    each_draft(async |sim, task| {
+        let time = collected_time(sim, task).await;
+        for id in sim.leader.ids() {
+            sim.upload(id, &sim.reports(task, time, 5)).await;
+            sim.leader.restart(id);
+            sleep(secs(5)).await;
+        }
+        assert_eq!(sim.refused(task).await, counts([("batch_collected", 15)]));
+    });
+}
+
+#[test]
+fn uploads_for_an_unknown_task_are_counted_and_raise_an_alarm_while_they_last() {
+    each_draft(async |sim, task| {
+        let mut upload = task.upload_request(&sim.reports(task, sim.leader.time(), 1));
+        let url =
+            upload.uri().to_string().replace(&task.dap.id.to_string(), &dap::TaskId([1; 32]).to_string());
+        *upload.uri_mut() = url.parse().unwrap();
+        for _ in 0..30 {
+            sim.leader.serve(NodeId(1), upload.clone()).await.unwrap();
+        }
+        sleep(secs(2)).await;
+        assert_eq!(sim.leader.nodes()[0].metrics.reports_refused.get(), 30);
+        assert!(details(&sim.leader, AlarmKind::UploadsRefused).contains("task IDs"));
+        sleep(secs(65)).await;
+        assert!(!sim.leader.has_alarm(AlarmKind::UploadsRefused));
+    });
+}
+
+#[test]
 fn counts_whose_write_gets_no_answer_are_sent_again_and_added_once() {
     for leg in [Leg::Request, Leg::Reply] {
         each_draft(async |sim, task| {
@@ -109,6 +140,7 @@ fn an_upload_that_is_refused_unread_counts_once_by_its_status() {
         sleep(secs(10)).await;
         let expected = counts([("invalid_message", 1), ("too_large", 1), ("wrong_protocol", 2)]);
         assert_eq!(sim.refused(task).await, expected);
+        assert_eq!(sim.leader.nodes()[0].metrics.reports_refused.get(), 4);
     });
 }
 

@@ -34,6 +34,8 @@ const TASK_RULE: Rule = Rule {
 /// When the gateway's refusals raise an alarm. It cannot tell whose they are, so a small share of its requests may be
 /// all of one task's.
 const GATEWAY_RULE: Rule = Rule { tolerated_percent: 1, ..TASK_RULE };
+/// When uploads for unknown tasks raise an alarm. Anybody can send a few, so it ends as soon as they pause.
+const STRAY_RULE: Rule = Rule { max_silence: Duration::from_secs(60), ..TASK_RULE };
 
 /// A node's recent successes and losses, in sliding windows.
 pub struct Losses {
@@ -42,13 +44,21 @@ pub struct Losses {
     requests: Mutex<Window<&'static str>>,
     /// The relayed requests, whose failures were refused before their task was known.
     gateway: Mutex<Window<RefusalReason>>,
+    /// All of the node's stored reports, whose failures are the uploads for tasks that it does not have.
+    strays: Mutex<Window<()>>,
     /// A task has a window for its uploads and one for its verdicts, each named by the alarm that it raises.
     tasks: Mutex<BTreeMap<(TaskKey, AlarmKind), Window<RefusalReason>>>,
 }
 
 impl Losses {
     pub(super) fn new(metrics: Arc<Metrics>) -> Self {
-        Self { metrics, requests: Mutex::default(), gateway: Mutex::default(), tasks: Mutex::default() }
+        Self {
+            metrics,
+            requests: Mutex::default(),
+            gateway: Mutex::default(),
+            strays: Mutex::default(),
+            tasks: Mutex::default(),
+        }
     }
 
     /// Notes that a request is answered with 503.
@@ -68,6 +78,15 @@ impl Losses {
     /// Notes that a lane has taken `count` reports of a task.
     pub(crate) fn note_stored(&self, task: TaskKey, count: u64) {
         self.tasks.lock().entry((task, AlarmKind::UploadsRefused)).or_default().current.successes += count;
+        self.strays.lock().current.successes += count;
+    }
+
+    /// Notes that an upload is turned away because the cluster has no such task. So no ledger can show it.
+    pub fn note_unknown_task(&self, reason: RefusalReason) {
+        self.metrics.refusals.with_label_values(&[reason.name()]).inc();
+        if reason != RefusalReason::Unavailable {
+            self.strays.lock().current.fail((), 1);
+        }
     }
 
     /// Notes that one upload of a task is turned away.
@@ -124,16 +143,21 @@ impl Losses {
         alarms.raise(AlarmKind::RequestsDeferred, None, detail);
     }
 
-    /// Raises or ends the alarm about the gateway's refusals.
-    pub(crate) fn judge_gateway(&self, alarms: &Alarms) {
-        let Some(Excess { failed, total, reason }) = self.gateway.lock().judge(&GATEWAY_RULE) else {
-            return alarms.clear(AlarmKind::UploadsRefused, None);
-        };
-        let (why, advice) = (reason.name(), advice(reason));
-        let detail = format!(
-            "{failed} of the last {total} requests to the gateway were refused, mostly as {why}: {advice}"
-        );
-        alarms.raise(AlarmKind::UploadsRefused, None, detail);
+    /// Raises or ends the alarm about refusals that belong to no task: the gateway's, and those of unknown tasks.
+    pub(crate) fn judge_taskless(&self, alarms: &Alarms) {
+        let at_gateway = self.gateway.lock().judge(&GATEWAY_RULE).map(|Excess { failed, total, reason }| {
+            let (why, advice) = (reason.name(), advice(reason));
+            format!(
+                "{failed} of the last {total} requests to the gateway were refused, mostly as {why}: {advice}"
+            )
+        });
+        let strays = self.strays.lock().judge(&STRAY_RULE).map(|Excess { failed, total, .. }| {
+            format!("{failed} of the last {total} uploads were for tasks that this cluster does not have: check the clients' task IDs")
+        });
+        match at_gateway.into_iter().chain(strays).reduce(|one, other| format!("{one}; and {other}")) {
+            Some(detail) => alarms.raise(AlarmKind::UploadsRefused, None, detail),
+            None => alarms.clear(AlarmKind::UploadsRefused, None),
+        }
     }
 
     /// Raises or ends each task's alarms. `raised` keeps the task's name for each alarm that is raised, so that it

@@ -1,14 +1,19 @@
 //! Counts the uploads that this node turns away, and writes the counts to a lane for the ledger.
 //!
-//! Counts wait in memory for about a second, so a crash loses those of its last moments. While the lanes' disks are down
-//! to their reserve they wait for room. None is written twice: see [`state::refusals`].
+//! The reply to a final refusal [waits](RefusalCounter::settle) until its count is written, so a crash loses none that a
+//! client has seen. Counts of 503s wait in memory for about a second. While the lanes' disks are down to their reserve,
+//! all counts wait for room, and no reply waits for them. None is written twice: see [`state::refusals`].
 
 use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicU64,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
+    time::Duration,
 };
 
 use dap::{Bucket, Time};
@@ -19,6 +24,7 @@ use state::{
     control::TaskSettings,
     refusals::{CountRefusals, RefusalCounts, RefusalReason},
 };
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
     core::{Core, metadata::KnownTask},
@@ -35,6 +41,10 @@ const MAX_BUCKETS_BACK: u64 = 20_000;
 /// With this many counts unwritten, a refusal joins another bucket's count for its task and reason. That bounds
 /// the node's memory and the size of an entry.
 const MAX_UNWRITTEN: usize = 16_384;
+/// The least time between two writes that replies wait for. Anybody can cause refusals, so many must share one.
+const SETTLE_GAP: Duration = Duration::from_millis(10);
+/// The longest that a reply waits for its count to be written.
+const SETTLE_WITHIN: Duration = Duration::from_secs(1);
 
 /// This node's counts of refused uploads that no lane is known to hold yet.
 pub struct RefusalCounter {
@@ -42,6 +52,10 @@ pub struct RefusalCounter {
     unwritten: Mutex<RefusalCounts>,
     /// The last write has failed.
     is_behind: AtomicBool,
+    /// How many writes have begun.
+    writes_begun: AtomicU64,
+    /// The number of the last write that replies have waited for, and when it began. Held during the next.
+    settled: tokio::sync::Mutex<Option<(u64, Instant)>>,
     /// Held during a write, so that there is one at a time.
     outbox: tokio::sync::Mutex<Outbox>,
 }
@@ -61,6 +75,8 @@ impl RefusalCounter {
             core: core.clone(),
             unwritten: Mutex::default(),
             is_behind: AtomicBool::new(false),
+            writes_begun: AtomicU64::new(0),
+            settled: Default::default(),
             outbox: Default::default(),
         }
     }
@@ -84,9 +100,29 @@ impl RefusalCounter {
         *counts.entry(key).or_default() += 1;
     }
 
-    /// Writes every count so far to the ledger. Until the format version is raised, they stay in memory.
+    /// Waits until every count so far has been written, unless writes are failing. Callers share one write (group commit).
+    pub async fn settle(&self) {
+        let too_early = self.writes_begun.load(SeqCst);
+        let write = async {
+            let mut settled = self.settled.lock().await;
+            match *settled {
+                Some((number, _)) if number > too_early => return,
+                Some((_, began)) => sleep_until(began + SETTLE_GAP).await,
+                None => {}
+            }
+            let next = (self.writes_begun.load(SeqCst) + 1, Instant::now());
+            _ = self.write().await;
+            *settled = Some(next);
+        };
+        if !self.is_behind() {
+            _ = timeout(SETTLE_WITHIN, write).await;
+        }
+    }
+
+    /// Writes every count so far to the ledger.
     pub(crate) async fn write(&self) -> Result<(), TransientError> {
         let mut outbox = self.outbox.lock().await;
+        self.writes_begun.fetch_add(1, SeqCst);
         self.fill_outbox(&mut outbox);
         let sends =
             outbox.unanswered.iter().map(async |(&lane, lot)| (lane, self.core.propose(lane, lot).await));

@@ -18,6 +18,8 @@ pub struct HeardRefusal {
     node: Weak<Node>,
     reports: u64,
     is_final: bool,
+    /// The node crashed before it replied. It may have written its refusal first.
+    is_cut_off: bool,
 }
 
 impl Sim {
@@ -25,7 +27,15 @@ impl Sim {
     pub(super) fn hear_refusal(&self, task: &TaskInfo, from: NodeId, reports: usize, is_final: bool) {
         let node =
             self.leader.nodes().iter().find(|node| node.id == from).map_or(Weak::new(), Arc::downgrade);
-        let heard = HeardRefusal { task: task.key, node, reports: reports as u64, is_final };
+        let heard =
+            HeardRefusal { task: task.key, node, reports: reports as u64, is_final, is_cut_off: false };
+        self.history.record.lock().refusals.push(heard);
+    }
+
+    /// Notes that a node crashed while it held an upload of `reports`.
+    pub(super) fn hear_nothing(&self, task: &TaskInfo, reports: usize) {
+        let (node, reports) = (Weak::new(), reports as u64);
+        let heard = HeardRefusal { task: task.key, node, reports, is_final: false, is_cut_off: true };
         self.history.record.lock().refusals.push(heard);
     }
 
@@ -38,7 +48,7 @@ impl Sim {
         totals
     }
 
-    /// No refusal is counted twice, and within ten seconds each is counted whose node has not crashed.
+    /// No upload is counted twice, and within ten seconds each refusal is counted whose node has not crashed.
     pub(super) async fn check_refusals(&self, task: &TaskInfo) {
         let heard = |which: &dyn Fn(&HeardRefusal) -> bool| -> u64 {
             let record = self.history.record.lock();
@@ -53,7 +63,8 @@ impl Sim {
         let mut refused = self.refused(task).await;
         let (deferred, most) = (refused.remove("unavailable").unwrap_or(0), heard(&|it| !it.is_final));
         assert!(deferred <= most, "the ledger has {deferred} uploads with 503, and clients heard {most}");
-        let (counted, most) = (refused.values().sum::<u64>(), heard(&|it| it.is_final));
+        let (counted, most) = (refused.values().sum::<u64>(), heard(&|it| it.is_final || it.is_cut_off));
+        assert!(counted + deferred <= heard(&|_| true), "an upload is counted as both refused and deferred");
         assert!(
             (least..=most).contains(&counted),
             "clients heard {least} to {most} refusals, not {refused:?}"

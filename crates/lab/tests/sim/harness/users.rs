@@ -104,9 +104,16 @@ impl Sim {
         let (task, sent_at) = (&reports[0].task, self.leader.time());
         let keys_then = self.key_closings();
         reports.iter().for_each(|report| self.history.record.lock().fate(report).open_uploads += 1);
-        let Some(reply) = self.ask_leader(to, task.upload_request(reports)).await else {
+        super::env::pass(self.env.delay()).await;
+        let is_up = self.leader.nodes().iter().any(|node| node.id == to);
+        let reply = self.leader.serve(to, task.upload_request(reports)).await;
+        let is_cut_off = is_up && reply.is_none();
+        let Some(reply) = reply.filter(|reply| !reply.status().is_server_error()) else {
             self.env.mark(Mark::UploadDeferred);
-            self.hear_refusal(task, to, reports.len(), false);
+            match is_cut_off {
+                true => self.hear_nothing(task, reports.len()),
+                false => self.hear_refusal(task, to, reports.len(), false),
+            }
             return vec![Upload::Unknown; reports.len()];
         };
         let errors = match task.dap.draft {

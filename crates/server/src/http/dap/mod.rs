@@ -17,7 +17,7 @@ use std::sync::Arc;
 use aggregator::{
     KnownTask, MetadataCache, Node,
     helper::{AggregationJobs, Helper},
-    leader::{Leader, Uploads},
+    leader::{Leader, UploadOutcome, Uploads},
     test_job::{self, SPANS_HEADER, TEST_HEADER, TIME_HEADER},
     token_hash,
 };
@@ -109,7 +109,7 @@ impl DapEndpoint {
             _ => Err(Refusal::Method("GET, HEAD")),
         };
         if let Err(refusal) = &outcome {
-            upload::count_unread(&self.node, &route, &head.method, refusal);
+            Box::pin(upload::count_unread(&self.node, &route, &head.method, refusal)).await;
         }
         // Any page may upload. Keys are cached, so their replies must not depend on who asked.
         let is_for_any_page =
@@ -188,7 +188,11 @@ impl DapEndpoint {
             Some(credit) => credit.spend(),
             None => uploads.await_credit(task, body.len() as u64).await?.spend(),
         }
-        let answer = upload::answer(task.dap().draft, uploads.upload(task, body).await?);
+        let outcome = uploads.upload(task, body).await?;
+        if matches!(&outcome, UploadOutcome::Decided(refused) if !refused.is_empty()) {
+            Box::pin(uploads.refusals.settle()).await;
+        }
+        let answer = upload::answer(task.dap().draft, outcome);
         Ok(answer.unwrap_or_else(|refusal| refuse(&self.node, refusal, Some(task.dap().id))))
     }
 
