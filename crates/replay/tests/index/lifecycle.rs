@@ -145,7 +145,10 @@ fn a_failed_checkpoint_loses_nothing() {
     index.insert(&records(100..200, DAY)).unwrap();
     let moved = disk.0.path().join("moved");
     fs::rename(disk.work_dir(), &moved).unwrap();
+    // A directory that is merely missing would be made again.
+    fs::write(disk.work_dir(), "").unwrap();
     assert!(disk.save(index.checkpoint()).is_err());
+    fs::remove_file(disk.work_dir()).unwrap();
     fs::rename(&moved, disk.work_dir()).unwrap();
     let saved = disk.save(index.checkpoint()).unwrap();
     assert_holds(&mut disk.open(&saved).unwrap(), &records(0..200, DAY));
