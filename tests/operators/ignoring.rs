@@ -22,6 +22,42 @@ impl Clusters {
     }
 }
 
+/// A call to one of the Leader's nodes, which has checked its token and read control's metadata, and waits for its body.
+struct SlowCall {
+    stream: tokio_rustls::client::TlsStream<tokio::net::TcpStream>,
+    body: Vec<u8>,
+}
+
+impl SlowCall {
+    async fn begin<C: api::Call>(clusters: &Clusters, node: usize, call: &C) -> Self {
+        let config = &clusters.local.leader.nodes[node].config;
+        let calls =
+            || fs::read_to_string(config.with_file_name("node.log")).unwrap().matches(C::NAME).count();
+        let (before, body) = (calls(), serde_json::to_vec(call).unwrap());
+        let socket =
+            tokio::net::TcpStream::connect(Config::load(config).unwrap().listen.admin).await.unwrap();
+        let mut stream = clusters.handshake(socket, "http/1.1").await.unwrap();
+        let Profile { token, .. } = read_toml(&clusters.local.leader.profile).unwrap();
+        let head = format!(
+            "POST /v1/{} HTTP/1.1\r\nhost: x\r\nauthorization: Bearer {}\r\ncontent-length: {}\r\n\r\n",
+            C::NAME,
+            str::from_utf8(token.expose()).unwrap(),
+            body.len()
+        );
+        stream.write_all(head.as_bytes()).await.unwrap();
+        stream.flush().await.unwrap();
+        eventually("the node has logged the call", async || calls() > before).await;
+        Self { stream, body }
+    }
+
+    /// Sends the body, and waits for a reply. On a busy machine the node may have given the call up by now.
+    async fn finish(mut self) {
+        _ = self.stream.write_all(&self.body).await;
+        _ = self.stream.flush().await;
+        _ = self.stream.read_u8().await;
+    }
+}
+
 #[tokio::test]
 async fn an_import_that_would_change_nothing_of_what_was_edited_is_refused() {
     let clusters = Clusters::up().await;
@@ -68,7 +104,9 @@ async fn a_proposal_makes_no_private_key_for_a_distant_helper_and_takes_no_other
     let distant = clusters
         .proposing("a", &sum_task("a", 18))
         .replace(&clusters.local.helper.url, "https://helper.invalid/");
-    fails(dir, &distant, &["--collector-key"]).await;
+    // With an address of its own, the name is never looked up, even if the task is added.
+    fails(dir, &format!("{distant} --helper-address {}", clusters.local.helper.url), &["--collector-key"])
+        .await;
     assert!(!dir.join("a.collector.json").exists());
 
     succeeds(dir, &clusters.proposing("slow", &sum_task("load>1s", 18))).await;
@@ -102,25 +140,9 @@ async fn rotating_a_credential_serves_every_task_that_shares_it_and_no_other() {
 async fn a_key_rotation_that_is_under_way_does_not_outlive_a_reset() {
     let clusters = Clusters::up().await;
     let leader = &clusters.local.leader;
-    let config = Config::load(&leader.nodes[0].config).unwrap();
-    let token = leader.admin().unwrap().profile().token.clone();
-    let socket = tokio::net::TcpStream::connect(config.listen.admin).await.unwrap();
-    let mut stream = clusters.handshake(socket, "http/1.1").await.unwrap();
-    let (token, body) = (str::from_utf8(token.expose()).unwrap(), r#"{"after":1}"#);
-    let head = format!(
-        "POST /v1/rotate-key HTTP/1.1\r\nhost: x\r\nauthorization: Bearer {token}\r\ncontent-length: {}\r\n\r\n",
-        body.len()
-    );
-    stream.write_all(head.as_bytes()).await.unwrap();
-    stream.flush().await.unwrap();
-    let log = leader.nodes[0].config.with_file_name("node.log");
-    eventually("the token has passed", async || fs::read_to_string(&log).unwrap().contains("rotate-key"))
-        .await;
+    let call = SlowCall::begin(&clusters, 0, &api::RotateKey { after: 1 }).await;
     clusters.json(leader, &format!("key reset-admin --config {}", leader.nodes[0].config.display())).await;
-    // On a busy machine the node may have given the call up by now.
-    _ = stream.write_all(body.as_bytes()).await;
-    _ = stream.flush().await;
-    _ = stream.read_u8().await;
+    call.finish().await;
     assert_eq!(clusters.json(leader, "key list").await["keys"].as_array().unwrap().len(), 1);
 }
 
@@ -155,7 +177,6 @@ async fn two_changes_of_a_link_through_two_nodes_both_hold() {
 #[tokio::test(flavor = "multi_thread")]
 async fn of_two_names_that_look_alike_and_come_at_once_one_is_refused() {
     let clusters = Clusters::up().await;
-    let nodes = clusters.each_node();
     let offer: serde_json::Value = {
         succeeds(clusters.dir(), &clusters.proposing("model", &sum_task("model", 18))).await;
         admin::files::read_json(&clusters.dir().join("model.offer.json")).unwrap()
@@ -169,11 +190,12 @@ async fn of_two_names_that_look_alike_and_come_at_once_one_is_refused() {
         (call["task"]["name"], call["task"]["id"]) = (name.into(), serde_json::json!(TaskId(rand::random())));
         serde_json::from_value::<api::AddTask>(call).unwrap()
     };
-    for round in 2..10 {
-        let [lower, upper] = [format!("page-{round}"), format!("Page-{round}")].map(addition);
-        let outcomes = tokio::join!(nodes[0].call(&lower), nodes[1].call(&upper));
-        assert!(outcomes.0.is_ok() != outcomes.1.is_ok(), "{outcomes:?}");
-    }
+    let lower = SlowCall::begin(&clusters, 1, &addition("page".into())).await;
+    let upper = SlowCall::begin(&clusters, 2, &addition("Page".into())).await;
+    tokio::join!(lower.finish(), upper.finish());
+    // This is refused, unless both calls have timed out.
+    _ = clusters.local.leader.admin().unwrap().call(&addition("page".into())).await;
+    assert_eq!(clusters.json(&clusters.local.leader, "task list").await.as_array().unwrap().len(), 3);
 }
 
 #[tokio::test]

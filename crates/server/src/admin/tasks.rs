@@ -115,7 +115,9 @@ impl Session<'_> {
                 self.propose_as_admin(&end).await??;
                 tokio::time::sleep(END_SPREADS_IN).await;
             }
-            self.check_withdrawal(task, false).await?;
+            self.check_withdrawal(task, false).await.map_err(|ApiError(status, cause)| {
+                ApiError(status, format!("the task has been ended, but is not withdrawn: {cause}"))
+            })?;
         }
         self.propose_as_admin(&control::WithdrawTask { task, now: self.now()? }).await??;
         self.hurry_end(task).await;

@@ -95,7 +95,7 @@ impl DapEndpoint {
 
     async fn handle_dap<B: Content>(&self, request: Request<B>) -> Reply {
         let (head, body) = request.into_parts();
-        let route = match Route::parse(head.uri.path(), head.uri.query()) {
+        let route = match Route::of(&head.uri, self.node.cache().as_deref()) {
             Ok(route) => route,
             Err(problem) => return Refusal::Problem(problem).into_reply(None),
         };

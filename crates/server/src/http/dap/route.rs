@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use aggregator::{KnownTask, MetadataCache};
 use dap::{Draft, JobId, JobNaming, Problem, ProblemType, Role, TaskId, Uploads};
-use http::Method;
+use http::{Method, Uri};
 
 use super::reply::Refusal;
 
@@ -41,6 +41,16 @@ pub(super) enum Action {
 }
 
 impl Route {
+    /// Finds the resource that `url` names, at the root or below the path of the cluster's own URL. A proxy may or may
+    /// not have stripped that.
+    pub(super) fn of(url: &Uri, cache: Option<&MetadataCache>) -> Result<Self, Problem> {
+        Self::parse(url.path(), url.query()).or_else(|problem| {
+            let own = cache.and_then(|cache| cache.metadata.identity.url.parse::<Uri>().ok());
+            let below = own.and_then(|own| url.path().strip_prefix(own.path().trim_end_matches('/')));
+            Self::parse(below.ok_or(problem)?, url.query())
+        })
+    }
+
     /// Finds the resource at `path`. Only `hpke_config` reads the `query`.
     pub(super) fn parse(path: &str, query: Option<&str>) -> Result<Self, Problem> {
         let unknown =
