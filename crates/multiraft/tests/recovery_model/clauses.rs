@@ -343,15 +343,18 @@ fn long_searches_get_no_old_copy_of_a_removed_replica_past_the_directory() {
     assert_the_directory_holds(removed_replica_lingers_beside_an_old_copy);
 }
 
+/// A known issue.
 #[test]
-fn a_voter_lost_during_another_voters_swap_can_need_the_operator() {
+#[should_panic(expected = "the group has no leader")]
+fn a_group_heals_after_it_loses_a_voter_during_another_voters_swap() {
     // Replica 2 leads term 2 just long enough to reach the learner, while replica 0 makes that learner a voter.
     let script = with_learner(Rules::DATA).then(Stand(2)).then(Step::RequestVote { from: 2, to: 1 });
     let script =
         script.then(Step::Lead(2)).send(2, &[3]).then(Change(0, Swap { old: 1, new: 3 })).then(Sync(0));
     assert!(script.system.heals(Rules::DATA));
     let system = script.then(Wipe(2)).system;
-    assert!(system.needs_operator() && !system.heals(Rules::DATA));
+    assert!(system.needs_operator(Rules::DATA));
+    assert!(system.heals(Rules::DATA), "the group has no leader");
 }
 
 fn waiting_for_one_old_disks_mark_is_a_dead_end() -> Case {

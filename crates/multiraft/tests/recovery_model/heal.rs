@@ -29,16 +29,26 @@ impl System {
     /// The one dead end that is known, and it is Raft's own. A voter that was meant to stay is lost while
     /// another is being swapped out, so the newcomer's vote is needed. The newcomer has a later leader's
     /// entries but not the joint membership: it refuses the others, and cannot stand itself.
-    pub fn needs_operator(&self) -> bool {
-        self.replicas.iter().any(|replica| {
-            let joint = replica.membership();
-            let blocks = |id: Id| {
-                !self[id].membership().voters().has(id)
-                    && self[id].disk.log.position() > replica.disk.log.position()
-            };
-            joint.new.iter().any(|id| self[id].status == Status::Empty || self.removed.has(id))
-                && joint.new.minus(joint.old).iter().any(blocks)
-        })
+    ///
+    /// So that this hides no other dead end, the group must heal once the newcomer is rid of those entries.
+    pub fn needs_operator(&self, rules: Rules) -> bool {
+        let is_lost = |id: Id| self[id].status == Status::Empty || self.removed.has(id);
+        let holders = self.replicas.iter().filter(|holder| holder.membership().new.iter().any(is_lost));
+        let newcomers = holders.flat_map(|holder| {
+            let joint = holder.membership();
+            joint.new.minus(joint.old).iter().map(move |id| (id, &holder.disk.log))
+        });
+        newcomers
+            .filter(|&(id, log)| {
+                !self[id].membership().voters().has(id) && self[id].disk.log.position() > log.position()
+            })
+            .any(|(id, log)| {
+                let mut system = self.clone();
+                let disk = &mut system[id].disk;
+                disk.log = log.prefix(log.common(&disk.log));
+                disk.synced = disk.synced.min(disk.log.len());
+                system.heals(rules)
+            })
     }
 
     fn inquire(&mut self, rules: Rules, id: Id) {

@@ -24,7 +24,7 @@ impl Promise {
         match self {
             Self::KeepsCommits => system.keeps_committed_entries(),
             Self::OneLeader => !system.term_led_twice,
-            Self::Heals => system.heals(rules) || system.needs_operator(),
+            Self::Heals => system.heals(rules) || system.needs_operator(rules),
         }
     }
 }
