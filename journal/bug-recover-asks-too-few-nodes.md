@@ -13,6 +13,9 @@ members. A node counts as lost only if nothing at its address gives its ID or ho
 halted or does not trust this node is an objection, which the operator ends by stopping it. The command prints who runs and
 who is taken to be lost.
 
+**A second hole,** found by a model tester working on disks: with a damaged `directory` file there was nobody to ask, and a fuller survivor
+was wiped. `recover` now stops if `keys_dir` pins a member whose address it cannot find, until `seeds` lists them.
+
 **What no check can see.** A running node that the network hides looks just like a lost one. Refusing whenever nobody answers
 was rejected: that is the very case of two lost machines of three.
 

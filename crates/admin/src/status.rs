@@ -218,16 +218,18 @@ impl NodeStatus {
             .then(|| format!("{}: {}", self.info.member.name, waiting_for(&names.join(" and "))))
     }
 
-    /// A node trusts only the members that it has heard of. So one that was off while all of control's voters were
-    /// replaced may have nobody left to hear of them from. IDs count up, which shows who joined later.
+    /// A node trusts only the members that it has heard of. So one that was off while its partners were replaced, or
+    /// whose keys were restored from before that, may have nobody left to hear of them from. IDs count up, which
+    /// shows who joined later.
     fn remedy_for_old_pins(&self, groups: &[GroupStatus]) -> Option<String> {
         let control = groups.iter().find(|group| group.info.id == state::GroupId::CONTROL)?;
-        let is_oldest = control.info.nodes.iter().all(|&voter| voter > self.info.id);
+        let has_newer_voter = control.info.nodes.iter().any(|&voter| voter > self.info.id);
         let name = &self.info.member.name;
-        (is_oldest && self.error.as_deref() == Some(api::OUT_OF_TOUCH)).then(|| {
+        (has_newer_voter && control.leader.is_some() && self.error.as_deref() == Some(api::OUT_OF_TOUCH)).then(|| {
             format!(
-                "{name}: control's voters all joined after it, and it does not trust any that joined while it was \
-                 off: if this lasts, run `splitsum member remove {name}`, delete its folder, and join it again"
+                "{name}: it trusts no node that joined while it was off, or since the backup of its keys: if this \
+                 lasts, copy keys/members.json to it from a healthy node and restart it, or run `splitsum member \
+                 remove {name}`, delete its folder, and join it again"
             )
         })
     }

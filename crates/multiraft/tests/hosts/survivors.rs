@@ -25,6 +25,8 @@ fn a_survivor_whose_place_was_given_away_objects_if_it_holds_more() {
     let survivors = ask(&rig, 3);
     assert_eq!(survivors.objections[&GROUP], Objection::IsFurtherOn(NodeId(2)));
     assert_eq!(survivors.lost, [NodeId(1)].into());
+    rig.stop(4);
+    assert_eq!(objection(&rig, 4), Some(Objection::IsFurtherOn(NodeId(2))), "it has no replica at all");
     rig.start(3);
     rig.stop(2);
     assert_eq!(objection(&rig, 2), None);
@@ -76,4 +78,23 @@ fn a_survivor_that_went_on_alone_and_has_rebooted_objects() {
     rig.start(3);
     assert_eq!(objection(&rig, 2), Some(Objection::IsFurtherOn(NodeId(3))));
     assert!(rig.status(3).unwrap().halted.unwrap().contains("on this node again"));
+}
+
+#[test]
+fn a_node_that_has_lost_its_directory_needs_the_address_of_every_member() {
+    let mut rig = Rig::grown(3, timing());
+    let key = |node| (NodeId(node), rig.on(node, |host| async move { host.mark_format(2).await }).unwrap());
+    let pins = (1..=3).map(key).collect();
+    rig.stop(3);
+    rig.propose(1, "missed");
+    rig.kill(1);
+    let config = rig.configs.get_mut(&3).unwrap();
+    config.pins = pins;
+    std::fs::write(config.data_dir.join("directory"), "damaged").unwrap();
+    let refusal = rig.runtime.block_on(multiraft::ask_survivors(config, &[GROUP])).unwrap_err();
+    assert!(refusal.to_string().contains("could not ask node 1, 2"), "{refusal}");
+    config.seeds = [1, 2].map(|node| rig.directory.nodes[&NodeId(node)].clone()).into();
+    assert_eq!(objection(&rig, 3), Some(Objection::IsFurtherOn(NodeId(2))));
+    rig.kill(2);
+    assert_eq!(objection(&rig, 3), None);
 }

@@ -45,6 +45,14 @@ fn a_founder_that_keeps_its_mark_carries_on_and_one_that_reboots_is_scrapped() {
     assert!(restart(true).system.is_scrapped());
 }
 
+/// A known issue. Control can scrap any group but itself.
+#[test]
+#[should_panic(expected = "it has given up")]
+fn a_founder_that_reboots_alone_goes_on() {
+    let script = Script::new(Rules::CONTROL, 1).then(Step::Restart { id: 0, reboot: true, restore: false });
+    assert!(script.system[0].takes_part(), "it has given up");
+}
+
 #[test]
 fn random_faults_in_a_fixed_group_break_no_promise() {
     walk(3, FIXED_MEMBERS, 200_000);

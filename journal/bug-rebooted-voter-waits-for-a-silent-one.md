@@ -1,0 +1,26 @@
+# Three waits that only the operator ends
+
+**Found by** an earlier model tester, and the third by a walk of the recovery model. **Open.** None loses anything.
+
+**One node is down and another reboots.** The triple waits for the first. Say that A and B committed an entry that C lacks, A is down,
+and B returns from a copy that lacks it. B and C then hold, byte for byte, what they would hold had there been no such entry and B had
+merely rebooted. Any rule that lets them go on in the second case loses the entry in the first. These were considered:
+
+| Way | Why not |
+|---|---|
+| Count C's word if its process has run throughout | C may never have been sent the entry. |
+| The leader logs that A is silent, and commits only on B and C from then on | That is a group of two. If B then fails and A returns, A and C must wait, where today they go on. It also ends R15. |
+| Keep the mark on a second disk | A restore of the whole machine brings back both, which R16 allows for. |
+
+A spare ends the exposure after 30 s. Test: the case `one-down-one-reboots`.
+
+**A founder reboots before two others have joined.** It looks just like an old copy of a founder whose cluster has grown, and going on would
+give control two histories. It exits and names `splitsum recover`. Test:
+`recovery_model::groups::a_founder_that_reboots_alone_goes_on`.
+
+**A staying voter is lost while another is being swapped out.** The newcomer holds a later leader's entries but not the joint membership, so it
+refuses its vote and cannot stand. Letting a learner stand would elect it, but the rules for dropping and removing learners rest on their never
+doing so. The model's check for dead ends excuses this state only if the group heals once the newcomer is rid of those entries. Test:
+`recovery_model::clauses::a_group_heals_after_it_loses_a_voter_during_another_voters_swap`.
+
+All three tests are expected to fail.
