@@ -50,7 +50,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         bail!("nothing was changed: add --accept-risk to go ahead");
     }
     let asked = Vec::from_iter(groups.iter().map(|group| multiraft::GroupId(group.0)));
-    let survivors = multiraft::ask_survivors(&config.cluster()?, &asked).await;
+    let survivors = multiraft::ask_survivors(&config.cluster()?, &server::env::Machines, &asked).await;
     let Survivors { members, lost, objections } =
         survivors.with_context(|| format!("cannot recover {} on {}", groups[0], config.name))?;
     let name = |node: &NodeId| format!("node {node} ({})", members[node]);
@@ -75,6 +75,11 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         Objection::IsFurtherOn(node) => {
             format!("node {node} holds more of {}: recover it there", GroupId(group.0))
         }
+        Objection::IsDamaged(node) => format!(
+            "this replica of {} is damaged: recover it on {}, with this node stopped",
+            GroupId(group.0),
+            name(&node)
+        ),
         Objection::IsUnheard(node) => format!(
             "{} runs, but did not say what it holds of {}: try again, or stop that node to go on without it",
             name(&node),

@@ -2,10 +2,11 @@
 
 use multiraft::{Objection, Survivors};
 
+use crate::machine::Diaries;
 use crate::rig::*;
 
 fn ask(rig: &Rig, node: u32) -> Survivors {
-    rig.runtime.block_on(multiraft::ask_survivors(&rig.configs[&node], &[GROUP])).unwrap()
+    rig.runtime.block_on(multiraft::ask_survivors(&rig.configs[&node], &Diaries, &[GROUP])).unwrap()
 }
 
 fn objection(rig: &Rig, node: u32) -> Option<Objection> {
@@ -91,10 +92,24 @@ fn a_node_that_has_lost_its_directory_needs_the_address_of_every_member() {
     let config = rig.configs.get_mut(&3).unwrap();
     config.pins = pins;
     std::fs::write(config.data_dir.join("directory"), "damaged").unwrap();
-    let refusal = rig.runtime.block_on(multiraft::ask_survivors(config, &[GROUP])).unwrap_err();
+    let refusal = rig.runtime.block_on(multiraft::ask_survivors(config, &Diaries, &[GROUP])).unwrap_err();
     assert!(refusal.to_string().contains("could not ask node 1, 2"), "{refusal}");
     config.seeds = [1, 2].map(|node| rig.directory.nodes[&NodeId(node)].clone()).into();
     assert_eq!(objection(&rig, 3), Some(Objection::IsFurtherOn(NodeId(2))));
     rig.kill(2);
     assert_eq!(objection(&rig, 3), None);
+}
+
+#[test]
+fn a_replica_with_a_damaged_file_does_not_take_the_place_of_a_sound_one() {
+    let mut rig = Rig::grown(3, timing());
+    rig.propose(1, "attach");
+    let index = rig.propose(1, "checkpoint");
+    rig.await_checkpoint(1, index);
+    (1..=3).rev().for_each(|node| rig.kill(node));
+    rig.start(2);
+    assert_eq!(objection(&rig, 1), None);
+    let files = files_under(&rig.group_dir(1).join("checkpoints"));
+    flip_byte(files.iter().find(|file| file.ends_with("attachment")).unwrap(), 0);
+    assert_eq!(objection(&rig, 1), Some(Objection::IsDamaged(NodeId(2))));
 }
