@@ -36,6 +36,8 @@ pub(super) enum Outcome {
 enum Answer {
     /// The request has been taken, and waits for this reason and this long.
     Waiting(String, Option<Duration>),
+    /// The Leader has closed the batch, and its Helper calls that too small, in these words.
+    TooSmallForHelper(String),
     /// The job is given up, though another may succeed.
     Abandoned,
     Settled(Outcome),
@@ -80,6 +82,11 @@ impl Asker<'_> {
             save(self.job())?;
             let (reason, retry_after) = match answer {
                 Answer::Settled(outcome) => return Ok(outcome),
+                // The Helper may yet release it, so it is worth joining, which loses nothing, but is never skipped.
+                Answer::TooSmallForHelper(_) if may_grow && may_give_up => {
+                    return Ok(Outcome::Stuck("is below the Helper's minimum"));
+                }
+                Answer::TooSmallForHelper(reason) => (reason, Some(Duration::from_secs(1))),
                 Answer::Abandoned => {
                     abandoned += 1;
                     *self.waiting = Some(CollectionJob::new(query));
@@ -123,7 +130,7 @@ impl Asker<'_> {
             match self.poll(&mut narrator, || {}).await? {
                 Answer::Settled(outcome) => return Ok(Some(outcome)),
                 Answer::Waiting(..) if !self.withdraw(&mut narrator).await => _ = backoff.pause(None).await,
-                Answer::Waiting(..) | Answer::Abandoned => return Ok(None),
+                Answer::Waiting(..) | Answer::TooSmallForHelper(_) | Answer::Abandoned => return Ok(None),
             }
         }
     }
@@ -155,6 +162,9 @@ impl Asker<'_> {
                 _ if error.is_transient() => error.to_string(),
                 _ if error.is_abandoned_job() => return Ok(Answer::Abandoned),
                 // The Leader has closed the batch, and passes on its Helper's refusal while it goes on asking.
+                _ if stage == Some(Stage::Closed) && is(ProblemType::InvalidBatchSize) => {
+                    return Ok(Answer::TooSmallForHelper(error.to_string()));
+                }
                 Error::Refused(_) if stage == Some(Stage::Closed) => {
                     return Ok(Answer::Waiting(error.to_string(), Some(Duration::from_secs(1))));
                 }

@@ -1,8 +1,9 @@
 //! Where the measurements come from. They are read twice: once to check them all, and once to send them.
 
 use std::{
-    fs::File,
+    fs::{File, Metadata},
     io::{BufRead, BufReader, Cursor, Read},
+    os::unix::fs::MetadataExt,
     path::Path,
     sync::Arc,
 };
@@ -44,7 +45,9 @@ impl Input {
         };
         let text = match path.to_str() {
             Some("-") => hold(Box::new(std::io::stdin())),
-            _ if path.is_file() => File::open(path).and_then(SteadyFile::new).map(Text::File),
+            _ if path.metadata().is_ok_and(|file| has_true_length(&file)) => {
+                File::open(path).and_then(SteadyFile::new).map(Text::File)
+            }
             _ => File::open(path).and_then(|file| hold(Box::new(file))),
         };
         let text = text.with_context(|| format!("cannot read {}", path.display()))?;
@@ -76,6 +79,12 @@ impl Input {
             Some(parsed.map(|it| (number, it)).with_context(|| format!("{} {number}", self.place)))
         })
     }
+}
+
+/// Whether this is a regular file that holds as much as it states. Those in /proc and /sys take up no blocks, and state
+/// a page or nothing.
+fn has_true_length(file: &Metadata) -> bool {
+    file.is_file() && (file.blocks() > 0 || file.len() > 64 << 10)
 }
 
 /// The lines of `text`, in bounded memory. Spreadsheets on a Mac may end one with a carriage return alone.
@@ -151,6 +160,13 @@ mod tests {
             let odd = again.find(|read| !matches!(read, Ok((_, Measurement::Sum(1_234_567_890)))));
             assert!(matches!(odd, Some(Err(_))), "{odd:?}");
         }
+    }
+
+    #[test]
+    fn a_file_that_states_no_length_is_read_whole() {
+        let (input, all) = (Input::open("/proc/self/statm".as_ref()).unwrap(), "1-".parse().unwrap());
+        let sizes = Vdaf::SumVec { length: 7, max: u64::MAX >> 1, chunk_length: 4 };
+        assert_eq!(input.read(sizes, &all).map(Result::unwrap).count(), 1);
     }
 
     #[test]
