@@ -1,7 +1,7 @@
 //! Congestion control for one task's jobs: an AIMD window, and exponential back-off.
 //!
-//! As in TCP, the window of bytes in flight grows additively with each success and is halved on a failure. This is
-//! how an overloaded Helper slows the Leader down.
+//! As in TCP, the window of bytes in flight doubles with each round of quick answers, grows slowly once answers are
+//! slow, and is halved on a failure. This is how an overloaded Helper, or a narrow link, slows the Leader down.
 
 use std::time::Duration;
 
@@ -13,6 +13,11 @@ const FIRST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 /// The longest `Retry-After` that is honoured.
 const LONGEST_ASKED_WAIT: Duration = Duration::from_secs(60);
+/// A job that takes longer than this has probably queued, and more in flight would only bring on the timeouts of the
+/// Helper and its proxies.
+const SLOW_AFTER: Duration = Duration::from_secs(8);
+/// A round of such jobs widens the window by this fraction, since a Helper may also be slow with room to spare.
+const SLOW_GROWTH: u64 = 16;
 
 /// Exponential back-off: waits that double with each failure.
 #[derive(Default)]
@@ -64,9 +69,10 @@ impl AimdWindow {
         self.in_flight += bytes;
     }
 
-    pub(crate) fn succeed(&mut self, bytes: u64) {
+    pub(crate) fn succeed(&mut self, bytes: u64, took: Duration) {
         self.in_flight -= bytes;
-        self.window = (self.window + bytes).min(self.widest);
+        let growth = if took < SLOW_AFTER { bytes } else { bytes / SLOW_GROWTH };
+        self.window = (self.window + growth).min(self.widest);
         self.backoff.failures = 0;
     }
 
@@ -76,11 +82,31 @@ impl AimdWindow {
     }
 
     pub(crate) fn fail(&mut self, now: Instant, bytes: u64, at_least: Duration) {
-        self.in_flight -= bytes;
         // Jobs that were in flight together fail together, so they halve the window only once.
         if self.backoff.is_over(now) {
-            self.window /= 2;
+            // A window that was never filled says nothing of what the path carries.
+            self.window = self.window.min(self.in_flight) / 2;
             self.backoff.fail(now, at_least);
+        }
+        self.in_flight -= bytes;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_halves_what_was_in_flight_and_only_quick_answers_double_it() {
+        let mut window = AimdWindow::new(1_000_000);
+        window.begin(3200);
+        window.fail(Instant::now(), 3200, Duration::ZERO);
+        assert_eq!(window.width(), 1600);
+        for (took, width) in [(Duration::ZERO, 3200), (SLOW_AFTER, 3400)] {
+            let round = window.width();
+            window.begin(round);
+            window.succeed(round, took);
+            assert_eq!(window.width(), width);
         }
     }
 }

@@ -3,11 +3,13 @@
 //! - [`memory`] bounds the bytes that bodies, uploads and jobs hold.
 //! - [`verify`] shares the compute threads fairly among tasks.
 //! - [`aimd`] adapts the jobs in flight to what a Helper can take.
+//! - [`patience`] adapts the time that a Helper has to answer.
 //! - [`throttle`] slows bulk uploads to the rate of aggregation.
 //! - [`turns`] keeps large uploads from delaying small ones.
 
 pub(crate) mod aimd;
 pub mod memory;
+pub(crate) mod patience;
 pub(crate) mod throttle;
 pub(crate) mod turns;
 pub(crate) mod verify;

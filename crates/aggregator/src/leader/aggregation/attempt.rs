@@ -29,7 +29,7 @@ use crate::{
     readiness::is_at_reserve,
 };
 
-/// The time that the Helper has to answer. It doubles with each failure, so that a slow one gets what it needs.
+/// The time that a quick Helper has to answer. A slow one [gets what it needs](crate::limits::patience).
 const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What all of a Leader node's aggregation jobs share.
@@ -140,7 +140,7 @@ impl Attempt {
     }
 
     pub(super) fn timeout(&self) -> Duration {
-        FIRST_TIMEOUT * (1 << self.failures.min(4))
+        self.context.contacts.timeout(self.task, FIRST_TIMEOUT, self.failures)
     }
 
     pub(super) fn prober<'a>(&'a self, task: &'a KnownTask) -> Result<Prober<'a>, TransientError> {

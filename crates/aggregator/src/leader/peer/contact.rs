@@ -24,6 +24,7 @@ use super::{
 use crate::{
     core::{alarms::AlarmKind, metadata::KnownTask},
     ledger::jobs_answered,
+    limits::patience::Patience,
     test_job::{self, Harm},
 };
 
@@ -43,6 +44,8 @@ pub(crate) struct Contact {
     contacts: Weak<Contacts>,
     task: Arc<KnownTask>,
     pub body_limit: BodyLimit,
+    /// How long its answers to jobs have taken.
+    pub patience: Mutex<Patience>,
     knowledge: Mutex<Knowledge>,
     /// Held during a test, so that all who wait share its outcome.
     testing: tokio::sync::Mutex<()>,
@@ -83,6 +86,15 @@ impl Contacts {
         Some((bytes / report_bytes) as u64)
     }
 
+    /// See [`Patience::timeout`].
+    pub(crate) fn timeout(&self, task: TaskKey, least: Duration, failures: u32) -> Duration {
+        let timeout = |patience: &Patience| patience.timeout(Instant::now(), least, failures);
+        match self.by_task.lock().get(&task) {
+            Some(contact) => timeout(&contact.patience.lock()),
+            None => timeout(&Patience::default()),
+        }
+    }
+
     /// What is known of the task's Helper. Nothing is, after a change to the task or its link.
     pub(crate) fn of(self: &Arc<Self>, task: &Arc<KnownTask>) -> Arc<Contact> {
         let mut contacts = self.by_task.lock();
@@ -101,6 +113,7 @@ impl Contacts {
             contacts: Arc::downgrade(self),
             task: task.clone(),
             body_limit: BodyLimit::default(),
+            patience: Mutex::default(),
             knowledge: Mutex::default(),
             testing: Default::default(),
         });
