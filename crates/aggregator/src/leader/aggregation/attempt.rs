@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use dap::{Bucket, JobId};
 use state::{
     GroupId, TaskKey,
-    control::Phase,
+    control::{Phase, Standing},
     lane::{FinishJob, Job, NoteInvalid, NoteRefusal, SplitJob},
 };
 
@@ -116,14 +116,15 @@ impl Attempt {
     /// Raises the alarm that `failure` calls for, if any.
     pub(super) fn raise_alarm(&self, task: &KnownTask, failure: &Failure) {
         let (kind, cause) = match failure {
-            Failure::Own(_) | Failure::Paused(_) | Failure::TooEarly(_) | Failure::BeforeStart { .. } => {
-                return;
-            }
+            Failure::Own(_)
+            | Failure::Paused(_)
+            | Failure::TooEarly(_)
+            | Failure::BeforeStart { .. }
+            | Failure::Mistyped { .. } => return,
             Failure::Peer(error @ PeerError::Unavailable { .. }) => {
                 (AlarmKind::HelperUnavailable, error.to_string())
             }
             Failure::Peer(error) => (AlarmKind::JobRefused, error.to_string()),
-            Failure::Mistyped(_) => (AlarmKind::ReportsHeld, failure.to_string()),
             other => (AlarmKind::JobRefused, other.to_string()),
         };
         // Ending such a task does not end its alarm, since its reports still wait.
@@ -190,8 +191,8 @@ pub(super) enum Failure {
     TooEarly(Hold),
     #[error("its reports are from before the task starts at the Helper")]
     BeforeStart { latest: Bucket },
-    #[error("its reports were made for {0}, and wait for `splitsum task repair` on both sides")]
-    Mistyped(String),
+    #[error("its reports were made for {made_for}")]
+    Mistyped { made_for: String, under: Standing },
     #[error("{0} answers in the Helper's reply are missing, extra or impossible")]
     WrongReply(usize),
     #[error(
@@ -219,7 +220,6 @@ impl Failure {
         matches!(
             self,
             Self::Peer(PeerError::Refused(_))
-                | Self::Mistyped(_)
                 | Self::WrongReply(_)
                 | Self::TooLargeInDoubt(_)
         )

@@ -1,19 +1,26 @@
-//! Holding back acknowledged reports from before the task's start at the Helper.
+//! Holding back acknowledged reports that would be rejected now, but that an operator can still save.
 //!
-//! The Helper would reject them. But its operator can still say that the task never ran elsewhere, and then they count.
+//! Some are from before the task's start at the Helper. Its operator can say that the task never ran elsewhere.
 //! So they wait, with an alarm, until that start moves, or their IDs or buckets expire. A job that also has later reports
 //! is sent, and its earlier ones go into a [successor](super::retry), which then waits here.
+//!
+//! Others are in jobs of which the Leader can read nothing, while the task can still be repaired. Such a *mistyped* job
+//! waits until the task's standing changes. Anybody can upload its reports, so it must delay no other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use dap::{Bucket, Interval, JobId};
+use dap::{Bucket, Interval, JobId, Time};
 use state::{
     BucketState, TaskKey,
-    control::{PendingCollections, Phase},
+    control::{PendingCollections, Phase, Standing},
     lane::{Stretch, TaskWork},
 };
 
 use crate::core::metadata::MetadataCache;
+
+/// For each this many mistyped jobs, new reports wait a second longer for others to share their job. A steady stream of
+/// junk thus opens some thousands of jobs in a week, and not one a second.
+const MISTYPED_JOBS_A_SECOND: u64 = 256;
 
 /// The first bucket that the Helper takes, if reports of `bucket` must wait for that to move.
 pub(super) fn awaited_start(cache: &MetadataCache, task: TaskKey, bucket: Bucket) -> Option<Bucket> {
@@ -37,6 +44,17 @@ pub(super) struct HeldReports {
     jobs: BTreeMap<JobId, Bucket>,
     /// The tasks that have held reports, each with its [awaited start](awaited_start).
     pub tasks: BTreeMap<TaskKey, Bucket>,
+    /// The tasks that have mistyped jobs.
+    pub mistyped: BTreeMap<TaskKey, Mistyped>,
+}
+
+/// One task's mistyped jobs.
+pub(super) struct Mistyped {
+    /// What the last one's reports were made for.
+    pub made_for: String,
+    /// The task's standing when they were tried.
+    under: Standing,
+    jobs: BTreeSet<JobId>,
 }
 
 impl HeldReports {
@@ -44,8 +62,23 @@ impl HeldReports {
         self.jobs.insert(id, latest);
     }
 
+    pub(super) fn add_mistyped(&mut self, task: TaskKey, id: JobId, made_for: String, under: Standing) {
+        let known = self.mistyped.remove(&task).filter(|known| known.under == under);
+        let mut jobs = known.map(|known| known.jobs).unwrap_or_default();
+        jobs.insert(id);
+        self.mistyped.insert(task, Mistyped { made_for, under, jobs });
+    }
+
     /// Takes the held runs and jobs out of `work`, so that they neither get attempts nor count against new jobs.
-    pub(super) fn set_aside(&mut self, cache: &MetadataCache, work: &mut BTreeMap<TaskKey, TaskWork>) {
+    pub(super) fn set_aside(&mut self, cache: &MetadataCache, now: Time, work: &mut BTreeMap<TaskKey, TaskWork>) {
+        self.mistyped.retain(|&task, Mistyped { under, jobs, .. }| {
+            let is_unchanged = cache.task_by_key(task).is_some_and(|task| task.standing == *under);
+            let Some(work) = work.get_mut(&task).filter(|_| is_unchanged) else { return false };
+            *jobs = work.jobs.extract_if(.., |job| jobs.contains(&job.id)).map(|job| job.id).collect();
+            let linger = jobs.len() as u64 / MISTYPED_JOBS_A_SECOND;
+            work.ready.retain(|ready| linger == 0 || ready.stretches[0].waiting_since().plus(linger) <= now);
+            !jobs.is_empty()
+        });
         self.tasks.clear();
         let mut open = BTreeSet::new();
         for (&task, work) in work {
