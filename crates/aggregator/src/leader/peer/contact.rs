@@ -23,12 +23,12 @@ use super::{
 };
 use crate::{
     core::{alarms::AlarmKind, metadata::KnownTask},
-    ledger::jobs_answered,
+    ledger,
     limits::patience::Patience,
     test_job::{self, Harm},
 };
 
-/// The least time between two tests of a Helper that answers, and the time between tests while an alarm lasts.
+/// The least time between two tests of a Helper that works, and the time between tests while an alarm lasts.
 const RETEST_AFTER: Duration = Duration::from_secs(5);
 
 /// This node's [`Contact`] for each task.
@@ -57,7 +57,8 @@ struct Knowledge {
     tested: Option<(Result<Finding, PeerError>, Instant)>,
     /// Most reports of a job have been rejected since that test.
     is_doubted: bool,
-    /// The Helper has answered a real job. This is looked up only when a test shows a difference.
+    /// The Helper has accepted a report, so it can no longer be repaired. This node's own jobs show that, and it is
+    /// looked up when a test shows a difference.
     is_working: bool,
     /// Which side to mend, once the waiting reports have shown it.
     remedy: Remedy,
@@ -164,8 +165,10 @@ impl Contact {
     async fn look_into(&self, task: &KnownTask, difference: &Difference) {
         let core = &self.client.core;
         if difference.harm < Harm::Total && self.pauses_for(difference) {
-            let answered = jobs_answered(core, self.task.key).await;
-            self.knowledge.lock().is_working = answered.is_ok_and(|jobs| jobs > 0);
+            let ledger = ledger::read(core, self.task.key).await;
+            if ledger.is_ok_and(|rows| rows.iter().any(|row| row.counts.aggregated + row.counts.expired > 0)) {
+                self.note_accepted();
+            }
         }
         let known = self.knowledge.lock().remedy;
         if self.pauses_for(difference) {
@@ -184,8 +187,12 @@ impl Contact {
         let knowledge = self.knowledge.lock();
         let (outcome, at) = knowledge.tested.as_ref()?;
         let stands = match outcome {
-            Ok(_) => !(knowledge.is_doubted || knowledge.has_alarm()) || at.elapsed() < RETEST_AFTER,
-            Err(_) => *at >= asked,
+            Ok(Finding { agreement: Agreement::Differs(_), .. }) => at.elapsed() < RETEST_AFTER,
+            Ok(_) if knowledge.is_working => {
+                !(knowledge.is_doubted || knowledge.has_alarm()) || at.elapsed() < RETEST_AFTER
+            }
+            // A Helper that has accepted nothing may have been repaired since, and wrongly.
+            Ok(_) | Err(_) => *at >= asked,
         };
         stands.then(|| outcome.clone())
     }
@@ -267,6 +274,11 @@ impl Contact {
                 return;
             }
         }
+    }
+
+    /// Notes that the Helper has accepted a report.
+    pub(crate) fn note_accepted(&self) {
+        self.knowledge.lock().is_working = true;
     }
 
     /// Has the Helper tested again soon, because most reports of a job were rejected.
