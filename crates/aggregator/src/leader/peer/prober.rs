@@ -52,6 +52,15 @@ pub struct Difference {
 }
 
 impl Agreement {
+    /// The Helper's description of the task, if it gave one, as only splitsum does.
+    pub(super) fn description(&self) -> Option<&Comparison> {
+        match self {
+            Self::Confirmed(comparison) => Some(comparison),
+            Self::Differs(Difference { comparison, .. }) => Some(comparison).filter(|it| !it.differing.is_empty()),
+            Self::Decrypted | Self::Unknown(_) => None,
+        }
+    }
+
     fn of(comparison: Comparison) -> Self {
         let harmful = comparison.differing.iter().filter(|(_, harm)| *harm > Harm::None);
         let Some(harm) = harmful.clone().map(|&(_, harm)| harm).max() else {
@@ -120,11 +129,8 @@ impl Prober<'_> {
 
     /// Tells control what a test has shown, unless it knows.
     pub async fn record(self, finding: &Finding) -> Result<(), TransientError> {
-        let (differs, description) = match &finding.agreement {
-            Agreement::Differs(Difference { comparison, .. }) => (true, Some(comparison)),
-            Agreement::Confirmed(comparison) => (false, Some(comparison)),
-            Agreement::Decrypted | Agreement::Unknown(_) => (false, None),
-        };
+        let differs = matches!(finding.agreement, Agreement::Differs(_));
+        let description = finding.agreement.description();
         let KnownTask { key, settings, standing, starts_at, helper_ends_at, .. } = self.task;
         // A reply that does not describe the task, such as a proxy's 400, leaves what is known as it is.
         let (age, start) = match description {

@@ -3,7 +3,7 @@
 //! The Helper rejects every report from outside that span. So the Leader refuses those uploads, rather than acknowledge
 //! reports that cannot count. Only a [test job](super::prober) is believed. To know when one is worth sending,
 //! control's leader polls each Helper for the [digest of its spans](crate::test_job::digest_spans), which is one small
-//! request however many tasks there are.
+//! request however many tasks there are. That poll also shows a Helper that is down while no job is there to find out.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,22 +18,30 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    client::{CallResult, HelperClient, PeerError, addresses_of},
+    client::{CallResult, HelperClient, PeerError, addresses_of, link_of},
     prober::Prober,
 };
 use crate::{
-    core::metadata::{KnownTask, MetadataCache},
+    core::{
+        alarms::AlarmKind,
+        metadata::{KnownTask, MetadataCache},
+    },
+    limits::patience::Patience,
     test_job::SPANS_HEADER,
 };
 
 /// How often a splitsum Helper is polled. It is well within the notice that a Helper gives of a task's end.
 const POLL_EVERY: Duration = Duration::from_secs(1);
-/// How often a Helper that gives no digest is polled, in case it has been upgraded.
-const POLL_OTHERS_EVERY: Duration = Duration::from_secs(60);
+/// How often any other Helper is polled, in case it is down or has been upgraded.
+const POLL_OTHERS_EVERY: Duration = Duration::from_secs(10);
+/// How often a splitsum Helper is tested while its digest does not arrive, or its tests fail. It is within that notice too.
+const TEST_BLIND_EVERY: Duration = Duration::from_secs(3);
 /// A Helper that has yet to import the task is asked again after a tenth of the time so far, but at least this often.
 const LONGEST_GAP: Duration = Duration::from_secs(30);
-/// How long each request may take. An operator's command waits for the first test.
+/// How long each request to a quick Helper may take. An operator's command waits for the first test.
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// A Helper whose polls have failed for this long raises an alarm.
+const DOWN_AFTER: Duration = Duration::from_secs(10);
 /// How many of one Helper's tasks are tested at once.
 const TESTS_AT_ONCE: usize = 32;
 
@@ -52,111 +60,187 @@ fn may_hold_reports(cache: &MetadataCache, task: &KnownTask) -> bool {
 /// goes on asking.
 pub async fn learn_start(client: &HelperClient, task: &KnownTask) {
     if is_start_unknown(task) {
-        test(client, task).await;
+        test(client, task, TIMEOUT).await;
     }
 }
 
-/// Tests the task's Helper, and tells control the answer. Returns whether asking again would add nothing.
-async fn test(client: &HelperClient, task: &KnownTask) -> bool {
-    let Some(now) = client.core.now() else { return false };
-    let prober = Prober { client, task, now, timeout: TIMEOUT };
-    match client.at_any_address(task, |base| prober.examine(base)).await.0.outcome {
-        Ok(finding) => prober.record(&finding).await.is_ok(),
-        Err(error) => matches!(error, PeerError::Refused(_)),
-    }
+/// Tests the task's Helper. Once control has the answer, returns whether it described the task.
+async fn test(client: &HelperClient, task: &KnownTask, timeout: Duration) -> Option<bool> {
+    let prober = Prober { client, task, now: client.core.now()?, timeout };
+    let finding = client.at_any_address(task, |base| prober.examine(base)).await.0.outcome.ok()?;
+    prober.record(&finding).await.ok()?;
+    Some(finding.agreement.description().is_some())
 }
 
-/// The tasks that may still take an upload.
-fn live_tasks(cache: &MetadataCache) -> impl Iterator<Item = &Arc<KnownTask>> {
-    cache.tasks().filter(|task| {
-        let own_end = cache.metadata.tasks[&task.key].ends_at;
-        let has_ended = own_end.is_some() && own_end <= cache.metadata.watermark;
-        task.standing.phase != Phase::Withdrawn && !has_ended
-    })
+/// Whether the task may still take an upload.
+fn is_live(cache: &MetadataCache, task: &KnownTask) -> bool {
+    let own_end = cache.metadata.tasks[&task.key].ends_at;
+    own_end.is_none() || own_end > cache.metadata.watermark
+}
+
+/// The tasks whose span at the Helper still matters.
+fn watched_tasks(cache: &MetadataCache) -> impl Iterator<Item = &Arc<KnownTask>> {
+    let matters = |task: &&Arc<KnownTask>| is_live(cache, task) || may_hold_reports(cache, task);
+    cache.tasks().filter(|task| task.standing.phase != Phase::Withdrawn).filter(matters)
+}
+
+/// How a Helper is reached: its addresses, and the authority that it is trusted by. A poll stands only for the tasks that
+/// share both.
+type Route = (Vec<String>, Option<String>);
+
+fn route_of(task: &KnownTask) -> Route {
+    (addresses_of(task).to_vec(), link_of(task).ca_pem.clone())
 }
 
 /// Keeps one [`Watcher`] running for each Helper, so that a slow one delays no other. Runs on control's leader.
 pub(crate) async fn watch_helpers(client: Arc<HelperClient>) {
-    let mut watchers = BTreeMap::<Vec<String>, AbortOnDropHandle<()>>::new();
+    let mut watchers = BTreeMap::<Route, AbortOnDropHandle<()>>::new();
     loop {
         client.core.rest(POLL_EVERY).await;
         let Some(cache) = client.core.cache() else { continue };
-        let helpers = BTreeSet::from_iter(live_tasks(&cache).map(|task| addresses_of(task)));
-        watchers.retain(|addresses, _| helpers.contains(&addresses[..]));
-        for addresses in helpers {
-            watchers.entry(addresses.to_vec()).or_insert_with_key(|addresses| {
-                let watcher = Watcher { client: client.clone(), addresses: addresses.clone() };
+        let routes = BTreeSet::from_iter(watched_tasks(&cache).map(|task| route_of(task)));
+        watchers.retain(|route, _| routes.contains(route));
+        for route in routes {
+            watchers.entry(route).or_insert_with_key(|route| {
+                let (client, route) = (client.clone(), route.clone());
+                let watcher = Watcher { client, route, patience: Patience::default(), outage: None };
                 AbortOnDropHandle::new(tokio::spawn(watcher.run()))
             });
         }
     }
 }
 
-/// Watches the tasks that have one Helper.
+/// Watches the tasks that have one route.
 struct Watcher {
     client: Arc<HelperClient>,
-    addresses: Vec<String>,
+    route: Route,
+    patience: Patience,
+    /// Since when every poll has failed, and how many have.
+    outage: Option<(Instant, u32)>,
 }
 
-/// When a task was first and last tested, and what was known at the last test that settled anything.
+/// What a test is made under: the Helper's digest if it gives one, and this cluster's format version, which decides
+/// what control can record.
+type Circumstances = (Option<HeaderValue>, Format);
+
+/// How one task's tests have gone.
 struct Tested {
-    first: Instant,
-    last: Instant,
-    /// The Helper's digest, and this cluster's format version, which decides what control can record.
-    under: Option<(HeaderValue, Format)>,
+    under: Circumstances,
+    /// When those circumstances began.
+    since: Instant,
+    last: Option<Instant>,
+    /// A test has been answered under them, so another would add nothing.
+    is_settled: bool,
+    /// The Helper has described the task. No later reply undoes that, since a proxy may have stripped it.
+    is_splitsum: bool,
+}
+
+impl Tested {
+    fn new(under: Circumstances, now: Instant) -> Self {
+        Self { under, since: now, last: None, is_settled: false, is_splitsum: false }
+    }
+
+    /// Whether to test now. A task that `awaits_start` is tested now and then, whatever has been settled.
+    fn is_due(&mut self, under: &Circumstances, awaits_start: bool, now: Instant) -> bool {
+        if self.under != *under {
+            *self = Self { is_splitsum: self.is_splitsum, ..Self::new(under.clone(), now) };
+        }
+        let gap = LONGEST_GAP.min((now - self.since) / 10);
+        let gap = match (self.is_splitsum, self.is_settled) {
+            (true, false) => gap.min(TEST_BLIND_EVERY),
+            (true, true) if under.0.is_none() => TEST_BLIND_EVERY,
+            (_, true) if !awaits_start => return false,
+            _ => gap,
+        };
+        self.last.is_none_or(|last| now - last >= gap)
+    }
+
+    fn note(&mut self, is_described: Option<bool>) {
+        self.is_splitsum |= is_described == Some(true);
+        self.is_settled |= is_described == Some(self.is_splitsum || self.under.0.is_some());
+    }
 }
 
 impl Watcher {
-    async fn run(self) {
+    async fn run(mut self) {
         let mut tested = BTreeMap::<TaskKey, Tested>::new();
-        let mut next_poll = Instant::now();
+        let (mut digest, mut next_poll) = (None, Instant::now());
         loop {
             let Some(cache) = self.client.core.cache() else { return };
-            let tasks =
-                Vec::from_iter(live_tasks(&cache).filter(|task| addresses_of(task) == self.addresses));
-            let mut digest = None;
+            let tasks = Vec::from_iter(watched_tasks(&cache).filter(|task| route_of(task) == self.route));
             if let Some(task) = tasks.last()
                 && next_poll <= Instant::now()
-                && let Ok(answer) = self.poll(task).await
             {
-                if answer.is_none() {
-                    next_poll = Instant::now() + POLL_OTHERS_EVERY;
+                let is_needed = tasks.iter().any(|task| is_live(&cache, task) && task.ends_at.is_none());
+                if let Some(answer) = self.poll(task, is_needed).await {
+                    if answer.is_none() && !tested.is_empty() && !tested.values().any(|it| it.is_splitsum) {
+                        next_poll = Instant::now() + POLL_OTHERS_EVERY;
+                    }
+                    digest = answer;
                 }
-                digest = answer;
             }
-            let (known, now) = (digest.map(|digest| (digest, cache.metadata.format)), Instant::now());
+            let (under, now) = ((digest.clone(), cache.metadata.format), Instant::now());
+            let timeout = self.patience.timeout(now, TIMEOUT, 0);
             let mut due = Vec::new();
             for task in tasks {
-                let tested = tested.entry(task.key).or_insert(Tested { first: now, last: now, under: None });
-                let has_waited = now - tested.last >= LONGEST_GAP.min((now - tested.first) / 10);
-                if known.is_some() && known != tested.under
-                    || (is_start_unknown(task) || may_hold_reports(&cache, task)) && has_waited
-                {
-                    tested.last = now;
+                let tested = tested.entry(task.key).or_insert_with(|| Tested::new(under.clone(), now));
+                let awaits_start = is_start_unknown(task) || may_hold_reports(&cache, task);
+                if tested.is_due(&under, awaits_start, now) && (awaits_start || self.outage.is_none()) {
+                    tested.last = Some(now);
                     let (client, task) = (self.client.clone(), task.clone());
-                    due.push(async move { (task.key, test(&client, &task).await) });
+                    due.push(async move { (task.key, test(&client, &task, timeout).await) });
                 }
             }
             let mut outcomes = stream::iter(due).buffer_unordered(TESTS_AT_ONCE);
-            while let Some((task, is_settled)) = outcomes.next().await {
-                if is_settled && known.is_some() {
-                    tested.entry(task).and_modify(|tested| tested.under = known.clone());
-                }
+            while let Some((task, is_described)) = outcomes.next().await {
+                tested.entry(task).and_modify(|tested| tested.note(is_described));
             }
             self.client.core.rest(POLL_EVERY).await;
         }
     }
 
-    /// The Helper's digest, if it gives one.
-    async fn poll(&self, task: &KnownTask) -> Result<Option<HeaderValue>, PeerError> {
+    /// If the Helper answers, its digest, if it gives one. A lasting outage raises an alarm if the Helper `is_needed`.
+    async fn poll(&mut self, task: &KnownTask, is_needed: bool) -> Option<Option<HeaderValue>> {
+        let (since, failures) = self.outage.unwrap_or((Instant::now(), 0));
+        // Timeouts grow only so far that the end of an outage is soon seen.
+        let timeout = self.patience.timeout(Instant::now(), TIMEOUT, failures % 4);
+        let client = &self.client;
         let ask = async |base| {
-            let outcome = match self.client.get(task, base, "hpke_config", TIMEOUT).await {
+            let began = Instant::now();
+            let outcome = match client.get(task, base, "hpke_config", timeout).await {
                 Ok(reply) if reply.status().is_server_error() => Err(PeerError::unavailable(reply.status())),
-                Ok(reply) => Ok(reply.headers().get(SPANS_HEADER).cloned()),
+                Ok(reply) => Ok((reply.headers().get(SPANS_HEADER).cloned(), began.elapsed())),
                 Err(error) => Err(PeerError::unavailable(error)),
             };
             CallResult { outcome, may_have_acted: false, connection_failed: false }
         };
-        self.client.at_any_address(task, ask).await.0.outcome
+        let outcome = client.at_any_address(task, ask).await.0.outcome;
+        self.outage = outcome.is_err().then_some((since, failures + 1));
+        match &outcome {
+            Err(error) if is_needed && since.elapsed() >= DOWN_AFTER => {
+                let (name, address) = (&task.dap().name, &self.route.0[0]);
+                let detail = format!("the Helper of {name} at {address} does not give its keys: {error}");
+                client.core.alarms.raise_for(AlarmKind::HelperUnavailable, None, &self.alarm_source(), detail);
+            }
+            _ => self.end_alarm(),
+        }
+        let (digest, took) = outcome.ok()?;
+        self.patience.note_answer(Instant::now(), took);
+        Some(digest)
+    }
+
+    fn alarm_source(&self) -> String {
+        format!("{:?}", self.route)
+    }
+
+    fn end_alarm(&self) {
+        self.client.core.alarms.clear_for(AlarmKind::HelperUnavailable, None, &self.alarm_source());
+    }
+}
+
+impl Drop for Watcher {
+    /// Control's next leader raises it again, if it still has cause.
+    fn drop(&mut self) {
+        self.end_alarm();
     }
 }
