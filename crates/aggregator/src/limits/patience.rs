@@ -20,7 +20,9 @@ pub(crate) struct Patience(Option<(Duration, Instant)>);
 
 impl Patience {
     fn slowest(&self, now: Instant) -> Duration {
-        let faded = |(took, at): (Duration, Instant)| took.mul_f64(0.5f64.powf((now - at).div_duration_f64(HALF_LIFE)));
+        let faded = |(took, at): (Duration, Instant)| {
+            took.mul_f64(0.5f64.powf((now - at).div_duration_f64(HALF_LIFE)))
+        };
         self.0.map_or(Duration::ZERO, faded)
     }
 
@@ -44,7 +46,10 @@ mod tests {
     #[test]
     fn the_timeout_follows_slow_answers_and_returns_once_they_are_quick() {
         let (mut patience, start, secs) = (Patience::default(), Instant::now(), Duration::from_secs);
-        assert_eq!([0, 1, 9].map(|failures| patience.timeout(start, secs(5), failures)), [5, 10, 80].map(secs));
+        assert_eq!(
+            [0, 1, 9].map(|failures| patience.timeout(start, secs(5), failures)),
+            [5, 10, 80].map(secs)
+        );
         patience.note_answer(start, secs(6));
         patience.note_answer(start, secs(1));
         let later = [0, 60, 600].map(|after| patience.timeout(start + secs(after), secs(5), 0));

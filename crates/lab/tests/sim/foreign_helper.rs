@@ -2,6 +2,8 @@
 
 mod body_limits;
 mod mismatch;
+mod slowness;
+mod spans;
 
 use aggregator::AlarmKind;
 use bytes::Bytes;

@@ -217,11 +217,6 @@ impl Failure {
 
     /// Whether the same is likely to happen to this job again, while others pass.
     pub(super) fn is_refusal(&self) -> bool {
-        matches!(
-            self,
-            Self::Peer(PeerError::Refused(_))
-                | Self::WrongReply(_)
-                | Self::TooLargeInDoubt(_)
-        )
+        matches!(self, Self::Peer(PeerError::Refused(_)) | Self::WrongReply(_) | Self::TooLargeInDoubt(_))
     }
 }

@@ -70,7 +70,12 @@ impl HeldReports {
     }
 
     /// Takes the held runs and jobs out of `work`, so that they neither get attempts nor count against new jobs.
-    pub(super) fn set_aside(&mut self, cache: &MetadataCache, now: Time, work: &mut BTreeMap<TaskKey, TaskWork>) {
+    pub(super) fn set_aside(
+        &mut self,
+        cache: &MetadataCache,
+        now: Time,
+        work: &mut BTreeMap<TaskKey, TaskWork>,
+    ) {
         self.mistyped.retain(|&task, Mistyped { under, jobs, .. }| {
             let is_unchanged = cache.task_by_key(task).is_some_and(|task| task.standing == *under);
             let Some(work) = work.get_mut(&task).filter(|_| is_unchanged) else { return false };

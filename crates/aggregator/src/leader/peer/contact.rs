@@ -166,7 +166,8 @@ impl Contact {
         let core = &self.client.core;
         if difference.harm < Harm::Total && self.pauses_for(difference) {
             let ledger = ledger::read(core, self.task.key).await;
-            if ledger.is_ok_and(|rows| rows.iter().any(|row| row.counts.aggregated + row.counts.expired > 0)) {
+            if ledger.is_ok_and(|rows| rows.iter().any(|row| row.counts.aggregated + row.counts.expired > 0))
+            {
                 self.note_accepted();
             }
         }

@@ -56,7 +56,9 @@ impl Agreement {
     pub(super) fn description(&self) -> Option<&Comparison> {
         match self {
             Self::Confirmed(comparison) => Some(comparison),
-            Self::Differs(Difference { comparison, .. }) => Some(comparison).filter(|it| !it.differing.is_empty()),
+            Self::Differs(Difference { comparison, .. }) => {
+                Some(comparison).filter(|it| !it.differing.is_empty())
+            }
             Self::Decrypted | Self::Unknown(_) => None,
         }
     }

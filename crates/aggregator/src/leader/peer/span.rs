@@ -220,7 +220,12 @@ impl Watcher {
             Err(error) if is_needed && since.elapsed() >= DOWN_AFTER => {
                 let (name, address) = (&task.dap().name, &self.route.0[0]);
                 let detail = format!("the Helper of {name} at {address} does not give its keys: {error}");
-                client.core.alarms.raise_for(AlarmKind::HelperUnavailable, None, &self.alarm_source(), detail);
+                client.core.alarms.raise_for(
+                    AlarmKind::HelperUnavailable,
+                    None,
+                    &self.alarm_source(),
+                    detail,
+                );
             }
             _ => self.end_alarm(),
         }

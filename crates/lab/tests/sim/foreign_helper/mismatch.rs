@@ -459,3 +459,39 @@ fn a_withdrawn_task_drops_its_reports_unsent_and_frees_only_its_name() {
         assert_eq!(sim.leader.order(&AddTask(settings)).await, Ok(TaskKey(2)));
     });
 }
+
+#[test]
+fn a_helper_that_is_repaired_wrongly_after_a_test_has_passed_rejects_nothing() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let task = sim.task(0);
+        let (time, batch) = sim.past(&task);
+        sim.upload(NodeId(1), &[sim.forged(&task, time, Forgery::LeaderUndecryptable)]).await;
+        sim.drain(&task).await;
+        let mut settings = task.settings.clone();
+        MINIMUM(&mut settings);
+        sim.helper.repair(settings).await.unwrap();
+        sim.upload(NodeId(1), &sim.reports(&task, time, 4)).await;
+        until("the task is paused", async || sim.leader.has_alarm(AlarmKind::TaskPaused)).await;
+        repair(sim, &task, Role::Helper).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+    });
+}
+
+#[test]
+fn many_mistyped_jobs_do_not_delay_valid_reports() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let task = sim.task(0);
+        let time = sim.past(&task).0;
+        let mut mistyped = task.dap.clone();
+        mistyped.helper_url.pop();
+        while sim.leader.committed::<CreateJob>().len() < 300 {
+            let stray = stray_report(sim, &task, &mistyped, time);
+            sim.leader.serve(NodeId(1), task.upload_request(&[stray])).await.unwrap();
+            sleep(secs(2)).await;
+        }
+        sim.upload(NodeId(1), &sim.reports(&task, time, 2)).await;
+        sleep(secs(5)).await;
+        assert_eq!(sim.counts(&sim.leader, &task).await.aggregated, 2);
+        sim.drain(&task).await;
+    });
+}

@@ -6,6 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -38,6 +39,8 @@ pub enum Act {
     Pass,
     Lose,
     LoseReply,
+    /// The reply takes this much longer.
+    Delay(Duration),
     /// Two more nodes get it too.
     Repeat,
     /// Under DAP-18 the answer comes later, at another location.
@@ -69,6 +72,10 @@ pub struct Wire {
     pub is_foreign: AtomicBool,
     /// The Helper calls every job that holds one of these invalid. That depends on the bytes alone, so never heals.
     pub poison: Mutex<BTreeSet<ReportId>>,
+    /// A proxy gives this status to each request for the Helper's keys.
+    pub status_of_keys: Mutex<Option<StatusCode>>,
+    /// A proxy strips the headers of replies whose names begin like this.
+    pub strips: Mutex<Option<&'static str>>,
     /// It answers for its own task, in place of the Helper.
     pub(super) liar: Mutex<Option<Arc<Liar>>>,
     /// Deferred answers by their path, once they are ready.
@@ -79,7 +86,19 @@ impl Wire {
     pub fn new(helper: &Arc<Cluster>, history: &Arc<History>) -> Arc<Self> {
         let (helper, history) = (helper.clone(), history.clone());
         let (script, scripts_tests, is_foreign, poison, liar, deferred) = Default::default();
-        Arc::new(Self { helper, history, script, scripts_tests, is_foreign, poison, liar, deferred })
+        let (status_of_keys, strips) = Default::default();
+        Arc::new(Self {
+            helper,
+            history,
+            script,
+            scripts_tests,
+            is_foreign,
+            poison,
+            status_of_keys,
+            strips,
+            liar,
+            deferred,
+        })
     }
 
     /// Decides the fate of each real job, and of each request for a share.
@@ -110,6 +129,16 @@ impl Wire {
     }
 
     pub(super) async fn send(self: &Arc<Self>, from: NodeId, now: Time, request: Request<Bytes>) -> Reply {
+        let mut reply = self.pass_on(from, now, request).await?;
+        if let Some(prefix) = *self.strips.lock() {
+            let names =
+                Vec::from_iter(reply.headers().keys().filter(|it| it.as_str().starts_with(prefix)).cloned());
+            names.iter().for_each(|name| _ = reply.headers_mut().remove(name));
+        }
+        Ok(reply)
+    }
+
+    async fn pass_on(self: &Arc<Self>, from: NodeId, now: Time, request: Request<Bytes>) -> Reply {
         let env = &self.helper.env;
         if let Some(answer) = self.deferred.lock().get(request.uri().path()) {
             env.mark(Mark::AnswerPolled);
@@ -118,6 +147,9 @@ impl Wire {
         let host = request.uri().host().and_then(|host| host.strip_prefix("helper-")?.parse().ok());
         let to = NodeId(host.expect("the Leader uses the addresses that it was given"));
         if request.uri().path().ends_with("/hpke_config") {
+            if let Some(status) = *self.status_of_keys.lock() {
+                return Ok(Response::builder().status(status).body(Bytes::new()).unwrap());
+            }
             let reply = if env.transit().await { self.helper.serve(to, request).await } else { None };
             let mut reply = reply.ok_or_else(broken)?;
             if self.is_foreign.load(Relaxed) {
@@ -143,6 +175,11 @@ impl Wire {
             Act::LoseReply => {
                 _ = self.exchange(to, &sent).await;
                 std::future::pending().await
+            }
+            Act::Delay(time) => {
+                let reply = self.exchange(to, &sent).await;
+                tokio::time::sleep(time).await;
+                reply
             }
             Act::Repeat => {
                 for _ in 0..2 {

@@ -1,0 +1,22 @@
+//! A Helper that has room to spare, but takes long to answer.
+
+use state::{NodeId, lane::FinishJob};
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+#[test]
+fn once_a_slow_helper_has_answered_each_job_is_sent_only_once() {
+    each_draft(async |sim, task| {
+        let (time, sends) = (sim.past(task).0, sim.wire.always(|| Act::Delay(secs(6))));
+        sim.upload(NodeId(1), &sim.reports(task, time, 1)).await;
+        sim.drain(task).await;
+        let before = sends();
+        for _ in 0..20 {
+            sim.upload(NodeId(1), &sim.reports(task, time, 1)).await;
+            sleep(secs(2)).await;
+        }
+        sim.drain(task).await;
+        assert_eq!(sends() - before, sim.leader.committed::<FinishJob>().len() as u64 - 1);
+    });
+}

@@ -1,0 +1,103 @@
+//! What the Leader hears of its Helper while it has no job to send.
+
+use std::sync::Arc;
+
+use aggregator::AlarmKind;
+use dap::{Draft, Problem};
+use http::StatusCode;
+use state::control::{EndTask, StartTask};
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+/// Ends the task at the Helper, with its usual notice, and checks that the Leader has heard by then.
+async fn hears_of_the_end(sim: &Sim, task: &Arc<TaskInfo>, meanwhile: impl AsyncFnOnce()) {
+    let at = sim.helper.time().plus(5);
+    sim.helper.order(&EndTask { task: task.key, at }).await.unwrap();
+    tokio::join!(meanwhile(), sleep(secs(5)));
+    assert_eq!(sim.leader.metadata().tasks[&task.key].helper_ends_at, Some(at));
+}
+
+#[test]
+fn the_helpers_end_is_heard_after_a_poll_was_refused() {
+    each_draft(async |sim, task| {
+        *sim.wire.status_of_keys.lock() = Some(StatusCode::TOO_MANY_REQUESTS);
+        sleep(secs(2)).await;
+        *sim.wire.status_of_keys.lock() = None;
+        hears_of_the_end(sim, task, async || ()).await;
+    });
+}
+
+#[test]
+fn the_helpers_end_is_heard_after_a_test_was_refused() {
+    for problem in [Problem::plain(403, "no"), super::invalid_message()] {
+        each_draft(async |sim, task| {
+            let problem = problem.clone();
+            sim.wire.proxy(move |_| Act::Refuse(problem.clone()));
+            let heal = async || {
+                sleep(secs(3)).await;
+                sim.wire.heal();
+            };
+            hears_of_the_end(sim, task, heal).await;
+        });
+    }
+}
+
+#[test]
+fn the_helpers_end_is_heard_through_a_proxy_that_strips_its_digest() {
+    each_draft(async |sim, task| {
+        *sim.wire.strips.lock() = Some(aggregator::test_job::SPANS_HEADER);
+        sleep(secs(100)).await;
+        hears_of_the_end(sim, task, async || ()).await;
+    });
+}
+
+/// Nothing can tell the Leader, and it must take uploads during an outage.
+#[test]
+#[should_panic(expected = "reports are taken that cannot count")]
+fn no_report_is_taken_after_the_end_of_a_helper_that_is_out_of_reach() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let task = sim.task(0);
+        sim.wire.proxy(|_| Act::Unreachable);
+        sim.helper.order(&EndTask { task: task.key, at: sim.helper.time().plus(5) }).await.unwrap();
+        sleep(secs(120)).await;
+        sim.upload(sim.leader.any_id(), &sim.reports(&task, sim.leader.time(), 2)).await;
+        assert_eq!(sim.counts(&sim.leader, &task).await.stored, 0, "reports are taken that cannot count");
+    });
+}
+
+#[test]
+fn a_task_that_has_ended_hears_that_the_helpers_start_is_lifted() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let task = sim.task(0);
+        let (time, batch) = sim.past(&task);
+        let start_at = async |at| {
+            let start =
+                StartTask { settings: task.settings.clone(), at, may_expire: true, now: sim.helper.time() };
+            sim.helper.order(&start).await.unwrap();
+        };
+        sim.wire.proxy(|_| Act::Unreachable);
+        sim.store(&task, time, 4).await;
+        start_at(sim.helper.time()).await;
+        sim.wire.heal();
+        until("they are held", async || sim.leader.has_alarm(AlarmKind::ReportsHeld)).await;
+        sim.leader.order(&EndTask { task: task.key, at: sim.leader.time() }).await.unwrap();
+        sleep(secs(200)).await;
+        start_at(StartTask::NEVER_RAN_ELSEWHERE).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+    });
+}
+
+#[test]
+fn a_helper_that_is_down_raises_an_alarm_though_no_report_waits() {
+    each_draft(async |sim, _| {
+        *sim.wire.status_of_keys.lock() = Some(StatusCode::BAD_GATEWAY);
+        sleep(secs(5)).await;
+        assert!(!sim.leader.has_alarm(AlarmKind::HelperUnavailable));
+        sleep(secs(10)).await;
+        assert!(sim.leader.has_alarm(AlarmKind::HelperUnavailable));
+        *sim.wire.status_of_keys.lock() = None;
+        sleep(secs(2)).await;
+        assert!(!sim.leader.has_alarm(AlarmKind::HelperUnavailable));
+    });
+}
