@@ -7,8 +7,8 @@ use dap::{Draft, HpkeConfig, Interval, Reason, Secret, TaskId, Time};
 use state::{
     Format, NodeId, TaskKey,
     control::{
-        AddTask, FixTask, ImportKey, ImportTask, PauseTask, ReadMetadata, RepairTask, Start, StartTask,
-        TaskSettings,
+        AddTask, EndTask, FixTask, ImportKey, ImportTask, PauseTask, ReadMetadata, RepairTask, Start,
+        StartTask, TaskSettings,
     },
     lane::FinishJob,
     shard::Commit,
@@ -93,6 +93,22 @@ fn a_job_that_spans_the_helpers_start_counts_its_later_reports_and_keeps_the_oth
             sim.finish().await;
         });
     }
+}
+
+#[test]
+fn a_task_that_has_ended_hears_that_the_helpers_start_is_lifted() {
+    scenario(Setup::new([]), async |sim| {
+        let task = propose(sim, Draft::V18).await;
+        let (time, batch) = sim.past(&task);
+        sim.store(&task, time, 4).await;
+        start_at(&sim.helper, &task.settings, sim.helper.time(), false).await;
+        sim.heal();
+        until("they are held", async || sim.leader.has_alarm(AlarmKind::ReportsHeld)).await;
+        sim.leader.order(&EndTask { task: task.key, at: sim.leader.time() }).await.unwrap();
+        sleep(secs(200)).await;
+        lift(sim, &task).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+    });
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use aggregator::AlarmKind;
 use dap::{Draft, Problem};
 use http::StatusCode;
-use state::control::{EndTask, StartTask};
+use state::control::EndTask;
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -63,28 +63,6 @@ fn no_report_is_taken_after_the_end_of_a_helper_that_is_out_of_reach() {
         sleep(secs(120)).await;
         sim.upload(sim.leader.any_id(), &sim.reports(&task, sim.leader.time(), 2)).await;
         assert_eq!(sim.counts(&sim.leader, &task).await.stored, 0, "reports are taken that cannot count");
-    });
-}
-
-#[test]
-fn a_task_that_has_ended_hears_that_the_helpers_start_is_lifted() {
-    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
-        let task = sim.task(0);
-        let (time, batch) = sim.past(&task);
-        let start_at = async |at| {
-            let start =
-                StartTask { settings: task.settings.clone(), at, may_expire: true, now: sim.helper.time() };
-            sim.helper.order(&start).await.unwrap();
-        };
-        sim.wire.proxy(|_| Act::Unreachable);
-        sim.store(&task, time, 4).await;
-        start_at(sim.helper.time()).await;
-        sim.wire.heal();
-        until("they are held", async || sim.leader.has_alarm(AlarmKind::ReportsHeld)).await;
-        sim.leader.order(&EndTask { task: task.key, at: sim.leader.time() }).await.unwrap();
-        sleep(secs(200)).await;
-        start_at(StartTask::NEVER_RAN_ELSEWHERE).await;
-        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
     });
 }
 
