@@ -61,6 +61,8 @@ pub enum RequestError {
     AlreadyFinished,
     /// An aggregation job with this ID was made with another body.
     JobIdReused,
+    /// The Leader has had this aggregation job [cancelled](crate::vouching::Ask::Cancel).
+    JobCancelled,
     /// The aggregation job would need too much memory, or its sums would not fit one log entry.
     JobTooLarge {
         /// The most reports that a job of the task may hold.

@@ -13,6 +13,8 @@ use state::control::{ClusterMetadata, Phase, TaskRecord, TaskSettings};
 
 /// On a request, marks a test job. On the reply, holds the Helper's [description](describe) of the task.
 pub const TEST_HEADER: &str = "splitsum-test";
+/// On a real job, the Leader's own description. A Helper that has been repaired since the last test can then refuse it.
+pub const PARAMETERS_HEADER: &str = "splitsum-parameters";
 /// On a Helper's reply to any job, its cluster time in seconds. `Date` is only one machine's clock, or a proxy's.
 pub const TIME_HEADER: &str = "splitsum-time";
 /// On the reply to a test job, when the task starts at the Helper, in seconds. It is absent if the task has no start.
@@ -71,7 +73,7 @@ fn digest(name: &str, value: &impl Serialize) -> String {
     hex::encode(&blake3::derive_key("splitsum test job, format 1", &encoded)[..8])
 }
 
-/// The Helper's value for the [`TEST_HEADER`]: `name=value` for each parameter.
+/// The value of the [`TEST_HEADER`] or the [`PARAMETERS_HEADER`]: `name=value` for each parameter.
 pub fn describe(settings: &TaskSettings) -> HeaderValue {
     let pairs = parameters(settings).map(|(name, value, _)| format!("{name}={value}"));
     pairs.join(", ").try_into().expect("names and digits fit a header")
@@ -94,11 +96,14 @@ fn span(task: &TaskRecord) -> [Option<Time>; 2] {
     [task.starts_at, if task.standing.phase == Phase::Withdrawn { Some(Time(0)) } else { task.ends_at }]
 }
 
-/// A value that changes whenever a task's start or end does. Anybody can read it, so it is keyed, and shows no more.
+/// A value that changes whenever a task's start or end does, or the cluster is upgraded.
+/// Anybody can read it, so it is keyed, and shows no more.
 pub fn digest_spans(metadata: &ClusterMetadata) -> HeaderValue {
     let spans = metadata.tasks.iter().map(|(key, task)| (key, span(task)));
     let spans = Vec::from_iter(spans.filter(|(_, span)| *span != [None; 2]));
-    digest(SPANS_HEADER, &(&metadata.identity.secret, spans)).try_into().expect("digits fit a header")
+    digest(SPANS_HEADER, &(&metadata.identity.secret, metadata.format, spans))
+        .try_into()
+        .expect("digits fit a header")
 }
 
 /// How the Helper's description of a task compares with the Leader's settings.
@@ -114,7 +119,17 @@ pub struct Comparison {
 
 /// Compares the description in a Helper's reply, if it has one, with `settings`.
 pub fn compare(settings: &TaskSettings, reply: &HeaderMap) -> Option<Comparison> {
-    let header = reply.get(TEST_HEADER)?.to_str().ok()?;
+    compare_description(settings, reply.get(TEST_HEADER)?)
+}
+
+/// Whether a job's request shows that the Leader holds the task so differently that nothing could come of it.
+pub fn is_hopeless(settings: &TaskSettings, request: &HeaderMap) -> bool {
+    let comparison = request.get(PARAMETERS_HEADER).and_then(|header| compare_description(settings, header));
+    comparison.is_some_and(|comparison| comparison.differing.iter().any(|&(_, harm)| harm == Harm::Total))
+}
+
+fn compare_description(settings: &TaskSettings, header: &HeaderValue) -> Option<Comparison> {
+    let header = header.to_str().ok()?;
     let theirs = |wanted| {
         header.split(',').filter_map(|pair| pair.trim().split_once('=')).find(|(name, _)| *name == wanted)
     };

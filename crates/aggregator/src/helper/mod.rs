@@ -4,10 +4,12 @@
 //!
 //! 1. `aggregation` verifies a job's reports, claims their IDs, and commits verdicts and sums together.
 //! 2. `release` frees the IDs of reports that were too early, for a later job.
-//! 3. `aggregate_share` checks a batch, seals it, and encrypts its sum to the collector.
+//! 3. `gate` tells the Leader what has become of a job, or cancels it.
+//! 4. `aggregate_share` checks a batch, seals it, and encrypts its sum to the collector.
 
 mod aggregate_share;
 mod aggregation;
+mod gate;
 mod release;
 
 use std::sync::Arc;

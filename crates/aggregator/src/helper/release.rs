@@ -19,7 +19,7 @@
 
 use std::collections::BTreeMap;
 
-use dap::{Reason, Time, job::Init};
+use dap::{Reason, ReportId, Time, job::Init};
 use futures::future::try_join_all;
 use state::{
     control::TaskSettings,
@@ -44,22 +44,38 @@ pub(super) async fn release_too_early(
     inits: &[Init<'_>],
     rejected: &[(u32, Reason)],
 ) -> Result<(), TransientError> {
-    let is_too_early =
-        |(_, reason): &&(u32, Reason)| matches!(reason, Reason::ReportTooEarly | Reason::TaskNotStarted);
-    if !rejected.iter().any(|rejection| is_too_early(&rejection)) {
-        return Ok(());
-    }
+    let too_early = rejected.iter().filter(|(_, reason)| is_too_early(*reason));
+    let reports = too_early.map(|&(at, _)| inits[at as usize].share.metadata).map(|it| (it.id, it.time));
+    release(core, claimer, task, job, reports.collect()).await
+}
+
+fn is_too_early(reason: Reason) -> bool {
+    matches!(reason, Reason::ReportTooEarly | Reason::TaskNotStarted)
+}
+
+/// Whether a job with these verdicts has any report to release.
+pub(super) fn calls_too_early(rejected: &[(u32, Reason)]) -> bool {
+    rejected.iter().any(|(_, reason)| is_too_early(*reason))
+}
+
+/// Writes a release for each of `reports`, which a committed entry must keep the job from ever counting.
+pub(super) async fn release(
+    core: &Core,
+    claimer: &ClaimBatcher,
+    task: &KnownTask,
+    job: JobKey,
+    reports: Vec<(ReportId, Time)>,
+) -> Result<(), TransientError> {
     let cache = core.cache_with(|cache| cache.is_ready).await?;
     // A wild timestamp must not keep a record for ever. The watermark stands in for a time that has been set back.
     let now = core.now().max(cache.metadata.watermark).ok_or(TransientError::Starting)?;
     let latest = now.plus(TaskSettings::MAX_LEAD_SECS);
-    let release = |&(at, _): &(u32, Reason)| {
-        let init = &inits[at as usize];
-        let key = cache.hasher.release(&claim_of(&cache, task, job, init), job.body);
-        let time = init.share.metadata.time.min(latest);
+    let release = |(id, time)| {
+        let key = cache.hasher.release(&claim_of(&cache, task, job, id, time), job.body);
+        let time = time.min(latest);
         (task.dap().bucket_of(time), Claim { key, owner: job.body, expiry: expiry_of(task, time) })
     };
-    let releases = rejected.iter().filter(is_too_early).map(release).collect();
+    let releases = reports.into_iter().map(release).collect();
     claimer.claim(task, releases).await.map(drop)
 }
 
@@ -81,7 +97,8 @@ pub(super) async fn claim_released(
     let cache = core.cache_with(|cache| cache.is_ready).await?;
     let mut lost: Vec<_> = (0..outcomes.len())
         .filter(|&at| outcomes[at] == Claimed::Lost)
-        .map(|at| Link::first(at, claim_of(&cache, task, job, &inits[claimed[at] as usize])))
+        .map(|at| (at, inits[claimed[at] as usize].share.metadata))
+        .map(|(at, report)| Link::first(at, claim_of(&cache, task, job, report.id, report.time)))
         .collect();
     while !lost.is_empty() {
         lost = successors(core, &cache, lost).await?;
@@ -152,13 +169,8 @@ async fn read_owners(
 }
 
 /// The job's claim on a report's own key.
-fn claim_of(cache: &MetadataCache, task: &KnownTask, job: JobKey, init: &Init<'_>) -> Claim {
-    let metadata = &init.share.metadata;
-    Claim {
-        key: cache.hasher.report(task.key, metadata.id),
-        owner: job.body,
-        expiry: expiry_of(task, metadata.time),
-    }
+fn claim_of(cache: &MetadataCache, task: &KnownTask, job: JobKey, id: ReportId, time: Time) -> Claim {
+    Claim { key: cache.hasher.report(task.key, id), owner: job.body, expiry: expiry_of(task, time) }
 }
 
 fn expiry_of(task: &KnownTask, time: Time) -> Expiry {

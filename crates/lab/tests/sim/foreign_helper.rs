@@ -2,8 +2,11 @@
 
 mod body_limits;
 mod mismatch;
+mod proxies;
 mod slowness;
 mod spans;
+
+use std::sync::Arc;
 
 use aggregator::AlarmKind;
 use bytes::Bytes;
@@ -19,6 +22,14 @@ use state::{
 use tokio::time::sleep;
 
 use crate::harness::*;
+
+/// Runs a scenario under each draft, with a Helper that knows nothing of splitsum's additions.
+fn each_foreign_draft(adjust: fn(&mut TaskSpec), story: impl AsyncFn(&Arc<Sim>, &Arc<TaskInfo>)) {
+    each_draft_with(adjust, async |sim, task| {
+        sim.make_helper_foreign().await;
+        story(sim, task).await;
+    });
+}
 
 fn invalid_message() -> Problem {
     Problem::new(Draft::V09, ProblemType::InvalidMessage, "no")
@@ -79,32 +90,38 @@ fn any_other_refusal_raises_an_alarm_and_the_job_is_resent_whole_and_slowly() {
 
 #[test]
 fn a_reply_that_cannot_be_decoded_is_a_failed_attempt() {
-    each_draft(async |sim, task| {
-        let (time, batch) = sim.past(task);
-        let sends = sim.wire.always(|| Act::Rewrite(Box::new(|body| body.slice(..body.len() - 1))));
-        sim.store(task, time, 4).await;
-        until("the job is resent", async || sends() > 3).await;
-        sim.heal();
-        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
-    });
+    each_foreign_draft(
+        |_| {},
+        async |sim, task| {
+            let (time, batch) = sim.past(task);
+            let sends = sim.wire.always(|| Act::Rewrite(Box::new(|body| body.slice(..body.len() - 1))));
+            sim.store(task, time, 4).await;
+            until("the job is resent", async || sends() > 3).await;
+            sim.heal();
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+        },
+    );
 }
 
 #[test]
 fn a_rejection_with_an_unknown_code_costs_only_its_report() {
-    each_draft(async |sim, task| {
-        let (time, batch) = sim.past(task);
-        sim.store(task, time, 4).await;
-        sim.drain(task).await;
-        // The reply to a job of one rejected report ends in the code.
-        _ = sim
-            .wire
-            .always(|| Act::Rewrite(Box::new(|body| [&body[..body.len() - 1], &[200]].concat().into())));
-        sim.upload(NodeId(1), &[sim.forged(task, time, Forgery::HelperUndecryptable)]).await;
-        sim.drain(task).await;
-        sim.heal();
-        assert_eq!(sim.counts(&sim.leader, task).await.rejected, [(Reason::ReportDropped, 1)].into());
-        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
-    });
+    each_foreign_draft(
+        |_| {},
+        async |sim, task| {
+            let (time, batch) = sim.past(task);
+            sim.store(task, time, 4).await;
+            sim.drain(task).await;
+            // The reply to a job of one rejected report ends in the code.
+            _ = sim
+                .wire
+                .always(|| Act::Rewrite(Box::new(|body| [&body[..body.len() - 1], &[200]].concat().into())));
+            sim.upload(NodeId(1), &[sim.forged(task, time, Forgery::HelperUndecryptable)]).await;
+            sim.drain(task).await;
+            sim.heal();
+            assert_eq!(sim.counts(&sim.leader, task).await.rejected, [(Reason::ReportDropped, 1)].into());
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+        },
+    );
 }
 
 #[test]
@@ -135,7 +152,7 @@ fn tamper(sim: &Sim, change: Tampering) {
 
 #[test]
 fn the_leader_rejects_what_a_foreign_helper_wrongly_accepts() {
-    each_draft_with(
+    each_foreign_draft(
         |task| task.vdaf = TaskSpec::SUM_VEC,
         async |sim, task| {
             let (time, batch) = sim.past(task);
@@ -158,17 +175,21 @@ fn the_leader_rejects_what_a_foreign_helper_wrongly_accepts() {
 
 #[test]
 fn answers_for_other_ids_are_rejected_and_the_helpers_count_decides_the_batch() {
-    each_draft(async |sim, task| {
-        let (time, batch) = sim.past(task);
-        tamper(sim, |answers| answers[0].0.0[0] ^= 1);
-        sim.store(task, time, 3).await;
-        assert!(sim.collect(task, batch).await.unwrap_err().is(ProblemType::BatchMismatch));
-        assert!(
-            sim.leader.has_alarm(AlarmKind::HelperDisagrees) && sim.leader.has_alarm(AlarmKind::BatchRefused)
-        );
-        let counts = sim.counts(&sim.leader, task).await;
-        assert_eq!((counts.aggregated, counts.rejected), (2, [(Reason::ReportDropped, 1)].into()));
-    });
+    each_foreign_draft(
+        |_| {},
+        async |sim, task| {
+            let (time, batch) = sim.past(task);
+            tamper(sim, |answers| answers[0].0.0[0] ^= 1);
+            sim.store(task, time, 3).await;
+            assert!(sim.collect(task, batch).await.unwrap_err().is(ProblemType::BatchMismatch));
+            assert!(
+                sim.leader.has_alarm(AlarmKind::HelperDisagrees)
+                    && sim.leader.has_alarm(AlarmKind::BatchRefused)
+            );
+            let counts = sim.counts(&sim.leader, task).await;
+            assert_eq!((counts.aggregated, counts.rejected), (2, [(Reason::ReportDropped, 1)].into()));
+        },
+    );
 }
 
 #[test]
@@ -181,44 +202,53 @@ fn a_reply_that_lists_the_wrong_reports_for_a_while_costs_nothing() {
         |answers| answers[0].1 = Answer::Continue(b"damaged"),
     ];
     for change in changes {
-        each_draft(async |sim, task| {
-            let (time, batch) = sim.past(task);
-            tamper(sim, change);
-            sim.upload(NodeId(1), &sim.reports(task, time, 3)).await;
-            sleep(secs(120)).await;
-            assert_eq!(sim.counts(&sim.leader, task).await.pending, 3);
-            assert!(sim.leader.nodes().iter().any(|node| !node.alarms().is_empty()));
-            sim.heal();
-            assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
-            sim.finish().await;
-        });
+        each_foreign_draft(
+            |_| {},
+            async |sim, task| {
+                let (time, batch) = sim.past(task);
+                tamper(sim, change);
+                sim.upload(NodeId(1), &sim.reports(task, time, 3)).await;
+                sleep(secs(120)).await;
+                assert_eq!(sim.counts(&sim.leader, task).await.pending, 3);
+                assert!(sim.leader.nodes().iter().any(|node| !node.alarms().is_empty()));
+                sim.heal();
+                assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
+                sim.finish().await;
+            },
+        );
     }
 }
 
 #[test]
 fn a_reply_that_always_has_an_answer_too_many_counts_each_report_once_and_raises_an_alarm() {
-    each_draft(async |sim, task| {
-        let (time, batch) = sim.past(task);
-        tamper(sim, |answers| answers.push(answers[0]));
-        sim.upload(NodeId(1), &sim.reports(task, time, 2)).await;
-        sim.drain(task).await;
-        let counts = sim.counts(&sim.leader, task).await;
-        assert_eq!((counts.stored, counts.aggregated), (2, 2));
-        assert!(sim.leader.has_alarm(AlarmKind::HelperDisagrees));
-        assert_eq!(sim.collect(task, batch).await.unwrap().count, 2);
-    });
+    each_foreign_draft(
+        |_| {},
+        async |sim, task| {
+            let (time, batch) = sim.past(task);
+            tamper(sim, |answers| answers.push(answers[0]));
+            sim.upload(NodeId(1), &sim.reports(task, time, 2)).await;
+            sim.drain(task).await;
+            let counts = sim.counts(&sim.leader, task).await;
+            assert_eq!((counts.stored, counts.aggregated), (2, 2));
+            assert!(sim.leader.has_alarm(AlarmKind::HelperDisagrees));
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 2);
+        },
+    );
 }
 
 #[test]
 fn answers_in_another_order_are_as_good() {
-    each_draft(async |sim, task| {
-        let (time, batch) = sim.past(task);
-        tamper(sim, |answers| answers.reverse());
-        let forged = sim.forged(task, time, Forgery::BrokenProof);
-        sim.deliver(&[sim.reports(task, time, 3), vec![forged]].concat()).await;
-        assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
-        assert!(!sim.leader.has_alarm(AlarmKind::HelperDisagrees));
-    });
+    each_foreign_draft(
+        |_| {},
+        async |sim, task| {
+            let (time, batch) = sim.past(task);
+            tamper(sim, |answers| answers.reverse());
+            let forged = sim.forged(task, time, Forgery::BrokenProof);
+            sim.deliver(&[sim.reports(task, time, 3), vec![forged]].concat()).await;
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
+            assert!(!sim.leader.has_alarm(AlarmKind::HelperDisagrees));
+        },
+    );
 }
 
 #[test]
@@ -330,6 +360,10 @@ fn a_job_is_split_only_if_every_send_was_refused() {
         scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
             let task = sim.task(0);
             let (time, batch) = sim.past(&task);
+            if !may_split {
+                // A Helper that vouches would give its verdicts.
+                sim.make_helper_foreign().await;
+            }
             sim.wire.script(move |_| first.take().unwrap_or(Act::Refuse(Problem::plain(403, "no"))));
             sim.upload(sim.leader.leader_of(sim.leader.lanes()[0]), &sim.reports(&task, time, 4)).await;
             until("it is refused twice", async || sim.leader.committed::<NoteRefusal>().len() == 2).await;

@@ -17,11 +17,13 @@ fn both_operators_drop_a_collected_batchs_ids_and_no_replay_counts() {
     each_draft(async |sim, task| {
         let (time, first) = sim.past(task);
         let collected = sim.store(task, time, 5).await;
+        sim.drain(task).await;
         let open = sim.store(task, task.dap.start_of(first.end), 3).await;
         sim.drain(task).await;
-        assert_eq!(ids_held(sim), [8, 8]);
+        // Each batch has had one job, whose gate at the Helper is three more records.
+        assert_eq!(ids_held(sim), [8, 8 + 2 * 3]);
         assert_eq!(sim.collect(task, first).await.unwrap().count, 5);
-        until("the IDs have left", async || ids_held(sim) == [3, 3]).await;
+        until("the IDs have left", async || ids_held(sim) == [3, 3 + 3]).await;
 
         assert_eq!(sim.deliver(&collected).await, [Upload::Refused(Refusal::TooLate); 5]);
         assert_eq!(sim.deliver(&open).await, [Upload::Stored; 3]);

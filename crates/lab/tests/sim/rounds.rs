@@ -30,7 +30,8 @@ fn the_claims_of_all_nodes_share_one_entry_in_each_shard() {
             let before = sim.helper.entries::<Several>();
             answer_jobs(sim, time, &sim.helper.ids()).await;
             let shards = sim.helper.metadata().placement.shards.len();
-            assert_eq!(sim.helper.entries::<Several>() - before, shards);
+            // One round takes the jobs' gates, and the next their reports.
+            assert_eq!(sim.helper.entries::<Several>() - before, 2 * shards);
         });
     }
 }

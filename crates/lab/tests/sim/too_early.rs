@@ -1,7 +1,5 @@
 //! Reports that the Helper calls too early. The history checks that no other verdict puts a report in a second job.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use aggregator::AlarmKind;
 use dap::{Draft, Problem, ProblemType, Reason};
 use state::{
@@ -31,11 +29,12 @@ fn retries(sim: &Sim) -> usize {
 }
 
 /// Has the Helper call test jobs invalid. They then show nothing of its clock, so real reports are called too early.
-fn refuse_tests(sim: &Sim) {
-    sim.wire.proxy(|sent| match sent.request.headers().contains_key(aggregator::test_job::TEST_HEADER) {
+async fn refuse_tests(sim: &Sim) {
+    sim.wire.proxy(|sent| match is_test(&sent.request) || is_inquiry(&sent.request) {
         true => Act::Refuse(Problem::new(sent.task.dap.draft, ProblemType::InvalidMessage, "no")),
         false => Act::Pass,
     });
+    sim.link_anew().await;
 }
 
 #[test]
@@ -45,7 +44,9 @@ fn a_report_waits_while_a_test_of_its_date_is_too_early_and_older_ones_go_ahead(
             scenario(
                 Setup { clock_error_secs: [0, -600], ..Setup::new([TaskSpec::new(draft)]) },
                 async |sim| {
-                    sim.wire.is_foreign.store(is_foreign, Relaxed);
+                    if is_foreign {
+                        sim.make_helper_foreign().await;
+                    }
                     let (task, now) = (sim.task(0), sim.leader.time());
                     sim.deliver(
                         &[sim.reports(&task, now, 2), sim.reports(&task, now.minus(900), 3)].concat(),
@@ -67,12 +68,11 @@ fn a_report_waits_while_a_test_of_its_date_is_too_early_and_older_ones_go_ahead(
 #[test]
 fn a_foreign_helper_whose_clock_falls_behind_is_tested_again_before_the_next_job() {
     each_draft(async |sim, task| {
-        sim.wire.is_foreign.store(true, Relaxed);
+        sim.make_helper_foreign().await;
         let now = sim.leader.time();
         sim.upload(NodeId(1), &sim.reports(task, now, 2)).await;
         sim.drain(task).await;
         set_helpers_clocks(sim, -600).await;
-        sleep(secs(5)).await;
         sim.upload(NodeId(1), &sim.reports(task, now, 2)).await;
         sim.drain(task).await;
         assert_eq!((sim.counts(&sim.leader, task).await.aggregated, retries(sim)), (4, 0));
@@ -82,7 +82,7 @@ fn a_foreign_helper_whose_clock_falls_behind_is_tested_again_before_the_next_job
 #[test]
 fn a_wrong_time_in_a_foreign_helpers_headers_holds_nothing_back() {
     scenario(Setup { clock_error_secs: [0, -200], ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
-        sim.wire.is_foreign.store(true, Relaxed);
+        sim.make_helper_foreign().await;
         let task = sim.task(0);
         sim.store(&task, sim.leader.time(), 2).await;
         sleep(secs(4)).await;
@@ -129,7 +129,7 @@ fn no_report_is_lost_while_the_helpers_clock_is_behind_and_an_alarm_says_so() {
                 if helpers_format == Format::LATEST {
                     sim.helper.raise_format().await;
                 }
-                refuse_tests(sim);
+                refuse_tests(sim).await;
                 set_helpers_clocks(sim, -3600).await;
                 sleep(secs(5)).await;
                 sim.store(&task, sim.leader.time(), count).await;
@@ -153,7 +153,7 @@ fn the_other_reports_of_a_job_settle_at_once_and_the_retried_ones_keep_their_cla
     for draft in Draft::ALL {
         scenario(Setup { clock_error_secs: [0, -600], ..Setup::new([TaskSpec::new(draft)]) }, async |sim| {
             let (task, now) = (sim.task(0), sim.leader.time());
-            refuse_tests(sim);
+            refuse_tests(sim).await;
             let early = sim.reports(&task, now, 2);
             sim.deliver(&[sim.reports(&task, now.minus(900), 3), early.clone()].concat()).await;
             sleep(secs(10)).await;
@@ -178,7 +178,7 @@ fn retries_and_waits_end_when_the_ids_expire() {
         scenario(Setup { clock_error_secs: [0, -30 * DAY_SECS as i64], ..Setup::new([task]) }, async |sim| {
             let task = sim.task(0);
             if is_sent {
-                refuse_tests(sim);
+                refuse_tests(sim).await;
             }
             sim.store(&task, sim.leader.time(), 2).await;
             sim.skip(secs(DAY_SECS)).await;

@@ -48,7 +48,9 @@ pub use self::{
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
     policy::{ChangePolicy, Policy},
     requests::{CancelRequests, HoldSeal, ReadHolds},
-    standing::{FixTask, NoteHelperEnd, NoteTest, PauseTask, Phase, Standing, WithdrawTask},
+    standing::{
+        FixTask, NoteHelperEnd, NoteHelperVouches, NoteTest, PauseTask, Phase, Standing, WithdrawTask,
+    },
     start::{ImportTask, Start, StartTask},
     tasks::{
         AddTask, Advance, EndTask, EndTaskNow, HelperLink, RepairTask, SetHelperLink, TaskRecord,
@@ -233,6 +235,7 @@ impl Machine for Control {
             RepairTask::TAG => message.answer(|command| state.repair_task(command)),
             FixTask::TAG => message.answer(|command| state.fix_task(command)),
             NoteTest::TAG => message.answer(|command| state.note_test(command)),
+            NoteHelperVouches::TAG => message.answer(|command| state.note_helper_vouches(command)),
             NoteHelperEnd::TAG => message.answer(|command| state.note_helper_end(command)),
             PauseTask::TAG => message.answer(|command| state.pause_task(command)),
             WithdrawTask::TAG => message.answer(|command| state.withdraw_task(command)),

@@ -23,6 +23,15 @@ requests! {
     204: Command NoteHelperEnd => ();
 }
 
+requests! {
+    since V5;
+    216: Command NoteHelperVouches => ();
+}
+
+/// Sets a task's [`super::TaskRecord::helper_vouches`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteHelperVouches(pub TaskKey);
+
 /// Ends all repairs of a task. The reply is false if it has been repaired or withdrawn since the proposer read it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FixTask {
@@ -158,6 +167,12 @@ impl Founded {
     pub(super) fn note_helper_end(&mut self, NoteHelperEnd { task, at }: NoteHelperEnd) {
         if self.metadata.tasks.get(&task).is_some_and(|record| record.helper_ends_at != at) {
             self.change_metadata().tasks.entry(task).and_modify(|record| record.helper_ends_at = at);
+        }
+    }
+
+    pub(super) fn note_helper_vouches(&mut self, NoteHelperVouches(task): NoteHelperVouches) {
+        if self.metadata.tasks.get(&task).is_some_and(|record| !record.helper_vouches) {
+            self.change_metadata().tasks.entry(task).and_modify(|record| record.helper_vouches = true);
         }
     }
 

@@ -219,6 +219,8 @@ pub struct TaskRecord {
     pub ends_at: Option<Time>,
     /// On the Leader, when the Helper last said that the task ends there. Unlike an end of its own, this can be undone.
     pub helper_ends_at: Option<Time>,
+    /// On the Leader, the Helper has shown that it answers inquiries about jobs. Only a new link ends that.
+    pub helper_vouches: bool,
     /// Whether it is in use, in dispute, paused or withdrawn.
     pub standing: Standing,
 }
@@ -281,7 +283,15 @@ impl Founded {
         let standing = Standing { phase, ..Standing::default() };
         self.change_metadata().tasks.insert(
             key,
-            TaskRecord { settings, closed, starts_at: None, ends_at: None, helper_ends_at: None, standing },
+            TaskRecord {
+                settings,
+                closed,
+                starts_at: None,
+                ends_at: None,
+                helper_ends_at: None,
+                helper_vouches: false,
+                standing,
+            },
         );
         Ok((key, true))
     }
@@ -293,6 +303,8 @@ impl Founded {
         let current =
             self.change_metadata().tasks.get_mut(&task).and_then(|record| record.settings.helper.as_mut());
         *current.ok_or_else(|| Declined("this cluster does not lead that task".into()))? = link;
+        // Another Helper may be behind it.
+        self.metadata.tasks.entry(task).and_modify(|record| record.helper_vouches = false);
         Ok(())
     }
 

@@ -48,6 +48,10 @@ pub enum Capability {
     TaskStanding,
     /// Control can apply a command on the condition that its metadata has not changed.
     Conditions,
+    /// Every node of a Helper records each job's gate, and a Leader's control knows whether its Helper does.
+    Vouching,
+    /// A node can send its requests to the Helper through another.
+    Detours,
     /// No run of a lane grows past the end of its block of the log.
     Blocks,
     /// Each node knows when a replaced token lapses, and a rotation that is made again can shorten the overlap.
@@ -90,6 +94,7 @@ impl Format {
             Capability::Mending => Self::V5,
             Capability::ImportGuards => Self::V4,
             Capability::HelperEnds => Self::V4,
+            Capability::Vouching | Capability::Detours => Self::V5,
         }
     }
 

@@ -30,7 +30,8 @@ pub use self::{
     section::{Contents, Origin, Section, Stored},
     store::{NotStarted, Store},
     work::{
-        Backlog, OpenJob, ReadBacklog, ReadJob, ReadOldest, ReadWork, Ready, TaskWork, Urgency, join_touching,
+        Backlog, OpenJob, ReadBacklog, ReadJob, ReadOldest, ReadWaiting, ReadWork, Ready, TaskWork, Urgency,
+        Waiting, join_touching,
     },
 };
 use crate::{
@@ -64,6 +65,11 @@ requests! {
     103: Query ReadWork => BTreeMap<TaskKey, TaskWork>;
     104: Query ReadJob => Option<Job>;
     105: Query ReadOldest => Option<Source>;
+}
+
+requests! {
+    since V5;
+    217: Query ReadWaiting => Vec<Waiting>;
 }
 
 /// Makes a job of runs whose IDs have been claimed. The reply is the job, or `None` if some of the
@@ -230,6 +236,7 @@ impl Machine for Lane {
         let message = Message::parse(query)?;
         match message.tag {
             ReadWork::TAG => message.answer(|query| self.work(&query)),
+            ReadWaiting::TAG => message.answer(|ReadWaiting(task)| self.waiting(task)),
             ReadJob::TAG => message.answer(|ReadJob(id)| self.pending.jobs().get(&id).cloned()),
             ReadOldest::TAG => message.answer(|ReadOldest| self.oldest().map(|(_, source)| source)),
             ReadAccepted::TAG => {

@@ -14,6 +14,8 @@ use super::{
     dates::{DateTests, Hold},
     lane_client::{LaneClient, Replica},
     ration::ResendRation,
+    streak::Streak,
+    trial::FREE_REJECTIONS,
 };
 use crate::{
     batching::claims::ClaimBatcher,
@@ -80,6 +82,8 @@ pub(super) struct Attempt {
     pub id: JobId,
     /// How many earlier attempts at this job have failed.
     pub failures: u32,
+    /// The bad answer that they have had, if any.
+    pub streak: Option<Streak>,
 }
 
 impl Attempt {
@@ -113,6 +117,12 @@ impl Attempt {
         Err(TransientError::Busy("the disks are down to their reserve, so failing jobs are resent slowly"))
     }
 
+    /// Whether the task has counted nothing, and losing `count` more reports would take it past [`FREE_REJECTIONS`].
+    pub(super) async fn risks_many(&self, task: &Arc<KnownTask>, count: u64) -> Result<bool, TransientError> {
+        let rejected = self.context.contacts.of(task).rejected_before_any_counts().await?;
+        Ok(rejected.is_some_and(|rejected| rejected + count > FREE_REJECTIONS))
+    }
+
     /// Raises the alarm that `failure` calls for, if any.
     pub(super) fn raise_alarm(&self, task: &KnownTask, failure: &Failure) {
         let (kind, cause) = match failure {
@@ -120,7 +130,8 @@ impl Attempt {
             | Failure::Paused(_)
             | Failure::TooEarly(_)
             | Failure::BeforeStart { .. }
-            | Failure::Mistyped { .. } => return,
+            | Failure::Mistyped { .. }
+            | Failure::OnTrial => return,
             Failure::Peer(error @ PeerError::Unavailable { .. }) => {
                 (AlarmKind::HelperUnavailable, error.to_string())
             }
@@ -155,16 +166,15 @@ impl Attempt {
         self.core.propose(self.lane, &NoteRefusal { id: self.id, may_have_acted }).await
     }
 
-    /// Whether the job is open, and the Helper cannot have counted it.
-    pub(super) async fn is_surely_uncounted(&self) -> Result<bool, TransientError> {
-        Ok(self.open_job().await?.is_some_and(|job| job.sends_in_doubt == 0))
-    }
-
-    /// Replaces the job with two halves. Returns whether the lane agreed, which for a job in doubt takes
+    /// Replaces the job with two halves. Returns them if the lane agreed, which for a job in doubt takes
     /// `even_in_doubt`.
-    pub(super) async fn split(&self, even_in_doubt: bool) -> Result<bool, TransientError> {
+    pub(super) async fn split(&self, even_in_doubt: bool) -> Result<Option<[JobId; 2]>, TransientError> {
         let halves = [(); 2].map(|()| JobId(self.core.env.platform.random()));
-        self.core.propose(self.lane, &SplitJob { id: self.id, halves, even_in_doubt }).await
+        Ok(self
+            .core
+            .propose(self.lane, &SplitJob { id: self.id, halves, even_in_doubt })
+            .await?
+            .then_some(halves))
     }
 
     /// Notes that the Helper called the job invalid. Returns whether it has accepted a job of the task, in any
@@ -195,6 +205,15 @@ pub(super) enum Failure {
     Mistyped { made_for: String, under: Standing },
     #[error("{0} answers in the Helper's reply are missing, extra or impossible")]
     WrongReply(usize),
+    #[error("the task is on trial")]
+    OnTrial,
+    #[error("{cause}")]
+    Unconfirmed { cause: Box<Self>, streak: Streak, will_end: bool },
+    #[error(
+        "its reply has no valid receipt, and {0}. Mend the proxy before the Helper or, if other software has taken the \
+         Helper's place, run `task link`"
+    )]
+    Unvouched(String),
     #[error(
         "it is too large to reach the Helper, which may have counted an earlier send (see `task split`): {0}"
     )]
@@ -217,6 +236,12 @@ impl Failure {
 
     /// Whether the same is likely to happen to this job again, while others pass.
     pub(super) fn is_refusal(&self) -> bool {
-        matches!(self, Self::Peer(PeerError::Refused(_)) | Self::WrongReply(_) | Self::TooLargeInDoubt(_))
+        matches!(
+            self,
+            Self::Peer(PeerError::Refused(_))
+                | Self::WrongReply(_)
+                | Self::Unconfirmed { .. }
+                | Self::TooLargeInDoubt(_)
+        )
     }
 }

@@ -17,7 +17,7 @@ use crate::leader::peer::{
     prober::{DateVerdict, Prober},
 };
 
-/// How long a verdict on a test report is trusted, and so how long reports wait between two tests.
+/// How long a "too early" for a test report is trusted, and so how long reports wait between two tests.
 const VERDICT_LASTS: Duration = Duration::from_secs(5);
 
 /// What this node's tests have shown of the timestamps that each task's Helper takes. None of it is stored.
@@ -69,12 +69,12 @@ struct KnownDates {
 impl KnownDates {
     /// Whether `date` is too early, if the tests tell a caller that has waited since `asked`.
     fn judge(&self, date: Time, asked: Instant) -> Option<Result<bool, PeerError>> {
-        let recent = |test: Option<(Time, Instant)>| {
-            test.and_then(|(tested, at)| (asked < at + VERDICT_LASTS).then_some(tested))
-        };
-        if recent(self.too_early).is_some_and(|early| date >= early) {
+        let too_early = self.too_early.filter(|&(_, at)| asked < at + VERDICT_LASTS);
+        // A clock can fall back at any moment, so a pass serves only those who were waiting for it.
+        let passed = self.passed.filter(|&(_, at)| asked <= at).map(|(passed, _)| passed);
+        if too_early.is_some_and(|(early, _)| date >= early) {
             Some(Ok(true))
-        } else if Some(date) <= recent(self.passed).max(self.takes_up_to) {
+        } else if Some(date) <= passed.max(self.takes_up_to) {
             Some(Ok(false))
         } else {
             self.failed.as_ref().filter(|(_, at)| *at > asked).map(|(error, _)| Err(error.clone()))
@@ -171,6 +171,7 @@ mod tests {
         assert!(!known.note(Time(120), Ok(DateVerdict::Passed), now).unwrap());
         assert!(known.note(Time(180), Ok(DateVerdict::TooEarly), now).unwrap());
         assert_eq!(judged(&known, now), [Some(false), None, Some(true)]);
+        assert_eq!(judged(&known, now + VERDICT_LASTS / 2), [None, None, Some(true)]);
         assert_eq!(judged(&known, now + VERDICT_LASTS), [None; 3]);
     }
 

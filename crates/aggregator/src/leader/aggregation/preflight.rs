@@ -51,6 +51,23 @@ impl<'a> Preflight<'a> {
         }
     }
 
+    /// Whether the Helper is known to [vouch](crate::vouching).
+    pub(super) fn helper_vouches(&self) -> bool {
+        let has_shown = self.tested.as_ref().is_ok_and(|finding| finding.vouches);
+        if has_shown && !self.task.helper_vouches {
+            // Either the test has only just told control, or the task has a new link since.
+            self.attempt.context.contacts.of(self.task).doubt();
+        }
+        has_shown || self.task.helper_vouches
+    }
+
+    /// Whether a job of `count` reports would risk too many, so that the task is on [trial](super::trial).
+    pub(super) async fn is_on_trial(&self, count: u64) -> Result<bool, TransientError> {
+        let is_undescribed =
+            self.tested.as_ref().is_ok_and(|finding| finding.agreement.description().is_none());
+        Ok(is_undescribed && self.attempt.risks_many(self.task, count).await?)
+    }
+
     /// Fails if the `latest` of a job's buckets is [before the Helper's start](super::held).
     pub(super) async fn check_start(&self, latest: Option<Bucket>) -> Result<(), Failure> {
         let Attempt { core, context, .. } = self.attempt;
@@ -138,7 +155,7 @@ impl<'a> Preflight<'a> {
                 Err(error.into())
             }
         };
-        fit.map(|fit| matches!(fit, Fit::Send))
+        fit.map(|fit| !matches!(fit, Fit::Closed))
             .inspect_err(|failure| self.attempt.raise_alarm(self.task, failure))
     }
 }
@@ -146,12 +163,14 @@ impl<'a> Preflight<'a> {
 /// What to do with a job, given its size.
 pub(super) enum Fit {
     Send,
+    /// It is in doubt, and too large. With an error, a test of its size has failed but shows no limit yet.
+    InDoubt(Option<PeerError>),
     /// It has been split, or is no longer open.
     Closed,
 }
 
-/// Splits a job that is too large, unless it is in doubt: then it can only be sent as it is. `is_counted` says that
-/// the lane has counted a send that this attempt has not made yet.
+/// Splits a job that is too large, unless it is in doubt. `is_counted` says that the
+/// lane has counted a send that this attempt has not made yet.
 pub(super) async fn fit_to_body_limit(
     attempt: &Attempt,
     task: &Arc<KnownTask>,
@@ -168,7 +187,7 @@ pub(super) async fn fit_to_body_limit(
     }
     let Some(job) = attempt.open_job().await? else { return Ok(Fit::Closed) };
     if job.sends_in_doubt > u64::from(is_counted) {
-        return Ok(Fit::Send);
+        return Ok(Fit::InDoubt(admitted.err()));
     }
     if is_counted {
         attempt.note_refusal(false).await?;

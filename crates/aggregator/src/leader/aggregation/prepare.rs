@@ -96,6 +96,11 @@ impl PreparedJob {
         Self { leading, members, sent, rejected, filler, request, urls_of_clients, retries, _memory }
     }
 
+    /// The ID and the timestamp of each report that is in the request.
+    pub(super) fn sent_reports(&self) -> impl Iterator<Item = (ReportId, Time)> {
+        self.sent.iter().map(|&(at, id)| (id, self.members[at].time))
+    }
+
     /// Has the reports that the Helper rejected as being from before its `start` sent again, like those that are too early.
     pub(super) fn retry_before(&self, start: Time, verdicts: &mut Verdicts) {
         for (at, reason) in &mut verdicts.rejected {

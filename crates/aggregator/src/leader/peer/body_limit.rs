@@ -67,7 +67,7 @@ impl Known {
             self.failures += 1;
             self.failures_in_a_row += 1;
         }
-        let wait = RETRY_WAITS[0].saturating_mul(2u32.saturating_pow(self.failures - 1));
+        let wait = RETRY_WAITS[0].saturating_mul(2u32.saturating_pow(self.failures.saturating_sub(1)));
         self.obstacle = Some((error, Instant::now() + wait.min(RETRY_WAITS[1])));
     }
 }
@@ -105,6 +105,11 @@ impl BodyLimit {
                 }
             }
         }
+    }
+
+    /// A size that is known to pass, and at most the first that is taken to.
+    pub(crate) fn passes(&self) -> usize {
+        self.known.lock().passes.min(FIRST_BYTES)
     }
 
     /// The largest size that passes, while larger ones are known to fail.

@@ -23,6 +23,7 @@ use super::{
 };
 use crate::{
     core::{alarms::AlarmKind, metadata::KnownTask},
+    error::TransientError,
     ledger,
     limits::patience::Patience,
     test_job::{self, Harm},
@@ -165,11 +166,7 @@ impl Contact {
     async fn look_into(&self, task: &KnownTask, difference: &Difference) {
         let core = &self.client.core;
         if difference.harm < Harm::Total && self.pauses_for(difference) {
-            let ledger = ledger::read(core, self.task.key).await;
-            if ledger.is_ok_and(|rows| rows.iter().any(|row| row.counts.aggregated + row.counts.expired > 0))
-            {
-                self.note_accepted();
-            }
+            _ = self.rejected_before_any_counts().await;
         }
         let known = self.knowledge.lock().remedy;
         if self.pauses_for(difference) {
@@ -275,6 +272,19 @@ impl Contact {
                 return;
             }
         }
+    }
+
+    /// How many of the task's reports have been rejected, unless one has counted.
+    pub(crate) async fn rejected_before_any_counts(&self) -> Result<Option<u64>, TransientError> {
+        if self.knowledge.lock().is_working {
+            return Ok(None);
+        }
+        let ledger = ledger::read(&self.client.core, self.task.key).await?;
+        if ledger.iter().any(|row| row.counts.aggregated > 0) {
+            self.note_accepted();
+            return Ok(None);
+        }
+        Ok(Some(ledger.iter().flat_map(|row| row.counts.rejected.values()).sum()))
     }
 
     /// Notes that the Helper has accepted a report.

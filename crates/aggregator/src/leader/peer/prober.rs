@@ -17,7 +17,7 @@ use dap::{
 use http::Response;
 use state::{
     Capability, GroupId,
-    control::{NoteHelperEnd, NoteTest, TaskSettings},
+    control::{NoteHelperEnd, NoteHelperVouches, NoteTest, TaskSettings},
 };
 
 use super::client::{Call, CallResult, HelperClient, PeerError, Purpose};
@@ -25,7 +25,11 @@ use crate::{
     core::metadata::KnownTask,
     error::TransientError,
     test_job::{self, Comparison, Harm},
+    vouching::{Ask, Inquiry, JobName},
 };
+
+/// How often in a row a test job must be called invalid before real jobs go without one.
+const REFUSALS_TO_BELIEVE: usize = 3;
 
 /// Whether the Helper holds the task as the Leader does.
 #[derive(Clone, Debug)]
@@ -53,7 +57,7 @@ pub struct Difference {
 
 impl Agreement {
     /// The Helper's description of the task, if it gave one, as only splitsum does.
-    pub(super) fn description(&self) -> Option<&Comparison> {
+    pub(crate) fn description(&self) -> Option<&Comparison> {
         match self {
             Self::Confirmed(comparison) => Some(comparison),
             Self::Differs(Difference { comparison, .. }) => {
@@ -85,6 +89,8 @@ pub struct Finding {
     pub helper_start: Option<Time>,
     /// When it ends there, if its reply said.
     pub helper_end: Option<Time>,
+    /// Whether it is known to [vouch](crate::vouching).
+    pub vouches: bool,
     /// What each well-formed report adds to a job's request.
     pub report_bytes: usize,
 }
@@ -148,6 +154,9 @@ impl Prober<'_> {
             let end = NoteHelperEnd { task: *key, at: finding.helper_end };
             core.propose_idempotent(GroupId::CONTROL, &end).await?;
         }
+        if finding.vouches && !self.task.helper_vouches {
+            core.propose_idempotent(GroupId::CONTROL, &NoteHelperVouches(*key)).await?;
+        }
         if standing.after(&note) == *standing {
             return Ok(());
         }
@@ -160,20 +169,20 @@ impl Prober<'_> {
         let has_key = key.is_some();
         let job = self.make(key, 0).await;
         let report_bytes = job.request.len() - dap::job::encode_request(self.task.dap().draft, &[]).len();
-        let reply = match self.send(base, &job).await.outcome {
-            Ok(reply) => reply,
+        let reply = match self.send_unless_shunned(base, &job).await? {
+            Some(reply) => reply,
             // Real jobs that are called invalid are kept, so they may go ahead.
-            Err(error) if error.is_invalid_body() => {
+            None => {
                 let agreement = Agreement::Unknown("it calls the test job invalid");
                 return Ok(Finding {
                     agreement,
                     helper_time: None,
                     helper_start: None,
                     helper_end: None,
+                    vouches: self.vouches(base).await,
                     report_bytes,
                 });
             }
-            Err(error) => return Err(error),
         };
         let agreement = self.interpret(&job, has_key, &reply)?;
         Ok(Finding {
@@ -181,8 +190,17 @@ impl Prober<'_> {
             helper_time: test_job::helper_time(reply.headers()),
             helper_start: test_job::helper_start(reply.headers()),
             helper_end: test_job::helper_end(reply.headers()),
+            vouches: self.vouches(base).await,
             report_bytes,
         })
+    }
+
+    /// Unless that is known, asks about a job that does not exist.
+    async fn vouches(self, base: &str) -> bool {
+        let inquiry = Inquiry { job: JobName::default(), ask: Ask::Outcome };
+        self.task.helper_vouches
+            || self.client.core.can(Capability::Vouching)
+                && self.client.inquire(self.task, base, &inquiry, self.timeout).await.is_ok()
     }
 
     fn interpret(
@@ -221,9 +239,8 @@ impl Prober<'_> {
                 return Err(PeerError::unavailable(format!("hpke_config answers {}", keys.status())));
             }
             let job = self.make(usable_key(&keys).ok(), 0).await;
-            let reply = match self.send(base, &job).await.outcome {
-                Err(error) if error.is_invalid_body() => return Ok(DateVerdict::Passed),
-                outcome => outcome?,
+            let Some(reply) = self.send_unless_shunned(base, &job).await? else {
+                return Ok(DateVerdict::Passed);
             };
             let is_splitsum = reply.headers().contains_key(test_job::TEST_HEADER);
             Ok(match (self.answer(&job, &reply)?, test_job::helper_time(reply.headers())) {
@@ -253,6 +270,25 @@ impl Prober<'_> {
     async fn send(self, base: &str, job: &TestJob) -> CallResult {
         let call = Call::job(self.task, JobId(job.report.0), job.request.clone(), self.timeout);
         call.send_to(self.client, base, Purpose::Test).await
+    }
+
+    /// The reply to a test job, or `None` from a Helper that calls all such jobs invalid.
+    ///
+    /// A proxy that damages a body causes the same refusal. So it must be repeated, and is never believed of a Helper that
+    /// is known to answer tests.
+    async fn send_unless_shunned(
+        self,
+        base: &str,
+        job: &TestJob,
+    ) -> Result<Option<Response<Bytes>>, PeerError> {
+        let answers_tests = self.task.helper_vouches || self.task.standing.is_disputed;
+        for _ in 0..REFUSALS_TO_BELIEVE {
+            match self.send(base, job).await.outcome {
+                Err(error) if error.is_invalid_body() && !answers_tests => {}
+                outcome => return outcome.map(Some),
+            }
+        }
+        Ok(None)
     }
 
     fn answer<'r>(self, job: &TestJob, reply: &'r Response<Bytes>) -> Result<Answer<'r>, PeerError> {

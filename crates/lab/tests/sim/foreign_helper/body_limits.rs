@@ -121,6 +121,9 @@ fn advises_a_split(sim: &Sim) -> bool {
 
 /// Has the Helper count a large job whose reply is lost.
 async fn put_a_large_job_in_doubt(sim: &Arc<Sim>, task: &Arc<TaskInfo>, time: Time) {
+    // A task that has counted nothing would send only a few.
+    sim.store(task, time.minus(task.dap.time_precision_secs), 1).await;
+    sim.drain(task).await;
     let sends = sim.wire.always(|| Act::LoseReply);
     sim.upload(NodeId(1), &sim.reports(task, time, BACKLOG)).await;
     until("the job is sent", async || sends() > 0).await;
@@ -128,36 +131,42 @@ async fn put_a_large_job_in_doubt(sim: &Arc<Sim>, task: &Arc<TaskInfo>, time: Ti
 
 #[test]
 fn resets_that_padded_tests_do_not_share_are_no_size_limit() {
-    each_draft(async |sim, task| {
-        let (time, batch) = sim.past(task);
-        put_a_large_job_in_doubt(sim, task, time).await;
-        // The Helper's machines keep losing power, and now and then a request gets through.
-        let mut tests = 0;
-        sim.wire.proxy(move |sent| {
-            tests += u32::from(is_test(&sent.request));
-            if is_test(&sent.request) && tests % 7 < 2 { Act::Pass } else { Act::Close }
-        });
-        for _ in 0..3000 {
-            assert!(!advises_a_split(sim));
-            sleep(Duration::from_millis(100)).await;
-        }
-        assert!(sim.leader.has_alarm(AlarmKind::HelperUnavailable));
-        sim.heal();
-        assert_eq!(sim.collect(task, batch).await.unwrap().count, BACKLOG as u64);
-    });
+    super::each_foreign_draft(
+        |_| {},
+        async |sim, task| {
+            let (time, batch) = sim.past(task);
+            put_a_large_job_in_doubt(sim, task, time).await;
+            // The Helper's machines keep losing power, and now and then a request gets through.
+            let mut tests = 0;
+            sim.wire.proxy(move |sent| {
+                tests += u32::from(is_test(&sent.request));
+                if is_test(&sent.request) && tests % 7 < 2 { Act::Pass } else { Act::Close }
+            });
+            for _ in 0..3000 {
+                assert!(!advises_a_split(sim));
+                sleep(Duration::from_millis(100)).await;
+            }
+            assert!(sim.leader.has_alarm(AlarmKind::HelperUnavailable));
+            sim.heal();
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, BACKLOG as u64);
+        },
+    );
 }
 
 #[test]
 fn a_job_in_doubt_that_a_proxy_always_cuts_off_is_called_too_large() {
-    each_draft(async |sim, task| {
-        let (time, batch) = sim.past(task);
-        put_a_large_job_in_doubt(sim, task, time).await;
-        limit_bodies(sim, 40_000, || Act::Close);
-        until("the operator is told", async || advises_a_split(sim)).await;
-        assert!(sim.leader.committed::<SplitJob>().is_empty());
-        sim.heal();
-        assert_eq!(sim.collect(task, batch).await.unwrap().count, BACKLOG as u64);
-    });
+    super::each_foreign_draft(
+        |_| {},
+        async |sim, task| {
+            let (time, batch) = sim.past(task);
+            put_a_large_job_in_doubt(sim, task, time).await;
+            limit_bodies(sim, 40_000, || Act::Close);
+            until("the operator is told", async || advises_a_split(sim)).await;
+            assert!(sim.leader.committed::<SplitJob>().is_empty());
+            sim.heal();
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, BACKLOG as u64);
+        },
+    );
 }
 
 #[test]

@@ -2,7 +2,10 @@
 
 use std::sync::{Arc, atomic::Ordering};
 
-use aggregator::AlarmKind;
+use aggregator::{
+    AlarmKind,
+    test_job::{PARAMETERS_HEADER, describe},
+};
 use crypto::{Forgery, Measurement, Sharder};
 use dap::{Draft, Reason, ReportId, Role, Secret, Task, Time, Vdaf};
 use state::{
@@ -494,4 +497,101 @@ fn many_mistyped_jobs_do_not_delay_valid_reports() {
         assert_eq!(sim.counts(&sim.leader, &task).await.aggregated, 2);
         sim.drain(&task).await;
     });
+}
+
+#[test]
+fn a_helper_that_is_repaired_wrongly_while_a_job_is_on_its_way_refuses_it() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let task = sim.task(0);
+        let mut job = ForeignLeader::new(sim, &task).job(&sim.reports(&task, sim.past(&task).0, 2));
+        job.request.headers_mut().insert(PARAMETERS_HEADER, describe(&task.settings));
+        let mut settings = task.settings.clone();
+        MINIMUM(&mut settings);
+        sim.helper.repair(settings).await.unwrap();
+        assert_eq!(ForeignLeader::new(sim, &task).send(&job.request).await.status(), 409);
+    });
+}
+
+#[test]
+fn a_test_job_that_is_called_invalid_lets_no_report_past_a_known_difference() {
+    scenario(Setup::new([]), async |sim| {
+        let task = add_task(sim, Draft::V18, &[Role::Leader], VERIFY_KEY).await;
+        let (time, batch) = sim.past(&task);
+        sim.wire.proxy(|sent| {
+            if is_test(&sent.request) { Act::Refuse(super::invalid_message()) } else { Act::Pass }
+        });
+        sim.store(&task, time, 4).await;
+        sleep(secs(60)).await;
+        sim.heal();
+        repair(sim, &task, Role::Leader).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+    });
+}
+
+#[test]
+fn a_repair_is_judged_by_the_number_of_reports_and_not_of_runs() {
+    // More than a lane reads whole, and fewer.
+    for strays in [1100, 40] {
+        scenario(Setup::new([]), async |sim| {
+            let task = add_task(sim, Draft::V18, &[Role::Helper], MINIMUM).await;
+            let mut like_the_helper = right_settings(sim, &task, Role::Leader);
+            MINIMUM(&mut like_the_helper);
+            let first = sim.past(&task).0.minus(60 * strays);
+            sim.upload(NodeId(1), &sim.reports(&task, first, 2 * strays as usize)).await;
+            for number in 1..=strays {
+                let stray = stray_report(sim, &task, &like_the_helper.task, first.plus(60 * number));
+                sim.leader.serve(NodeId(1), task.upload_request(&[stray])).await.unwrap();
+            }
+            assert!(sim.leader.repair(like_the_helper).await.unwrap_err().0.contains("would be lost"));
+        });
+    }
+}
+
+#[test]
+fn many_reports_wait_for_a_repair_if_both_operators_are_wrong_alike() {
+    scenario(Setup::new([]), async |sim| {
+        let task = add_task(sim, Draft::V18, &[Role::Leader, Role::Helper], MINIMUM).await;
+        let (time, batch) = sim.past(&task);
+        sim.store(&task, time, 200).await;
+        until("they are held", async || sim.leader.has_alarm(AlarmKind::ReportsHeld)).await;
+        for role in [Role::Helper, Role::Leader] {
+            repair(sim, &task, role).await;
+        }
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 200);
+    });
+}
+
+#[test]
+fn a_difference_that_no_test_shows_costs_few_reports() {
+    scenario(Setup::new([]), async |sim| {
+        sim.wire.is_foreign.store(true, Ordering::Relaxed);
+        let task = sim.add_task(&TaskSpec::new(Draft::V09)).await;
+        sleep(secs(3)).await;
+        // This Helper holds another verify key, until its operator mends that.
+        sim.wire.script(|sent| if sent.reports.is_empty() { Act::Pass } else { Act::RejectAll });
+        sim.store(&task, sim.past(&task).0, 1500).await;
+        sleep(secs(60)).await;
+        let counts = sim.counts(&sim.leader, &task).await;
+        assert!(counts.pending > 750 && sim.leader.has_alarm(AlarmKind::ReportsHeld), "{counts:?}");
+        sim.heal();
+        sim.drain(&task).await;
+        assert!(sim.counts(&sim.leader, &task).await.aggregated > 750);
+    });
+}
+
+#[test]
+fn junk_does_not_keep_a_new_task_on_trial() {
+    for valid_come_first in [false, true] {
+        scenario(Setup::new([]), async |sim| {
+            sim.wire.is_foreign.store(true, Ordering::Relaxed);
+            let task = sim.add_task(&TaskSpec::new(Draft::V18)).await;
+            sleep(secs(3)).await;
+            let (time, batch) = sim.past(&task);
+            let junk = Vec::from_iter((0..500).map(|_| sim.forged(&task, time, Forgery::BrokenProof)));
+            let mut reports = [junk, sim.reports(&task, time, 20)];
+            reports.rotate_left(valid_come_first.into());
+            sim.upload(NodeId(1), &reports.concat()).await;
+            assert_eq!(sim.collect(&task, batch).await.unwrap().count, 20);
+        });
+    }
 }

@@ -1,4 +1,4 @@
-//! A Helper that has room to spare, but takes long to answer.
+//! A Helper that has room to spare, but takes long to answer, or that one node cannot reach.
 
 use state::{NodeId, lane::FinishJob};
 use tokio::time::sleep;
@@ -19,4 +19,19 @@ fn once_a_slow_helper_has_answered_each_job_is_sent_only_once() {
         sim.drain(task).await;
         assert_eq!(sends() - before, sim.leader.committed::<FinishJob>().len() as u64 - 1);
     });
+}
+
+#[test]
+fn a_node_that_alone_cannot_reach_the_helper_holds_up_no_batch() {
+    for node in [1, 2, 3].map(NodeId) {
+        each_draft(async |sim, task| {
+            let (time, batch) = sim.past(task);
+            *sim.wire.cut_off.lock() = Some(node);
+            for id in sim.leader.ids() {
+                sim.upload(id, &sim.reports(task, time, 2)).await;
+            }
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 6);
+            sim.finish().await;
+        });
+    }
 }

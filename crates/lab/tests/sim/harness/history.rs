@@ -7,7 +7,10 @@ use std::{
     sync::Arc,
 };
 
-use aggregator::test_job::not_started_before;
+use aggregator::{
+    test_job::not_started_before,
+    vouching::{Ask, Digest, Inquiry, Outcome},
+};
 use bytes::Bytes;
 use dap::{
     Bucket, Draft, Interval, Reason, ReportId, Time,
@@ -16,9 +19,13 @@ use dap::{
 };
 use http::{Request, Response};
 use parking_lot::Mutex;
-use state::{NodeId, TaskKey, control::TaskSettings};
+use state::{NodeId, TaskKey, control::TaskSettings, shard::Decided};
 
-use super::{Env, Mark, Report, Sent, TaskInfo, refusals::HeardRefusal, wire::is_test};
+use super::{
+    Env, Mark, Report, Sent, TaskInfo,
+    refusals::HeardRefusal,
+    wire::{is_inquiry, is_test},
+};
 
 /// Cluster time is read within a second and counted in whole seconds, so it may trail by this.
 pub const CLOCK_SLACK_SECS: u64 = 4;
@@ -62,6 +69,12 @@ struct Job {
     /// The sends that were not turned away before they could reach the Helper.
     unrefused_sends: u32,
     reply: Option<Bytes>,
+    /// The Helper has given its verdicts, in a reply or to an inquiry.
+    is_decided: bool,
+    /// The Helper has been asked to cancel it.
+    may_be_cancelled: bool,
+    /// It has said that it did.
+    is_cancelled: bool,
 }
 
 #[derive(Default)]
@@ -100,6 +113,14 @@ impl Record {
         let with = |bucket| (report.task.key, report.id, Bucket(bucket));
         let all = self.fates.range(with(0)..=with(u64::MAX));
         all.filter(|(key, _)| key.2 != report.bucket()).map(|(_, fate)| fate)
+    }
+
+    /// The job that an inquiry is about, if it has been sent, and what is asked.
+    fn subject_of(&self, inquiry: &[u8]) -> (Option<JobKey>, Ask) {
+        let Inquiry { job, ask } = state::format::decode(inquiry).unwrap();
+        let id = job.id.map(|id| id.to_string()).unwrap_or_default();
+        let is_named = |(path, body): &&JobKey| path.ends_with(&id) && Digest::of(body) == job.digest;
+        (self.jobs.keys().find(is_named).cloned(), ask)
     }
 
     /// The reports of a job, without the filler that ends a DAP-18 successor. No stored report has that timestamp.
@@ -156,7 +177,12 @@ impl History {
         let record = &mut *self.record.lock();
         let (path, body) = job_key(&request);
         let task = record.tasks.iter().find(|task| path.contains(&task.dap.id.to_string())).unwrap().clone();
-        if is_test(&request) {
+        if is_inquiry(&request)
+            && let (Some(key), Ask::Cancel(_)) = record.subject_of(&body)
+        {
+            record.jobs.get_mut(&key).unwrap().may_be_cancelled = true;
+        }
+        if is_test(&request) || is_inquiry(&request) {
             return Sent { task, reports: Vec::new(), request };
         }
         if path.ends_with("aggregate_shares") {
@@ -184,9 +210,10 @@ impl History {
                 let earlier = fate.job.replace(key.clone());
                 let earlier = earlier.map(|earlier| &record.jobs[&earlier]);
                 let was_too_early =
-                    |job: &Job| job.reply.is_some() && fate.verdict == Some(Err(Reason::ReportTooEarly));
+                    |job: &Job| job.is_decided && fate.verdict == Some(Err(Reason::ReportTooEarly));
                 assert!(
-                    earlier.is_none_or(|job| job.unrefused_sends == 0 || was_too_early(job)),
+                    earlier
+                        .is_none_or(|job| job.unrefused_sends == 0 || job.is_cancelled || was_too_early(job)),
                     "R4, R5: report {} is in a second job, though the Helper may have counted the first",
                     report.1
                 );
@@ -216,6 +243,9 @@ impl History {
         if reply.status().is_server_error() {
             return;
         }
+        if is_inquiry(&sent.request) {
+            return self.inquiry_answered(sent, now, reply);
+        }
         if is_test(&sent.request) {
             let answers = decode_response(sent.task.dap.draft, reply.body()).unwrap();
             return assert!(matches!(answers[..], [(_, Answer::Reject(_))]), "a test report counts");
@@ -223,10 +253,13 @@ impl History {
         if sent.reports.is_empty() {
             return self.share_answered(sent, now, reply);
         }
-        assert!(reply.status().is_success(), "R8: the Helper refuses a sound job: {reply:?}");
         let (record, task) = (&mut *self.record.lock(), &sent.task);
         let reports = record.keys_of(task, sent.request.body());
         let job = record.jobs.get_mut(&job_key(&sent.request)).expect("the job was sent");
+        if job.may_be_cancelled && reply.status() == 409 {
+            return;
+        }
+        assert!(reply.status().is_success(), "R8: the Helper refuses a sound job: {reply:?}");
         if let Some(first) = &job.reply {
             self.env.mark(Mark::ReplyRepeated);
             let is_expired = reports.iter().all(|report| now >= task.settings.expires_at(report.2));
@@ -237,10 +270,61 @@ impl History {
         let of_filler = answers.split_off(reports.len());
         assert!(matches!(of_filler[..], [] | [(_, Answer::Reject(_))]), "a filler counts");
         assert!(answers.iter().map(|(id, _)| id).eq(&sent.reports), "the Helper answers for other reports");
-        for (key, (_, answer)) in reports.iter().zip(answers) {
-            let mut verdict = if let Answer::Reject(reason) = answer { Err(reason) } else { Ok(()) };
+        let verdicts = answers
+            .into_iter()
+            .map(|(_, it)| if let Answer::Reject(reason) = it { Err(reason) } else { Ok(()) });
+        self.note_verdicts(
+            record,
+            task,
+            &job_key(&sent.request),
+            now,
+            verdicts,
+            not_started_before(reply.headers()),
+        );
+    }
+
+    fn inquiry_answered(&self, Sent { task, request, .. }: &Sent, now: Time, reply: &Response<Bytes>) {
+        let record = &mut *self.record.lock();
+        let outcome = Outcome::open(&task.settings, Digest::of(request.body()), reply.body());
+        let (Some(key), _) = record.subject_of(request.body()) else { return };
+        match outcome {
+            Some(Outcome::Cancelled { .. }) => {
+                let job = record.jobs.get_mut(&key).unwrap();
+                assert!(!job.is_decided, "R5: the Helper cancels a job that it has decided");
+                job.is_cancelled = true;
+            }
+            Some(Outcome::Decided(Decided::Rejected(rejected))) => {
+                let (reports, rejected) = (record.keys_of(task, &key.1), BTreeMap::from_iter(rejected));
+                let not_started = rejected.iter().filter(|(_, reason)| **reason == Reason::TaskNotStarted);
+                let times = not_started
+                    .filter_map(|(&at, _)| Some(record.fates[reports.get(at as usize)?].report.time));
+                let not_started = times.max().map(|time| time.plus(1));
+                let verdicts = (0..).map(|at| rejected.get(&at).map_or(Ok(()), |&reason| Err(reason)));
+                self.note_verdicts(record, task, &key, now, verdicts, not_started);
+            }
+            _ => {}
+        }
+    }
+
+    /// Checks and records the verdicts on a job, the first time that they are heard.
+    fn note_verdicts(
+        &self,
+        record: &mut Record,
+        task: &TaskInfo,
+        key: &JobKey,
+        now: Time,
+        verdicts: impl Iterator<Item = Result<(), Reason>>,
+        not_started_before: Option<Time>,
+    ) {
+        let job = record.jobs.get_mut(key).unwrap();
+        if std::mem::replace(&mut job.is_decided, true) {
+            return;
+        }
+        let is_cancelled = job.is_cancelled;
+        for (key, mut verdict) in record.keys_of(task, &key.1).iter().zip(verdicts) {
+            assert!(verdict.is_err() || !is_cancelled, "R5: the Helper counts a job that it has cancelled");
             let time = record.fates[key].report.time;
-            if verdict.is_err() && Some(time) < not_started_before(reply.headers()) {
+            if verdict.is_err() && Some(time) < not_started_before {
                 let start = record.helper_starts.get(&task.key);
                 assert!(
                     Some(&time) < start,

@@ -47,7 +47,7 @@ pub use self::{
     seams::{Hold, Leg},
     task::{COLLECTOR_TOKEN, LEADER_TOKEN, Report, TaskInfo, TaskSpec},
     users::{Refusal, Upload, problem},
-    wire::{Act, Sent, is_test},
+    wire::{Act, Sent, is_inquiry, is_test},
 };
 use self::{history::History, wire::Wire};
 
@@ -145,6 +145,25 @@ impl Sim {
         }
         self.history.record.lock().tasks.push(task.clone());
         task
+    }
+
+    /// Puts other software in the Helper's place, before any job. The Leader's operator then links each task anew.
+    pub async fn make_helper_foreign(&self) {
+        self.wire.is_foreign.store(true, std::sync::atomic::Ordering::Relaxed);
+        self.link_anew().await;
+    }
+
+    /// Has the Leader forget that its Helper vouches.
+    pub async fn link_anew(&self) {
+        // A test that is under way may still find that it does.
+        sleep(secs(1)).await;
+        for task in self.tasks() {
+            let link = task.leader_settings(&self.helper).helper.unwrap();
+            self.leader.order(&state::control::SetHelperLink { task: task.key, link }).await.unwrap();
+        }
+        for node in self.leader.nodes() {
+            node.refresh().await.unwrap();
+        }
     }
 
     pub fn tasks(&self) -> Vec<Arc<TaskInfo>> {

@@ -9,9 +9,13 @@ use std::{
     time::Duration,
 };
 
+use aggregator::vouching::{INQUIRY_RESOURCE, RECEIPT_HEADER};
 use bytes::Bytes;
 use client::http::Error;
-use dap::{Draft, Problem, ProblemType, ReportId, Time};
+use dap::{
+    Draft, Problem, ProblemType, Reason, ReportId, Time,
+    job::{Answer, encode_response},
+};
 use http::{Request, Response, StatusCode};
 use parking_lot::Mutex;
 use state::NodeId;
@@ -22,7 +26,7 @@ use super::{Cluster, History, Liar, Mark, TaskInfo, seams::or_never};
 /// A request of the Leader's.
 pub struct Sent {
     pub task: Arc<TaskInfo>,
-    /// Empty if it asks for a share, or is a test job.
+    /// Empty if it asks for a share, or is a test job or an inquiry.
     pub reports: Vec<ReportId>,
     pub request: Request<Bytes>,
 }
@@ -32,6 +36,16 @@ const TEST_HEADER: &str = "splitsum-test";
 /// Whether the Leader sends this to test the Helper.
 pub fn is_test(request: &Request<Bytes>) -> bool {
     request.headers().contains_key(TEST_HEADER)
+}
+
+/// Whether the Leader sends this to ask about a job.
+pub fn is_inquiry(request: &Request<Bytes>) -> bool {
+    request.uri().path().ends_with(INQUIRY_RESOURCE)
+}
+
+fn refusal(problem: &Problem) -> Response<Bytes> {
+    let reply = Response::builder().status(problem.status).header("retry-after", "1");
+    reply.body(serde_json::to_vec(problem).unwrap().into()).unwrap()
 }
 
 /// What becomes of a request.
@@ -51,6 +65,12 @@ pub enum Act {
     Unreachable,
     /// A proxy closes the connection, and passes nothing on.
     Close,
+    /// The Helper gets it, but the Leader gets this in place of the reply.
+    Overrule(Problem),
+    /// Each report fails verification, though the Helper's nodes never see it.
+    RejectAll,
+    /// Changes the last byte of the request's body.
+    Damage,
     /// Changes the body of a successful reply.
     Rewrite(Box<dyn FnOnce(Bytes) -> Bytes + Send>),
 }
@@ -66,7 +86,7 @@ pub struct Wire {
     helper: Arc<Cluster>,
     history: Arc<History>,
     script: Mutex<Option<Script>>,
-    /// Whether the script gets test jobs too. Otherwise they pass.
+    /// Whether the script gets test jobs and inquiries too. Otherwise they pass.
     scripts_tests: AtomicBool,
     /// The Helper knows nothing of splitsum's own headers, and so takes a test job for a real one.
     pub is_foreign: AtomicBool,
@@ -74,6 +94,8 @@ pub struct Wire {
     pub poison: Mutex<BTreeSet<ReportId>>,
     /// A proxy gives this status to each request for the Helper's keys.
     pub status_of_keys: Mutex<Option<StatusCode>>,
+    /// This one of the Leader's nodes gets no reply to anything.
+    pub cut_off: Mutex<Option<NodeId>>,
     /// A proxy strips the headers of replies whose names begin like this.
     pub strips: Mutex<Option<&'static str>>,
     /// It answers for its own task, in place of the Helper.
@@ -86,7 +108,7 @@ impl Wire {
     pub fn new(helper: &Arc<Cluster>, history: &Arc<History>) -> Arc<Self> {
         let (helper, history) = (helper.clone(), history.clone());
         let (script, scripts_tests, is_foreign, poison, liar, deferred) = Default::default();
-        let (status_of_keys, strips) = Default::default();
+        let (status_of_keys, strips, cut_off) = Default::default();
         Arc::new(Self {
             helper,
             history,
@@ -96,6 +118,7 @@ impl Wire {
             poison,
             status_of_keys,
             strips,
+            cut_off,
             liar,
             deferred,
         })
@@ -129,6 +152,9 @@ impl Wire {
     }
 
     pub(super) async fn send(self: &Arc<Self>, from: NodeId, now: Time, request: Request<Bytes>) -> Reply {
+        if *self.cut_off.lock() == Some(from) {
+            return std::future::pending().await;
+        }
         let mut reply = self.pass_on(from, now, request).await?;
         if let Some(prefix) = *self.strips.lock() {
             let names =
@@ -158,14 +184,18 @@ impl Wire {
             return Ok(reply);
         }
         let liar = self.liar.lock().clone();
-        if let Some(liar) = liar.filter(|liar| request.uri().path().contains(&liar.task.dap.id.to_string())) {
+        let liar = liar.filter(|liar| request.uri().path().contains(&liar.task.dap.id.to_string()));
+        if is_inquiry(&request) && (liar.is_some() || self.is_foreign.load(Relaxed)) {
+            return Ok(refusal(&Problem::plain(404, "no such resource")));
+        }
+        if let Some(liar) = liar {
             self.history.check_verifier_shares(&liar.task, request.body());
             return if env.transit().await { Ok(liar.answer(&request)) } else { Err(broken()) };
         }
         let sent = Arc::new(self.history.leader_sent(from, [now, self.helper.time()], request));
         let act = if sent.reports.iter().any(|id| self.poison.lock().contains(id)) {
             Act::Refuse(Problem::new(sent.task.dap.draft, ProblemType::InvalidMessage, "poison"))
-        } else if is_test(&sent.request) && !self.scripts_tests.load(Relaxed) {
+        } else if (is_test(&sent.request) || is_inquiry(&sent.request)) && !self.scripts_tests.load(Relaxed) {
             Act::Pass
         } else {
             self.script.lock().as_mut().map_or(Act::Pass, |script| script(&sent))
@@ -191,8 +221,18 @@ impl Wire {
             Act::Refuse(problem) => {
                 self.history.helper_refused(&sent);
                 super::env::pass(env.delay()).await;
-                let reply = Response::builder().status(problem.status).header("retry-after", "1");
-                Ok(reply.body(serde_json::to_vec(&problem).unwrap().into()).unwrap())
+                Ok(refusal(&problem))
+            }
+            Act::Overrule(problem) => self.exchange(to, &sent).await.map(|_| refusal(&problem)),
+            Act::RejectAll => {
+                let answers = sent.reports.iter().map(|&id| (id, Answer::Reject(Reason::VdafVerifyError)));
+                Ok(Response::new(encode_response(sent.task.dap.draft, answers).into()))
+            }
+            Act::Damage => {
+                self.history.helper_refused(&sent);
+                let damage =
+                    |body: Bytes| [&body[..body.len() - 1], &[!body[body.len() - 1]]].concat().into();
+                self.helper.serve(to, sent.request.clone().map(damage)).await.ok_or_else(broken)
             }
             Act::Unreachable => {
                 self.history.helper_refused(&sent);
@@ -228,9 +268,13 @@ impl Wire {
         if self.is_foreign.load(Relaxed) {
             request.headers_mut().remove(TEST_HEADER);
         }
-        let reply = self.helper.serve(to, request).await.ok_or_else(broken)?;
-        if reply.headers().contains_key(aggregator::test_job::NOT_STARTED_HEADER) {
-            let start = self.helper.metadata().tasks[&sent.task.key].starts_at;
+        let mut reply = self.helper.serve(to, request).await.ok_or_else(broken)?;
+        if self.is_foreign.load(Relaxed) {
+            reply.headers_mut().remove(RECEIPT_HEADER);
+        }
+        if reply.headers().contains_key(aggregator::test_job::NOT_STARTED_HEADER) || is_inquiry(&sent.request)
+        {
+            let start = self.helper.metadata().tasks.get(&sent.task.key).and_then(|task| task.starts_at);
             self.history.note_helper_start(sent.task.key, start.unwrap_or_default());
         }
         self.history.helper_answered(&sent, self.helper.time(), &reply);

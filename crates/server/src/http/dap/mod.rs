@@ -20,6 +20,7 @@ use aggregator::{
     leader::{Leader, UploadOutcome, Uploads},
     test_job::{self, SPANS_HEADER, TEST_HEADER, TIME_HEADER},
     token_hash,
+    vouching::{self, Digest, RECEIPT_HEADER},
 };
 use bytes::Bytes;
 use dap::{JobId, JobNaming, Media, Problem, ProblemType, Role, TaskId, Time};
@@ -167,6 +168,7 @@ impl DapEndpoint {
                 Err(refusal(error))
             }
             Action::Share => Box::pin(self.aggregate_share(helper(), request)).await,
+            Action::Inquire => Box::pin(self.answer_inquiry(helper(), request)).await,
             Action::Discard => Ok(empty(StatusCode::NO_CONTENT)),
         }
     }
@@ -227,12 +229,14 @@ impl DapEndpoint {
     ) -> Result<Reply, Refusal> {
         let task = request.task;
         let is_test = request.headers.contains_key(TEST_HEADER);
+        if task.standing.is_open_to_repair() && test_job::is_hopeless(&task.settings, request.headers) {
+            return Err(Problem::plain(409, "this Helper holds the task with other parameters").into());
+        }
         let refusal = |error| Refusal::of(task.dap().draft, error);
         let created =
             |body: Vec<u8>| message(StatusCode::CREATED, task.dap().draft, Media::JobResponse, body);
-        let (body, _memory) = self
-            .read(request, Media::JobRequest, AggregationJobs::MAX_BODY_BYTES, Sender::Authorized)
-            .await?;
+        let (body, digest, _memory) =
+            self.read_from_leader(request, Media::JobRequest, AggregationJobs::MAX_BODY_BYTES).await?;
         if is_test {
             let mut reply = created(AggregationJobs::answer_test(task, &body).map_err(refusal)?);
             // The Leader acts on this for all its nodes, so it must not come from a stale cache.
@@ -241,11 +245,12 @@ impl DapEndpoint {
             reply.headers_mut().extend(test_job::reply_headers(&cache.metadata.tasks[&key]));
             return Ok(self.with_cluster_time(reply));
         }
-        let response = helper.aggregation_jobs.initialize(task, id, body).await.map_err(refusal)?;
+        let response = helper.aggregation_jobs.initialize(task, id, body, digest).await.map_err(refusal)?;
         let mut reply = self.with_cluster_time(created(response.body));
         if let Some(time) = response.not_started_before {
             reply.headers_mut().insert(test_job::NOT_STARTED_HEADER, time.0.into());
         }
+        let reply = with_receipt(task, digest, reply);
         Ok(match id {
             Some(_) => reply,
             None => located(reply, task.dap(), Role::Helper, format!("aggregation_jobs/{}", response.id)),
@@ -259,16 +264,46 @@ impl DapEndpoint {
     ) -> Result<Reply, Refusal> {
         let task = request.task;
         let draft = task.dap().draft;
-        let (body, _memory) =
-            self.read(request, Media::ShareRequest, SMALL_BODY_BYTES, Sender::Authorized).await?;
+        let (body, digest, _memory) =
+            self.read_from_leader(request, Media::ShareRequest, SMALL_BODY_BYTES).await?;
         let share = helper.aggregate_share(task, &body).await.map_err(|error| Refusal::of(draft, error))?;
-        let reply = message(StatusCode::OK, draft, Media::Share, share.body);
+        let reply = with_receipt(task, digest, message(StatusCode::OK, draft, Media::Share, share.body));
         Ok(match draft.rules().job_naming {
             JobNaming::ByRequester => reply,
             JobNaming::ByServer => {
                 located(reply, task.dap(), Role::Helper, format!("aggregate_shares/{}", share.id))
             }
         })
+    }
+
+    /// An inquiry and its reply have the media types of a job's, which any proxy before a Helper lets through.
+    async fn answer_inquiry<B: Content>(
+        &self,
+        helper: &Helper,
+        request: TaskRequest<'_, B>,
+    ) -> Result<Reply, Refusal> {
+        let (task, draft) = (request.task, request.task.dap().draft);
+        let (body, digest, _memory) =
+            self.read_from_leader(request, Media::JobRequest, SMALL_BODY_BYTES).await?;
+        let outcome = helper.aggregation_jobs.answer_inquiry(task, &body).await;
+        let outcome = outcome.map_err(|error| Refusal::of(draft, error))?;
+        Ok(message(StatusCode::OK, draft, Media::JobResponse, outcome.seal(&task.settings, digest)))
+    }
+
+    /// Reads the body of a Leader's request, and refuses one that was damaged on its way.
+    async fn read_from_leader<B: Content>(
+        &self,
+        request: TaskRequest<'_, B>,
+        media: Media,
+        limit: usize,
+    ) -> Result<(Bytes, Digest, BodyPermit), Refusal> {
+        let headers = request.headers;
+        let (body, memory) = self.read(request, media, limit, Sender::Authorized).await?;
+        let digest = Digest::of(&body);
+        if digest.is_contradicted_by(headers) {
+            return Err(Problem::plain(400, "the body does not match its Content-Digest").into());
+        }
+        Ok((body, digest, memory))
     }
 
     /// Reads a body of up to `limit` bytes, if the request says that it is of the type `media`.
@@ -295,6 +330,12 @@ impl DapEndpoint {
         }
         reply
     }
+}
+
+fn with_receipt(task: &KnownTask, request: Digest, mut reply: Reply) -> Reply {
+    let receipt = vouching::receipt(&task.settings, request, &reply);
+    reply.headers_mut().insert(RECEIPT_HEADER, receipt);
+    reply
 }
 
 async fn hpke_config(node: &Node, route: &Route) -> Result<Reply, Refusal> {

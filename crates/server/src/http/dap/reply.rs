@@ -65,6 +65,9 @@ impl Refusal {
             RequestError::JobIdReused => {
                 Problem::plain(409, "this aggregation job was made with another request")
             }
+            RequestError::JobCancelled => {
+                Problem::plain(409, "the Leader has cancelled this aggregation job")
+            }
             RequestError::JobTooLarge { reports, buckets } => {
                 let detail =
                     format!("a job of this task may hold {reports} reports, from {buckets} batch buckets");

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use aggregator::{KnownTask, MetadataCache};
+use aggregator::{KnownTask, MetadataCache, vouching::INQUIRY_RESOURCE};
 use dap::{Draft, JobId, JobNaming, Problem, ProblemType, Role, TaskId, Uploads};
 use http::{Method, Uri};
 
@@ -24,6 +24,8 @@ pub(super) enum Resource {
     Collections(Option<JobId>),
     Jobs(Option<JobId>),
     Shares(Option<JobId>),
+    /// It is no part of DAP: see [`aggregator::vouching`].
+    Inquiries,
 }
 
 /// What a request asks for. A job that is created has an ID only if the draft has the requester choose it.
@@ -36,6 +38,7 @@ pub(super) enum Action {
     Job(Option<JobId>),
     Continue(JobId),
     Share,
+    Inquire,
     /// A Helper deletes nothing: sums, IDs and results all outlive their resources.
     Discard,
 }
@@ -78,6 +81,7 @@ impl Route {
             "collection_jobs" => Resource::Collections(id?),
             "aggregation_jobs" => Resource::Jobs(id?),
             "aggregate_shares" => Resource::Shares(id?),
+            INQUIRY_RESOURCE if path == kind => Resource::Inquiries,
             _ => return Err(unknown()),
         };
         Ok(Self { draft, task, resource })
@@ -120,6 +124,7 @@ impl Route {
             (ByServer, Jobs(Some(id))) => {
                 pick(&[("POST", Action::Continue(id)), ("DELETE", Action::Discard)], "POST, DELETE")
             }
+            (_, Inquiries) => pick(&[("POST", Action::Inquire)], "POST"),
             (_, Shares(None)) => pick(&[("POST", Action::Share)], "POST"),
             (ByServer, Shares(Some(_))) => pick(&[("DELETE", Action::Discard)], "DELETE"),
             _ => Err(Problem::plain(404, "this draft has no such resource").into()),
@@ -132,7 +137,7 @@ impl Action {
     pub(super) fn role(self) -> Role {
         match self {
             Self::Upload | Self::Collect(_) | Self::Poll(_) | Self::Abandon(_) => Role::Leader,
-            Self::Job(_) | Self::Continue(_) | Self::Share | Self::Discard => Role::Helper,
+            Self::Job(_) | Self::Continue(_) | Self::Share | Self::Inquire | Self::Discard => Role::Helper,
         }
     }
 }

@@ -1,0 +1,123 @@
+//! Each job's *gate*, by which the Helper answers [inquiries](crate::vouching) without the job's body.
+//!
+//! A gate is three claims in the ID index, under the job's [name](JobName). A send of the job claims them before it
+//! claims any report, and stores the job's key as their owners. A cancellation claims the first for nobody. So the log
+//! of the gate's shard settles which came first:
+//!
+//! - If the cancellation did, no send of the job claims or counts anything.
+//! - If a send did, the cancellation has the job's key. It then commits a *tombstone*, which is an empty job with that ID
+//!   and another body, and the home shard's log settles the rest. A job that loses there never counts a report, so
+//!   any of its claims may be [released](super::release).
+
+use dap::Bucket;
+use state::shard::{Claim, Claimed, Commit, Decided, Expiry, JobKey, ReadDecided, ReadOwners};
+
+use super::{
+    aggregation::home_of,
+    release::{calls_too_early, release},
+};
+use crate::{
+    batching::claims::ClaimBatcher,
+    core::{
+        Core,
+        metadata::{KnownTask, MetadataCache},
+    },
+    error::TransientError,
+    vouching::{Ask, JobName, Outcome},
+};
+
+/// The owner of a gate that a cancellation reached first. A job's key is a keyed hash, so none has this.
+const NOBODY: u64 = 0;
+/// The place of a fourth word, which says that the job has released the reports that it called too early.
+const RELEASED: usize = 3;
+
+/// One job's gate.
+pub(super) struct Gate<'a> {
+    pub core: &'a Core,
+    pub claims: &'a ClaimBatcher,
+    pub cache: &'a MetadataCache,
+    pub task: &'a KnownTask,
+    pub name: JobName,
+}
+
+fn words_of(job: JobKey) -> [u64; 4] {
+    [job.body, job.id as u64, (job.id >> u64::BITS) as u64, job.body]
+}
+
+fn tombstone_of(job: JobKey) -> JobKey {
+    JobKey { body: !job.body, ..job }
+}
+
+impl Gate<'_> {
+    fn keys(&self) -> [u128; 4] {
+        self.cache.hasher.gate(self.task.key, self.name.id, &self.name.digest.0)
+    }
+
+    /// The gate is remembered as long as the IDs of this bucket. It cannot be collected while the job is open.
+    fn bucket(&self) -> Bucket {
+        self.task.dap().bucket_of(self.name.latest)
+    }
+
+    /// Claims the first words for `owners`, in one entry. Returns the outcome of the very first.
+    async fn claim(&self, owners: &[u64]) -> Result<Claimed, TransientError> {
+        let expiry = Expiry::at(self.task.settings.remembers_until(self.bucket()));
+        let claim = |(key, &owner)| (self.bucket(), Claim { key, owner, expiry });
+        Ok(self.claims.claim(self.task, self.keys().into_iter().zip(owners).map(claim).collect()).await?[0])
+    }
+
+    /// Notes that a send of the job has arrived. Returns whether it may go on.
+    pub(super) async fn enter(&self, job: JobKey) -> Result<bool, TransientError> {
+        Ok(self.claim(&words_of(job)[..RELEASED]).await? != Claimed::Lost)
+    }
+
+    /// See [`RELEASED`].
+    pub(super) async fn note_released(&self, job: JobKey) -> Result<(), TransientError> {
+        self.claim(&words_of(job)).await.map(drop)
+    }
+
+    /// Does what an inquiry asks.
+    pub(super) async fn answer(&self, ask: Ask) -> Result<Outcome, TransientError> {
+        if matches!(ask, Ask::Cancel(_))
+            && matches!(self.claim(&[NOBODY]).await?, Claimed::TooOld | Claimed::Collected)
+        {
+            return Ok(Outcome::Forgotten);
+        }
+        let keys = self.keys();
+        let shard = self.cache.shards()?[self.cache.shard_number(keys[0])];
+        let owners = self.core.read(shard, &ReadOwners(keys.into())).await?;
+        let (cache, now) = self.core.metadata_and_time()?;
+        let forgotten_at = self.task.settings.remembers_until(self.bucket());
+        let job = match owners[..] {
+            [Some(NOBODY), ..] => return Ok(Outcome::Cancelled { holds_ids: false }),
+            [Some(body), Some(low), Some(high), _] => {
+                JobKey { id: u128::from(high) << u64::BITS | u128::from(low), body }
+            }
+            _ if Some(now).max(cache.metadata.watermark) >= Some(forgotten_at) => {
+                return Ok(Outcome::Forgotten);
+            }
+            _ => return Ok(Outcome::Unseen),
+        };
+        let home = home_of(self.cache, job)?;
+        if matches!(ask, Ask::Cancel(_)) {
+            let expiry = Expiry::at(self.task.settings.expires_at(self.bucket()));
+            let (rejected, parts) = Default::default();
+            let tombstone = Commit { key: tombstone_of(job), task: self.task.key, expiry, rejected, parts };
+            self.core.propose_idempotent(home, &tombstone).await?;
+        }
+        match self.core.read(home, &ReadDecided(job)).await? {
+            None => return Ok(Outcome::Begun),
+            Some(Decided::OtherBody)
+                if self.core.read(home, &ReadDecided(tombstone_of(job))).await?
+                    == Some(Decided::Rejected(Vec::new())) => {}
+            // The Leader would put reports in a later job while this one may still own their IDs.
+            Some(Decided::Rejected(rejected)) if owners[RELEASED].is_none() && calls_too_early(&rejected) => {
+                return Ok(Outcome::Begun);
+            }
+            Some(decided) => return Ok(Outcome::Decided(decided)),
+        }
+        if let Ask::Cancel(reports) = ask {
+            release(self.core, self.claims, self.task, job, reports).await?;
+        }
+        Ok(Outcome::Cancelled { holds_ids: true })
+    }
+}

@@ -1,0 +1,76 @@
+//! Asks a Helper that [vouches](crate::vouching) what has become of a job, and has it cancel one.
+
+use dap::{JobNaming, Reason};
+use state::shard::Decided;
+
+use super::{
+    attempt::Attempt,
+    prepare::{PreparedJob, Verdicts},
+};
+use crate::{
+    core::metadata::KnownTask,
+    leader::peer::client::{CallResult, PeerError},
+    vouching::{Ask, Digest, Inquiry, JobName, Outcome},
+};
+
+/// The most that one report adds to a cancellation: its ID and its timestamp.
+const CANCELLED_REPORT_BYTES: usize = 16 + 10;
+
+/// The inquiries about one job.
+pub(super) struct Inquirer<'a> {
+    pub attempt: &'a Attempt,
+    pub task: &'a KnownTask,
+    pub prepared: &'a PreparedJob,
+}
+
+impl Inquirer<'_> {
+    fn name(&self) -> JobName {
+        let id =
+            (self.task.dap().draft.rules().job_naming == JobNaming::ByRequester).then_some(self.attempt.id);
+        let latest = self.prepared.sent_reports().map(|(_, time)| time).max().unwrap_or_default();
+        JobName { id, digest: Digest::of(&self.prepared.request), latest }
+    }
+
+    async fn ask(&self, job: JobName, ask: Ask) -> Result<Outcome, PeerError> {
+        let (helper, inquiry) = (&self.attempt.context.helper, &Inquiry { job, ask });
+        let call = async |base| {
+            let outcome = helper.inquire(self.task, base, inquiry, self.attempt.timeout()).await;
+            CallResult { outcome, may_have_acted: false, connection_failed: false }
+        };
+        helper.at_any_address(self.task, call).await.0.outcome
+    }
+
+    pub(super) async fn outcome(&self) -> Result<Outcome, PeerError> {
+        self.ask(self.name(), Ask::Outcome).await
+    }
+
+    /// Cancels the job, unless it has verdicts. It then frees the job's IDs, in requests of about `bytes`.
+    pub(super) async fn cancel(&self, bytes: usize) -> Result<Outcome, PeerError> {
+        let name = self.name();
+        let outcome = self.ask(name, Ask::Cancel(Vec::new())).await?;
+        if outcome == (Outcome::Cancelled { holds_ids: true }) {
+            let reports = Vec::from_iter(self.prepared.sent_reports());
+            for some in reports.chunks(bytes.div_ceil(CANCELLED_REPORT_BYTES).max(1)) {
+                self.ask(name, Ask::Cancel(some.into())).await?;
+            }
+        }
+        Ok(outcome)
+    }
+}
+
+/// The verdicts that the Helper has stored for the request of `prepared`, unless they are another request's.
+pub(super) fn verdicts_of(prepared: &PreparedJob, decided: Decided) -> Option<Verdicts> {
+    let Decided::Rejected(rejected) = decided else { return None };
+    let mut verdicts = Verdicts::default();
+    for (position, &(at, _)) in (0..).zip(&prepared.sent) {
+        match rejected
+            .binary_search_by_key(&position, |&(position, _)| position)
+            .map(|found| rejected[found].1)
+        {
+            Ok(Reason::TaskNotStarted) => verdicts.rejected.push((at, Reason::ReportTooEarly)),
+            Ok(reason) => verdicts.rejected.push((at, reason)),
+            Err(_) => verdicts.accepted.push(at),
+        }
+    }
+    Some(verdicts)
+}

@@ -1,0 +1,167 @@
+//! Sends a node's requests to the Helper through another member, while only this node cannot reach it.
+//!
+//! Such a node is otherwise sound, so it keeps the lanes that it leads, and every batch would wait for them.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use http::{Request, Response};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use state::{Capability, NodeId, format};
+use tokio::time::sleep;
+use transport::http::Error;
+
+use crate::core::Core;
+
+/// The first byte of a [call](crate::env::Groups::call) that carries a request.
+pub(crate) const CALL_TAG: u8 = b'h';
+/// How long the Helper has to answer a probe, and how much longer than its request a member has.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The wait between two rounds of probes of one address.
+const PROBE_EVERY: Duration = Duration::from_secs(5);
+/// How many other members are tried in each round.
+const MEMBERS_TRIED: usize = 2;
+
+type Reply = Result<Response<Bytes>, Error>;
+
+/// One of the Helper's base URLs, and the authority that it is trusted by.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Destination {
+    pub base: String,
+    pub ca_pem: Option<String>,
+}
+
+/// The destinations that are being probed, each with the member that reaches it, if one does.
+#[derive(Clone, Default)]
+pub(super) struct Detours(Arc<Mutex<BTreeMap<Destination, Option<NodeId>>>>);
+
+impl Detours {
+    /// Sends a request once. If it gets no reply, the way for later ones is looked into.
+    pub(super) async fn send(
+        &self,
+        core: &Arc<Core>,
+        to: &Destination,
+        request: Request<Bytes>,
+        timeout: Duration,
+    ) -> Reply {
+        let via = self.0.lock().get(to).copied().flatten();
+        let reply = send_via(core, via, to, request, timeout).await;
+        if reply.is_err() && core.can(Capability::Detours) {
+            self.0.lock().entry(to.clone()).or_insert_with(|| {
+                core.spawn(self.clone().probe(core.clone(), to.clone()));
+                None
+            });
+        }
+        reply
+    }
+
+    /// Keeps a detour for as long as this node gets no reply and another does.
+    async fn probe(self, core: Arc<Core>, to: Destination) {
+        let answers = async |via| {
+            let request =
+                Request::get(format!("{}/hpke_config", to.base.trim_end_matches('/'))).body(Bytes::new());
+            let Ok(request) = request else { return false };
+            send_via(&core, via, &to, request, PROBE_TIMEOUT).await.is_ok()
+        };
+        let mut via = None;
+        loop {
+            let last = via.take();
+            if !answers(None).await {
+                for member in last.into_iter().chain(some_others(&core)) {
+                    if answers(Some(member)).await {
+                        via = Some(member);
+                        break;
+                    }
+                }
+            }
+            if via != last {
+                tracing::warn!(address = to.base, ?via, "the way from this node to the Helper has changed");
+            }
+            self.0.lock().insert(to.clone(), via);
+            sleep(PROBE_EVERY).await;
+            if via.is_none() {
+                self.0.lock().remove(&to);
+                return;
+            }
+        }
+    }
+}
+
+/// A few other members, from a random place among them.
+fn some_others(core: &Core) -> Vec<NodeId> {
+    let Some(cache) = core.cache() else { return Vec::new() };
+    let others = Vec::from_iter(cache.metadata.members.keys().copied().filter(|&id| id != core.id));
+    let start = u128::from_le_bytes(core.env.platform.random()) as usize % others.len().max(1);
+    others[start..].iter().chain(&others[..start]).take(MEMBERS_TRIED).copied().collect()
+}
+
+type Headers = Vec<(String, Vec<u8>)>;
+
+/// A request, as one member hands it to another.
+#[derive(Serialize, Deserialize)]
+struct Errand {
+    ca_pem: Option<String>,
+    method: String,
+    url: String,
+    headers: Headers,
+    body: Bytes,
+    timeout: Duration,
+}
+
+/// What came of an [`Errand`].
+#[derive(Serialize, Deserialize)]
+enum Report {
+    Reply { status: u16, headers: Headers, body: Bytes },
+    Unsent(String),
+    Broken(String),
+    TimedOut,
+}
+
+fn list(headers: &http::HeaderMap) -> Headers {
+    headers.iter().map(|(name, value)| (name.to_string(), value.as_bytes().into())).collect()
+}
+
+async fn send_via(
+    core: &Core,
+    via: Option<NodeId>,
+    to: &Destination,
+    request: Request<Bytes>,
+    timeout: Duration,
+) -> Reply {
+    let Some(member) = via else { return core.env.peer.send(to.ca_pem.as_deref(), request, timeout).await };
+    let (head, body) = request.into_parts();
+    let (method, url, headers) = (head.method.to_string(), head.uri.to_string(), list(&head.headers));
+    let errand = Errand { ca_pem: to.ca_pem.clone(), method, url, headers, body, timeout };
+    let call = format::append(&errand, vec![CALL_TAG]).into();
+    let report = core.env.groups.call(member, call, timeout + PROBE_TIMEOUT).await;
+    match report.and_then(|report| format::decode(&report).ok()) {
+        Some(Report::Reply { status, headers, body }) => {
+            let reply = Response::builder().status(status);
+            let reply = headers.into_iter().fold(reply, |reply, (name, value)| reply.header(name, value));
+            reply.body(body).map_err(|error| Error::Broken(error.to_string()))
+        }
+        Some(Report::Unsent(cause)) => Err(Error::Connect(cause)),
+        Some(Report::Broken(cause)) => Err(Error::Broken(cause)),
+        // The member may have sent it, and then failed.
+        Some(Report::TimedOut) | None => Err(Error::Timeout(timeout)),
+    }
+}
+
+/// Answers another member's call, given what follows its tag. The request takes no further detour.
+pub(crate) async fn answer(core: &Core, call: &[u8]) -> Option<Bytes> {
+    let Errand { ca_pem, method, url, headers, body, timeout } = format::decode(call).ok()?;
+    let request = Request::builder().method(method.as_str()).uri(url);
+    let request = headers.into_iter().fold(request, |request, (name, value)| request.header(name, value));
+    let report = match core.env.peer.send(ca_pem.as_deref(), request.body(body).ok()?, timeout).await {
+        Ok(reply) => Report::Reply {
+            status: reply.status().as_u16(),
+            headers: list(reply.headers()),
+            body: reply.into_body(),
+        },
+        Err(Error::Timeout(_)) => Report::TimedOut,
+        Err(error) if error.may_have_arrived() => Report::Broken(error.to_string()),
+        Err(error) => Report::Unsent(error.to_string()),
+    };
+    Some(format::append(&report, Vec::new()).into())
+}

@@ -1,0 +1,142 @@
+//! What two splitsum operators add to DAP, so that the path between them can delay a job but never change it.
+//!
+//! A proxy can refuse a job that it has passed on, and can damage or strip anything. So:
+//!
+//! - A request carries its digest, and the Helper acts on no body that differs from it.
+//! - A reply carries a *receipt*: a MAC of the request's digest and of the reply, under a key that follows from the
+//!   task's verify key.
+//! - If a job gets no reply with a receipt, the Leader sends a small [`Inquiry`]. The Helper gives the job's verdicts,
+//!   or records that it will never count the job. Only then may the job's reports go into other jobs. An inquiry's MAC
+//!   is in the body of its reply, since a proxy may strip headers.
+//!
+//! A Helper that answers inquiries *vouches*. Both operators must encode all of this alike, whichever release each runs.
+
+use aws_lc_rs::digest::{SHA256, digest};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
+use dap::{JobId, ReportId, Time, job::Init};
+use http::{HeaderMap, HeaderValue, Response};
+use serde::{Deserialize, Serialize};
+use state::{control::TaskSettings, format, shard::Decided};
+
+use crate::test_job::NOT_STARTED_HEADER;
+
+/// On a request, the SHA-256 of its body, as RFC 9530 writes it.
+pub const DIGEST_HEADER: &str = "content-digest";
+/// On the reply to a job or to a request for a share, its receipt.
+pub const RECEIPT_HEADER: &str = "splitsum-receipt";
+/// The resource below a task to which an [`Inquiry`] is posted.
+pub const INQUIRY_RESOURCE: &str = "splitsum_inquiries";
+
+/// The SHA-256 of a request's body.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 32]);
+
+impl Digest {
+    /// The digest of `body`.
+    pub fn of(body: &[u8]) -> Self {
+        Self(digest(&SHA256, body).as_ref().try_into().expect("SHA-256 gives 32 bytes"))
+    }
+
+    /// The value of the [`DIGEST_HEADER`].
+    pub(crate) fn header(self) -> String {
+        format!("sha-256=:{}:", BASE64_STANDARD.encode(self.0))
+    }
+
+    /// Whether the request's headers give another digest than this.
+    pub fn is_contradicted_by(self, headers: &HeaderMap) -> bool {
+        let values = headers.get_all(DIGEST_HEADER).iter().filter_map(|value| value.to_str().ok());
+        let mut given = values.flat_map(|value| value.split(',')).map(str::trim);
+        given.any(|member| member.starts_with("sha-256=") && !member.starts_with(&self.header()))
+    }
+}
+
+/// The MAC of the `parts` of a reply to the request with this digest.
+fn mac(settings: &TaskSettings, request: Digest, parts: &[&[u8]]) -> blake3::Hash {
+    let key = blake3::derive_key("splitsum receipts, format 1", settings.verify_key.expose());
+    let mut mac = blake3::Hasher::new_keyed(&key);
+    mac.update(&request.0);
+    for part in parts {
+        mac.update(&(part.len() as u64).to_le_bytes()).update(part);
+    }
+    mac.finalize()
+}
+
+/// The value of the [`RECEIPT_HEADER`] for `reply`. It covers the one header that can change a report's fate.
+pub fn receipt(settings: &TaskSettings, request: Digest, reply: &Response<Bytes>) -> HeaderValue {
+    let not_started = reply.headers().get(NOT_STARTED_HEADER).map_or(&[][..], HeaderValue::as_bytes);
+    let mac = mac(settings, request, &[not_started, reply.body()]);
+    mac.to_hex().as_str().try_into().expect("digits fit a header")
+}
+
+/// What the Leader asks about a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// Which job.
+    pub job: JobName,
+    /// What to do about it.
+    pub ask: Ask,
+}
+
+/// Names a job without its body.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct JobName {
+    /// Its ID, if the draft has the Leader choose one.
+    pub id: Option<JobId>,
+    /// The digest of its request.
+    pub digest: Digest,
+    /// Its latest timestamp, which says how long the Helper remembers this name.
+    pub latest: Time,
+}
+
+impl JobName {
+    pub(crate) fn new(id: Option<JobId>, digest: Digest, inits: &[Init<'_>]) -> Self {
+        Self {
+            id,
+            digest,
+            latest: inits.iter().map(|init| init.share.metadata.time).max().unwrap_or_default(),
+        }
+    }
+}
+
+/// What an [`Inquiry`] asks of the Helper.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ask {
+    /// Only to say what has become of the job.
+    Outcome,
+    /// Never to count the job, unless it has. If so, it frees the IDs of these of the job's reports for other jobs.
+    Cancel(Vec<(ReportId, Time)>),
+}
+
+/// What has become of a job at the Helper.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// No send has arrived so far.
+    Unseen,
+    /// One has, and may yet be counted.
+    Begun,
+    /// It has verdicts.
+    Decided(Decided),
+    /// It will never be counted.
+    Cancelled {
+        /// A send had arrived, so each report's ID must be [freed](Ask::Cancel) before it goes into another job.
+        holds_ids: bool,
+    },
+    /// The Helper no longer remembers names of this age.
+    Forgotten,
+}
+
+impl Outcome {
+    /// The body of the reply to the inquiry that has this digest.
+    pub fn seal(&self, settings: &TaskSettings, inquiry: Digest) -> Vec<u8> {
+        let mut body = format::append(self, Vec::new());
+        body.extend(mac(settings, inquiry, &[&body]).as_bytes());
+        body
+    }
+
+    /// Reads what [`Self::seal`] made, and nothing else.
+    pub fn open(settings: &TaskSettings, inquiry: Digest, body: &[u8]) -> Option<Self> {
+        let (outcome, given) = body.split_last_chunk::<{ blake3::OUT_LEN }>()?;
+        (mac(settings, inquiry, &[outcome]) == *given).then(|| format::decode(outcome).ok())?
+    }
+}

@@ -1,0 +1,196 @@
+//! A proxy before the Helper that refuses what it has passed on, and damages or strips what it carries.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use dap::{
+    Draft, Problem, Reason,
+    job::{Answer, decode_response, encode_response},
+};
+use state::{NodeId, lane::SplitJob, shard::Commit};
+use tokio::time::sleep;
+
+use super::{each_foreign_draft, invalid_message, tamper};
+use crate::harness::*;
+
+fn too_large() -> Problem {
+    Problem::plain(413, "too large")
+}
+
+/// Uploads `count` reports as one job, and demands that all of them count while the wire stays as it is.
+async fn all_count(sim: &Arc<Sim>, task: &Arc<TaskInfo>, count: usize) {
+    let (time, batch) = sim.past(task);
+    sim.upload(NodeId(1), &sim.reports(task, time, count)).await;
+    sim.drain(task).await;
+    sim.heal();
+    assert_eq!(sim.collect(task, batch).await.unwrap().count, count as u64);
+    sim.finish().await;
+}
+
+#[test]
+fn a_job_that_the_helper_has_counted_counts_whole_though_every_reply_is_a_refusal() {
+    for refusal in [invalid_message(), too_large(), Problem::plain(403, "no")] {
+        each_draft(async |sim, task| {
+            let refusal = refusal.clone();
+            _ = sim.wire.always(move || Act::Overrule(refusal.clone()));
+            all_count(sim, task, 4).await;
+        });
+    }
+}
+
+#[test]
+fn a_few_refusals_split_no_job_that_a_foreign_helper_has_counted() {
+    for refusal in [invalid_message(), too_large()] {
+        each_foreign_draft(
+            |_| {},
+            async |sim, task| {
+                let mut lies = std::iter::repeat_n(refusal.clone(), 5);
+                sim.wire.script(move |_| lies.next().map_or(Act::Pass, Act::Overrule));
+                all_count(sim, task, 4).await;
+            },
+        );
+    }
+}
+
+#[test]
+fn no_damage_to_replies_changes_a_verdict_however_long_it_lasts() {
+    let changes: [super::Tampering; 3] = [
+        |answers| answers[0].0.0[0] ^= 1,
+        |answers| _ = answers.pop(),
+        |answers| answers[0].1 = Answer::Reject(Reason::VdafVerifyError),
+    ];
+    for (change, strips) in changes.into_iter().flat_map(|it| [(it, None), (it, Some("splitsum"))]) {
+        each_draft(async |sim, task| {
+            *sim.wire.strips.lock() = strips;
+            tamper(sim, change);
+            all_count(sim, task, 4).await;
+        });
+    }
+}
+
+#[test]
+fn a_restart_does_not_forget_that_the_helper_vouches() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        *sim.wire.strips.lock() = Some("splitsum");
+        sim.wire.proxy(|sent| {
+            let draft = sent.task.dap.draft;
+            let reject = move |body: Bytes| {
+                let answers = decode_response(draft, &body).unwrap();
+                encode_response(
+                    draft,
+                    answers.iter().map(|&(id, _)| (id, Answer::Reject(Reason::ReportDropped))),
+                )
+                .into()
+            };
+            match () {
+                () if is_inquiry(&sent.request) => Act::Refuse(Problem::plain(404, "no")),
+                () if sent.reports.is_empty() => Act::Pass,
+                () => Act::Rewrite(Box::new(reject)),
+            }
+        });
+        sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
+        sim.store(task, time, 4).await;
+        sleep(secs(600)).await;
+        assert_eq!(sim.counts(&sim.leader, task).await.pending, 4);
+        sim.heal();
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+    });
+}
+
+#[test]
+fn a_request_that_is_damaged_on_its_way_costs_no_report() {
+    each_draft(async |sim, task| {
+        let mut first = Some(Act::Damage);
+        sim.wire.script(move |_| first.take().unwrap_or(Act::Pass));
+        all_count(sim, task, 4).await;
+    });
+}
+
+#[test]
+fn an_outage_does_not_shorten_the_wait_for_a_foreign_helpers_sound_reply() {
+    each_foreign_draft(
+        |_| {},
+        async |sim, task| {
+            let (time, batch) = sim.past(task);
+            _ = sim.wire.always(|| Act::Refuse(Problem::plain(503, "down")));
+            sim.upload(NodeId(1), &sim.reports(task, time, 4)).await;
+            sleep(secs(200)).await;
+            tamper(sim, |answers| _ = answers.pop());
+            sleep(secs(170)).await;
+            sim.heal();
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+        },
+    );
+}
+
+#[test]
+fn a_limit_that_falls_after_a_send_got_no_answer_needs_no_operator() {
+    let limits: [fn() -> Act; 3] =
+        [|| Act::Refuse(too_large()), || Act::Close, || Act::Refuse(Problem::plain(502, "no"))];
+    // The Helper has counted the job, or has never seen it, or has claimed its IDs and no more.
+    for (limit, stage) in limits.into_iter().flat_map(|limit| [0, 1, 2].map(|stage| (limit, stage))) {
+        each_draft(async |sim, task| {
+            let (time, batch) = sim.past(task);
+            let commits = (stage == 2).then(|| sim.helper.hold::<Commit>(Leg::Request, None));
+            let sends = sim.wire.always(move || if stage == 1 { Act::Lose } else { Act::LoseReply });
+            sim.upload(NodeId(1), &sim.reports(task, time, 100)).await;
+            until("the job is sent", async || sends() > 0).await;
+            sleep(secs(1)).await;
+            sim.wire.proxy(move |sent| if sent.request.body().len() > 20_000 { limit() } else { Act::Pass });
+            if stage == 2 {
+                sim.helper.ids().into_iter().for_each(|id| sim.helper.restart(id));
+                sleep(secs(3)).await;
+            }
+            drop(commits);
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 100);
+            assert!(stage != 0 || sim.leader.committed::<SplitJob>().is_empty());
+            sim.finish().await;
+        });
+    }
+}
+
+#[test]
+fn a_lone_report_that_is_refused_holds_its_batch_only_for_minutes() {
+    each_foreign_draft(
+        |_| {},
+        async |sim, task| {
+            let (time, batch) = sim.past(task);
+            sim.store(task, time, 2).await;
+            sim.drain(task).await;
+            let poison = sim.reports(task, time, 1);
+            sim.wire.poison.lock().insert(poison[0].id);
+            sim.deliver(&poison).await;
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 2);
+        },
+    );
+}
+
+#[test]
+fn no_alarm_repeats_a_token_that_a_gateway_quotes() {
+    each_draft(async |sim, task| {
+        _ = sim
+            .wire
+            .always(|| Act::Refuse(Problem::plain(401, format!("bad header: Bearer {LEADER_TOKEN}"))));
+        sim.store(task, sim.past(task).0, 1).await;
+        let alarms = || format!("{:?}", Vec::from_iter(sim.leader.nodes().iter().map(|node| node.alarms())));
+        until("the refusal shows", async || alarms().contains("bad header")).await;
+        assert!(!alarms().contains(LEADER_TOKEN));
+    });
+}
+
+/// Only the Helper can tell such a report in time, and the Leader must not count it: see `journal/bug-crafted-report-costs-a-bucket.md`.
+#[test]
+#[should_panic(expected = "one crafted report costs the batch")]
+fn a_report_that_only_the_leader_finds_invalid_spares_its_batch_at_a_foreign_helper() {
+    scenario(Setup::new([]), async |sim| {
+        sim.wire.is_foreign.store(true, std::sync::atomic::Ordering::Relaxed);
+        let task = sim.add_task(&TaskSpec::new(Draft::V09)).await;
+        sleep(secs(3)).await;
+        let (time, batch) = sim.past(&task);
+        // As with false joint randomness, the Helper counts a report whose last message the Leader cannot confirm.
+        tamper(sim, |answers| answers[0].1 = Answer::Continue(b"another seed"));
+        sim.upload(NodeId(1), &sim.reports(&task, time, 4)).await;
+        assert!(sim.collect(&task, batch).await.is_ok(), "one crafted report costs the batch");
+    });
+}

@@ -1,0 +1,27 @@
+# A proxy's refusal split a job that the Helper had counted
+
+**Found by** model testers, working on jobs and on the design.
+
+**How it showed.** A proxy passed a job on and then answered 400 or 413, once. The Leader halved the job, the Helper
+called the halves replays, and the batch was withheld for good. A 400 that lasted a minute after a lost reply did the
+same. A size limit that fell after a lost reply left the job to an operator, whose `task split` could lose the batch.
+
+**Cause.** The Leader took a 4xx as proof that the Helper had not acted.
+
+**Fix.** A splitsum Helper now answers a small inquiry, with a MAC in its body: it gives the job's verdicts, or records
+that it never will count the job (`vouching.rs`, `helper/gate.rs`). A job is changed only after that record. Control
+remembers that a Helper can do this, and only `task link` makes it forget. With any other Helper a refusal must be
+repeated, and last half a minute unless a test job confirms it, or three minutes if a send got no answer.
+
+**What did not work.** Three designs were dropped on paper. The Helper's own job key is a secret-keyed hash, which the
+Leader cannot name, and changing it would turn jobs that span an upgrade into replays. One release for a whole cancelled
+job would let one ID count under two timestamps. And verdicts cannot be given before the job has released its too-early
+reports, which is why the gate has a fourth word.
+
+**Cost.** Each job costs the Helper three more records in its ID index, and one more round of claims before it verifies.
+Both operators hash each request with SHA-256. A report that is refused alone is rejected after half a minute, not at
+once. With another Helper, a proxy that lies for longer than those waits still costs the batch.
+
+**Test.** `a_job_that_the_helper_has_counted_counts_whole_though_every_reply_is_a_refusal`,
+`a_few_refusals_split_no_job_that_a_foreign_helper_has_counted`,
+`a_limit_that_falls_after_a_send_got_no_answer_needs_no_operator`, in `crates/lab/tests/sim/foreign_helper/proxies.rs`.
