@@ -9,7 +9,7 @@ use std::{
 
 use aggregator::{
     test_job::not_started_before,
-    vouching::{Ask, Digest, Inquiry, Outcome},
+    vouching::{Ask, Digest, Inquiry, JobName, Outcome},
 };
 use bytes::Bytes;
 use dap::{
@@ -71,9 +71,7 @@ struct Job {
     reply: Option<Bytes>,
     /// The Helper has given its verdicts, in a reply or to an inquiry.
     is_decided: bool,
-    /// The Helper has been asked to cancel it.
-    may_be_cancelled: bool,
-    /// It has said that it did.
+    /// It has said that it has cancelled the job.
     is_cancelled: bool,
 }
 
@@ -82,6 +80,8 @@ pub struct Record {
     pub tasks: Vec<Arc<TaskInfo>>,
     pub fates: BTreeMap<ReportKey, Fate>,
     jobs: BTreeMap<JobKey, Job>,
+    /// The jobs that the Helper has been asked to cancel, which need not have been sent.
+    cancellations: Vec<JobName>,
     /// Under DAP-09, the body that went to each job's path.
     bodies: BTreeMap<String, Bytes>,
     shares: BTreeMap<(TaskKey, Interval), Bytes>,
@@ -115,14 +115,6 @@ impl Record {
         all.filter(|(key, _)| key.2 != report.bucket()).map(|(_, fate)| fate)
     }
 
-    /// The job that an inquiry is about, if it has been sent, and what is asked.
-    fn subject_of(&self, inquiry: &[u8]) -> (Option<JobKey>, Ask) {
-        let Inquiry { job, ask } = state::format::decode(inquiry).unwrap();
-        let id = job.id.map(|id| id.to_string()).unwrap_or_default();
-        let is_named = |(path, body): &&JobKey| path.ends_with(&id) && Digest::of(body) == job.digest;
-        (self.jobs.keys().find(is_named).cloned(), ask)
-    }
-
     /// The reports of a job, without the filler that ends a DAP-18 successor. No stored report has that timestamp.
     fn keys_of(&self, task: &TaskInfo, body: &[u8]) -> Vec<ReportKey> {
         let inits = decode_request(&task.dap, body).expect("the Leader's jobs are well formed");
@@ -137,6 +129,10 @@ pub struct History {
     pub record: Mutex<Record>,
     /// The verifier share that each report left the Leader with, by the Helper's ciphertext.
     verifier_shares: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
+}
+
+fn is_named((path, body): &JobKey, name: &JobName) -> bool {
+    name.id.is_none_or(|id| path.ends_with(&id.to_string())) && Digest::of(body) == name.digest
 }
 
 fn job_key(request: &Request<Bytes>) -> JobKey {
@@ -178,9 +174,9 @@ impl History {
         let (path, body) = job_key(&request);
         let task = record.tasks.iter().find(|task| path.contains(&task.dap.id.to_string())).unwrap().clone();
         if is_inquiry(&request)
-            && let (Some(key), Ask::Cancel(_)) = record.subject_of(&body)
+            && let Ok(Inquiry { job, ask: Ask::Cancel(_) }) = state::format::decode(&body)
         {
-            record.jobs.get_mut(&key).unwrap().may_be_cancelled = true;
+            record.cancellations.push(job);
         }
         if is_test(&request) || is_inquiry(&request) {
             return Sent { task, reports: Vec::new(), request };
@@ -256,7 +252,9 @@ impl History {
         let (record, task) = (&mut *self.record.lock(), &sent.task);
         let reports = record.keys_of(task, sent.request.body());
         let job = record.jobs.get_mut(&job_key(&sent.request)).expect("the job was sent");
-        if job.may_be_cancelled && reply.status() == 409 {
+        if reply.status() == 409
+            && record.cancellations.iter().any(|name| is_named(&job_key(&sent.request), name))
+        {
             return;
         }
         assert!(reply.status().is_success(), "R8: the Helper refuses a sound job: {reply:?}");
@@ -286,7 +284,8 @@ impl History {
     fn inquiry_answered(&self, Sent { task, request, .. }: &Sent, now: Time, reply: &Response<Bytes>) {
         let record = &mut *self.record.lock();
         let outcome = Outcome::open(&task.settings, Digest::of(request.body()), reply.body());
-        let (Some(key), _) = record.subject_of(request.body()) else { return };
+        let Inquiry { job: name, .. } = state::format::decode(request.body()).unwrap();
+        let Some(key) = record.jobs.keys().find(|key| is_named(key, &name)).cloned() else { return };
         match outcome {
             Some(Outcome::Cancelled { .. }) => {
                 let job = record.jobs.get_mut(&key).unwrap();
