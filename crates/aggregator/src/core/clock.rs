@@ -117,7 +117,12 @@ impl Readings {
         {
             Self { last, believed: earliest, step: None, ..self }
         } else {
-            Self { last, step: Some((since, earliest)), ..self }
+            // A Helper whose own clock is behind still shows that part of a long step was real.
+            let passed = witness.at(last.1).map(|time| time.min(earliest.0)).filter(|&time| {
+                last.1 - since >= STEP_DOUBTED_FOR && time > self.believed.at(last.1) + WITNESS_WITHIN
+            });
+            let believed = passed.map_or(self.believed, |time| Reading(time, last.1));
+            Self { last, believed, step: Some((since, earliest)), ..self }
         }
     }
 
@@ -320,6 +325,18 @@ mod tests {
             assert_eq!(clock.set(clocks.into(), Some(Time(1_000_000))), Some(Time(time)));
             assert!(clock.is_disputed());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_helper_that_is_behind_bears_out_a_step_as_far_as_its_own_time() {
+        let clock = ClusterClock::default();
+        clock.expect_witness(true);
+        let read = |secs| clock.set(vec![Some(Duration::from_secs(secs)); 3], Some(Time(1_000_000)));
+        read(2_000_000);
+        tokio::time::advance(STEP_DOUBTED_FOR).await;
+        clock.hear_witness(Time(2_000_000));
+        read(2_000_600);
+        assert_eq!(clock.proven(), Some(Time(2_000_000)));
     }
 
     #[tokio::test(start_paused = true)]
