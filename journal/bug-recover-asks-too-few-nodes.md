@@ -14,7 +14,8 @@ halted or does not trust this node is an objection, which the operator ends by s
 who is taken to be lost.
 
 **A second hole,** found by a model tester working on disks: with a damaged `directory` file there was nobody to ask, and a fuller survivor
-was wiped. `recover` now stops if `keys_dir` pins a member whose address it cannot find, until `seeds` lists them.
+was wiped. If `keys_dir` pins a member that the directory lacks, `recover` now listens for a partner's call. If
+none comes, it stops until `seeds` lists the members.
 
 **What no check can see.** A running node that the network hides looks just like a lost one. Refusing whenever nobody answers
 was rejected: that is the very case of two lost machines of three.

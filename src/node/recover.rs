@@ -1,6 +1,6 @@
 //! `splitsum recover`: forces a group that has lost its majority to go on from one replica.
 
-use std::path::PathBuf;
+use std::{os::unix::fs::MetadataExt, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use multiraft::{NodeId, Objection, Survivors};
@@ -37,6 +37,7 @@ pub(super) fn parse_group(word: &str) -> Result<GroupId> {
 
 pub(crate) async fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
+    check_user(&config)?;
     let groups = if args.all { stored_groups(&config)? } else { args.groups };
     eprintln!("Whatever these groups committed that {} lacks will be lost:", config.name);
     for group in &groups {
@@ -88,6 +89,16 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         Objection::WasRemoved => format!("{} went on without this node, which was removed", GroupId(group.0)),
     }));
     ensure!(left.is_empty(), "these groups were left alone:\n  {}", left.join("\n  "));
+    Ok(())
+}
+
+/// Fails if root would leave files that the node's own user could not open.
+fn check_user(config: &Config) -> Result<()> {
+    let owner = config.data_dir.join("groups").metadata().map_or(0, |groups| groups.uid());
+    ensure!(
+        owner == 0 || !rustix::process::geteuid().is_root(),
+        "nothing was changed: run this as the node's own user, with `sudo -u '#{owner}'`"
+    );
     Ok(())
 }
 

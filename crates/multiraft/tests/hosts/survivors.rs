@@ -82,7 +82,7 @@ fn a_survivor_that_went_on_alone_and_has_rebooted_objects() {
 }
 
 #[test]
-fn a_node_that_has_lost_its_directory_needs_the_address_of_every_member() {
+fn a_node_that_has_lost_its_directory_hears_from_a_survivor_or_needs_the_address_of_every_member() {
     let mut rig = Rig::grown(3, timing());
     let key = |node| (NodeId(node), rig.on(node, |host| async move { host.mark_format(2).await }).unwrap());
     let pins = (1..=3).map(key).collect();
@@ -92,11 +92,12 @@ fn a_node_that_has_lost_its_directory_needs_the_address_of_every_member() {
     let config = rig.configs.get_mut(&3).unwrap();
     config.pins = pins;
     std::fs::write(config.data_dir.join("directory"), "damaged").unwrap();
+    assert_eq!(objection(&rig, 3), Some(Objection::IsFurtherOn(NodeId(2))));
+    rig.kill(2);
+    let config = rig.configs.get_mut(&3).unwrap();
     let refusal = rig.runtime.block_on(multiraft::ask_survivors(config, &Diaries, &[GROUP])).unwrap_err();
     assert!(refusal.to_string().contains("could not ask node 1, 2"), "{refusal}");
     config.seeds = [1, 2].map(|node| rig.directory.nodes[&NodeId(node)].clone()).into();
-    assert_eq!(objection(&rig, 3), Some(Objection::IsFurtherOn(NodeId(2))));
-    rig.kill(2);
     assert_eq!(objection(&rig, 3), None);
 }
 
