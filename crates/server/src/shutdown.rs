@@ -14,7 +14,10 @@ use tokio::{
     time::sleep,
 };
 
-use crate::http::Servers;
+use crate::http::{Servers, dap::min_rate::MAX_TIME};
+
+/// How long requests under way may take to finish, once they have arrived.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// For this last part of the notice, replies close their connections. By then the balancer sends their clients to
 /// other nodes, so no busy connection is left to be closed just as a request is on its way.
@@ -28,6 +31,8 @@ const REBUILT_WITHIN: Duration = Duration::from_secs(5);
 pub(super) struct StopSignals {
     terminate: Signal,
     interrupt: Signal,
+    /// Whether SIGTERM has come, and no signal since.
+    is_patient: bool,
 }
 
 impl StopSignals {
@@ -35,7 +40,11 @@ impl StopSignals {
     pub(crate) fn catch() -> io::Result<Self> {
         // Tokio keeps its handler when the stream is dropped.
         drop(signal(SignalKind::hangup())?);
-        Ok(Self { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? })
+        Ok(Self {
+            terminate: signal(SignalKind::terminate())?,
+            interrupt: signal(SignalKind::interrupt())?,
+            is_patient: false,
+        })
     }
 
     /// Returns when the node should close its port: at SIGINT, or when the notice that SIGTERM starts has ended or
@@ -54,10 +63,23 @@ impl StopSignals {
             servers.shed();
             sleep(whole.min(SHED_FOR)).await;
         };
+        self.is_patient = self.lets_finish(notice).await;
+    }
+
+    /// Returns when the node should give up its requests. After SIGTERM alone, a slow body first has all its time to arrive.
+    pub(crate) async fn end_of_drain(&mut self) {
+        if self.is_patient {
+            self.lets_finish(sleep(MAX_TIME)).await;
+        }
+        sleep(DRAIN_TIMEOUT).await;
+    }
+
+    /// Whether `wait` ends before the next signal.
+    async fn lets_finish(&mut self, wait: impl Future<Output = ()>) -> bool {
         tokio::select! {
-            () = notice => {}
-            _ = self.terminate.recv() => {}
-            _ = self.interrupt.recv() => {}
+            () = wait => true,
+            _ = self.terminate.recv() => false,
+            _ = self.interrupt.recv() => false,
         }
     }
 }

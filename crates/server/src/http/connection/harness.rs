@@ -120,6 +120,9 @@ impl Rig {
                 if request.uri().path() == "/refused" {
                     break empty(StatusCode::FORBIDDEN);
                 }
+                if request.uri().path() == "/page" {
+                    break http::Response::new("a page".into());
+                }
                 match Pin::new(request.body_mut()).poll_frame(&mut Context::from_waker(Waker::noop())) {
                     Poll::Pending => return true,
                     Poll::Ready(Some(Ok(frame))) => {

@@ -34,7 +34,10 @@ fn costly_clients() -> Vec<(&'static str, Vec<Vec<u8>>)> {
     let trailers = |stream| frame(HEADERS, END_HEADERS | END_STREAM, stream, &many_fields);
     vec![
         ("many uploads at once", vec![frames(streams(1000).map(|stream| upload(stream, &[])))]),
-        ("many refusals at once", vec![frames(streams(1000).map(|stream| get(stream, b"\x04\x08/refused")))]),
+        (
+            "many requests for a page at once",
+            vec![frames(streams(1000).map(|stream| get(stream, b"\x04\x05/page")))],
+        ),
         (
             "frames of one byte",
             vec![[post(1, "/funded", &[]), frame(DATA, 0, 1, &[0]).repeat(6400)].concat()],
@@ -43,7 +46,7 @@ fn costly_clients() -> Vec<(&'static str, Vec<Vec<u8>>)> {
         (
             "unread replies",
             Vec::from_iter(
-                [window(0)].into_iter().chain(streams(1000).map(|stream| get(stream, b"\x04\x08/refused"))),
+                [window(0)].into_iter().chain(streams(1000).map(|stream| get(stream, b"\x04\x05/page"))),
             ),
         ),
         (
