@@ -22,6 +22,8 @@ use super::{Clusters, SPLITSUM, eventually, metric, task};
 
 /// A node's logs cache up to 96 MB and its jobs take as much, and the allocator keeps some more.
 const MAX_MEMORY_MB: u64 = 384;
+/// The least part of its capacity at which an overloaded operator must count, from the first upload to the last result.
+const LEAST_SHARE_OF_CAPACITY: f64 = 0.2;
 const SETTINGS: [&str; 2] = ["requests_memory_mb=1", "job_kb=1024"];
 
 #[tokio::test(flavor = "multi_thread")]
@@ -49,14 +51,16 @@ async fn each_operator_sheds_three_times_its_capacity_and_stays_exact() {
                 progress: &|line| println!("{role}, offered {rate:.0} a second: {line}"),
                 timeline: None,
             };
+            let began = Instant::now();
             tokio::select! {
                 outcome = drill.run().boxed_local() => outcome.unwrap(),
                 () = keep_fetching_keys(&clusters, role) => {}
             }
             is_throttled.store(false, Relaxed);
-            (lab::check::judge(&[history], &[]).unwrap(), before)
+            (lab::check::judge(&[history], &[]).unwrap(), before, rate / 3.0 * began.elapsed().as_secs_f64())
         };
-        let ((verdict, deferred_before), ()) = tokio::join!(overloading, throttle(&pids, &is_throttled));
+        let ((verdict, deferred_before, could_count), ()) =
+            tokio::join!(overloading, throttle(&pids, &is_throttled));
 
         let deferred = metric(local, role, "requests_deferred_total").await - deferred_before;
         let peak_mb = local.nodes().map(|node| peak_memory_mb(node.running().unwrap())).max().unwrap();
@@ -65,6 +69,9 @@ async fn each_operator_sheds_three_times_its_capacity_and_stays_exact() {
             verdict.counts
         );
         assert!(verdict.holds(), "{verdict:?}");
+        let share = verdict.counts["reports accepted"] as f64 / could_count;
+        println!("{role}: it counted at {share:.2} of its capacity");
+        assert!(share >= LEAST_SHARE_OF_CAPACITY);
         assert!(deferred > 0, "the {role} never said that it was busy");
         assert!(peak_mb <= MAX_MEMORY_MB);
     }

@@ -62,13 +62,15 @@ async fn a_partition_cuts_a_node_off_until_it_ends() {
     let (node, http) =
         (rig.local.node("leader-3").unwrap(), Http::new(Some(&rig.local.ca_pem().unwrap())).unwrap());
     let fault = lab::faults::schedule(&scenario, false).unwrap().remove(0);
+    let check = || rig.check_proxies(std::slice::from_ref(&fault));
+    assert!(check().unwrap_err().to_string().contains("touched no call"));
     let cut_off = async {
         while node.is_ready(&http).await {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
     let (imposed, cut_off) = tokio::join!(rig.impose(&fault), tokio::time::timeout(fault.lasts, cut_off));
-    imposed.unwrap();
+    imposed.and(check()).unwrap();
     cut_off.expect("the node still hears its groups' leaders");
     node.ready(&http).await.unwrap();
 }
@@ -133,6 +135,24 @@ async fn a_drill_fails_when_every_disk_goes_back_in_time() {
     let output = run(dir.path(), "drill drill.toml --dir out").await;
     assert!(
         !output.status.success() && String::from_utf8_lossy(&output.stdout).contains("P1 BROKEN"),
+        "{output:?}"
+    );
+}
+
+#[tokio::test]
+#[ignore = "it runs a drill, for half a minute"]
+async fn a_drill_fails_when_uploads_stall_although_they_all_count_in_the_end() {
+    let clusters = super::Clusters::up(&super::task("sums", 18, "2s", 20), "info", &[]).await;
+    let (dir, nodes) = (clusters.dir(), &clusters.local.leader.nodes);
+    // The command ends at once, so the drill knows of no fault while the nodes are paused.
+    let pids = Vec::from_iter(nodes.iter().map(|node| node.running().unwrap().to_string())).join(" ");
+    let pause = format!("kill -STOP {pids}; (sleep 14; kill -CONT {pids}) >/dev/null 2>&1 &");
+    let fault = format!("[[fault]]\nat = '2s'\nfor = '0s'\nkind = 'command'\nrun = '{pause}'");
+    std::fs::write(dir.join("stall.toml"), format!("duration = '20s'\npatience = '10s'\n{FLEET}{fault}"))
+        .unwrap();
+    let output = run(dir, "drill stall.toml --clusters local.json --dir out").await;
+    assert!(
+        !output.status.success() && format!("{output:?}").contains("no upload was accepted for"),
         "{output:?}"
     );
 }

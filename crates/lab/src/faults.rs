@@ -13,6 +13,7 @@ mod rig;
 mod tap;
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     time::{Duration, Instant},
 };
@@ -35,6 +36,8 @@ use crate::{
 
 /// How often the injector looks for nodes that have ended by themselves.
 const WATCH_EVERY: Duration = Duration::from_millis(500);
+/// For how long the Leader may accept no upload while at most one node has a fault, unless the scenario has less patience.
+const MAX_STALL: Duration = Duration::from_secs(60);
 /// How often a full disk is filled again, since its node frees space.
 const FILL_EVERY: Duration = Duration::from_millis(250);
 
@@ -50,6 +53,8 @@ pub struct Injector<'a> {
     /// Held while one of a cluster's nodes has a bad disk or clock.
     minority: BTreeMap<Role, Mutex<()>>,
     rate: Mutex<()>,
+    /// How many nodes have a fault. One in the network, or a command, counts as two, since it may reach any.
+    struck: Cell<usize>,
 }
 
 /// A fault that may begin, with the locks that keep conflicting faults waiting.
@@ -72,7 +77,17 @@ impl<'a> Injector<'a> {
         let nodes = rig.iter().flat_map(|rig| rig.local.nodes());
         let nodes = nodes.map(|node| (node.name.as_str(), Mutex::default())).collect();
         let minority = [Role::Leader, Role::Helper].map(|role| (role, Mutex::default())).into();
-        Self { scenario, rig, fleets, recorder, progress, nodes, minority, rate: Mutex::default() }
+        Self {
+            scenario,
+            rig,
+            fleets,
+            recorder,
+            progress,
+            nodes,
+            minority,
+            rate: Mutex::default(),
+            struck: Cell::new(0),
+        }
     }
 
     /// Returns once every fault has ended. A fault that has to wait puts off the later ones too.
@@ -83,13 +98,33 @@ impl<'a> Injector<'a> {
             let admitted = self.admit(fault).await;
             Some((admitted, (faults, Instant::now() - fault.at)))
         });
-        admitted.map(Ok).try_for_each_concurrent(None, |admitted| self.carry_out(admitted)).await
+        let carry_out = async |admitted: Admitted<'_>| {
+            let Fault { kind, nodes, .. } = admitted.fault;
+            let reach = if kind.is_network() || *kind == Kind::Command { 2 } else { nodes.len() };
+            self.struck.update(|struck| struck + reach);
+            self.carry_out(admitted).await.map(|()| self.struck.update(|struck| struck - reach))
+        };
+        admitted.map(Ok).try_for_each_concurrent(None, carry_out).await
     }
 
-    /// Notes and restarts any node that ends by itself. Returns only if that fails.
+    /// Notes a stall of uploads, and notes and restarts any node that ends by itself. Returns only if that fails.
     pub async fn watch(&self) -> anyhow::Error {
+        let (mut last, mut stalled_since) = ([0; 2], Instant::now());
         loop {
             sleep(WATCH_EVERY).await;
+            let [sent, accepted, in_flight] =
+                self.fleets.iter().map(Fleet::progress).fold([0; 3], |sum, fleet| {
+                    [sum[0] + fleet.sent, sum[1] + fleet.accepted, sum[2] + fleet.in_flight]
+                });
+            let is_stalled =
+                accepted == last[1] && (sent > last[0] || in_flight > 0) && self.struck.get() <= 1;
+            last = [sent, accepted];
+            if !is_stalled {
+                stalled_since = Instant::now();
+            } else if stalled_since.elapsed() > MAX_STALL.min(self.scenario.patience) {
+                let since = std::mem::replace(&mut stalled_since, Instant::now());
+                self.breach(format!("no upload was accepted for {:.0?}", since.elapsed()));
+            }
             let Some(rig) = self.rig else { continue };
             for node in rig.local.nodes() {
                 let Ok(_held) = self.nodes[node.name.as_str()].try_lock() else { continue };

@@ -69,7 +69,8 @@ impl Drill<'_> {
         let recorder = recorder(&local, self.history)?;
         let outcome = self.exercise(&local, rig.as_ref(), &recorder, &schedule).await;
         rig.iter().for_each(|rig| rig.report(&recorder));
-        outcome.and(recorder.finish())
+        outcome.and(recorder.finish())?;
+        rig.map_or(Ok(()), |rig| rig.check_proxies(&schedule))
     }
 
     async fn exercise(

@@ -4,11 +4,15 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     net::{Ipv4Addr, SocketAddr},
-    sync::Arc,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use dap::Role;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -28,6 +32,17 @@ const ACCEPT_AGAIN: Duration = Duration::from_millis(100);
 pub(super) struct Network {
     state: watch::Sender<State>,
     pub closed: CancellationToken,
+    /// Why a proxy first failed by itself.
+    failure: OnceLock<String>,
+}
+
+/// Whether one process's proxies have done their part in a drill.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Account {
+    /// Why one of them failed by itself, as when files run out.
+    pub failure: Option<String>,
+    /// Whether a fault has applied to any call.
+    pub has_impaired: bool,
 }
 
 #[derive(Default)]
@@ -35,6 +50,7 @@ struct State {
     /// Until a caller has a name, no fault applies to it.
     names: BTreeMap<(Role, u32), String>,
     faults: Vec<Impairment>,
+    has_impaired: AtomicBool,
 }
 
 /// An update to a [`Network`].
@@ -110,12 +126,29 @@ impl Network {
         });
     }
 
+    pub(super) fn account(&self) -> Account {
+        Account {
+            failure: self.failure.get().cloned(),
+            has_impaired: self.state.borrow().has_impaired.load(Relaxed),
+        }
+    }
+
+    /// Notes `error` if it is a proxy's own, and not that of a node which is down.
+    pub(super) fn note_if_own(&self, error: &io::Error) {
+        if matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::ADDRNOTAVAIL)) {
+            _ = self.failure.set(error.to_string());
+        }
+    }
+
     pub(super) fn route(&self, caller: Caller, callee: &str) -> Route {
         Route { state: self.state.subscribe(), caller, callee: callee.into() }
     }
 
     /// Serves each connection to a new port, until the network is closed.
-    pub(super) fn listen<F>(&self, serve: impl Fn(TcpStream) -> F + Send + 'static) -> io::Result<SocketAddr>
+    pub(super) fn listen<F>(
+        self: &Arc<Self>,
+        serve: impl Fn(TcpStream) -> F + Send + 'static,
+    ) -> io::Result<SocketAddr>
     where
         F: Future<Output: Send> + Send + 'static,
     {
@@ -123,7 +156,7 @@ impl Network {
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
         let listener = TcpListener::from_std(listener)?;
-        let closed = self.closed.clone();
+        let (closed, network) = (self.closed.clone(), self.clone());
         tokio::spawn(self.closed.clone().run_until_cancelled_owned(async move {
             loop {
                 match listener
@@ -133,7 +166,7 @@ impl Network {
                 {
                     Ok(stream) => _ = tokio::spawn(closed.clone().run_until_cancelled_owned(serve(stream))),
                     Err(error) => {
-                        eprintln!("a proxy cannot accept a connection: {error}");
+                        network.note_if_own(&error);
                         sleep(ACCEPT_AGAIN).await;
                     }
                 }
@@ -152,6 +185,7 @@ impl Route {
             Caller::Numbered(number) => state.names.get(number),
         };
         for more in state.faults.iter().filter_map(|fault| fault.between(caller?, &self.callee)) {
+            state.has_impaired.fetch_or(more != Condition::default(), Relaxed);
             condition.is_cut |= more.is_cut;
             condition.loses_replies |= more.loses_replies;
             condition.delay += more.delay;

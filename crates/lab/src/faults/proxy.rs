@@ -31,7 +31,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::net::{Caller, Change, Network, Route};
+use super::net::{Account, Caller, Change, Network, Route};
 use crate::local::role_of;
 
 /// The length of the greeting with which a node opens a connection: a magic string, its protocol version and
@@ -62,7 +62,7 @@ async fn connect(
     let number = u32::from_le_bytes(*hello.last_chunk().expect("it is longer than a number"));
     let mut route = network.route(Caller::Numbered((role_of(&callee), number)), &callee);
     route.until(|condition| !condition.is_cut).await;
-    let mut far = TcpStream::connect(target).await?;
+    let mut far = TcpStream::connect(target).await.inspect_err(|error| network.note_if_own(error))?;
     far.set_nodelay(true)?;
     far.write_all(&hello).await?;
     let (from_near, to_near) = near.into_split();
@@ -131,6 +131,8 @@ enum Order {
         target: SocketAddr,
     },
     Apply(Change),
+    /// Answered with a line that holds an [`Account`].
+    Account,
 }
 
 /// Runs a relay until its standard input closes. This is the hidden command `splitsum drill relay`.
@@ -142,6 +144,7 @@ pub async fn serve_relay() -> Result<()> {
         match serde_json::from_str(&line)? {
             Order::Open { callee, target } => println!("{}", open(&network, callee, target)?),
             Order::Apply(change) => network.apply(change),
+            Order::Account => println!("{}", serde_json::to_string(&network.account())?),
         }
     }
     Ok(())
@@ -175,9 +178,7 @@ impl Relays {
             running.push(self.start().context("cannot start a relay")?);
         }
         let relay = running.last_mut().expect("one was started");
-        let mut answer = String::new();
-        relay.send(&Order::Open { callee: callee.into(), target })?;
-        relay.answers.read_line(&mut answer)?;
+        let answer = relay.ask(&Order::Open { callee: callee.into(), target })?;
         relay.proxies += 1;
         answer.trim().parse().context("a relay did not open a proxy")
     }
@@ -185,6 +186,14 @@ impl Relays {
     pub(super) fn apply(&self, change: Change) -> Result<()> {
         let order = Order::Apply(change);
         self.running.lock().iter_mut().try_for_each(|relay| relay.send(&order))
+    }
+
+    pub(super) fn accounts(&self) -> Result<Vec<Account>> {
+        self.running
+            .lock()
+            .iter_mut()
+            .map(|relay| Ok(serde_json::from_str(&relay.ask(&Order::Account)?)?))
+            .collect()
     }
 
     fn start(&self) -> Result<Relay> {
@@ -201,6 +210,13 @@ impl Relays {
 }
 
 impl Relay {
+    fn ask(&mut self, order: &Order) -> Result<String> {
+        let mut answer = String::new();
+        self.send(order)?;
+        self.answers.read_line(&mut answer)?;
+        Ok(answer)
+    }
+
     fn send(&mut self, order: &Order) -> Result<()> {
         self.orders.write_all((serde_json::to_string(order)? + "\n").as_bytes()).context("a relay has ended")
     }

@@ -164,6 +164,22 @@ impl Rig {
         self.traffic.kept()
     }
 
+    /// Fails if a proxy has failed by itself, or if the network faults in `schedule` touched no call. The drill then did not
+    /// test what it was meant to.
+    pub fn check_proxies(&self, schedule: &[Fault]) -> Result<()> {
+        let mut accounts = self.relays.accounts()?;
+        accounts.push(self.network.account());
+        if let Some(failure) = accounts.iter().find_map(|account| account.failure.as_ref()) {
+            bail!("the drill's own proxies failed: {failure}");
+        }
+        ensure!(
+            accounts.iter().any(|account| account.has_impaired)
+                || !schedule.iter().any(|fault| fault.kind.is_network()),
+            "the drill's network faults touched no call between nodes"
+        );
+        Ok(())
+    }
+
     /// Records what the proxies saw.
     pub fn report(&self, recorder: &Recorder) {
         self.traffic.report(recorder);

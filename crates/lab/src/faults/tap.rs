@@ -61,7 +61,7 @@ struct Tap {
     traffic: Arc<Traffic>,
 }
 
-pub(super) fn open(network: &Network, traffic: Arc<Traffic>, helper: &Config) -> Result<SocketAddr> {
+pub(super) fn open(network: &Arc<Network>, traffic: Arc<Traffic>, helper: &Config) -> Result<SocketAddr> {
     let provider = rustls::crypto::aws_lc_rs::default_provider().into();
     let tls = rustls::ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
     let tls = TlsAcceptor::from(Arc::new(tls.with_no_client_auth().with_cert_resolver(helper.dap_tls()?)));
