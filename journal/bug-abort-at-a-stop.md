@@ -1,0 +1,11 @@
+# A node aborted as it stopped
+
+**Found by** a model tester, working on the front door. When the drain ran out and standard error was blocked, the process
+ended with an abort.
+
+**Cause.** The serving threads outlived the runtime, and panicked at their next timer.
+
+**Fix.** When the drain runs out they are told to stop, and the node waits for them. It costs nothing.
+
+**Test.** `tests/cases/abort-at-stop`. Its clients are now refused before the drain runs out, so it no longer shows this fix
+alone. It passed with this fix and without that one.
