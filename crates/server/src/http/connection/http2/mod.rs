@@ -16,7 +16,6 @@ mod tables;
 
 use std::{
     io,
-    ops::Range,
     pin::Pin,
     sync::{
         Arc,
@@ -72,8 +71,9 @@ const CONNECTION_BYTES: usize = 52 << 10;
 /// The most frames in a slice. While the port is full, it is as many as the smallest table has room for.
 const SLICE_FRAMES: usize = 64;
 const FULL_SLICE_FRAMES: usize = 4;
-/// The [steps](Turn::steps_left) that a frame takes.
+/// The [steps](Turn::steps_left) that a frame takes, and how many bytes of headers take one more.
 const FRAME_STEPS: usize = 8;
+const HEAD_BYTES_A_STEP: usize = 32;
 
 pub(super) struct Http2 {
     state: State,
@@ -158,53 +158,51 @@ impl Http2 {
         if is_held {
             held.append(input);
         }
-        let bytes = if is_held { &mut held } else { input };
+        let bytes = if is_held { &held } else { &*input };
+        let (mut rest, mut slice_bytes) = (&bytes[..], Vec::with_capacity(bytes.len().min(2 * SMALL_BYTES)));
         // This sends the replies that have been queued, which frees their streams.
-        self.give(bytes, 0..0, turn);
-        let mut given = 0;
-        self.has_backlog = !bytes.is_empty();
-        while self.has_backlog && turn.steps_left > 0 && !self.has_ended() {
-            given += self.give_slice(bytes, given, turn);
+        self.give(&mut slice_bytes, turn);
+        self.has_backlog = !rest.is_empty() && !self.has_ended();
+        while self.has_backlog && turn.steps_left > 0 {
+            self.give_slice(&mut rest, &mut slice_bytes, turn);
         }
-        if self.has_ended() {
-            self.has_backlog = false;
-        } else {
-            self.held = if is_held && given == 0 { held } else { bytes[given..].to_vec() };
+        if !self.has_ended() {
+            self.held = if is_held && rest.len() == bytes.len() { held } else { rest.to_vec() };
         }
     }
 
-    /// Gives `h2` the slice of `bytes` that begins at `start`, and returns its length.
-    fn give_slice(&mut self, bytes: &mut Vec<u8>, start: usize, turn: &mut Turn<'_>) -> usize {
+    /// Gives `h2` the next slice of `rest`, by way of `bytes`.
+    fn give_slice(&mut self, rest: &mut &[u8], bytes: &mut Vec<u8>, turn: &mut Turn<'_>) {
         let most = if turn.pressure == Pressure::Full { FULL_SLICE_FRAMES } else { SLICE_FRAMES };
-        let slice = match self.inlet.cut(bytes, start, most) {
+        let slice = match self.inlet.cut(rest, most, bytes) {
             Ok(slice) => slice,
             Err(BadFrame) => {
                 if let State::Open(connection) = &mut self.state {
                     connection.abrupt_shutdown(Reason::PROTOCOL_ERROR);
                 }
-                self.give(bytes, 0..0, turn);
-                self.abandon(turn.service);
-                return 0;
+                self.give(&mut Vec::new(), turn);
+                return self.abandon(turn.service);
             }
         };
         self.has_backlog = !slice.is_last;
         let streams = self.open_streams();
-        self.tables.note(&slice, streams, self.inlet.table.pseudo_headers(), turn.now);
+        self.tables.note(&slice, streams, turn.now);
         let visits = self.exchanging.len() + if slice.has_settings { streams } else { 0 };
-        turn.steps_left = turn.steps_left.saturating_sub(slice.frames * FRAME_STEPS + visits);
-        self.give(bytes, start..start + slice.len, turn);
-        slice.len
+        let steps = slice.frames * FRAME_STEPS + slice.head_bytes / HEAD_BYTES_A_STEP + visits;
+        turn.steps_left = turn.steps_left.saturating_sub(steps);
+        self.give(bytes, turn);
     }
 
-    /// Has `h2` read this `part` of `bytes`, takes what it finds there, and lets it write.
-    fn give(&mut self, bytes: &mut Vec<u8>, part: Range<usize>, turn: &mut Turn<'_>) {
-        self.wire.trade(bytes, part.clone(), turn.output);
+    /// Has `h2` read `bytes`, takes what it finds there, and lets it write.
+    fn give(&mut self, bytes: &mut Vec<u8>, turn: &mut Turn<'_>) {
+        let has_input = !bytes.is_empty();
+        self.wire.trade(bytes, turn.output);
         self.poll(turn);
-        if !part.is_empty() || !self.exchanging.is_empty() {
+        if has_input || !self.exchanging.is_empty() {
             self.read_bodies(turn);
             self.poll(turn);
         }
-        self.wire.trade(bytes, 0..0, turn.output);
+        self.wire.trade(bytes, turn.output);
     }
 
     /// How many streams `h2` has: those with a request under way, and those whose reply waits for the client's window.
@@ -409,7 +407,7 @@ impl Http2 {
         let unfinished_bytes = if self.has_backlog { 0 } else { self.held.len() };
         load.own_bytes += match self.state {
             State::Ended => self.streams.capacity() * size_of::<Stream>(),
-            _ => CONNECTION_BYTES + self.tables.bytes(),
+            _ => CONNECTION_BYTES + self.tables.bytes() + self.inlet.bytes(),
         };
         load.request_bytes += queued_bytes + self.held.capacity();
         load.unfunded_bytes += unfinished_bytes;
@@ -503,26 +501,25 @@ struct Wire(Arc<Mutex<WireBuffers>>);
 #[derive(Default)]
 struct WireBuffers {
     input: Vec<u8>,
-    /// The part of the input that `h2` has yet to read.
-    unread: Range<usize>,
+    read: usize,
     output: Vec<u8>,
 }
 
 impl Wire {
-    fn trade(&self, input: &mut Vec<u8>, unread: Range<usize>, output: &mut Vec<u8>) {
+    fn trade(&self, input: &mut Vec<u8>, output: &mut Vec<u8>) {
         let mut buffers = self.0.lock();
         std::mem::swap(&mut buffers.input, input);
         std::mem::swap(&mut buffers.output, output);
-        buffers.unread = unread;
+        buffers.read = 0;
     }
 }
 
 impl AsyncRead for Wire {
     fn poll_read(self: Pin<&mut Self>, _: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let WireBuffers { input, unread, .. } = &mut *self.0.lock();
-        let len = out.remaining().min(unread.len());
-        out.put_slice(&input[unread.start..][..len]);
-        unread.start += len;
+        let WireBuffers { input, read, .. } = &mut *self.0.lock();
+        let len = out.remaining().min(input.len() - *read);
+        out.put_slice(&input[*read..][..len]);
+        *read += len;
         if len == 0 { Poll::Pending } else { Poll::Ready(Ok(())) }
     }
 }

@@ -9,8 +9,6 @@ use super::inlet::Slice;
 const STREAM_BYTES: usize = 1152;
 /// The memory of a place in the table of frames that have been read and not taken.
 const FRAME_BYTES: usize = 256;
-/// The longest buffer that frames are read into. A pseudo-header in the table of headers may keep one alive.
-const READ_BUFFER_BYTES: usize = 32 << 10;
 /// Tables up to this size are part of any connection's cost.
 const MODEST_BYTES: usize = 64 << 10;
 /// A client earns larger ones for this long by sending bodies of one part in [`EARNING_SHARE`] of their size. For the
@@ -23,25 +21,19 @@ pub(super) struct Tables {
     streams: usize,
     frames: usize,
     head_bytes: usize,
-    /// See [`super::header_block`].
-    pseudo_headers: usize,
-    /// All that `h2` has been given.
-    read_bytes: usize,
     earned_until: Instant,
 }
 
 impl Tables {
     pub(super) fn new(now: Instant) -> Self {
-        Self { streams: 0, frames: 0, head_bytes: 0, pseudo_headers: 0, read_bytes: 0, earned_until: now }
+        Self { streams: 0, frames: 0, head_bytes: 0, earned_until: now }
     }
 
     /// Notes a `slice` that is given to `h2` while it has this many `streams`.
-    pub(super) fn note(&mut self, slice: &Slice, streams: usize, pseudo_headers: usize, now: Instant) {
+    pub(super) fn note(&mut self, slice: &Slice, streams: usize, now: Instant) {
         self.streams = self.streams.max(streams + slice.heads);
         self.frames = self.frames.max(slice.frames);
         self.head_bytes = self.head_bytes.max(slice.longest_head_bytes);
-        self.pseudo_headers = pseudo_headers;
-        self.read_bytes = self.read_bytes.saturating_add(slice.len);
         let part = (slice.data_bytes * EARNING_SHARE) as f64 / self.bytes().max(MODEST_BYTES) as f64;
         self.earned_until = (self.earned_until.max(now) + EARNED_FOR.mul_f64(part)).min(now + EARNED_FOR);
     }
@@ -52,13 +44,8 @@ impl Tables {
     }
 
     pub(super) fn bytes(&self) -> usize {
-        let pinned = (self.pseudo_headers * READ_BUFFER_BYTES.max(2 * self.head_bytes))
-            .min(self.read_bytes.saturating_mul(2));
         // Huffman's code is decoded into a buffer of twice its length, which may itself have doubled.
-        self.room() * STREAM_BYTES
-            + self.frames.next_power_of_two() * FRAME_BYTES
-            + 4 * self.head_bytes
-            + pinned
+        self.room() * STREAM_BYTES + self.frames.next_power_of_two() * FRAME_BYTES + 4 * self.head_bytes
     }
 
     /// Whether they are large, and the client has lately sent too little to need them.

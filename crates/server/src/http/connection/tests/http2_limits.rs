@@ -198,5 +198,57 @@ fn a_new_proxy_with_whole_uploads_is_not_closed_for_its_unfinished_ones() {
         &[upload(1, &[]), frames(streams(20).skip(1).map(|stream| post(stream, "/reports", &[])))].concat(),
     );
     peer.run_handlers("/reports");
-    assert!(peer.has_succeeded(1) && streams(20).all(|stream| peer.heads.contains_key(&stream)));
+    peer.send(&frames(streams(20).skip(1).map(|stream| frame(DATA, END_STREAM, stream, b"report"))));
+    peer.run_handlers("/reports");
+    assert!(streams(20).all(|stream| peer.has_succeeded(stream)));
+}
+
+#[test]
+fn a_proxy_that_indexes_every_path_costs_no_more_than_another() {
+    let mut peer = Peer::new();
+    for stream in streams(200) {
+        let head = frame(HEADERS, END_HEADERS, stream, b"\x83\x87\x01\x01a\x44\x08/reports\x0f\x10\x01b");
+        peer.send(&[head, frame(DATA, END_STREAM, stream, &[1; 4 * KB])].concat());
+        peer.run_handlers("");
+        assert!(peer.has_succeeded(stream));
+    }
+    assert!(peer.rig.holding.bytes < 96 * KB, "{}", peer.rig.holding.bytes);
+}
+
+#[test]
+fn a_reset_of_a_stream_that_was_never_opened_fails_no_other() {
+    let mut peer = Peer::new();
+    peer.send(&[upload(1, &[]), frame(RST_STREAM, 0, 3, &[0, 0, 0, 8]), upload(5, &[])].concat());
+    peer.run_handlers("");
+    assert!(peer.has_succeeded(1) && peer.has_succeeded(5) && !peer.is_told_to_go);
+}
+
+#[tokio::test]
+async fn headers_arrive_as_a_client_sent_them_however_its_table_turns_over() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let (near, mut far) = tokio::io::duplex(MB);
+    let (mut client, driver) = h2::client::handshake(near).await.unwrap();
+    tokio::spawn(driver);
+    let (mut rig, mut rng, mut read) = (Rig::new(), StdRng::seed_from_u64(0), vec![0; MB]);
+    for _ in 0..3000 {
+        let mut request = Request::get("https://a/other");
+        for _ in 0..rng.random_range(0..8) {
+            let name =
+                ["user-agent", "via", "accept-charset", "x-a", "x-longer-name"].choose(&mut rng).unwrap();
+            let len = *[0, 1, 9, 126, 127, 700].choose(&mut rng).unwrap();
+            request =
+                request.header(*name, ["a", "Z~", "é"].choose(&mut rng).unwrap().repeat(len).into_bytes());
+        }
+        let request = request.body(()).unwrap();
+        let sent = request.headers().clone();
+        let _reply = client.send_request(request, true).unwrap();
+        while rig.node.handlers.is_empty() {
+            let len = far.read(&mut read).await.unwrap();
+            rig.send(&read[..len]);
+            assert!(!rig.connection.has_stopped_sending());
+        }
+        assert_eq!(rig.node.handlers[0].1.headers(), &sent);
+        rig.run_handlers(|_| true);
+        far.write_all(&std::mem::take(&mut rig.sent)).await.unwrap();
+    }
 }
