@@ -7,5 +7,5 @@ ended with an abort.
 
 **Fix.** When the drain runs out they are told to stop, and the node waits for them. It costs nothing.
 
-**Test.** `tests/cases/abort-at-stop`. Its clients are now refused before the drain runs out, so it no longer shows this fix
-alone. It passed with this fix and without that one.
+**Test.** `tests/cases/abort-at-stop`. It is a weak test: the fault is a race, and release 0.4.0 passed it in my one run,
+having failed in the tester's. Its clients are also now refused before the drain runs out.

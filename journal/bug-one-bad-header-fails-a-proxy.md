@@ -6,9 +6,9 @@ other clients their replies, though their reports counted.
 **Cause.** `h2` takes a value that it cannot hold for a failure of compression, which ends the connection. Reading it showed
 a second way: it also ends one after 1,024 malformed requests.
 
-**Fix.** Each block is scanned first. A bad value is replaced by a harmless one of the same length, so that the tables stay
-in step, and a forbidden field is added, so that `h2` resets that stream. The limit on resets is off, since ours are written
-at once. Finishing the owed replies and then closing would still have failed every later request on the connection.
+**Fix.** Each block is read first, with a table of our own. In place of one with a bad value, `h2` gets a forbidden field, so
+it resets that stream. The limit on resets is off, since ours are written at once. Finishing the owed replies and then
+closing would still have failed every later request on the connection.
 
 **Cost.** One more pass over each block. A value in Huffman's code is decoded twice only if it has ten ones in a row.
 

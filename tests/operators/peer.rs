@@ -99,6 +99,8 @@ async fn reports_wait_while_a_url_differs_and_count_after_a_repair() {
         let collector = Collector::new(task, common::http(local), credential.clone()).unwrap();
         let batch = collector.collect(hour, PATIENCE).await.unwrap();
         assert_eq!((batch.count, batch.totals), (10, vec![30]));
+        let row = clusters.json(&local.leader, &format!("ledger {name}")).await[0].take();
+        assert_eq!(row["duplicate"].as_u64().map(|copies| copies + 10), row["stored"].as_u64(), "{row}");
         eventually("the alarm ends", async || !clusters.has_problem(&local.leader, &paused).await).await;
         let again = format!("task repair wrong.toml --floor 10 --profile {}", wrong.profile.display());
         fails(dir, &again, &["has counted reports"]).await;

@@ -252,3 +252,17 @@ async fn headers_arrive_as_a_client_sent_them_however_its_table_turns_over() {
         far.write_all(&std::mem::take(&mut rig.sent)).await.unwrap();
     }
 }
+
+/// A known issue. Go's client takes a stream's credit first, and may acknowledge a narrower window before it writes the frame.
+#[test]
+#[should_panic(expected = "the upload was reset")]
+fn a_frame_that_crosses_the_narrowing_of_its_window_is_taken() {
+    let mut peer = Peer::new();
+    peer.send(&post(1, "/funded", &[]));
+    assert_eq!(peer.send_body(1, 64 * KB), 64 * KB);
+    peer.send(&frames(streams(600).skip(1).map(|stream| post(stream, "/waiting", &[]))));
+    assert!(peer.initial_window < 64 * KB as i64);
+    peer.send(&frame(DATA, END_STREAM, 1, &[7; KB]));
+    peer.run_handlers("/funded");
+    assert!(peer.has_succeeded(1), "the upload was reset");
+}
