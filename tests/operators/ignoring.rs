@@ -154,6 +154,7 @@ async fn two_changes_of_a_link_through_two_nodes_both_hold() {
     for address in (0..3).flat_map(|_| clusters.local.helper.node_urls()) {
         let token: Secret = new_token();
         let rotation = api::RotateToken {
+            seen: None,
             task: Some("sums".into()),
             token: aggregator::token_hash(token.expose()),
             overlap_secs: 0,

@@ -101,6 +101,9 @@ pub struct Cluster {
     pub formed: bool,
     /// The cluster's format version.
     pub format: state::Format,
+    /// The version of control's metadata that this shows. A node of 0.4.0 gives none.
+    #[serde(default)]
+    pub version: Option<u64>,
     /// Cluster time, if the node knows it.
     pub time: Option<Time>,
     /// The nodes that have joined and have not been removed.
@@ -580,6 +583,9 @@ pub struct RotateToken {
     pub token: TokenHash,
     /// How long the old token is still accepted.
     pub overlap_secs: u64,
+    /// A [`Cluster::version`] from before this call. If it is given, the call fails once a later rotation has come first.
+    #[serde(default)]
+    pub seen: Option<u64>,
 }
 
 /// Asks which tasks have a token as their newest.

@@ -87,7 +87,8 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             if let Some(file) = &collector_key {
                 let key = CollectorKey::read(file)?;
                 check_key(&task, &key, file)?;
-                admin.call(&rotation(Some(task.task.id), key.token_sha256, overlap)).await?;
+                let rotation = Rotation::begin(&admin, overlap).await?;
+                admin.call(&rotation.to(Some(task.task.id), key.token_sha256)).await?;
             } else if let Some(file) = &credential {
                 rotate_credential(&admin, &task, file, overlap).await?;
             }
@@ -97,11 +98,12 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             let admin = operator.admin()?;
             let task = find_task(&admin, Role::Helper, &task).await?.task.id;
             let contents = |token: &Secret| Ok(format!("{}\n", str::from_utf8(token.expose())?));
-            Staging::lock(&out, Some(task))
-                .await?
+            let staging = Staging::lock(&out, Some(task)).await?;
+            let rotation = Rotation::begin(&admin, overlap).await?;
+            staging
                 .replace(contents, async |staged| {
                     let token = token_hash(files::read_text(staged)?.trim().as_bytes());
-                    admin.call(&rotation(Some(task), token, overlap)).await
+                    admin.call(&rotation.to(Some(task), token)).await
                 })
                 .await?;
             (out, overlap)
@@ -137,6 +139,7 @@ async fn rotate_credential(
     let staging = Staging::lock(file, Some(task.task.id)).await?;
     let key = key_in(file)?;
     check_key(task, &key, file)?;
+    let rotation = Rotation::begin(admin, overlap).await?;
     let mut others = admin.call(&api::Describe {}).await?.tasks;
     others
         .retain(|other| other.task.id != task.task.id && other.collector.as_ref() == Some(&key.hpke_config));
@@ -153,7 +156,7 @@ async fn rotate_credential(
     let activate = async |staged: &Path| {
         let token = key_in(staged)?.token_sha256;
         for api::TaskInfo { task, .. } in others.iter().chain([task]) {
-            admin.call(&rotation(Some(task.id), token, overlap)).await?;
+            admin.call(&rotation.to(Some(task.id), token)).await?;
         }
         Ok(())
     };
@@ -173,12 +176,13 @@ async fn rotate_admin(path: &Path, overlap: Duration) -> Result<()> {
             profile.write(path)?;
         }
     }
+    let rotation = Rotation::begin(&Admin::open(path)?, overlap).await?;
     let contents =
         |token: &Secret| Ok(toml::to_string(&Profile { token: token.clone(), ..files::read_toml(path)? })?);
     staging
         .replace(contents, async |staged| {
             let new = Admin::open(staged)?;
-            let call = rotation(None, token_hash(new.profile().token.expose()), overlap);
+            let call = rotation.to(None, token_hash(new.profile().token.expose()));
             match Admin::open(path)?.call(&call).await {
                 // An earlier try may have worked unheard, and ended the old token. Then the new one is taken.
                 Err(error) => new.call(&call).await.map_err(|_| error),
@@ -217,8 +221,21 @@ async fn find_task(admin: &Admin, role: Role, word: &str) -> Result<api::TaskInf
     Ok(tasks.swap_remove(at.with_context(|| format!("no task has the name or ID {word:?}"))?))
 }
 
-fn rotation(task: Option<TaskId>, token: TokenHash, overlap: Duration) -> api::RotateToken {
-    api::RotateToken { task: task.map(|id| id.to_string()), token, overlap_secs: overlap.as_secs() }
+/// One command's rotation. Its calls name the state that it began in, so that one which arrives late undoes no later one.
+struct Rotation {
+    overlap: Duration,
+    seen: Option<u64>,
+}
+
+impl Rotation {
+    async fn begin(admin: &Admin, overlap: Duration) -> Result<Self> {
+        Ok(Self { overlap, seen: admin.call(&api::Describe {}).await?.version })
+    }
+
+    fn to(&self, task: Option<TaskId>, token: TokenHash) -> api::RotateToken {
+        let task = task.map(|id| id.to_string());
+        api::RotateToken { task, token, overlap_secs: self.overlap.as_secs(), seen: self.seen }
+    }
 }
 
 /// The sole right to give a file a new token.

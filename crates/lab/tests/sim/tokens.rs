@@ -2,7 +2,7 @@
 
 use dap::JobId;
 use http::StatusCode;
-use state::control::{Bearer, RotateToken};
+use state::control::{Bearer, RotateToken, RotateTokenUnlessOvertaken};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -66,5 +66,23 @@ fn a_rotation_during_a_step_of_the_clocks_ends_no_other_overlap() {
         sim.leader.order(&RotateToken { bearer: Bearer::Admin, token, now, overlap_secs: 0 }).await.unwrap();
         sleep(secs(3)).await;
         assert!(first_token_gets(sim, task).await.is_success());
+    });
+}
+
+#[test]
+fn a_rotation_that_arrives_after_a_later_one_is_refused_and_the_later_one_can_be_repeated() {
+    each_draft(async |sim, task| {
+        let (bearer, now, seen) = (Bearer::Task(task.key), sim.leader.time(), sim.leader.metadata().version);
+        let [late, second] = ["late", "second"].map(|token| {
+            let token = aggregator::token_hash(token.as_bytes());
+            RotateTokenUnlessOvertaken {
+                rotation: RotateToken { bearer, token, now, overlap_secs: 60 },
+                seen,
+            }
+        });
+        assert!(sim.leader.order(&second).await.is_ok());
+        assert!(sim.leader.order(&late).await.is_err());
+        assert!(sim.leader.order(&second).await.is_ok());
+        assert_eq!(sim.leader.metadata().tokens(bearer).last(), Some(&second.rotation.token));
     });
 }

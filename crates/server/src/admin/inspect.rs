@@ -63,6 +63,7 @@ impl Session<'_> {
             fresh: self.is_fresh,
             formed: metadata.placement.is_ready(metadata.identity.role),
             format: metadata.format,
+            version: Some(metadata.version),
             time: self.node.now(),
             members: members.collect(),
             groups: groups.collect(),

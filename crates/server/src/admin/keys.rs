@@ -82,7 +82,13 @@ impl Session<'_> {
             now: self.now()?,
             overlap_secs: call.overlap_secs,
         };
-        Ok(self.propose_as_admin(&command).await??)
+        let outcome = match call.seen.filter(|_| self.node.can(Capability::TokenLapses)) {
+            Some(seen) => {
+                self.propose_as_admin(&control::RotateTokenUnlessOvertaken { rotation: command, seen }).await
+            }
+            None => self.propose_as_admin(&command).await,
+        };
+        Ok(outcome??)
     }
 }
 

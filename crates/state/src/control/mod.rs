@@ -56,7 +56,7 @@ pub use self::{
         AddTask, Advance, EndTask, EndTaskNow, HelperLink, RepairTask, SetHelperLink, TaskRecord,
         TaskSettings,
     },
-    tokens::{AsAdmin, Bearer, RotateToken},
+    tokens::{AsAdmin, Bearer, RotateToken, RotateTokenUnlessOvertaken},
 };
 use crate::{
     Format, Machine, NodeId, Request, Step, TaskKey,
@@ -186,6 +186,8 @@ pub(crate) struct Founded {
     pub metadata: ClusterMetadata,
     pub batches: Batches,
     pub invitations: BTreeMap<TokenHash, Time>,
+    /// The index of each bearer's last rotation, from format 5 on.
+    pub rotated_at: BTreeMap<Bearer, u64>,
     /// The nodes that hold the pending key.
     pub key_holders: BTreeSet<NodeId>,
     pub holds: requests::Holds,
@@ -251,6 +253,9 @@ impl Machine for Control {
             ChangePolicy::TAG => message.answer(|command| state.change_policy(command)),
             ScheduleKeys::TAG => message.answer(|command| state.schedule_keys(command)),
             RotateToken::TAG => message.answer(|command| state.rotate_token(command)),
+            RotateTokenUnlessOvertaken::TAG => {
+                message.answer(|command| state.rotate_token_unless_overtaken(command))
+            }
             Advance::TAG => message.answer(|command| state.advance(command)),
             CreateCollectionJob::TAG => message.answer(|command| state.create_collection_job(command)),
             DeleteCollectionJob::TAG => message.answer(|command| state.delete_collection_job(command)),
@@ -324,6 +329,7 @@ impl Control {
             metadata,
             batches: Default::default(),
             invitations: BTreeMap::new(),
+            rotated_at: BTreeMap::new(),
             key_holders: BTreeSet::new(),
             holds: BTreeMap::new(),
             index,

@@ -15,6 +15,21 @@ requests! {
     78: Command AsAdmin => Option<Bytes>;
 }
 
+requests! {
+    since V5;
+    235: Command RotateTokenUnlessOvertaken => Result<(), Declined>;
+}
+
+/// A rotation that is refused if another has come since its command began. A call that was held up on its way would
+/// otherwise replace the token of a later one with a token that nobody has any more.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RotateTokenUnlessOvertaken {
+    /// The rotation. It can be repeated while its token is the newest.
+    pub rotation: RotateToken,
+    /// The [`ClusterMetadata::version`] that the operator's command saw before it made its call.
+    pub seen: u64,
+}
+
 /// Whose token it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Bearer {
@@ -64,6 +79,17 @@ impl ClusterMetadata {
 }
 
 impl Founded {
+    pub(super) fn rotate_token_unless_overtaken(
+        &mut self,
+        RotateTokenUnlessOvertaken { rotation, seen }: RotateTokenUnlessOvertaken,
+    ) -> Result<(), Declined> {
+        let is_repeat = self.metadata.tokens(rotation.bearer).last() == Some(&rotation.token);
+        if !is_repeat && self.rotated_at.get(&rotation.bearer).is_some_and(|&index| index > seen) {
+            return Err(Declined("another rotation of that token has come since this one began".into()));
+        }
+        self.rotate_token(rotation)
+    }
+
     pub(super) fn rotate_token(&mut self, command: RotateToken) -> Result<(), Declined> {
         let RotateToken { bearer, token, now, overlap_secs } = command;
         let nodes_judge = self.metadata.format.has(Capability::TokenLapses);
@@ -88,7 +114,10 @@ impl Founded {
         }
         if !nodes_judge {
             self.lapse_tokens(now);
-        } else if overlap_secs == 0 {
+            return Ok(());
+        }
+        self.rotated_at.insert(bearer, self.index);
+        if overlap_secs == 0 {
             // The clocks may have stepped, so `now` ends no other bearer's overlap.
             self.delete_tokens(|of, _| of == bearer);
         } else if bearer == Bearer::Admin && !older.is_empty() {

@@ -44,6 +44,7 @@ impl From<ControlV4> for Founded {
             metadata: ClusterMetadata { lapsing, ..metadata },
             batches,
             invitations,
+            rotated_at: BTreeMap::new(),
             key_holders,
             holds,
             index,
