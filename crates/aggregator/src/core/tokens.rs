@@ -18,12 +18,15 @@ impl Core {
         // Only hashes are compared, so the time that this takes says nothing about a token.
         let is_known = cache.metadata.tokens(bearer).contains(&token);
         let Some(end) = cache.metadata.lapses_at(bearer, token) else { return Ok(is_known) };
-        match self.time_bounds()? {
-            bounds if end <= bounds.earliest => Ok(false),
-            bounds if end <= bounds.latest => {
-                Err(TransientError::Busy("the token has been replaced, and its overlap may be over"))
-            }
-            _ => Ok(is_known),
+        let bounds = self.time_bounds()?;
+        // One clock that no other bears out must stop nothing, however far ahead it is.
+        let latest = if self.clock.is_disputed() { bounds.now } else { bounds.latest };
+        if end <= bounds.earliest {
+            Ok(false)
+        } else if end <= latest {
+            Err(TransientError::Busy("the token has been replaced, and its overlap may be over"))
+        } else {
+            Ok(is_known)
         }
     }
 }

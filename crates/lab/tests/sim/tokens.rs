@@ -2,7 +2,10 @@
 
 use dap::JobId;
 use http::StatusCode;
-use state::control::{Bearer, RotateToken, RotateTokenUnlessOvertaken};
+use state::{
+    NodeId,
+    control::{Bearer, RotateToken, RotateTokenUnlessOvertaken},
+};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -84,5 +87,19 @@ fn a_rotation_that_arrives_after_a_later_one_is_refused_and_the_later_one_can_be
         assert!(sim.leader.order(&late).await.is_err());
         assert!(sim.leader.order(&second).await.is_ok());
         assert_eq!(sim.leader.metadata().tokens(bearer).last(), Some(&second.rotation.token));
+    });
+}
+
+#[test]
+fn one_clock_that_is_ahead_with_one_voter_down_ends_no_overlap() {
+    each_draft(async |sim, task| {
+        rotate(sim, task, "new", DAY_SECS).await;
+        sim.leader.crash(NodeId(3));
+        sim.leader.host(NodeId(2), |host| host.clock_error_secs = 30 * DAY_SECS as i64);
+        sleep(secs(20)).await;
+        for id in [NodeId(1), NodeId(2)] {
+            let request = task.collect_request(JobId([1; 16]), sim.past(task).1);
+            assert!(sim.leader.serve(id, request).await.unwrap().status().is_success());
+        }
     });
 }
