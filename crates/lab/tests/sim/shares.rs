@@ -1,7 +1,8 @@
 //! The request for the Helper's share, over a path that damages it or its reply.
 
 use client::Stage;
-use dap::{Problem, ProblemType};
+use dap::{Draft, Problem, ProblemType};
+use state::{Format, GroupId};
 
 use crate::harness::*;
 
@@ -27,16 +28,27 @@ fn a_share_that_is_damaged_on_its_way_is_not_stored() {
 }
 
 #[test]
-fn a_helper_that_gives_its_share_only_once_is_believed() {
-    each_draft(async |sim, task| {
-        let (time, batch) = sim.past(task);
-        sim.store(task, time, 3).await;
-        sim.drain(task).await;
-        let (mut asks, overlap) = (0.., Problem::new(task.dap.draft, ProblemType::BatchOverlap, "again"));
-        sim.wire
-            .script(move |_| if asks.next() == Some(0) { Act::Pass } else { Act::Refuse(overlap.clone()) });
-        assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
-    });
+fn a_helper_that_gives_its_share_only_once_is_believed_whatever_it_then_says_and_across_a_restart() {
+    let overlap = Problem::new(Draft::V09, ProblemType::BatchOverlap, "again");
+    for second in [overlap, Problem::plain(409, "again"), Problem::plain(500, "again")] {
+        for format in [Format::PREVIOUS, Format::LATEST] {
+            scenario(Setup { format, ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
+                let (task, second, mut asks) = (&sim.task(0), second.clone(), 0..);
+                let (time, batch) = sim.past(task);
+                sim.store(task, time, 3).await;
+                sim.drain(task).await;
+                sim.wire.script(
+                    move |_| if asks.next() == Some(0) { Act::Pass } else { Act::Refuse(second.clone()) },
+                );
+                let mut job = sim.collection(task, batch);
+                if format == Format::LATEST {
+                    sim.keeps_waiting(&mut job, secs(4)).await;
+                    sim.leader.restart(sim.leader.leader_of(GroupId::CONTROL));
+                }
+                assert_eq!(sim.wait(&mut job).await.unwrap().count, 3);
+            });
+        }
+    }
 }
 
 #[test]

@@ -42,6 +42,18 @@ requests! {
 requests! {
     since V5;
     231: Command AskHelper => bool;
+    236: Command KeepShare => ();
+}
+
+/// Keeps the first copy of the Helper's share until the batch has a result, since some Helpers give no second.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct KeepShare {
+    /// The batch's task.
+    pub task: TaskKey,
+    /// The batch's buckets.
+    pub interval: Interval,
+    /// The share, encrypted to the collector.
+    pub share: Bytes,
 }
 
 /// Records that the Helper is about to be asked for its share of a sealed batch. The reply says whether it may be.
@@ -186,6 +198,8 @@ pub enum Batch {
     Asked {
         /// As in [`Self::Sealed`].
         lanes: Vec<GroupId>,
+        /// The first copy of the Helper's share, which no other has confirmed yet.
+        share: Option<Bytes>,
     },
 }
 
@@ -409,16 +423,25 @@ impl Founded {
 
     pub(super) fn fail(&mut self, Fail { task, interval, cause }: Fail) {
         if let Some(batch) = self.batches.batches.get_mut(&(task, interval))
-            && let Batch::Sealed { lanes, .. } | Batch::Asked { lanes } = batch
+            && let Batch::Sealed { lanes, .. } | Batch::Asked { lanes, share: None } = batch
         {
             *batch = Batch::Sealed { lanes: std::mem::take(lanes), failure: Some(cause) };
+        }
+    }
+
+    /// The Helper has released the batch, so any earlier refusal is void.
+    pub(super) fn keep_share(&mut self, KeepShare { task, interval, share }: KeepShare) {
+        if let Some(batch) = self.batches.batches.get_mut(&(task, interval))
+            && let Batch::Sealed { lanes, .. } | Batch::Asked { lanes, share: None } = batch
+        {
+            *batch = Batch::Asked { lanes: std::mem::take(lanes), share: Some(share) };
         }
     }
 
     pub(super) fn ask_helper(&mut self, AskHelper { task, interval }: AskHelper) -> bool {
         let Some(batch) = self.batches.batches.get_mut(&(task, interval)) else { return false };
         if let Batch::Sealed { lanes, failure: None } = batch {
-            *batch = Batch::Asked { lanes: std::mem::take(lanes) };
+            *batch = Batch::Asked { lanes: std::mem::take(lanes), share: None };
         }
         true
     }

@@ -32,8 +32,8 @@ pub(crate) use self::batches::Batches;
 pub use self::{
     batches::{
         AskHelper, Batch, BatchError, CreateCollectionJob, DeleteCollectionJob, Fail, Finish, Finished,
-        GiveUp, IsJobAging, PendingCollections, Progress, ReadBatch, ReadPendingCollections, ReadProgress,
-        RenewJob, Seal,
+        GiveUp, IsJobAging, KeepShare, PendingCollections, Progress, ReadBatch, ReadPendingCollections,
+        ReadProgress, RenewJob, Seal,
     },
     condition::IfUnchanged,
     era::BeginEra,
@@ -265,6 +265,7 @@ impl Machine for Control {
             HoldSeal::TAG => message.answer(|command| state.hold_seal(command)),
             Seal::TAG => message.answer(|command| state.seal(command)),
             AskHelper::TAG => message.answer(|command| state.ask_helper(command)),
+            KeepShare::TAG => message.answer(|command| state.keep_share(command)),
             Fail::TAG => message.answer(|command| state.fail(command)),
             Finish::TAG => message.answer(|command| state.finish(command)),
             _ => message.unknown(),

@@ -74,7 +74,7 @@ impl Founded {
         batches.retain(|key, batch| matches!(batch, Batch::Finished(_)) || pending.contains(key));
         for batch in batches.values_mut() {
             if let Batch::Sealed { lanes, failure: None } = batch {
-                *batch = Batch::Asked { lanes: std::mem::take(lanes) };
+                *batch = Batch::Asked { lanes: std::mem::take(lanes), share: None };
             }
         }
     }

@@ -14,6 +14,8 @@ use crate::core::metadata::KnownTask;
 
 /// How long the Helper must have given the same refusal before collectors hear of it.
 const REFUSAL_LASTS: Duration = Duration::from_secs(10);
+/// How long a Helper that has given one copy of its share may be unavailable for another. It outlasts a restart.
+const OUTAGE_LASTS: Duration = Duration::from_secs(600);
 /// How many copies of a share are compared. With fewer, one that was replaced whole would look like a fresh encryption.
 const COPIES_COMPARED: usize = 3;
 
@@ -24,6 +26,8 @@ pub(super) struct Answers {
     copies: Vec<Bytes>,
     /// The refusal that every answer has been since this moment.
     refusal: Option<(BatchError, Instant)>,
+    /// When the latest copy is taken as it is, if no other has come by then.
+    settle_at: Option<Instant>,
 }
 
 impl Answers {
@@ -32,7 +36,7 @@ impl Answers {
     /// That is so once it has come twice. Some Helpers encrypt afresh for each reply, and their copies have nothing in
     /// common. Those cannot confirm each other, so the last is taken as it is.
     pub(super) fn note_share(&mut self, share: Bytes) -> Option<Bytes> {
-        self.refusal = None;
+        (self.refusal, self.settle_at) = (None, None);
         if self.copies.contains(&share) {
             return Some(share);
         }
@@ -59,9 +63,22 @@ impl Answers {
         now - since >= REFUSAL_LASTS
     }
 
-    /// The latest copy, confirmed or not. It is all that there will be from a Helper that gives its share only once.
+    /// Whether any copy has come.
+    pub(super) fn has_copy(&self) -> bool {
+        !self.copies.is_empty()
+    }
+
+    /// The latest copy, confirmed or not.
     pub(super) fn last_copy(&self) -> Option<Bytes> {
         self.copies.last().cloned()
+    }
+
+    /// Notes that a request for a further copy has failed, and returns the latest copy once that has lasted. It is all
+    /// that there will be from a Helper that gives its share only once, however it words its refusal.
+    pub(super) fn note_no_further_copy(&mut self, is_refused: bool, now: Instant) -> Option<Bytes> {
+        let at = now + if is_refused { REFUSAL_LASTS } else { OUTAGE_LASTS };
+        let settle_at = *self.settle_at.insert(self.settle_at.map_or(at, |earlier| earlier.min(at)));
+        self.copies.last().filter(|_| now >= settle_at).cloned()
     }
 }
 

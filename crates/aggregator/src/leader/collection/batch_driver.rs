@@ -14,7 +14,7 @@ use http::Method;
 use state::{
     Capability, GroupId, TaskKey,
     aggregates::Sums,
-    control::{AskHelper, Batch, BatchError, Fail, Finish, Finished, ReadBatch, Seal},
+    control::{AskHelper, Batch, BatchError, Fail, Finish, Finished, KeepShare, ReadBatch, Seal},
 };
 use tokio::{
     sync::Semaphore,
@@ -215,7 +215,14 @@ impl BatchDriver {
             core.propose(GroupId::CONTROL, &Seal { task, interval, aggregated, now }).await?;
             batch = core.read(GroupId::CONTROL, &ReadBatch { task, interval }).await?;
         }
-        let Ok(Some(Batch::Sealed { lanes, .. } | Batch::Asked { lanes })) = batch else { return Ok(None) };
+        if let Ok(Some(Batch::Asked { share: Some(share), .. })) = &batch
+            && !self.answers.has_copy()
+        {
+            self.answers.note_share(share.clone());
+        }
+        let Ok(Some(Batch::Sealed { lanes, .. } | Batch::Asked { lanes, .. })) = batch else {
+            return Ok(None);
+        };
         spread_seals(core, &lanes, task).await?;
         self.since = Instant::now();
         Ok(Some(lanes))
@@ -268,17 +275,36 @@ impl BatchDriver {
         task: &KnownTask,
         request: &ShareRequest,
     ) -> Result<Result<Bytes, Duration>, TransientError> {
-        let mut error = PeerError::unavailable("its copies of the share differ, so the path damages them");
+        let mut failure = None;
+        let can_keep = self.context.core.can(Capability::LooseEdges);
         for _ in 0..FETCHES_IN_A_ROW {
-            match self.fetch_share(task, request).await.map(|share| self.answers.note_share(share)) {
-                Ok(Some(share)) => return Ok(Ok(share)),
-                Ok(None) => {}
-                Err(failure) => {
-                    error = failure;
+            let share = match self.fetch_share(task, request).await {
+                Ok(share) => share,
+                Err(error) => {
+                    failure = Some(error);
                     break;
                 }
+            };
+            let is_first = !self.answers.has_copy();
+            if let Some(share) = self.answers.note_share(share.clone()) {
+                return Ok(Ok(share));
+            }
+            if is_first && can_keep {
+                let keep = KeepShare { task: self.task, interval: self.interval, share };
+                self.context.core.propose_idempotent(GroupId::CONTROL, &keep).await?;
             }
         }
+        if let Some(error) = failure.as_ref().filter(|_| self.answers.has_copy()) {
+            let is_refused = matches!(error, PeerError::Refused(_));
+            // Before format 5 only this driver has the copy, so it does not wait for a refusal to last.
+            let settled = self.answers.note_no_further_copy(is_refused, Instant::now());
+            if let Some(share) = settled.or(self.answers.last_copy().filter(|_| is_refused && !can_keep)) {
+                return Ok(Ok(share));
+            }
+        }
+        let error = failure.unwrap_or_else(|| {
+            PeerError::unavailable("its copies of the share differ, so the path damages them")
+        });
         let (core, interval) = (&self.context.core, self.interval);
         let (name, start) = (&task.dap().name, task.dap().start_of(interval.start).0);
         core.alarms.raise(
@@ -287,26 +313,19 @@ impl BatchDriver {
             format!("the batch that starts at {start}: {error}"),
         );
         self.alarm = Some(name.clone());
-        let PeerError::Refused(problem) = error else {
+        let (PeerError::Refused(problem), false) = (error, self.answers.has_copy()) else {
             self.answers.note_nothing();
             return Ok(Err(ASK_AGAIN_AFTER));
         };
-        let cause = batch_error(&problem);
-        // Other problems of DAP's own are timed as an overlap, which is what a second request is to some Helpers.
-        let timed = cause.or(problem.is_dap().then_some(BatchError::Overlap));
-        let Some(timed) = timed else {
+        let Some(cause) = batch_error(&problem) else {
             self.answers.note_nothing();
             return Ok(Err(ASK_REFUSED_AFTER));
         };
-        let has_lasted = self.answers.note_refusal(timed, Instant::now());
-        match (self.answers.last_copy(), cause) {
-            (Some(share), _) if has_lasted => Ok(Ok(share)),
-            (None, Some(cause)) if has_lasted || is_borne_out(task, interval, cause) => {
-                core.propose(GroupId::CONTROL, &Fail { task: self.task, interval, cause }).await?;
-                Ok(Err(ASK_REFUSED_AFTER))
-            }
-            _ => Ok(Err(if has_lasted { ASK_REFUSED_AFTER } else { ASK_AGAIN_AFTER })),
+        if !self.answers.note_refusal(cause, Instant::now()) && !is_borne_out(task, interval, cause) {
+            return Ok(Err(ASK_AGAIN_AFTER));
         }
+        core.propose(GroupId::CONTROL, &Fail { task: self.task, interval, cause }).await?;
+        Ok(Err(ASK_REFUSED_AFTER))
     }
 
     async fn fetch_share(&self, task: &KnownTask, request: &ShareRequest) -> Result<Bytes, PeerError> {
