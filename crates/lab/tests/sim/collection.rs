@@ -157,8 +157,12 @@ fn a_result_from_a_former_leader_replaces_nothing() {
         first.caught().await;
         sim.leader.restart(sim.leader.leader_of(GroupId::CONTROL));
         sim.wait(&mut job).await.unwrap();
+        // Two elections in a row make two successors, and each may offer a result.
+        sleep(secs(2)).await;
+        let offered = || sim.leader.committed::<Finish>().len();
+        let by_successors = offered();
         drop(first);
-        until("the first entry lands", async || sim.leader.committed::<Finish>().len() == 2).await;
+        until("the first entry lands", async || offered() == by_successors + 1).await;
         sim.delete(&mut job).await;
         // The audit compares the bytes.
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
