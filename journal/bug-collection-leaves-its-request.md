@@ -13,6 +13,9 @@ the same ID. Every ending withdraws it, for 5 s, with the credential read again 
 `Collector::collect` does so too, also when it is dropped. A withdrawal never makes a request: a splitsum Leader's name for a
 job follows from its interval. The last wait is also cut to the time left, so that `--timeout 660s` no longer ends at 617 s.
 
+**What did not work.** At first no bare 404 confirmed a withdrawal, but Janus gives one for a job that it lacks. It now does,
+unless the Leader is known to be splitsum. So before another Leader, a proxy's empty 404 to the DELETE itself is believed.
+
 **Cost.** Giving up can take 5 s longer. A foreign DAP-18 Leader's job whose reply never came cannot be withdrawn, and gets
 the warning.
 

@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     Clusters,
-    common::{SPLITSUM, command, eventually, run, serving, succeeds},
+    common::{SPLITSUM, command, eventually, fails, run, serving, succeeds},
 };
 
 const LINES: usize = 50_000;
@@ -91,6 +91,10 @@ async fn lines_that_are_resumed_without_their_time_do_not_count_again_in_another
     let resumed = run(clusters.dir(), &format!("{line} --lines {lines} --json")).await;
     let outcomes: Vec<serde_json::Value> = serde_json::from_slice(&resumed.stdout).unwrap();
     assert_eq!((resumed.status.code(), outcomes.len()), (Some(1), LINES / 10));
+    let said = String::from_utf8(resumed.stderr).unwrap();
+    assert!(said.ends_with(&format!("never send them anew: lines 1-{}\n", LINES / 10)), "{said}");
+    // A new upload has stored nothing before, so its lines are refused.
+    fails(clusters.dir(), &format!("{line} --at {}", clusters.time.0), &["refused: lines 1-"]).await;
     // They have all counted, and `refused` would say that none was stored.
     for line in outcomes {
         assert!(

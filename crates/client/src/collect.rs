@@ -54,13 +54,15 @@ pub struct Collector {
     trust: Arc<Trust>,
 }
 
-/// What a collector has seen of the Leader's certificates.
+/// What a collector has seen of the Leader.
 #[derive(Default)]
 struct Trust {
     /// A reply has come, so the collector has the right authority.
     is_proven: AtomicBool,
     /// How many tries have met a certificate that it does not trust.
     failures: AtomicUsize,
+    /// A reply has named a [`Stage`], as only a splitsum Leader's does.
+    has_told_stage: AtomicBool,
 }
 
 /// The request of [`Collector::collect`], which its caller never sees, and so cannot withdraw if it drops the call.
@@ -319,7 +321,7 @@ impl Collector {
         match self.fetch(Method::DELETE, &path, &mut job.stage).await {
             Ok(response) if response.body().is_empty() => {}
             Ok(_) => return Err(Error::page("the Leader's reply")),
-            Err(failure) if failure.is(StatusCode::NOT_FOUND) && failure.is_dap && !is_guess => {}
+            Err(failure) if failure.is(StatusCode::NOT_FOUND) && !is_guess && self.is_leader_s(&failure) => {}
             Err(failure) => return Err(judge(failure)),
         }
         // Only now is the path forgotten, so that a withdrawal that failed can be tried again.
@@ -340,6 +342,12 @@ impl Collector {
             }
         }
         Ok(())
+    }
+
+    /// Whether a 404 is the Leader's own. Janus gives a bare one for a job that it lacks, which splitsum never does.
+    fn is_leader_s(&self, failure: &Failure) -> bool {
+        let is_splitsum = self.task.id.is_bound() || self.trust.has_told_stage.load(Relaxed);
+        failure.is_dap || (failure.is_bare && !is_splitsum)
     }
 
     /// Where a job is, if the collector names it, or if a splitsum Leader does.
@@ -390,10 +398,11 @@ impl Collector {
         body: Bytes,
         stage: &mut Option<Stage>,
     ) -> Result<Response<Bytes>, Failure> {
-        let Trust { is_proven, failures } = &*self.trust;
+        let Trust { is_proven, failures, has_told_stage } = &*self.trust;
         let inspect = |headers: &_| {
             is_proven.store(true, Relaxed);
             *stage = Stage::of(headers);
+            has_told_stage.fetch_or(stage.is_some(), Relaxed);
         };
         match self.leader.send_inspecting(head, path, body, REQUEST_TIMEOUT, inspect).await {
             // Waiting cures an outage, but not a wrong authority.

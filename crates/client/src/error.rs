@@ -117,6 +117,8 @@ pub(crate) struct Failure {
     /// The reply was a DAP server's. Gateways write problem documents (RFC 9457) too, but theirs have neither one of
     /// DAP's types nor a task's ID.
     pub is_dap: bool,
+    /// The reply had no body.
+    pub is_bare: bool,
 }
 
 impl Failure {
@@ -137,13 +139,13 @@ impl Failure {
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self { error, is_dap: false }
+        Self { error, is_dap: false, is_bare: false }
     }
 }
 
 /// Only a DAP server can refuse for good. Any other reply is an outage, so that no report is dropped for it.
 impl From<Failure> for Error {
-    fn from(Failure { error, is_dap }: Failure) -> Self {
+    fn from(Failure { error, is_dap, .. }: Failure) -> Self {
         match &error {
             Self::Refused(problem) if !is_dap => {
                 Self::Retry { cause: format!("the reply is not a DAP server's: {problem}"), after: None }
@@ -176,7 +178,7 @@ pub(crate) fn check_status(response: &Response<Bytes>) -> Result<(), Failure> {
         }
         _ => Error::Refused(Box::new(problem)),
     };
-    Err(Failure { error, is_dap })
+    Err(Failure { error, is_dap, is_bare: response.body().is_empty() })
 }
 
 /// Whether a reply says that it holds this message of DAP's. It is `None` if the reply names no media type.

@@ -200,7 +200,7 @@ impl Asker<'_> {
         let job = self.waiting.as_mut().expect("a request is set before it is withdrawn");
         match self.collector.withdraw(job).await {
             Ok(()) => self.failed_withdrawals = 0,
-            // The caller polls before it tries again, since Janus answers like a proxy for a job that is gone.
+            // The caller polls before it tries again, since the batch may be released meanwhile.
             Err(error) if error.is_transient() && self.failed_withdrawals < MAX_FAILED_WITHDRAWALS => {
                 self.failed_withdrawals += 1;
                 narrator.say(&error.to_string());

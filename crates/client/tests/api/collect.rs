@@ -85,9 +85,37 @@ async fn dap18_polls_the_location_on_the_leader_and_resumes_from_a_stored_job() 
 
 #[tokio::test]
 async fn dap09_withdraws_a_job_that_may_not_exist_without_making_it() {
-    let (server, collector) = leader(Draft::V09, vec![no_such_job(Draft::V09)], 10).await;
-    collector.withdraw(&mut CollectionJob::new(HOUR)).await.unwrap();
-    assert!(matches!(&request_lines(&server)[..], [only] if only.starts_with("DELETE")));
+    for unknown in [reply(404, ""), no_such_job(Draft::V09)] {
+        let (server, collector) = leader(Draft::V09, vec![unknown], 10).await;
+        collector.withdraw(&mut CollectionJob::new(HOUR)).await.unwrap();
+        assert!(matches!(&request_lines(&server)[..], [only] if only.starts_with("DELETE")));
+    }
+}
+
+#[tokio::test]
+async fn a_bare_404_withdraws_nothing_at_a_splitsum_leader() {
+    let replies = vec![reply(201, ""), waiting(202, "splitsum-stage", "short"), reply(404, "")];
+    let (_server, collector) = leader(Draft::V09, replies, 10).await;
+    let mut job = CollectionJob::new(HOUR);
+    collector.poll(&mut job).await.unwrap();
+    assert!(collector.withdraw(&mut job).await.is_err() && job.may_stand());
+}
+
+/// Janus answers so for a job that it has lost. The ID is kept, since a proxy may answer so too.
+#[tokio::test]
+async fn after_a_bare_404_a_job_is_made_again_to_be_collected_but_not_to_be_withdrawn() {
+    let replies = vec![reply(201, ""), reply(202, ""), reply(404, ""), reply(201, "")];
+    let (server, collector) = leader(Draft::V09, replies, 10).await;
+    assert_eq!(collector.collect(HOUR, PATIENCE).await.unwrap().count, 10);
+    assert_eq!(request_lines(&server)[3], request_lines(&server)[0]);
+
+    let replies = vec![waiting(201, "location", "collection_jobs/j"), reply(404, ""), reply(404, "")];
+    let (server, collector) = leader(Draft::V18, replies, 10).await;
+    let mut job = CollectionJob::new(HOUR);
+    collector.poll(&mut job).await.unwrap();
+    assert!(collector.poll(&mut job).await.unwrap_err().is_transient());
+    collector.withdraw(&mut job).await.unwrap();
+    assert!(matches!(&request_lines(&server)[2..], [only] if only.starts_with("DELETE")));
 }
 
 #[tokio::test]
