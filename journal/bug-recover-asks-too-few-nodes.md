@@ -17,6 +17,9 @@ who is taken to be lost.
 was wiped. If `keys_dir` pins a member that the directory lacks, `recover` now listens for a partner's call. If
 none comes, it stops until `seeds` lists the members.
 
+**A third,** by the same tester: after 145 s of a pause the survivor's queue of connections was full, so its port looked dead. A node whose port
+is silent now counts as running if one of its other three takes a connection.
+
 **What no check can see.** A running node that the network hides looks just like a lost one. Refusing whenever nobody answers
 was rejected: that is the very case of two lost machines of three.
 

@@ -1,5 +1,7 @@
 //! What the other nodes say before the operator forces a stopped node's replica to go on alone.
 
+use std::net::{SocketAddr, TcpListener, TcpStream};
+
 use multiraft::{Objection, Survivors};
 
 use crate::machine::Diaries;
@@ -113,4 +115,39 @@ fn a_replica_with_a_damaged_file_does_not_take_the_place_of_a_sound_one() {
     let files = files_under(&rig.group_dir(1).join("checkpoints"));
     flip_byte(files.iter().find(|file| file.ends_with("attachment")).unwrap(), 0);
     assert_eq!(objection(&rig, 1), Some(Objection::IsDamaged(NodeId(2))));
+}
+
+/// Node 3 is stopped, and its calls to node 2 go to an address that drops them for as long as the last value lives.
+fn rig_with_a_silent_port() -> (Rig, SocketAddr, impl Sized) {
+    let mut rig = Rig::grown(3, timing());
+    rig.kill(1);
+    rig.cut(&[(2, 3)]);
+    // These ports are below those that the system hands out, on an address of the rig's own.
+    let address = SocketAddr::new(rig.configs[&2].listen.ip(), 18_446);
+    rig.directory.nodes.insert(NodeId(2), address.to_string());
+    rig.publish();
+    rig.stop(3);
+    let full = rig.runtime.block_on(async {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(address).unwrap();
+        socket.listen(1).unwrap()
+    });
+    let connect = || TcpStream::connect_timeout(&address, A_WHILE / 3).ok();
+    let queued = Vec::from_iter(std::iter::from_fn(connect).take(9));
+    (rig, address, (full, queued))
+}
+
+#[test]
+fn a_survivor_that_has_been_paused_until_its_port_is_full_is_not_taken_for_lost() {
+    let (rig, address, _silence) = rig_with_a_silent_port();
+    let _admin = TcpListener::bind((address.ip(), address.port() - 2)).unwrap();
+    assert_eq!(objection(&rig, 3), Some(Objection::IsUnheard(NodeId(2))));
+}
+
+/// A known issue: it looks just like a dead machine.
+#[test]
+#[should_panic(expected = "it is taken for lost")]
+fn a_survivor_that_the_network_hides_is_not_taken_for_lost() {
+    let (rig, _, _silence) = rig_with_a_silent_port();
+    assert!(!ask(&rig, 3).lost.contains(&NodeId(2)), "it is taken for lost");
 }
