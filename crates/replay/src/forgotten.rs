@@ -33,6 +33,15 @@ impl Forgotten {
         self.ranges.contains(&expiry)
     }
 
+    /// Whether any expiry from `first` through `last` has been forgotten out of turn since `earlier`.
+    pub(crate) fn has_grown_within(&self, earlier: &Self, first: Minute, last: Minute) -> bool {
+        let span = first..Minute(last.0.saturating_add(1));
+        let is_new = |range: &Range<Minute>| {
+            earlier.ranges.gaps(&(range.start.max(span.start)..range.end.min(span.end))).next().is_some()
+        };
+        !span.is_empty() && self.ranges.overlapping(&span).any(is_new)
+    }
+
     /// Whether any expiry from `first` through `last` may be kept.
     pub(crate) fn keeps_any(&self, first: Minute, last: Minute) -> bool {
         last > self.watermark && self.ranges.get(&first).is_none_or(|range| range.end <= last)

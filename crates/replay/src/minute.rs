@@ -5,6 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 const SECS_PER_MINUTE: u64 = 60;
+/// The minute that stands for the first cohort.
+const FIRST_COHORT: u32 = 1 << 31;
 
 /// A time in whole minutes since the Unix epoch, as records and manifests store it.
 ///
@@ -29,7 +31,12 @@ impl Minute {
     /// An expiry that stands for a cohort's number, and that no watermark reaches: they begin in the year 6053. It is
     /// `None` once the numbers have run out.
     pub fn of_cohort(number: u32) -> Option<Self> {
-        number.checked_add(1 << 31).map(Self).filter(|&minute| minute < Self::MAX)
+        number.checked_add(FIRST_COHORT).map(Self).filter(|&minute| minute < Self::MAX)
+    }
+
+    /// The number of the cohort that it stands for, if any.
+    pub fn cohort(self) -> Option<u32> {
+        self.0.checked_sub(FIRST_COHORT).filter(|_| self < Self::MAX)
     }
 
     /// The time since the epoch.

@@ -83,3 +83,24 @@ fn answers_match_the_model_while_cohorts_come_and_go() {
         }
     }
 }
+
+#[test]
+fn a_cohort_that_is_a_small_part_of_its_file_leaves_within_a_day_and_the_file_is_rewritten_once() {
+    let disk = Disk::new();
+    let mut index = disk.empty();
+    let kept = [members(0..3000, 0), members(3000..6000, 2)].concat();
+    let saved = disk.add(&mut index, &[&kept[..], &members(6000..6010, 1)].concat());
+    for mut index in [index, disk.open(&saved).unwrap()] {
+        index.forget(&[cohort(1)]);
+        let mut after_hours = |hours: u32| {
+            index.forget_through(minute(60 * hours));
+            wait_for_merges(&index);
+            let saved = disk.save(index.checkpoint()).unwrap();
+            (index.stats().records, files(saved.dir.path())[0].file_name().unwrap().to_owned())
+        };
+        assert_eq!(after_hours(1).0, 6010);
+        let rewritten = after_hours(23);
+        assert_eq!((rewritten.0, &after_hours(100)), (6000, &rewritten));
+        assert_holds(&mut index, &kept);
+    }
+}
