@@ -1,4 +1,4 @@
-//! Report IDs leave with their batch.
+//! Report IDs stay after their batch is collected, so that none counts in another.
 
 use dap::{Interval, Reason};
 use state::shard::Claims;
@@ -13,7 +13,7 @@ fn ids_held(sim: &Sim) -> [usize; 2] {
 }
 
 #[test]
-fn both_operators_drop_a_collected_batchs_ids_and_no_replay_counts() {
+fn both_operators_keep_a_collected_batchs_ids_and_none_counts_again_under_any_time() {
     each_draft(async |sim, task| {
         let (time, first) = sim.past(task);
         let collected = sim.store(task, time, 5).await;
@@ -23,15 +23,20 @@ fn both_operators_drop_a_collected_batchs_ids_and_no_replay_counts() {
         // Each batch has had one job, whose gate at the Helper is three more records.
         assert_eq!(ids_held(sim), [8, 8 + 2 * 3]);
         assert_eq!(sim.collect(task, first).await.unwrap().count, 5);
-        until("the IDs have left", async || ids_held(sim) == [3, 3 + 3]).await;
+        sleep(secs(10)).await;
+        assert_eq!(ids_held(sim), [8, 8 + 2 * 3]);
 
         assert_eq!(sim.deliver(&collected).await, [Upload::Refused(Refusal::TooLate); 5]);
         assert_eq!(sim.deliver(&open).await, [Upload::Stored; 3]);
-        let (verdicts, ..) =
-            ForeignLeader::new(sim, task).aggregate(&[&collected[..1], &open[..1]].concat()).await;
-        assert_eq!(verdicts, [Err(Reason::BatchCollected), Err(Reason::ReportReplayed)]);
+        let twins = [1, 2].map(|at| sim.make(task, collected[at].id, task.dap.start_of(first.end), None));
+        assert_eq!(sim.deliver(&twins[..1]).await, [Upload::Stored]);
+        let replays = [&collected[..1], &open[..1], &twins[1..]].concat();
+        let (verdicts, ..) = ForeignLeader::new(sim, task).aggregate(&replays).await;
+        assert_eq!(
+            verdicts,
+            [Reason::BatchCollected, Reason::ReportReplayed, Reason::ReportReplayed].map(Err)
+        );
         assert_eq!(sim.collect(task, Interval::of(first.end)).await.unwrap().count, 3);
-        until("the rest have left", async || ids_held(sim) == [0, 0]).await;
     });
 }
 

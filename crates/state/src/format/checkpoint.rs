@@ -9,7 +9,7 @@ use super::{
     v1::{aggregates::AggregatesV1, control::ControlV1, lane::LaneV1},
     v2::{aggregates::AggregatesV2, lane::LaneV2},
     v3::control::ControlV3,
-    v4::control::ControlV4,
+    v4::{control::ControlV4, shard::AccountsV4},
 };
 use crate::{control::Control, lane::Lane, shard::Accounts};
 
@@ -124,7 +124,7 @@ impl Checkpoint for Accounts {
     type V1 = AggregatesV1;
     type V2 = AggregatesV2;
     type V3 = Self::V4;
-    type V4 = Self;
+    type V4 = AccountsV4;
 
     fn format(&self) -> Format {
         self.0.format
@@ -135,7 +135,7 @@ impl Checkpoint for Accounts {
     }
 
     fn v2_to_v3(stored: AggregatesV2) -> Self::V3 {
-        Self(stored.into())
+        AccountsV4(stored.into())
     }
 
     fn v3_to_v4(stored: Self::V3) -> Self::V4 {
@@ -143,11 +143,11 @@ impl Checkpoint for Accounts {
     }
 
     fn from_v4(stored: Self::V4) -> Self {
-        stored
+        stored.0.into()
     }
 
     fn to_v4(&self) -> Self::V4 {
-        self.clone()
+        AccountsV4(self.0.clone())
     }
 }
 

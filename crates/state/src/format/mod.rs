@@ -71,6 +71,8 @@ pub enum Capability {
     /// Placement mends zones first, and lets no stuck move hold up a drain or a removal. Control counts on from beyond
     /// what a recovery made it forget, and its voters share their timers.
     Mending,
+    /// A shard keeps report IDs after their batch is collected.
+    CollectedIds,
 }
 
 impl Format {
@@ -95,6 +97,7 @@ impl Format {
             Capability::ImportGuards => Self::V4,
             Capability::HelperEnds => Self::V4,
             Capability::Vouching | Capability::Detours => Self::V5,
+            Capability::CollectedIds => Self::V5,
         }
     }
 

@@ -1,11 +1,11 @@
 //! Which report IDs can leave the index together, once their batches have been collected.
 //!
 //! A replay must carry its report's timestamp, since both ciphertexts are bound to it. A shard refuses every claim for
-//! a collected bucket, so from then on that bucket's IDs protect nothing. This holds only because a timestamp fixes a
-//! report's batch. It would not hold for batches that the Leader selects.
+//! a collected bucket, so from then on that bucket's IDs stop no replay. This holds only because a timestamp fixes a
+//! report's batch. It would not hold for batches that the Leader selects. They still [have a use](super::retention).
 //!
 //! A *cohort* is one task's IDs with one expiry. The index stores its number in place of that expiry, at no more cost.
-//! It is forgotten when every bucket that has claimed in it is collected, or at its expiry. Buckets of under a minute
+//! It may be forgotten once every bucket that has claimed in it is collected, and is at its expiry. Buckets of under a minute
 //! can share an expiry, and must then leave together: the Helper's chain of keys for a released report is named by its
 //! expiry, so it can run through several of them.
 
@@ -23,7 +23,7 @@ const MAX_COHORTS: usize = 512;
 /// Late reports start a cohort only while their task has fewer than this, which is nearly a week of hours.
 const MAX_LATE_COHORTS: usize = 160;
 
-/// A shard's cohorts that are not yet forgotten.
+/// A shard's cohorts that are neither collected nor expired.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Cohorts {
     /// By task and expiry. A checkpoint shares each task's with the machine, until that changes them.
@@ -42,12 +42,17 @@ struct Cohort {
 }
 
 /// What the index holds as the expiries of the cohorts with these numbers.
-fn in_index(numbers: Range<u32>) -> Range<Minute> {
+pub(super) fn in_index(numbers: Range<u32>) -> Range<Minute> {
     let minute = |number| Minute::of_cohort(number).unwrap_or(Minute::MAX);
     minute(numbers.start)..minute(numbers.end)
 }
 
 impl Cohorts {
+    /// The number of the next cohort.
+    pub(super) fn next_number(&self) -> u32 {
+        self.count
+    }
+
     /// Notes a claim for `bucket`, and returns the expiry to give the index.
     pub(super) fn join(&mut self, task: TaskKey, bucket: Bucket, expiry: Minute) -> Minute {
         let of_task = self.live.entry(task).or_default();
@@ -77,38 +82,40 @@ impl Cohorts {
         }
     }
 
-    /// Removes those of `task` whose buckets are all collected, and returns what the index is to forget.
+    /// Removes those of `task` whose buckets are all collected, and returns their numbers and expiries.
     pub(super) fn take_collected(
         &mut self,
         task: TaskKey,
         is_collected: impl Fn(Bucket) -> bool,
-    ) -> Vec<Range<Minute>> {
+    ) -> Vec<(u32, Minute)> {
         let Some(of_task) = self.live.get_mut(&task) else { return Vec::new() };
         let is_done =
             |cohort: &Cohort| !cohort.is_pinned && cohort.buckets.iter().all(|&it| is_collected(it));
         let done =
             Vec::from_iter(of_task.iter().filter(|(_, cohort)| is_done(cohort)).map(|(&expiry, _)| expiry));
-        let removed = done.iter().filter_map(|expiry| Arc::make_mut(of_task).remove(expiry));
-        removed.map(|cohort| in_index(cohort.number..cohort.number + 1)).collect()
+        done.into_iter()
+            .filter_map(|expiry| Some((Arc::make_mut(of_task).remove(&expiry)?.number, expiry)))
+            .collect()
     }
 
-    /// Removes those whose expiry has come, and returns what the index is to forget.
-    pub(super) fn take_expired(&mut self, watermark: Minute) -> Vec<Range<Minute>> {
+    /// Removes those whose expiry has come, and returns their numbers.
+    pub(super) fn take_expired(&mut self, watermark: Minute) -> Vec<u32> {
         let mut expired = Vec::new();
         for of_task in self.live.values_mut() {
             while of_task.first_key_value().is_some_and(|(&expiry, _)| expiry <= watermark) {
                 let first = Arc::make_mut(of_task).pop_first();
-                expired.extend(first.map(|(_, cohort)| in_index(cohort.number..cohort.number + 1)));
+                expired.extend(first.map(|(_, cohort)| cohort.number));
             }
         }
         self.live.retain(|_, of_task| !of_task.is_empty());
         expired
     }
 
-    /// Everything that the index has been told to forget.
-    pub(super) fn forgotten(&self) -> Vec<Range<Minute>> {
-        let mut live =
-            Vec::from_iter(self.live.values().flat_map(|of_task| of_task.values()).map(|it| it.number));
+    /// Everything that the index has been told to forget, if the collected cohorts with these numbers are `kept`.
+    pub(super) fn forgotten(&self, kept: impl Iterator<Item = u32>) -> Vec<Range<Minute>> {
+        let mut live = Vec::from_iter(
+            self.live.values().flat_map(|of_task| of_task.values()).map(|it| it.number).chain(kept),
+        );
         live.sort_unstable();
         let starts = [0].into_iter().chain(live.iter().map(|number| number + 1));
         starts

@@ -1,8 +1,11 @@
-//! Report IDs leave a shard with their batch, and no sooner.
+//! Report IDs leave a shard no sooner than their batch is collected. From format 5 on, they stay after that too.
 
 use dap::{Bucket, Interval, JobId, Role, Time};
+use itertools::Itertools;
 use replay::{Memory, Store};
 use splitsum_state::{
+    Format, Machine, Step, Switch,
+    aggregates::Close,
     control::{Control, CreateCollectionJob, Finish, Seal},
     load, save,
     shard::{BareClaims, Claim, Claimed, Claims, Expiry, Shard},
@@ -60,6 +63,26 @@ fn ids_stay_while_their_batch_is_sealed_and_then_give_way_to_a_refusal() {
 }
 
 #[test]
+fn from_format_5_on_a_collected_batchs_ids_stay_until_they_expire() {
+    let (control, shard) = (&mut control(Role::Leader, 1), &mut empty());
+    shard.apply(1, &Switch.encode_for(Format::V5)).unwrap();
+    let lasting = |owner| Claim { expiry: Expiry::at(NOW.plus(86_400)), ..with_expiry(1, owner, 0) };
+    shard.run(&Claims::from_iter([(TASK, BUCKET, lasting(1))]));
+    collect(control, shard, BUCKET);
+    let resumed =
+        &mut Shard::resume(load(&save(&shard.accounts)).unwrap(), shard.ids.clone(), Memory::default());
+    for shard in [shard, resumed] {
+        let mut close = decisions(control);
+        close.watermark = Some(NOW.plus(86_399));
+        shard.run(&close);
+        assert_eq!(shard.run(&Claims::from_iter([(TASK, NEXT, lasting(2))])), [Claimed::Lost]);
+        close.watermark = Some(NOW.plus(86_400));
+        shard.run(&close);
+        assert!(!holds(shard, 1));
+    }
+}
+
+#[test]
 fn buckets_that_share_an_expiry_leave_together_even_if_one_has_only_lost_claims() {
     let (control, shard) = (&mut control(Role::Helper, 1), &mut empty());
     let claims = [(TASK, BUCKET, with_expiry(1, 1, 0)), (TASK, NEXT, with_expiry(1, 2, 0))];
@@ -100,4 +123,20 @@ fn a_task_that_nobody_collects_keeps_every_id_in_a_state_that_stops_growing() {
     close.watermark = Some(Time(NOW.0 * 2));
     shard.run(&close);
     assert!(!(0..2000).any(|key| holds(shard, key)));
+}
+
+/// A known issue: a shard keeps only so many collected IDs.
+#[test]
+#[should_panic(expected = "the ID counts again")]
+fn an_id_counts_once_however_many_are_collected_after_it() {
+    let (control, shard) = (&mut control(Role::Leader, 1), &mut empty());
+    shard.apply(1, &Switch.encode_for(Format::V5)).unwrap();
+    let lasting = |key, owner| Claim { key, owner, expiry: Expiry::at(NOW.plus(86_400)) };
+    for keys in (0..=1 << 22).chunks(1 << 16).into_iter() {
+        shard.run(&Claims::from_iter(keys.map(|key| (TASK, BUCKET, lasting(key, 1)))));
+    }
+    collect(control, shard, BUCKET);
+    shard.run(&Close { tasks: Vec::new(), watermark: Some(NOW.plus(2 * 3600)) });
+    let again = shard.run(&Claims::from_iter([(TASK, NEXT, lasting(1, 2))]));
+    assert_eq!(again, [Claimed::Lost], "the ID counts again");
 }

@@ -4,3 +4,4 @@
 
 pub(super) mod control;
 pub(super) mod metadata;
+pub(super) mod shard;
