@@ -64,6 +64,7 @@ async fn start(root: &Path, groups: u64) -> Result<Vec<Host>> {
             address: listen.to_string(),
             seeds: Vec::new(),
             data_dir: root.join(format!("data-{node}")),
+            witness_file: root.join(format!("witness-{node}")),
             mark_dir: root.join(format!("marks-{node}")),
             storage_key: rand::random(),
             ca_pem: authority.pem(),

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::mark::Mark;
 use crate::api::GroupId;
 use crate::disk::{Disk, files};
-use crate::raft::LogId;
+use crate::raft::{LogId, term_of};
 
 /// How far a replica had come before its disk went back in time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,11 @@ impl Loss {
     pub(super) fn of(mark: &Mark) -> Self {
         let term = mark.vote.map_or(0, |vote| vote.leader_id.term);
         Self { term, synced: mark.synced, committed: mark.committed }
+    }
+
+    /// What a witness that is ahead of its disk proves.
+    pub(super) fn witnessed(committed: LogId) -> Self {
+        Self { term: term_of(&committed), synced: Some(committed), committed: Some(committed) }
     }
 
     /// The furthest of two losses, in each respect.

@@ -14,6 +14,7 @@ const FILE_BYTES: usize = (2 << 20) + 17;
 pub struct Diaries;
 
 /// `hold` makes it need the log from that entry on, `release` ends that, and `attach` gives its checkpoints a file.
+/// `publish` is irrevocable.
 #[derive(Default, Serialize, Deserialize)]
 struct Diary {
     heads: Vec<String>,
@@ -45,6 +46,10 @@ impl Machines for Diaries {
             return Err(io::ErrorKind::InvalidData.into());
         }
         Ok(())
+    }
+
+    fn is_irrevocable(&self, _: GroupId, entry: &Entry) -> bool {
+        entry.head == "publish"
     }
 }
 

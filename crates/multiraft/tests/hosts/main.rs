@@ -15,3 +15,4 @@ mod sick_disks;
 mod standby;
 mod storm;
 mod survivors;
+mod witness;

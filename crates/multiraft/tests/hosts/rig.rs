@@ -98,6 +98,7 @@ impl Rig {
                 address,
                 seeds: Vec::new(),
                 data_dir: rig.root.path().join(format!("data-{node}")),
+                witness_file: rig.root.path().join(format!("witness-{node}")),
                 mark_dir: rig.root.path().join(format!("marks-{node}")),
                 storage_key: [node as u8; 32],
                 ca_pem: rig.authority.0.pem(),

@@ -203,6 +203,7 @@ impl Config {
             seeds: self.seeds.clone(),
             data_dir: self.data_dir.clone(),
             mark_dir,
+            witness_file: self.keys_dir.join("witness"),
             storage_key,
             ca_pem: read(KeyFile::Authority)?,
             cert_pem: read(KeyFile::NodeCertificate)?,

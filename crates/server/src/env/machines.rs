@@ -7,8 +7,8 @@ use bytes::Bytes;
 use multiraft::{Checkpointer, Entry};
 use replay::Index;
 use state::{
-    GroupId, GroupKind, Machine,
-    control::Control,
+    GroupId, GroupKind, Machine, Request,
+    control::{Control, Finish},
     lane::Lane,
     shard::{Accounts, Shard},
 };
@@ -41,6 +41,11 @@ impl multiraft::Machines for Machines {
                 Index::verify("ids", &ids, files).and_then(|()| Index::verify("jobs", &jobs, files))
             }
         }
+    }
+
+    /// Either operator records a batch's result before it lets that out. A second result would show a difference.
+    fn is_irrevocable(&self, group: multiraft::GroupId, entry: &Entry) -> bool {
+        GroupId(group.0) == GroupId::CONTROL && Finish::is(&entry.head)
     }
 }
 
@@ -137,7 +142,7 @@ mod tests {
     use dap::{Bucket, JobId, Reason, Time};
     use multiraft::Machines as _;
     use state::{
-        Request, TaskKey,
+        TaskKey,
         aggregates::Close,
         lane::{BucketOutcome, CreateJob, FinishJob, QueueKey, Run, Section, Stamp, Store, Stretch},
     };

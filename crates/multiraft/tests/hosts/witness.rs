@@ -1,0 +1,107 @@
+//! Old copies of every disk, on machines that have rebooted.
+
+use std::fs;
+
+use crate::rig::*;
+
+/// Three running nodes, each with a backup that holds "old".
+fn backed_up(nodes: u32, timing: Timing) -> Rig {
+    let mut rig = Rig::grown(nodes, timing);
+    // Otherwise a recovery would wait for the nodes that have no replica.
+    rig.directory.settled.insert(GROUP);
+    rig.publish();
+    rig.propose(1, "old");
+    (1..=3).for_each(|node| rig.await_state(node, "old"));
+    (1..=3).for_each(|node| rig.stop(node));
+    (1..=3).for_each(|node| rig.back_up(node));
+    (1..=3).for_each(|node| rig.start(node));
+    rig.await_leader(1);
+    rig
+}
+
+/// Restores the three stopped nodes, and boots them.
+fn boot_from_backups(rig: &mut Rig) {
+    for node in 1..=3 {
+        rig.restore(node);
+        rig.clear_marks(node);
+    }
+    (1..=3).for_each(|node| rig.start(node));
+}
+
+#[track_caller]
+fn assert_halts(rig: &Rig) {
+    let halts = |node| rig.status(node).unwrap().halted.as_deref() == Some(multiraft::OLD_DISKS);
+    until("it is decided", || (1..=3).all(halts) || (1..=3).any(|node| rig.leads(node)));
+    assert!((1..=3).all(halts), "the past is served");
+}
+
+#[test]
+fn they_serve_nothing_after_a_crash_that_follows_an_irrevocable_entry_until_the_operator_says_so() {
+    let mut rig = backed_up(3, timing());
+    rig.propose(1, "publish");
+    (1..=3).for_each(|node| rig.kill(node));
+    boot_from_backups(&mut rig);
+    assert_halts(&rig);
+    rig.stop(1);
+    multiraft::force_sole_voter(&rig.configs[&1], GROUP).unwrap();
+    rig.start(1);
+    rig.propose(1, "anew");
+    (1..=3).for_each(|node| rig.await_state(node, "old anew"));
+    rig.await_voters(&[1, 2, 3]);
+    (1..=3).for_each(|node| rig.stop(node));
+    (1..=3).for_each(|node| rig.clear_marks(node));
+    (1..=3).for_each(|node| rig.start(node));
+    assert_eq!(rig.read(1), "old anew");
+}
+
+#[test]
+fn nor_after_any_other_entry_and_a_stop_or_a_few_seconds() {
+    for is_stopped in [true, false] {
+        let mut rig = backed_up(3, timing());
+        let witness = |rig: &Rig| fs::read(&rig.configs[&1].witness_file).unwrap();
+        let before = witness(&rig);
+        rig.propose(1, "new");
+        until("the witness is written", || is_stopped || witness(&rig) != before);
+        (1..=3).for_each(|node| if is_stopped { rig.stop(node) } else { rig.kill(node) });
+        boot_from_backups(&mut rig);
+        assert_halts(&rig);
+    }
+}
+
+#[test]
+fn nor_do_those_of_a_groups_former_voters() {
+    let mut rig = backed_up(6, timing());
+    rig.directory.settled.clear();
+    rig.place(&[4, 5, 6]);
+    rig.await_voters(&[4, 5, 6]);
+    until("the old replicas are gone", || (1..=3).all(|node| rig.status(node).is_none()));
+    (1..=6).for_each(|node| rig.kill(node));
+    boot_from_backups(&mut rig);
+    assert_halts(&rig);
+}
+
+#[test]
+fn an_old_witness_or_none_accuses_no_disk() {
+    let mut rig = backed_up(3, timing());
+    let old = fs::read(&rig.configs[&1].witness_file).unwrap();
+    rig.propose(1, "publish");
+    (1..=3).for_each(|node| rig.stop(node));
+    fs::write(&rig.configs[&1].witness_file, old).unwrap();
+    fs::remove_file(&rig.configs[&2].witness_file).unwrap();
+    flip_byte(&rig.configs[&3].witness_file, 9);
+    (1..=3).for_each(|node| rig.clear_marks(node));
+    (1..=3).for_each(|node| rig.start(node));
+    assert_eq!(rig.read(1), "old publish");
+}
+
+/// A known issue: no node keeps anything that tells this from a power cut at the time of the backups.
+#[test]
+#[should_panic(expected = "the past is served")]
+fn nor_do_they_serve_if_the_witnesses_are_restored_with_them() {
+    let mut rig = backed_up(3, timing());
+    rig.propose(1, "publish");
+    (1..=3).for_each(|node| rig.stop(node));
+    rig.configs.values().for_each(|config| fs::remove_file(&config.witness_file).unwrap());
+    boot_from_backups(&mut rig);
+    assert_halts(&rig);
+}
