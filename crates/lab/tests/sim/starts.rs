@@ -117,6 +117,27 @@ fn a_task_that_has_ended_hears_that_the_helpers_start_is_lifted() {
 }
 
 #[test]
+fn held_reports_show_in_the_ledger_once_their_ids_expire() {
+    scenario(Setup::new([]), async |sim| {
+        let task = propose(sim, Draft::V18).await;
+        let time = sim.past(&task).0;
+        // Some are in an open job, and the others in their queue.
+        sim.store(&task, time, 6).await;
+        sleep(secs(20)).await;
+        sim.leader.order(&PauseTask { task: task.key, is_paused: true }).await.unwrap();
+        sleep(secs(3)).await;
+        sim.store(&task, time, 4).await;
+        start_at(&sim.helper, &task.settings, sim.helper.time(), false).await;
+        sim.heal();
+        sim.leader.order(&PauseTask { task: task.key, is_paused: false }).await.unwrap();
+        until("they are held", async || sim.leader.has_alarm(AlarmKind::ReportsHeld)).await;
+        sim.skip(secs(task.settings.max_report_age_secs + DAY_SECS + 3600)).await;
+        sim.drain(&task).await;
+        assert_eq!(sim.counts(&sim.leader, &task).await.rejected.values().sum::<u64>(), 10);
+    });
+}
+
+#[test]
 fn held_reports_expire_when_the_leaders_operator_takes_the_helpers_start() {
     scenario(Setup::new([]), async |sim| {
         let task = propose(sim, Draft::V18).await;

@@ -201,3 +201,19 @@ fn a_job_keeps_its_verdict_until_the_bucket_of_its_early_report_expires() {
         assert_eq!(leader.verdicts(&job).await, [Err(Reason::ReportTooEarly)]);
     });
 }
+
+/// A Helper that remembers such a report's ID would call it a replay in the next job.
+#[test]
+#[should_panic(expected = "a real report is called too early")]
+fn no_report_is_called_too_early_by_a_clock_that_falls_while_its_job_is_on_the_way() {
+    each_draft(async |sim, task| {
+        sim.make_helper_foreign().await;
+        let creation = sim.leader.hold_next::<CreateJob>(Leg::Reply);
+        sim.upload(NodeId(1), &sim.reports(task, sim.leader.time(), 2)).await;
+        creation.caught().await;
+        set_helpers_clocks(sim, -600).await;
+        drop(creation);
+        sleep(secs(20)).await;
+        assert_eq!(retries(sim), 0, "a real report is called too early");
+    });
+}

@@ -595,3 +595,17 @@ fn junk_does_not_keep_a_new_task_on_trial() {
         });
     }
 }
+
+/// Only real reports can show such a difference, and their rejection is final.
+#[test]
+#[should_panic(expected = "valid reports are rejected")]
+fn a_difference_that_no_test_shows_costs_no_report() {
+    scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
+        let task = sim.task(0);
+        sim.make_helper_foreign().await;
+        _ = sim.wire.always(|| Act::RejectAll);
+        sim.store(&task, sim.past(&task).0, 4).await;
+        sleep(secs(10)).await;
+        assert_eq!(sim.counts(&sim.leader, &task).await.pending, 4, "valid reports are rejected");
+    });
+}

@@ -194,3 +194,47 @@ fn a_report_that_only_the_leader_finds_invalid_spares_its_batch_at_a_foreign_hel
         assert!(sim.collect(&task, batch).await.is_ok(), "one crafted report costs the batch");
     });
 }
+
+/// Only a Helper that vouches can tell the Leader that it has counted a job.
+#[test]
+#[should_panic(expected = "is in a second job, though the Helper may have counted the first")]
+fn a_lasting_refusal_splits_no_job_that_a_foreign_helper_has_counted() {
+    each_foreign_draft(
+        |_| {},
+        async |sim, task| {
+            _ = sim.wire.always(|| Act::Overrule(invalid_message()));
+            sim.upload(NodeId(1), &sim.reports(task, sim.past(task).0, 4)).await;
+            sleep(secs(120)).await;
+        },
+    );
+}
+
+/// So many refusals look like a fault of the Helper's, which rejecting the reports would make final.
+#[test]
+#[should_panic(expected = "never true that a collection ends")]
+fn many_refused_reports_hold_their_batch_only_for_minutes() {
+    each_foreign_draft(
+        |_| {},
+        async |sim, task| {
+            let (time, batch) = sim.past(task);
+            sim.store(task, time, 2).await;
+            sim.drain(task).await;
+            let poison = sim.reports(task, time, 20);
+            sim.wire.poison.lock().extend(poison.iter().map(|report| report.id));
+            sim.upload(NodeId(1), &poison).await;
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 2);
+        },
+    );
+}
+
+/// DAP has no request that takes a job out of the Helper's sum.
+#[test]
+#[should_panic(expected = "an abandoned job costs its bucket")]
+fn a_job_that_a_foreign_leader_abandons_spares_its_bucket() {
+    each_draft(async |sim, task| {
+        let (leader, (time, batch)) = (ForeignLeader::new(sim, task), sim.past(task));
+        let (_, kept) = leader.aggregate(&sim.reports(task, time, 4)).await;
+        leader.aggregate(&sim.reports(task, time, 2)).await;
+        assert!(leader.totals(batch, &kept).await.is_ok(), "an abandoned job costs its bucket");
+    });
+}
