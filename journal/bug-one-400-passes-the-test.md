@@ -13,3 +13,7 @@ jobs went out, 1,000 reports were rejected, and the task could no longer be repa
 
 **Test.** `a_test_job_that_is_called_invalid_lets_no_report_past_a_known_difference`, in
 `crates/lab/tests/sim/foreign_helper/mismatch.rs`.
+
+**A fault in the first fix.** It took any dispute to show that the Helper answers tests, but a repair starts one too. A
+model tester so stopped a task whose Helper calls all tests invalid.
+`a_repair_does_not_stop_a_task_whose_helper_calls_all_tests_invalid` pins it.

@@ -25,3 +25,8 @@ once. With another Helper, a proxy that lies for longer than those waits still c
 **Test.** `a_job_that_the_helper_has_counted_counts_whole_though_every_reply_is_a_refusal`,
 `a_few_refusals_split_no_job_that_a_foreign_helper_has_counted`,
 `a_limit_that_falls_after_a_send_got_no_answer_needs_no_operator`, in `crates/lab/tests/sim/foreign_helper/proxies.rs`.
+
+**A hole in the first fix.** A model tester had a refused request reach the Helper a second after the inquiry. "Not
+seen" had taken the send out of doubt, so a size limit or a plain `task split` halved the counted job. With a Helper
+that vouches, a send that has left now stays in doubt, and such a job needs `--accept-risk` to be split by hand.
+`a_refused_job_that_arrives_after_the_inquiry_is_not_split` pins it.

@@ -360,10 +360,8 @@ fn a_job_is_split_only_if_every_send_was_refused() {
         scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
             let task = sim.task(0);
             let (time, batch) = sim.past(&task);
-            if !may_split {
-                // A Helper that vouches would give its verdicts.
-                sim.make_helper_foreign().await;
-            }
+            // With a Helper that vouches, only a cancellation ends the doubt.
+            sim.make_helper_foreign().await;
             sim.wire.script(move |_| first.take().unwrap_or(Act::Refuse(Problem::plain(403, "no"))));
             sim.upload(sim.leader.leader_of(sim.leader.lanes()[0]), &sim.reports(&task, time, 4)).await;
             until("it is refused twice", async || sim.leader.committed::<NoteRefusal>().len() == 2).await;

@@ -17,7 +17,7 @@ use dap::{
 use http::Response;
 use state::{
     Capability, GroupId,
-    control::{NoteHelperEnd, NoteHelperVouches, NoteTest, TaskSettings},
+    control::{NoteHelperEnd, NoteHelperVouches, NoteTest, Standing, TaskSettings},
 };
 
 use super::client::{Call, CallResult, HelperClient, PeerError, Purpose};
@@ -281,7 +281,9 @@ impl Prober<'_> {
         base: &str,
         job: &TestJob,
     ) -> Result<Option<Response<Bytes>>, PeerError> {
-        let answers_tests = self.task.helper_vouches || self.task.standing.is_disputed;
+        // Without a repair, only the answer to a test can have put the task in dispute.
+        let Standing { is_disputed, repairs, .. } = self.task.standing;
+        let answers_tests = self.task.helper_vouches || is_disputed && repairs == 0;
         for _ in 0..REFUSALS_TO_BELIEVE {
             match self.send(base, job).await.outcome {
                 Err(error) if error.is_invalid_body() && !answers_tests => {}

@@ -609,3 +609,18 @@ fn a_difference_that_no_test_shows_costs_no_report() {
         assert_eq!(sim.counts(&sim.leader, &task).await.pending, 4, "valid reports are rejected");
     });
 }
+
+#[test]
+fn a_repair_does_not_stop_a_task_whose_helper_calls_all_tests_invalid() {
+    scenario(Setup::new([]), async |sim| {
+        sim.wire.is_foreign.store(true, Ordering::Relaxed);
+        sim.wire.proxy(|sent| {
+            if is_test(&sent.request) { Act::Refuse(super::invalid_message()) } else { Act::Pass }
+        });
+        let task = add_task(sim, Draft::V09, &[Role::Leader], VERIFY_KEY).await;
+        repair(sim, &task, Role::Leader).await;
+        let (time, batch) = sim.past(&task);
+        sim.store(&task, time, 4).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+    });
+}

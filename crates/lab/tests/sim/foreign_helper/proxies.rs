@@ -4,10 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dap::{
-    Draft, Problem, Reason,
+    Draft, JobId, Problem, Reason,
     job::{Answer, decode_response, encode_response},
 };
-use state::{NodeId, lane::SplitJob, shard::Commit};
+use state::{
+    NodeId,
+    lane::{CreateJob, NoteRefusal, SplitJob},
+    shard::Commit,
+};
 use tokio::time::sleep;
 
 use super::{each_foreign_draft, invalid_message, tamper};
@@ -36,6 +40,22 @@ fn a_job_that_the_helper_has_counted_counts_whole_though_every_reply_is_a_refusa
             all_count(sim, task, 4).await;
         });
     }
+}
+
+#[test]
+fn a_refused_job_that_arrives_after_the_inquiry_is_not_split() {
+    each_draft(async |sim, task| {
+        let ((time, batch), lane) = (sim.past(task), sim.leader.lanes()[0]);
+        let mut first = Some(Act::RefuseEarly(Problem::plain(400, "no")));
+        sim.wire.script(move |_| first.take().unwrap_or(Act::Pass));
+        sim.upload(sim.leader.leader_of(lane), &sim.reports(task, time, 4)).await;
+        until("it is refused", async || !sim.leader.committed::<NoteRefusal>().is_empty()).await;
+        // A size limit, a trial and `task split` all ask for this.
+        let id = sim.leader.committed::<CreateJob>()[0].0.id;
+        let halve = SplitJob { id, halves: [JobId([1; 16]), JobId([2; 16])], even_in_doubt: false };
+        assert!(!sim.leader.any_node().unwrap().propose(lane, &halve).await.unwrap());
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+    });
 }
 
 #[test]
@@ -126,8 +146,12 @@ fn an_outage_does_not_shorten_the_wait_for_a_foreign_helpers_sound_reply() {
 
 #[test]
 fn a_limit_that_falls_after_a_send_got_no_answer_needs_no_operator() {
-    let limits: [fn() -> Act; 3] =
-        [|| Act::Refuse(too_large()), || Act::Close, || Act::Refuse(Problem::plain(502, "no"))];
+    let limits: [fn() -> Act; 4] = [
+        || Act::Refuse(too_large()),
+        || Act::Close,
+        || Act::Refuse(Problem::plain(502, "no")),
+        || Act::Refuse(Problem::plain(403, "no")),
+    ];
     // The Helper has counted the job, or has never seen it, or has claimed its IDs and no more.
     for (limit, stage) in limits.into_iter().flat_map(|limit| [0, 1, 2].map(|stage| (limit, stage))) {
         each_draft(async |sim, task| {

@@ -67,6 +67,8 @@ pub enum Act {
     Close,
     /// The Helper gets it, but the Leader gets this in place of the reply.
     Overrule(Problem),
+    /// The Leader gets this at once, and the Helper gets the request a second later.
+    RefuseEarly(Problem),
     /// Each report fails verification, though the Helper's nodes never see it.
     RejectAll,
     /// Changes the last byte of the request's body.
@@ -224,6 +226,14 @@ impl Wire {
                 Ok(refusal(&problem))
             }
             Act::Overrule(problem) => self.exchange(to, &sent).await.map(|_| refusal(&problem)),
+            Act::RefuseEarly(problem) => {
+                let delivery = self.clone().deliver(to, sent);
+                tokio::spawn(async move {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    delivery.await
+                });
+                Ok(refusal(&problem))
+            }
             Act::RejectAll => {
                 let answers = sent.reports.iter().map(|&id| (id, Answer::Reject(Reason::VdafVerifyError)));
                 Ok(Response::new(encode_response(sent.task.dap.draft, answers).into()))
