@@ -29,6 +29,9 @@ const WATERMARK_LAG: Duration = Duration::from_secs(2 * Advance::EVERY_SECS);
 const WITNESS_WITHIN: Duration = Duration::from_secs(60);
 /// How long the other operator's word counts, and so how long before a step would be believed it is first asked.
 const WITNESS_LASTS: Duration = Duration::from_secs(60);
+/// The most that a clock can add to [`TimeBounds::latest`] once the other operator has borne out the one that it disputes.
+/// A report that is admitted on its word is held until it is due, so this bounds for how long.
+const MAX_OUTVOTED: Duration = Duration::from_secs(24 * 3600);
 
 /// The span in which the true time lies. It is one instant unless the clocks have stepped or disagree.
 #[derive(Clone, Copy)]
@@ -232,19 +235,22 @@ impl ClusterClock {
         readings.sort_unstable_by(|a, b| b.cmp(a));
         let (latest, passed) = ((*readings.first()?)?, readings[readings.len() / 2]?);
         let at = Instant::now();
-        let is_borne_out =
-            self.witness.lock().at(at).is_some_and(|time| time.abs_diff(latest) <= WITNESS_WITHIN);
+        let witness = self.witness.lock().at(at);
+        let bears_out = |clock: Duration| witness.is_some_and(|time| time.abs_diff(clock) <= WITNESS_WITHIN);
         self.take(watermark, |known| {
             if all_answered || latest - passed <= AGREE_WITHIN {
                 return Some((Reading(passed, at), None));
             }
-            if is_borne_out && latest - passed > 2 * WITNESS_WITHIN {
+            if bears_out(latest) && latest - passed > 2 * WITNESS_WITHIN {
                 return Some((Reading(latest, at), Some(Duration::ZERO)));
             }
             // Either of the two may be the wrong one. A time that has surely passed stands in for the missing voter.
             let own = known.map(|known| known.last.at(at));
             let time = own.or(watermark.map(|Time(secs)| Duration::from_secs(secs)))?.clamp(passed, latest);
-            Some((Reading(time, at), Some(latest - time)))
+            Some((
+                Reading(time, at),
+                Some(if bears_out(passed) { MAX_OUTVOTED.min(latest - time) } else { latest - time }),
+            ))
         });
         self.now()
     }
@@ -324,6 +330,8 @@ mod tests {
             let clocks = [None, Some(1_000_050), Some(2_000_000)].map(|secs| secs.map(Duration::from_secs));
             assert_eq!(clock.set(clocks.into(), Some(Time(1_000_000))), Some(Time(time)));
             assert!(clock.is_disputed());
+            let latest = if helper == 1_000_040 { 1_086_450 } else { 2_000_000 };
+            assert_eq!(clock.bounds().unwrap().latest, Time(latest));
         }
     }
 
