@@ -114,3 +114,18 @@ fn a_node_that_has_not_heard_of_a_withdrawal_stores_no_upload() {
         assert_eq!(sim.counts(&sim.leader, task).await.stored, 0);
     });
 }
+
+/// This is open: a node that has just started cannot tell an outage from a step of the clocks.
+#[test]
+#[should_panic(expected = "uploads are stored after the end")]
+fn a_planned_end_that_passed_in_an_outage_refuses_uploads() {
+    each_draft(async |sim, task| {
+        let (time, _) = sim.past(task);
+        sim.leader.order(&EndTask { task: task.key, at: sim.leader.time().plus(100) }).await.unwrap();
+        sim.leader.ids().into_iter().for_each(|id| sim.leader.crash(id));
+        sleep(secs(300)).await;
+        sim.heal();
+        sleep(secs(15)).await;
+        assert_eq!(stored_of_one_each(sim, task, time).await, 0, "uploads are stored after the end");
+    });
+}
