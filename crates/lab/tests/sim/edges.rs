@@ -36,10 +36,24 @@ fn a_batch_whose_first_bucket_has_expired_at_the_helper_leaves_the_others_to_ano
     each_draft(async |sim, task| {
         let [wide, new] = two_buckets(sim, task, 9000).await;
         start_with(&sim.helper, task.settings.clone(), new).await.unwrap();
-        sim.history.note_helper_start(task.key, task.dap.start_of(new.start));
+        sim.history.record.lock().helper_expired_before.insert(task.key, new.start);
         assert!(sim.collect(task, wide).await.unwrap_err().is(ProblemType::BatchInvalid));
         assert_eq!(sim.collect(task, new).await.unwrap().count, 3);
         assert!(sim.collect(task, wide).await.unwrap_err().is(ProblemType::BatchOverlap));
+    });
+}
+
+#[test]
+fn an_expiry_that_the_helper_vouches_for_is_final_although_its_start_was_lifted() {
+    each_draft(async |sim, task| {
+        let [wide, new] = two_buckets(sim, task, 9000).await;
+        start_with(&sim.helper, task.settings.clone(), new).await.unwrap();
+        sim.history.record.lock().helper_expired_before.insert(task.key, new.start);
+        start_with(&sim.helper, task.settings.clone(), Interval::of(dap::Bucket(0))).await.unwrap();
+        sleep(secs(20)).await;
+        let mut job = sim.collection(task, wide);
+        assert!(sim.wait(&mut job).await.unwrap_err().is(ProblemType::BatchInvalid));
+        assert_eq!(job.stage, None);
     });
 }
 

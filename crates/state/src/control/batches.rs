@@ -235,6 +235,9 @@ pub enum BatchError {
     /// The task has as many collection jobs as format version 1 can hold.
     #[error("the task has too many collection jobs: delete some, or upgrade every node of the Leader")]
     TooManyRequests,
+    /// The Helper has vouched that the first bucket has expired there. It is recorded only from format 5 on.
+    #[error("the interval's first bucket has expired at the Helper")]
+    ExpiredAtHelper,
 }
 
 /// Every task's batches and collection jobs.

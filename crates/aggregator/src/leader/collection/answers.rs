@@ -82,10 +82,11 @@ impl Answers {
     }
 }
 
-/// Whether the Leader can see the reason for a refusal itself: the batch's first bucket is from before the task's start,
-/// so no report of it can count, and an operator may have expired it.
+/// Whether a refusal is final: the Helper has vouched for it, or the Leader can see the reason itself. A first bucket from
+/// before the task's start can have no report that counts, and an operator may have expired it.
 pub(super) fn is_borne_out(task: &KnownTask, interval: Interval, cause: BatchError) -> bool {
-    cause == BatchError::Expired && task.precedes_start(interval.start)
+    cause == BatchError::ExpiredAtHelper
+        || (cause == BatchError::Expired && task.precedes_start(interval.start))
 }
 
 #[cfg(test)]

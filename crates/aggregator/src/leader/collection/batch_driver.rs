@@ -295,7 +295,7 @@ impl BatchDriver {
             }
         }
         if let Some(error) = failure.as_ref().filter(|_| self.answers.has_copy()) {
-            let is_refused = matches!(error, PeerError::Refused(_));
+            let is_refused = !matches!(error, PeerError::Unavailable { .. });
             // Before format 5 only this driver has the copy, so it does not wait for a refusal to last.
             let settled = self.answers.note_no_further_copy(is_refused, Instant::now());
             if let Some(share) = settled.or(self.answers.last_copy().filter(|_| is_refused && !can_keep)) {
@@ -313,11 +313,14 @@ impl BatchDriver {
             format!("the batch that starts at {start}: {error}"),
         );
         self.alarm = Some(name.clone());
-        let (PeerError::Refused(problem), false) = (error, self.answers.has_copy()) else {
+        let is_vouched = can_keep && matches!(error, PeerError::Expired(_));
+        let (PeerError::Refused(problem) | PeerError::Expired(problem), false) =
+            (error, self.answers.has_copy())
+        else {
             self.answers.note_nothing();
             return Ok(Err(ASK_AGAIN_AFTER));
         };
-        let Some(cause) = batch_error(&problem) else {
+        let Some(cause) = is_vouched.then_some(BatchError::ExpiredAtHelper).or(batch_error(&problem)) else {
             self.answers.note_nothing();
             return Ok(Err(ASK_REFUSED_AFTER));
         };

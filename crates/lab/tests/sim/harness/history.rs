@@ -89,6 +89,8 @@ pub struct Record {
     pub refusals: Vec<HeardRefusal>,
     /// The latest start that each task has had when the Helper called a report not started.
     helper_starts: BTreeMap<TaskKey, Time>,
+    /// Where a scenario has had the Helper expire a task's earlier buckets.
+    pub helper_expired_before: BTreeMap<TaskKey, dap::Bucket>,
     pub asked: BTreeSet<(TaskKey, Interval)>,
     pub results: BTreeMap<(TaskKey, Interval), Bytes>,
 }
@@ -379,13 +381,13 @@ impl History {
         let ShareRequest { batch, count, .. } = ShareRequest::decode(&task.dap, sent.request.body()).unwrap();
         if !reply.status().is_success() {
             let accepted = record.fates_in(task.key, batch).filter(|fate| fate.is_accepted()).count() as u64;
-            let is_before_start = record.helper_starts.get(&task.key) > Some(&task.dap.start_of(batch.start));
+            let was_expired_by_command = record.helper_expired_before.get(&task.key) > Some(&batch.start);
             let overlaps = |&(key, other): &(_, dap::Interval)| {
                 key == task.key && other != batch && other.overlaps(&batch)
             };
             let has_cause = now >= task.settings.expires_at(batch.start)
                 || accepted != count
-                || is_before_start
+                || was_expired_by_command
                 || record.shares.keys().any(overlaps);
             return assert!(has_cause, "the Helper refuses a sound batch: {reply:?}");
         }

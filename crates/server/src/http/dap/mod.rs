@@ -15,7 +15,7 @@ mod upload;
 use std::sync::Arc;
 
 use aggregator::{
-    KnownTask, MetadataCache, Node,
+    KnownTask, MetadataCache, Node, RequestError,
     helper::{AggregationJobs, Helper},
     leader::{Leader, UploadOutcome, Uploads},
     test_job::{self, SPANS_HEADER, TEST_HEADER, TIME_HEADER},
@@ -31,7 +31,7 @@ use http::{
         CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE, ORIGIN,
     },
 };
-use state::control::{Bearer, Key};
+use state::control::{BatchError, Bearer, Key};
 use transport::oblivious::GATEWAY_PATH;
 
 pub(crate) use self::{
@@ -266,7 +266,17 @@ impl DapEndpoint {
         let draft = task.dap().draft;
         let (body, digest, _memory) =
             self.read_from_leader(request, Media::ShareRequest, SMALL_BODY_BYTES).await?;
-        let share = helper.aggregate_share(task, &body).await.map_err(|error| Refusal::of(draft, error))?;
+        let share = match helper.aggregate_share(task, &body).await {
+            // This never changes, so with a receipt the Leader can tell collectors that it is final.
+            Err(error @ RequestError::Batch(BatchError::Expired)) => {
+                return Ok(with_receipt(
+                    task,
+                    digest,
+                    Refusal::of(draft, error).into_reply(Some(task.dap().id)),
+                ));
+            }
+            outcome => outcome.map_err(|error| Refusal::of(draft, error))?,
+        };
         let reply = with_receipt(task, digest, message(StatusCode::OK, draft, Media::Share, share.body));
         Ok(match draft.rules().job_naming {
             JobNaming::ByRequester => reply,

@@ -132,7 +132,7 @@ pub(crate) fn located(mut reply: Reply, task: &Task, role: Role, resource: Strin
 pub(super) fn batch_problem(draft: Draft, error: BatchError) -> Problem {
     let kind = match error {
         BatchError::Overlap => ProblemType::BatchOverlap,
-        BatchError::Expired => ProblemType::BatchInvalid,
+        BatchError::Expired | BatchError::ExpiredAtHelper => ProblemType::BatchInvalid,
         BatchError::TooSmall => ProblemType::InvalidBatchSize,
         BatchError::Mismatch => ProblemType::BatchMismatch,
         BatchError::OtherInterval | BatchError::TooManyRequests => {
