@@ -14,5 +14,5 @@ of a third zone would be drawn into every triple.
 
 **Cost.** A cluster that 0.4.0 left with two voters in one zone moves groups once after its upgrade. Extra lanes that it made stay.
 
-**Tests.** `placement::tests::any_lost_nodes_take_their_share_again_in_any_order_and_add_no_lane` and
+**Tests.** `placement::tests::nodes_that_were_lost_together_take_their_share_again_and_add_no_lane` and
 `triples_that_each_have_two_nodes_in_one_zone_exchange_them`.

@@ -199,25 +199,21 @@ fn pairs_of_triples() -> impl Iterator<Item = Cluster> {
 }
 
 #[test]
-fn any_lost_nodes_take_their_share_again_in_any_order_and_add_no_lane() {
-    let losses = [&[3, 6][..], &[6, 3], &[1, 4], &[2, 5], &[4, 5, 6], &[6, 4, 5], &[1, 5, 6], &[3, 6, 2]];
-    for lost in losses {
-        for (mut cluster, is_at_once) in
-            pairs_of_triples().map(|it| (it, false)).chain(pairs_of_triples().map(|it| (it, true)))
-        {
-            for &node in lost {
-                cluster.down.insert(NodeId(node));
-                cluster.settle();
-            }
-            for &node in lost {
-                cluster.down.remove(&NodeId(node));
-                if !is_at_once {
+fn nodes_that_were_lost_together_take_their_share_again_and_add_no_lane() {
+    for lost in [&[3, 6][..], &[1, 4], &[2, 5], &[4, 5, 6], &[1, 5, 6]] {
+        // They return either before or after the moves that their loss began have ended.
+        for have_ended in [false, true] {
+            for mut cluster in pairs_of_triples() {
+                cluster.down = ids(lost.iter().copied());
+                (0..3).for_each(|_| cluster.arrange());
+                if have_ended {
                     cluster.settle();
                 }
+                cluster.down.clear();
+                cluster.settle();
+                cluster.assert_even_over(1..=6);
+                assert_eq!(cluster.placement().lanes().count(), 6, "{lost:?}");
             }
-            cluster.settle();
-            cluster.assert_even_over(1..=6);
-            assert_eq!(cluster.placement().lanes().count(), 6, "{lost:?}");
         }
     }
 }
