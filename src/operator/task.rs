@@ -265,6 +265,14 @@ async fn import(operator: &Operator, args: Import) -> Result<()> {
     for spec in TaskSpec::read(&file)? {
         setup::check_import_files(&admin, &spec, &out).await?;
         let imported = setup::import(&admin, &spec, folder, floor, expire_earlier, never_ran_elsewhere).await;
+        // The public file holds no token, so it is renewed even if the file's have since been replaced.
+        if imported.is_err()
+            && let Ok(cluster) = admin.call(&api::Describe {}).await
+            && let Some(held) = cluster.tasks.iter().find(|held| spec.has_parameters_of(&held.task))
+        {
+            let public = setup::write_task_file(&out, &spec, &held.task)?;
+            print::say!("the cluster already has {}, and {} is up to date", spec.name, public.display());
+        }
         let task = imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
         let public = setup::write_task_file(&out, &spec, &task)?;
         print::say!("imported {}, and wrote {} for its clients and collector", task.name, public.display());

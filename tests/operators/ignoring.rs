@@ -209,3 +209,26 @@ async fn an_upload_refuses_a_second_input_time_or_choice_of_lines() {
         assert!(said.contains(option), "{line}: {said}");
     }
 }
+
+#[tokio::test]
+async fn a_shared_credential_s_rotation_that_was_cut_short_twice_is_finished_for_every_task() {
+    let clusters = Clusters::up().await;
+    let (dir, admin) = (clusters.dir(), clusters.local.leader.admin().unwrap());
+    succeeds(dir, "key new-collector shared.json").await;
+    let propose = clusters.proposing("both", &(sum_task("a", 18) + &sum_task("b", 18)));
+    succeeds(dir, &format!("{propose} --collector-key shared.pub.json")).await;
+    // The first run has moved `b` to its token. The second fails there, since as many tokens overlap as may.
+    for number in 1..16 {
+        succeeds(dir, &format!("key new-collector {number}.json --same-key-as shared.json")).await;
+        succeeds(dir, &format!("key rotate-collector b --collector-key {number}.pub.json {LEADER}")).await;
+    }
+    let a: dap::Task = admin::files::read_json(&dir.join("a.task.json")).unwrap();
+    fs::rename(dir.join("15.json"), dir.join(format!("shared.json.{}.new", a.id))).unwrap();
+    let rotate = format!("key rotate-collector a --credential shared.json {LEADER}");
+    fails(dir, &rotate, &["overlap already"]).await;
+
+    succeeds(dir, &format!("{rotate} --overlap 0s")).await;
+    let credential: CollectorCredential = admin::files::read_json(&dir.join("shared.json")).unwrap();
+    let token = aggregator::token_hash(credential.token().expose());
+    assert_eq!(admin.call(&api::FindToken { token }).await.unwrap().len(), 2);
+}

@@ -143,10 +143,17 @@ async fn rotate_credential(
     let mut others = admin.call(&api::Describe {}).await?.tasks;
     others
         .retain(|other| other.task.id != task.task.id && other.collector.as_ref() == Some(&key.hpke_config));
+    // Each rotation that was cut short may have moved some of them to its own token, whose hash is kept until one ends.
+    let trail = staging.file.with_added_extension("earlier");
     if !others.is_empty() {
-        // A rotation that was cut short may have moved some of them to its own token.
+        let mut earlier: Vec<CollectorKey> =
+            if trail.exists() { files::read_json(&trail)? } else { Vec::new() };
+        if let Ok(staged) = key_in(&staging.file) {
+            earlier.push(staged);
+            files::write_json(&trail, &earlier, Access::Private)?;
+        }
         let mut sharing = Vec::new();
-        for CollectorKey { token_sha256: token, .. } in key_in(&staging.file).into_iter().chain([key]) {
+        for CollectorKey { token_sha256: token, .. } in earlier.into_iter().chain([key]) {
             let found = admin.call(&api::FindToken { token }).await;
             sharing.extend(found.context("cannot tell which other tasks use this credential")?);
         }
@@ -161,6 +168,8 @@ async fn rotate_credential(
         Ok(())
     };
     staging.replace(contents, activate).await?;
+    // One that is left only names tokens that are no task's newest.
+    _ = std::fs::remove_file(trail);
     for other in others {
         print::say!("{} has the same credential, so its token was replaced too", other.task.name);
     }

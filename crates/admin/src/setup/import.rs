@@ -42,6 +42,12 @@ pub async fn check_import_files(admin: &Admin, spec: &TaskSpec, out: &Path) -> R
 }
 
 impl TaskSpec {
+    /// Whether this was agreed by hand, with the ID and the public parameters of `task`.
+    pub fn has_parameters_of(&self, task: &Task) -> bool {
+        let agreed = self.agreed.clone();
+        agreed.is_some_and(|agreed| self.task(agreed.id, agreed.leader_url, agreed.helper_url) == *task)
+    }
+
     /// Gives this task's parameters to the cluster's task with the same ID. The arguments are those of [`import`].
     pub async fn repair(&self, admin: &Admin, folder: &Path, floor: Option<u64>) -> Result<()> {
         let (_, call) = prepare(admin, self, folder, floor).await?;
