@@ -12,6 +12,9 @@ receiver was found damaged instead, again and again, and the sender never.
 calls it before it tells Raft of the snapshot, and only refuses if it fails, which also covers a sender that runs 0.4.0. It has a
 thread of its own, since it may take minutes.
 
+**A wrong test.** Its first form assumed that the damaged node would be the one to send, and failed on a busy machine, where another may lead or a
+new checkpoint may replace the damaged one. It now holds the snapshot, and cuts the other node off from the receiver.
+
 **Cost.** Each end reads a snapshot's files once more.
 
 **Tests.** `disks::a_leader_whose_snapshot_is_damaged_is_rebuilt_and_the_follower_that_needed_it_is_not`, and for the pages

@@ -21,9 +21,13 @@ superseded incarnation is refused, and recovers as soon as it hears that it is o
 
 The recovery model is unchanged. All that this adds is refused messages and a start without a mark, and the model has both.
 
+**A fault in the fix.** The numbers were first stored by replacing their file, and a failure stopped the replica. A model tester filled one
+node's `/dev/shm` and rebooted another, and the cluster stopped. The file is now made at the start and written in place. If even that fails, the
+replica gives up its mark and carries on.
+
 **What remains.** A witness that runs 0.4.0 remembers nothing. A snapshot of a running machine's memory still restores a mark with its
 disk, and that shows only if the replica has recovered in between.
 
 **Cost.** Up to about 100 bytes in each of Raft's messages, which 0.4.0 ignores.
 
-**Tests.** `moving::` in `multiraft`'s `hosts`.
+**Tests.** `moving::` in `multiraft`'s `hosts`, and `disks::a_node_whose_marks_have_no_more_room_answers_a_partner_that_has_rebooted`.

@@ -11,6 +11,8 @@
 //! The numbers are kept beside the mark. A reboot may clear them, since the replica then hears them all again as it recovers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 use std::{fs, io};
@@ -25,6 +27,8 @@ use crate::raft::{ReplicaId, StoredMembership, members};
 
 /// Once the numbers of more replicas than this are known, those of former members are dropped.
 const MAX_REPLICAS: usize = 12;
+/// The file is padded to this size, which is over twice what that many take.
+const FILE_BYTES: usize = 1024;
 
 /// The number of an incarnation. It is the time of its start in microseconds, unless a higher one was known. A replica
 /// that has never been without its mark has the number zero.
@@ -72,13 +76,15 @@ impl Known {
 impl Incarnations {
     /// Reads what the replica knew when it last ran on this machine.
     pub(crate) fn open(disk: Arc<Disk>, group: GroupId, replica: ReplicaId) -> io::Result<Self> {
-        let stored = match files::read::<Known>(&disk.cipher, &disk.incarnations_path(group)) {
-            Err(error) if files::is_damage(&error) || files::is_misuse(&error) => Known::default(),
-            stored => stored?,
-        };
+        let path = disk.incarnations_path(group);
+        let stored = files::unless_missing(fs::read(&path))?;
+        let stored: Known =
+            files::intact(&stored).and_then(|bytes| files::decode(bytes).ok()).unwrap_or_default();
         let own = if stored.replica == replica { stored.own } else { 0 };
-        let known = Mutex::new(Arc::new(Known { replica, own, ..stored }));
-        Ok(Self { disk, group, known, superseded: Notify::new() })
+        let known = Known { replica, own, ..stored };
+        // This only sets the room aside, which other programs might take before it is needed.
+        _ = write(&path, &known);
+        Ok(Self { disk, group, known: Mutex::new(known.into()), superseded: Notify::new() })
     }
 
     pub(crate) fn known(&self) -> Arc<Known> {
@@ -118,11 +124,25 @@ impl Incarnations {
     }
 
     /// This seldom happens, and the file is in memory, so it is not left to the disk's threads.
+    ///
+    /// A replica that cannot store the numbers must still answer its partners. It gives up its mark instead, so that it
+    /// hears them all again at its next start.
     fn store(&self, known: &mut Arc<Known>, next: Known) -> io::Result<()> {
         let path = self.disk.incarnations_path(self.group);
-        fs::create_dir_all(path.parent().expect("inside the mark directory"))?;
-        files::replace(&self.disk, &path, &next)?;
+        if let Err(error) = write(&path, &next) {
+            tracing::warn!(path = %path.display(), %error, "cannot write, so this replica's next start is a recovery");
+            self.disk.remove_mark(self.group)?;
+        }
         *known = next.into();
         Ok(())
     }
+}
+
+/// Overwrites the file with one small write in place, as a mark is, which takes no more room.
+fn write(path: &Path, known: &Known) -> io::Result<()> {
+    let mut bytes = files::encode(known);
+    bytes.resize(FILE_BYTES, 0);
+    bytes.extend(files::checksum(&bytes).to_le_bytes());
+    fs::create_dir_all(path.parent().expect("inside the mark directory"))?;
+    fs::File::options().write(true).create(true).truncate(false).open(path)?.write_all_at(&bytes, 0)
 }

@@ -1,7 +1,7 @@
 //! Disks that come back empty, damaged or torn, and disks that fail or hang.
 
 use std::fs;
-use std::path::PathBuf;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use crate::rig::*;
@@ -57,36 +57,33 @@ fn damage_to_a_synced_entry_has_the_replica_rebuilt_under_a_new_identity() {
     }
 }
 
-/// Nodes 1 and 2 have a snapshot with a file, which node 3 needs. Returns node 1's copy of the file.
-fn rig_that_owes_a_snapshot() -> (Rig, PathBuf) {
-    let mut rig = Rig::grown(3, crate::compaction::eager());
-    rig.kill(3);
-    rig.propose(1, "attach");
-    let is_at_rest = |node| {
-        let checkpoints = fs::read_dir(rig.group_dir(node).join("checkpoints")).unwrap().count();
-        let is_applied = rig.read_stale(node).as_deref() == Some("attach");
-        is_applied && rig.status(node).unwrap().log_bytes == 0 && checkpoints == 1
-    };
-    until("only the snapshot is left", || (1..=2).all(is_at_rest));
-    let attachment =
-        || files_under(&rig.group_dir(1)).into_iter().filter(|path| path.ends_with("attachment"));
-    until("only its file is left", || attachment().count() == 1);
-    let path = attachment().next().unwrap();
-    (rig, path)
-}
-
 #[test]
 fn a_leader_whose_snapshot_is_damaged_is_rebuilt_and_the_follower_that_needed_it_is_not() {
-    let (mut rig, attachment) = rig_that_owes_a_snapshot();
+    let mut rig = Rig::grown(3, crate::compaction::eager());
+    rig.kill(3);
+    let missed = rig.propose(1, "attach");
+    (1..=2).for_each(|node| rig.await_state(node, "attach"));
+    until("the log is purged", || (1..=2).all(|node| rig.entry(node, missed).is_err()));
+    // From here on, no new checkpoint can become the snapshot.
+    let held = rig.propose(1, "hold");
+    rig.await_checkpoint(1, held);
     let identities = [1, 3].map(|node| identity_of(&rig, node));
-    flip_byte(&attachment, 1 << 20);
+    for path in files_under(&rig.group_dir(1)).iter().filter(|path| path.ends_with("attachment")) {
+        // A checkpoint that is no longer needed may be deleted at any moment.
+        if let Ok(file) = fs::File::options().write(true).open(path) {
+            file.write_all_at(b"damage", 1 << 20).unwrap();
+        }
+    }
+    // Whoever leads just now, only node 1 can send the snapshot.
+    rig.cut(&[(2, 3)]);
     rig.start(3);
-    rig.await_state(3, "attach");
+    until("the sender stops", || rig.status(1).unwrap().recovering);
+    rig.cut(&[]);
+    rig.await_state(3, "attach hold");
+    rig.await_state(1, "attach hold");
+    rig.await_voters(&[1, 2, 3]);
     assert_eq!(identity_of(&rig, 3), identities[1]);
-    until("the sender is rebuilt", || {
-        fs::read(rig.mark_path(1)).is_ok_and(|mark| mark.len() > 10 && mark[..10] != identities[0])
-    });
-    assert_votes(&mut rig, 1, "attach");
+    assert_ne!(identity_of(&rig, 1), identities[0]);
 }
 
 /// Only nodes 1 and 3 have the committed entry "fragile", and 3 has it in the shared log, which is then damaged.
@@ -206,9 +203,20 @@ fn a_leader_whose_writes_fail_leaves_service_and_returns_as_itself() {
     assert_eq!(identity_of(&rig, 1), identity);
 }
 
-fn rig_with_a_small_disk(timing: Timing) -> (Rig, tempfile::TempDir) {
+fn small_disk() -> tempfile::TempDir {
     let Some(small) = std::env::var_os("SPLITSUM_SMALL_DISK") else { panic!("set SPLITSUM_SMALL_DISK") };
-    let small = tempfile::tempdir_in(small).unwrap();
+    tempfile::tempdir_in(small).unwrap()
+}
+
+/// Returns the file that takes all the room.
+fn fill(small: &tempfile::TempDir) -> std::path::PathBuf {
+    let ballast = small.path().join("ballast");
+    assert_eq!(fs::write(&ballast, vec![1; 100 << 20]).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+    ballast
+}
+
+fn rig_with_a_small_disk(timing: Timing) -> (Rig, tempfile::TempDir) {
+    let small = small_disk();
     let mut rig = Rig::grown(3, timing);
     rig.kill(1);
     rig.back_up(1);
@@ -224,8 +232,7 @@ fn rig_with_a_small_disk(timing: Timing) -> (Rig, tempfile::TempDir) {
 fn a_leader_whose_disk_fills_leaves_service_and_returns_when_there_is_room() {
     let (rig, small) = rig_with_a_small_disk(timing());
     let identity = identity_of(&rig, 1);
-    let ballast = small.path().join("ballast");
-    assert_eq!(fs::write(&ballast, vec![1; 100 << 20]).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+    let ballast = fill(&small);
     _ = rig.try_propose(1, "racing", vec![1; 1 << 20], A_WHILE);
     until("another leads", || rig.leads(2) || rig.leads(3));
     rig.propose(1, "during");
@@ -245,13 +252,28 @@ fn two_sound_nodes_recover_from_a_power_cut_beside_one_whose_disk_has_not_a_byte
     (1..=3).for_each(|node| rig.await_state(node, "before"));
     (1..=3).for_each(|node| rig.kill(node));
     (1..=3).for_each(|node| rig.clear_marks(node));
-    let ballast = small.path().join("ballast");
-    assert_eq!(fs::write(&ballast, vec![1; 100 << 20]).unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+    let ballast = fill(&small);
     (1..=3).for_each(|node| rig.start(node));
     rig.propose(2, "during");
     fs::remove_file(ballast).unwrap();
     assert_votes(&mut rig, 1, "before during");
     assert_eq!(identity_of(&rig, 1), identity);
+}
+
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+fn a_node_whose_marks_have_no_more_room_answers_a_partner_that_has_rebooted() {
+    let (mut rig, small) = (Rig::grown(3, timing()), small_disk());
+    rig.stop(3);
+    rig.configs.get_mut(&3).unwrap().mark_dir = small.path().join("marks");
+    rig.start(3);
+    rig.await_voters(&[1, 2, 3]);
+    fill(&small);
+    rig.kill(2);
+    rig.clear_marks(2);
+    rig.start(2);
+    rig.await_voters(&[1, 2, 3]);
+    assert!(rig.host(3).healthy() && rig.mark_path(3).exists());
 }
 
 #[test]

@@ -45,6 +45,7 @@ fn they_serve_nothing_after_a_crash_that_follows_an_irrevocable_entry_until_the_
     rig.stop(1);
     multiraft::force_sole_voter(&rig.configs[&1], GROUP).unwrap();
     rig.start(1);
+    rig.await_leader(1);
     rig.propose(1, "anew");
     (1..=3).for_each(|node| rig.await_state(node, "old anew"));
     rig.await_voters(&[1, 2, 3]);
