@@ -5,7 +5,12 @@ mod clock_faults;
 use std::time::Duration;
 
 use dap::{Draft, Interval, ProblemType, Reason, Time};
-use state::{BucketState, NodeId, control::Advance, lane::FinishJob, shard::Claims};
+use state::{
+    BucketState, NodeId,
+    control::{Advance, PauseTask},
+    lane::FinishJob,
+    shard::Claims,
+};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -201,5 +206,19 @@ fn a_node_that_is_paused_while_it_reads_the_clocks_does_not_fall_behind() {
             assert!(sim.leader.nodes()[0].now() >= Some(sim.leader.time().minus(2)));
             sleep(sim.env.millis(1000..6000)).await;
         }
+    });
+}
+
+#[test]
+fn a_paused_tasks_reports_are_dropped_once_their_ids_expire() {
+    each_draft_with(short_lived, async |sim, task| {
+        sim.leader.order(&PauseTask { task: task.key, is_paused: true }).await.unwrap();
+        sleep(secs(10)).await;
+        sim.store(task, sim.leader.time(), 2).await;
+        sim.skip(secs(DAY_SECS + 3 * 3600)).await;
+        sim.store(task, sim.leader.time(), 3).await;
+        let counts = async || sim.counts(&sim.leader, task).await;
+        until("the old reports are dropped", async || counts().await.pending == 3).await;
+        assert_eq!(counts().await.rejected, [(Reason::ReportDropped, 2)].into());
     });
 }
