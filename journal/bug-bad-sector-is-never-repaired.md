@@ -13,6 +13,9 @@ and rebuilt. The test now reads too. At a start, a file that cannot be read coun
 Calling every failed read damage was the first idea. One outage of shared storage would then have left two replicas waiting for a quorum
 to rebuild them. For the same reason, such a replica is opened again after 30 s if nobody has rebuilt it.
 
+**A fault in the fix.** Failed writes counted too, so a model tester had a sound replica given up after three short outages of its disk. Now no
+write counts, nor any fault after which the disk fails a test at once.
+
 **Cost.** None.
 
 **Tests.** `sick_disks::a_replica_with_a_file_that_cannot_be_read_is_rebuilt`, and

@@ -10,6 +10,8 @@ use std::path::Path;
 
 use rustix::fs::{AtFlags, OFlags, StatxFlags};
 
+use super::files;
+
 /// The sizes in which a disk writes.
 #[derive(Clone, Copy)]
 pub(crate) struct Sectors {
@@ -37,6 +39,11 @@ pub(crate) trait Storage: Send + Sync {
     fn sync(&self, file: &File) -> io::Result<()>;
     /// Makes a folder's names durable.
     fn sync_dir(&self, dir: &Path) -> io::Result<()>;
+}
+
+/// A write that fails has lost no stored file, so its error must not pass for that of a sector which cannot be read.
+fn of_writing(error: io::Error) -> io::Error {
+    if files::is_device_error(&error) { files::as_failure(&error) } else { error }
 }
 
 /// The operating system's.
@@ -75,7 +82,8 @@ impl Storage for Kernel {
     fn write(&self, file: &File, mut offset: u64, mut parts: &mut [IoSlice]) -> io::Result<()> {
         IoSlice::advance_slices(&mut parts, 0);
         while !parts.is_empty() {
-            let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, parts, offset))?;
+            let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, parts, offset))
+                .map_err(|error| of_writing(error.into()))?;
             if written == 0 {
                 return Err(io::ErrorKind::WriteZero.into());
             }
@@ -98,10 +106,10 @@ impl Storage for Kernel {
     }
 
     fn sync(&self, file: &File) -> io::Result<()> {
-        file.sync_data()
+        file.sync_data().map_err(of_writing)
     }
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
-        File::open(dir)?.sync_all()
+        File::open(dir)?.sync_all().map_err(of_writing)
     }
 }

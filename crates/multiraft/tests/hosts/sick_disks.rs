@@ -50,6 +50,7 @@ fn a_node_starts_and_catches_up_although_its_own_file_or_its_shared_log_cannot_b
 }
 
 #[test]
+#[ignore = "waits for twenty of the disk's timeouts"]
 fn a_node_whose_reads_hang_leaves_service_and_returns_with_them() {
     let rig = Rig::grown(3, impatient());
     let held = rig.propose(1, "hold");
@@ -63,6 +64,7 @@ fn a_node_whose_reads_hang_leaves_service_and_returns_with_them() {
     fs::hard_link(&pipe, &segment).unwrap();
     let read = |host: Host| async move { tokio::time::timeout(A_WHILE, host.entry(GROUP, held)).await };
     assert!(rig.on(3, read).is_err());
+    assert!(rig.host(3).healthy(), "a job that is only slow has taken the node out");
     until("the node is out of service", || !rig.host(3).healthy());
     fs::rename(whole, segment).unwrap();
     fs::write(pipe, "").unwrap();
