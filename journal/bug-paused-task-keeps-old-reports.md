@@ -9,8 +9,8 @@ was resumed.
 
 **Fix.** Runs whose IDs have expired are dropped before any check of the task.
 
-**What remains.** A lane with 256 jobs waiting for an absent Helper plans no more, so its expired reports stay until the Helper is back. The case
-`old-reports-stay-queued --outage` shows that in some runs.
+**What remains.** A lane with 256 jobs waiting for an absent Helper plans no more, so its expired reports stay until the Helper is back. No test
+shows that yet: the tester's script depends on timing.
 
 **Cost.** None.
 
