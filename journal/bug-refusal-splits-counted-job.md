@@ -30,3 +30,6 @@ once. With another Helper, a proxy that lies for longer than those waits still c
 seen" had taken the send out of doubt, so a size limit or a plain `task split` halved the counted job. With a Helper
 that vouches, a send that has left now stays in doubt, and such a job needs `--accept-risk` to be split by hand.
 `a_refused_job_that_arrives_after_the_inquiry_is_not_split` pins it.
+
+**A second hole.** The same tester lost the one inquiry that shows that a Helper vouches, and nothing asked again. Now every
+refusal leads to an inquiry, and a receipt leads to a new test. `a_lost_inquiry_does_not_leave_a_task_without_vouching` pins it.

@@ -59,6 +59,20 @@ fn a_refused_job_that_arrives_after_the_inquiry_is_not_split() {
 }
 
 #[test]
+fn a_lost_inquiry_does_not_leave_a_task_without_vouching() {
+    each_draft(async |sim, task| {
+        sim.wire.proxy(|sent| {
+            if is_inquiry(&sent.request) { Act::Refuse(Problem::plain(502, "no")) } else { Act::Pass }
+        });
+        sim.link_anew().await;
+        sim.upload(NodeId(1), &sim.reports(task, sim.past(task).0.minus(600), 2)).await;
+        sim.drain(task).await;
+        _ = sim.wire.always(|| Act::Overrule(too_large()));
+        all_count(sim, task, 4).await;
+    });
+}
+
+#[test]
 fn a_few_refusals_split_no_job_that_a_foreign_helper_has_counted() {
     for refusal in [invalid_message(), too_large()] {
         each_foreign_draft(
