@@ -61,7 +61,7 @@ impl Session<'_> {
         // A new key would shut out the machine that has the old one.
         if let Some((&id, _)) = metadata.members.iter().find(|(_, other)| **other == member)
             && metadata.pins.get(&id).is_some_and(|pinned| *pinned != key)
-            && self.answers(id).await
+            && self.runs(id).await
         {
             return Err(
                 control::Declined(format!("{name:?} is running: stop it before it joins again")).into()

@@ -6,7 +6,10 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::future::join_all;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
 use state::{GroupId, NodeId, control::Stage};
 
 use super::Session;
@@ -38,14 +41,24 @@ impl Session<'_> {
         join_all(serving.map(ask).collect::<Vec<_>>()).await.into_iter().all(|can| can).then_some(unsettled)
     }
 
-    /// Whether a node is running. It is asked repeatedly, because the first call to a node that was down
-    /// fails at once, and only starts a new connection.
-    pub(super) async fn answers(&self, id: NodeId) -> bool {
-        let ask = async {
-            while self.node.env.groups.clock_of(id, ANSWER_WITHIN).await.is_none() {
-                tokio::time::sleep(ANSWER_WITHIN / 10).await;
-            }
-        };
-        tokio::time::timeout(ANSWER_WITHIN, ask).await.is_ok()
+    /// Whether a node is running, with a disk that works. Groups may wait for any other as for one that is gone.
+    async fn answers(&self, id: NodeId) -> bool {
+        is_answered(|| self.node.env.groups.clock_of(id, ANSWER_WITHIN).map(|time| time.is_some()).boxed())
+            .await
     }
+
+    /// Whether a node is running, whatever its disk does.
+    pub(super) async fn runs(&self, id: NodeId) -> bool {
+        is_answered(|| self.endpoint.host.replies(multiraft::NodeId(id.0), ANSWER_WITHIN).boxed()).await
+    }
+}
+
+/// Asks repeatedly, because the first call to a node that was down fails at once, and only starts a new connection.
+async fn is_answered<'a>(ask: impl Fn() -> BoxFuture<'a, bool>) -> bool {
+    let ask = async {
+        while !ask().await {
+            tokio::time::sleep(ANSWER_WITHIN / 10).await;
+        }
+    };
+    tokio::time::timeout(ANSWER_WITHIN, ask).await.is_ok()
 }
