@@ -129,3 +129,161 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 | [figures-of-0.4.0](figures-of-0.4.0.md) | Every run behind this release's figures, the targets that were missed, and what got worse. |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | The first release's measurements, with the cases that have not been measured again. |
 | [janus-interop](janus-interop.md) | Totals are exact with the Janus server as either peer. |
+
+## Bugs
+
+Each file says how a bug showed, and what was done about it. The [known issues](../README.md#known-issues) list what is
+still open.
+
+| File | Bug |
+|---|---|
+| [bug-abort-at-a-stop](bug-abort-at-a-stop.md) | A node aborted as it stopped |
+| [bug-admin-calls-race](bug-admin-calls-race.md) | Two admin calls at once undid or passed each other |
+| [bug-aggregated-metric-undercounts](bug-aggregated-metric-undercounts.md) | A metric misses jobs, and the outlook leaves out padding (open) |
+| [bug-allow-list-hides-the-end](bug-allow-list-hides-the-end.md) | A proxy that hides a test's headers hides the Helper's end |
+| [bug-asked-again-is-not-recorded](bug-asked-again-is-not-recorded.md) | Expiry can dissolve a batch that the Helper has released (open) |
+| [bug-bad-sector-is-never-repaired](bug-bad-sector-is-never-repaired.md) | A sector that could not be read was never repaired |
+| [bug-callers-add-up-their-patience](bug-callers-add-up-their-patience.md) | Callers of one `Client` added up their patience |
+| [bug-cancelled-upload-is-not-stored](bug-cancelled-upload-is-not-stored.md) | A whole upload was not stored if its client then left |
+| [bug-census-reads-all-history](bug-census-reads-all-history.md) | Each census read a task's whole ledger |
+| [bug-clock-falls-after-date-test](bug-clock-falls-after-date-test.md) | A foreign Helper's clock could fall back just after a test of dates |
+| [bug-closed-standard-error-ends-a-command](bug-closed-standard-error-ends-a-command.md) | A command died when its standard error was closed |
+| [bug-collect-ignores-to](bug-collect-ignores-to.md) | `collect --last 2h --to T` closed other hours |
+| [bug-collection-leaves-its-request](bug-collection-leaves-its-request.md) | A collection that gave up left its request |
+| [bug-collector-pads-a-short-batch](bug-collector-pads-a-short-batch.md) | A collector can pad a short batch, and read it |
+| [bug-confirming-loses-a-once-given-share](bug-confirming-loses-a-once-given-share.md) | Waiting to confirm a share lost it, if the Helper gave it only once |
+| [bug-control-keeps-every-result](bug-control-keeps-every-result.md) | Control's memory grows with every result (open) |
+| [bug-crafted-report-costs-a-bucket](bug-crafted-report-costs-a-bucket.md) | One crafted report costs a batch at a foreign Helper |
+| [bug-crash-loses-refusals](bug-crash-loses-refusals.md) | A crash lost the counts of refusals that clients had seen |
+| [bug-damage-spreads-by-snapshot](bug-damage-spreads-by-snapshot.md) | One flipped bit spread to every copy of a shard |
+| [bug-damaged-replica-pins-the-shared-log](bug-damaged-replica-pins-the-shared-log.md) | A damaged replica keeps finished reports in the shared log (open) |
+| [bug-damaged-reply-is-believed](bug-damaged-reply-is-believed.md) | A damaged reply finished a job wrongly |
+| [bug-damaged-share-is-stored](bug-damaged-share-is-stored.md) | One damaged reply became a result that never decrypts |
+| [bug-dead-batch-takes-its-buckets](bug-dead-batch-takes-its-buckets.md) | A sealed batch that could not be released took its sound buckets with it |
+| [bug-dead-disk-is-never-replaced](bug-dead-disk-is-never-replaced.md) | A node with a dead disk was never replaced, and a spare with one was chosen |
+| [bug-drain-never-returns](bug-drain-never-returns.md) | `member drain` never returned |
+| [bug-drills-pass-through-a-stall](bug-drills-pass-through-a-stall.md) | Drills passed through a stall, and with broken proxies |
+| [bug-duplicates-end-a-hold](bug-duplicates-end-a-hold.md) | Duplicates made a rush look calm |
+| [bug-empty-post-states-no-length](bug-empty-post-states-no-length.md) | An empty POST stated no length |
+| [bug-ended-task-misses-lifted-start](bug-ended-task-misses-lifted-start.md) | An ended task never heard that the Helper's start was lifted |
+| [bug-ended-task-takes-uploads](bug-ended-task-takes-uploads.md) | Ended and withdrawn tasks acknowledged uploads |
+| [bug-error-prints-a-private-key](bug-error-prints-a-private-key.md) | An error printed a private key |
+| [bug-expired-reports-block-repair](bug-expired-reports-block-repair.md) | Expired reports blocked the repair of an unused task |
+| [bug-follower-deaf-on-a-full-pipe](bug-follower-deaf-on-a-full-pipe.md) | A follower on a full pipe ignored SIGTERM |
+| [bug-follower-guesses-what-to-skip](bug-follower-guesses-what-to-skip.md) | A follower skipped closed batches that it could have printed |
+| [bug-follower-hangs-without-delete](bug-follower-hangs-without-delete.md) | A follower hung if DELETE was forbidden |
+| [bug-follower-judges-expiry-by-age](bug-follower-judges-expiry-by-age.md) | A follower judged an expiry by the bucket's age |
+| [bug-follower-repeats-in-unreadable-file](bug-follower-repeats-in-unreadable-file.md) | A killed follower repeated a batch in a file that it could not read |
+| [bug-follower-waits-on-a-dead-batch](bug-follower-waits-on-a-dead-batch.md) | A follower waited for good on a batch that had expired at the Helper |
+| [bug-follower-waits-on-helpers-minimum](bug-follower-waits-on-helpers-minimum.md) | A follower waited for ever on the Helper's larger minimum |
+| [bug-forgotten-ids-stay-on-disk](bug-forgotten-ids-stay-on-disk.md) | Forgotten IDs stayed on disk while they were a small part of a file |
+| [bug-full-disk-stops-recovery](bug-full-disk-stops-recovery.md) | One full disk and a power cut stopped two sound nodes |
+| [bug-full-node-agrees-to-a-format](bug-full-node-agrees-to-a-format.md) | A node with no room agreed to a format that it could not record |
+| [bug-future-report-holds-the-hour](bug-future-report-holds-the-hour.md) | Two reports from the future held a sound hour |
+| [bug-held-junk-starves-valid-reports](bug-held-junk-starves-valid-reports.md) | Held junk kept valid reports from being counted |
+| [bug-helpers-end-goes-unheard](bug-helpers-end-goes-unheard.md) | The Leader missed its Helper's end |
+| [bug-http2-memory-was-not-charged](bug-http2-memory-was-not-charged.md) | HTTP/2 connections held memory that nobody was charged for |
+| [bug-hung-reads-go-unnoticed](bug-hung-reads-go-unnoticed.md) | A node whose reads hung stayed in service |
+| [bug-id-counts-in-two-hours](bug-id-counts-in-two-hours.md) | One ID counted in two hours |
+| [bug-idle-leader-misses-helper-outage](bug-idle-leader-misses-helper-outage.md) | `status` was healthy while the whole Helper was down |
+| [bug-idle-tables-shut-everyone-out](bug-idle-tables-shut-everyone-out.md) | 450 nearly idle HTTP/2 connections shut everyone out |
+| [bug-import-again-changes-nothing](bug-import-again-changes-nothing.md) | Importing an edited task said that it had, and changed nothing |
+| [bug-imported-sum-can-overflow](bug-imported-sum-can-overflow.md) | An imported DAP-18 sum could pass 64 bits |
+| [bug-join-over-a-hung-disk](bug-join-over-a-hung-disk.md) | `join` took the name of a running member whose disk hung |
+| [bug-junk-makes-quiet-task-unhealthy](bug-junk-makes-quiet-task-unhealthy.md) | Five junk uploads make a quiet task unhealthy |
+| [bug-key-dated-by-the-watermark](bug-key-dated-by-the-watermark.md) | After a stop, keys were dated by the lagging watermark |
+| [bug-killed-collect-leaves-its-request](bug-killed-collect-leaves-its-request.md) | A killed `collect` leaves its request (open) |
+| [bug-killed-follower-repeats-into-a-pipe](bug-killed-follower-repeats-into-a-pipe.md) | A killed follower can repeat a batch into a pipe (open) |
+| [bug-lapsed-token-gets-503](bug-lapsed-token-gets-503.md) | A lapsed token gets 503 for ten minutes after an outage (open) |
+| [bug-largest-loads-fall-short](bug-largest-loads-fall-short.md) | A thousand nodes took less than in 0.3.0 (open) |
+| [bug-lasting-clock-step-seals-early](bug-lasting-clock-step-seals-early.md) | A step of the Leader's clocks that lasted ten minutes released a running bucket |
+| [bug-late-rotation-locks-out](bug-late-rotation-locks-out.md) | A rotation that arrived late replaced the token of a later one |
+| [bug-leftover-file-revives-a-token](bug-leftover-file-revives-a-token.md) | A leftover `.new` file brought back a revoked token |
+| [bug-leftover-offer-outlives-withdrawal](bug-leftover-offer-outlives-withdrawal.md) | A leftover offer outlived its task's withdrawal |
+| [bug-lone-refused-report-holds-batch](bug-lone-refused-report-holds-batch.md) | A lone report that the Helper refused held its batch |
+| [bug-lost-segment-revives-cut-entries](bug-lost-segment-revives-cut-entries.md) | A lost or old segment brought cut entries back |
+| [bug-missing-scratch-stops-replicas](bug-missing-scratch-stops-replicas.md) | Deleting the empty `scratch` folder stopped every replica |
+| [bug-mixed-log-taken-for-failing-disk](bug-mixed-log-taken-for-failing-disk.md) | An old copy laid over new files was taken for a failing disk |
+| [bug-moved-node-comes-home](bug-moved-node-comes-home.md) | A node that was moved to another machine and back lost acknowledged reports |
+| [bug-narrowed-window-resets-go](bug-narrowed-window-resets-go.md) | Go's HTTP/2 client loses an upload when a window narrows (open) |
+| [bug-new-proxy-is-closed](bug-new-proxy-is-closed.md) | A busy node closed a new proxy whose requests were whole |
+| [bug-new-watcher-ends-a-hold](bug-new-watcher-ends-a-hold.md) | A new watcher sealed a held hour in the middle of a rush |
+| [bug-no-time-after-recover](bug-no-time-after-recover.md) | A cluster had no time after `recover` |
+| [bug-node-refused-by-proxy-blocks-hours](bug-node-refused-by-proxy-blocks-hours.md) | One node that the Helper's proxy refuses blocks every hour |
+| [bug-node-without-helper-blocks-hours](bug-node-without-helper-blocks-hours.md) | One node that could not reach the Helper blocked every hour |
+| [bug-old-directory-replaces-newer-pins](bug-old-directory-replaces-newer-pins.md) | An old disk made a node forget whom to trust |
+| [bug-old-disks-after-a-reboot](bug-old-disks-after-a-reboot.md) | Old copies of every disk were served as the present |
+| [bug-old-keys-backup-trusts-nobody](bug-old-keys-backup-trusts-nobody.md) | A node restored from an old backup of its keys trusts nobody |
+| [bug-older-state-in-checkpoint](bug-older-state-in-checkpoint.md) | A checkpoint loaded the state of the one before |
+| [bug-one-400-passes-the-test](bug-one-400-passes-the-test.md) | One 400 counted as a passed test |
+| [bug-one-bad-header-fails-a-proxy](bug-one-bad-header-fails-a-proxy.md) | One bad header failed every upload on a proxy's connection |
+| [bug-one-connection-stalls-a-node](bug-one-connection-stalls-a-node.md) | One HTTP/2 connection stalled a whole node |
+| [bug-one-refusal-is-final](bug-one-refusal-is-final.md) | One passing refusal by the Helper reached collectors as final |
+| [bug-other-operator-costs-reports](bug-other-operator-costs-reports.md) | The other operator can cost acknowledged reports |
+| [bug-overload-resets-browsers](bug-overload-resets-browsers.md) | An overloaded node resets browsers, with no signal to retry (open) |
+| [bug-page-cannot-read-a-503](bug-page-cannot-read-a-503.md) | A page could not read a full node's 503 |
+| [bug-page-shows-unknown-as-known](bug-page-shows-unknown-as-known.md) | The status page showed what it did not know as fact |
+| [bug-passed-test-outlives-repair](bug-passed-test-outlives-repair.md) | A passed test outlived a wrong repair of the Helper |
+| [bug-paused-task-keeps-old-reports](bug-paused-task-keeps-old-reports.md) | A paused task's old reports stayed queued |
+| [bug-peer-error-logs-token](bug-peer-error-logs-token.md) | A gateway's error put the Helper's token into logs |
+| [bug-planned-end-passes-in-an-outage](bug-planned-end-passes-in-an-outage.md) | A planned end that passes in an outage takes effect late |
+| [bug-proposal-makes-the-collectors-key](bug-proposal-makes-the-collectors-key.md) | `task propose` made the collector's private key on the Leader |
+| [bug-proxies-were-overcharged](bug-proxies-were-overcharged.md) | Ordinary proxies were charged until the port was full |
+| [bug-quiet-proxy-is-cut-off](bug-quiet-proxy-is-cut-off.md) | A quiet proxy's HTTP/2 connection was cut off after 40 s |
+| [bug-quorumless-triple-is-moved](bug-quorumless-triple-is-moved.md) | A triple that was down was given to spares, and then waited for strangers |
+| [bug-rebooted-voter-waits-for-a-silent-one](bug-rebooted-voter-waits-for-a-silent-one.md) | Three waits that only the operator ends |
+| [bug-recover-as-root](bug-recover-as-root.md) | `recover` as root left a node that could not start |
+| [bug-recover-asks-too-few-nodes](bug-recover-asks-too-few-nodes.md) | `recover` asked too few nodes |
+| [bug-recover-forces-a-damaged-replica](bug-recover-forces-a-damaged-replica.md) | `recover` on a damaged survivor deleted the sound one |
+| [bug-recover-overrules-a-stranded-survivor](bug-recover-overrules-a-stranded-survivor.md) | `recover` overruled a survivor that had gone on alone and rebooted |
+| [bug-recovered-control-reuses-numbers](bug-recovered-control-reuses-numbers.md) | A recovered control used its numbers again |
+| [bug-recovery-waits-for-a-removed-learner](bug-recovery-waits-for-a-removed-learner.md) | A recovery waited for a learner that would never answer |
+| [bug-refusal-splits-counted-job](bug-refusal-splits-counted-job.md) | A proxy's refusal split a job that the Helper had counted |
+| [bug-refusals-missing-from-metrics](bug-refusals-missing-from-metrics.md) | Some refused uploads were in no metric or alarm |
+| [bug-relay-forges-retry](bug-relay-forges-retry.md) | A relay could make a counted report look unsent |
+| [bug-relay-retry-looks-like-a-refusal](bug-relay-retry-looks-like-a-refusal.md) | Behind a relay, a counted report was called refused |
+| [bug-removal-refused-for-its-own-wait](bug-removal-refused-for-its-own-wait.md) | `member remove` was refused because of the wait that it was to end |
+| [bug-remove-cannot-be-run-again](bug-remove-cannot-be-run-again.md) | A killed `member remove a b` could not be run again |
+| [bug-repair-sample-misses-most-reports](bug-repair-sample-misses-most-reports.md) | The sample for a repair missed most reports |
+| [bug-repaired-file-cannot-be-renewed](bug-repaired-file-cannot-be-renewed.md) | A repaired task's public file could not be renewed after a rotation |
+| [bug-repeats-stall-a-slow-index](bug-repeats-stall-a-slow-index.md) | A flood of repeats stalls counting on a slow index (open) |
+| [bug-replaced-token-keeps-working](bug-replaced-token-keeps-working.md) | A replaced token outlived its overlap |
+| [bug-reset-of-an-unopened-stream](bug-reset-of-an-unopened-stream.md) | A WebSocket request through haproxy failed the other uploads on its connection |
+| [bug-resumed-upload-calls-counted-lines-refused](bug-resumed-upload-calls-counted-lines-refused.md) | A resumed upload called counted lines refused |
+| [bug-rotating-again-does-nothing](bug-rotating-again-does-nothing.md) | Rotating again with no overlap did nothing, and said that it had |
+| [bug-rotation-cut-short-twice](bug-rotation-cut-short-twice.md) | A shared credential's rotation, cut short twice, left tasks behind |
+| [bug-rotation-locks-collectors-out](bug-rotation-locks-collectors-out.md) | `key rotate-collector --credential` locked collectors out |
+| [bug-second-input-drops-the-first](bug-second-input-drops-the-first.md) | A second `--input` dropped the first |
+| [bug-short-reports-take-memory](bug-short-reports-take-memory.md) | Bulk uploads of very short reports took several times their size |
+| [bug-short-upload-never-says-how-to-resume](bug-short-upload-never-says-how-to-resume.md) | A short upload never said how to resume |
+| [bug-sick-node-keeps-the-lead](bug-sick-node-keeps-the-lead.md) | One node with bad links stopped all counting |
+| [bug-silence-timed-afresh-by-each-leader](bug-silence-timed-afresh-by-each-leader.md) | No spare stepped in while control's lead kept changing |
+| [bug-slow-call-outlives-a-reset](bug-slow-call-outlives-a-reset.md) | A call that was under way outlived `key reset-admin` |
+| [bug-slow-helper-collapses](bug-slow-helper-collapses.md) | A slow Helper or a narrow link made the backlog grow without end |
+| [bug-slow-upload-refused-beside-idle-connections](bug-slow-upload-refused-beside-idle-connections.md) | Slow uploads were refused beside idle connections |
+| [bug-slow-witness-keeps-time-behind](bug-slow-witness-keeps-time-behind.md) | A Helper whose clock was behind kept the Leader's time behind for good |
+| [bug-small-size-limit-stops-upload](bug-small-size-limit-stops-upload.md) | `upload` does not get past a proxy's limit below 512 KB (open) |
+| [bug-stale-node-refuses-lifted-start](bug-stale-node-refuses-lifted-start.md) | A node refused uploads for a start that had been lifted |
+| [bug-stop-cuts-a-slow-upload](bug-stop-cuts-a-slow-upload.md) | SIGTERM cut off a slow upload |
+| [bug-stored-address-outlives-its-name](bug-stored-address-outlives-its-name.md) | Nodes at new addresses exited, and a name on loopback formed no cluster |
+| [bug-strangers-fill-the-log](bug-strangers-fill-the-log.md) | Any client could fill the log |
+| [bug-stripped-header-rejects-held-reports](bug-stripped-header-rejects-held-reports.md) | A stripped header turned held reports into rejected ones |
+| [bug-success-page-taken-for-dap](bug-success-page-taken-for-dap.md) | A proxy's notice was taken for a successful upload |
+| [bug-tests-that-failed-on-a-busy-machine](bug-tests-that-failed-on-a-busy-machine.md) | Three tests failed now and then |
+| [bug-token-replaced-before-first-poll](bug-token-replaced-before-first-poll.md) | A follower exited if its token was replaced before its first poll |
+| [bug-truncated-input-sends-half-a-line](bug-truncated-input-sends-half-a-line.md) | A file that was cut short during an upload gave half a line |
+| [bug-two-followers-on-one-position](bug-two-followers-on-one-position.md) | Two followers on one position wrote each batch twice |
+| [bug-two-names-share-their-files](bug-two-names-share-their-files.md) | Two tasks shared their files and credential |
+| [bug-two-voters-stay-in-one-zone](bug-two-voters-stay-in-one-zone.md) | After a zone's outage, groups kept two voters in one zone |
+| [bug-unseen-difference-rejects-all](bug-unseen-difference-rejects-all.md) | A difference that no test showed got every report rejected |
+| [bug-upload-below-150-kbit](bug-upload-below-150-kbit.md) | `upload` gets nothing through below about 150 kbit/s (open) |
+| [bug-upload-cannot-be-spawned](bug-upload-cannot-be-spawned.md) | `Client::upload` did not compile in `tokio::spawn` |
+| [bug-upload-on-a-slow-uplink](bug-upload-on-a-slow-uplink.md) | `upload` never finished on a slow uplink |
+| [bug-upload-refuses-kernel-files](bug-upload-refuses-kernel-files.md) | `upload` refused files in /proc and /sys |
+| [bug-url-with-a-path-is-not-served](bug-url-with-a-path-is-not-served.md) | A cluster did not serve the path in its own URL |
+| [bug-watermark-waits-for-steady-control](bug-watermark-waits-for-steady-control.md) | The watermark stood still while control's lead kept changing |
+| [bug-wrong-authority-retries-for-ever](bug-wrong-authority-retries-for-ever.md) | With the wrong authority, `collect` retried for ever |
+| [bug-wrong-clock-admits-the-far-future](bug-wrong-clock-admits-the-far-future.md) | One wrong clock admitted reports from years ahead |
+| [bug-wrong-clock-after-a-stop](bug-wrong-clock-after-a-stop.md) | One wrong clock refused uploads after a long stop |
+| [bug-wrong-clock-ends-an-overlap](bug-wrong-clock-ends-an-overlap.md) | One wrong clock refused every token that was in its overlap |
+| [bug-zone-name-is-ignored](bug-zone-name-is-ignored.md) | A time with a zone's name was read as UTC |
