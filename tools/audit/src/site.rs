@@ -68,6 +68,11 @@ impl Site {
         let (leader, leaders) = found(splitsum, &dir.join("leader"), "leader", 1, nodes)?;
         let (helper, helpers) = found(splitsum, &dir.join("helper"), "helper", 2, nodes)?;
         fs::write(dir.join("tasks.toml"), task_file(min_batch_size))?;
+        let file = |name, kind| dir.join(format!("tasks/{name}.{kind}.json"));
+        fs::create_dir_all(dir.join("tasks"))?;
+        for name in TASKS {
+            output(Command::new(splitsum).args(["key", "new-collector"]).arg(file(name, "collector")))?;
+        }
         let mut propose = leader.command(splitsum, &["task", "propose", "tasks.toml", "--out", "tasks"]);
         propose.args(["--helper-url", &helper.nodes[0].url, "--helper-ca"]).arg(&helper.ca);
         output(
@@ -75,7 +80,6 @@ impl Site {
                 .args(helper.nodes.iter().flat_map(|node| ["--helper-address", &node.url]))
                 .current_dir(dir),
         )?;
-        let file = |name, kind| dir.join(format!("tasks/{name}.{kind}.json"));
         output(helper.command(splitsum, &["task", "accept"]).args(TASKS.map(|name| file(name, "offer"))))?;
         let tasks = TASKS.map(|name| TaskFiles {
             name: name.into(),
