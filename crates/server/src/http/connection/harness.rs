@@ -96,8 +96,13 @@ impl Rig {
         self.turn(|_, _| {});
     }
 
-    pub(super) fn wait(&mut self, span: Duration) {
+    pub(super) fn pass(&mut self, span: Duration) {
         self.now += span;
+    }
+
+    /// Lets time pass, and applies the time limits as a worker's sweep would.
+    pub(super) fn wait(&mut self, span: Duration) {
+        self.pass(span);
         if self.connection.needs_checking(self.now) {
             self.turn(|connection, turn| connection.check_time(false, turn));
         }

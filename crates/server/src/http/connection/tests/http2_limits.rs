@@ -181,6 +181,19 @@ fn slow_bodies_that_overlap_do_not_stall_a_proxy() {
 }
 
 #[test]
+fn a_body_that_pauses_while_the_node_drains_is_still_stored() {
+    let mut peer = Peer::new();
+    peer.send(&post(1, "/reports", &[]));
+    for _ in 0..4 {
+        peer.rig.turn(|connection, turn| connection.check_time(true, turn));
+        peer.rig.pass(Duration::from_secs(1));
+    }
+    peer.send(&frame(DATA, END_STREAM, 1, b"report"));
+    peer.run_handlers("");
+    assert!(peer.has_succeeded(1));
+}
+
+#[test]
 fn an_upload_that_is_whole_is_stored_although_its_client_leaves_in_the_same_read() {
     let mut peer = Peer::new();
     peer.send(
