@@ -223,6 +223,12 @@ impl<'a> Injector<'a> {
                 sleep(fault.lasts).await;
                 kill().await?;
                 copy?.restore().await?;
+                if fault.reboot {
+                    // As when the whole machine is restored, nothing on it then shows that the disk is old.
+                    _ = std::fs::remove_file(
+                        server::config::Config::load(&node.config)?.keys_dir.join("witness"),
+                    );
+                }
             }
             Kind::DamagedDisk => {
                 kill().await?;
