@@ -1,10 +1,16 @@
-# Three tests failed now and then
+# Some tests failed now and then
 
 **Found by** a model-made run of the checks on a busy machine.
 
 `reports_wait_while_a_url_differs_and_count_after_a_repair` saw 20 pending for 10. The ledger counts copies, and a write that
 takes over 60 ms also goes to a second lane, so the test was wrong. That cause is from reading the code. It now demands that
 every stored copy waits, and that the batch counts ten.
+
+Two more tests then failed for that cause, with 30 waiting and 19 stored for 10:
+`a_task_with_a_mistyped_helper_is_withdrawn_and_offered_again` and
+`refused_uploads_fail_the_status_check_and_are_in_the_ledger_after_a_stop`. They now allow for copies too.
+`a_full_leader_behind_haproxy_serves_collectors_and_tells_clients_to_come_back` had a connection refused. By reading, it
+uploaded to a restarted node before that listened, so it now waits.
 
 `no_upload_fails_behind_haproxy_while_each_node_is_restarted_in_turn` had 990 connections time out. The fleet allows 2 s to
 connect. It passed twice at a load of 25 to 50 on 32 cores, and `everything_survives_a_restart_of_every_node`, which once

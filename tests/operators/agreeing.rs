@@ -9,7 +9,7 @@ use admin::{
 use dap::TaskId;
 use serde_json::{Value, json};
 
-use crate::{Clusters, fails, succeeds, sum_task};
+use crate::{Clusters, eventually, fails, succeeds, sum_task};
 
 const HELPER: &str = "--profile helper/admin.toml";
 const TRUST: &str = "--ca leader/ca.pem --helper-ca helper/ca.pem";
@@ -164,7 +164,15 @@ async fn a_task_with_a_mistyped_helper_is_withdrawn_and_offered_again() {
 
     assert_eq!(clusters.json(leader, "task pause typo").await[1]["paused"], true);
     let collect = clusters.upload_ten("typo").await + " --credential typo.collector.json";
-    fails(dir, "task withdraw typo --profile leader/admin.toml", &["(10)", "--drop-reports"]).await;
+    // It counts copies, and a write that is slow is hedged, so one may still be on its way.
+    eventually("the refusal says how many wait", async || {
+        let refusal = crate::common::run(dir, "task withdraw typo --profile leader/admin.toml").await;
+        let said = String::from_utf8_lossy(&refusal.stderr);
+        assert!(!refusal.status.success() && said.contains("--drop-reports"), "{said}");
+        let stored = clusters.json(leader, "ledger typo").await[0]["stored"].as_u64().unwrap();
+        stored >= 10 && said.contains(&format!("({stored})"))
+    })
+    .await;
     succeeds(dir, &accept).await;
     succeeds(dir, "task resume typo --profile leader/admin.toml").await;
     assert_eq!(clusters.totals(&collect).await, json!([10]));

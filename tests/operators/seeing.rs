@@ -67,7 +67,9 @@ async fn refused_uploads_fail_the_status_check_and_are_in_the_ledger_after_a_sto
     succeeds(dir, "local down --dir .").await;
     succeeds(dir, "local up --dir .").await;
     let rows = clusters.json(&local.leader, "ledger sums").await;
-    assert_eq!((&rows[0]["stored"], &rows[0]["refused"]), (&json!(10), &json!({ "batch_collected": 67 })));
+    // A write that is slow is hedged, and its second copy is a duplicate.
+    let [stored, duplicate] = ["stored", "duplicate"].map(|count| rows[0][count].as_u64().unwrap());
+    assert_eq!((stored - duplicate, &rows[0]["refused"]), (10, &json!({ "batch_collected": 67 })));
     assert!(succeeds(dir, "ledger sums --profile leader/admin.toml").await.contains("67 batch_collected"));
 }
 

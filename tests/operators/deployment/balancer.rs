@@ -48,6 +48,8 @@ async fn set_reserve(node: &LocalNode, megabytes: u32) {
     config["settings"].as_table_mut().unwrap().insert("disk_reserve_mb".into(), megabytes.into());
     fs::write(&node.config, config.to_string()).unwrap();
     node.start(SPLITSUM.as_ref()).await.unwrap();
+    eventually("the node listens", async || TcpStream::connect(common::address_of(&node.url)).await.is_ok())
+        .await;
 }
 
 #[tokio::test]
