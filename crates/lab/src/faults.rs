@@ -223,8 +223,8 @@ impl<'a> Injector<'a> {
                 sleep(fault.lasts).await;
                 kill().await?;
                 copy?.restore().await?;
-                if fault.reboot {
-                    // As when the whole machine is restored, nothing on it then shows that the disk is old.
+                if fault.reboot && fault.nodes.len() > 1 {
+                    // As when whole machines are restored, nothing then shows that their disks are old.
                     _ = std::fs::remove_file(
                         server::config::Config::load(&node.config)?.keys_dir.join("witness"),
                     );

@@ -36,6 +36,22 @@ fn a_torn_tail_is_cut_off_and_the_replica_keeps_its_identity() {
 
 #[test]
 fn damage_to_a_synced_entry_has_the_replica_rebuilt_under_a_new_identity() {
+    let mut rig = Rig::grown_unshared(3, timing());
+    for heads in ["one", "one two", "one two three"] {
+        rig.propose(1, heads.rsplit(' ').next().unwrap());
+        rig.await_state(3, heads);
+    }
+    rig.kill(3);
+    let identity = identity_of(&rig, 3);
+    let path = rig.segments(3).pop().unwrap();
+    flip_byte(&path, fs::metadata(&path).unwrap().len() as usize - 2 * 4096 + 45);
+    rig.start(3);
+    assert_votes(&mut rig, 3, "one two three");
+    assert_ne!(identity_of(&rig, 3), identity);
+}
+
+#[test]
+fn damage_to_a_synced_body_has_the_replica_rebuilt_with_or_without_the_shared_log() {
     for grown in [Rig::grown, Rig::grown_unshared] {
         let mut rig = grown(3, timing());
         for heads in ["one", "one two", "one two three"] {

@@ -230,12 +230,11 @@ async fn no_append_succeeds_whose_sync_fails_and_no_replica_is_taken_for_damaged
         }
         let logs = logs(&mut node, body_bytes);
         node.recorder.fail_from(Some(0));
-        for (log, entries) in logs {
+        for (nth, (log, entries)) in logs.into_iter().enumerate() {
             assert!(append_and_wait(&log, &entries[0]).await.is_err());
-            assert!(matches!(
-                (log.position().synced, log.latch.silence()),
-                (None, Fault::Failure | Fault::Device)
-            ));
+            // The first small entry fails in the shared log, and every other in its replica's own file.
+            let fault = if (body_bytes, nth) == (10, 0) { Fault::Failure } else { Fault::Device };
+            assert_eq!((log.position().synced, log.latch.silence()), (None, fault), "{body_bytes} {nth}");
         }
     }
 }
