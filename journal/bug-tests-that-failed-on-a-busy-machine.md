@@ -12,6 +12,9 @@ Two more tests then failed for that cause, with 30 waiting and 19 stored for 10:
 `a_full_leader_behind_haproxy_serves_collectors_and_tells_clients_to_come_back` had a connection refused. By reading, it
 uploaded to a restarted node before that listened, so it now waits.
 
+`the_timing_check_sees_a_difference_of_a_few_percent` once reached a t of 8, where it needs 10, beside the other steps that
+only compute. It measures time, so it and the two checks that it vouches for now run alone. No limit was changed.
+
 `no_upload_fails_behind_haproxy_while_each_node_is_restarted_in_turn` had 990 connections time out. The fleet allows 2 s to
 connect. It passed twice at a load of 25 to 50 on 32 cores, and `everything_survives_a_restart_of_every_node`, which once
 failed 1 run in 12, passed 60 of 60 there. **Neither cause was found, and neither test was changed.**
