@@ -144,6 +144,7 @@ still open.
 | [bug-asked-again-is-not-recorded](bug-asked-again-is-not-recorded.md) | Expiry can dissolve a batch that the Helper has released (open) |
 | [bug-bad-sector-is-never-repaired](bug-bad-sector-is-never-repaired.md) | A sector that could not be read was never repaired |
 | [bug-callers-add-up-their-patience](bug-callers-add-up-their-patience.md) | Callers of one `Client` added up their patience |
+| [bug-cancelled-job-counts-after-all](bug-cancelled-job-counts-after-all.md) | A cancelled job can count after all, and its earlier hour is lost (open) |
 | [bug-cancelled-upload-is-not-stored](bug-cancelled-upload-is-not-stored.md) | A whole upload was not stored if its client then left |
 | [bug-census-reads-all-history](bug-census-reads-all-history.md) | Each census read a task's whole ledger |
 | [bug-clock-falls-after-date-test](bug-clock-falls-after-date-test.md) | A foreign Helper's clock could fall back just after a test of dates |
@@ -182,6 +183,7 @@ still open.
 | [bug-future-report-holds-the-hour](bug-future-report-holds-the-hour.md) | Two reports from the future held a sound hour |
 | [bug-held-junk-starves-valid-reports](bug-held-junk-starves-valid-reports.md) | Held junk kept valid reports from being counted |
 | [bug-helpers-end-goes-unheard](bug-helpers-end-goes-unheard.md) | The Leader missed its Helper's end |
+| [bug-hidden-inquiries-split-counted-job](bug-hidden-inquiries-split-counted-job.md) | Behind a proxy that never passed inquiries, a splitsum Helper is treated as other software (open) |
 | [bug-http2-memory-was-not-charged](bug-http2-memory-was-not-charged.md) | HTTP/2 connections held memory that nobody was charged for |
 | [bug-hung-reads-go-unnoticed](bug-hung-reads-go-unnoticed.md) | A node whose reads hung stayed in service |
 | [bug-id-counts-in-two-hours](bug-id-counts-in-two-hours.md) | One ID counted in two hours |
@@ -197,6 +199,7 @@ still open.
 | [bug-lapsed-token-gets-503](bug-lapsed-token-gets-503.md) | A lapsed token gets 503 for ten minutes after an outage (open) |
 | [bug-largest-loads-fall-short](bug-largest-loads-fall-short.md) | A thousand nodes took less than in 0.3.0 (open) |
 | [bug-lasting-clock-step-seals-early](bug-lasting-clock-step-seals-early.md) | A step of the Leader's clocks that lasted ten minutes released a running bucket |
+| [bug-late-rotation-after-recover](bug-late-rotation-after-recover.md) | After `recover control`, a late token rotation can lock its user out (open) |
 | [bug-late-rotation-locks-out](bug-late-rotation-locks-out.md) | A rotation that arrived late replaced the token of a later one |
 | [bug-leftover-file-revives-a-token](bug-leftover-file-revives-a-token.md) | A leftover `.new` file brought back a revoked token |
 | [bug-leftover-offer-outlives-withdrawal](bug-leftover-offer-outlives-withdrawal.md) | A leftover offer outlived its task's withdrawal |
