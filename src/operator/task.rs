@@ -79,7 +79,7 @@ pub(crate) struct Import {
     /// Let this put off the start of a known task, or give it one. Its earlier uncollected buckets are lost
     #[arg(long)]
     expire_earlier: bool,
-    /// These tasks are new, so they need no start and take their reports at once
+    /// These tasks are new, so they take their reports at once, or from their `starts_at`
     #[arg(long, conflicts_with = "expire_earlier")]
     never_ran_elsewhere: bool,
     /// The folder for each task's public file
@@ -181,7 +181,7 @@ async fn propose(operator: &Operator, args: Propose) -> Result<()> {
             Some(key) => CollectorPlan::Public(key.clone()),
             None => CollectorPlan::Credential(credential(spec)),
         };
-        proposals.push(setup::propose(&admin, spec, &helper, &args.out, &collector).await?);
+        proposals.push(setup::propose(&admin, spec, &helper, &args.out, &collector, Terms::default()).await?);
     }
     if public.is_none() {
         print::say!(

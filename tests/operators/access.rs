@@ -39,11 +39,13 @@ async fn a_nodes_keys_reset_the_admin_token_and_end_its_invitations() {
     let refusal = |outcome: anyhow::Result<()>| outcome.unwrap_err().to_string();
 
     // A node's token is good for this one call, and at that node alone. The admin token is not good for it.
-    let call = api::ResetAdmin { token: token_hash(b"never in force") };
+    let call = api::ResetAdmin { token: token_hash(b"never in force"), seen: None };
     let own = Admin::new(Config::load(&leader.nodes[0].config).unwrap().reset_profile().unwrap()).unwrap();
     assert!(refusal(own.call(&api::Describe {}).await.map(drop)).contains("admin token"));
-    assert!(refusal(own.call_node(&old.profile().urls[1], &call).await).contains("this node's keys"));
-    assert!(refusal(old.call(&call).await).contains("this node's keys"));
+    assert!(
+        refusal(own.call_node(&old.profile().urls[1], &call).await.map(drop)).contains("this node's keys")
+    );
+    assert!(refusal(old.call(&call).await.map(drop)).contains("this node's keys"));
 
     let reset = "key reset-admin --config leader/leader-2/node.toml --profile";
     fails(dir, &format!("{reset} helper/admin.toml"), &["not this cluster's profile"]).await;
@@ -60,6 +62,23 @@ async fn a_nodes_keys_reset_the_admin_token_and_end_its_invitations() {
     )
     .await;
     assert!(format!("{:#}", joined.unwrap_err()).contains("run out"));
+}
+
+#[tokio::test]
+async fn a_reset_that_arrives_late_undoes_no_later_reset_or_rotation() {
+    let clusters = Clusters::up().await;
+    let leader = &clusters.local.leader;
+    let node = Admin::new(Config::load(&leader.nodes[0].config).unwrap().reset_profile().unwrap()).unwrap();
+    let reset = format!("key reset-admin --config {}", leader.nodes[1].config.display());
+    for later in [&reset, "key rotate-admin", &reset] {
+        let version = leader.admin().unwrap().call(&api::Describe {}).await.unwrap().version;
+        clusters.json(leader, later).await;
+        // These are the two calls of a command that began before it.
+        for seen in [Some(0), version] {
+            node.call(&api::ResetAdmin { token: token_hash(b"in no file"), seen }).await.unwrap();
+            assert!(leader.admin().unwrap().is_admitted().await.unwrap());
+        }
+    }
 }
 
 async fn calls_need_the_admin_token(Clusters { local, .. }: &Clusters) {

@@ -87,6 +87,31 @@ async fn an_import_that_would_change_nothing_of_what_was_edited_is_refused() {
 }
 
 #[tokio::test]
+async fn a_proposal_or_an_offer_that_comes_again_with_other_tokens_or_another_link_is_refused() {
+    let clusters = Clusters::up().await;
+    let dir = clusters.dir();
+    succeeds(dir, "key new-collector first.json").await;
+    succeeds(dir, "key new-collector second.json --same-key-as first.json").await;
+    let propose = clusters.proposing("a", &sum_task("a", 18)) + " --collector-key first.pub.json";
+    let accept = "task accept a.offer.json --floor 10 --profile helper/admin.toml";
+    for line in [&propose, accept, &propose, accept] {
+        succeeds(dir, line).await;
+    }
+    fails(dir, &propose.replace("first", "second"), &["key rotate-collector"]).await;
+    fails(dir, &propose.replace("helper/ca.pem", "leader/ca.pem"), &["task link"]).await;
+    let address = &clusters.local.helper.nodes[1].url;
+    fails(dir, &format!("{propose} --helper-address {address}"), &["task link"]).await;
+
+    succeeds(dir, "key rotate-peer a --out token --profile helper/admin.toml").await;
+    succeeds(dir, &format!("task link a --token-file token {LEADER}")).await;
+    succeeds(dir, &propose).await;
+    let mut offer: serde_json::Value = admin::files::read_json(&dir.join("a.offer.json")).unwrap();
+    offer["aggregator_token"] = "a-token-that-the-helper-lacks".into();
+    fs::write(dir.join("a.offer.json"), offer.to_string()).unwrap();
+    fails(dir, accept, &["key rotate-peer"]).await;
+}
+
+#[tokio::test]
 async fn a_sum_that_can_overflow_cannot_be_imported() {
     let clusters = Clusters::up().await;
     write_task_files(&clusters, "moved", 1, &CollectorCredential::generate());

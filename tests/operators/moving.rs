@@ -76,6 +76,19 @@ async fn an_imported_task_takes_no_report_of_an_hour_that_has_begun() {
 }
 
 #[tokio::test]
+async fn a_new_task_starts_when_its_file_says() {
+    let (clusters, credential) = (Clusters::up().await, CollectorCredential::generate());
+    let (leader, helper) = (&clusters.local.leader, &clusters.local.helper);
+    for (operator, start) in [(helper, 1_609_459_200), (leader, clusters.time.0 / 3600 * 3600 + 86_400)] {
+        let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(start);
+        clusters.write_moved(&credential, &format!("starts_at = '{}'", humantime::format_rfc3339(time)));
+        for _ in 0..2 {
+            assert_eq!(clusters.import_moved(operator, "--never-ran-elsewhere").await.1, Time(start));
+        }
+    }
+}
+
+#[tokio::test]
 async fn reports_from_before_the_helpers_start_wait_until_its_operator_says_that_the_task_is_new() {
     let (clusters, credential) = (Clusters::up().await, CollectorCredential::generate());
     let (leader, helper) = (&clusters.local.leader, &clusters.local.helper);

@@ -74,7 +74,7 @@ calls! {
     "schedule-keys": ScheduleKeys => ();
     "rotate-token": RotateToken => ();
     "find-token": FindToken => Vec<TaskId>;
-    "reset-admin": ResetAdmin => ();
+    "reset-admin": ResetAdmin => Option<u64>;
 }
 
 /// The body of every reply but a success. After a 5xx the call may be tried again.
@@ -360,7 +360,7 @@ pub struct AddTask {
     /// Its parameters and secrets.
     #[serde(flatten)]
     pub settings: TaskSettings,
-    /// The operator's conditions for accepting it. Only a Helper looks at them.
+    /// The operator's conditions for accepting it.
     #[serde(default)]
     pub terms: Terms,
 }
@@ -597,8 +597,13 @@ pub struct FindToken {
 
 /// Replaces every admin token, for an operator who has lost theirs. It is authorised by the answering node's
 /// reset token in place of the admin's.
+///
+/// The reply is empty if the token is in force. Otherwise nothing has changed, and it is the version to give as `seen`.
 #[derive(Serialize, Deserialize)]
 pub struct ResetAdmin {
     /// The hash of the new admin token.
     pub token: TokenHash,
+    /// A [`Cluster::version`] from before this call, or zero. If it is given, the call undoes no later change of the token.
+    #[serde(default)]
+    pub seen: Option<u64>,
 }

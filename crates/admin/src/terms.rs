@@ -20,7 +20,7 @@ pub struct Terms {
     /// The operator's word that the task has never run on another server, so that it needs no start.
     #[serde(default)]
     pub never_ran_elsewhere: bool,
-    /// Takes any task. This is for `local up`, where one person is both operators.
+    /// Takes any task, and leaves a known one's tokens and link as they are. This is for `local up`, where one person is both operators.
     pub waive_all: bool,
 }
 

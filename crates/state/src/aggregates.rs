@@ -323,6 +323,11 @@ impl Aggregates {
         self.refusals.count(update, self.watermark.unwrap_or_default())
     }
 
+    /// The [`Closed::revision`] that the group holds for a task.
+    pub(crate) fn revision(&self, task: TaskKey) -> u64 {
+        self.tasks.get(&task).map_or(0, |of_task| of_task.closed.revision())
+    }
+
     pub(crate) fn revisions(&self, _: ReadRevisions) -> Revisions {
         let tasks = self.tasks.iter().map(|(&task, of_task)| (task, of_task.closed.revision())).collect();
         Revisions { tasks, watermark: self.watermark }

@@ -3,7 +3,10 @@
 use crate::{
     Request, Several, Switch,
     aggregates::Close,
-    lane::{CreateJob, FinishJob, Move, NoteInvalid, NoteRefusal, Resend, SplitJob, Store, v1},
+    lane::{
+        CreateJob, FinishJob, Move, NoteInvalid, NoteRefusal, Resend, SplitJob, SplitJobUnlessRevised, Store,
+        v1,
+    },
     refusals::CountRefusals,
     shard::{BareClaims, Claims, Commit},
 };
@@ -33,6 +36,7 @@ impl Purpose {
             CreateJob::is,
             FinishJob::is,
             SplitJob::is,
+            SplitJobUnlessRevised::is,
             Resend::is,
             NoteInvalid::is,
             NoteRefusal::is,

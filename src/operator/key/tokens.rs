@@ -217,7 +217,15 @@ async fn reset_admin(path: &Path, config: &Config) -> Result<()> {
         .await?
         .replace(contents, async |staged| {
             let token = token_hash(files::read_toml::<Profile>(staged)?.token.expose());
-            node.call(&api::ResetAdmin { token }).await
+            // A call that arrives late must undo no later reset or rotation. But a thief who keeps rotating must not
+            // hold a reset off, so the last call insists.
+            let reset = async |seen| node.call(&api::ResetAdmin { token, seen }).await;
+            if let Some(version) = reset(Some(0)).await?
+                && reset(Some(version)).await?.is_some()
+            {
+                reset(None).await?;
+            }
+            Ok(())
         })
         .await
 }

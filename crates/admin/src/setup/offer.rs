@@ -167,6 +167,7 @@ pub async fn propose(
     helper: &HelperPlan,
     out: &Path,
     collector: &CollectorPlan,
+    terms: Terms,
 ) -> Result<Proposal> {
     ensure!(
         spec.agreed.is_none(),
@@ -244,7 +245,7 @@ pub async fn propose(
     }
     files::write_json(&staged_file, &offer, Access::Private)?;
     let settings = offer.for_leader(spec, collector.token_sha256, addresses, helper.ca_pem.clone());
-    admin.call(&api::AddTask { settings, terms: Terms::default() }).await?;
+    admin.call(&api::AddTask { settings, terms }).await?;
     if let Some(Offer { task: Task { id, .. }, .. }) = outdated {
         files::rename(&offer_file, &aside(id))?;
     }

@@ -379,8 +379,8 @@ impl Builder<'_> {
         let [leader_admin, helper_admin] = [&local.leader, &local.helper]
             .map(|side| side.admin().map(|admin| admin.with_patience(SETUP_TIMEOUT)));
         let collector = CollectorPlan::Credential(credential.clone());
-        let proposal = setup::propose(&leader_admin?, spec, helper, out, &collector).await?;
         let terms = Terms { waive_all: true, ..Terms::default() };
+        let proposal = setup::propose(&leader_admin?, spec, helper, out, &collector, terms).await?;
         setup::accept(&helper_admin?, &Offer::read(&proposal.offer_file)?, terms).await?;
         let task = proposal.task;
         Ok(LocalTask {

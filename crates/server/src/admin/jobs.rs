@@ -8,7 +8,7 @@ use aggregator::{
 use dap::JobId;
 use futures::future::try_join_all;
 use http::StatusCode;
-use state::{GroupId, TaskKey, lane};
+use state::{Capability, GroupId, TaskKey, lane};
 
 use super::{ApiError, Outcome, Session};
 
@@ -74,10 +74,18 @@ impl Session<'_> {
             return Err(ApiError(StatusCode::CONFLICT, format!("job {job} has only one report")));
         }
         let halves = [(); 2].map(|()| JobId(rand::random()));
-        let halve = lane::SplitJob { id: job, halves, even_in_doubt: accept_risk };
+        let split = lane::SplitJob { id: job, halves, even_in_doubt: accept_risk };
         // A lane knows no tokens, and the steps above may have taken seconds.
-        self.confirm_admin().await?;
-        let is_halved = self.node.propose(info.lane, &halve).await?;
+        let revision = self.confirm_admin().await?.metadata.tasks[&task].closed.revision();
+        let is_halved = if self.node.can(Capability::TokenLapses) {
+            let order = lane::SplitJobUnlessRevised { split, task, revision };
+            self.node
+                .propose(info.lane, &order)
+                .await?
+                .ok_or(TransientError::Busy("the task has just changed"))?
+        } else {
+            self.node.propose(info.lane, &split).await?
+        };
         if !is_halved && self.job(info.lane, job).await?.is_some() {
             let cause = format!(
                 "a send of job {job} is under way or got no answer, so the Helper may have counted it: splitting \

@@ -1,13 +1,14 @@
 //! The calls that change keys and tokens.
 
 use admin::api;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use state::{
     Capability, GroupId,
+    aggregates::Close,
     control::{self, Bearer},
 };
 
-use super::{ApiError, Outcome, Session};
+use super::{ApiError, LANES_PATIENCE, Outcome, Session};
 
 impl Session<'_> {
     pub(super) async fn rotate_key(&self, api::RotateKey { after }: api::RotateKey) -> Outcome<()> {
@@ -33,8 +34,10 @@ impl Session<'_> {
         if no_task_moved {
             // The word covers the tasks that exist now. Control refuses the key if another is added meanwhile.
             let tasks = self.cache.metadata.tasks_without_start();
-            try_join_all(Vec::from_iter(tasks.map(|record| self.lift_start(&record.settings, |_| Ok(())))))
-                .await?;
+            try_join_all(Vec::from_iter(
+                tasks.map(|record| self.lift_start(&record.settings, None, |_| Ok(()))),
+            ))
+            .await?;
         }
         Ok(self.propose_as_admin(&control::ImportKey { id, secret, replace, now: self.now()? }).await??)
     }
@@ -46,11 +49,40 @@ impl Session<'_> {
         Ok(self.propose_as_admin(&control::ScheduleKeys { every_secs }).await??)
     }
 
-    pub(super) async fn reset_admin(&self, api::ResetAdmin { token }: api::ResetAdmin) -> Outcome<()> {
+    pub(super) async fn reset_admin(
+        &self,
+        api::ResetAdmin { token, seen }: api::ResetAdmin,
+    ) -> Outcome<Option<u64>> {
         tracing::warn!("resetting the admin token with this node's keys");
-        let command =
+        let rotation =
             control::RotateToken { bearer: Bearer::Admin, token, now: self.now()?, overlap_secs: 0 };
-        Ok(self.node.propose(GroupId::CONTROL, &command).await??)
+        if let Some(seen) = seen.filter(|_| self.node.can(Capability::TokenLapses)) {
+            let command = control::RotateTokenUnlessOvertaken { rotation, seen };
+            // With no overlap, control declines nothing else.
+            if self.node.propose(GroupId::CONTROL, &command).await?.is_err() {
+                return Ok(Some(self.node.refresh().await?.metadata.version));
+            }
+        } else {
+            self.node.propose(GroupId::CONTROL, &rotation).await??;
+        }
+        self.outdate_lane_orders().await;
+        Ok(None)
+    }
+
+    /// Tells the lanes that admin tokens have been deleted, so that no order which was given under them is still carried
+    /// out. A lane that does not answer hears of it when it is back.
+    async fn outdate_lane_orders(&self) {
+        if self.node.leader().is_none() || !self.node.can(Capability::TokenLapses) {
+            return;
+        }
+        let tell = async {
+            let Ok(cache) = self.node.refresh().await else { return };
+            let tasks = cache.metadata.tasks.iter().map(|(&key, record)| (key, record.closed.clone()));
+            let close = Close { tasks: tasks.collect(), watermark: None };
+            let lanes = Vec::from_iter(cache.metadata.placement.lanes());
+            join_all(lanes.into_iter().map(|lane| self.node.propose(lane, &close))).await;
+        };
+        _ = tokio::time::timeout(LANES_PATIENCE, tell).await;
     }
 
     pub(super) async fn find_token(
@@ -88,7 +120,11 @@ impl Session<'_> {
             }
             None => self.propose_as_admin(&command).await,
         };
-        Ok(outcome??)
+        outcome??;
+        if bearer == Bearer::Admin && call.overlap_secs == 0 {
+            self.outdate_lane_orders().await;
+        }
+        Ok(())
     }
 }
 

@@ -38,6 +38,8 @@ const MAX_BODY_BYTES: usize = 1 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(7);
 /// How long a call waits for control's metadata before it falls back on the cache.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a call waits for the lanes to hear of its change.
+const LANES_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The admin endpoint of one node.
 pub(crate) struct AdminEndpoint {
@@ -244,10 +246,11 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Fails unless control still holds the session's token.
-    async fn confirm_admin(&self) -> Outcome<()> {
-        let is_held = self.node.accepts_token(&*self.node.refresh().await?, Bearer::Admin, self.token)?;
-        is_held.then_some(()).ok_or_else(|| ApiError::unauthorized(NOT_AN_ADMIN))
+    /// Reads control's metadata afresh, and fails unless that still holds the session's token.
+    async fn confirm_admin(&self) -> Outcome<Arc<MetadataCache>> {
+        let cache = self.node.refresh().await?;
+        let is_held = self.node.accepts_token(&cache, Bearer::Admin, self.token)?;
+        is_held.then_some(cache).ok_or_else(|| ApiError::unauthorized(NOT_AN_ADMIN))
     }
 
     /// Fails until the cluster's format version has `capability`.

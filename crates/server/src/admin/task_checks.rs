@@ -63,6 +63,18 @@ pub(super) fn check_same_access(old: &TaskSettings, new: &TaskSettings) -> Outco
     )
 }
 
+/// Like [`check_same_access`], for a task that is proposed or accepted again.
+pub(super) fn check_same_offer(old: &TaskSettings, new: &TaskSettings) -> Outcome<()> {
+    let mut new = new.clone();
+    if let Some((held, link)) = old.helper.as_ref().zip(new.helper.as_mut()) {
+        let has_same_addresses = link.urls.is_empty() || link.urls == held.urls;
+        refuse_unless(has_same_addresses, "--helper-address", "only `task link` changes that")?;
+        // A proposal takes this token from its earlier offer, so the operator has not asked for it.
+        link.token = held.token.clone();
+    }
+    check_same_access(old, &new)
+}
+
 fn refuse_unless(is_same: bool, key: &str, advice: &str) -> Outcome<()> {
     let refusal =
         || ApiError(StatusCode::CONFLICT, format!("the cluster has this task with another {key}: {advice}"));

@@ -13,15 +13,14 @@ use state::{
 };
 
 use super::{
-    ApiError, Outcome, Session,
-    task_checks::{check_addition, check_among_others, check_link, check_same_access, known, named},
+    ApiError, LANES_PATIENCE, Outcome, Session,
+    task_checks::{
+        check_addition, check_among_others, check_link, check_same_access, check_same_offer, known, named,
+    },
 };
 
 /// How long an import waits to hear of the Helper's start.
 const HELPER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
-
-/// How long a command waits for the lanes to apply a task's end.
-const LANES_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// Before format 5, about how long it takes until every node refuses the uploads of a task that has ended.
 const END_SPREADS_IN: std::time::Duration = std::time::Duration::from_secs(3);
@@ -150,7 +149,11 @@ impl Session<'_> {
     }
 
     pub(super) async fn add_task(&self, task: api::AddTask) -> Outcome<()> {
-        let check = |metadata: &ClusterMetadata| check_addition(metadata, &task);
+        let check = |metadata: &ClusterMetadata| {
+            check_addition(metadata, &task)?;
+            let old = known(metadata, &task.settings).filter(|_| !task.terms.waive_all);
+            old.map_or(Ok(()), |old| check_same_offer(old, &task.settings))
+        };
         if !task.terms.never_ran_elsewhere && !self.cache.metadata.needs_start(&task.settings.task) {
             let added = self
                 .decide(|metadata| check(metadata).map(|()| control::AddTask(task.settings.clone())))
@@ -178,12 +181,14 @@ impl Session<'_> {
     }
 
     /// Records the operator's word that a task has never run elsewhere, and adds the task if it is new and passes `check`.
+    /// It then starts only `at` a time that its file names, which may be a past one.
     pub(super) async fn lift_start(
         &self,
         settings: &TaskSettings,
+        at: Option<Time>,
         check: impl Fn(&ClusterMetadata) -> Outcome<()>,
     ) -> Outcome<()> {
-        let (at, now) = (StartTask::NEVER_RAN_ELSEWHERE, self.now()?);
+        let (at, now) = (at.unwrap_or(StartTask::NEVER_RAN_ELSEWHERE), self.now()?);
         let checked = |metadata: &ClusterMetadata| check(metadata).map(|()| settings.clone());
         let has_start = self.cache.task(&settings.task.id).is_some_and(|task| task.starts_at > Some(at));
         if has_start || self.node.can(Capability::ImportGuards) {
@@ -213,7 +218,7 @@ impl Session<'_> {
     ) -> Outcome<()> {
         let id = settings.task.id;
         if terms.never_ran_elsewhere {
-            self.lift_start(settings, check).await?;
+            self.lift_start(settings, start.at, check).await?;
         } else {
             if start.at.is_some() || start.may_expire {
                 self.require(Capability::ImportGuards)?;

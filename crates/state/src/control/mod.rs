@@ -144,7 +144,7 @@ pub struct ReadMetadata {
 // `format::metadata` chooses between this layout and the released ones.
 #[serde(remote = "Self")]
 pub struct ClusterMetadata {
-    /// The index of the last entry that changed the metadata.
+    /// The [era](Self::era) and the index of the last entry that changed the metadata.
     pub version: u64,
     /// The cluster's format version. No node sends a request of a later one.
     pub format: Format,
@@ -186,7 +186,7 @@ pub(crate) struct Founded {
     pub metadata: ClusterMetadata,
     pub batches: Batches,
     pub invitations: BTreeMap<TokenHash, Time>,
-    /// The index of each bearer's last rotation, from format 5 on.
+    /// The [version](ClusterMetadata::version) that each bearer's last rotation made, from format 5 on.
     pub rotated_at: BTreeMap<Bearer, u64>,
     /// The nodes that hold the pending key.
     pub key_holders: BTreeSet<NodeId>,

@@ -368,6 +368,9 @@ impl Founded {
         self.metadata
             .lapsing
             .extend(lapsing.into_iter().map(|((_, token), until)| ((Bearer::Task(key), token), until)));
+        if let Some(version) = self.rotated_at.remove(&Bearer::Task(old_key)) {
+            self.rotated_at.insert(Bearer::Task(key), version);
+        }
     }
 
     pub(super) fn advance(&mut self, Advance { now }: Advance) {

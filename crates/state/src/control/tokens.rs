@@ -1,7 +1,7 @@
 //! Replacing a bearer token, with an overlap in which the old ones still work.
 
 use bytes::Bytes;
-use dap::Time;
+use dap::{Role, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMetadata, Declined, Founded, TokenHash};
@@ -84,7 +84,7 @@ impl Founded {
         RotateTokenUnlessOvertaken { rotation, seen }: RotateTokenUnlessOvertaken,
     ) -> Result<(), Declined> {
         let is_repeat = self.metadata.tokens(rotation.bearer).last() == Some(&rotation.token);
-        if !is_repeat && self.rotated_at.get(&rotation.bearer).is_some_and(|&index| index > seen) {
+        if !is_repeat && self.rotated_at.get(&rotation.bearer).is_some_and(|&version| version > seen) {
             return Err(Declined("another rotation of that token has come since this one began".into()));
         }
         self.rotate_token(rotation)
@@ -116,7 +116,7 @@ impl Founded {
             self.lapse_tokens(now);
             return Ok(());
         }
-        self.rotated_at.insert(bearer, self.index);
+        self.rotated_at.insert(bearer, self.metadata.version);
         if overlap_secs == 0 {
             // The clocks may have stepped, so `now` ends no other bearer's overlap.
             self.delete_tokens(|of, _| of == bearer);
@@ -143,7 +143,16 @@ impl Founded {
             self.tokens_of(bearer).into_iter().for_each(|tokens| tokens.retain(|token| *token != old));
             if bearer == Bearer::Admin {
                 self.invitations.clear();
+                self.outdate_lane_orders();
             }
+        }
+    }
+
+    /// Lanes know no tokens, but they follow each task's revision, which an operator's
+    /// [order](crate::lane::SplitJobUnlessRevised) names.
+    fn outdate_lane_orders(&mut self) {
+        if self.metadata.identity.role == Role::Leader && self.metadata.format.has(Capability::TokenLapses) {
+            self.metadata.tasks.values_mut().for_each(|task| task.closed.skip_revisions(1));
         }
     }
 

@@ -70,6 +70,7 @@ requests! {
 requests! {
     since V5;
     217: Query ReadWaiting => Vec<Waiting>;
+    237: Command SplitJobUnlessRevised => Option<bool>;
 }
 
 /// Makes a job of runs whose IDs have been claimed. The reply is the job, or `None` if some of the
@@ -145,6 +146,18 @@ pub struct SplitJob {
     pub even_in_doubt: bool,
 }
 
+/// An operator's [`SplitJob`]. Control revises every task when it deletes an admin token, so an order that was given under
+/// that token ends with it. The reply is `None` if the lane has heard of a later revision.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SplitJobUnlessRevised {
+    /// The split.
+    pub split: SplitJob,
+    /// The job's task.
+    pub task: TaskKey,
+    /// The task's [revision](crate::Closed::revision) in the metadata that held the operator's token.
+    pub revision: u64,
+}
+
 /// Records that the Helper called a job invalid. The reply says whether it has accepted another job of the
 /// task since it first did so, which shows that the fault lies with the job.
 #[derive(Debug, Serialize, Deserialize)]
@@ -217,6 +230,11 @@ impl Machine for Lane {
             CreateJob::TAG => message.try_answer(|command| self.create_job(command)),
             FinishJob::TAG => message.try_answer(|command| self.finish_job(command)),
             SplitJob::TAG => message.answer(|command| self.split_job(command)),
+            SplitJobUnlessRevised::TAG => {
+                message.answer(|SplitJobUnlessRevised { split, task, revision }| {
+                    (self.aggregates.revision(task) <= revision).then(|| self.split_job(split))
+                })
+            }
             NoteInvalid::TAG => message.answer(|command| self.note_invalid(command)),
             NoteRefusal::TAG => message.answer(|command| self.note_refusal(command)),
             Resend::TAG => message

@@ -8,3 +8,4 @@ mod late;
 mod moving;
 mod race;
 mod start;
+mod tokens;
