@@ -15,7 +15,7 @@ use state::control::{ClusterMetadata, Phase, TaskRecord, TaskSettings};
 pub const TEST_HEADER: &str = "splitsum-test";
 /// On a real job, the Leader's own description. A Helper that has been repaired since the last test can then refuse it.
 pub const PARAMETERS_HEADER: &str = "splitsum-parameters";
-/// On a Helper's reply to any job, its cluster time in seconds. `Date` is only one machine's clock, or a proxy's.
+/// On any job, and on a Helper's reply to it, the sender's cluster time in seconds. `Date` is only one machine's clock, or a proxy's.
 pub const TIME_HEADER: &str = "splitsum-time";
 /// On the reply to a test job, when the task starts at the Helper, in seconds. It is absent if the task has no start.
 const START_HEADER: &str = "splitsum-start";
@@ -143,6 +143,11 @@ fn compare_description(settings: &TaskSettings, header: &HeaderValue) -> Option<
         }
     }
     Some(comparison)
+}
+
+/// The Leader's time when it sent a job, if the request says.
+pub fn leader_time(request: &HeaderMap) -> Option<Time> {
+    request.get(TIME_HEADER)?.to_str().ok()?.parse().ok().map(Time)
 }
 
 /// The Helper's time when it made this reply, if the reply says.

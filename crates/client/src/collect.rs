@@ -186,6 +186,11 @@ impl Collector {
         &self.task
     }
 
+    /// Whether both show the Leader the same token.
+    pub fn has_token_of(&self, other: &Self) -> bool {
+        self.authorization == other.authorization
+    }
+
     /// Asks for a batch and waits for it. Asking again for the same interval gives the same result.
     ///
     /// If the call fails, it withdraws its request, or else the error says that the request may still stand. If it is

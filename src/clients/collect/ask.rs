@@ -159,7 +159,15 @@ impl Asker<'_> {
             let is_turned_away = matches!(&error, Error::Refused(problem) if !problem.is_dap())
                 || is(ProblemType::UnauthorizedRequest);
             let reason = match &error {
-                _ if error.is_transient() => error.to_string(),
+                _ if error.is_transient() => {
+                    // A Leader that doubts the time answers so for a token that may have lapsed.
+                    if let Some(collector) =
+                        self.reread_collector().filter(|new| !new.has_token_of(self.collector))
+                    {
+                        *self.collector = collector;
+                    }
+                    error.to_string()
+                }
                 _ if error.is_abandoned_job() => return Ok(Answer::Abandoned),
                 // The Leader has closed the batch, and passes on its Helper's refusal while it goes on asking.
                 _ if stage == Some(Stage::Closed) && is(ProblemType::InvalidBatchSize) => {
@@ -180,9 +188,7 @@ impl Asker<'_> {
                 }
                 // The token may have been replaced, and its file a little sooner or later.
                 _ if is_turned_away && was_under_way => {
-                    if let Ok(collector) = (self.reread)()
-                        && collector.task() == self.task()
-                    {
+                    if let Some(collector) = self.reread_collector() {
                         *self.collector = collector;
                     }
                     format!("{error}; reading the credential again")
@@ -193,6 +199,11 @@ impl Asker<'_> {
             narrator.say(&reason);
             backoff.pause(error.retry_after()).await;
         }
+    }
+
+    /// The collector as its files have it now, unless they are unreadable or another task's.
+    fn reread_collector(&self) -> Option<Collector> {
+        (self.reread)().ok().filter(|collector| collector.task() == self.task())
     }
 
     /// Tries once to withdraw the waiting request. It returns false if that is worth another try.

@@ -29,8 +29,8 @@ const WATERMARK_LAG: Duration = Duration::from_secs(2 * Advance::EVERY_SECS);
 const WITNESS_WITHIN: Duration = Duration::from_secs(60);
 /// How long the other operator's word counts, and so how long before a step would be believed it is first asked.
 const WITNESS_LASTS: Duration = Duration::from_secs(60);
-/// The most that a clock can add to [`TimeBounds::latest`] once the other operator has borne out the one that it disputes.
-/// A report that is admitted on its word is held until it is due, so this bounds for how long.
+/// The most that a clock which nothing bears out can add to [`TimeBounds::trusted`]. A report that is admitted on its word
+/// is held until it is due, so this bounds for how long.
 const MAX_OUTVOTED: Duration = Duration::from_secs(24 * 3600);
 
 /// The span in which the true time lies. It is one instant unless the clocks have stepped or disagree.
@@ -38,8 +38,12 @@ const MAX_OUTVOTED: Duration = Duration::from_secs(24 * 3600);
 pub struct TimeBounds {
     /// Only what is too late by this time is refused as too late.
     pub earliest: Time,
+    /// Cluster time, unless a Helper has lately given an earlier one. What is too late by this time is not admitted.
+    pub likely: Time,
     /// Cluster time.
     pub now: Time,
+    /// What is too early by this time is not admitted. It is [`Self::latest`], unless one clock alone is days ahead.
+    pub trusted: Time,
     /// Only what is too early by this time is refused as too early.
     pub latest: Time,
 }
@@ -95,6 +99,8 @@ struct Readings {
     origin: Option<Reading>,
     /// How far the later clock was ahead of the last reading, if only two answered and they disagreed.
     disputed: Option<Duration>,
+    /// What the other operator had said by the last reading.
+    witness: Witness,
 }
 
 impl Readings {
@@ -107,7 +113,7 @@ impl Readings {
             Some(origin) => (origin, Some((last.1, last))),
             None => (last, None),
         };
-        Self { last, believed, step, origin, disputed: None }
+        Self { last, believed, step, origin, disputed: None, witness: Witness::Nobody }
     }
 
     fn followed_by(self, last: Reading, witness: Witness) -> Self {
@@ -133,11 +139,12 @@ impl Readings {
         self.last.at(moment).min(self.believed.at(moment))
     }
 
-    fn latest(&self, moment: Instant) -> Duration {
+    /// The latest time that may be right, if a disputed clock counts for `at_most`.
+    fn latest(&self, moment: Instant, at_most: Duration) -> Duration {
         let (last, believed) = (self.last.at(moment), self.believed.at(moment));
         // The watermark stands still during a step back, so a node that started in one is behind by the step's age.
         let before_step = if believed > last { believed + STEP_DOUBTED_FOR } else { last };
-        before_step.max(last + self.disputed.unwrap_or_default())
+        before_step.max(last + self.disputed.unwrap_or_default().min(at_most))
     }
 
     fn proven(&self, moment: Instant) -> Duration {
@@ -169,9 +176,33 @@ impl ClusterClock {
     pub(crate) fn bounds(&self) -> Option<TimeBounds> {
         let (readings, moment) = (self.readings.load(), Instant::now());
         let readings = readings.as_deref()?;
-        let times = [readings.steady(moment), readings.last.at(moment), readings.latest(moment)];
-        let [earliest, now, latest] = times.map(|time| Time(time.as_secs()));
-        Some(TimeBounds { earliest, now, latest })
+        let (earliest, now) = (readings.steady(moment), readings.last.at(moment));
+        let likely = readings.witness.at(moment).map_or(now, |time| time.clamp(earliest, now));
+        let [trusted, latest] = [MAX_OUTVOTED, Duration::MAX].map(|at_most| readings.latest(moment, at_most));
+        let [earliest, likely, now, trusted, latest] =
+            [earliest, likely, now, trusted, latest].map(|time| Time(time.as_secs()));
+        Some(TimeBounds { earliest, likely, now, trusted, latest })
+    }
+
+    /// Cluster time, without any step back that is still in doubt. It is for what must not be dated too early.
+    pub(crate) fn not_stepped_back(&self) -> Option<Time> {
+        self.time_by(|readings, moment| readings.last.at(moment).max(readings.believed.at(moment)))
+    }
+
+    /// The time by which a Helper judges one job: cluster time, or a disputed later clock that the `leader` bears out.
+    /// Nothing is kept of the Leader's word, so it cannot make anything expire, or affect another Leader's tasks.
+    pub(crate) fn borne_out_by(&self, leader: Option<Time>) -> Option<Time> {
+        self.time_by(|readings, moment| {
+            let now = readings.last.at(moment);
+            let later = now + readings.disputed.unwrap_or_default();
+            let is_right = |Time(secs)| later.abs_diff(Duration::from_secs(secs)) <= WITNESS_WITHIN;
+            if leader.is_some_and(is_right) { later } else { now }
+        })
+    }
+
+    /// Whether the clocks have stepped, and it is not yet known whether rightly.
+    pub(crate) fn is_stepping(&self) -> bool {
+        self.readings.load().as_deref().is_some_and(|readings| readings.step.is_some())
     }
 
     /// The time that has surely passed, for what cannot be undone. It is [steady](Self::steady) time, except that a
@@ -269,7 +300,7 @@ impl ClusterClock {
                 // Until there is a watermark, the time may be the founder's alone, and its correction is no step.
                 _ => Readings::first(reading, watermark),
             };
-            Some(Readings { disputed, ..readings }.into())
+            Some(Readings { disputed, witness, ..readings }.into())
         });
     }
 }

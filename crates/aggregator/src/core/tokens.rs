@@ -1,11 +1,53 @@
-//! Judging a bearer token when it is shown.
+//! Dating a bearer token's replacement, and judging a token when it is shown.
 
-use state::control::{Bearer, TokenHash};
+use std::{sync::Arc, time::Duration};
+
+use state::{
+    Capability, GroupId,
+    control::{Bearer, RotateToken, RotateTokenUnlessOvertaken, TokenHash},
+};
+use tokio::time::{Instant, sleep};
 
 use super::{Core, metadata::MetadataCache};
 use crate::error::TransientError;
 
+/// How often a node that has dated a rotation by a doubtful time looks whether the doubt is over.
+const LOOK_EVERY: Duration = Duration::from_secs(5);
+
 impl Core {
+    /// A rotation at the present time.
+    ///
+    /// An overlap can be shortened, but never lengthened. So during a step of the clocks it is counted from the later
+    /// of the two times, and this node repeats the rotation with the right one once that is known.
+    pub fn date_rotation(
+        self: &Arc<Self>,
+        bearer: Bearer,
+        token: TokenHash,
+        overlap_secs: u64,
+    ) -> Result<RotateToken, TransientError> {
+        let rotation = move |now| RotateToken { bearer, token, now, overlap_secs };
+        if overlap_secs == 0 || !self.clock.is_stepping() || !self.can(Capability::TokenLapses) {
+            return self.now().map(rotation).ok_or(TransientError::Starting);
+        }
+        let (core, began) = (self.clone(), Instant::now());
+        self.spawn(async move {
+            loop {
+                sleep(LOOK_EVERY).await;
+                let Some(now) = core.now().filter(|_| !core.clock.is_stepping()) else { continue };
+                let rotation = rotation(now.minus(began.elapsed().as_secs()));
+                if let Ok(cache) = core.refresh().await {
+                    // The first command may have been refused, and then this one must not take its place.
+                    let is_newest = cache.metadata.tokens(bearer).last() == Some(&token);
+                    let repeat = RotateTokenUnlessOvertaken { rotation, seen: cache.metadata.version };
+                    if !is_newest || core.propose(GroupId::CONTROL, &repeat).await.is_ok() {
+                        return;
+                    }
+                }
+            }
+        });
+        self.clock.not_stepped_back().map(rotation).ok_or(TransientError::Starting)
+    }
+
     /// Whether `token` is one of `bearer`'s, and has not lapsed. It fails if that depends on a time that is in doubt.
     ///
     /// Control deletes a replaced token only by proven time, which can lag for long, so its end is checked here.

@@ -13,7 +13,10 @@ use super::peer::{
     client::{HelperClient, addresses_of},
     prober::Prober,
 };
-use crate::{core::metadata::KnownTask, settings::FULL_RATE_POLLERS};
+use crate::{
+    core::{clock::TimeBounds, metadata::KnownTask},
+    settings::FULL_RATE_POLLERS,
+};
 
 /// The wait between two questions, in a small cluster.
 const ASK_EVERY: Duration = Duration::from_secs(5);
@@ -29,7 +32,11 @@ pub(crate) async fn ask_while_in_doubt(client: Arc<HelperClient>) {
         if let Some(cache) = core.cache() {
             let tasks = || cache.tasks().filter(|task| task.standing.phase != Phase::Withdrawn);
             core.clock.expect_witness(tasks().next().is_some());
-            if let Some(now) = core.now().filter(|_| core.clock.wants_witness()) {
+            let may_have_ended = |TimeBounds { earliest, now, .. }| {
+                tasks().filter_map(|task| task.ends_at).any(|end| earliest < end && end <= now)
+            };
+            let is_wanted = core.clock.wants_witness() || core.clock.bounds().is_some_and(may_have_ended);
+            if let Some(now) = core.now().filter(|_| is_wanted) {
                 // One task speaks for each Helper. They take turns, in case the Helper does not know one of them.
                 let mut by_helper = BTreeMap::<_, Vec<_>>::new();
                 tasks().for_each(|task| by_helper.entry(addresses_of(task)).or_default().push(task));

@@ -115,9 +115,7 @@ fn a_node_that_has_not_heard_of_a_withdrawal_stores_no_upload() {
     });
 }
 
-/// This is open: a node that has just started cannot tell an outage from a step of the clocks.
 #[test]
-#[should_panic(expected = "uploads are stored after the end")]
 fn a_planned_end_that_passed_in_an_outage_refuses_uploads() {
     each_draft(async |sim, task| {
         let (time, _) = sim.past(task);
@@ -127,5 +125,33 @@ fn a_planned_end_that_passed_in_an_outage_refuses_uploads() {
         sim.heal();
         sleep(secs(15)).await;
         assert_eq!(stored_of_one_each(sim, task, time).await, 0, "uploads are stored after the end");
+    });
+}
+
+#[test]
+fn a_step_past_a_planned_end_refuses_nothing_and_defers_uploads_only_while_no_helper_answers() {
+    each_draft(async |sim, task| {
+        let (time, _) = sim.past(task);
+        sim.leader.order(&EndTask { task: task.key, at: sim.leader.time().plus(3600) }).await.unwrap();
+        sim.wire.proxy(|_| Act::Unreachable);
+        sim.set_clocks(&sim.leader, 7200);
+        sleep(secs(15)).await;
+        assert_eq!(sim.upload(NodeId(1), &sim.reports(task, time, 1)).await, [Upload::Unknown]);
+        sim.wire.proxy(|_| Act::Pass);
+        sleep(secs(15)).await;
+        for id in sim.leader.ids() {
+            assert_eq!(sim.upload(id, &sim.reports(task, time, 1)).await, [Upload::Stored]);
+        }
+        sim.set_clocks(&sim.leader, 0);
+    });
+}
+
+#[test]
+fn an_end_is_not_dated_by_clocks_that_have_just_stepped_back() {
+    each_draft(async |sim, _| {
+        let before = sim.helper.time();
+        sim.set_clocks(&sim.helper, -7200);
+        assert!(sim.helper.nodes()[0].undisputed_time().await.unwrap() >= Some(before.minus(2)));
+        sim.set_clocks(&sim.helper, 0);
     });
 }

@@ -103,3 +103,22 @@ fn one_clock_that_is_ahead_with_one_voter_down_ends_no_overlap() {
         }
     });
 }
+
+#[test]
+fn an_overlap_that_begins_in_a_step_of_the_clocks_is_neither_shorter_nor_longer() {
+    for days in [-9, 9] {
+        each_draft(async |sim, task| {
+            sim.set_clocks(&sim.leader, days * DAY_SECS as i64);
+            sleep(secs(10)).await;
+            let (bearer, token) = (Bearer::Task(task.key), aggregator::token_hash(b"new"));
+            let rotation = sim.leader.nodes()[0].date_rotation(bearer, token, 300).unwrap();
+            sim.leader.order(&rotation).await.unwrap();
+            sleep(secs(60)).await;
+            sim.set_clocks(&sim.leader, 0);
+            sleep(secs(220)).await;
+            assert!(first_token_gets(sim, task).await.is_success());
+            sleep(secs(40)).await;
+            assert_eq!(first_token_gets(sim, task).await, StatusCode::UNAUTHORIZED);
+        });
+    }
+}

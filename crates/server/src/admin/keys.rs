@@ -108,12 +108,7 @@ impl Session<'_> {
         if tokens.contains(&call.token) && !is_repeat {
             self.require(Capability::TokenLapses)?;
         }
-        let command = control::RotateToken {
-            bearer,
-            token: call.token,
-            now: self.now()?,
-            overlap_secs: call.overlap_secs,
-        };
+        let command = self.node.date_rotation(bearer, call.token, call.overlap_secs)?;
         let outcome = match call.seen.filter(|_| self.node.can(Capability::TokenLapses)) {
             Some(seen) => {
                 self.propose_as_admin(&control::RotateTokenUnlessOvertaken { rotation: command, seen }).await

@@ -167,7 +167,7 @@ impl Uploads {
         self.core.catch_up_with(reports.clone().map(|report| report.metadata.time)).await?;
         let check_by = |cache: &MetadataCache| {
             let task = cache.task_by_key(task.key).ok_or(TransientError::Starting)?;
-            let upload = check(cache, task, self.core.time_bounds()?, reports.clone());
+            let upload = check(cache, task, self.core.time_bounds()?, reports.clone())?;
             let mut reasons = upload.reports.iter().filter_map(|report| Some(report.fate.err()?.0));
             Ok((reasons.any(|reason| may_be_lifted(task, reason)), upload))
         };
@@ -192,7 +192,7 @@ impl Uploads {
             return None;
         }
         let reports = dap::upload::reports(task.dap(), body).ok()?;
-        let upload = check(cache, task, bounds, reports);
+        let upload = check(cache, task, bounds, reports).ok()?;
         upload.reports.iter().all(|report| report.fate.is_ok()).then_some(upload)
     }
 
@@ -267,20 +267,31 @@ impl Uploads {
     }
 }
 
-/// Admits or refuses each of an upload's `reports`.
+/// Admits or refuses each of an upload's `reports`. It fails if a doubt about the time allows neither.
 #[inline]
 fn check<'a>(
     cache: &MetadataCache,
     task: &KnownTask,
     bounds: TimeBounds,
     reports: impl Iterator<Item = Report<'a>>,
-) -> CheckedUpload {
+) -> Result<CheckedUpload, TransientError> {
+    let mut latest_admitted = None;
     let check = |report: Report<'_>| {
         let row = || ledger_bucket(&task.settings, Some(report.metadata.time), bounds.now);
         let fate = admit(cache, task, bounds, &report).map_err(|reason| (reason, row()));
+        latest_admitted = latest_admitted.max(fate.is_ok().then_some(report.metadata.time));
         CheckedReport { id: report.metadata.id, bytes: report.bytes.len(), fate }
     };
-    CheckedUpload { task: task.key, reports: reports.map(check).collect() }
+    let upload = CheckedUpload { task: task.key, reports: reports.map(check).collect() };
+    match latest_admitted {
+        Some(_) if task.ends_at.is_some_and(|end| end <= bounds.likely) => {
+            Err(TransientError::Busy("the task may have ended, but the time is in doubt"))
+        }
+        Some(time) if time > bounds.trusted.plus(TaskSettings::MAX_LEAD_SECS) => {
+            Err(TransientError::Busy("two clocks disagree on whether a report is too early"))
+        }
+        _ => Ok(upload),
+    }
 }
 
 /// The longest that one report may be. The Leader cannot see what the Helper's share holds, so it allows for any

@@ -169,9 +169,7 @@ fn after_a_long_stop_one_voter_down_and_one_clock_behind_refuse_nothing_and_stop
     });
 }
 
-/// This is open. A Helper has nobody to ask which of its two clocks is right, so the reports wait for the third.
 #[test]
-#[should_panic(expected = "nothing is counted")]
 fn after_a_long_stop_of_the_helper_one_voter_down_and_one_clock_behind_stop_nothing() {
     each_draft(async |sim, task| {
         come_back_with_one_clock_behind(sim, &sim.helper);
@@ -179,6 +177,36 @@ fn after_a_long_stop_of_the_helper_one_voter_down_and_one_clock_behind_stop_noth
         sim.store(task, sim.past(task).0, 4).await;
         sleep(secs(120)).await;
         assert!(sim.counts(&sim.leader, task).await.aggregated > 0, "nothing is counted");
+    });
+}
+
+/// This is open. Other software does not give its time, so nothing tells the Helper which of its two clocks is right.
+#[test]
+#[should_panic(expected = "current reports are too early")]
+fn nor_do_they_if_the_leader_runs_other_software() {
+    each_draft(async |sim, task| {
+        come_back_with_one_clock_behind(sim, &sim.helper);
+        until("the Helper has a time", async || sim.helper.is_ready()).await;
+        let (verdicts, _) =
+            ForeignLeader::new(sim, task).aggregate(&sim.reports(task, sim.past(task).0, 2)).await;
+        assert_eq!(verdicts, [Ok(()); 2], "current reports are too early");
+    });
+}
+
+#[test]
+fn one_clock_that_is_years_ahead_admits_no_distant_report_while_a_voter_and_the_helper_are_down() {
+    each_draft(async |sim, task| {
+        let (time, _) = sim.past(task);
+        let distant = sim.reports(task, time.plus(3000 * DAY_SECS), 1);
+        sim.wire.proxy(|_| Act::Unreachable);
+        sim.leader.crash(NodeId(3));
+        sim.leader.host(NodeId(2), |host| host.clock_error_secs = 3650 * DAY_SECS as i64);
+        sleep(secs(20)).await;
+        for id in [NodeId(1), NodeId(2)] {
+            assert_eq!(sim.upload(id, &distant).await, [Upload::Unknown]);
+            assert_eq!(sim.upload(id, &sim.reports(task, time, 1)).await, [Upload::Stored]);
+        }
+        assert_eq!(sim.counts(&sim.leader, task).await.stored, 2);
     });
 }
 

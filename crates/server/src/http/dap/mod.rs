@@ -229,6 +229,7 @@ impl DapEndpoint {
     ) -> Result<Reply, Refusal> {
         let task = request.task;
         let is_test = request.headers.contains_key(TEST_HEADER);
+        let leader_time = test_job::leader_time(request.headers);
         if task.standing.is_open_to_repair() && test_job::is_hopeless(&task.settings, request.headers) {
             return Err(Problem::plain(409, "this Helper holds the task with other parameters").into());
         }
@@ -243,10 +244,11 @@ impl DapEndpoint {
             let cache = self.node.refresh().await?;
             let key = find_task(&cache, task.dap().draft, task.dap().id)?.key;
             reply.headers_mut().extend(test_job::reply_headers(&cache.metadata.tasks[&key]));
-            return Ok(self.with_cluster_time(reply));
+            return Ok(self.with_cluster_time(reply, leader_time));
         }
-        let response = helper.aggregation_jobs.initialize(task, id, body, digest).await.map_err(refusal)?;
-        let mut reply = self.with_cluster_time(created(response.body));
+        let response =
+            helper.aggregation_jobs.initialize(task, id, body, digest, leader_time).await.map_err(refusal)?;
+        let mut reply = self.with_cluster_time(created(response.body), leader_time);
         if let Some(time) = response.not_started_before {
             reply.headers_mut().insert(test_job::NOT_STARTED_HEADER, time.0.into());
         }
@@ -334,8 +336,8 @@ impl DapEndpoint {
     }
 
     /// Tells the Leader the time that this cluster judges reports by.
-    fn with_cluster_time(&self, mut reply: Reply) -> Reply {
-        if let Some(Time(secs)) = self.node.now() {
+    fn with_cluster_time(&self, mut reply: Reply, leader_time: Option<Time>) -> Reply {
+        if let Some(Time(secs)) = self.node.time_for_job(leader_time) {
             reply.headers_mut().insert(TIME_HEADER, secs.into());
         }
         reply
