@@ -2,7 +2,7 @@
 
 import struct
 from disks import *
-from wire import folder_via, head_of, plain_front, status_on, tls_socket
+from wire import folder_via, head_of, plain_front, receipt, status_on, tls_socket
 
 LANE = 1
 
@@ -27,7 +27,7 @@ def requests(local, at, value, count, size):
     def keep(request, body):
         if request.command != "GET":
             made.append((request.command, request.path, request.headers["content-type"], body))
-            return 200, b"", []
+            return 200, b"", [("content-type", receipt(body))]
 
     via = folder_via(local, plain_front(local["leader"], keep))
     splitsum("upload", "--dir", via, "t", "--input", "-", "--at", at, input=f"{value}\n" * (count * size))

@@ -87,7 +87,7 @@ impl Aggregator {
         timeout: Duration,
         inspect: impl FnOnce(&HeaderMap),
     ) -> Result<Response<Bytes>, Failure> {
-        let current = self.current.load(Relaxed);
+        let current = self.current();
         let mut url = self.bases[current].clone().into_parts();
         url.path_and_query = Some(PathAndQuery::try_from(path).map_err(Error::input)?);
         let request = head.uri(url).body(body).map_err(Error::input)?;
@@ -95,9 +95,19 @@ impl Aggregator {
         let result = result.inspect(|response| inspect(response.headers()));
         let result = result.and_then(|response| check_status(&response).map(|()| response));
         if result.as_ref().is_err_and(|failure: &Failure| Error::from(failure.clone()).is_transient()) {
-            self.current.store((current + 1) % self.bases.len(), Relaxed);
+            self.pass_over(current);
         }
         result
+    }
+
+    /// The place of the address that the next request goes to.
+    pub(crate) fn current(&self) -> usize {
+        self.current.load(Relaxed)
+    }
+
+    /// Sends the next request to the address after the one that has `failed`.
+    pub(crate) fn pass_over(&self, failed: usize) {
+        self.current.store((failed + 1) % self.bases.len(), Relaxed);
     }
 }
 

@@ -14,7 +14,10 @@ use http::{
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use transport::oblivious::{self, GATEWAY_PATH};
+use transport::{
+    oblivious::{self, GATEWAY_PATH},
+    receipt::PROMISE_HEADER,
+};
 
 use crate::{
     Aggregator, Backoff, Error, aggregator::REQUEST_TIMEOUT, error::is_labelled, hpke::PublicKey,
@@ -51,6 +54,9 @@ pub(crate) struct FetchedKey {
     fresh_until: Time,
     /// Until then it stands in while the operator cannot be reached.
     usable_until: Time,
+    /// Its operator is a Leader that gives [receipts](transport::receipt).
+    #[serde(default)]
+    promises_receipts: bool,
 }
 
 impl FetchedKey {
@@ -75,7 +81,8 @@ impl FetchedKey {
         let fresh_until = fetched_at.minus(age_secs).plus(lifetime_secs);
         // The operator keeps the key for one more lifetime. Half of that is left for the report to reach it.
         let usable_until = fresh_until.plus(if may_be_stale { lifetime_secs / 2 } else { 0 });
-        Self { config, fetched_at, fresh_until, usable_until }
+        let promises_receipts = headers.contains_key(PROMISE_HEADER);
+        Self { config, fetched_at, fresh_until, usable_until, promises_receipts }
     }
 
     /// Makes the next report ask the operator first.
@@ -185,6 +192,21 @@ impl From<Option<FetchedKey>> for KeySlot {
 }
 
 impl KeySlot {
+    /// Whether the Leader that is `source` promises receipts. That holds for as long as its key does, since a proxy that
+    /// answers in its place may serve a copy of the key too.
+    pub(crate) async fn promises_receipts(
+        &mut self,
+        source: KeySource<'_>,
+        began: Instant,
+    ) -> Result<bool, Error> {
+        let is_promised = |slot: &Self| slot.key.as_ref().map(|key| key.promises_receipts);
+        // A client that only sends stored reports has no key yet, and nothing else renews the one that it gets.
+        if is_promised(self) != Some(false) {
+            self.current(source, began, Duration::ZERO).await?;
+        }
+        Ok(is_promised(self) == Some(true))
+    }
+
     /// The operator's key for a report made now: the one that is here if that will do, or else one that replaces it.
     /// `patience` counts from when the caller `began` to wait for its turn.
     pub(crate) async fn current(

@@ -2,6 +2,7 @@
 #![warn(missing_docs, unreachable_pub)]
 
 mod aggregator;
+mod bulk_size;
 mod collect;
 mod error;
 mod hpke;

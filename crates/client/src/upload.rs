@@ -11,19 +11,19 @@ use dap::{Draft, HpkeConfig, Media, Reason, ReportId, Task, Time, Uploads};
 use futures::future::join_all;
 use http::{Method, Request, Response, StatusCode, header::CONTENT_TYPE, request};
 use tokio::{sync::Mutex, time::Instant};
+use transport::receipt::Receipt;
 
 use crate::{
     Aggregator, Backoff, Error, Measurement, Relay, SavedKeys, Sharder,
     aggregator::REQUEST_TIMEOUT,
+    bulk_size::BulkSize,
     error::{check_status, is_labelled},
     http::Http,
     keys::{FetchedKey, KeySlot, KeySource},
     relay::{self, Route},
 };
 
-/// A bulk request is cut at this size, unless one report alone is larger.
-const BULK_BYTES: usize = 512 << 10;
-/// After a timeout, the next try gets as much longer as its body takes at this rate, since the link may just be slow.
+/// After a timeout, a lone report's next try gets as much longer as its body takes at this rate, since the link may just be slow.
 const SLOW_BYTES_PER_SEC: usize = 16 << 10;
 /// How many requests one call has under way, if each holds a single report.
 const SINGLE_REQUESTS_AT_ONCE: usize = 32;
@@ -37,6 +37,7 @@ pub struct Client {
     helper: Aggregator,
     relay: Option<Relay>,
     patience: Duration,
+    bulk_size: BulkSize,
     keys: Mutex<Keys>,
     /// Locked apart from the other keys, since the Leader's is fetched under it.
     gateway_key: Mutex<KeySlot>,
@@ -80,6 +81,7 @@ impl Client {
             helper,
             relay: None,
             patience: DEFAULT_PATIENCE,
+            bulk_size: BulkSize::new(),
             keys: Mutex::default(),
             gateway_key: Mutex::default(),
         })
@@ -227,30 +229,25 @@ impl Client {
 
     /// Sends reports until each has an outcome or patience runs out. Sending a report twice is safe.
     pub async fn send(&self, reports: &[SealedReport]) -> Vec<Result<ReportId, Error>> {
-        let (per_request, most_at_once) = match (self.task.draft.rules().uploads, reports.first()) {
-            (Uploads::Bulk, Some(first)) => ((BULK_BYTES / first.bytes.len().max(1)).max(1), 1),
-            (Uploads::Bulk, None) | (Uploads::Single, _) => (1, SINGLE_REQUESTS_AT_ONCE),
+        let (per_part, most_at_once) = match self.task.draft.rules().uploads {
+            Uploads::Bulk => (reports.len().max(1), 1),
+            Uploads::Single => (1, SINGLE_REQUESTS_AT_ONCE),
         };
         let mut outcomes = Vec::with_capacity(reports.len());
-        let mut requests = reports.chunks(per_request);
+        let mut parts = reports.chunks(per_part);
         // The first request goes alone, so that a Leader that is down leaves only its outcome unknown.
         let mut at_once = 1;
-        while at_once > 0 && requests.len() > 0 {
-            let wave = Vec::from_iter(requests.by_ref().take(at_once));
-            let replies = join_all(Vec::from_iter(wave.iter().map(|&reports| self.deliver(reports)))).await;
+        while at_once > 0 && parts.len() > 0 {
+            let wave = Vec::from_iter(parts.by_ref().take(at_once).map(|part| self.deliver(part)));
             at_once = most_at_once;
-            for (reports, (delivery, reply)) in wave.into_iter().zip(replies) {
-                outcomes.extend(reports.iter().map(|report| match delivery.outcome(&reply, report.id) {
-                    Err(refusal) if self.relay.is_some() => Err(relay::discount(refusal)),
-                    outcome => outcome,
-                }));
-                if reply.is_err_and(|error| error.is_transient()) {
+            for (of_part, has_given_up) in join_all(wave).await {
+                outcomes.extend(of_part);
+                if has_given_up {
                     at_once = 0;
                 }
             }
         }
-        let unsent = Error::Retry { cause: "not sent, since an earlier request failed".into(), after: None };
-        outcomes.extend(requests.flatten().map(|_| Err(unsent.clone())));
+        outcomes.resize(reports.len(), Err(unsent()));
         outcomes
     }
 
@@ -316,28 +313,82 @@ impl Client {
         }
     }
 
-    /// Sends one request until it gets a final reply or patience runs out.
-    async fn deliver(&self, reports: &[SealedReport]) -> (Delivery, Reply) {
-        let body = join(reports);
-        let mut delivery = Delivery::default();
+    /// Sends `reports` in one request, once, and returns what the Leader itself has said of them.
+    async fn try_once(&self, reports: &[SealedReport], body: &Bytes, timeout: Duration) -> Reply {
+        let response = self.post(body, timeout).await?;
+        let refused = check_names(read_reply(self.task.draft, &response)?, reports)?;
+        // A list of refusals names reports of this request, and a relayed reply is encrypted by the gateway.
+        if !refused.is_empty() || self.relay.is_some() || Receipt::of(body).is_in(response.headers()) {
+            return Ok(refused);
+        }
+        let (source, began) = (KeySource::Operator(&self.leader, &self.task), Instant::now());
+        let cause = match self.keys.lock().await.leader.promises_receipts(source, began).await {
+            Ok(false) => return Ok(refused),
+            Ok(true) => {
+                "an empty success has come without the Leader's receipt, so it may be a proxy's".into()
+            }
+            Err(error) => format!("an empty success may be a proxy's, since the keys do not come: {error}"),
+        };
+        Err(Error::Unknown { cause, after: None })
+    }
+
+    /// Sends `reports` in as many requests as the path needs, one after another, each until it gets a final reply. Returns
+    /// their outcomes, and whether patience has run out.
+    async fn deliver(&self, reports: &[SealedReport]) -> (Vec<Result<ReportId, Error>>, bool) {
+        let mut outcomes = Vec::with_capacity(reports.len());
+        // Each report has its own history, since a try may hold fewer than the one before.
+        let mut deliveries = vec![Delivery::default(); reports.len()];
         let mut backoff = Backoff::new(self.patience);
         let mut timeout = REQUEST_TIMEOUT;
-        loop {
-            let began = Instant::now();
-            let reply =
-                self.post(&body, timeout).await.and_then(|response| read_reply(self.task.draft, &response));
-            let reply = reply.and_then(|refused| check_names(refused, reports));
+        while let rest @ [first, ..] = &reports[outcomes.len()..] {
+            let sent = &rest[..rest.len().min(self.bulk_size.reports(first.bytes.len()))];
+            let deliveries = &mut deliveries[outcomes.len()..];
+            let (body, address, began) = (join(sent), self.leader.current(), Instant::now());
+            let reply = self.try_once(sent, &body, timeout).await;
             let reply = reply.map_err(|error| error.context(format!("the Leader at {}", self.leader.url())));
-            delivery.note(&reply);
-            if began.elapsed() >= timeout {
-                timeout += Duration::from_secs((body.len() / SLOW_BYTES_PER_SEC) as u64);
-            }
+            deliveries[..sent.len()].iter_mut().for_each(|delivery| delivery.note(&reply));
             match &reply {
-                Err(error) if backoff.wait(error).await => {}
-                _ => return (delivery, reply),
+                Err(error) if error.is_transient() => {
+                    self.leader.pass_over(address);
+                    if sent.len() > 1 {
+                        self.bulk_size.note_failure(body.len(), began.elapsed());
+                    } else if began.elapsed() >= timeout {
+                        timeout += Duration::from_secs((body.len() / SLOW_BYTES_PER_SEC) as u64);
+                    }
+                    if backoff.wait(error).await {
+                        continue;
+                    }
+                    let unsent = Err(unsent());
+                    outcomes.extend(rest.iter().zip(deliveries).enumerate().map(
+                        |(place, (report, delivery))| {
+                            delivery.outcome(if place < sent.len() { &reply } else { &unsent }, report.id)
+                        },
+                    ));
+                    return (outcomes, true);
+                }
+                Err(Error::Refused(problem))
+                    if problem.status == StatusCode::PAYLOAD_TOO_LARGE && sent.len() > 1 =>
+                {
+                    self.bulk_size.note_failure(body.len(), began.elapsed());
+                    continue;
+                }
+                _ => self.bulk_size.note_success(body.len(), began.elapsed()),
             }
+            outcomes.extend(sent.iter().zip(deliveries).map(|(report, delivery)| {
+                match delivery.outcome(&reply, report.id) {
+                    Err(refusal) if self.relay.is_some() => Err(relay::discount(refusal)),
+                    outcome => outcome,
+                }
+            }));
+            backoff = Backoff::new(self.patience);
         }
+        (outcomes, false)
     }
+}
+
+/// The outcome of a report that was never tried.
+fn unsent() -> Error {
+    Error::Retry { cause: "not sent, since an earlier request failed".into(), after: None }
 }
 
 /// The answer to one request: the reports in it that were refused, or why all of them failed.
@@ -373,6 +424,8 @@ pub fn join<'a>(reports: impl IntoIterator<Item = &'a SealedReport>) -> Bytes {
 }
 
 /// Interprets the Leader's response to an upload, whatever its status.
+///
+/// It believes an empty success, as DAP has it. Only a [`Client`] demands the receipt that a splitsum Leader gives.
 pub fn read_reply(draft: Draft, response: &Response<Bytes>) -> Reply {
     check_status(response)?;
     let failures = match (draft.rules().uploads, response.status(), &response.body()[..]) {

@@ -6,6 +6,7 @@ mod dial;
 mod headers;
 pub mod http;
 pub mod oblivious;
+pub mod receipt;
 mod secrecy;
 mod stage;
 

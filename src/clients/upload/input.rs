@@ -163,6 +163,26 @@ mod tests {
     }
 
     #[test]
+    fn half_a_line_of_utf_16_is_no_measurement() {
+        let (sum, all) = (Vdaf::Sum { max: 1 << 31 }, "1-".parse().unwrap());
+        for spell in [u16::to_le_bytes, u16::to_be_bytes] {
+            let whole = Vec::from_iter("\u{feff}1234\n1234\n1234\n".encode_utf16().flat_map(spell));
+            // The file is cut at each byte of its second line, and the rest is written once it is open, or never.
+            let grown = (13..=22).map(|cut| (cut, whole.len()));
+            for (cut, later) in grown.chain((13..22).step_by(2).map(|cut| (cut, cut))) {
+                let file = tempfile::NamedTempFile::new().unwrap();
+                std::fs::write(&file, &whole[..cut]).unwrap();
+                let input = Input::open(file.path()).unwrap();
+                std::fs::write(&file, &whole[..later]).unwrap();
+                match input.read(sum, &all).take(3).collect::<Result<Vec<_>>>() {
+                    Ok(read) => assert_eq!(read, [1, 2].map(|line| (line, Measurement::Sum(1234))), "{cut}"),
+                    Err(error) => assert!(![20, 22].contains(&cut), "{cut}: {error:#}"),
+                }
+            }
+        }
+    }
+
+    #[test]
     fn a_file_that_states_no_length_is_read_whole() {
         let (input, all) = (Input::open("/proc/self/statm".as_ref()).unwrap(), "1-".parse().unwrap());
         let sizes = Vdaf::SumVec { length: 7, max: u64::MAX >> 1, chunk_length: 4 };

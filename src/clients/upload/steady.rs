@@ -50,13 +50,17 @@ impl SteadyFile {
 
     /// Lines that have been added are left out. But if the last line had no end, and has grown, it was half written.
     fn check_end(&self) -> io::Result<()> {
-        match self.read_at(self.len.saturating_sub(1), 2)?[..] {
-            // A line of UTF-16 ends in a zero byte.
-            [last, next] if ![last, next].iter().any(|byte| b"\r\n\0".contains(byte)) => {
-                Err(io::Error::other("the file's last line is still being written"))
-            }
-            _ => Ok(()),
+        let ends: [&[u8]; 2] = match encoding_rs::Encoding::for_bom(&self.read_at(0, 2)?) {
+            Some((encoding, _)) if encoding == encoding_rs::UTF_16LE => [b"\r\0", b"\n\0"],
+            Some((encoding, _)) if encoding == encoding_rs::UTF_16BE => [b"\0\r", b"\0\n"],
+            _ => [b"\r", b"\n"],
+        };
+        let unit = ends[0].len();
+        let around = self.read_at(self.len.saturating_sub(unit as u64), 2 * unit as u64)?;
+        if around.len() > unit && !around.chunks(unit).any(|character| ends.contains(&character)) {
+            return Err(io::Error::other("the file's last line is still being written"));
         }
+        Ok(())
     }
 
     fn read_at(&self, start: u64, most: u64) -> io::Result<Vec<u8>> {

@@ -2,10 +2,11 @@ use std::time::Duration;
 
 use dap::{Draft, ProblemType, Reason, Report, Time};
 use splitsum_client::{Aggregator, Client, Error, Measurement};
+use transport::receipt::{PROMISE_HEADER, Receipt};
 
 use crate::{
     http, problem,
-    stand_in::{StandIn, dead_url, reply},
+    stand_in::{Scripted, StandIn, dead_url, reply},
 };
 
 const SLOW_PAGE: Measurement = Measurement::Histogram(3);
@@ -163,11 +164,98 @@ async fn a_post_with_no_body_states_its_length() {
     assert_eq!(server.seen.lock().unwrap().requests[0].headers()["content-length"], "0");
 }
 
-/// A known issue: DAP's reply to a stored upload is an empty success, which anything on the path can give.
+/// A Leader that promises receipts, behind something that answers each upload with `script`.
+async fn promising(
+    script: impl Fn(usize, &::http::Request<bytes::Bytes>) -> Scripted + Send + Sync + 'static,
+) -> StandIn {
+    let server = StandIn::start(script).await;
+    server.seen.lock().unwrap().key_headers.insert(PROMISE_HEADER, 1.into());
+    server
+}
+
+fn receipted(content_type: String) -> Scripted {
+    ::http::Response::builder().header("content-type", content_type).body("".into()).ok()
+}
+
+#[tokio::test]
+async fn a_proxy_s_empty_success_accepts_no_report() {
+    let another_s = receipted(Receipt::of(b"another upload").to_string());
+    for odd in [reply(200, ""), reply(201, ""), reply(204, ""), another_s] {
+        for draft in [Draft::V09, Draft::V18] {
+            let (shown, odd) = (format!("{draft:?}, {odd:?}"), odd.clone());
+            let proxy = promising(move |_, _| odd.clone()).await;
+            let hasty = || client(&proxy, draft).with_patience(Duration::ZERO);
+            let first = hasty();
+            let reports = first.seal(&[SLOW_PAGE], Time(0)).await.unwrap();
+            let saved = serde_json::to_vec(&first.saved_keys().await).unwrap();
+            let restored = hasty().with_saved_keys(serde_json::from_slice(&saved).unwrap());
+            // The last has never fetched a key.
+            for client in [&first, &restored, &hasty()] {
+                let outcome = client.send(&reports).await.remove(0);
+                assert!(matches!(outcome, Err(Error::Unknown { .. })), "{shown}: {outcome:?}");
+            }
+            proxy.seen.lock().unwrap().key_headers.clear();
+            assert!(restored.send(&reports).await[0].is_err(), "a copy of the keys undoes the promise");
+        }
+    }
+}
+
+/// A known issue: such a Leader's reply to a stored upload is the same bytes.
 #[tokio::test]
 #[should_panic(expected = "a proxy's empty 200 is believed")]
-async fn a_proxy_s_empty_success_accepts_no_report() {
+async fn nor_does_it_before_a_leader_that_promises_no_receipts() {
     let proxy = StandIn::start(|_, _| reply(200, "")).await;
     let outcome = client(&proxy, Draft::V09).with_patience(Duration::ZERO).upload(&SLOW_PAGE).await;
     assert!(outcome.is_err(), "a proxy's empty 200 is believed");
+}
+
+#[tokio::test]
+async fn an_upload_is_sent_until_its_receipt_comes_however_a_proxy_spells_that() {
+    let server = promising(|n, request| {
+        let receipt = Receipt::of(request.body()).to_string();
+        if n == 0 { reply(200, "") } else { receipted(receipt.replace(';', "; charset=utf-8; ")) }
+    })
+    .await;
+    client(&server, Draft::V09).upload(&SLOW_PAGE).await.unwrap();
+    assert_eq!(server.bodies(), vec![server.bodies()[0].clone(); 2]);
+}
+
+#[tokio::test]
+async fn an_address_that_gives_only_pages_is_stepped_around() {
+    let (server, page) =
+        tokio::join!(StandIn::start(|_, _| reply(200, "")), StandIn::start(|_, _| reply(200, "down")));
+    let operator = || Aggregator::new(http(), [&page.url, &server.url]).unwrap();
+    Client::via(server.task(Draft::V09), operator(), operator()).unwrap().upload(&SLOW_PAGE).await.unwrap();
+}
+
+#[tokio::test]
+async fn bulk_requests_shrink_until_they_pass_a_limit_on_their_size() {
+    const LIMIT: usize = 4000;
+    let too_large =
+        dap::Problem { taskid: Some(dap::TaskId([0; 32])), ..dap::Problem::plain(413, "too large") };
+    let from_the_leader = reply(413, serde_json::to_vec(&too_large).unwrap());
+    for refusal in [reply(413, "<h1>Too large</h1>"), from_the_leader, reply(408, ""), None] {
+        let script = move |_, request: &::http::Request<bytes::Bytes>| {
+            if request.body().len() > LIMIT { refusal.clone() } else { reply(200, "") }
+        };
+        let server = StandIn::start(script).await;
+        let client = client(&server, Draft::V18).with_patience(Duration::from_secs(10));
+        let reports = client.seal(&[SLOW_PAGE; 100], Time(0)).await.unwrap();
+        assert!(client.send(&reports).await.iter().all(Result::is_ok));
+        let (passed, failed): (Vec<_>, Vec<_>) =
+            server.bodies().into_iter().partition(|body| body.len() <= LIMIT);
+        assert_eq!(passed.concat(), splitsum_client::upload::join(&reports));
+        assert!(failed.len() < passed.len() / 3, "{} failed, and {} passed", failed.len(), passed.len());
+    }
+}
+
+#[tokio::test]
+async fn reports_of_a_large_try_stay_unknown_when_smaller_tries_leave_them_out() {
+    for (later, patience) in [(reply(429, ""), 1), (problem(Draft::V18, ProblemType::UnrecognizedTask), 30)] {
+        let server = StandIn::start(move |n, _| later.clone().filter(|_| n > 0)).await;
+        let client = client(&server, Draft::V18).with_patience(Duration::from_secs(patience));
+        let outcomes = client.upload_all(&[SLOW_PAGE; 20], Time(0)).await.unwrap();
+        assert_eq!(outcomes.len(), 20);
+        assert!(outcomes.iter().all(|outcome| matches!(outcome, Err(Error::Unknown { .. }))), "{outcomes:?}");
+    }
 }

@@ -31,8 +31,14 @@ use http::{
         CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE, ORIGIN,
     },
 };
-use state::control::{BatchError, Bearer, Key};
-use transport::oblivious::GATEWAY_PATH;
+use state::{
+    control::{BatchError, Bearer, Key},
+    format::Capability,
+};
+use transport::{
+    oblivious::GATEWAY_PATH,
+    receipt::{PROMISE_HEADER, Receipt},
+};
 
 pub(crate) use self::{
     batch::{UploadBatch, UploadHead},
@@ -190,11 +196,12 @@ impl DapEndpoint {
             Some(credit) => credit.spend(),
             None => uploads.await_credit(task, body.len() as u64).await?.spend(),
         }
+        let receipt = Receipt::of(&body);
         let outcome = uploads.upload(task, body).await?;
         if matches!(&outcome, UploadOutcome::Decided(refused) if !refused.is_empty()) {
             Box::pin(uploads.refusals.settle()).await;
         }
-        let answer = upload::answer(task.dap().draft, outcome);
+        let answer = upload::answer(task.dap().draft, outcome, receipt);
         Ok(answer.unwrap_or_else(|refusal| refuse(&self.node, refusal, Some(task.dap().id))))
     }
 
@@ -359,6 +366,10 @@ async fn hpke_config(node: &Node, route: &Route) -> Result<Reply, Refusal> {
     reply.headers_mut().insert(CACHE_CONTROL, KEYS_LIFETIME);
     if let Some(spans) = &cache.spans {
         reply.headers_mut().insert(SPANS_HEADER, spans.clone());
+    }
+    // Until the format is raised, a node of the last release may take an upload.
+    if cache.role() == Role::Leader && node.can(Capability::UploadReceipts) {
+        reply.headers_mut().insert(PROMISE_HEADER, HeaderValue::from_static("1"));
     }
     Ok(reply)
 }

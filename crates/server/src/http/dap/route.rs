@@ -44,18 +44,27 @@ pub(super) enum Action {
 }
 
 impl Route {
-    /// Finds the resource that `url` names, at the root or below the path of the cluster's own URL. A proxy may or may
-    /// not have stripped that.
+    /// Finds the resource that `url` names.
     pub(super) fn of(url: &Uri, cache: Option<&MetadataCache>) -> Result<Self, Problem> {
-        Self::parse(url.path(), url.query()).or_else(|problem| {
+        Self::at(url.path(), url.query(), cache)
+    }
+
+    /// Finds the resource at `path`, at the root or below the path of the cluster's own URL. A proxy may or may not have
+    /// stripped that.
+    pub(super) fn at(
+        path: &str,
+        query: Option<&str>,
+        cache: Option<&MetadataCache>,
+    ) -> Result<Self, Problem> {
+        Self::parse(path, query).or_else(|problem| {
             let own = cache.and_then(|cache| cache.metadata.identity.url.parse::<Uri>().ok());
-            let below = own.and_then(|own| url.path().strip_prefix(own.path().trim_end_matches('/')));
-            Self::parse(below.ok_or(problem)?, url.query())
+            let below = own.and_then(|own| path.strip_prefix(own.path().trim_end_matches('/')));
+            Self::parse(below.ok_or(problem)?, query)
         })
     }
 
-    /// Finds the resource at `path`. Only `hpke_config` reads the `query`.
-    pub(super) fn parse(path: &str, query: Option<&str>) -> Result<Self, Problem> {
+    /// Finds the resource at `path`, from the root. Only `hpke_config` reads the `query`.
+    fn parse(path: &str, query: Option<&str>) -> Result<Self, Problem> {
         let unknown =
             || Problem::plain(404, "DAP resources are under /v09/ and /v18/, and this is none of them");
         // Clients append `/tasks/…` to a URL whether or not it ends in a slash, and ours do.
