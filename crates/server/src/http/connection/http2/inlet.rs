@@ -9,10 +9,10 @@ use std::borrow::Cow;
 use super::header_block::HeaderTable;
 
 /// The length of a frame's head, and of what a client sends before its first frame.
-const HEAD_BYTES: usize = 9;
+pub(super) const HEAD_BYTES: usize = 9;
 const PREFACE_BYTES: usize = 24;
 /// The longest payload that a frame may have. The node never raises this default.
-const MAX_PAYLOAD_BYTES: usize = 16 << 10;
+pub(super) const MAX_PAYLOAD_BYTES: usize = 16 << 10;
 /// The most frames that one block of headers may take.
 const MAX_BLOCK_FRAMES: usize = 7;
 /// A slice ends once its headers come to more than this, however short they were as they were sent.
@@ -25,6 +25,7 @@ const SETTINGS: u8 = 4;
 const PUSH_PROMISE: u8 = 5;
 const GOAWAY: u8 = 7;
 const CONTINUATION: u8 = 9;
+const ACK: u8 = 1;
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
 const PADDED: u8 = 8;
@@ -50,6 +51,8 @@ pub(super) struct Slice {
     pub data_bytes: usize,
     /// Whether it has a SETTINGS frame, for which `h2` visits every stream.
     pub has_settings: bool,
+    /// Whether that frame, which is its last, acknowledges the node's settings.
+    pub has_ack: bool,
     /// Whether what follows it, if anything, must wait for more bytes.
     pub is_last: bool,
 }
@@ -138,6 +141,7 @@ impl Inlet {
                     self.passing = HEAD_BYTES + head.len;
                     slice.data_bytes += if kind == DATA { head.len } else { 0 };
                     slice.has_settings = kind == SETTINGS;
+                    slice.has_ack = slice.has_settings && head.flags & ACK != 0;
                 }
             }
             slice.frames += 1;

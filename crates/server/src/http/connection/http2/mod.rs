@@ -9,6 +9,9 @@
 //!   when the node is ready for more.
 //! - A stream's window is opened only as its handler takes its bytes, so that window bounds what a waiting request
 //!   holds. The more requests are arriving on a connection, the narrower each one's is.
+//!
+//! Go's client takes a stream's credit first, and may acknowledge a narrower window before it writes that frame. So each
+//! narrowing leaves every stream room for one frame, whatever it holds.
 
 mod header_block;
 mod inlet;
@@ -41,7 +44,7 @@ use slab::Slab;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use self::{
-    inlet::{BadFrame, Inlet},
+    inlet::{BadFrame, HEAD_BYTES, Inlet, MAX_PAYLOAD_BYTES},
     tables::Tables,
 };
 use super::{
@@ -61,6 +64,9 @@ const MAX_STREAMS: usize = 1024;
 const MAX_HEADER_BYTES: u32 = 16 << 10;
 /// The connection's window, and the widest that a stream's gets. It lets a job cross a long link at speed.
 const WINDOW_BYTES: usize = 1 << 20;
+/// The narrowest window that `h2` enforces. It opens one again only once a third of it is used, and this then still has
+/// room for a frame. The client is told [`SMALL_BYTES`].
+const MIN_WINDOW_BYTES: usize = MAX_PAYLOAD_BYTES * 3 / 2;
 /// What the windows of a connection's unfinished requests come to together, unless each is as narrow as it gets.
 const ALL_WINDOWS_BYTES: usize = 8 << 20;
 /// What `h2` may spend on keeping track of small DATA frames. A slice of nothing but one-byte frames costs far less, and
@@ -95,6 +101,10 @@ pub(super) struct Http2 {
     /// The window of each stream, and the bytes for which the connection's has been opened early.
     stream_window: usize,
     advanced_bytes: usize,
+    /// Whether the slice that `h2` is being given puts `stream_window` in force.
+    has_ack: bool,
+    /// Whether `h2` has yet to write the settings with the narrowest window.
+    is_narrowest_due: bool,
 }
 
 enum State {
@@ -148,6 +158,8 @@ impl Http2 {
             queued_bytes: Arc::default(),
             stream_window: WINDOW_BYTES,
             advanced_bytes: 0,
+            has_ack: false,
+            is_narrowest_due: false,
         }
     }
 
@@ -184,7 +196,7 @@ impl Http2 {
                 return self.abandon(turn.service);
             }
         };
-        self.has_backlog = !slice.is_last;
+        (self.has_backlog, self.has_ack) = (!slice.is_last, slice.has_ack);
         let streams = self.open_streams();
         self.tables.note(&slice, streams, turn.now);
         let visits = self.exchanging.len() + if slice.has_settings { streams } else { 0 };
@@ -195,7 +207,7 @@ impl Http2 {
 
     /// Has `h2` read `bytes`, takes what it finds there, and lets it write.
     fn give(&mut self, bytes: &mut Vec<u8>, turn: &mut Turn<'_>) {
-        let has_input = !bytes.is_empty();
+        let (has_input, written) = (!bytes.is_empty(), turn.output.len());
         self.wire.trade(bytes, turn.output);
         self.poll(turn);
         if has_input || !self.exchanging.is_empty() {
@@ -203,6 +215,7 @@ impl Http2 {
             self.poll(turn);
         }
         self.wire.trade(bytes, turn.output);
+        self.is_narrowest_due = self.is_narrowest_due && !tell_narrowest(&mut turn.output[written..]);
     }
 
     /// How many streams `h2` has: those with a request under way, and those whose reply waits for the client's window.
@@ -277,12 +290,17 @@ impl Http2 {
 
     /// Moves what has arrived into each request's pipe, and sets the windows by what the pipes then hold.
     fn read_bodies(&mut self, turn: &mut Turn<'_>) {
-        let (mut unfinished, mut held) = (0, 0);
+        let (mut unfinished, mut held, mut is_overdrawn) = (0, 0, false);
+        let most_unreleased = if std::mem::take(&mut self.has_ack) {
+            self.stream_window - MIN_WINDOW_BYTES
+        } else {
+            usize::MAX
+        };
         self.exchanging.retain(|&key| {
             let Stream { respond, exchange: Some(arriving), .. } = &mut self.streams[key] else {
                 unreachable!("only streams with an exchange are listed")
             };
-            arriving.read(respond.as_mut(), turn.service);
+            arriving.read(respond.as_mut(), most_unreleased, turn.service);
             let Arriving { exchange, released, .. } = &**arriving;
             if exchange.has_ended && exchange.is_answered {
                 self.streams.remove(key);
@@ -290,6 +308,7 @@ impl Http2 {
             }
             unfinished += usize::from(!exchange.has_ended);
             held += exchange.received - released;
+            is_overdrawn |= !exchange.has_ended && exchange.held() > exchange.received - released;
             true
         });
         let State::Open(connection) = &mut self.state else { return };
@@ -297,17 +316,19 @@ impl Http2 {
             connection.set_target_window_size((WINDOW_BYTES + held).min(i32::MAX as usize) as u32);
         }
         let fair = match turn.pressure {
-            Pressure::Easy => (ALL_WINDOWS_BYTES / unfinished.max(1)).clamp(SMALL_BYTES, WINDOW_BYTES),
+            Pressure::Easy => (ALL_WINDOWS_BYTES / unfinished.max(1)).clamp(1, WINDOW_BYTES),
             _ if unfinished == 0 => self.stream_window,
-            _ => SMALL_BYTES,
+            _ => MIN_WINDOW_BYTES,
         };
-        // It is set to a power of two, and widened only by much, so that it seldom changes.
-        let wanted = 1 << fair.ilog2();
-        let is_due = wanted < self.stream_window || wanted >= WINDOW_BYTES.min(4 * self.stream_window);
+        // It is set to a power of two, and widened only by much, so that it seldom changes. A stream whose window was
+        // opened ahead of its handler would get a whole new one with each widening.
+        let wanted = MIN_WINDOW_BYTES.max(1 << fair.ilog2());
+        let is_due = wanted < self.stream_window
+            || (wanted >= WINDOW_BYTES.min(4 * self.stream_window) && !is_overdrawn);
         // That fails while the client has not acknowledged the last change.
         if is_due && wanted != self.stream_window && connection.set_initial_window_size(wanted as u32).is_ok()
         {
-            self.stream_window = wanted;
+            (self.stream_window, self.is_narrowest_due) = (wanted, wanted == MIN_WINDOW_BYTES);
         }
     }
 
@@ -420,6 +441,22 @@ impl Http2 {
     }
 }
 
+/// Puts the window that a client is told in the settings among `frames`, and returns whether they were there.
+fn tell_narrowest(mut frames: &mut [u8]) -> bool {
+    /// The start of a SETTINGS frame that has only the initial window.
+    const START: &[u8] = &[0, 0, 6, 4, 0, 0, 0, 0, 0, 0, 4];
+    while let Some(&[high, middle, low]) = frames.first_chunk()
+        && let Some(frame) =
+            frames.split_off_mut(..HEAD_BYTES + u32::from_be_bytes([0, high, middle, low]) as usize)
+    {
+        if frame.starts_with(START) {
+            frame[START.len()..].copy_from_slice(&(SMALL_BYTES as u32).to_be_bytes());
+            return true;
+        }
+    }
+    false
+}
+
 /// A copy of `head` that holds only what it is charged for. As `h2` makes it, its target keeps a whole buffer of frames
 /// alive, and its map is as large as the last requests' were.
 fn detached(mut head: Parts) -> Parts {
@@ -430,7 +467,13 @@ fn detached(mut head: Parts) -> Parts {
 }
 
 impl Arriving {
-    fn read(&mut self, respond: Option<&mut SendResponse<ReplyBody>>, service: &mut dyn Service) {
+    /// Takes what has arrived. It opens the window for what the handler has taken, and for all but `most_unreleased` bytes.
+    fn read(
+        &mut self,
+        respond: Option<&mut SendResponse<ReplyBody>>,
+        most_unreleased: usize,
+        service: &mut dyn Service,
+    ) {
         let Self { exchange, body: Some(body), released } = self else { return };
         let context = &mut Context::from_waker(Waker::noop());
         while !exchange.has_ended {
@@ -445,7 +488,8 @@ impl Arriving {
         }
         // Trailers are ignored, and would stay in `h2` until the reply.
         _ = body.poll_trailers(context);
-        let taken = exchange.received - if exchange.has_ended { 0 } else { exchange.held() };
+        let taken =
+            exchange.received - if exchange.has_ended { 0 } else { exchange.held().min(most_unreleased) };
         if taken > *released {
             _ = body.flow_control().release_capacity(taken - std::mem::replace(released, taken));
         }

@@ -266,16 +266,36 @@ async fn headers_arrive_as_a_client_sent_them_however_its_table_turns_over() {
     }
 }
 
-/// A known issue. Go's client takes a stream's credit first, and may acknowledge a narrower window before it writes the frame.
+/// Go's client takes a stream's credit first, and may acknowledge a narrower window before it writes the frame.
 #[test]
-#[should_panic(expected = "the upload was reset")]
 fn a_frame_that_crosses_the_narrowing_of_its_window_is_taken() {
+    for before in [0, KB, 4 * KB, 7 * KB, 9 * KB, 16 * KB, 64 * KB, 900 * KB] {
+        for (is_read, last) in [(false, KB), (false, 16 * KB), (true, 16 * KB)] {
+            let mut peer = Peer::new();
+            peer.send(&post(1, "/funded", &[]));
+            assert_eq!(peer.send_body(1, before), before);
+            peer.run_handlers(if is_read { "/funded" } else { "" });
+            peer.send(&frames(streams(600).skip(1).map(|stream| post(stream, "/waiting", &[]))));
+            assert_eq!(peer.initial_window, 16 * KB as i64);
+            peer.send(&frame(DATA, END_STREAM, 1, &vec![7; last]));
+            peer.run_handlers("/funded");
+            assert!(peer.has_succeeded(1), "the upload was reset after {before} bytes");
+        }
+    }
+}
+
+#[test]
+fn a_waiting_body_gains_no_room_as_its_window_narrows_and_widens() {
     let mut peer = Peer::new();
-    peer.send(&post(1, "/funded", &[]));
-    assert_eq!(peer.send_body(1, 64 * KB), 64 * KB);
-    peer.send(&frames(streams(600).skip(1).map(|stream| post(stream, "/waiting", &[]))));
-    assert!(peer.initial_window < 64 * KB as i64);
-    peer.send(&frame(DATA, END_STREAM, 1, &[7; KB]));
-    peer.run_handlers("/funded");
-    assert!(peer.has_succeeded(1), "the upload was reset");
+    peer.send(&post(1, "/waiting", &[]));
+    let mut held = 0;
+    for round in 0..10 {
+        held += peer.send_body(1, 4 * MB);
+        let others = || streams(600).map(|stream| stream + 2 + 1200 * round);
+        peer.send(&frames(others().map(|stream| post(stream, "/refused", &[]))));
+        held += peer.send_body(1, 4 * MB);
+        peer.send(&frames(others().map(|stream| frame(DATA, END_STREAM, stream, &[]))));
+        peer.run_handlers("/refused");
+    }
+    assert!(held < MB + 200 * KB, "{held}");
 }
