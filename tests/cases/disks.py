@@ -134,7 +134,8 @@ def probe(node, path):
 def with_bad_reads(node):
     """Restarts the node under bad_reads.c. Returns the file that switches the fault on."""
     shim, switch = WORK / "bad_reads.so", WORK / f"{node['name']}.bad-reads"
-    run("cc", "-O2", "-shared", "-fPIC", "-o", shim, pathlib.Path(__file__).with_name("bad_reads.c"))
+    if not shim.exists():
+        run("cc", "-O2", "-shared", "-fPIC", "-o", shim, pathlib.Path(__file__).with_name("bad_reads.c"))
     if is_running(node["pid"]):
         stop(node, signal.SIGINT)
     start(node, LD_PRELOAD=str(shim), BAD_READS=str(switch))

@@ -21,6 +21,7 @@ mod memtable;
 mod merge;
 mod minute;
 mod page;
+mod recent;
 mod shared;
 mod sorted_file;
 

@@ -2,11 +2,12 @@
 
 use std::{io, sync::Arc, time::Instant};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::{
     forgotten::Forgotten,
     memtable::{self, Memtable},
+    recent::Recent,
     sorted_file::{Folder, SortedFile},
 };
 
@@ -23,6 +24,7 @@ pub(crate) struct State {
     /// Memtables that checkpoints have frozen but not yet written.
     pub frozen: Vec<Arc<Memtable>>,
     pub files: Vec<Arc<SortedFile>>,
+    pub recent: Mutex<Recent>,
     pub merging: MergeStatus,
     /// When a file of a forgotten cohort was first replaced, since the last checkpoint. That still holds its space.
     pub freed_at: Option<Instant>,
@@ -48,8 +50,10 @@ impl State {
     pub(crate) fn find(&self, keys: &[u128]) -> io::Result<Vec<Option<u64>>> {
         let frozen = |&key: &u128| self.frozen.iter().find_map(|memtable| memtable.get(key, &self.forgotten));
         let mut owners: Vec<_> = keys.iter().map(frozen).collect();
+        let mut recent = self.recent.lock();
+        recent.age();
         for file in self.files.iter().filter(|file| file.may_keep_any(&self.forgotten)) {
-            file.find(keys, &self.forgotten, &mut owners)?;
+            file.find(keys, &self.forgotten, &mut recent, &mut owners)?;
         }
         Ok(owners)
     }

@@ -194,3 +194,19 @@ fn two_indexes_share_a_checkpoint_that_is_copied_elsewhere_and_deleted() {
         assert_holds(&mut index, &records);
     }
 }
+
+#[test]
+fn a_call_that_is_repeated_reads_nothing_again_and_finds_nothing_that_was_forgotten() {
+    let (disk, records) = (Disk::new(), records(0..120_000, 9));
+    let mut index = disk.empty();
+    let saved = disk.add(&mut index, &records);
+    assert_holds(&mut index, &records);
+    let path = files(saved.dir.path()).remove(0);
+    let whole = fs::read(&path).unwrap();
+    // From here on, any read fails.
+    fs::write(&path, "").unwrap();
+    assert_holds(&mut index, &records);
+    fs::write(&path, whole).unwrap();
+    index.forget_through(minute(9));
+    assert_eq!(index.get(records[0].key).unwrap(), None);
+}
