@@ -1,4 +1,4 @@
-//! Report IDs stay after their batch is collected, so that none counts in another.
+//! Report IDs stay after their batch is collected, so that none counts in another, and leave when they expire.
 
 use dap::{Interval, Reason};
 use state::shard::Claims;
@@ -14,7 +14,7 @@ fn ids_held(sim: &Sim) -> [usize; 2] {
 
 #[test]
 fn both_operators_keep_a_collected_batchs_ids_and_none_counts_again_under_any_time() {
-    each_draft(async |sim, task| {
+    each_draft_with(short_lived, async |sim, task| {
         let (time, first) = sim.past(task);
         let collected = sim.store(task, time, 5).await;
         sim.drain(task).await;
@@ -37,6 +37,9 @@ fn both_operators_keep_a_collected_batchs_ids_and_none_counts_again_under_any_ti
             [Reason::BatchCollected, Reason::ReportReplayed, Reason::ReportReplayed].map(Err)
         );
         assert_eq!(sim.collect(task, Interval::of(first.end)).await.unwrap().count, 3);
+
+        sim.skip(secs(task.settings.max_report_age_secs + DAY_SECS)).await;
+        until("every ID has left", async || ids_held(sim) == [0, 0]).await;
     });
 }
 

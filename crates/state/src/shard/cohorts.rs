@@ -48,11 +48,6 @@ pub(super) fn in_index(numbers: Range<u32>) -> Range<Minute> {
 }
 
 impl Cohorts {
-    /// The number of the next cohort.
-    pub(super) fn next_number(&self) -> u32 {
-        self.count
-    }
-
     /// Notes a claim for `bucket`, and returns the expiry to give the index.
     pub(super) fn join(&mut self, task: TaskKey, bucket: Bucket, expiry: Minute) -> Minute {
         let of_task = self.live.entry(task).or_default();

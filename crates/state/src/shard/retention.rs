@@ -12,17 +12,14 @@ use serde::{Deserialize, Serialize};
 /// A collected cohort stays for this many seconds whatever its size, so that reports which were waiting in other buckets
 /// still meet its IDs.
 const GRACE_SECS: u64 = 3600;
-/// The most IDs that a shard keeps after that. They take 10 MB of memory and 120 MB of disk.
-const MAX_IDS: u64 = 1 << 22;
-/// A cohort counts as at least this many IDs, since it has a row in every checkpoint.
-const MIN_COHORT_IDS: u64 = 1 << 10;
+/// After that it stays until the shard holds this many IDs that were collected later. They take 10 MB of memory and 120 MB
+/// of disk.
+const LATER_IDS: u64 = 1 << 22;
 
 /// The sizes of a shard's cohorts, and those that are collected and not yet forgotten. It is empty before format 5.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Retention {
-    /// The cohorts before this number were begun before sizes were counted.
-    first_counted: u32,
-    /// How many IDs each uncollected cohort has, by its number.
+    /// How many IDs each uncollected cohort has gained at format 5, by its number.
     sizes: BTreeMap<u32, u64>,
     /// In the order of their collection.
     kept: VecDeque<Kept>,
@@ -38,11 +35,6 @@ struct Kept {
 }
 
 impl Retention {
-    /// One that counts the cohorts from this number on.
-    pub(super) fn starting_at(first_counted: u32) -> Self {
-        Self { first_counted, ..Self::default() }
-    }
-
     /// Notes new IDs of a cohort.
     pub(super) fn count(&mut self, number: u32, ids: usize) {
         *self.sizes.entry(number).or_default() += ids as u64;
@@ -55,19 +47,19 @@ impl Retention {
 
     /// Takes over a cohort that has just been collected.
     pub(super) fn keep(&mut self, number: u32, expiry: Minute, watermark: Minute) {
-        let counted = self.sizes.remove(&number).unwrap_or(0);
-        let ids = if number < self.first_counted { MAX_IDS } else { counted.max(MIN_COHORT_IDS) };
+        let ids = self.sizes.remove(&number).unwrap_or(0);
         self.kept.push_back(Kept { number, ids, expiry, since: watermark });
     }
 
-    /// Removes the cohorts that have expired, and the earliest of those that are too many. Returns their numbers.
+    /// Removes the cohorts that have expired, and those that enough later IDs have followed. Returns their numbers.
     pub(super) fn take_due(&mut self, watermark: Minute) -> Vec<u32> {
         let (mut due, mut later_ids) = (Vec::new(), 0);
         for kept in self.kept.iter().rev() {
             let is_in_grace = (watermark.since_epoch() - kept.since.since_epoch()).as_secs() < GRACE_SECS;
-            later_ids += if is_in_grace || kept.expiry <= watermark { 0 } else { kept.ids };
-            if kept.expiry <= watermark || later_ids > MAX_IDS {
+            if kept.expiry <= watermark || !is_in_grace && later_ids >= LATER_IDS {
                 due.push(kept.number);
+            } else {
+                later_ids += kept.ids;
             }
         }
         due.sort_unstable();
@@ -92,7 +84,8 @@ mod tests {
     }
 
     /// Collects a cohort of each size, an hour apart. Returns those that are kept an hour after the last.
-    fn kept_of(mut retention: Retention, sizes: &[u64]) -> Vec<u32> {
+    fn kept_of(sizes: &[u64]) -> Vec<u32> {
+        let mut retention = Retention::default();
         for (number, &ids) in (0..).zip(sizes) {
             retention.count(number, ids as usize);
             retention.keep(number, hour(1 << 20), hour(number.into()));
@@ -103,10 +96,21 @@ mod tests {
     }
 
     #[test]
-    fn the_latest_cohorts_stay_up_to_the_limit_and_any_stays_for_an_hour() {
-        assert_eq!(kept_of(Retention::default(), &[MAX_IDS / 3; 5]), [2, 3, 4]);
-        assert_eq!(kept_of(Retention::default(), &[1, MAX_IDS + 1, 1]), [2]);
-        assert_eq!(kept_of(Retention::default(), &[1; 5000]).len(), 4096);
-        assert_eq!(kept_of(Retention::starting_at(2), &[1, 1, 1]), [2], "a size that is not known is large");
+    fn a_cohort_stays_until_enough_ids_have_been_collected_after_it() {
+        assert_eq!(kept_of(&[LATER_IDS / 3; 6]), [2, 3, 4, 5]);
+        assert_eq!(kept_of(&[1, 2 * LATER_IDS, LATER_IDS - 1]), [1, 2]);
+        assert_eq!(kept_of(&[1, 2 * LATER_IDS, LATER_IDS]), [2]);
+        assert_eq!(kept_of(&[1; 5000]).len(), 5000);
+    }
+
+    #[test]
+    fn it_stays_for_an_hour_however_many_follow() {
+        let mut retention = Retention::default();
+        for number in [0, 1] {
+            retention.count(number, LATER_IDS as usize);
+            retention.keep(number, hour(100), hour(1));
+        }
+        assert!(retention.take_due(Minute::floor(Duration::from_mins(119))).is_empty());
+        assert_eq!(retention.take_due(hour(2)), [0]);
     }
 }

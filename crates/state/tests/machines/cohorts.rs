@@ -132,11 +132,13 @@ fn an_id_counts_once_however_many_are_collected_after_it() {
     let (control, shard) = (&mut control(Role::Leader, 1), &mut empty());
     shard.apply(1, &Switch.encode_for(Format::V5)).unwrap();
     let lasting = |key, owner| Claim { key, owner, expiry: Expiry::at(NOW.plus(86_400)) };
-    for keys in (0..=1 << 22).chunks(1 << 16).into_iter() {
-        shard.run(&Claims::from_iter(keys.map(|key| (TASK, BUCKET, lasting(key, 1)))));
-    }
+    shard.run(&Claims::from_iter([(TASK, BUCKET, lasting(1, 1))]));
     collect(control, shard, BUCKET);
+    for keys in (2..2 + (1 << 22)).chunks(1 << 16).into_iter() {
+        shard.run(&Claims::from_iter(keys.map(|key| (TASK, NEXT, lasting(key, 1)))));
+    }
+    collect(control, shard, NEXT);
     shard.run(&Close { tasks: Vec::new(), watermark: Some(NOW.plus(2 * 3600)) });
-    let again = shard.run(&Claims::from_iter([(TASK, NEXT, lasting(1, 2))]));
+    let again = shard.run(&Claims::from_iter([(TASK, Bucket(NEXT.0 + 1), lasting(1, 2))]));
     assert_eq!(again, [Claimed::Lost], "the ID counts again");
 }
