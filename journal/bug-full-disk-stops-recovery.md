@@ -11,8 +11,11 @@ log and rewrote `meta`.
 the replica opens again, and only answers inquiries until there is some. A file of ballast to delete at the start was the other idea,
 but whatever fills the disk would take that too.
 
-**What remains.** If the full node's log is the longest, the others wait for it, since their disks may be the old ones.
+**What remains.** If the full node's log is the longest, the others wait for it, since their disks may be the old ones. They cannot tell an entry
+that only it ever had from one that they acknowledged and forgot. It cannot pass the entry on either, since only a leader sends entries, and to lead
+it must store a vote and an entry. A second way to send entries, outside Raft, was judged a greater risk than this wait.
 
 **Cost.** None.
 
 **Test.** `disks::two_sound_nodes_recover_from_a_power_cut_beside_one_whose_disk_has_not_a_byte_free`.
+`disks::two_sound_nodes_recover_from_a_power_cut_even_if_the_full_ones_log_is_the_longest` is expected to fail.

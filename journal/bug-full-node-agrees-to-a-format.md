@@ -8,8 +8,13 @@ the version never rose, and the old release would no longer start on them.
 **Cause.** A node agreed without a look at its disk.
 
 **Fix.** It agrees only while its disk takes writes. A disk that is only down to "full" still agrees, since an older cluster must rise
-before it can drain. A disk that fails between the two steps still leaves only the way forward.
+before it can drain.
+
+**What remains.** A disk that fails between the two steps leaves only the way forward. That is how two-phase commit blocks. A node could take its
+mark back only on a record in control's log that the attempt is void, and 0.4.0 could not read a log that held one. Marking only after the rise
+would let 0.4.0 start on a node that already holds newer data.
 
 **Cost.** None.
 
-**Test.** `sick_disks::a_spare_whose_disk_fails_finds_out_and_passes_for_silent_until_it_works_again`.
+**Test.** `sick_disks::a_spare_whose_disk_fails_finds_out_and_passes_for_silent_until_it_works_again`. In the simulator,
+`format::a_node_that_fails_just_after_it_agreed_leaves_the_others_a_way_back` is expected to fail.

@@ -94,3 +94,21 @@ fn jobs_whose_replies_were_lost_before_the_raise_count_once_after_it() {
         sim.finish().await;
     });
 }
+
+/// A known issue. A node that agrees no more stands for one whose disk has just failed.
+#[test]
+#[should_panic(expected = "there is no way back")]
+fn a_node_that_fails_just_after_it_agreed_leaves_the_others_a_way_back() {
+    before_the_raise(async |sim| {
+        let leader = &sim.leader;
+        leader.ids().into_iter().for_each(|id| leader.host(id, |host| host.holds_format = None));
+        while !marks(leader).contains(&Format::LATEST) {
+            sleep(std::time::Duration::from_millis(1)).await;
+        }
+        let Some(late) = marks(leader).iter().position(|&mark| mark < Format::LATEST) else { return };
+        leader.host(leader.ids()[late], |host| host.holds_format = Some(Format::PREVIOUS));
+        sleep(secs(120)).await;
+        assert_eq!(leader.metadata().format, Format::PREVIOUS);
+        assert!(!marks(leader).contains(&Format::LATEST), "there is no way back");
+    });
+}

@@ -6,10 +6,12 @@
 
 use std::io;
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::hmac;
 
 const RANDOM_BYTES: usize = 2 * NONCE_LEN;
+/// What follows a ciphertext: its tag, and the random bytes.
+const TRAILER_BYTES: usize = MAX_TAG_LEN + RANDOM_BYTES;
 
 /// The storage key, ready for use.
 pub(crate) struct Cipher(hmac::Key);
@@ -21,26 +23,41 @@ impl Cipher {
 
     /// Encrypts one message. `context` is authenticated, so the result cannot be moved elsewhere.
     pub(crate) fn encrypt(&self, context: &[u8], plain: &[u8]) -> Vec<u8> {
+        let mut encrypted = Vec::with_capacity(plain.len() + TRAILER_BYTES);
+        encrypted.extend_from_slice(plain);
+        let trailer = self.encrypt_in_place(context, &mut encrypted);
+        encrypted.extend_from_slice(&trailer);
+        encrypted
+    }
+
+    /// The same with no copy. Returns the bytes that must follow `message`.
+    pub(crate) fn encrypt_in_place(&self, context: &[u8], message: &mut [u8]) -> [u8; TRAILER_BYTES] {
         let random: [u8; RANDOM_BYTES] = rand::random();
         let (key, nonce) = self.derive(&random);
-        let mut encrypted = Vec::with_capacity(plain.len() + AES_256_GCM.tag_len() + RANDOM_BYTES);
-        encrypted.extend_from_slice(plain);
-        key.seal_in_place_append_tag(nonce, Aad::from(context), &mut encrypted)
+        let tag = key
+            .seal_in_place_separate_tag(nonce, Aad::from(context), message)
             .expect("far below GCM's limit");
-        encrypted.extend_from_slice(&random);
-        encrypted
+        let mut trailer = [0; TRAILER_BYTES];
+        trailer[..MAX_TAG_LEN].copy_from_slice(tag.as_ref());
+        trailer[MAX_TAG_LEN..].copy_from_slice(&random);
+        trailer
     }
 
     /// Decrypts one message. Callers verify a checksum first, so a failure here means the wrong key, not
     /// damage.
     pub(crate) fn decrypt(&self, context: &[u8], encrypted: &[u8]) -> io::Result<Vec<u8>> {
-        let wrong = || io::Error::new(io::ErrorKind::InvalidInput, "was written under another storage key");
-        let (message, random) = encrypted.split_last_chunk().ok_or_else(wrong)?;
-        let (key, nonce) = self.derive(random);
-        let mut plain = message.to_vec();
-        let len = key.open_in_place(nonce, Aad::from(context), &mut plain).map_err(|_| wrong())?.len();
+        let mut plain = encrypted.to_vec();
+        let len = self.decrypt_in_place(context, &mut plain)?;
         plain.truncate(len);
         Ok(plain)
+    }
+
+    /// The same with no copy. The message is left at the start of `encrypted`, and its length is returned.
+    pub(crate) fn decrypt_in_place(&self, context: &[u8], encrypted: &mut [u8]) -> io::Result<usize> {
+        let wrong = || io::Error::new(io::ErrorKind::InvalidInput, "was written under another storage key");
+        let (message, random) = encrypted.split_last_chunk_mut().ok_or_else(wrong)?;
+        let (key, nonce) = self.derive(random);
+        Ok(key.open_in_place(nonce, Aad::from(context), message).map_err(|_| wrong())?.len())
     }
 
     fn derive(&self, random: &[u8; RANDOM_BYTES]) -> (LessSafeKey, Nonce) {

@@ -37,7 +37,7 @@ struct State {
 impl Witness {
     /// One that cannot be read is as good as none.
     pub(super) fn open(cipher: &Cipher, path: PathBuf) -> io::Result<Self> {
-        let replicas = files::read(cipher, &path).unwrap_or_default();
+        let replicas = files::patiently(|| files::read(cipher, &path)).unwrap_or_default();
         let state = Mutex::new(State { replicas, is_saved: true, is_failing: false });
         Ok(Self { path, thread: Pool::new("disk-witness", 1, 0)?, state })
     }

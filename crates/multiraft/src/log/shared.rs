@@ -3,7 +3,8 @@
 //! It is a series of segments like any replica's log, and each of its records holds one entry of some replica. Such an
 //! entry is durable, but *unsettled*: it also stays in memory until the replica's own segments get it, in one large
 //! batch with its neighbours. Only a start reads the shared log back. A segment is released once all that it holds is
-//! settled.
+//! settled. Entries that stay unsettled, as a damaged replica's do, are *carried*: they are copied to the end, so that they
+//! keep no other's records on disk.
 //!
 //! Each record has its replica's [`Tag`], which changes whenever that replica opens or cuts its log. So the records
 //! that have the current tag are parts of one unbroken history, and those that carry on from the end of the replica's
@@ -100,6 +101,8 @@ struct Unsettled {
     first_record: u64,
     /// When they are due to be settled, and at what value of [`State::taken_bytes`] if that comes sooner.
     due: (Instant, u64),
+    /// The value of [`State::taken_bytes`] when they were last carried.
+    carried_at: Option<u64>,
 }
 
 impl SharedLog {
@@ -168,10 +171,7 @@ impl SharedLog {
     pub(super) fn append(&self, batches: &[(Tag, &[LogEntry])]) -> io::Result<()> {
         self.with_writer(|Writer { appender, .. }| {
             let mut number = appender.end();
-            let entries = batches.iter().flat_map(|(tag, entries)| entries.iter().map(|entry| (*tag, entry)));
-            let records =
-                (number..).zip(entries).map(|(number, (tag, entry))| wrap_entry(number, tag, entry));
-            let written_bytes = appender.append(&Vec::from_iter(records))?;
+            let written_bytes = append_records(appender, batches)?;
             let mut state = self.state.lock();
             state.taken_bytes += written_bytes;
             for (tag, entries) in batches {
@@ -258,6 +258,7 @@ impl SharedLog {
                 }) {
                     appender.end_segment()?;
                 }
+                self.carry_overdue(appender)?;
             }
             let needed = self.state.lock().unsettled.values().map(|unsettled| unsettled.first_record).min();
             // One at a time, so that no crash leaves a gap between segments, which would look like damage.
@@ -269,6 +270,34 @@ impl SharedLog {
             }
             Ok(())
         })
+    }
+
+    /// Copies the entries that should have been settled by now to a new segment, unless nothing has followed their last copy.
+    fn carry_overdue(&self, appender: &mut Appender) -> io::Result<()> {
+        let state = self.state.lock();
+        let is_overdue =
+            |it: &Unsettled| Instant::now() >= it.due.0 && it.carried_at != Some(state.taken_bytes);
+        let overdue =
+            state.unsettled.iter().filter(|(_, it)| self.disk.may_carry_records() && is_overdue(it));
+        let copies = Vec::from_iter(
+            overdue.map(|(&group, it)| (Tag { group, history: it.history }, it.entries.clone())),
+        );
+        drop(state);
+        let bytes: usize = copies.iter().flat_map(|(_, entries)| entries).map(weight).sum();
+        if copies.is_empty() || !self.disk.space.fits(bytes as u64) {
+            return Ok(());
+        }
+        appender.end_segment()?;
+        let first_record = appender.end();
+        append_records(appender, &Vec::from_iter(copies.iter().map(|(tag, entries)| (*tag, &entries[..]))))?;
+        let state = &mut *self.state.lock();
+        for (tag, _) in copies {
+            // It may have settled meanwhile. It cannot have added anything, since that takes the writer.
+            if let Some(unsettled) = state.unsettled.get_mut(&tag.group) {
+                (unsettled.first_record, unsettled.carried_at) = (first_record, Some(state.taken_bytes));
+            }
+        }
+        Ok(())
     }
 
     /// Runs one write. If it fails, the writer is not put back, so that nothing follows a batch that may be torn.
@@ -283,9 +312,14 @@ impl SharedLog {
 }
 
 impl State {
-    /// Notes entries whose records start at `record`. Records with a new tag make those with the old one void.
+    /// Notes entries whose records start at `record`. Records with a new tag make those with the old one void, and
+    /// records that go back to an earlier index were carried, and take the place of all before them.
     fn add(&mut self, tag: Tag, record: u64, entries: &[LogEntry], checkpoint_interval: Duration) {
-        if self.unsettled.get(&tag.group).is_some_and(|earlier| earlier.history != tag.history) {
+        let index = |entry: Option<&LogEntry>| entry.map(|entry| entry.log_id.index);
+        let is_replaced = |earlier: &Unsettled| {
+            earlier.history != tag.history || index(entries.first()) <= index(earlier.entries.last())
+        };
+        if self.unsettled.get(&tag.group).is_some_and(is_replaced) {
             self.unsettled.remove(&tag.group);
         }
         let unsettled = self.unsettled.entry(tag.group).or_insert_with(|| Unsettled {
@@ -297,10 +331,19 @@ impl State {
                 Instant::now() + checkpoint_interval.mul_f64(rand::random_range(SETTLE_AFTER_INTERVALS)),
                 self.taken_bytes + rand::random_range(SETTLE_AFTER_BYTES),
             ),
+            carried_at: None,
         });
         unsettled.room_bytes = unsettled.room_bytes.saturating_sub(entries.iter().map(weight).sum());
         unsettled.entries.extend(entries.iter().map(detach));
     }
+}
+
+/// Writes several replicas' entries as one batch, and returns its size.
+fn append_records(appender: &mut Appender, batches: &[(Tag, &[LogEntry])]) -> io::Result<u64> {
+    let entries = batches.iter().flat_map(|(tag, entries)| entries.iter().map(|entry| (*tag, entry)));
+    let records =
+        (appender.end()..).zip(entries).map(|(number, (tag, entry))| wrap_entry(number, tag, entry));
+    appender.append(&Vec::from_iter(records))
 }
 
 /// A copy of an entry with memory of its own. The original may be a small part of a large buffer, which would
@@ -325,12 +368,10 @@ fn create(disk: &Disk) -> io::Result<()> {
 fn open_appender(disk: &Arc<Disk>) -> io::Result<Option<Appender>> {
     let dir = disk.shared_dir().join("log");
     let open = || {
-        let salt = files::read(&disk.cipher, &disk.shared_dir().join("salt"))?;
-        match Appender::open(disk.clone(), dir.clone(), salt, ZEROS) {
-            Err(error) if disk.blames_file(&error) => {
-                skip_damage(disk, &dir)?;
-                Appender::open(disk.clone(), dir.clone(), salt, ZEROS)
-            }
+        let salt = files::patiently(|| files::read(&disk.cipher, &disk.shared_dir().join("salt")))?;
+        let open_segments = || files::patiently(|| Appender::open(disk.clone(), dir.clone(), salt, ZEROS));
+        match open_segments() {
+            Err(error) if disk.blames_file(&error) => skip_damage(disk, &dir).and_then(|()| open_segments()),
             result => result,
         }
     };

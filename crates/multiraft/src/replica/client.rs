@@ -12,7 +12,8 @@ use tokio::sync::watch;
 
 use super::incarnations::Incarnations;
 use super::standby::Standby;
-use crate::api::{GroupId, Machines};
+use crate::api::GroupId;
+use crate::checkpoint::Verifier;
 use crate::disk::{Disk, FaultLatch};
 use crate::message::{Append, RaftMessage, Refusal, Request, decode_reply};
 use crate::net::{ConnectionClass, Net, Packet};
@@ -23,7 +24,7 @@ use crate::raft::{ReplicaId, Types};
 pub(crate) struct Network {
     pub net: Arc<Net>,
     pub disk: Arc<Disk>,
-    pub machines: Arc<dyn Machines>,
+    pub verifier: Verifier,
     /// Tripped if a checkpoint that is being sent cannot be read.
     pub latch: FaultLatch,
     pub group: GroupId,

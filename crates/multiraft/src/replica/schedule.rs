@@ -16,6 +16,10 @@ const COSTLY_INTERVALS: u32 = 3;
 /// One that has barely changed waits twice as long each time, up to this many intervals, unless its log holds bodies,
 /// which must leave the disk.
 const MAX_IDLE_INTERVALS: u32 = 20;
+/// A state over this size is saved again when its log has grown as large, if that is all that it would free.
+pub(super) const LARGE_STATE_BYTES: u64 = 16 << 20;
+/// Or else after this many intervals, which is a day by default. What it has deleted leaves the disk then.
+pub(super) const LARGE_STATE_INTERVALS: u32 = 2880;
 
 /// While the disk is short of room, a long log takes its checkpoints this many times as often, by time and by size. The
 /// log is freed only up to a checkpoint, so what lies between that and the oldest needed entry is dead space.

@@ -6,8 +6,7 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::Path;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -16,8 +15,8 @@ use futures::stream::FuturesOrdered;
 use openraft::raft::SnapshotResponse;
 
 use super::applier::{Raft, Resources, Snapshot};
-use super::client::{Client, Network};
-use crate::api::{GroupId, Machines};
+use super::client::Client;
+use crate::api::GroupId;
 use crate::checkpoint::{Checkpoint, CompleteCheckpoint, Manifest, StagedCheckpoint};
 use crate::disk::{Disk, files};
 use crate::message::{RaftMessage, Refusal, SnapshotStep, next_blob, reply};
@@ -51,8 +50,7 @@ pub(crate) async fn send(
         Refusal::Failed(error.to_string())
     };
     let (state, opened) = disk.reads.run(move || checkpoint.open(&owner)).await.map_err(unreadable)?;
-    let Network { machines, group, .. } = &client.network;
-    verify(&disk, machines, *group, state.clone(), files_dir).await.map_err(unreadable)?;
+    client.network.verifier.verify(state.clone(), files_dir).await.map_err(unreadable)?;
     for chunk in state.chunks(CHUNK_BYTES) {
         sender.step(SnapshotStep::State, state.slice_ref(chunk)).await?;
     }
@@ -67,18 +65,6 @@ pub(crate) async fn send(
     sender.wait_until_at_most(0).await?;
     let install = RaftMessage::Snapshot { transfer: sender.transfer, step: SnapshotStep::Install(vote) };
     client.send(ConnectionClass::Snapshots, install, Vec::new()).await?.await
-}
-
-/// Has the machine read all of a checkpoint's files.
-async fn verify(
-    disk: &Disk,
-    machines: &Arc<dyn Machines>,
-    group: GroupId,
-    state: Bytes,
-    files_dir: PathBuf,
-) -> io::Result<()> {
-    let machines = machines.clone();
-    disk.verifying.run(move || machines.verify(group, &state, &files_dir)).await
 }
 
 /// The sliding window of one transfer.
@@ -115,7 +101,7 @@ pub(crate) struct Incoming {
 /// Takes one step of a transfer. `slot` holds the replica's snapshot in progress.
 pub(crate) async fn receive(
     slot: &tokio::sync::Mutex<Option<Incoming>>,
-    Resources { disk, machines, group, .. }: &Resources,
+    Resources { disk, group, verifier, .. }: &Resources,
     raft: &Raft,
     transfer: u64,
     step: SnapshotStep,
@@ -144,7 +130,7 @@ pub(crate) async fn receive(
         SnapshotStep::Install(vote) => {
             let mut incoming = current()?;
             let state = Bytes::from(std::mem::take(&mut incoming.state));
-            let verified = verify(&disk, machines, group, state.clone(), incoming.staged.files_dir()).await;
+            let verified = verifier.verify(state.clone(), incoming.staged.files_dir()).await;
             verified
                 .inspect_err(|error| tracing::warn!(%group, %error, "refused a snapshot"))
                 .map_err(failed)?;

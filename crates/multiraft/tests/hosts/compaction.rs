@@ -102,3 +102,23 @@ fn a_backlog_is_restarted_read_back_and_copied_to_a_new_replica() {
     rig.await_state(3, &heads);
     println!("catching up: {:.0} MB/s", rate(started));
 }
+
+#[test]
+fn a_large_state_is_not_saved_again_for_a_little_log_unless_that_holds_a_body() {
+    let mut rig = Rig::new(1, eager());
+    rig.start(1);
+    rig.on(1, |host| async move { host.found(GROUP).await }).unwrap();
+    rig.place(&[1]);
+    (0..17).for_each(|_| _ = rig.propose(1, &"x".repeat(1 << 20)));
+    // A body has the state saved.
+    let save = || {
+        let index = rig.try_propose(1, "with", b"a body".into(), TIMEOUT).unwrap();
+        rig.await_checkpoint(1, index);
+        until("the body is deleted", || !stores(&rig, 1, b"a body"));
+    };
+    (0..2).for_each(|_| save());
+    let index = rig.propose(1, "little");
+    std::thread::sleep(25 * eager().checkpoint_interval);
+    assert!(!rig.group_dir(1).join("checkpoints").join(index.to_string()).exists());
+    save();
+}

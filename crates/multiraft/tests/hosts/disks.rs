@@ -73,8 +73,8 @@ fn damage_to_a_synced_body_has_the_replica_rebuilt_with_or_without_the_shared_lo
     }
 }
 
-#[test]
-fn a_leader_whose_snapshot_is_damaged_is_rebuilt_and_the_follower_that_needed_it_is_not() {
+/// Node 3 is down, and needs a snapshot that has a file.
+fn rig_with_a_snapshot_to_send() -> Rig {
     let mut rig = Rig::grown(3, crate::compaction::eager());
     rig.kill(3);
     let missed = rig.propose(1, "attach");
@@ -83,13 +83,60 @@ fn a_leader_whose_snapshot_is_damaged_is_rebuilt_and_the_follower_that_needed_it
     // From here on, no new checkpoint can become the snapshot.
     let held = rig.propose(1, "hold");
     rig.await_checkpoint(1, held);
-    let identities = [1, 3].map(|node| identity_of(&rig, node));
-    for path in files_under(&rig.group_dir(1)).iter().filter(|path| path.ends_with("attachment")) {
+    rig
+}
+
+fn damage_attachments(rig: &Rig, node: u32) {
+    for path in files_under(&rig.group_dir(node)).iter().filter(|path| path.ends_with("attachment")) {
         // A checkpoint that is no longer needed may be deleted at any moment.
         if let Ok(file) = fs::File::options().write(true).open(path) {
             file.write_all_at(b"damage", 1 << 20).unwrap();
         }
     }
+}
+
+/// A known issue: release 0.4.0 sends its snapshots unread, and cannot be told that one is damaged.
+#[test]
+#[should_panic(expected = "the follower stays behind")]
+fn a_follower_catches_up_although_its_leader_never_notices_that_its_snapshot_is_damaged() {
+    let mut rig = rig_with_a_snapshot_to_send();
+    fs::write(rig.group_dir(1).join("blind"), "").unwrap();
+    damage_attachments(&rig, 1);
+    rig.cut(&[(2, 3)]);
+    rig.start(3);
+    std::thread::sleep(3 * A_WHILE);
+    assert_eq!(rig.read_stale(3).as_deref(), Some("attach hold"), "the follower stays behind");
+}
+
+#[test]
+fn a_snapshot_that_takes_long_to_verify_holds_up_no_other_groups() {
+    const OTHER: GroupId = GroupId(8);
+    let mut rig = rig_with_a_snapshot_to_send();
+    let switches = [1, 2].map(|node| rig.group_dir(node).join("slow"));
+    switches.iter().for_each(|switch| fs::write(switch, "").unwrap());
+    rig.cut(&[(2, 3)]);
+    rig.start(3);
+    until("it is being verified", || rig.group_dir(1).join("verifying").exists());
+
+    rig.on(1, |host| async move { host.found(OTHER).await }).unwrap();
+    let entry = Entry { head: "other".into(), ..Entry::default() };
+    rig.directory.groups.insert(OTHER, vec![NodeId(1)]);
+    rig.publish();
+    rig.on(1, |host| async move { host.propose(OTHER, entry, TIMEOUT).await }).unwrap();
+    until("its log is purged", || rig.on(1, |host| async move { host.entry(OTHER, 0).await }).is_err());
+    rig.directory.groups.insert(OTHER, [1, 2, 3].map(NodeId).into());
+    rig.publish();
+    let read = |host: Host| async move { host.read_stale(OTHER, Default::default()).await };
+    until("the other group's snapshot is installed", || rig.on(2, read).is_ok_and(|it| it == "other"));
+    switches.iter().for_each(|switch| fs::remove_file(switch).unwrap());
+    rig.await_state(3, "attach hold");
+}
+
+#[test]
+fn a_leader_whose_snapshot_is_damaged_is_rebuilt_and_the_follower_that_needed_it_is_not() {
+    let mut rig = rig_with_a_snapshot_to_send();
+    let identities = [1, 3].map(|node| identity_of(&rig, node));
+    damage_attachments(&rig, 1);
     // Whoever leads just now, only node 1 can send the snapshot.
     rig.cut(&[(2, 3)]);
     rig.start(3);
@@ -307,4 +354,63 @@ fn a_disk_that_the_log_fills_frees_itself_once_the_log_is_settled() {
     rig.await_leader(1);
     assert!(rig.host(1).healthy());
     assert_eq!(rig.read_stale(1).unwrap(), rig.read(2));
+}
+
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+fn a_damaged_replica_whose_own_log_fills_the_disk_is_rebuilt() {
+    let (mut rig, _small) =
+        rig_with_a_small_disk(Timing { checkpoint_bytes: 1 << 20, ..crate::compaction::eager() });
+    rig.propose(1, "hold");
+    until("the disk is full", || {
+        _ = rig.try_propose(2, "bulk", vec![1; 1 << 20], TIMEOUT);
+        std::thread::sleep(timing().tick);
+        !rig.host(1).healthy()
+    });
+    rig.kill(1);
+    let identity = identity_of(&rig, 1);
+    flip_byte(&rig.group_dir(1).join("meta"), 9);
+    rig.propose(2, "release");
+    rig.start(1);
+    rig.await_leader(1);
+    assert_eq!(rig.read_stale(1).unwrap(), rig.read(2));
+    assert_ne!(identity_of(&rig, 1), identity);
+}
+
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+fn a_replica_with_an_unreadable_file_is_deleted_from_a_disk_that_has_not_a_byte_free() {
+    let (mut rig, small) = rig_with_a_small_disk(timing());
+    rig.propose(1, "kept");
+    rig.kill(1);
+    crate::sick_disks::make_unreadable(&rig.group_dir(1).join("meta"));
+    let ballast = fill(&small);
+    rig.start(1);
+    until("it is deleted", || !rig.group_dir(1).exists());
+    fs::remove_file(ballast).unwrap();
+    assert_votes(&mut rig, 1, "kept");
+}
+
+/// A known issue. Only node 1 has the last entry, and the others cannot tell that they never acknowledged it.
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+#[should_panic(expected = "the sound nodes wait")]
+fn two_sound_nodes_recover_from_a_power_cut_even_if_the_full_ones_log_is_the_longest() {
+    let (mut rig, small) = rig_with_a_small_disk(timing());
+    let appended = |rig: &Rig| rig.host(1).appended().entries;
+    until("the leader alone has an entry", || {
+        rig.cut(&[]);
+        rig.await_leader(1);
+        rig.propose(1, "before");
+        let before = appended(&rig);
+        rig.cut(&[(1, 2), (1, 3), (2, 3)]);
+        _ = rig.try_propose(1, "alone", Vec::new(), A_WHILE);
+        appended(&rig) > before
+    });
+    (1..=3).for_each(|node| rig.kill(node));
+    (1..=3).for_each(|node| rig.clear_marks(node));
+    rig.cut(&[]);
+    fill(&small);
+    (1..=3).for_each(|node| rig.start(node));
+    rig.try_propose(2, "during", Vec::new(), 4 * A_WHILE).expect("the sound nodes wait");
 }

@@ -15,6 +15,8 @@ pub struct Diaries;
 
 /// `hold` makes it need the log from that entry on, `release` ends that, and `attach` gives its checkpoints a file.
 /// `publish` is irrevocable.
+///
+/// A file in a replica's folder changes how its checkpoints are verified: `slow` holds that up, and `blind` skips it.
 #[derive(Default, Serialize, Deserialize)]
 struct Diary {
     heads: Vec<String>,
@@ -42,7 +44,12 @@ impl Machines for Diaries {
 
     fn verify(&self, _: GroupId, state: &[u8], files: &Path) -> io::Result<()> {
         let diary: Diary = postcard::from_bytes(state).unwrap();
-        if diary.attached && fs::read(files.join("attachment"))? != attachment() {
+        let is_set = |switch: &str| files.join("../../..").join(switch).exists();
+        while is_set("slow") {
+            fs::write(files.join("../../../verifying"), "")?;
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        if diary.attached && !is_set("blind") && fs::read(files.join("attachment"))? != attachment() {
             return Err(io::ErrorKind::InvalidData.into());
         }
         Ok(())

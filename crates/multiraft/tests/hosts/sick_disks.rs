@@ -12,7 +12,7 @@ fn impatient() -> Timing {
 }
 
 /// Makes each read of a file's start fail with `EIO`, as that of an address which is not mapped does.
-fn make_unreadable(path: &Path) {
+pub fn make_unreadable(path: &Path) {
     fs::remove_file(path).unwrap();
     std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
 }
@@ -46,6 +46,34 @@ fn a_node_starts_and_catches_up_although_its_own_file_or_its_shared_log_cannot_b
         make_unreadable(&rig.configs[&3].data_dir.join(name));
         rig.start(3);
         assert_votes(&mut rig, 3, "kept");
+    }
+}
+
+/// Only nodes 1 and 3 have the entry, in their shared logs. Nothing else shows that they had it.
+#[test]
+fn reads_that_fail_only_for_a_moment_after_a_power_cut_lose_nothing() {
+    for is_salt in [true, false] {
+        let mut rig = Rig::grown(3, timing());
+        rig.kill(2);
+        rig.propose(1, "kept");
+        [1, 3].into_iter().for_each(|node| rig.kill(node));
+        for node in [1, 3] {
+            rig.clear_marks(node);
+            _ = fs::remove_file(&rig.configs[&node].witness_file);
+            let salt = rig.configs[&node].data_dir.join("shared/salt");
+            let path = if is_salt { salt } else { rig.newest_segment(node) };
+            let aside = rig.root.path().join("aside");
+            fs::hard_link(&path, &aside).unwrap();
+            make_unreadable(&path);
+            let mend = std::thread::spawn(move || {
+                std::thread::sleep(Duration::from_millis(500));
+                fs::rename(aside, path)
+            });
+            rig.start(node);
+            mend.join().unwrap().unwrap();
+        }
+        rig.start(2);
+        assert_eq!(rig.read(2), "kept");
     }
 }
 

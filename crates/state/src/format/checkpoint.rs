@@ -17,9 +17,16 @@ use crate::{control::Control, lane::Lane, shard::Accounts};
 pub fn save(state: &impl Checkpoint) -> Vec<u8> {
     match state.format() {
         // The state itself says which of these its group has reached.
-        Format::V1 | Format::V2 | Format::V3 | Format::V4 => append(&state.to_v4(), vec![Format::V4.into()]),
-        Format::V5 => append(state, vec![Format::V5.into()]),
+        Format::V1 | Format::V2 | Format::V3 | Format::V4 => encode_as(Format::V4, &state.to_v4()),
+        Format::V5 => encode_as(Format::V5, state),
     }
+}
+
+/// The state is measured first, since a buffer that grew to hold a large one would take twice its size on the way.
+fn encode_as(format: Format, state: &impl Serialize) -> Vec<u8> {
+    let mut out = Vec::with_capacity(1 + postcard::experimental::serialized_size(state).unwrap_or(0));
+    out.push(format.into());
+    append(state, out)
 }
 
 /// Decodes a checkpoint of any version.

@@ -7,5 +7,6 @@ mod guards;
 mod late;
 mod moving;
 mod race;
+mod results;
 mod start;
 mod tokens;

@@ -227,6 +227,11 @@ fn nor_does_one_before_the_format_is_raised() {
 }
 
 #[test]
+fn nor_does_one_while_records_are_carried_to_the_shared_logs_end() {
+    (12..14).for_each(|seed| check(seed, &EVERYTHING, USUAL_SECTORS, 5, 0.2));
+}
+
+#[test]
 fn nor_are_old_records_taken_for_entries_in_segments_that_are_written_over() {
     check(11, &STEADY_LOAD, USUAL_SECTORS, 4, 0.2);
 }
@@ -237,6 +242,7 @@ fn no_crash_at_any_moment_of_more_runs_loses_anything() {
     for (seed, sectors) in (100..).zip(disks().chain(disks())) {
         check(seed, if seed % 3 == 0 { &STEADY_LOAD } else { &EVERYTHING }, sectors, 4, 1.0);
     }
+    (200..203).for_each(|seed| check(seed, &EVERYTHING, USUAL_SECTORS, 5, 1.0));
 }
 
 #[test]

@@ -328,3 +328,32 @@ fn the_last_releases_checkpoint_is_found_damaged_if_it_has_anothers_state_and_is
     contents.insert(newer, contents[&older].clone());
     assert!(!past.check(&contents, "with the state of the one before"));
 }
+
+/// A known issue. The files are just those of a replica whose entries up to 7 were committed in the first term.
+#[test]
+#[should_panic(expected = "this log never was")]
+fn the_last_releases_log_is_found_damaged_even_if_a_term_begins_where_the_lost_segment_ended() {
+    let mut past = Past::new();
+    past.append(10, false);
+    past.fail_over(5);
+    past.append(3, false);
+    past.roll();
+    past.fail_over(0);
+    past.append(3, false);
+    let mut contents = past.files_of_last_release();
+    contents.remove(Path::new("groups/0/log/00000000000000000005")).unwrap();
+    past.check(&contents, "without the segment");
+}
+
+/// A known issue. Nothing in such a state says which entry it is as of.
+#[test]
+#[should_panic(expected = "with the state of one that is gone")]
+fn the_last_releases_checkpoint_is_found_damaged_even_if_the_one_whose_state_it_has_is_gone() {
+    let mut past = past_with_a_cut(false);
+    [3, 0].into_iter().for_each(|behind| past.checkpoint(behind));
+    let older = past.files()[Path::new("groups/0/checkpoints/8/state")].clone();
+    (0..2).for_each(|_| past.purge());
+    let mut contents = past.files_of_last_release();
+    contents.insert("groups/0/checkpoints/11/state".into(), older).unwrap();
+    past.check(&contents, "with the state of one that is gone");
+}

@@ -143,6 +143,33 @@ fn settled_bodies_leave_the_shared_log_of_a_node_that_has_gone_quiet() {
 }
 
 #[test]
+fn a_replica_that_cannot_settle_keeps_its_own_entries_and_no_others_on_disk_through_any_crash() {
+    let mut node = Node::new(USUAL_SECTORS, 5);
+    let mut held = vec![Held::default(); GROUPS];
+    let left = |node: &Node| files_under(&node.data_dir().join("shared/log"));
+    let start = (0..2).map(|_| {
+        append(&mut node, &mut held, &[0], 1);
+        let entries = node.next_entries(1, 1, &[30_000]);
+        held[1].extend(&entries);
+        node.append_shared(&[(1, entries)]).unwrap();
+        node.stores[1].settle().unwrap();
+        let start = node.recorder.moment();
+        node.shared.tend().unwrap();
+        start
+    });
+    let start = start.last().unwrap();
+    let segments = left(&node);
+    assert_eq!(segments.iter().map(|path| path.metadata().unwrap().len()).sum::<u64>(), BLOCK as u64);
+    node.shared.tend().unwrap();
+    assert_eq!(left(&node)[0], segments[0], "they are copied again although nothing has followed");
+    for moment in start..=node.recorder.moment() {
+        for crash in [Crash::Kill, Crash::LoseAll, Crash::Tear] {
+            assert_eq!(node.after_crash(moment, crash, &mut rand::rng()).unwrap().held().unwrap(), held);
+        }
+    }
+}
+
+#[test]
 fn the_shared_log_takes_no_heavy_log_nor_too_much_of_one_log_nor_anything_near_the_reserve() {
     let mut node = Node::new(USUAL_SECTORS, 4);
     let takes = |node: &Node, group, bytes| {

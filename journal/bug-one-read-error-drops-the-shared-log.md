@@ -1,0 +1,16 @@
+# One failed read at a start dropped the shared log
+
+**Found by** a model tester, from reading the code, and then shown on real processes.
+
+**How it showed.** The Leader lost power, and each node had one read fail as it started, of the shared log's `salt`. Each deleted its shared
+log, which holds up to 45 s of acknowledged entries. In a young cluster that was everything, and it never served again.
+
+**Cause.** [The fix for bad sectors](bug-bad-sector-is-never-repaired.md) gave a file up after one error, if the disk then passed its test.
+A fault that has just passed looks exactly like that. The shared log's segments, the witness and the `node` file were given up the same way.
+
+**Fix.** Each of those reads is tried six times over 3 s. A file that stays unreadable for longer, on a disk that passes its test, is a bad
+disk, of which a group bears one at a time.
+
+**Cost.** A start takes 3 to 6 s longer for each file that cannot be read.
+
+**Tests.** `sick_disks::reads_that_fail_only_for_a_moment_after_a_power_cut_lose_nothing`, and the case `one-read-error-at-start`.
