@@ -1,13 +1,22 @@
-# Expiry can dissolve a batch that the Helper has released (open)
+# Expiry could dissolve a batch that the Helper had released
 
-**Found by** a model-made review of [the fix for dead batches](bug-dead-batch-takes-its-buckets.md), from reading the
-code. It has not been reproduced.
+**Found by** a model-made review of [the fix for dead batches](bug-dead-batch-takes-its-buckets.md), and then reproduced in
+the simulator.
 
-**How it would show.** The Helper refuses a batch, later releases it, and that reply is lost. Expiry can then dissolve
-the batch at the Leader.
+**How it showed.** The Helper refused a batch, later released it, and that reply was lost. When the batch's first bucket
+expired, the Leader dissolved it. Its later buckets could then be collected in no interval.
 
-**Cause.** A refused batch is not marked as having been asked for again.
+**Cause.** A refusal was taken to mean that the Helper had not released the batch, though the Leader goes on asking, and a
+proxy may have made the refusal.
 
-**No fix was tried.**
+**Fix.** A refused batch keeps its buckets from expiring, and from being cut by a start, as one without an answer does. Only
+the Helper's receipt for its own expiry ends that (`state/src/control/overlap.rs`).
 
-**Test.** None yet.
+**Not taken.** Recording each new request would cost an entry every ten seconds, and would miss a false refusal of a batch
+that was released before.
+
+**Cost.** A refused batch's early buckets outlive `expire_after` by up to the batch's length, unless its later buckets are
+collected in another interval.
+
+**Test.** `a_batch_that_was_refused_and_then_released_unheard_outlives_its_first_bucket_and_is_cut_by_no_start` in the
+simulator.

@@ -1,14 +1,25 @@
-# A cancelled job can count after all, and its earlier hour is lost (open)
+# A cancelled job counted after all, and its earlier hour was lost
 
-**Found by** a model tester, who tried to break the last repairs. A job held reports of two hours. A proxy refused it, the
-Helper cancelled it unseen, and the Leader split it. The later hour was collected while the other half was delayed. Then the
-refused request arrived, and counted. The Leader had 16 reports and the Helper 32, so the earlier hour got `batchMismatch`
-for good.
+**Found by** a model tester, who tried to break the last repairs.
 
-**Cause.** A job's gate is claimed under its latest bucket. Once that is collected, the shard answers `Collected` without
-looking at the owner, and `Gate::enter` goes on for anything but `Lost` (`aggregator/src/helper/gate.rs`).
+**How it showed.** A job held reports of two hours. A proxy refused it, the Helper cancelled it unseen, and the Leader
+split it. The later hour was collected while the other half was delayed. Then the refused request arrived, and counted.
+The Leader had 16 reports and the Helper 32, so the earlier hour got `batchMismatch` for good.
 
-**No fix has been tried.** The gate could be claimed under no bucket, or its owner read on `Collected`. Refusing the job
-outright would be wrong for another Leader's job that mixes a collected hour with open ones.
+**Cause.** A job's gate was claimed under its latest bucket. Once that was collected, the shard answered `Collected`
+without looking at the owner, and the job went on.
 
-**Test.** `tests/cases/cancelled-job-counts-after-all`, which is expected to fail. What its job holds varies.
+**Fix.** Gates are claimed under a task key that no task has, so no collection touches them, and they last until the IDs of
+their latest bucket expire (`aggregator/src/helper/gate.rs`). The same mistake was possible at that expiry, since shards
+hear of the watermark one by one. So a job that is too old for its gate counts no report.
+
+**Not taken.** Reading the owner on `Collected` fails once the shard has forgotten the collected bucket's IDs. A claim
+that names no bucket would keep every report ID of the same expiry for eight days. Refusing the job would be wrong for
+another Leader's job that mixes a collected hour with open ones.
+
+**Cost.** A busy Helper keeps each job's three records for `max_report_age` and a day, where it kept them for an hour after
+collection.
+
+**Test.** `a_cancelled_job_stays_cancelled_once_its_latest_bucket_is_collected` in the simulator makes the job itself, so
+it fails every time without the fix. The case `cancelled-job-counts-after-all` shows it on real processes. No test covers
+the race at expiry.

@@ -5,14 +5,23 @@ was then `collected`, and no collector could read it.
 
 **Cause.** The Leader cannot decrypt the share, and stored the first well-formed reply for good.
 
-**Fix.** The Leader asks until it has had the same bytes twice (`leader/collection/answers.rs`). A splitsum Helper of
-any release repeats its stored bytes. A Helper that encrypts afresh gives three copies with nothing in common, and the
-third is taken. One that refuses the second request for 10 s has its first copy taken.
+**Fix.** A share from a Helper that vouches is stored only with a right receipt, or as the answer to an inquiry, which has
+its MAC in its body (`leader/collection/batch_driver.rs`). Any other Helper is asked until the Leader has had the same
+bytes twice (`answers.rs`). One that encrypts afresh gives three copies with nothing in common, and the third is taken.
+One that refuses the second request for 10 s, or is away for ten minutes, has its first copy taken. An inquiry is tried
+before any such copy is stored, in case the Helper vouches after all.
+
+**Holes in the first fix.** It used the rules for other software with every Helper. So a proxy that stripped receipts got a
+damaged share stored by damaging two copies alike, or by damaging one and then refusing for 10 s. Both were reproduced in the
+simulator.
 
 **Not taken.** Fetching the share again for each new collection job would cover every Helper, but a result's bytes would
 then change, and a sound share could be replaced by a damaged one.
 
-**Cost.** One more request for each batch, or two with a Helper that encrypts afresh. With such a Helper, damage to the
-third copy still goes unseen.
+**What remains.** With other software, or 0.4.0, only the collector's key could show that the copy which is taken is damaged.
+Waiting for a copy that may never come would lose the batch as surely.
 
-**Test.** `shares::a_share_that_is_damaged_on_its_way_is_not_stored` in the simulator.
+**Cost.** With a Helper that does not vouch, two more requests for each batch, or three if it encrypts afresh.
+
+**Test.** The simulator's `shares` module. `a_damaged_copy_from_a_helper_that_encrypts_afresh_is_not_believed` is expected
+to fail.

@@ -13,3 +13,5 @@ passes it on at once and as final, and the follower drops the first bucket.
 made the refusal up. Collecting the later buckets by hand frees it.
 
 **Test.** `edges::an_expiry_that_the_helper_vouches_for_is_final_although_its_start_was_lifted` in the simulator.
+`edges::an_expiry_at_a_foreign_helper_is_final` is expected to fail. No wait would make such a refusal proof, and a follower that
+skipped a sound batch would leave a gap in its output for good.

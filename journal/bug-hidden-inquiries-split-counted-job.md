@@ -1,13 +1,30 @@
-# Behind a proxy that never passed inquiries, a splitsum Helper is treated as other software (open)
+# Behind a proxy that never passed inquiries, a splitsum Helper was treated as other software
 
-**Found by** a model tester, who tried to break the last repairs. A proxy knew only DAP's routes. When it then passed a job
-on and answered 413, the job was split, and its hour got `batchMismatch`. When it damaged two replies with a share alike, the
-share was stored although both receipts showed the damage.
+**Found by** a model tester, who tried to break the last repairs.
 
-**Cause.** Only an answered inquiry records that a Helper vouches (`aggregator/src/leader/peer/prober.rs`). A right receipt
-proves as much, and only makes the Leader test again.
+**How it showed.** A proxy knew only DAP's routes. When it passed a job on and answered 413, the job was split, and its hour
+got `batchMismatch`. When it damaged two replies with a share alike, the share was stored although both receipts showed
+the damage.
 
-**No fix has been tried.** Once any receipt was right, a reply with a wrong one could be ignored, and a refused job left
-unchanged. A Helper at format 4 also answers inquiries with 404, so that needs care.
+**Cause.** Only an answered inquiry recorded that a Helper vouches. A receipt could not, since a Helper gave receipts
+before its cluster was raised to format 5.
 
-**Test.** `tests/cases/hidden-inquiries-split-counted-job`, with and without `--share`, which is expected to fail.
+**Fix.** A Helper gives receipts only from format 5 on, and gives one for a test job too. So the first test shows that it
+vouches, and a reply with a wrong receipt is never believed. Refused jobs would then have waited for an operator behind such
+a proxy, so an inquiry that fails is sent again to `aggregation_jobs`, where the Helper knows it by its first bytes.
+
+**Two more holes of the kind,** both first shown in the simulator. A job that was made while the Helper could not be
+tested stayed a job for other software: a refusal took its send out of doubt, and it could be split while that send was
+still on its way. It now becomes gated when it first goes to a Helper that vouches (`GateJob`). And a test over an old
+link could record that the Helper behind a new one vouches, which stopped its jobs. The record now names the addresses.
+
+**What remains.** A proxy that has never passed a receipt or an inquiry hides that the Helper is splitsum. Sending the
+first inquiry as a job would get past it, but would give every other Helper malformed jobs. See
+[the rules for other software](bug-refusal-splits-counted-job.md).
+
+**Cost.** Behind such a proxy each inquiry takes two requests. A job that was made in an outage takes one more lane entry.
+
+**Test.** The case `hidden-inquiries-split-counted-job`, with and without `--share`. In the simulator,
+`a_proxy_that_has_always_hidden_inquiries_splits_no_counted_job_and_stops_none`,
+`a_job_from_before_the_helper_was_known_to_vouch_is_not_split_while_a_send_may_yet_arrive` and
+`a_test_over_the_old_link_says_nothing_of_the_helper_behind_a_new_one`.

@@ -1,14 +1,18 @@
-# One node that the Helper's proxy refuses blocks every hour
+# One node that the Helper's proxy refused blocked every hour
 
 **Found by** a model tester, working on the path between the operators.
 
 **How it showed.** A proxy gave one Leader node 403 or 502, and let the others through. That node's reports waited, and
 the sealed hour was not released.
 
-**Cause.** A detour is looked for only when a request gets no reply, and any status counts as a way through.
+**Cause.** A detour was looked for only when a request got no reply, and any status counted as a way through.
 
-**Fix.** None yet. Stopping that node frees its lanes. Probes would have to compare statuses between members.
+**Fix.** Any status that is not about a request's body starts a probe, and a node takes a detour while it gets that status, or
+a 5xx, and another member does not (`aggregator/src/leader/peer/detour.rs`). An allow-list may spare the Helper's public
+keys, so the refused resource is probed too, with GET. A proxy that turns one node away only for PUT and POST is not seen
+through, since a probe must change nothing.
 
-**Cost.** None.
+**Cost.** While a Helper fails requests, each node sends each of its addresses up to six small probes every five seconds.
 
-**Test.** The case `node-refused-by-proxy-stalls-all`.
+**Test.** The case `node-refused-by-proxy-stalls-all`, and `a_node_that_alone_is_turned_away_by_a_proxy_holds_up_no_batch`
+in the simulator.

@@ -9,9 +9,11 @@ was resumed.
 
 **Fix.** Runs whose IDs have expired are dropped before any check of the task.
 
-**What remains.** A lane with 256 jobs waiting for an absent Helper plans no more, so its expired reports stay until the Helper is back. No test
-shows that yet: the tester's script depends on timing.
+**Two more of the kind,** both reproduced in the simulator. A lane with 256 jobs waiting for an absent Helper planned no more,
+so its expired runs stayed. One such run now goes ahead of the open jobs. And a job of unreadable reports, which waits for a
+repair, waited until its bucket expired. It is now let go when its IDs expire. Other open jobs stay, since the Helper may have counted them.
 
 **Cost.** None.
 
-**Test.** `time::a_paused_tasks_reports_are_dropped_once_their_ids_expire` in the simulator.
+**Test.** `time::a_paused_tasks_reports_are_dropped_once_their_ids_expire` and the module `foreign_helper::ages` in the
+simulator.

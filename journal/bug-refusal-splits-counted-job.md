@@ -33,3 +33,13 @@ that vouches, a send that has left now stays in doubt, and such a job needs `--a
 
 **A second hole.** The same tester lost the one inquiry that shows that a Helper vouches, and nothing asked again. Now every
 refusal leads to an inquiry, and a receipt leads to a new test. `a_lost_inquiry_does_not_leave_a_task_without_vouching` pins it.
+
+**A third hole.** A proxy that stripped `Content-Digest` and damaged a request had the Helper count a job that the Leader never
+made. For a Helper that vouches, the digest is now also a parameter of `Content-Type`, which a proxy must pass on, and an
+inquiry ends with its own digest. After a 415 the parameter is left out, so that a proxy that compares media types exactly
+stops nothing. A query string is as easily stripped as a header, a trailer would make jobs malformed by DAP, and a Helper that
+demanded the header would refuse other Leaders. `a_request_that_is_damaged_and_stripped_of_its_digest_costs_no_report` and
+`a_proxy_that_takes_only_daps_very_media_types_stops_no_job` pin it.
+
+**What remains.** DAP gives a Leader no way to ask another Helper whether it has counted a job.
+`a_lasting_refusal_splits_no_job_that_a_foreign_helper_has_counted` is expected to fail.

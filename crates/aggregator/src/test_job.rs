@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 
 use dap::Time;
 use http::{HeaderMap, HeaderValue, header::DATE};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use state::control::{ClusterMetadata, Phase, TaskRecord, TaskSettings};
 
 /// On a request, marks a test job. On the reply, holds the Helper's [description](describe) of the task.
@@ -26,6 +26,8 @@ pub const SPANS_HEADER: &str = "splitsum-spans";
 /// On the reply to a real job, a time in seconds. The job's earlier reports were rejected only because the task had not
 /// started, and may be sent again. DAP-09 has no verdict that says so.
 pub const NOT_STARTED_HEADER: &str = "splitsum-not-started-before";
+/// The headers of a reply that can change a report's fate, which its [receipt](crate::vouching::receipt) covers.
+pub(crate) const DECISIVE_HEADERS: [&str; 4] = [NOT_STARTED_HEADER, TEST_HEADER, START_HEADER, END_HEADER];
 /// How far apart the operators' times may be. It is well within the five minutes by which a report may be early.
 const MAX_SKEW_SECS: u64 = 60;
 
@@ -89,6 +91,25 @@ pub fn reply_headers(task: &TaskRecord) -> HeaderMap {
         }
     }
     headers
+}
+
+/// What those headers say, as the answer to an [inquiry](crate::vouching::Inquiry::Task). No proxy can strip part of it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Description {
+    parameters: Vec<u8>,
+    /// When the task starts at the Helper, and when it ends there.
+    pub span: [Option<Time>; 2],
+}
+
+impl Description {
+    pub(crate) fn of(task: &TaskRecord) -> Self {
+        Self { parameters: describe(&task.settings).as_bytes().into(), span: span(task) }
+    }
+
+    /// Compares the Helper's parameters with `settings`.
+    pub(crate) fn compare(&self, settings: &TaskSettings) -> Option<Comparison> {
+        compare_description(settings, &HeaderValue::from_bytes(&self.parameters).ok()?)
+    }
 }
 
 /// The first timestamp that the Helper takes, and the first that it no longer takes.

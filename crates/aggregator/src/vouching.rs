@@ -2,31 +2,38 @@
 //!
 //! A proxy can refuse a job that it has passed on, and can damage or strip anything. So:
 //!
-//! - A request carries its digest, and the Helper acts on no body that differs from it.
+//! - A request carries its digest, and the Helper acts on no body that differs from it. Once the Helper is known to
+//!   vouch, the digest is also a parameter of the media type, which a proxy that strips headers must still pass on.
 //! - A reply carries a *receipt*: a MAC of the request's digest and of the reply, under a key that follows from the
 //!   task's verify key.
 //! - If a job gets no reply with a receipt, the Leader sends a small [`Inquiry`]. The Helper gives the job's verdicts,
 //!   or records that it will never count the job. Only then may the job's reports go into other jobs. An inquiry's MAC
-//!   is in the body of its reply, since a proxy may strip headers.
+//!   is in the body of its reply, since a proxy may strip headers. A share or a test without a receipt is confirmed
+//!   likewise.
 //!
-//! A Helper that answers inquiries *vouches*. Both operators must encode all of this alike, whichever release each runs.
+//! A Helper that gives receipts and answers inquiries *vouches*. It does both or neither, so either shows it.
+//! Both operators must encode all of this alike, whichever release each runs.
 
 use aws_lc_rs::digest::{SHA256, digest};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use dap::{JobId, ReportId, Time, job::Init};
-use http::{HeaderMap, HeaderValue, Response};
-use serde::{Deserialize, Serialize};
+use http::{HeaderMap, HeaderValue, Response, header::CONTENT_TYPE};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{control::TaskSettings, format, shard::Decided};
 
-use crate::test_job::NOT_STARTED_HEADER;
+use crate::test_job::DECISIVE_HEADERS;
 
 /// On a request, the SHA-256 of its body, as RFC 9530 writes it.
 pub const DIGEST_HEADER: &str = "content-digest";
-/// On the reply to a job or to a request for a share, its receipt.
+/// On the reply to a job, a test job or a request for a share, its receipt.
 pub const RECEIPT_HEADER: &str = "splitsum-receipt";
 /// The resource below a task to which an [`Inquiry`] is posted.
 pub const INQUIRY_RESOURCE: &str = "splitsum_inquiries";
+/// How each inquiry begins, and no job does. So one can be sent as a job, past a proxy that knows only DAP's resources.
+const INQUIRY_PREFIX: &[u8] = b"splitsum inquiry";
+/// The parameter of a request's media type that repeats its digest, in hexadecimal.
+const DIGEST_PARAMETER: &str = "sha-256=";
 
 /// The SHA-256 of a request's body.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,11 +50,22 @@ impl Digest {
         format!("sha-256=:{}:", BASE64_STANDARD.encode(self.0))
     }
 
+    /// The media type `name`, with this digest as a parameter.
+    pub(crate) fn in_media_type(self, name: &str) -> String {
+        format!("{name};{DIGEST_PARAMETER}{}", hex::encode(self.0))
+    }
+
     /// Whether the request's headers give another digest than this.
     pub fn is_contradicted_by(self, headers: &HeaderMap) -> bool {
-        let values = headers.get_all(DIGEST_HEADER).iter().filter_map(|value| value.to_str().ok());
-        let mut given = values.flat_map(|value| value.split(',')).map(str::trim);
-        given.any(|member| member.starts_with("sha-256=") && !member.starts_with(&self.header()))
+        let parts = |name, separator| {
+            let values = headers.get_all(name).into_iter().filter_map(|value| value.to_str().ok());
+            values.flat_map(move |value| value.split(separator)).map(str::trim)
+        };
+        parts(DIGEST_HEADER, ',')
+            .any(|member| member.starts_with("sha-256=") && !member.starts_with(&self.header()))
+            || parts(CONTENT_TYPE.as_str(), ';')
+                .filter_map(|parameter| parameter.strip_prefix(DIGEST_PARAMETER))
+                .any(|digits| !digits.trim_matches('"').eq_ignore_ascii_case(&hex::encode(self.0)))
     }
 }
 
@@ -62,20 +80,46 @@ fn mac(settings: &TaskSettings, request: Digest, parts: &[&[u8]]) -> blake3::Has
     mac.finalize()
 }
 
-/// The value of the [`RECEIPT_HEADER`] for `reply`. It covers the one header that can change a report's fate.
+/// The value of the [`RECEIPT_HEADER`] for `reply`. It covers the body, and each header that can change a report's fate.
 pub fn receipt(settings: &TaskSettings, request: Digest, reply: &Response<Bytes>) -> HeaderValue {
-    let not_started = reply.headers().get(NOT_STARTED_HEADER).map_or(&[][..], HeaderValue::as_bytes);
-    let mac = mac(settings, request, &[not_started, reply.body()]);
+    let headers =
+        DECISIVE_HEADERS.map(|name| reply.headers().get(name).map_or(&[][..], HeaderValue::as_bytes));
+    let mac = mac(settings, request, &[&headers[..], &[reply.body()]].concat());
     mac.to_hex().as_str().try_into().expect("digits fit a header")
 }
 
-/// What the Leader asks about a job.
+/// What the Leader asks of a Helper that vouches. The answer is [sealed](seal).
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Inquiry {
-    /// Which job.
-    pub job: JobName,
-    /// What to do about it.
-    pub ask: Ask,
+pub enum Inquiry {
+    /// Asks for a job's [`Outcome`].
+    Job(JobName, Ask),
+    /// Asks for what the reply to a [test job](crate::test_job) says of the task.
+    Task {
+        /// Random, so that no earlier answer fits.
+        nonce: [u8; 16],
+    },
+    /// Makes this request for a share.
+    Share(Bytes),
+}
+
+impl Inquiry {
+    /// The body of the request. It ends with its own digest, so the Helper acts on no damaged one.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut body = format::append(self, INQUIRY_PREFIX.into());
+        body.extend(Digest::of(&body).0);
+        body
+    }
+
+    /// Whether `body` is meant as one.
+    pub fn is(body: &[u8]) -> bool {
+        body.starts_with(INQUIRY_PREFIX)
+    }
+
+    /// Reads what [`Self::encode`] made, and nothing else.
+    pub fn decode(body: &[u8]) -> Option<Self> {
+        let (rest, _) = body.split_last_chunk().filter(|(rest, given)| Digest::of(rest).0 == **given)?;
+        format::decode(rest.strip_prefix(INQUIRY_PREFIX)?).ok()
+    }
 }
 
 /// Names a job without its body.
@@ -99,7 +143,7 @@ impl JobName {
     }
 }
 
-/// What an [`Inquiry`] asks of the Helper.
+/// What an [`Inquiry`] asks the Helper to do about a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Ask {
     /// Only to say what has become of the job.
@@ -126,17 +170,15 @@ pub enum Outcome {
     Forgotten,
 }
 
-impl Outcome {
-    /// The body of the reply to the inquiry that has this digest.
-    pub fn seal(&self, settings: &TaskSettings, inquiry: Digest) -> Vec<u8> {
-        let mut body = format::append(self, Vec::new());
-        body.extend(mac(settings, inquiry, &[&body]).as_bytes());
-        body
-    }
+/// The body of the reply that gives `answer` to the inquiry that has this digest.
+pub fn seal(settings: &TaskSettings, inquiry: Digest, answer: &impl Serialize) -> Vec<u8> {
+    let mut body = format::append(answer, Vec::new());
+    body.extend(mac(settings, inquiry, &[&body]).as_bytes());
+    body
+}
 
-    /// Reads what [`Self::seal`] made, and nothing else.
-    pub fn open(settings: &TaskSettings, inquiry: Digest, body: &[u8]) -> Option<Self> {
-        let (outcome, given) = body.split_last_chunk::<{ blake3::OUT_LEN }>()?;
-        (mac(settings, inquiry, &[outcome]) == *given).then(|| format::decode(outcome).ok())?
-    }
+/// Reads what [`seal`] made, and nothing else.
+pub fn open<T: DeserializeOwned>(settings: &TaskSettings, inquiry: Digest, body: &[u8]) -> Option<T> {
+    let (answer, given) = body.split_last_chunk::<{ blake3::OUT_LEN }>()?;
+    (mac(settings, inquiry, &[answer]) == *given).then(|| format::decode(answer).ok())?
 }

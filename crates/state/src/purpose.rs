@@ -4,8 +4,8 @@ use crate::{
     Request, Several, Switch,
     aggregates::Close,
     lane::{
-        CreateJob, FinishJob, Move, NoteInvalid, NoteRefusal, Resend, SplitJob, SplitJobUnlessRevised, Store,
-        v1,
+        CreateJob, FinishJob, GateJob, Move, NoteInvalid, NoteRefusal, Resend, SplitJob,
+        SplitJobUnlessRevised, Store, v1,
     },
     refusals::CountRefusals,
     shard::{BareClaims, Claims, Commit},
@@ -37,6 +37,7 @@ impl Purpose {
             FinishJob::is,
             SplitJob::is,
             SplitJobUnlessRevised::is,
+            GateJob::is,
             Resend::is,
             NoteInvalid::is,
             NoteRefusal::is,

@@ -53,7 +53,7 @@ impl Gate<'_> {
         self.cache.hasher.gate(self.task.key, self.name.id, &self.name.digest.0)
     }
 
-    /// The gate is remembered as long as the IDs of this bucket. It cannot be collected while the job is open.
+    /// The gate lasts until the IDs of this bucket expire, even if it is collected. The job may have earlier ones.
     fn bucket(&self) -> Bucket {
         self.task.dap().bucket_of(self.name.latest)
     }
@@ -61,13 +61,15 @@ impl Gate<'_> {
     /// Claims the first words for `owners`, in one entry. Returns the outcome of the very first.
     async fn claim(&self, owners: &[u64]) -> Result<Claimed, TransientError> {
         let expiry = Expiry::at(self.task.settings.remembers_until(self.bucket()));
-        let claim = |(key, &owner)| (self.bucket(), Claim { key, owner, expiry });
-        Ok(self.claims.claim(self.task, self.keys().into_iter().zip(owners).map(claim).collect()).await?[0])
+        let claim = |(key, &owner)| Claim { key, owner, expiry };
+        Ok(self.claims.claim_until_expiry(self.task, self.keys().into_iter().zip(owners).map(claim)).await?
+            [0])
     }
 
-    /// Notes that a send of the job has arrived. Returns whether it may go on.
-    pub(super) async fn enter(&self, job: JobKey) -> Result<bool, TransientError> {
-        Ok(self.claim(&words_of(job)[..RELEASED]).await? != Claimed::Lost)
+    /// Notes that a send of the job has arrived. The outcome is [`Claimed::Lost`] if the job has been cancelled, and
+    /// [`Claimed::TooOld`] if that may have been forgotten.
+    pub(super) async fn enter(&self, job: JobKey) -> Result<Claimed, TransientError> {
+        self.claim(&words_of(job)[..RELEASED]).await
     }
 
     /// See [`RELEASED`].
@@ -77,9 +79,7 @@ impl Gate<'_> {
 
     /// Does what an inquiry asks.
     pub(super) async fn answer(&self, ask: Ask) -> Result<Outcome, TransientError> {
-        if matches!(ask, Ask::Cancel(_))
-            && matches!(self.claim(&[NOBODY]).await?, Claimed::TooOld | Claimed::Collected)
-        {
+        if matches!(ask, Ask::Cancel(_)) && self.claim(&[NOBODY]).await? == Claimed::TooOld {
             return Ok(Outcome::Forgotten);
         }
         let keys = self.keys();

@@ -14,6 +14,8 @@ mod release;
 
 use std::sync::Arc;
 
+use dap::Problem;
+use state::Capability;
 use tokio::sync::Mutex;
 
 use self::aggregate_share::release_share;
@@ -23,8 +25,10 @@ use crate::{
         Core,
         metadata::{KnownTask, MetadataCache},
     },
-    error::RequestError,
+    error::{RequestError, TransientError},
     readiness::{Readiness, ShardProbes},
+    test_job::Description,
+    vouching::{Digest, Inquiry, seal},
 };
 
 pub use self::{
@@ -52,6 +56,39 @@ impl Helper {
         body: &[u8],
     ) -> Result<AggregateShare, RequestError> {
         release_share(&self.core, task, body).await
+    }
+
+    /// The body of the reply to the [`Inquiry`] in `body`, which has this `digest`.
+    pub async fn answer_inquiry(
+        &self,
+        task: &Arc<KnownTask>,
+        body: &[u8],
+        digest: Digest,
+    ) -> Result<Vec<u8>, RequestError> {
+        let vouches = |cache: &MetadataCache| cache.metadata.format.has(Capability::Vouching);
+        let cache = self.core.cache_with(|cache| cache.is_ready && vouches(cache)).await?;
+        // Until then a node of an earlier release may count a job, and leave no gate.
+        if !vouches(&cache) {
+            return Err(
+                Problem::plain(404, "this cluster answers no inquiry until it has been upgraded").into()
+            );
+        }
+        let settings = &task.settings;
+        Ok(match Inquiry::decode(body).ok_or_else(|| Problem::plain(400, "this is no sound inquiry"))? {
+            Inquiry::Job(job, ask) => {
+                seal(settings, digest, &self.aggregation_jobs.answer_inquiry(&cache, task, job, ask).await?)
+            }
+            Inquiry::Task { .. } => {
+                // The Leader acts on this for all its nodes, so it must not come from a stale cache.
+                let cache = self.core.refresh().await?;
+                let record = cache.metadata.tasks.get(&task.key);
+                let record = record.ok_or(TransientError::Busy("the task has just been repaired"))?;
+                seal(settings, digest, &Description::of(record))
+            }
+            Inquiry::Share(request) => {
+                seal(settings, digest, &self.aggregate_share(task, &request).await?.body)
+            }
+        })
     }
 
     pub(crate) fn rounds(&self) -> &Rounds {

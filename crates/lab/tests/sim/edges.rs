@@ -110,3 +110,38 @@ fn a_false_refusal_of_a_released_batch_loses_nothing_to_an_interval_that_overlap
         sim.finish().await;
     });
 }
+
+#[test]
+fn a_batch_that_was_refused_and_then_released_unheard_outlives_its_first_bucket_and_is_cut_by_no_start() {
+    each_draft_with(lives_three_hours_longer, async |sim, task| {
+        let [wide, new] = two_buckets(sim, task, 9000).await;
+        let mismatch = Problem::new(task.dap.draft, ProblemType::BatchMismatch, "no");
+        sim.wire.script(move |_| Act::Refuse(mismatch.clone()));
+        assert!(sim.collect(task, wide).await.unwrap_err().is(ProblemType::BatchMismatch));
+        sim.wire.script(|_| Act::LoseReply);
+        sleep(secs(30)).await;
+        let start = start_with(&sim.leader, task.leader_settings(&sim.helper), new).await;
+        sim.skip(secs(DAY_SECS + 3600)).await;
+        assert!(sim.leader.watermark() > task.settings.expires_at(wide.start));
+        sim.heal();
+        sleep(secs(60)).await;
+        assert_eq!(sim.collect(task, wide).await.unwrap().count, 5);
+        assert!(start.is_err());
+    });
+}
+
+/// A proxy could have made the refusal up, and a follower that believed it would skip a sound batch.
+#[test]
+#[should_panic(expected = "a follower waits at a batch that is dead")]
+fn an_expiry_at_a_foreign_helper_is_final() {
+    each_draft(async |sim, task| {
+        sim.make_helper_foreign().await;
+        let [wide, _] = two_buckets(sim, task, 9000).await;
+        let expired = Problem::new(task.dap.draft, ProblemType::BatchInvalid, "expired");
+        sim.wire.script(move |_| Act::Refuse(expired.clone()));
+        let mut job = sim.collection(task, wide);
+        sleep(secs(600)).await;
+        assert!(sim.wait(&mut job).await.unwrap_err().is(ProblemType::BatchInvalid));
+        assert_eq!(job.stage, None, "a follower waits at a batch that is dead");
+    });
+}

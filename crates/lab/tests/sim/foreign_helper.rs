@@ -1,5 +1,6 @@
 //! The Leader, facing a Helper that runs other software.
 
+mod ages;
 mod body_limits;
 mod mismatch;
 mod proxies;
@@ -131,7 +132,7 @@ fn a_helper_that_answers_later_is_polled() {
         let (time, batch) = sim.past(&task);
         sim.store(&task, time, 4).await;
         assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
-        assert_eq!(sends(), 3, "the job is sent once, and the share is fetched once and confirmed once");
+        assert_eq!(sends(), 2, "the job is sent once, and the share, which has a receipt, is fetched once");
     });
 }
 

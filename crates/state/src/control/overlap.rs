@@ -6,12 +6,13 @@
 //! - One that the Helper refuses stands in nobody's way. It is still driven on, and whichever of two overlapping batches
 //!   gets its result first dissolves the other. The Helper releases only one of them, so no refusal, true or false, can
 //!   make the operators choose differently.
-//! - One whose first bucket expires is dissolved. While the Helper [may have released it](Batch::Asked), that waits
-//!   until its last bucket expires too.
+//! - One whose first bucket expires is dissolved. While the Helper may have released it, that waits until its last
+//!   bucket expires too. That is so from the first request on, and a refusal does not end it: a proxy may have made it,
+//!   and the Helper is asked again. Only the Helper's own word that the batch has expired there does.
 
 use dap::{Bucket, Interval};
 
-use super::{Batch, Batches, Founded};
+use super::{Batch, BatchError, Batches, Founded};
 use crate::{Capability, Closed, TaskKey};
 
 impl Batches {
@@ -27,16 +28,25 @@ impl Batches {
         }
         self.dismiss_where(task, is_over);
     }
-
-    /// The earliest batch that the Helper may have released, and that has buckets on both sides of `edge`.
-    pub(super) fn asked_across(&self, task: TaskKey, edge: Bucket) -> Option<Interval> {
-        let is_asked =
-            |&interval: &Interval| matches!(self.batches.get(&(task, interval)), Some(Batch::Asked { .. }));
-        self.pending_of(task).take_while(|it| it.start < edge).filter(|it| it.end > edge).find(is_asked)
-    }
 }
 
 impl Founded {
+    /// The earliest batch that the Helper may have released, and that has buckets on both sides of `edge`.
+    pub(super) fn asked_across(&self, task: TaskKey, edge: Bucket) -> Option<Interval> {
+        let is_asked = |&interval: &Interval| match self.batches.batches.get(&(task, interval)) {
+            Some(Batch::Asked { .. }) => true,
+            Some(Batch::Sealed { failure: Some(cause), .. }) => {
+                *cause != BatchError::ExpiredAtHelper && self.metadata.format.has(Capability::LooseEdges)
+            }
+            _ => false,
+        };
+        self.batches
+            .pending_of(task)
+            .take_while(|it| it.start < edge)
+            .filter(|it| it.end > edge)
+            .find(is_asked)
+    }
+
     /// Whether some bucket of `interval`, which is no batch, belongs to one that has or may get a result.
     pub(super) fn is_taken(&self, task: TaskKey, closed: &Closed, interval: Interval) -> bool {
         if !closed.any_sealed(interval) || !self.metadata.format.has(Capability::LooseEdges) {
@@ -58,7 +68,7 @@ impl Founded {
 
     /// Expires the task's buckets before `edge`, as far as they may be. The caller tells the nodes.
     pub(super) fn expire_buckets(&mut self, task: TaskKey, edge: Bucket) {
-        let edge = self.batches.asked_across(task, edge).map_or(edge, |batch| batch.start);
+        let edge = self.asked_across(task, edge).map_or(edge, |batch| batch.start);
         self.metadata.tasks.entry(task).and_modify(|record| record.closed.expire_before(edge));
         if self.metadata.format.has(Capability::LooseEdges) {
             self.batches.dissolve_where(task, |interval| interval.start < edge);

@@ -28,9 +28,14 @@ requests! {
     216: Command NoteHelperVouches => ();
 }
 
-/// Sets a task's [`super::TaskRecord::helper_vouches`].
+/// Sets a task's [`super::TaskRecord::helper_vouches`], unless its link has other addresses by now.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct NoteHelperVouches(pub TaskKey);
+pub struct NoteHelperVouches {
+    /// The task whose Helper was tested.
+    pub task: TaskKey,
+    /// The [`super::HelperLink::urls`] that it was tested at.
+    pub urls: Vec<String>,
+}
 
 /// Ends all repairs of a task. The reply is false if it has been repaired or withdrawn since the proposer read it.
 #[derive(Debug, Serialize, Deserialize)]
@@ -170,8 +175,9 @@ impl Founded {
         }
     }
 
-    pub(super) fn note_helper_vouches(&mut self, NoteHelperVouches(task): NoteHelperVouches) {
-        if self.metadata.tasks.get(&task).is_some_and(|record| !record.helper_vouches) {
+    pub(super) fn note_helper_vouches(&mut self, NoteHelperVouches { task, urls }: NoteHelperVouches) {
+        let unknown = self.metadata.tasks.get(&task).filter(|record| !record.helper_vouches);
+        if unknown.and_then(|record| record.settings.helper.as_ref()).is_some_and(|link| link.urls == urls) {
             self.change_metadata().tasks.entry(task).and_modify(|record| record.helper_vouches = true);
         }
     }

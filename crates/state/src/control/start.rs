@@ -230,11 +230,11 @@ impl Founded {
     fn expire_before(&mut self, key: TaskKey, edge: Time) -> Result<(), Declined> {
         let task = &self.metadata.tasks[&key].settings.task;
         let before = task.bucket_of(edge);
-        if let Some(batch) = self.batches.asked_across(key, before) {
+        if let Some(batch) = self.asked_across(key, before) {
             let [start, end] = [batch.start, batch.end].map(|edge| task.start_of(edge).0);
             return Err(Declined(format!(
                 "the Helper may have released the batch from {start} to {end}, whose later buckets would then be \
-                 lost too: wait until the Helper has answered for it, or give a start that is outside it"
+                 lost too: collect it or those buckets first, or give a start that is outside it"
             )));
         }
         self.change_metadata();

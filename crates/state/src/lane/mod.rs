@@ -71,6 +71,7 @@ requests! {
     since V5;
     217: Query ReadWaiting => Vec<Waiting>;
     237: Command SplitJobUnlessRevised => Option<bool>;
+    218: Command GateJob => bool;
 }
 
 /// Makes a job of runs whose IDs have been claimed. The reply is the job, or `None` if some of the
@@ -158,6 +159,16 @@ pub struct SplitJobUnlessRevised {
     pub revision: u64,
 }
 
+/// Changes the [`Job::encoding`] of a job that is now known to go to a Helper that vouches, unless another send than the
+/// proposer's own is in doubt. The reply says whether the job has that encoding.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GateJob {
+    /// The job to change.
+    pub id: JobId,
+    /// An encoding that gives the same request.
+    pub encoding: u8,
+}
+
 /// Records that the Helper called a job invalid. The reply says whether it has accepted another job of the
 /// task since it first did so, which shows that the fault lies with the job.
 #[derive(Debug, Serialize, Deserialize)]
@@ -235,6 +246,7 @@ impl Machine for Lane {
                     (self.aggregates.revision(task) <= revision).then(|| self.split_job(split))
                 })
             }
+            GateJob::TAG => message.answer(|command| self.gate_job(command)),
             NoteInvalid::TAG => message.answer(|command| self.note_invalid(command)),
             NoteRefusal::TAG => message.answer(|command| self.note_refusal(command)),
             Resend::TAG => message
@@ -361,6 +373,14 @@ impl Lane {
         self.pending.remove_job(id);
         ids.into_iter().zip(halves).for_each(|(id, half)| self.pending.insert_job(id, half));
         true
+    }
+
+    fn gate_job(&mut self, GateJob { id, encoding }: GateJob) -> bool {
+        let Some(job) = self.pending.job_mut(id) else { return false };
+        if job.sends_in_doubt <= 1 {
+            job.encoding = encoding;
+        }
+        job.encoding == encoding
     }
 
     fn note_refusal(&mut self, NoteRefusal { id, may_have_acted }: NoteRefusal) {

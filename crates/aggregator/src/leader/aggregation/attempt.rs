@@ -202,7 +202,7 @@ pub(super) enum Failure {
     #[error("its reports are from before the task starts at the Helper")]
     BeforeStart { latest: Bucket },
     #[error("its reports were made for {made_for}")]
-    Mistyped { made_for: String, under: Standing },
+    Mistyped { latest: Bucket, made_for: String, under: Standing },
     #[error("{0} answers in the Helper's reply are missing, extra or impossible")]
     WrongReply(usize),
     #[error("the task is on trial")]

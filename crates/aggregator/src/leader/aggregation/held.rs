@@ -5,7 +5,7 @@
 //! is sent, and its earlier ones go into a [successor](super::retry), which then waits here.
 //!
 //! Others are in jobs of which the Leader can read nothing, while the task can still be repaired. Such a *mistyped* job
-//! waits until the task's standing changes. Anybody can upload its reports, so it must delay no other.
+//! waits until the task's standing changes, or its IDs expire. Anybody can upload its reports, so it must delay no other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -37,6 +37,13 @@ pub(super) fn latest_bucket(stretch: &Stretch) -> Bucket {
     Bucket(stretch.buckets.end.0 - 1)
 }
 
+/// Whether the IDs of `bucket` have expired, so that none of its reports can count any more.
+pub(super) fn is_too_old(cache: &MetadataCache, task: TaskKey, bucket: Bucket) -> bool {
+    cache
+        .task_by_key(task)
+        .is_some_and(|task| cache.metadata.watermark >= Some(task.settings.remembers_until(bucket)))
+}
+
 /// What one lane holds back.
 #[derive(Default)]
 pub(super) struct HeldReports {
@@ -54,7 +61,8 @@ pub(super) struct Mistyped {
     pub made_for: String,
     /// The task's standing when they were tried.
     under: Standing,
-    jobs: BTreeSet<JobId>,
+    /// Each with its latest bucket.
+    jobs: BTreeMap<JobId, Bucket>,
 }
 
 impl HeldReports {
@@ -62,10 +70,17 @@ impl HeldReports {
         self.jobs.insert(id, latest);
     }
 
-    pub(super) fn add_mistyped(&mut self, task: TaskKey, id: JobId, made_for: String, under: Standing) {
+    pub(super) fn add_mistyped(
+        &mut self,
+        task: TaskKey,
+        id: JobId,
+        latest: Bucket,
+        made_for: String,
+        under: Standing,
+    ) {
         let known = self.mistyped.remove(&task).filter(|known| known.under == under);
         let mut jobs = known.map(|known| known.jobs).unwrap_or_default();
-        jobs.insert(id);
+        jobs.insert(id, latest);
         self.mistyped.insert(task, Mistyped { made_for, under, jobs });
     }
 
@@ -79,7 +94,9 @@ impl HeldReports {
         self.mistyped.retain(|&task, Mistyped { under, jobs, .. }| {
             let is_unchanged = cache.task_by_key(task).is_some_and(|task| task.standing == *under);
             let Some(work) = work.get_mut(&task).filter(|_| is_unchanged) else { return false };
-            *jobs = work.jobs.extract_if(.., |job| jobs.contains(&job.id)).map(|job| job.id).collect();
+            jobs.retain(|_, &mut latest| !is_too_old(cache, task, latest));
+            let held = work.jobs.extract_if(.., |job| jobs.contains_key(&job.id));
+            *jobs = held.map(|job| (job.id, jobs[&job.id])).collect();
             let linger = jobs.len() as u64 / MISTYPED_JOBS_A_SECOND;
             work.ready.retain(|ready| linger == 0 || ready.stretches[0].waiting_since().plus(linger) <= now);
             !jobs.is_empty()

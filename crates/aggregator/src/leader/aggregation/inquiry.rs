@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     core::metadata::KnownTask,
-    leader::peer::client::{CallResult, PeerError},
+    leader::peer::client::PeerError,
     vouching::{Ask, Digest, Inquiry, JobName, Outcome},
 };
 
@@ -21,6 +21,8 @@ pub(super) struct Inquirer<'a> {
     pub attempt: &'a Attempt,
     pub task: &'a KnownTask,
     pub prepared: &'a PreparedJob,
+    /// The Helper is known to vouch, or has given a receipt.
+    pub vouches: bool,
 }
 
 impl Inquirer<'_> {
@@ -32,12 +34,12 @@ impl Inquirer<'_> {
     }
 
     async fn ask(&self, job: JobName, ask: Ask) -> Result<Outcome, PeerError> {
-        let (helper, inquiry) = (&self.attempt.context.helper, &Inquiry { job, ask });
-        let call = async |base| {
-            let outcome = helper.inquire(self.task, base, inquiry, self.attempt.timeout()).await;
-            CallResult { outcome, may_have_acted: false, connection_failed: false }
-        };
-        helper.at_any_address(self.task, call).await.0.outcome
+        let Self { attempt, task, vouches, .. } = *self;
+        attempt
+            .context
+            .helper
+            .inquire_anywhere(task, &Inquiry::Job(job, ask), vouches, attempt.timeout())
+            .await
     }
 
     pub(super) async fn outcome(&self) -> Result<Outcome, PeerError> {

@@ -2,6 +2,8 @@
 //!
 //! The path to the Helper may damage a request or a reply, so no single answer is acted on. A share is stored for good,
 //! and only the collector can decrypt it. A refusal makes collectors give up.
+//!
+//! The rules for shares are for a Helper that does not [vouch](crate::vouching). One that does proves its share.
 
 use std::time::Duration;
 

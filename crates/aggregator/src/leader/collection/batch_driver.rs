@@ -29,9 +29,10 @@ use crate::{
     core::{Core, alarms::AlarmKind, metadata::KnownTask},
     error::TransientError,
     failure_watch::FailureWatch,
-    leader::peer::client::{Call, HelperClient, PeerError},
+    leader::peer::client::{Call, HelperClient, PeerError, Receipt},
     settings::FULL_RATE_POLLERS,
     share::{encrypt_share, read_sums, spread_seals},
+    vouching::Inquiry,
 };
 
 /// How many of one task's batches may be on their way to the Helper's share at once.
@@ -279,7 +280,8 @@ impl BatchDriver {
         let can_keep = self.context.core.can(Capability::LooseEdges);
         for _ in 0..FETCHES_IN_A_ROW {
             let share = match self.fetch_share(task, request).await {
-                Ok(share) => share,
+                Ok(Fetched::Vouched(share)) => return Ok(Ok(share)),
+                Ok(Fetched::Bare(share)) => share,
                 Err(error) => {
                     failure = Some(error);
                     break;
@@ -287,19 +289,19 @@ impl BatchDriver {
             };
             let is_first = !self.answers.has_copy();
             if let Some(share) = self.answers.note_share(share.clone()) {
-                return Ok(Ok(share));
+                return Ok(Ok(self.inquire(task, request, false).await.unwrap_or(share)));
             }
             if is_first && can_keep {
                 let keep = KeepShare { task: self.task, interval: self.interval, share };
                 self.context.core.propose_idempotent(GroupId::CONTROL, &keep).await?;
             }
         }
-        if let Some(error) = failure.as_ref().filter(|_| self.answers.has_copy()) {
+        if let Some(error) = failure.as_ref().filter(|_| self.answers.has_copy() && !task.helper_vouches) {
             let is_refused = !matches!(error, PeerError::Unavailable { .. });
             // Before format 5 only this driver has the copy, so it does not wait for a refusal to last.
             let settled = self.answers.note_no_further_copy(is_refused, Instant::now());
             if let Some(share) = settled.or(self.answers.last_copy().filter(|_| is_refused && !can_keep)) {
-                return Ok(Ok(share));
+                return Ok(Ok(self.inquire(task, request, false).await.unwrap_or(share)));
             }
         }
         let error = failure.unwrap_or_else(|| {
@@ -331,28 +333,60 @@ impl BatchDriver {
         Ok(Err(ASK_REFUSED_AFTER))
     }
 
-    async fn fetch_share(&self, task: &KnownTask, request: &ShareRequest) -> Result<Bytes, PeerError> {
-        let resource = "aggregate_shares".into();
-        let body = request.encode(task.dap()).into();
+    /// One copy of the share. A Helper that is known to vouch, or that has given a receipt, must vouch for it.
+    async fn fetch_share(&self, task: &KnownTask, request: &ShareRequest) -> Result<Fetched, PeerError> {
         let call = Call {
             task,
             method: Method::POST,
-            resource,
+            resource: "aggregate_shares".into(),
             media: Media::ShareRequest,
-            body,
+            body: request.encode(task.dap()).into(),
             timeout: SHARE_TIMEOUT,
+            vouches: task.helper_vouches,
         };
-        let share = call.send(&self.context.helper).await?;
-        // Control keeps the share for good, so the Helper does not get to choose its size.
-        if share.len() > task.verifier.work() + SHARE_SLACK_BYTES {
-            return Err(PeerError::unavailable("the share is too long for the task"));
+        let reply = call.send(&self.context.helper).await?;
+        match reply.extensions().get() {
+            Some(Receipt::Right) => checked(task, reply.into_body()).map(Fetched::Vouched),
+            None if !task.helper_vouches => checked(task, reply.into_body()).map(Fetched::Bare),
+            Some(Receipt::Wrong) | None => self.inquire(task, request, true).await.map(Fetched::Vouched).map_err(|error| {
+                PeerError::unavailable(format!(
+                    "its share has no valid receipt, and an inquiry fails: {error}. Mend the proxy before the Helper or, \
+                     if other software has taken the Helper's place, run `task link`"
+                ))
+            }),
         }
-        if Ciphertext::decode(&share).map_err(PeerError::unavailable)?.config_id != task.settings.collector.id
-        {
-            return Err(PeerError::unavailable("the share is not for the collector's key"));
-        }
-        Ok(share)
     }
+
+    /// The share, as the answer to an inquiry. That proves itself, so it is tried before any other copy is stored.
+    async fn inquire(
+        &self,
+        task: &KnownTask,
+        request: &ShareRequest,
+        is_splitsum: bool,
+    ) -> Result<Bytes, PeerError> {
+        let inquiry = Inquiry::Share(request.encode(task.dap()).into());
+        checked(task, self.context.helper.inquire_anywhere(task, &inquiry, is_splitsum, SHARE_TIMEOUT).await?)
+    }
+}
+
+/// A well-formed copy of the Helper's share.
+enum Fetched {
+    /// The Helper has [vouched](crate::vouching) for it.
+    Vouched(Bytes),
+    /// It may have been damaged on its way.
+    Bare(Bytes),
+}
+
+/// The share, unless it cannot be one of this task's.
+fn checked(task: &KnownTask, share: Bytes) -> Result<Bytes, PeerError> {
+    // Control keeps the share for good, so the Helper does not get to choose its size.
+    if share.len() > task.verifier.work() + SHARE_SLACK_BYTES {
+        return Err(PeerError::unavailable("the share is too long for the task"));
+    }
+    if Ciphertext::decode(&share).map_err(PeerError::unavailable)?.config_id != task.settings.collector.id {
+        return Err(PeerError::unavailable("the share is not for the collector's key"));
+    }
+    Ok(share)
 }
 
 /// A refusal that is about the batch, and so is the collector's business too.

@@ -1,18 +1,19 @@
-//! Sends a node's requests to the Helper through another member, while only this node cannot reach it.
+//! Sends a node's requests to the Helper through another member, while only this node cannot reach it, or is turned
+//! away by a proxy before it.
 //!
 //! Such a node is otherwise sound, so it keeps the lanes that it leads, and every batch would wait for them.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use http::{Request, Response};
+use http::{HeaderValue, Request, Response, StatusCode, Uri, header::AUTHORIZATION};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use state::{Capability, NodeId, format};
 use tokio::time::sleep;
 use transport::http::Error;
 
-use crate::core::Core;
+use crate::{core::Core, test_job::TEST_HEADER, vouching::INQUIRY_RESOURCE};
 
 /// The first byte of a [call](crate::env::Groups::call) that carries a request.
 pub(crate) const CALL_TAG: u8 = b'h';
@@ -32,12 +33,36 @@ pub(super) struct Destination {
     pub ca_pem: Option<String>,
 }
 
+/// A request that has failed, and how. It is probed with GET, which changes nothing and which the Helper answers at once.
+struct Obstacle {
+    url: Uri,
+    authorization: Option<HeaderValue>,
+    /// The status that it got, if it got a reply.
+    status: Option<StatusCode>,
+}
+
+impl Obstacle {
+    /// Whether a reply with this status may have come from something that knows which node has asked. The others are
+    /// about the request's body.
+    fn may_be(status: StatusCode, url: &Uri) -> bool {
+        let is_hidden = status.is_client_error() && url.path().ends_with(INQUIRY_RESOURCE);
+        !(status.is_success() || is_hidden || matches!(status.as_u16(), 400 | 409 | 413 | 415))
+    }
+
+    /// Whether a probe with this outcome has got past it.
+    fn is_passed_by(&self, reply: &Reply) -> bool {
+        reply
+            .as_ref()
+            .is_ok_and(|reply| !reply.status().is_server_error() && Some(reply.status()) != self.status)
+    }
+}
+
 /// The destinations that are being probed, each with the member that reaches it, if one does.
 #[derive(Clone, Default)]
 pub(super) struct Detours(Arc<Mutex<BTreeMap<Destination, Option<NodeId>>>>);
 
 impl Detours {
-    /// Sends a request once. If it gets no reply, the way for later ones is looked into.
+    /// Sends a request once. If it fails, the way for later ones is looked into.
     pub(super) async fn send(
         &self,
         core: &Arc<Core>,
@@ -46,30 +71,46 @@ impl Detours {
         timeout: Duration,
     ) -> Reply {
         let via = self.0.lock().get(to).copied().flatten();
+        let (url, authorization) = (request.uri().clone(), request.headers().get(AUTHORIZATION).cloned());
         let reply = send_via(core, via, to, request, timeout).await;
-        if reply.is_err() && core.can(Capability::Detours) {
+        let status = reply.as_ref().ok().map(Response::status);
+        if status.is_none_or(|status| Obstacle::may_be(status, &url)) && core.can(Capability::Detours) {
             self.0.lock().entry(to.clone()).or_insert_with(|| {
-                core.spawn(self.clone().probe(core.clone(), to.clone()));
+                core.spawn(self.clone().probe(
+                    core.clone(),
+                    to.clone(),
+                    Obstacle { url, authorization, status },
+                ));
                 None
             });
         }
         reply
     }
 
-    /// Keeps a detour for as long as this node gets no reply and another does.
-    async fn probe(self, core: Arc<Core>, to: Destination) {
-        let answers = async |via| {
-            let request =
-                Request::get(format!("{}/hpke_config", to.base.trim_end_matches('/'))).body(Bytes::new());
-            let Ok(request) = request else { return false };
-            send_via(&core, via, &to, request, PROBE_TIMEOUT).await.is_ok()
+    /// Keeps a detour for as long as this node meets the obstacle and another does not.
+    ///
+    /// A proxy may turn a node away from every resource, or only from those of tasks. So the Helper's keys are probed,
+    /// and so is the resource that was refused.
+    async fn probe(self, core: Arc<Core>, to: Destination, obstacle: Obstacle) {
+        let mut urls = vec![format!("{}/hpke_config", to.base.trim_end_matches('/'))];
+        urls.extend(obstacle.status.and(obstacle.authorization.as_ref()).map(|_| obstacle.url.to_string()));
+        let passes = async |via, url: &String| {
+            let mut request = Request::get(url).header(TEST_HEADER, "1");
+            if let Some(token) = obstacle.authorization.as_ref().filter(|_| *url != urls[0]) {
+                request = request.header(AUTHORIZATION, token);
+            }
+            let Ok(request) = request.body(Bytes::new()) else { return false };
+            obstacle.is_passed_by(&send_via(&core, via, &to, request, PROBE_TIMEOUT).await)
         };
         let mut via = None;
         loop {
             let last = via.take();
-            if !answers(None).await {
+            for url in &urls {
+                if via.is_some() || passes(None, url).await {
+                    continue;
+                }
                 for member in last.into_iter().chain(some_others(&core)) {
-                    if answers(Some(member)).await {
+                    if passes(Some(member), url).await {
                         via = Some(member);
                         break;
                     }

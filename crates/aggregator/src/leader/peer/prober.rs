@@ -20,12 +20,12 @@ use state::{
     control::{NoteHelperEnd, NoteHelperVouches, NoteTest, Standing, TaskSettings},
 };
 
-use super::client::{Call, CallResult, HelperClient, PeerError, Purpose};
+use super::client::{Call, CallResult, HelperClient, PeerError, Purpose, Receipt, link_of};
 use crate::{
     core::metadata::KnownTask,
     error::TransientError,
-    test_job::{self, Comparison, Harm},
-    vouching::{Ask, Inquiry, JobName},
+    test_job::{self, Comparison, Description, Harm},
+    vouching::Inquiry,
 };
 
 /// How often in a row a test job must be called invalid before real jobs go without one.
@@ -85,14 +85,31 @@ pub struct Finding {
     pub agreement: Agreement,
     /// The Helper's time, if its reply gave one.
     pub helper_time: Option<Time>,
+    /// Whether it has said when the task starts and ends there, if at all.
+    pub knows_span: bool,
     /// When the task starts at the Helper, if its reply said.
     pub helper_start: Option<Time>,
     /// When it ends there, if its reply said.
     pub helper_end: Option<Time>,
-    /// Whether it is known to [vouch](crate::vouching).
+    /// Whether it has shown that it [vouches](crate::vouching), and this cluster can rely on that.
     pub vouches: bool,
     /// What each well-formed report adds to a job's request.
     pub report_bytes: usize,
+}
+
+impl Finding {
+    /// One that shows nothing, for this reason.
+    fn unknown(why: &'static str, report_bytes: usize) -> Self {
+        Self {
+            agreement: Agreement::Unknown(why),
+            helper_time: None,
+            knows_span: false,
+            helper_start: None,
+            helper_end: None,
+            vouches: false,
+            report_bytes,
+        }
+    }
 }
 
 /// What a test job has shown of the timestamps that the Helper takes.
@@ -141,21 +158,19 @@ impl Prober<'_> {
         let description = finding.agreement.description();
         let KnownTask { key, settings, standing, starts_at, helper_ends_at, .. } = self.task;
         // A reply that does not describe the task, such as a proxy's 400, leaves what is known as it is.
-        let (age, start) = match description {
-            Some(comparison) => (comparison.max_report_age_secs, finding.helper_start),
-            None => (standing.helper_max_report_age_secs, standing.helper_starts_at),
-        };
+        let age = description.map_or(standing.helper_max_report_age_secs, |it| it.max_report_age_secs);
+        let start = if finding.knows_span { finding.helper_start } else { standing.helper_starts_at };
         let helper_max_report_age_secs = age.filter(|&age| age < settings.max_report_age_secs);
         let helper_starts_at = start.or(starts_at.and(Some(Time(0))));
         let note = NoteTest { task: *key, differs, helper_max_report_age_secs, helper_starts_at };
         let core = &self.client.core;
-        if description.is_some() && finding.helper_end != *helper_ends_at && core.can(Capability::HelperEnds)
-        {
+        if finding.knows_span && finding.helper_end != *helper_ends_at && core.can(Capability::HelperEnds) {
             let end = NoteHelperEnd { task: *key, at: finding.helper_end };
             core.propose_idempotent(GroupId::CONTROL, &end).await?;
         }
         if finding.vouches && !self.task.helper_vouches {
-            core.propose_idempotent(GroupId::CONTROL, &NoteHelperVouches(*key)).await?;
+            let note = NoteHelperVouches { task: *key, urls: link_of(self.task).urls.clone() };
+            core.propose_idempotent(GroupId::CONTROL, &note).await?;
         }
         if standing.after(&note) == *standing {
             return Ok(());
@@ -169,38 +184,74 @@ impl Prober<'_> {
         let has_key = key.is_some();
         let job = self.make(key, 0).await;
         let report_bytes = job.request.len() - dap::job::encode_request(self.task.dap().draft, &[]).len();
-        let reply = match self.send_unless_shunned(base, &job).await? {
-            Some(reply) => reply,
+        let Some(reply) = self.send_unless_shunned(base, &job).await? else {
             // Real jobs that are called invalid are kept, so they may go ahead.
-            None => {
-                let agreement = Agreement::Unknown("it calls the test job invalid");
-                return Ok(Finding {
-                    agreement,
-                    helper_time: None,
-                    helper_start: None,
-                    helper_end: None,
-                    vouches: self.vouches(base).await,
-                    report_bytes,
-                });
-            }
+            return self
+                .confirm(base, Finding::unknown("it calls the test job invalid", report_bytes), None)
+                .await;
         };
         let agreement = self.interpret(&job, has_key, &reply)?;
-        Ok(Finding {
+        let finding = Finding {
+            knows_span: agreement.description().is_some(),
             agreement,
             helper_time: test_job::helper_time(reply.headers()),
             helper_start: test_job::helper_start(reply.headers()),
             helper_end: test_job::helper_end(reply.headers()),
-            vouches: self.vouches(base).await,
+            vouches: false,
             report_bytes,
-        })
+        };
+        self.confirm(base, finding, reply.extensions().get().copied()).await
     }
 
-    /// Unless that is known, asks about a job that does not exist.
-    async fn vouches(self, base: &str) -> bool {
-        let inquiry = Inquiry { job: JobName::default(), ask: Ask::Outcome };
-        self.task.helper_vouches
-            || self.client.core.can(Capability::Vouching)
-                && self.client.inquire(self.task, base, &inquiry, self.timeout).await.is_ok()
+    /// Finds out when the task starts and ends at a Helper that vouches. Unlike a test job whose header a proxy has
+    /// stripped, this leaves nothing in that Helper's ledger.
+    pub(super) async fn survey(self, base: &str) -> CallResult<Finding> {
+        let outcome = self.confirm(base, Finding::unknown("no test job was sent", 0), None).await;
+        CallResult { outcome, may_have_acted: false, connection_failed: false }
+    }
+
+    /// Completes what the reply to a test has shown, by an inquiry unless its `receipt` shows that all of it has arrived.
+    /// It fails if the Helper is splitsum and neither gets through, since its replies to jobs would fare no better.
+    async fn confirm(
+        self,
+        base: &str,
+        finding: Finding,
+        receipt: Option<Receipt>,
+    ) -> Result<Finding, PeerError> {
+        let core = &self.client.core;
+        let (vouches, is_splitsum) =
+            (core.can(Capability::Vouching), self.task.helper_vouches || receipt.is_some());
+        let is_whole = receipt == Some(Receipt::Right);
+        if is_whole && finding.knows_span || !vouches && !is_splitsum {
+            return Ok(Finding { vouches, ..finding });
+        }
+        let inquiry = Inquiry::Task { nonce: core.env.platform.random() };
+        match self.client.inquire::<Description>(self.task, base, &inquiry, is_splitsum, self.timeout).await {
+            Ok(description) => {
+                // A lesser difference goes by the test alone, as it does with a Helper of other software.
+                let is_hopeless =
+                    |it: &Agreement| matches!(it, Agreement::Differs(it) if it.harm == Harm::Total);
+                let agreement =
+                    description.compare(&self.task.settings).map(Agreement::of).filter(is_hopeless);
+                let [helper_start, helper_end] = description.span;
+                Ok(Finding {
+                    agreement: agreement.unwrap_or(finding.agreement),
+                    knows_span: true,
+                    helper_start,
+                    helper_end,
+                    vouches,
+                    ..finding
+                })
+            }
+            // With another verify key, no receipt can be right.
+            Err(_) if is_whole || !is_splitsum || matches!(finding.agreement, Agreement::Differs(_)) => {
+                Ok(Finding { vouches: vouches && is_whole, ..finding })
+            }
+            Err(error) => Err(PeerError::unavailable(format!(
+                "its reply has no valid receipt, and an inquiry fails: {error}. Mend the proxy before the Helper, compare \
+                 the verify keys or, if other software has taken the Helper's place, run `task link`"
+            ))),
+        }
     }
 
     fn interpret(
@@ -260,6 +311,19 @@ impl Prober<'_> {
         let CallResult { outcome, may_have_acted, connection_failed } = self.send(base, &job).await;
         let outcome = outcome.and_then(|reply| self.answer(&job, &reply).map(drop));
         CallResult { outcome, may_have_acted, connection_failed }
+    }
+
+    /// Sends a *witness*: a job like any other, but of a test report. Returns whether the Helper has accepted the job, and
+    /// has got as far as the report's proof. Nothing marks it as a test, so the report shows in the Helper's ledger.
+    pub(crate) async fn send_witness(self, base: &str, vouches: bool) -> bool {
+        let Ok(key) = self.fetch_keys(base).await.and_then(|keys| usable_key(&keys)) else { return false };
+        let job = self.make(Some(key), 0).await;
+        let call =
+            Call { vouches, ..Call::job(self.task, JobId(job.report.0), job.request.clone(), self.timeout) };
+        let reply = call.send_to(self.client, base, Purpose::Real).await.outcome;
+        reply.is_ok_and(|reply| {
+            matches!(self.answer(&job, &reply), Ok(Answer::Reject(Reason::VdafVerifyError)))
+        })
     }
 
     /// The reply from the Helper's `hpke_config`, whatever its status.

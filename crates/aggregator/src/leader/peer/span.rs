@@ -1,7 +1,7 @@
 //! Learns when each task starts and ends at its Helper, whether or not there is a job to send.
 //!
 //! The Helper rejects every report from outside that span. So the Leader refuses those uploads, rather than acknowledge
-//! reports that cannot count. Only a [test job](super::prober) is believed. To know when one is worth sending,
+//! reports that cannot count. Only a [test job](super::prober) or an inquiry is believed. To know when one is worth sending,
 //! control's leader polls each Helper for the [digest of its spans](crate::test_job::digest_spans), which is one small
 //! request however many tasks there are. That poll also shows a Helper that is down while no job is there to find out.
 
@@ -60,16 +60,21 @@ fn may_hold_reports(cache: &MetadataCache, task: &KnownTask) -> bool {
 /// goes on asking.
 pub async fn learn_start(client: &HelperClient, task: &KnownTask) {
     if is_start_unknown(task) {
-        test(client, task, TIMEOUT).await;
+        test(client, task, TIMEOUT, false).await;
     }
 }
 
-/// Tests the task's Helper. Once control has the answer, returns whether it described the task.
-async fn test(client: &HelperClient, task: &KnownTask, timeout: Duration) -> Option<bool> {
+/// Tests the task's Helper. Once control has the answer, returns whether it gave the task's span.
+///
+/// A Leader that `is_blind` to the digest tests again and again, so it asks a Helper that vouches by an inquiry alone.
+async fn test(client: &HelperClient, task: &KnownTask, timeout: Duration, is_blind: bool) -> Option<bool> {
     let prober = Prober { client, task, now: client.core.now()?, timeout };
-    let finding = client.at_any_address(task, |base| prober.examine(base)).await.0.outcome.ok()?;
+    let ask = async |base| {
+        if is_blind && task.helper_vouches { prober.survey(base).await } else { prober.examine(base).await }
+    };
+    let finding = client.at_any_address(task, ask).await.0.outcome.ok()?;
     prober.record(&finding).await.ok()?;
-    Some(finding.agreement.description().is_some())
+    Some(finding.knows_span)
 }
 
 /// Whether the task may still take an upload.
@@ -184,11 +189,13 @@ impl Watcher {
             let mut due = Vec::new();
             for task in tasks {
                 let tested = tested.entry(task.key).or_insert_with(|| Tested::new(under.clone(), now));
+                tested.is_splitsum |= task.helper_vouches;
                 let awaits_start = is_start_unknown(task) || may_hold_reports(&cache, task);
                 if tested.is_due(&under, awaits_start, now) && (awaits_start || self.outage.is_none()) {
                     tested.last = Some(now);
                     let (client, task) = (self.client.clone(), task.clone());
-                    due.push(async move { (task.key, test(&client, &task, timeout).await) });
+                    let is_blind = under.0.is_none();
+                    due.push(async move { (task.key, test(&client, &task, timeout, is_blind).await) });
                 }
             }
             let mut outcomes = stream::iter(due).buffer_unordered(TESTS_AT_ONCE);

@@ -512,6 +512,41 @@ fn a_helper_that_is_repaired_wrongly_while_a_job_is_on_its_way_refuses_it() {
     });
 }
 
+/// DAP has no request that makes a job depend on what a test has found.
+#[test]
+#[should_panic(expected = "the Helper says Err(HpkeDecryptError)")]
+fn a_foreign_helper_that_is_repaired_wrongly_between_a_test_and_its_job_rejects_nothing() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let task = sim.task(0);
+        sim.make_helper_foreign().await;
+        *sim.wire.strips_from_requests.lock() = Some(PARAMETERS_HEADER);
+        let tested = sim.leader.hold_next::<FixTask>(Leg::Reply);
+        sim.upload(NodeId(1), &sim.reports(&task, sim.past(&task).0, 4)).await;
+        tested.caught().await;
+        let mut settings = task.settings.clone();
+        MINIMUM(&mut settings);
+        sim.helper.repair(settings).await.unwrap();
+        for node in sim.helper.nodes() {
+            node.refresh().await.unwrap();
+        }
+        drop(tested);
+        sleep(secs(10)).await;
+    });
+}
+
+#[test]
+fn a_difference_that_would_cost_every_report_pauses_the_task_though_a_proxy_strips_all_headers() {
+    scenario(Setup::new([]), async |sim| {
+        *sim.wire.strips.lock() = Some("splitsum");
+        let task = add_task(sim, Draft::V09, &[Role::Helper], CHUNK_LENGTH).await;
+        let (time, batch) = sim.past(&task);
+        sim.upload(NodeId(1), &sim.reports(&task, time, 4)).await;
+        until("the task is paused", async || sim.leader.has_alarm(AlarmKind::TaskPaused)).await;
+        repair(sim, &task, Role::Helper).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+    });
+}
+
 #[test]
 fn a_test_job_that_is_called_invalid_lets_no_report_past_a_known_difference() {
     scenario(Setup::new([]), async |sim| {

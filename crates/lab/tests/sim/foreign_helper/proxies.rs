@@ -1,14 +1,16 @@
 //! A proxy before the Helper that refuses what it has passed on, and damages or strips what it carries.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
+use aggregator::vouching::{Ask, Digest, Inquiry, JobName, Outcome};
 use bytes::Bytes;
 use dap::{
-    Draft, JobId, Problem, Reason,
+    Draft, JobId, Media, Problem, Reason,
     job::{Answer, decode_response, encode_response},
 };
 use state::{
     NodeId,
+    control::{NoteHelperVouches, SetHelperLink},
     lane::{CreateJob, NoteRefusal, SplitJob},
     shard::Commit,
 };
@@ -222,7 +224,7 @@ fn no_alarm_repeats_a_token_that_a_gateway_quotes() {
 #[should_panic(expected = "one crafted report costs the batch")]
 fn a_report_that_only_the_leader_finds_invalid_spares_its_batch_at_a_foreign_helper() {
     scenario(Setup::new([]), async |sim| {
-        sim.wire.is_foreign.store(true, std::sync::atomic::Ordering::Relaxed);
+        sim.wire.is_foreign.store(true, Relaxed);
         let task = sim.add_task(&TaskSpec::new(Draft::V09)).await;
         sleep(secs(3)).await;
         let (time, batch) = sim.past(&task);
@@ -247,9 +249,7 @@ fn a_lasting_refusal_splits_no_job_that_a_foreign_helper_has_counted() {
     );
 }
 
-/// So many refusals look like a fault of the Helper's, which rejecting the reports would make final.
 #[test]
-#[should_panic(expected = "never true that a collection ends")]
 fn many_refused_reports_hold_their_batch_only_for_minutes() {
     each_foreign_draft(
         |_| {},
@@ -274,5 +274,113 @@ fn a_job_that_a_foreign_leader_abandons_spares_its_bucket() {
         let (_, kept) = leader.aggregate(&sim.reports(task, time, 4)).await;
         leader.aggregate(&sim.reports(task, time, 2)).await;
         assert!(leader.totals(batch, &kept).await.is_ok(), "an abandoned job costs its bucket");
+    });
+}
+
+#[test]
+fn a_cancelled_job_stays_cancelled_once_its_latest_bucket_is_collected() {
+    each_draft(async |sim, task| {
+        let (leader, (time, later)) = (ForeignLeader::new(sim, task), sim.past(task));
+        let halves = [time.minus(600), time].map(|time| sim.reports(task, time, 2));
+        let id = JobId([1; 16]);
+        let whole = leader.job_named(id, &halves.concat());
+        let id = Some(id).filter(|_| task.dap.draft == Draft::V09);
+        let job = JobName { id, digest: Digest::of(whole.request.body()), latest: time };
+        let cancel = Inquiry::Job(job, Ask::Cancel(Vec::new()));
+        assert_eq!(leader.inquire(&cancel).await, Outcome::Cancelled { holds_ids: false });
+        leader.totals(later, &leader.aggregate(&halves[1]).await.1).await.unwrap();
+        sleep(secs(5)).await;
+        assert_eq!(leader.send(&whole.request).await.status(), 409);
+        assert_eq!(leader.aggregate(&halves[0]).await.0, [Ok(()); 2]);
+    });
+}
+
+#[test]
+fn a_helper_that_refuses_every_real_job_costs_a_sealed_batch_no_report() {
+    let story = async |sim: &Arc<Sim>, task: &Arc<TaskInfo>| {
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 2).await;
+        sim.drain(task).await;
+        _ = sim.wire.always(|| Act::Refuse(invalid_message()));
+        sim.store(task, time, 1).await;
+        let mut job = sim.collection(task, batch);
+        sim.keeps_waiting(&mut job, secs(600)).await;
+        sim.heal();
+        assert_eq!(sim.wait(&mut job).await.unwrap().count, 3);
+    };
+    each_draft(story);
+    each_foreign_draft(|_| {}, story);
+}
+
+#[test]
+fn a_proxy_that_has_always_hidden_inquiries_splits_no_counted_job_and_stops_none() {
+    let refusals: [fn() -> Act; 2] = [|| Act::Overrule(too_large()), || Act::Refuse(too_large())];
+    for refusal in refusals {
+        each_draft(async |sim, task| {
+            sim.wire.hides_inquiries.store(true, Relaxed);
+            sim.link_anew().await;
+            sim.wire.script(move |sent| if sent.reports.len() > 2 { refusal() } else { Act::Pass });
+            all_count(sim, task, 4).await;
+        });
+    }
+}
+
+#[test]
+fn a_request_that_is_damaged_and_stripped_of_its_digest_costs_no_report() {
+    each_draft(async |sim, task| {
+        *sim.wire.strips_from_requests.lock() = Some("content-digest");
+        let mut first = Some(Act::Damage);
+        sim.wire.script(move |_| first.take().unwrap_or(Act::Pass));
+        all_count(sim, task, 4).await;
+    });
+}
+
+#[test]
+fn a_proxy_that_takes_only_daps_very_media_types_stops_no_job() {
+    each_draft(async |sim, task| {
+        sim.wire.proxy(|sent| {
+            let (draft, given) = (sent.task.dap.draft, &sent.request.headers()["content-type"]);
+            let is_known = [Media::JobRequest, Media::ShareRequest].iter().any(|it| given == it.name(draft));
+            if is_known { Act::Pass } else { Act::Refuse(Problem::plain(415, "no")) }
+        });
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 4).await;
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+    });
+}
+
+#[test]
+fn a_job_from_before_the_helper_was_known_to_vouch_is_not_split_while_a_send_may_yet_arrive() {
+    each_draft(async |sim, task| {
+        let ((time, batch), lane) = (sim.past(task), sim.leader.lanes()[0]);
+        sim.wire.proxy(|_| Act::Unreachable);
+        sim.link_anew().await;
+        sim.upload(sim.leader.leader_of(lane), &sim.reports(task, time, 4)).await;
+        until("the job is made", async || !sim.leader.committed::<CreateJob>().is_empty()).await;
+        let refusals = sim.leader.committed::<NoteRefusal>().len();
+        let mut first = Some(Act::RefuseEarly(Problem::plain(400, "no")));
+        sim.wire.script(move |_| first.take().unwrap_or(Act::Pass));
+        until("it is refused", async || sim.leader.committed::<NoteRefusal>().len() > refusals).await;
+        let id = sim.leader.committed::<CreateJob>()[0].0.id;
+        let halve = SplitJob { id, halves: [JobId([1; 16]), JobId([2; 16])], even_in_doubt: false };
+        assert!(!sim.leader.any_node().unwrap().propose(lane, &halve).await.unwrap());
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+    });
+}
+
+#[test]
+fn a_test_over_the_old_link_says_nothing_of_the_helper_behind_a_new_one() {
+    each_draft(async |sim, task| {
+        let note = sim.leader.hold::<NoteHelperVouches>(Leg::Request, None);
+        sim.link_anew().await;
+        sim.upload(NodeId(1), &sim.reports(task, sim.past(task).0, 2)).await;
+        note.caught().await;
+        let mut link = task.leader_settings(&sim.helper).helper.unwrap();
+        link.urls.pop();
+        sim.wire.is_foreign.store(true, Relaxed);
+        sim.leader.order(&SetHelperLink { task: task.key, link }).await.unwrap();
+        drop(note);
+        sim.drain(task).await;
+        assert!(!sim.leader.metadata().tasks[&task.key].helper_vouches);
     });
 }

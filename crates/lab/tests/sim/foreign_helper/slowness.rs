@@ -35,3 +35,20 @@ fn a_node_that_alone_cannot_reach_the_helper_holds_up_no_batch() {
         });
     }
 }
+
+#[test]
+fn a_node_that_alone_is_turned_away_by_a_proxy_holds_up_no_batch() {
+    for node in [1, 2, 3].map(NodeId) {
+        for (status, part) in [(403, "/"), (502, "/"), (403, "/tasks/"), (404, "/aggregat")] {
+            each_draft(async |sim, task| {
+                let (time, batch) = sim.past(task);
+                *sim.wire.barred.lock() = Some((node, status, part));
+                for id in sim.leader.ids() {
+                    sim.upload(id, &sim.reports(task, time, 2)).await;
+                }
+                assert_eq!(sim.collect(task, batch).await.unwrap().count, 6);
+                sim.finish().await;
+            });
+        }
+    }
+}

@@ -79,3 +79,14 @@ fn a_helper_that_is_down_raises_an_alarm_though_no_report_waits() {
         assert!(!sim.leader.has_alarm(AlarmKind::HelperUnavailable));
     });
 }
+
+#[test]
+fn the_helpers_end_is_heard_through_a_proxy_that_strips_any_or_all_of_its_headers() {
+    for prefix in ["splitsum", "splitsum-end", "splitsum-test"] {
+        each_draft(async |sim, task| {
+            *sim.wire.strips.lock() = Some(prefix);
+            sleep(secs(100)).await;
+            hears_of_the_end(sim, task, async || ()).await;
+        });
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use aggregator::vouching::{self, Digest, INQUIRY_RESOURCE, Inquiry, Outcome};
 use bytes::Bytes;
 use crypto::{BatchAggregation, Leading, Verifier, hpke::Keyring};
 use dap::{
@@ -72,6 +73,14 @@ impl ForeignLeader {
                 .filter(|reply| !reply.status().is_server_error())
         })
         .await
+    }
+
+    /// Asks about a job, as a splitsum Leader would.
+    pub async fn inquire(&self, inquiry: &Inquiry) -> Outcome {
+        let content = (Media::JobRequest, inquiry.encode());
+        let request = self.task.request(Method::POST, INQUIRY_RESOURCE, Some(LEADER_TOKEN), Some(content));
+        let reply = self.send(&request).await;
+        vouching::open(&self.task.settings, Digest::of(request.body()), reply.body()).unwrap()
     }
 
     pub async fn verdicts(&self, job: &Job) -> Verdicts {

@@ -9,7 +9,7 @@ use std::{
 
 use aggregator::{
     test_job::not_started_before,
-    vouching::{Ask, Digest, Inquiry, JobName, Outcome},
+    vouching::{self, Ask, Digest, Inquiry, JobName, Outcome},
 };
 use bytes::Bytes;
 use dap::{
@@ -82,6 +82,8 @@ pub struct Record {
     jobs: BTreeMap<JobKey, Job>,
     /// The jobs that the Helper has been asked to cancel, which need not have been sent.
     cancellations: Vec<JobName>,
+    /// The reports that the Leader has made itself, to see whether the Helper takes a job that is not marked as a test.
+    witnesses: BTreeSet<ReportId>,
     /// Under DAP-09, the body that went to each job's path.
     bodies: BTreeMap<String, Bytes>,
     shares: BTreeMap<(TaskKey, Interval), Bytes>,
@@ -175,9 +177,7 @@ impl History {
         let record = &mut *self.record.lock();
         let (path, body) = job_key(&request);
         let task = record.tasks.iter().find(|task| path.contains(&task.dap.id.to_string())).unwrap().clone();
-        if is_inquiry(&request)
-            && let Ok(Inquiry { job, ask: Ask::Cancel(_) }) = state::format::decode(&body)
-        {
+        if let Some(Inquiry::Job(job, Ask::Cancel(_))) = Inquiry::decode(&body) {
             record.cancellations.push(job);
         }
         if is_test(&request) || is_inquiry(&request) {
@@ -194,6 +194,13 @@ impl History {
             assert!(*first == body, "R4: two sends of one job differ");
         }
         let (key, reports) = (job_key(&request), record.keys_of(&task, &body));
+        if let [report] = reports[..]
+            && !record.fates.contains_key(&report)
+            && record.jobs.values().any(|job| job.reply.is_none())
+        {
+            record.witnesses.insert(report.1);
+            return Sent { task, reports: vec![report.1], request };
+        }
         if let Some(job) = record.jobs.get(&key) {
             self.env.mark(if job.senders.contains(&from) {
                 Mark::JobResent
@@ -244,7 +251,7 @@ impl History {
         if is_inquiry(&sent.request) {
             return self.inquiry_answered(sent, now, reply);
         }
-        if is_test(&sent.request) {
+        if is_test(&sent.request) || sent.reports.iter().any(|id| self.record.lock().witnesses.contains(id)) {
             let answers = decode_response(sent.task.dap.draft, reply.body()).unwrap();
             return assert!(matches!(answers[..], [(_, Answer::Reject(_))]), "a test report counts");
         }
@@ -285,8 +292,8 @@ impl History {
 
     fn inquiry_answered(&self, Sent { task, request, .. }: &Sent, now: Time, reply: &Response<Bytes>) {
         let record = &mut *self.record.lock();
-        let outcome = Outcome::open(&task.settings, Digest::of(request.body()), reply.body());
-        let Inquiry { job: name, .. } = state::format::decode(request.body()).unwrap();
+        let outcome = vouching::open(&task.settings, Digest::of(request.body()), reply.body());
+        let Some(Inquiry::Job(name, _)) = Inquiry::decode(request.body()) else { return };
         let Some(key) = record.jobs.keys().find(|key| is_named(key, &name)).cloned() else { return };
         match outcome {
             Some(Outcome::Cancelled { .. }) => {

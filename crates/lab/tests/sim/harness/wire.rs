@@ -9,14 +9,14 @@ use std::{
     time::Duration,
 };
 
-use aggregator::vouching::{INQUIRY_RESOURCE, RECEIPT_HEADER};
+use aggregator::vouching::{INQUIRY_RESOURCE, Inquiry, RECEIPT_HEADER};
 use bytes::Bytes;
 use client::http::Error;
 use dap::{
     Draft, Problem, ProblemType, Reason, ReportId, Time,
     job::{Answer, encode_response},
 };
-use http::{Request, Response, StatusCode};
+use http::{Method, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use state::NodeId;
 use tokio::sync::oneshot;
@@ -40,7 +40,7 @@ pub fn is_test(request: &Request<Bytes>) -> bool {
 
 /// Whether the Leader sends this to ask about a job.
 pub fn is_inquiry(request: &Request<Bytes>) -> bool {
-    request.uri().path().ends_with(INQUIRY_RESOURCE)
+    Inquiry::is(request.body())
 }
 
 fn refusal(problem: &Problem) -> Response<Bytes> {
@@ -100,6 +100,12 @@ pub struct Wire {
     pub cut_off: Mutex<Option<NodeId>>,
     /// A proxy strips the headers of replies whose names begin like this.
     pub strips: Mutex<Option<&'static str>>,
+    /// A proxy answers this one of the Leader's nodes with this status, whenever the path holds this text.
+    pub barred: Mutex<Option<(NodeId, u16, &'static str)>>,
+    /// A proxy strips this header of requests.
+    pub strips_from_requests: Mutex<Option<&'static str>>,
+    /// A proxy knows only DAP's resources.
+    pub hides_inquiries: AtomicBool,
     /// It answers for its own task, in place of the Helper.
     pub(super) liar: Mutex<Option<Arc<Liar>>>,
     /// Deferred answers by their path, once they are ready.
@@ -110,7 +116,8 @@ impl Wire {
     pub fn new(helper: &Arc<Cluster>, history: &Arc<History>) -> Arc<Self> {
         let (helper, history) = (helper.clone(), history.clone());
         let (script, scripts_tests, is_foreign, poison, liar, deferred) = Default::default();
-        let (status_of_keys, strips, cut_off) = Default::default();
+        let (status_of_keys, strips, cut_off, barred, strips_from_requests, hides_inquiries) =
+            Default::default();
         Arc::new(Self {
             helper,
             history,
@@ -121,6 +128,9 @@ impl Wire {
             status_of_keys,
             strips,
             cut_off,
+            barred,
+            strips_from_requests,
+            hides_inquiries,
             liar,
             deferred,
         })
@@ -153,9 +163,24 @@ impl Wire {
         *self.script.lock() = None;
     }
 
-    pub(super) async fn send(self: &Arc<Self>, from: NodeId, now: Time, request: Request<Bytes>) -> Reply {
+    pub(super) async fn send(
+        self: &Arc<Self>,
+        from: NodeId,
+        now: Time,
+        mut request: Request<Bytes>,
+    ) -> Reply {
         if *self.cut_off.lock() == Some(from) {
             return std::future::pending().await;
+        }
+        let path = request.uri().path();
+        let barred = self.barred.lock().filter(|&(node, _, part)| node == from && path.contains(part));
+        let is_hidden = self.hides_inquiries.load(Relaxed) && path.ends_with(INQUIRY_RESOURCE);
+        if let Some(status) = barred.map(|(_, status, _)| status).or(is_hidden.then_some(404)) {
+            super::env::pass(self.helper.env.delay()).await;
+            return Ok(refusal(&Problem::plain(status, "no")));
+        }
+        if let Some(name) = *self.strips_from_requests.lock() {
+            request.headers_mut().remove(name);
         }
         let mut reply = self.pass_on(from, now, request).await?;
         if let Some(prefix) = *self.strips.lock() {
@@ -184,6 +209,10 @@ impl Wire {
                 reply.headers_mut().remove(aggregator::test_job::SPANS_HEADER);
             }
             return Ok(reply);
+        }
+        // A node is looking for a way to the Helper.
+        if request.method() == Method::GET {
+            return self.helper.serve(to, request).await.ok_or_else(broken);
         }
         let liar = self.liar.lock().clone();
         let liar = liar.filter(|liar| request.uri().path().contains(&liar.task.dap.id.to_string()));

@@ -20,7 +20,7 @@ use aggregator::{
     leader::{Leader, UploadOutcome, Uploads},
     test_job::{self, SPANS_HEADER, TEST_HEADER, TIME_HEADER},
     token_hash,
-    vouching::{self, Digest, RECEIPT_HEADER},
+    vouching::{self, Digest, Inquiry, RECEIPT_HEADER},
 };
 use bytes::Bytes;
 use dap::{JobId, JobNaming, Media, Problem, ProblemType, Role, TaskId, Time};
@@ -245,13 +245,16 @@ impl DapEndpoint {
             |body: Vec<u8>| message(StatusCode::CREATED, task.dap().draft, Media::JobResponse, body);
         let (body, digest, _memory) =
             self.read_from_leader(request, Media::JobRequest, AggregationJobs::MAX_BODY_BYTES).await?;
+        if Inquiry::is(&body) {
+            return inquiry_reply(helper, task, &body, digest).await;
+        }
         if is_test {
             let mut reply = created(AggregationJobs::answer_test(task, &body).map_err(refusal)?);
             // The Leader acts on this for all its nodes, so it must not come from a stale cache.
             let cache = self.node.refresh().await?;
             let key = find_task(&cache, task.dap().draft, task.dap().id)?.key;
             reply.headers_mut().extend(test_job::reply_headers(&cache.metadata.tasks[&key]));
-            return Ok(self.with_cluster_time(reply, leader_time));
+            return Ok(self.with_receipt(task, digest, self.with_cluster_time(reply, leader_time)));
         }
         let response =
             helper.aggregation_jobs.initialize(task, id, body, digest, leader_time).await.map_err(refusal)?;
@@ -259,7 +262,7 @@ impl DapEndpoint {
         if let Some(time) = response.not_started_before {
             reply.headers_mut().insert(test_job::NOT_STARTED_HEADER, time.0.into());
         }
-        let reply = with_receipt(task, digest, reply);
+        let reply = self.with_receipt(task, digest, reply);
         Ok(match id {
             Some(_) => reply,
             None => located(reply, task.dap(), Role::Helper, format!("aggregation_jobs/{}", response.id)),
@@ -278,7 +281,7 @@ impl DapEndpoint {
         let share = match helper.aggregate_share(task, &body).await {
             // This never changes, so with a receipt the Leader can tell collectors that it is final.
             Err(error @ RequestError::Batch(BatchError::Expired)) => {
-                return Ok(with_receipt(
+                return Ok(self.with_receipt(
                     task,
                     digest,
                     Refusal::of(draft, error).into_reply(Some(task.dap().id)),
@@ -286,7 +289,7 @@ impl DapEndpoint {
             }
             outcome => outcome.map_err(|error| Refusal::of(draft, error))?,
         };
-        let reply = with_receipt(task, digest, message(StatusCode::OK, draft, Media::Share, share.body));
+        let reply = self.with_receipt(task, digest, message(StatusCode::OK, draft, Media::Share, share.body));
         Ok(match draft.rules().job_naming {
             JobNaming::ByRequester => reply,
             JobNaming::ByServer => {
@@ -301,12 +304,10 @@ impl DapEndpoint {
         helper: &Helper,
         request: TaskRequest<'_, B>,
     ) -> Result<Reply, Refusal> {
-        let (task, draft) = (request.task, request.task.dap().draft);
+        let task = request.task;
         let (body, digest, _memory) =
             self.read_from_leader(request, Media::JobRequest, SMALL_BODY_BYTES).await?;
-        let outcome = helper.aggregation_jobs.answer_inquiry(task, &body).await;
-        let outcome = outcome.map_err(|error| Refusal::of(draft, error))?;
-        Ok(message(StatusCode::OK, draft, Media::JobResponse, outcome.seal(&task.settings, digest)))
+        inquiry_reply(helper, task, &body, digest).await
     }
 
     /// Reads the body of a Leader's request, and refuses one that was damaged on its way.
@@ -349,12 +350,27 @@ impl DapEndpoint {
         }
         reply
     }
+
+    /// A receipt tells the Leader that every node of this cluster vouches, so none is given before that is so.
+    fn with_receipt(&self, task: &KnownTask, request: Digest, mut reply: Reply) -> Reply {
+        if self.node.can(state::Capability::Vouching) {
+            let receipt = vouching::receipt(&task.settings, request, &reply);
+            reply.headers_mut().insert(RECEIPT_HEADER, receipt);
+        }
+        reply
+    }
 }
 
-fn with_receipt(task: &KnownTask, request: Digest, mut reply: Reply) -> Reply {
-    let receipt = vouching::receipt(&task.settings, request, &reply);
-    reply.headers_mut().insert(RECEIPT_HEADER, receipt);
-    reply
+async fn inquiry_reply(
+    helper: &Helper,
+    task: &Arc<KnownTask>,
+    body: &[u8],
+    digest: Digest,
+) -> Result<Reply, Refusal> {
+    let draft = task.dap().draft;
+    let answer =
+        helper.answer_inquiry(task, body, digest).await.map_err(|error| Refusal::of(draft, error))?;
+    Ok(message(StatusCode::OK, draft, Media::JobResponse, answer))
 }
 
 async fn hpke_config(node: &Node, route: &Route) -> Result<Reply, Refusal> {
