@@ -18,3 +18,11 @@ tables.
 
 **Test.** `two_changes_of_a_link_through_two_nodes_both_hold` and
 `of_two_names_that_look_alike_and_come_at_once_one_is_refused`.
+
+**Still open.** `task withdraw` ends the task in every lane before it looks for waiting reports a last time. If the task's
+first upload arrives in between, the command is refused and the task stays ended. No report is lost, and the error says so.
+The case `refused-withdrawal-ends-the-task` shows it.
+
+Without the end, that upload would be acknowledged and then dropped. An end that could be undone was designed and not
+built. The lanes keep it in a revision that only grows, so it needs a new layout for them. It would also still refuse
+uploads for good meanwhile, and stay in force whenever the node or the command stopped half way.

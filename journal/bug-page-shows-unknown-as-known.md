@@ -9,9 +9,10 @@ The title was set only on success, and the ledger's warning existed only in the 
 
 **Fix.** Each sample counts its lanes, and the line breaks where some are missing. The other four are mended in
 `page.js`. The page also gained each node's room, the groups and the backlog's size, and no longer lists what was not
-compared as passed. It still lacks the outlook of `status`, and the manual says so.
+compared as passed. For the outlook of `status`, the page sends back its last reading of the
+backlog, and the node extrapolates with the command's own code. So no overview waits for a second reading.
 
 **Cost.** None.
 
 **Test.** `the page follows a replaced task, and shows what it does not know as unknown` in
-`tools/interop/src/status.test.ts`.
+`tools/interop/src/status.test.ts`, and the test after it for the outlook.

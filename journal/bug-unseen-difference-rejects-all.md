@@ -14,6 +14,11 @@ rest for a repair. A task whose Helper does not describe it risks 100 too, and i
 **What did not work.** A valid test report would show the key, but the Helper would count it, and its bucket would never
 match.
 
+Two tighter bounds were considered, and would save nothing for sure. Longer waits between turns would shrink the trickle,
+but valid reports under much junk would then expire before they were drawn. And a trial under DAP-09 with a splitsum Helper
+would hold reports for a `vdaf` that both operators have wrong, but the Leader's can never change once a report has been
+sent (R5b), so they could not count anyway.
+
 **Cost.** A new task that gets only junk keeps it pending. A few valid reports under much later junk can take long to be
 drawn. A large first job for other software is split.
 

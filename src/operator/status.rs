@@ -1,16 +1,14 @@
 //! `splitsum status`: prints a cluster's health, as its nodes report it.
 
-mod forecast;
-
 use admin::{
     api::{self, Health},
-    status::{GroupStatus, NodeStatus, Status},
+    forecast::Forecast,
+    status::{NodeStatus, Status, megabytes},
 };
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use state::GroupKind;
 
-use self::forecast::Forecast;
 use crate::{operator::Operator, print};
 
 /// Show a cluster's nodes, groups, backlog and alarms.
@@ -36,8 +34,7 @@ struct Report {
 pub(crate) async fn run(Args { operator, check }: Args) -> Result<()> {
     let admin = operator.admin()?;
     let status = Status::gather(&admin).await?;
-    let forecast =
-        Forecast::measure(&admin, status.time, &status.backlog, &status.nodes, &status.groups).await?;
+    let forecast = Forecast::measure(&admin, &status).await?;
     let is_healthy = status.healthy;
     operator.report(&Report { status, forecast }, describe)?;
     ensure!(is_healthy || !check, "the cluster is not healthy");
@@ -105,8 +102,4 @@ fn describe_backlog(status: &Status) -> String {
         0 => text,
         silent => format!("{text}; {silent} lanes did not answer"),
     }
-}
-
-fn megabytes(bytes: u64) -> String {
-    format!("{:.1} MB", bytes as f64 / 1e6)
 }

@@ -6,13 +6,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use admin::{Admin, api};
 use anyhow::Result;
 use indicatif::HumanDuration;
 use serde::Serialize;
 use state::GroupId;
 
-use super::{GroupStatus, NodeStatus, megabytes};
+use crate::{
+    Admin, api,
+    status::{NodeStatus, Status, megabytes},
+};
 
 /// A lane is behind if a report has waited this long in it. Younger ones are only on their way through.
 const BEHIND_SECS: u64 = 10;
@@ -21,7 +23,7 @@ const WATCH: Duration = Duration::from_secs(2);
 
 /// Where the backlog is heading, if it goes on changing as it does now.
 #[derive(Debug, PartialEq, Serialize)]
-pub(super) struct Forecast {
+pub struct Forecast {
     /// Negative while the backlog shrinks.
     growth_bytes_per_sec: f64,
     /// When the slowest lane that is behind will have caught up. Absent unless they all shrink.
@@ -48,19 +50,9 @@ struct Trend {
 type Disk = (String, u64, Vec<GroupId>);
 
 impl Forecast {
-    /// Reads the backlog twice, and extrapolates. Returns `None` at once if `before` shows no lane that is
-    /// behind.
-    pub(super) async fn measure(
-        admin: &Admin,
-        now: Option<dap::Time>,
-        before: &[api::LaneBacklog],
-        nodes: &[NodeStatus],
-        groups: &[GroupStatus],
-    ) -> Result<Option<Self>> {
-        let is_behind = |waiting: &api::Waiting| {
-            waiting.since.zip(now).is_some_and(|(since, now)| since.plus(BEHIND_SECS) <= now)
-        };
-        if !before.iter().filter_map(|lane| lane.waiting.as_ref()).any(is_behind) {
+    /// Reads the backlog twice, and extrapolates. Returns `None` at once if `status` shows no lane that is behind.
+    pub async fn measure(admin: &Admin, status: &Status) -> Result<Option<Self>> {
+        if !has_lane_behind(status) {
             return Ok(None);
         }
         // The caller's reading may be seconds old by now.
@@ -68,12 +60,28 @@ impl Forecast {
         let started = Instant::now();
         tokio::time::sleep(WATCH).await;
         let after = admin.call(&api::ReadBacklog {}).await?;
-        let secs = started.elapsed().as_secs_f64();
+        Ok(Self::between(&before, &after, started.elapsed(), status))
+    }
+
+    /// Extrapolates from two readings that are `gap` apart, if `status` shows a lane that is behind.
+    pub fn between(
+        before: &[api::LaneBacklog],
+        after: &[api::LaneBacklog],
+        gap: Duration,
+        status: &Status,
+    ) -> Option<Self> {
+        if !has_lane_behind(status) || gap < WATCH {
+            return None;
+        }
+        let (Status { nodes, groups, .. }, secs) = (status, gap.as_secs_f64());
         let trends = after.iter().filter_map(|after| {
             let before = before.iter().find(|before| before.lane == after.lane)?.waiting?;
             let now = after.waiting?;
             let growth_bytes_per_sec = (now.bytes as f64 - before.bytes as f64) / secs;
-            Some((after.lane, Trend { bytes: now.bytes, growth_bytes_per_sec, is_behind: is_behind(&now) }))
+            Some((
+                after.lane,
+                Trend { bytes: now.bytes, growth_bytes_per_sec, is_behind: is_behind(&now, status) },
+            ))
         });
         let disks = nodes.iter().filter_map(|NodeStatus { info, health, .. }| {
             let stored = groups.iter().filter(|group| group.info.nodes.contains(&info.id));
@@ -83,7 +91,7 @@ impl Forecast {
                 stored.map(|group| group.info.id).collect(),
             ))
         });
-        Ok(Some(Self::new(&trends.collect(), disks)))
+        Some(Self::new(&trends.collect(), disks))
     }
 
     fn new(trends: &BTreeMap<GroupId, Trend>, disks: impl Iterator<Item = Disk>) -> Self {
@@ -101,6 +109,14 @@ impl Forecast {
             first_full: fulls.min(),
         }
     }
+}
+
+fn is_behind(lane: &api::Waiting, status: &Status) -> bool {
+    lane.since.zip(status.time).is_some_and(|(since, now)| since.plus(BEHIND_SECS) <= now)
+}
+
+fn has_lane_behind(status: &Status) -> bool {
+    status.backlog.iter().filter_map(|lane| lane.waiting.as_ref()).any(|lane| is_behind(lane, status))
 }
 
 impl fmt::Display for Forecast {

@@ -1,7 +1,7 @@
 //! Administering a splitsum cluster from outside it.
 //!
 //! - [`api`] defines the calls of a node's admin endpoint, and [`Admin`] makes them.
-//! - [`status`] combines every node's answers into one picture of the cluster.
+//! - [`status`] combines every node's answers into one picture of the cluster, and [`forecast`] says where it is heading.
 //! - [`setup`] provisions tasks, collectors and invitations.
 //! - [`authority`] issues the certificates of a cluster's nodes.
 //! - [`local`] reads the tasks of the clusters that `splitsum local up` starts.
@@ -15,6 +15,7 @@ pub mod api;
 pub mod authority;
 mod client;
 pub mod files;
+pub mod forecast;
 pub mod local;
 pub mod setup;
 pub mod status;

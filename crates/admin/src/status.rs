@@ -1,5 +1,7 @@
 //! A cluster's status, combined from every node's answers, for `splitsum status` and for the status page.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use futures::{StreamExt, future::join, stream};
 use serde::{Deserialize, Serialize};
@@ -69,7 +71,11 @@ pub struct GroupStatus {
 
 /// Asks one node to gather the whole cluster's status, for a browser that can reach only that node.
 #[derive(Serialize, Deserialize)]
-pub struct ReadOverview {}
+pub struct ReadOverview {
+    /// The backlog in the caller's last overview, with its [`Overview::read_at`].
+    #[serde(default)]
+    pub earlier: Option<(Vec<api::LaneBacklog>, Duration)>,
+}
 
 /// What the status page shows.
 #[derive(Serialize, Deserialize)]
@@ -78,6 +84,10 @@ pub struct Overview {
     pub status: Status,
     /// Recent traffic, summed over the nodes that answered.
     pub recent: Vec<api::Sample>,
+    /// When the backlog was read, counted from the answering node's start.
+    pub read_at: Duration,
+    /// Where the backlog has been heading since the earlier overview. Absent while the lanes keep up.
+    pub outlook: Option<String>,
 }
 
 impl api::Call for ReadOverview {
@@ -156,6 +166,11 @@ impl Status {
             tasks: cluster.tasks,
         }
     }
+}
+
+/// A size, as a status shows it.
+pub fn megabytes(bytes: u64) -> String {
+    format!("{:.1} MB", bytes as f64 / 1e6)
 }
 
 /// Explains why a rebooted node waits for the `silent` ones, and gives the ways out, the safe one first.

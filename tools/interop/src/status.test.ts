@@ -129,6 +129,7 @@ test("the pages say when the Helper's nodes stop, and name the task in the alarm
   assert.match(await helper.page.title(), /^! /);
 
   await shows(leader.page, "#problems", /alarm helper_unavailable/);
+  await shows(leader.page, "#notes", /Outlook: the backlog is growing by .*no end in sight/);
   assert((await leader.page.locator("#problems").innerText()).includes(`for ${MARKUP}`));
   assert.equal(await leader.page.locator("main img, main b").count(), 0);
   assert.deepEqual([...leader.faults, ...helper.faults], []);

@@ -82,10 +82,13 @@ async fn prepare(
     } else {
         let own_url = cluster.url + spec.dap.path();
         ensure!(base_url(&offer.task.leader_url)? == own_url, "agreed.leader_url: this cluster is {own_url}");
-        let Token(token) = agreed.collector_token.context("agreed.collector_token: the Leader needs it")?;
+        // After a rotation the Leader's operator may know only its hash, so a known task can do without.
+        let token = agreed.collector_token.map(|Token(token)| token_hash(token.expose()));
+        let is_known = cluster.tasks.iter().any(|info| info.task.id == offer.task.id);
+        ensure!(token.is_some() || is_known, "agreed.collector_token: the Leader needs it");
         let ca_pem = agreed.helper_ca.map(|path| files::read_text(&folder.join(path))).transpose()?;
         let urls = vec![base_url(&offer.task.helper_url).context("agreed.helper_url")?];
-        let settings = offer.for_leader(spec, token_hash(token.expose()), urls, ca_pem);
+        let settings = offer.for_leader(spec, token, urls, ca_pem);
         api::AddTask { settings, terms: Terms::default() }
     };
     Ok((offer, call))

@@ -142,13 +142,13 @@ impl Offer {
     pub(super) fn for_leader(
         &self,
         spec: &TaskSpec,
-        collector_token: TokenHash,
+        collector_token: Option<TokenHash>,
         urls: Vec<String>,
         ca_pem: Option<String>,
     ) -> TaskSettings {
         TaskSettings {
             collect_early: spec.collect_early,
-            tokens: vec![collector_token],
+            tokens: Vec::from_iter(collector_token),
             helper: Some(HelperLink { token: self.aggregator_token.clone(), urls, ca_pem }),
             ..self.for_helper()
         }
@@ -244,7 +244,7 @@ pub async fn propose(
         files::rename(&staged_file, &aside(abandoned.task.id))?;
     }
     files::write_json(&staged_file, &offer, Access::Private)?;
-    let settings = offer.for_leader(spec, collector.token_sha256, addresses, helper.ca_pem.clone());
+    let settings = offer.for_leader(spec, Some(collector.token_sha256), addresses, helper.ca_pem.clone());
     admin.call(&api::AddTask { settings, terms }).await?;
     if let Some(Offer { task: Task { id, .. }, .. }) = outdated {
         files::rename(&offer_file, &aside(id))?;

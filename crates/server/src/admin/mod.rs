@@ -26,7 +26,7 @@ use state::{
     Capability, Command, Format, GroupId,
     control::{AsAdmin, Bearer, ClusterMetadata, Declined, IfUnchanged, ReadMetadata, TokenHash},
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::http::RequestBody;
 use crate::{config::Config, http::dap::bearer_token};
@@ -51,6 +51,7 @@ pub(crate) struct AdminEndpoint {
     /// See [`api::Health::crashed_before`].
     crashed_before: Option<dap::Time>,
     samples: Arc<traffic::Samples>,
+    started: Instant,
     /// Calls take turns at [`Session::decide`], where all but one would have to start again.
     deciding: tokio::sync::Mutex<()>,
 }
@@ -90,6 +91,7 @@ impl AdminEndpoint {
             keys_share_data_device,
             crashed_before,
             samples,
+            started: Instant::now(),
             deciding: Default::default(),
         })
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use admin::{
     Admin, Profile, api,
+    forecast::Forecast,
     status::{NODES_AT_ONCE, NodeStatus, Status},
 };
 use bytes::Bytes;
@@ -44,7 +45,7 @@ impl Session<'_> {
     /// cluster's own authority.
     pub(super) async fn overview(
         &self,
-        _: admin::status::ReadOverview,
+        admin::status::ReadOverview { earlier }: admin::status::ReadOverview,
         token: &[u8],
     ) -> Outcome<admin::status::Overview> {
         let mut cluster = self.describe(api::Describe {}).await?;
@@ -55,10 +56,14 @@ impl Session<'_> {
             .map_err(ApiError::unavailable)?;
         let admin = &admin;
         let ask = |url: String| async move { admin.call_node(&url, &api::ReadRecent {}).await };
-        let (nodes, recent, backlog) = join3(
+        let (nodes, recent, (backlog, read_at)) = join3(
             NodeStatus::ask_all(admin, members),
             stream::iter(urls).map(ask).buffered(NODES_AT_ONCE).collect::<Vec<_>>(),
-            self.backlog(api::ReadBacklog {}),
+            async {
+                // The lanes that answer do so at once, however long a silent one is waited for.
+                let read_at = self.endpoint.started.elapsed();
+                (self.backlog(api::ReadBacklog {}).await, read_at)
+            },
         )
         .await;
         let mut sums = BTreeMap::new();
@@ -70,7 +75,11 @@ impl Session<'_> {
         // Some nodes may not have taken the newest sample yet.
         let now = cluster.time.unwrap_or_default();
         let recent = sums.into_values().filter(|sample| sample.time.plus(2) <= now).collect();
-        Ok(admin::status::Overview { status: Status::new(cluster, nodes, backlog?), recent })
+        let status = Status::new(cluster, nodes, backlog?);
+        let outlook = earlier.and_then(|(before, at)| {
+            Some(Forecast::between(&before, &status.backlog, read_at.checked_sub(at)?, &status)?.to_string())
+        });
+        Ok(admin::status::Overview { status, recent, read_at, outlook })
     }
 
     pub(super) async fn recent(&self, _: api::ReadRecent) -> Outcome<Vec<api::Sample>> {

@@ -49,11 +49,15 @@ pub(super) fn check_same_access(old: &TaskSettings, new: &TaskSettings) -> Outco
     if !old.has_same_parameters(new) {
         return Ok(());
     }
-    let has_same_token = old.tokens.last() == new.tokens.last();
+    let has_same_token = new.tokens.is_empty() || old.tokens.last() == new.tokens.last();
     let Some((old, new)) = old.helper.as_ref().zip(new.helper.as_ref()) else {
         return refuse_unless(has_same_token, "aggregator_token", "only `key rotate-peer` changes that");
     };
-    refuse_unless(has_same_token, "collector_token", "only `key rotate-collector` changes that")?;
+    refuse_unless(
+        has_same_token,
+        "collector_token",
+        "only `key rotate-collector` changes that, and a task's file may then leave it out",
+    )?;
     let advice = "only `task link` changes that";
     refuse_unless(old.token.expose() == new.token.expose(), "aggregator_token", advice)?;
     refuse_unless(
@@ -89,8 +93,12 @@ pub(super) fn check_among_others<'t>(
     others: impl Iterator<Item = &'t Task> + Clone,
 ) -> Outcome<()> {
     let Task { name, draft, vdaf, .. } = &settings.task;
-    let is_held = known(metadata, settings).is_some_and(|old| old.task.vdaf == *vdaf);
+    let old = known(metadata, settings);
+    let is_held = old.is_some_and(|old| old.task.vdaf == *vdaf);
     check(settings)
+        .and_then(|()| {
+            (old.is_some() || !settings.tokens.is_empty()).then_some(()).context("it has no token")
+        })
         .and_then(|()| if is_held { Ok(()) } else { check_sum_fits(*draft, *vdaf) })
         .and_then(|()| task_name::check_distinct(name, others.clone()))
         .and_then(|()| match metadata.identity.role {
@@ -113,7 +121,6 @@ fn check(settings: &TaskSettings) -> Result<()> {
         crypto::hpke::supports(&settings.collector),
         "the collector's key must be for X25519, HKDF-SHA256 and AES-128-GCM"
     );
-    ensure!(!settings.tokens.is_empty(), "it has no token");
     settings.helper.as_ref().map_or(Ok(()), check_link)
 }
 

@@ -8,6 +8,8 @@ export interface Calls {
 
 export interface Overview {
   status: Status;
+  read_at?: unknown;
+  outlook?: string | null;
   recent: Record<
     "time" | "stored" | "aggregated" | "rejected" | "deferred" | "pending" | "lanes" | "lanes_counted",
     number

@@ -18,6 +18,8 @@ let token = "";
 /** @type {Status | undefined} */
 let latest;
 let taskDue = 0;
+/** The last reading of the backlog, from which the node makes the next outlook. @type {unknown} */
+let earlier;
 
 class Unauthorized extends Error {}
 
@@ -63,7 +65,7 @@ function showVerdict(verdict, problems) {
 }
 
 /** @param {Overview} overview */
-function showOverview({ status, recent }) {
+function showOverview({ status, recent, outlook }) {
   const role = status.role === "leader" ? "Leader" : "Helper";
   show("cluster", `${role} at ${status.url}`);
   show("updated", status.time ? `${utc(status.time)} UTC` : "");
@@ -85,6 +87,7 @@ function showOverview({ status, recent }) {
   show("strain", ...lines(width, strain, [leads ? "pending" : "deferred"]));
   show("nodes", nodeTable(status));
   const notes = [describeGroups(status), ...status.notes.map((note) => `Note: ${note}`)];
+  if (outlook) notes.unshift(`Outlook: the backlog is ${outlook}.`);
   show("notes", ...notes.map((note) => html("p", "note", note)));
   // Replacing the options would close the list under the reader's pointer.
   const tasks = [...status.tasks].sort((one, other) => one.name.localeCompare(other.name));
@@ -233,7 +236,8 @@ async function ledger(task) {
 /** Refreshes the page until the token is refused. What could not be refreshed is dimmed. */
 async function follow() {
   try {
-    const overview = await call("overview");
+    const overview = await call("overview", { earlier });
+    earlier = [overview.status.backlog, overview.read_at];
     // A Helper that has just failed must not still be shown as passing.
     if (overview.status.problems.length !== latest?.problems.length) taskDue = 0;
     [latest, main.hidden, find("sign-in").hidden] = [overview.status, false, true];
@@ -241,6 +245,7 @@ async function follow() {
     if (Date.now() >= taskDue) showTask();
     for (const section of main.children) section.classList.remove("stale");
   } catch (error) {
+    earlier = undefined;
     if (error instanceof Unauthorized || main.hidden) return signOut(cause(error));
     showVerdict("No answer", [`This node does not answer, so the figures below are old: ${cause(error)}`]);
     for (const section of main.children) section.classList.toggle("stale", section.id !== "problems");
