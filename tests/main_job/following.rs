@@ -279,7 +279,7 @@ async fn a_follower_lets_a_rush_of_late_reports_pass_before_it_closes_their_hour
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes ten seconds or more on two cores"]
-async fn a_killed_collector_s_request_can_be_cancelled_and_a_lag_leaves_an_hour_open() {
+async fn a_standing_request_can_be_cancelled_and_a_lag_leaves_an_hour_open() {
     let clusters = start().await;
     let hours = Hours::new(&clusters, "old");
     let task = async |command: &str| {
@@ -288,11 +288,10 @@ async fn a_killed_collector_s_request_can_be_cancelled_and_a_lag_leaves_an_hour_
         serde_json::from_str::<Value>(&printed).unwrap()
     };
     let [from, to] = [0, 10].map(|hour| (hours.first + hour) * 3600);
-    let line = format!("collect --dir . old --from {from} --to {to}");
-    let mut collector = Command::from(command(clusters.dir(), &line)).kill_on_drop(true).spawn().unwrap();
+    let query = dap::Interval { start: dap::Bucket(hours.first), end: dap::Bucket(hours.first + 10) };
+    clusters.local.collector("old").unwrap().poll(&mut client::CollectionJob::new(query)).await.unwrap();
     let standing = json!([{ "start": from, "end": to, "sealed": false }]);
     eventually("the request is listed", async || task("requests old").await == standing).await;
-    collector.kill().await.unwrap();
     assert_eq!(task(&format!("cancel old --at {to}")).await, standing);
     assert_eq!(task(&format!("cancel old --at {from}")).await, json!([]));
 

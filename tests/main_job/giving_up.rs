@@ -1,9 +1,10 @@
 //! What a `collect` leaves behind when it ends without a result, and what it refuses to begin.
 
-use std::process::Stdio;
+use std::{process::Stdio, time::Duration};
 
 use admin::api::ListRequests;
-use dap::Role;
+use client::CollectionJob;
+use dap::{Interval, Role};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::{
     io::AsyncReadExt,
@@ -28,8 +29,12 @@ impl Clusters {
     }
 
     async fn has_request(&self) -> bool {
+        self.requests().await > 0
+    }
+
+    async fn requests(&self) -> usize {
         let admin = self.local.operator(Role::Leader).admin().unwrap();
-        !admin.call(&ListRequests { task: "t".into() }).await.unwrap().is_empty()
+        admin.call(&ListRequests { task: "t".into() }).await.unwrap().len()
     }
 
     /// Waits until `collect` has a request, for a bucket that has no reports.
@@ -108,15 +113,37 @@ async fn a_follower_reads_a_token_that_was_replaced_before_its_first_request() {
     printed.unwrap().expect("the follower prints its batch");
 }
 
-/// A known issue: DAP's requests have no lifetime, and a process that is killed withdraws nothing.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes ten seconds or more on two cores"]
-#[should_panic(expected = "the killed command's request stands")]
 async fn a_collect_that_is_killed_leaves_no_request() {
-    let clusters = Clusters::start(&serving(TASK)).await;
-    clusters.waiting(clusters.collecting("--json")).await.kill().await.unwrap();
-    let gone = eventually("the request is gone", async || !clusters.has_request().await);
-    timeout(std::time::Duration::from_secs(10), gone).await.expect("the killed command's request stands");
+    for dap in ["dap = 9", "dap = 18"] {
+        let clusters = Clusters::start(&serving(&TASK.replace("dap = 9", dap))).await;
+        clusters.waiting(clusters.collecting("--json")).await.kill().await.unwrap();
+        let gone = eventually("the request is gone", async || !clusters.has_request().await);
+        timeout(Duration::from_secs(10), gone).await.expect("the killed command's request stands");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes ten seconds or more on two cores"]
+async fn a_paused_collect_asks_again_and_a_stored_job_outlasts_it() {
+    let clusters = Clusters::start(&serving(&TASK.replace("dap = 9", "dap = 18"))).await;
+    let collect = clusters.waiting(clusters.collecting("--json")).await;
+    let pid = Pid::from_raw(collect.id().unwrap() as i32).unwrap();
+    let collector = clusters.local.collector("t").unwrap();
+    let earlier = Interval::of(collector.task().bucket_of(clusters.time.minus(60)));
+    let mut stored = CollectionJob::new(earlier);
+    collector.poll(&mut stored).await.unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    eventually("one request is left", async || clusters.requests().await == 1).await;
+    collector.withdraw(&mut stored).await.unwrap();
+    assert!(!clusters.has_request().await, "the stored job was the one that lapsed");
+    for _ in 0..2 {
+        succeeds(clusters.dir(), &format!("upload --dir . t 1 --at {}", clusters.time.0)).await;
+    }
+    kill_process(pid, Signal::CONT).unwrap();
+    let printed = timeout(PATIENCE, collect.wait_with_output()).await.unwrap().unwrap().stdout;
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&printed).unwrap()["count"], 2);
 }
 
 /// A known issue: nobody can tell how much of a pipe its reader has seen.

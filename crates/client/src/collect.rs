@@ -16,6 +16,7 @@ use http::{
     request,
 };
 use serde::{Deserialize, Serialize};
+use transport::attended;
 
 use crate::{
     Aggregator, Backoff, CollectorCredential, Error, Stage,
@@ -84,7 +85,7 @@ impl Drop for OwnJob<'_> {
 pub struct CollectionJob {
     /// The buckets that are asked for.
     pub query: Interval,
-    /// Under DAP-09 the collector names the job.
+    /// Under DAP-09 the collector names the job. Under both drafts this says whether it is attended.
     id: JobId,
     /// The job's path, once the Leader has made it.
     path: Option<String>,
@@ -115,6 +116,16 @@ impl CollectionJob {
         }
     }
 
+    /// Like [`Self::new`], but a splitsum Leader drops the request a few seconds after its last poll. So a process that is
+    /// killed leaves nothing that would close the interval later. A later poll makes the request again.
+    pub fn attended(query: Interval) -> Self {
+        Self { id: attended::marked(rand::random()), ..Self::new(query) }
+    }
+
+    fn is_attended(&self) -> bool {
+        attended::IDS.contains(&self.id)
+    }
+
     /// What the job waits for, if the Leader said so in its reply to the last poll. With `invalidBatchSize`,
     /// [`Stage::Closed`] means that the Leader has enough reports, and it is the Helper that refuses the batch.
     pub fn stage(&self) -> Option<Stage> {
@@ -133,7 +144,8 @@ impl CollectionJob {
 
     /// Makes the next poll ask afresh.
     fn start_again(&mut self, reason: String) -> Progress {
-        *self = Self { stands: Some(false), ..Self::new(self.query) };
+        let fresh = if self.is_attended() { Self::attended } else { Self::new };
+        *self = Self { stands: Some(false), ..fresh(self.query) };
         Progress::Waiting { reason: Some(reason), retry_after: None }
     }
 }
@@ -194,10 +206,10 @@ impl Collector {
     /// Asks for a batch and waits for it. Asking again for the same interval gives the same result.
     ///
     /// If the call fails, it withdraws its request, or else the error says that the request may still stand. If it is
-    /// dropped, a Tokio task does so.
+    /// dropped, a Tokio task does so. The request is [attended](CollectionJob::attended).
     pub async fn collect(&self, query: Interval, patience: Duration) -> Result<Batch, Error> {
         let mut own = OwnJob(self, None);
-        let job = own.1.insert(CollectionJob::new(query));
+        let job = own.1.insert(CollectionJob::attended(query));
         let outcome = self.wait(job, patience, |_| {}).await;
         let withdrawal = self.give_up(job).await;
         own.1 = None;
@@ -323,11 +335,16 @@ impl Collector {
         let is_guess = job.path.is_none() && self.task.draft.rules().job_naming == JobNaming::ByServer;
         // The Leader may have made the job although its reply never came.
         let path = job.path.clone().unwrap_or_else(|| self.usual_path(job));
-        match self.fetch(Method::DELETE, &path, &mut job.stage).await {
-            Ok(response) if response.body().is_empty() => {}
-            Ok(_) => return Err(Error::page("the Leader's reply")),
-            Err(failure) if failure.is(StatusCode::NOT_FOUND) && !is_guess && self.is_leader_s(&failure) => {}
-            Err(failure) => return Err(judge(failure)),
+        // It is not known whether the Leader has made it as an attended one.
+        let other = attended::name(job.query).filter(|_| is_guess && job.is_attended());
+        for path in other.map(|id| format!("{}/{id}", self.jobs_path())).into_iter().chain([path]) {
+            match self.fetch(Method::DELETE, &path, &mut job.stage).await {
+                Ok(response) if response.body().is_empty() => {}
+                Ok(_) => return Err(Error::page("the Leader's reply")),
+                Err(failure)
+                    if failure.is(StatusCode::NOT_FOUND) && !is_guess && self.is_leader_s(&failure) => {}
+                Err(failure) => return Err(judge(failure)),
+            }
         }
         // Only now is the path forgotten, so that a withdrawal that failed can be tried again.
         (job.path, job.stands) = (None, Some(false));
@@ -374,7 +391,10 @@ impl Collector {
         path: &str,
         job: &mut CollectionJob,
     ) -> Result<Response<Bytes>, Error> {
-        let head = self.head(method).header(CONTENT_TYPE, Media::CollectionRequest.name(self.task.draft));
+        let mut head = self.head(method).header(CONTENT_TYPE, Media::CollectionRequest.name(self.task.draft));
+        if job.is_attended() {
+            head = head.header(attended::HEADER, 1);
+        }
         let body = dap::collect::encode_request(&self.task, job.query).into();
         let stood = job.may_stand();
         // This is set first, since the call may be dropped while the request is under way.

@@ -7,7 +7,10 @@
 //! Jobs that wait and jobs that have their answer are limited apart, so answered jobs never push out a waiting one.
 //! Each pool evicts its least recently used job, from an interval that floods the pool if there is one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use dap::{Interval, JobId};
 use serde::{Deserialize, Serialize};
@@ -133,6 +136,12 @@ impl CollectionJobs {
 
     pub(super) fn get(&self, id: JobId) -> Option<Job> {
         self.jobs.get(&id).copied()
+    }
+
+    /// The waiting jobs among `ids`, each with a number that grows whenever it is made again or renewed.
+    pub(super) fn waiting_among(&self, ids: RangeInclusive<JobId>) -> impl Iterator<Item = (JobId, u64)> {
+        let among = self.jobs.range(*ids.start()..).take_while(move |(id, _)| ids.contains(id));
+        among.filter(|(_, job)| job.state == JobState::Waiting).map(|(&id, job)| (id, job.sequence.0))
     }
 
     /// Whether any job waits for `interval`.

@@ -47,7 +47,7 @@ pub use self::{
     },
     placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
     policy::{ChangePolicy, Policy},
-    requests::{CancelRequests, HoldSeal, ReadHolds},
+    requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
     standing::{
         FixTask, NoteHelperEnd, NoteHelperVouches, NoteTest, PauseTask, Phase, Standing, WithdrawTask,
     },
@@ -283,6 +283,9 @@ impl Machine for Control {
             ReadProgress::TAG => message.answer(|query| state.and_then(|state| state.progress(query))),
             ReadHolds::TAG => {
                 message.answer(|query| state.map(|state| state.holds(query)).unwrap_or_default())
+            }
+            ReadRenewals::TAG => {
+                message.answer(|query| state.map(|state| state.renewals(query)).unwrap_or_default())
             }
             IsJobAging::TAG => message.answer(|query| state.is_some_and(|state| state.is_job_aging(query))),
             ReadBatch::TAG => message.answer(|query| state.map_or(Ok(None), |state| state.batch(query))),

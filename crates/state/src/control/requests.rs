@@ -1,11 +1,11 @@
 //! Requests for batches that are not yet sealed: holding their seals, and cancelling them.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use dap::{Bucket, Interval, Time};
+use dap::{Bucket, Interval, JobId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::Founded;
+use super::{Founded, collection_jobs::CollectionJobs};
 use crate::{TaskKey, message::requests};
 
 requests! {
@@ -17,7 +17,12 @@ requests! {
 requests! {
     since V5;
     233: Query ReadHolds => BTreeMap<Bucket, Time>;
+    223: Query ReadRenewals => BTreeMap<(TaskKey, JobId), u64>;
 }
+
+/// Asks for every task's waiting jobs with these IDs, each with a number that grows whenever it is renewed.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadRenewals(pub RangeInclusive<JobId>);
 
 /// Asks when each of a task's holds began, by its batch's first bucket.
 #[derive(Debug, Serialize, Deserialize)]
@@ -57,6 +62,13 @@ impl Founded {
     pub(super) fn holds(&self, ReadHolds(task): ReadHolds) -> BTreeMap<Bucket, Time> {
         let of_task = self.holds.range((task, Bucket(0))..=(task, Bucket(u64::MAX)));
         of_task.map(|(&(_, start), &since)| (start, since)).collect()
+    }
+
+    pub(super) fn renewals(&self, ReadRenewals(ids): ReadRenewals) -> BTreeMap<(TaskKey, JobId), u64> {
+        let of_task = |(&task, jobs)| {
+            CollectionJobs::waiting_among(jobs, ids.clone()).map(move |(job, renewal)| ((task, job), renewal))
+        };
+        self.batches.jobs.iter().flat_map(of_task).collect()
     }
 
     pub(super) fn cancel_requests(&mut self, CancelRequests { task, intervals }: CancelRequests) {

@@ -54,6 +54,8 @@ pub enum Capability {
     Detours,
     /// Every node of a Leader gives a receipt for each upload that it has stored.
     UploadReceipts,
+    /// A collection job that is marked as attended is deleted once nobody polls it.
+    AttendedJobs,
     /// No run of a lane grows past the end of its block of the log.
     Blocks,
     /// Each node knows when a replaced token lapses, and a rotation that is made again can shorten the overlap.
@@ -99,7 +101,7 @@ impl Format {
             Capability::ImportGuards => Self::V4,
             Capability::HelperEnds => Self::V4,
             Capability::Vouching | Capability::Detours => Self::V5,
-            Capability::UploadReceipts => Self::V5,
+            Capability::UploadReceipts | Capability::AttendedJobs => Self::V5,
             Capability::CollectedIds => Self::V5,
         }
     }

@@ -213,13 +213,14 @@ impl DapEndpoint {
     ) -> Result<Reply, Refusal> {
         let task = request.task;
         let refusal = |error| Refusal::of(task.dap().draft, error);
+        let is_attended = request.headers.contains_key(transport::attended::HEADER);
         let (body, _memory) =
             self.read(request, Media::CollectionRequest, SMALL_BODY_BYTES, Sender::Authorized).await?;
         if let Some(id) = id {
             leader.collection_jobs.create_named(task, id, &body).await.map_err(refusal)?;
             return Ok(empty(StatusCode::CREATED));
         }
-        let (id, state) = leader.collection_jobs.create(task, &body).await.map_err(refusal)?;
+        let (id, state) = leader.collection_jobs.create(task, &body, is_attended).await.map_err(refusal)?;
         Ok(located(
             collection::answer(task, state),
             task.dap(),
