@@ -9,7 +9,7 @@ the third did not ask it, and 60 of 380 acknowledged reports were left. On a nod
 **Cause.** It asked only the nodes on which its own stored directory wanted each group, and took every failure for consent.
 
 **Fix.** It asks every member about every group, and begins again whenever one of them, or a seed, has a directory with other
-members. A node counts as lost only if nothing at its address gives its ID or holds the connection open. One that is paused,
+members. One that is paused,
 halted or does not trust this node is an objection, which the operator ends by stopping it. The command prints who runs and
 who is taken to be lost.
 
@@ -17,12 +17,23 @@ who is taken to be lost.
 was wiped. If `keys_dir` pins a member that the directory lacks, `recover` now listens for a partner's call. If
 none comes, it stops until `seeds` lists the members.
 
-**A third,** by the same tester: after 145 s of a pause the survivor's queue of connections was full, so its port looked dead. A node whose port
-is silent now counts as running if one of its other three takes a connection.
+**A third,** by the same tester: after 145 s of a pause the survivor's queue of connections was full, so its port looked dead. So did the
+port of any running node that the network hid. Trying the node's other ports mended only the first, and guessed their numbers.
 
-**What no check can see.** A running node that the network hides looks just like a lost one. Refusing whenever nobody answers
-was rejected: that is the very case of two lost machines of three.
+Silence is now an objection, which the operator ends with `--lost ID`. A node is lost without that only if, for 3 s, its machine refuses
+connections or another node answers at its address. A firewall's ICMP rejection gives the same error as that refusal, but Linux also queues it on the
+socket, so it counts as silence. So does a proxy that hangs up. Even a node that is named or refused objects if it calls the command, which listens
+on the stopped node's port, or if a partner's report of its links says that it answers.
 
-**Cost.** Up to 128 connections at a time, and 3 s for each such wave of nodes that drop packets.
+**A fourth.** A survivor that had gone on alone and then rebooted could not object. On 0.4.0 it cannot say how far its files reach, and now objects
+if it keeps any. On any release it exited after 5 s if the group was control. It now stays up if its cluster has three nodes.
 
-**Tests.** `hosts::survivors`.
+**What remains.** A firewall that answers with TCP resets, in both directions and for every running node, looks exactly like a machine whose node is
+stopped. Asking for `--lost` even then would close that, and would break each script that follows the manual of 0.4.0 on a machine that is up.
+
+**Cost.** Up to 128 connections at a time. It listens for 3 s, and takes 3 s more for each wave that has a node that does not answer. The operator must
+name machines that are off.
+
+**Tests.** `recovery_model::last_resort`, `hosts::survivors`, and the cases `recover-skips-survivor`, `recover-rebooted-survivor` and
+`recover-hidden-survivor`, whose run with `reset` is expected to fail. Since control no longer gives away the place of a group that is down,
+the first of these cases uses a drain to do so.

@@ -24,6 +24,9 @@ pub(crate) struct Args {
     /// Every group of which this node has a replica
     #[arg(long, conflicts_with = "groups")]
     all: bool,
+    /// The IDs of nodes that are gone for good, such as 2,3. Nothing is changed while any other node is silent
+    #[arg(long, value_name = "IDS", value_delimiter = ',')]
+    lost: Vec<u32>,
     /// Go ahead. Without this, the command only says what it risks
     #[arg(long)]
     accept_risk: bool,
@@ -51,15 +54,24 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         bail!("nothing was changed: add --accept-risk to go ahead");
     }
     let asked = Vec::from_iter(groups.iter().map(|group| multiraft::GroupId(group.0)));
-    let survivors = multiraft::ask_survivors(&config.cluster()?, &server::env::Machines, &asked).await;
-    let Survivors { members, lost, objections } =
+    let called_lost = args.lost.into_iter().map(NodeId).collect();
+    let survivors =
+        multiraft::ask_survivors(&config.cluster()?, &server::env::Machines, &asked, &called_lost).await;
+    let Survivors { members, lost, silent, objections } =
         survivors.with_context(|| format!("cannot recover {} on {}", groups[0], config.name))?;
     let name = |node: &NodeId| format!("node {node} ({})", members[node]);
-    let list = |is_lost| {
-        let names = Vec::from_iter(members.keys().filter(|node| lost.contains(node) == is_lost).map(name));
+    let list = |nodes: Vec<&NodeId>| {
+        let names = Vec::from_iter(nodes.into_iter().map(name));
         if names.is_empty() { "no other node".into() } else { names.join(", ") }
     };
-    eprintln!("Running: {}\nTaken to be lost: {}", list(false), list(true));
+    let running = members.keys().filter(|node| !lost.contains(node) && !silent.contains(node));
+    eprintln!("Running: {}\nTaken to be lost: {}", list(running.collect()), list(lost.iter().collect()));
+    if !silent.is_empty() {
+        eprintln!(
+            "Silent: {}\nA silent node may run and hold more. Mend the way to it, or name it with --lost ID if it is gone for good.",
+            list(silent.iter().collect())
+        );
+    }
     for group in groups.into_iter().filter(|group| !objections.contains_key(&multiraft::GroupId(group.0))) {
         let forced = multiraft::force_sole_voter(&config.cluster()?, multiraft::GroupId(group.0));
         let forced = forced.with_context(|| format!("cannot recover {group} on {}", config.name))?;
@@ -82,10 +94,11 @@ pub(crate) async fn run(args: Args) -> Result<()> {
             name(&node)
         ),
         Objection::IsUnheard(node) => format!(
-            "{} runs, but did not say what it holds of {}: try again, or stop that node to go on without it",
+            "{} runs, but did not say what it holds of {}: try again, upgrade that node if it runs an older release, or stop it to go on without it",
             name(&node),
             GroupId(group.0)
         ),
+        Objection::IsSilent(node) => format!("{} is silent, and may hold more of {}", name(&node), GroupId(group.0)),
         Objection::WasRemoved => format!("{} went on without this node, which was removed", GroupId(group.0)),
     }));
     ensure!(left.is_empty(), "these groups were left alone:\n  {}", left.join("\n  "));

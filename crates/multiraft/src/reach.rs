@@ -39,6 +39,13 @@ pub(crate) struct Report {
     stands_back: bool,
 }
 
+impl Report {
+    /// The partners that answered the node's last call.
+    pub(crate) fn answering(self) -> impl Iterator<Item = NodeId> {
+        self.calls.into_iter().filter(|&(_, grade)| grade != Grade::Failing).map(|(node, _)| node)
+    }
+}
+
 /// What this node knows of the links among itself and its partners.
 pub(crate) struct Reach {
     node: NodeId,

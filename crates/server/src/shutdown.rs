@@ -85,19 +85,24 @@ impl StopSignals {
 }
 
 /// Resolves if this node is control's only voter and has lost its mark, which nothing in the cluster can repair.
+///
+/// In a cluster that has had three nodes it only says so. It may hold more than any other node, and must be there to say
+/// that if `recover` is run on one of them.
 pub(crate) async fn stranded_founder(host: &Host) -> anyhow::Error {
-    tokio::time::sleep(REBUILT_WITHIN).await;
-    if !host.is_stranded(multiraft::GroupId(GroupId::CONTROL.0)) {
-        return std::future::pending().await;
-    }
-    anyhow::anyhow!(
-        "this node is control's only voter, and its mark is gone: the machine has rebooted, mark_dir is not the \
+    const STRANDED: &str = "this node is control's only voter, and its mark is gone: the machine has rebooted, mark_dir is not the \
          one that `init` or `recover` used, or data_dir is an old copy.\n\
-         If the cluster has never had three nodes, or not since `recover`, run\n  \
+         If the cluster has never had three nodes, or not since `recover`, then with this node stopped run\n  \
          splitsum recover --config FILE --all --accept-risk\n\
-         or set the cluster up again. Otherwise do neither: start this node when the others can reach it, and \
-         they rebuild it"
-    )
+         or set the cluster up again. Otherwise do neither: have this node run where the others can reach it, and \
+         they rebuild it";
+    tokio::time::sleep(REBUILT_WITHIN).await;
+    if host.is_stranded(multiraft::GroupId(GroupId::CONTROL.0)) {
+        if host.directory().nodes.len() < 3 {
+            return anyhow::anyhow!(STRANDED);
+        }
+        tracing::error!("{STRANDED}");
+    }
+    std::future::pending().await
 }
 
 /// Resolves once this node hears that it is no longer a member. It could only go on refusing uploads.

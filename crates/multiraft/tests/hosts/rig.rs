@@ -183,6 +183,10 @@ impl Rig {
         self.running.values().for_each(|(host, _)| host.set_directory(self.directory.clone()));
     }
 
+    pub fn stopped(&self) -> Vec<u32> {
+        self.configs.keys().copied().filter(|node| !self.running.contains_key(node)).collect()
+    }
+
     pub fn host(&self, node: u32) -> &Host {
         &self.running[&node].0
     }

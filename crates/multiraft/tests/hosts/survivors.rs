@@ -1,14 +1,20 @@
 //! What the other nodes say before the operator forces a stopped node's replica to go on alone.
 
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 
 use multiraft::{Objection, Survivors};
 
 use crate::machine::Diaries;
 use crate::rig::*;
 
+fn ask_naming(rig: &Rig, node: u32, lost: &[u32]) -> std::io::Result<Survivors> {
+    let lost = lost.iter().copied().map(NodeId).collect();
+    rig.runtime.block_on(multiraft::ask_survivors(&rig.configs[&node], &Diaries, &[GROUP], &lost))
+}
+
+/// The operator names every node that does not run. The relay in front of such a node hangs up, which proves nothing.
 fn ask(rig: &Rig, node: u32) -> Survivors {
-    rig.runtime.block_on(multiraft::ask_survivors(&rig.configs[&node], &Diaries, &[GROUP])).unwrap()
+    ask_naming(rig, node, &rig.stopped()).unwrap()
 }
 
 fn objection(rig: &Rig, node: u32) -> Option<Objection> {
@@ -96,11 +102,15 @@ fn a_node_that_has_lost_its_directory_hears_from_a_survivor_or_needs_the_address
     std::fs::write(config.data_dir.join("directory"), "damaged").unwrap();
     assert_eq!(objection(&rig, 3), Some(Objection::IsFurtherOn(NodeId(2))));
     rig.kill(2);
-    let config = rig.configs.get_mut(&3).unwrap();
-    let refusal = rig.runtime.block_on(multiraft::ask_survivors(config, &Diaries, &[GROUP])).unwrap_err();
+    let refusal = ask_naming(&rig, 3, &[1]).unwrap_err();
     assert!(refusal.to_string().contains("could not ask node 1, 2"), "{refusal}");
-    config.seeds = [1, 2].map(|node| rig.directory.nodes[&NodeId(node)].clone()).into();
-    assert_eq!(objection(&rig, 3), None);
+    assert!(ask_naming(&rig, 3, &[1, 2]).unwrap().objections.is_empty());
+    let relayed = [1, 2].map(|node| rig.directory.nodes[&NodeId(node)].clone());
+    rig.configs.get_mut(&3).unwrap().seeds = relayed.into();
+    assert!(ask_naming(&rig, 3, &[]).is_err(), "silent seeds are taken for lost");
+    let refusing = [1, 2].map(|node| rig.configs[&node].listen.to_string());
+    rig.configs.get_mut(&3).unwrap().seeds = refusing.into();
+    assert!(ask_naming(&rig, 3, &[]).unwrap().objections.is_empty());
 }
 
 #[test]
@@ -117,37 +127,57 @@ fn a_replica_with_a_damaged_file_does_not_take_the_place_of_a_sound_one() {
     assert_eq!(objection(&rig, 1), Some(Objection::IsDamaged(NodeId(2))));
 }
 
-/// Node 3 is stopped, and its calls to node 2 go to an address that drops them for as long as the last value lives.
-fn rig_with_a_silent_port() -> (Rig, SocketAddr, impl Sized) {
+/// Stops node 3, which takes each of these nodes to be at that address.
+fn stop_misled(rig: &mut Rig, addresses: &[(u32, SocketAddr)]) {
+    let mut directory = rig.directory.clone();
+    directory.version += 1;
+    directory.nodes.extend(addresses.iter().map(|(node, address)| (NodeId(*node), address.to_string())));
+    rig.host(3).set_directory(directory);
+    rig.stop(3);
+}
+
+/// An address at which nothing listens. Its port is below those that the system hands out.
+fn unused_address(rig: &Rig) -> SocketAddr {
+    SocketAddr::new(rig.configs[&2].listen.ip(), 18_446)
+}
+
+/// A port whose queue is full drops packets, as does a dead machine, a firewall, or a node that has long been paused.
+#[test]
+fn a_survivor_that_the_network_hides_is_not_taken_for_lost() {
     let mut rig = Rig::grown(3, timing());
     rig.kill(1);
     rig.cut(&[(2, 3)]);
-    // These ports are below those that the system hands out, on an address of the rig's own.
-    let address = SocketAddr::new(rig.configs[&2].listen.ip(), 18_446);
-    rig.directory.nodes.insert(NodeId(2), address.to_string());
-    rig.publish();
-    rig.stop(3);
-    let full = rig.runtime.block_on(async {
+    let (refusing, address) = (rig.configs[&1].listen, unused_address(&rig));
+    stop_misled(&mut rig, &[(1, refusing), (2, address)]);
+    let _full = rig.runtime.block_on(async {
         let socket = tokio::net::TcpSocket::new_v4().unwrap();
         socket.bind(address).unwrap();
         socket.listen(1).unwrap()
     });
     let connect = || TcpStream::connect_timeout(&address, A_WHILE / 3).ok();
-    let queued = Vec::from_iter(std::iter::from_fn(connect).take(9));
-    (rig, address, (full, queued))
+    let _queued = Vec::from_iter(std::iter::from_fn(connect).take(9));
+    let survivors = ask_naming(&rig, 3, &[]).unwrap();
+    assert_eq!(survivors.lost, [NodeId(1)].into(), "it is taken for lost");
+    assert_eq!(survivors.objections[&GROUP], Objection::IsSilent(NodeId(2)));
+    assert!(ask_naming(&rig, 3, &[2]).unwrap().objections.is_empty());
 }
 
 #[test]
-fn a_survivor_that_has_been_paused_until_its_port_is_full_is_not_taken_for_lost() {
-    let (rig, address, _silence) = rig_with_a_silent_port();
-    let _admin = TcpListener::bind((address.ip(), address.port() - 2)).unwrap();
-    assert_eq!(objection(&rig, 3), Some(Objection::IsUnheard(NodeId(2))));
+fn a_proxy_that_hangs_up_does_not_show_that_its_node_is_lost() {
+    let mut rig = Rig::grown(3, timing());
+    (1..=3).for_each(|node| rig.kill(node));
+    assert_eq!(ask_naming(&rig, 3, &[1]).unwrap().objections[&GROUP], Objection::IsSilent(NodeId(2)));
 }
 
-/// A known issue: it looks just like a dead machine.
 #[test]
-#[should_panic(expected = "it is taken for lost")]
-fn a_survivor_that_the_network_hides_is_not_taken_for_lost() {
-    let (rig, _, _silence) = rig_with_a_silent_port();
-    assert!(!ask(&rig, 3).lost.contains(&NodeId(2)), "it is taken for lost");
+fn a_survivor_that_cannot_be_called_objects_if_it_calls_or_another_node_hears_it() {
+    let mut rig = Rig::grown(3, timing());
+    let refusing = unused_address(&rig);
+    stop_misled(&mut rig, &[(2, refusing)]);
+    let objection = |rig: &Rig| ask_naming(rig, 3, &[1, 2]).unwrap().objections.get(&GROUP).copied();
+    rig.cut(&[(2, 3)]);
+    assert_eq!(objection(&rig), Some(Objection::IsUnheard(NodeId(2))), "node 1 hears it");
+    rig.kill(1);
+    rig.cut(&[]);
+    assert_eq!(objection(&rig), Some(Objection::IsUnheard(NodeId(2))), "it calls");
 }

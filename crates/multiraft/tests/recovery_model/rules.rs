@@ -77,6 +77,10 @@ pub enum Clause {
     /// The fault model: one member at a time has a bad disk. Off: any disk that still has its mark or its record of
     /// a loss may be restored too, short of a reboot.
     OneBadDisk,
+    /// No replica is forced while a node is silent that the operator has not called lost.
+    SilenceObjects,
+    /// Nor while a node keeps files of the group, and cannot say how far they reach.
+    UntoldFilesObject,
 }
 
 /// The clauses in force.

@@ -15,6 +15,8 @@ pub enum Promise {
     KeepsCommits,
     OneLeader,
     Heals,
+    /// It is about the operator's last resort, and is not among [`Self::ALL`].
+    SparesSurvivors,
 }
 
 impl Promise {
@@ -25,6 +27,7 @@ impl Promise {
             Self::KeepsCommits => system.keeps_committed_entries(),
             Self::OneLeader => !system.term_led_twice,
             Self::Heals => system.heals(rules) || system.needs_operator(rules),
+            Self::SparesSurvivors => system.spares_survivors(rules),
         }
     }
 }

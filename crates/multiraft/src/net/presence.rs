@@ -1,0 +1,60 @@
+//! Whether a process runs at an address, as far as one attempt to connect shows.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rustix::net::{RecvFlags, recv};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::time::timeout;
+
+use super::Net;
+use crate::api::NodeId;
+
+/// What is known of a node, from the least sign of life to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Presence {
+    /// Its machine says that nothing listens at its address, or another node answers there.
+    Absent,
+    /// Nothing is known. A dead machine looks like this, and so does a running node that the network hides.
+    Silent,
+    /// It gives its ID, or holds a connection and says nothing, as a paused process does.
+    Running,
+}
+
+impl Net {
+    /// Looks for `node`, trusted or not, or for any node if that is `None`. Each step may take `patience`.
+    pub(crate) async fn presence(&self, address: &str, node: Option<NodeId>, patience: Duration) -> Presence {
+        let Ok(Ok(targets)) = timeout(patience, lookup_host(address)).await else { return Presence::Silent };
+        let look = async |target| {
+            let mut socket = match timeout(patience, connect(target)).await {
+                Ok(Ok(Some(socket))) => socket,
+                Ok(Ok(None)) => return Presence::Absent,
+                _ => return Presence::Silent,
+            };
+            match timeout(patience, self.tls.introduce(&mut socket)).await {
+                Ok(Ok(id)) if node.is_some_and(|node| node != id) => Presence::Absent,
+                // A proxy that cannot reach the node hangs up.
+                Ok(Err(_)) => Presence::Silent,
+                Ok(Ok(_)) | Err(_) => Presence::Running,
+            }
+        };
+        join_all(targets.map(look)).await.into_iter().max().unwrap_or(Presence::Silent)
+    }
+}
+
+/// A connection, or `None` if the machine itself refuses it.
+///
+/// A machine refuses with a reset. A firewall usually does so with an ICMP message, which gives the same error, but which
+/// Linux also leaves in the socket's queue of errors.
+async fn connect(target: SocketAddr) -> io::Result<Option<TcpStream>> {
+    let socket = if target.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let kept = socket.as_fd().try_clone_to_owned()?;
+    let has_icmp = || recv(&kept, &mut [0; 1], RecvFlags::ERRQUEUE | RecvFlags::DONTWAIT).is_ok();
+    match socket.connect(target).await {
+        Err(error) if error.kind() == io::ErrorKind::ConnectionRefused && !has_icmp() => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
