@@ -3,9 +3,9 @@
 use std::{os::unix::fs::MetadataExt, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use multiraft::{NodeId, Objection, Survivors};
+use multiraft::{NodeId, Objection, Survivors, Traces};
 use server::config::Config;
-use state::{GroupId, GroupKind};
+use state::{GroupId, GroupKind, control::split_version};
 
 use crate::print;
 
@@ -57,7 +57,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let called_lost = args.lost.into_iter().map(NodeId).collect();
     let survivors =
         multiraft::ask_survivors(&config.cluster()?, &server::env::Machines, &asked, &called_lost).await;
-    let Survivors { members, lost, silent, objections } =
+    let Survivors { members, lost, silent, version, objections } =
         survivors.with_context(|| format!("cannot recover {} on {}", groups[0], config.name))?;
     let name = |node: &NodeId| format!("node {node} ({})", members[node]);
     let list = |nodes: Vec<&NodeId>| {
@@ -73,7 +73,10 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         );
     }
     for group in groups.into_iter().filter(|group| !objections.contains_key(&multiraft::GroupId(group.0))) {
-        let forced = multiraft::force_sole_voter(&config.cluster()?, multiraft::GroupId(group.0));
+        // Nodes hold what control decided, under versions that it must not use again.
+        let (era, index) = split_version(if group == GroupId::CONTROL { version } else { 0 });
+        let traces = Traces { times_forced: era.into(), index };
+        let forced = multiraft::force_beyond(&config.cluster()?, multiraft::GroupId(group.0), traces);
         let forced = forced.with_context(|| format!("cannot recover {group} on {}", config.name))?;
         print::text(format!(
             "{group} goes on from entry {} of term {}",

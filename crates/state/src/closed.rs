@@ -56,7 +56,12 @@ impl Closed {
 
     /// Whether the task has been ended with immediate effect, so that no bucket takes uploads, whatever the time.
     pub fn has_ended(&self) -> bool {
-        self.revision & ENDED != 0
+        Self::is_after_end(self.revision)
+    }
+
+    /// Whether a copy with this [`Self::revision`] [has ended](Self::has_ended).
+    pub fn is_after_end(revision: u64) -> bool {
+        revision & ENDED != 0
     }
 
     pub(crate) fn end(&mut self) {

@@ -9,10 +9,12 @@
 //! | [`silences`] | control's voters | remembers for how long members have been silent |
 //! | [`follow`] | each group's leader | brings control's decisions to the group |
 //! | [`placement`] | control's leader | places groups, and replaces lost members |
+//! | [`era`] | any node | holds new numbers back after a recovery of control |
 //! | [`watermark`] | control's leader | moves the watermark |
 //! | [`format`](mod@format) | control's leader | raises the cluster's format version |
 
 pub(crate) mod detector;
+pub(crate) mod era;
 mod follow;
 mod format;
 pub(crate) mod keys;

@@ -9,7 +9,7 @@ use state::{
 };
 use tokio::time::sleep;
 
-use super::detector::FailureDetector;
+use super::{detector::FailureDetector, era};
 use crate::{core::Core, error::TransientError, failure_watch::FailureWatch};
 
 /// The time between two rounds while groups are being founded or moved.
@@ -37,8 +37,8 @@ pub(super) async fn arrange(core: Arc<Core>) {
 /// Returns whether groups are being founded or moved.
 async fn arrange_once(core: &Core, detector: &mut FailureDetector) -> Result<bool, TransientError> {
     let cache = core.refresh().await?;
-    let era = core.env.groups.recoveries(GroupId::CONTROL);
-    if era > cache.metadata.era() && cache.metadata.format.has(Capability::Mending) {
+    let due = era::due(core, &cache.metadata).await?;
+    if let Some(era) = due.filter(|_| cache.metadata.format.has(Capability::Mending)) {
         return core.propose(GroupId::CONTROL, &BeginEra(era)).await.map(|()| true);
     }
     let now = core.now().ok_or(TransientError::Starting)?;
@@ -53,11 +53,25 @@ async fn arrange_once(core: &Core, detector: &mut FailureDetector) -> Result<boo
         lost: &overdue & &detector.silent_for(replace_after),
     };
     replace_by_spares(&cache.metadata, &mut command, overdue);
+    if due.is_some() && cache.is_ready {
+        hold_back_new_groups(&cache.metadata, &mut command);
+    }
     let next = Placement::arranged(&cache.metadata, &command);
     if next != cache.metadata.placement {
         core.propose(GroupId::CONTROL, &command).await?;
     }
     Ok(!next.is_steady())
+}
+
+/// Calls spares silent until they no longer make a triple, whose groups might get the IDs of forgotten ones.
+fn hold_back_new_groups(metadata: &ClusterMetadata, command: &mut Arrange) {
+    let placement = &metadata.placement;
+    for &spare in metadata.members.keys().rev().filter(|&&id| !placement.is_placed(id)) {
+        if Placement::arranged(metadata, command).groups.keys().all(|id| placement.groups.contains_key(id)) {
+            break;
+        }
+        command.silent.insert(spare);
+    }
 }
 
 /// Those of the `silent` members whose groups could move.

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use super::status_of;
 use crate::api::{GroupId, NodeId};
 use crate::message::RecoveryStatus;
-use crate::raft::{ReplicaId, awaited, is_quorum, members};
+use crate::raft::{ReplicaId, awaited, is_quorum, members, term_of};
 use crate::replica::Context;
 
 /// The answers of those replicas of one group that could be reached. Its members are those of the furthest log.
@@ -61,6 +61,11 @@ impl Survey {
     /// Whether a quorum of the voters has answered.
     pub(crate) fn is_conclusive(&self) -> bool {
         self.has_quorum_of(|_| true)
+    }
+
+    /// The term of the furthest log, if a quorum has answered.
+    pub(crate) fn term(&self) -> Option<u64> {
+        self.furthest().filter(|_| self.is_conclusive())?.last.as_ref().map(term_of)
     }
 
     /// Whether the group loses nothing if `node` is shut out for good: a quorum knows that it does not vote.

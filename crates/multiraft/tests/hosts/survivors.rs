@@ -81,12 +81,25 @@ fn a_survivor_that_went_on_alone_and_has_rebooted_objects() {
     multiraft::force_sole_voter(&rig.configs[&3], GROUP).unwrap();
     rig.start(3);
     rig.propose(3, "alone");
-    assert_eq!(rig.host(3).times_forced(GROUP), 1);
+    assert_eq!(rig.on(3, |host| async move { host.times_forced(GROUP, TIMEOUT).await }), Some(1));
     rig.stop(3);
     rig.clear_marks(3);
     rig.start(3);
     assert_eq!(objection(&rig, 2), Some(Objection::IsFurtherOn(NodeId(3))));
     assert!(rig.status(3).unwrap().halted.unwrap().contains("on this node again"));
+}
+
+#[test]
+fn a_forced_replica_counts_on_from_beyond_the_traces_of_its_group() {
+    let mut rig = Rig::grown(4, timing());
+    (1..=3).for_each(|node| rig.stop(node));
+    let traces = multiraft::Traces { times_forced: 2, index: 25_000 };
+    multiraft::force_beyond(&rig.configs[&3], GROUP, traces).unwrap();
+    rig.start(3);
+    assert!(rig.propose(3, "next") > traces.index);
+    assert_eq!(rig.on(4, |host| async move { host.times_forced(GROUP, TIMEOUT).await }), Some(3));
+    (1..=2).for_each(|node| rig.start(node));
+    (1..=2).for_each(|node| rig.await_state(node, "next"));
 }
 
 #[test]

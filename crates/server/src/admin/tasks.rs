@@ -148,7 +148,16 @@ impl Session<'_> {
         Ok(self.propose_as_admin(&change).await??)
     }
 
+    /// Fails if the task is new, and might get the key of one that control has forgotten.
+    async fn check_key_for(&self, settings: &TaskSettings) -> Outcome<()> {
+        if self.cache.task(&settings.task.id).is_none() {
+            self.node.check_era().await?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn add_task(&self, task: api::AddTask) -> Outcome<()> {
+        self.check_key_for(&task.settings).await?;
         let check = |metadata: &ClusterMetadata| {
             check_addition(metadata, &task)?;
             let old = known(metadata, &task.settings).filter(|_| !task.terms.waive_all);
@@ -203,6 +212,7 @@ impl Session<'_> {
     }
 
     pub(super) async fn import_task(&self, api::ImportTask { task, start }: api::ImportTask) -> Outcome<()> {
+        self.check_key_for(&task.settings).await?;
         let check = |metadata: &ClusterMetadata| {
             check_addition(metadata, &task)?;
             known(metadata, &task.settings).map_or(Ok(()), |old| check_same_access(old, &task.settings))

@@ -13,6 +13,8 @@ use crate::{TaskKey, message::requests};
 const INDEX_BITS: u32 = 40;
 /// How far apart the first task keys of two eras are, and likewise their first serial numbers of groups.
 const NUMBERS_PER_ERA: u32 = 100_000;
+/// How much longer the step between two HPKE keys' IDs is in each era.
+const KEY_ID_STEP_PER_ERA: u8 = 22;
 
 requests! {
     since V5;
@@ -23,15 +25,26 @@ requests! {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct BeginEra(pub u16);
 
+/// The era of a [version](ClusterMetadata::version), and its index in control's log.
+pub fn split_version(version: u64) -> (u16, u64) {
+    ((version >> INDEX_BITS) as u16, version % (1 << INDEX_BITS))
+}
+
 impl ClusterMetadata {
     /// How often control is known to have been recovered.
     pub fn era(&self) -> u16 {
-        (self.version >> INDEX_BITS) as u16
+        split_version(self.version).0
     }
 
     /// The version of a change that the entry at `index` makes.
     pub(super) fn version_at(&self, index: u64) -> u64 {
         u64::from(self.era()) << INDEX_BITS | index
+    }
+
+    /// How far apart the IDs of HPKE keys are. Clients may hold a key that control has forgotten, and learn that only if
+    /// its ID is unknown. IDs are too few to skip, so each era steps through them differently, and by an odd number.
+    pub(super) fn key_id_step(&self) -> u8 {
+        (self.era() as u8).wrapping_mul(KEY_ID_STEP_PER_ERA) | 1
     }
 
     /// The key for a new task.

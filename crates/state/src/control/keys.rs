@@ -247,7 +247,8 @@ impl Founded {
             return Ok(());
         }
         self.check_room_for_key()?;
-        let mut ids = (1..=u8::MAX).map(|step| after.wrapping_add(step));
+        let mut ids =
+            (1..=u8::MAX).map(|step| after.wrapping_add(step.wrapping_mul(self.metadata.key_id_step())));
         let id = ids.find(|&id| keys.iter().all(|key| key.id != id)).expect("some IDs are always unused");
         self.key_holders.clear();
         let usage = KeyUsage::default();

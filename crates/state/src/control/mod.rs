@@ -36,7 +36,7 @@ pub use self::{
         ReadProgress, RenewJob, Seal,
     },
     condition::IfUnchanged,
-    era::BeginEra,
+    era::{BeginEra, split_version},
     keys::{
         CloseKey, HoldKey, ImportKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt, ReopenKey,
         RotateKey, ScheduleKeys,

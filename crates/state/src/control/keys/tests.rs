@@ -77,6 +77,23 @@ fn rotate(state: &mut Founded, after: u8) -> Result<(), Declined> {
     state.rotate_key(RotateKey { after, secret: Secret::new([2; 32]), now: now(state) })
 }
 
+#[test]
+fn a_control_that_was_recovered_gives_no_key_the_id_of_one_that_it_has_forgotten() {
+    let next_ids = |era| {
+        let mut state = cluster();
+        state.begin_era(BeginEra(era));
+        [(); 3].map(|()| {
+            let after = state.metadata.newest_key().id;
+            rotate(&mut state, after).unwrap();
+            pass_days(&mut state, 1);
+            state.metadata.newest_key().id
+        })
+    };
+    let (lost, later) = (next_ids(0), next_ids(1));
+    assert_eq!(lost, [2, 3, 4]);
+    assert!(later.iter().all(|id| *id > 4), "{later:?}");
+}
+
 /// Passes whole days, in the watermark's longest steps.
 fn pass_days(state: &mut Founded, days: u64) {
     for _ in 0..days * DAY / Advance::MAX_STEP_SECS {

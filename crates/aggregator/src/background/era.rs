@@ -1,0 +1,32 @@
+//! Keeps a control group that has been recovered from giving out a number before it has begun its new era.
+//!
+//! Until then its next task key, group ID or HPKE key ID may be one that its lost entries had used. Eras need format 5,
+//! so a cluster at format 4 stays in that state until it is raised.
+
+use std::time::Duration;
+
+use state::{Capability, Format, GroupId, control::ClusterMetadata};
+
+use crate::{core::Core, error::TransientError};
+
+/// How long control's replicas have to say how often it has been recovered.
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+
+/// The era that control should be in, if `metadata` is of an earlier one.
+pub(super) async fn due(core: &Core, metadata: &ClusterMetadata) -> Result<Option<u16>, TransientError> {
+    let recoveries = core.env.groups.recoveries(GroupId::CONTROL, ANSWER_WITHIN).await;
+    let era = recoveries.ok_or(TransientError::Busy("too few of control's voters answer"))?;
+    Ok((era > metadata.era()).then_some(era))
+}
+
+/// Fails while an era is due.
+pub(crate) async fn check(core: &Core) -> Result<(), TransientError> {
+    let cache = core.refresh().await?;
+    match due(core, &cache.metadata).await? {
+        None => Ok(()),
+        Some(_) if core.can(Capability::Mending) => {
+            Err(TransientError::Busy("control has just been recovered"))
+        }
+        Some(_) => Err(TransientError::NotRaised(Format::V5)),
+    }
+}
