@@ -8,7 +8,7 @@
 the state, to encode those bytes, to encrypt them and to add a checksum. And the watermark's small entries made each timed checkpoint count as news.
 
 **Fix, in part.** A state is encoded once, into a buffer of its measured size, and is encrypted and decrypted where it lies. The same results now peak at
-about 425 MB. A state of over 16 MB is saved again only when its log has grown as large, or after a day, unless a checkpoint would free reports or
+about 400 MB, and an idle minute writes 1 MB. A state of over 16 MB is saved again only when its log has grown as large, or after a day, unless a checkpoint would free reports or
 index files.
 
 **A wrong guess.** The first rule asked whether the log was "clean", which is also false for a minute after any segment has filled. So control was

@@ -1,6 +1,6 @@
 # A full disk never got rid of a damaged replica
 
-**Found by** a model tester, from reading the code.
+**Found by** a model tester, from reading the code, and then shown on real processes.
 
 **How it showed.** A backlog filled one node's disk, and that lane's replica was then damaged. The backlog drained on the other two, but the
 damaged log could never shrink, so the node stayed full and out of service for good.

@@ -136,3 +136,17 @@ fn no_replica_misses_the_empty_folders_that_are_cleared_out_of_every_node() {
     rig.place(&[1, 2, 4]);
     rig.await_voters(&[1, 2, 4]);
 }
+
+#[test]
+fn a_directory_that_cannot_be_read_at_one_start_is_still_there_at_the_next() {
+    let mut rig = Rig::grown(3, timing());
+    (1..=3).for_each(|node| rig.stop(node));
+    let (path, aside) = (rig.configs[&1].data_dir.join("directory"), rig.root.path().join("aside"));
+    fs::hard_link(&path, &aside).unwrap();
+    make_unreadable(&path);
+    rig.start(1);
+    fs::rename(aside, path).unwrap();
+    rig.stop(1);
+    rig.start(1);
+    assert_eq!(rig.host(1).directory().nodes, rig.directory.nodes);
+}

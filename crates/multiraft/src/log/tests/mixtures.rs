@@ -48,14 +48,14 @@ fn state_at(last: LogId) -> String {
 }
 
 impl Past {
-    fn new() -> Self {
-        let node = Node::new(USUAL_SECTORS, 4);
+    fn new(format: u8) -> Self {
+        let node = Node::new(USUAL_SECTORS, format);
         let (log, appended, checkpoints, copies) = Default::default();
         Self { node, term: 1, log, appended, checkpoints, copies }
     }
 
-    fn random(rng: &mut StdRng) -> Self {
-        let mut past = Self::new();
+    fn random(rng: &mut StdRng, format: u8) -> Self {
+        let mut past = Self::new(format);
         past.append(5, false);
         for _ in 0..STEPS {
             match rng.random_range(0..16) {
@@ -233,9 +233,9 @@ fn read_replica(root: &Path) -> io::Result<(Held, BTreeMap<LogId, String>, Conti
 }
 
 /// Harms each file in turn, and then mixes many.
-fn check(seed: u64) {
+fn check(seed: u64, format: u8) {
     let mut rng = StdRng::seed_from_u64(seed);
-    let past = Past::random(&mut rng);
+    let past = Past::random(&mut rng, format);
     let now = past.files();
     assert!(past.check(&now, "unharmed"));
     assert!(past.check(&past.files_of_last_release(), "unharmed, as the last release wrote it"));
@@ -278,18 +278,24 @@ fn check(seed: u64) {
 
 #[test]
 fn no_mixture_of_files_opens_as_a_log_or_a_checkpoint_that_never_was() {
-    (0..4).for_each(check);
+    (0..4).for_each(|seed| check(seed, 4));
+}
+
+#[test]
+fn nor_does_one_whose_shared_log_has_carried_records() {
+    (4..6).for_each(|seed| check(seed, 5));
 }
 
 #[test]
 #[ignore = "starts a node on thousands of mixtures"]
 fn nor_does_any_mixture_of_more_runs() {
-    (100..125).for_each(check);
+    (100..125).for_each(|seed| check(seed, 4));
+    (200..205).for_each(|seed| check(seed, 5));
 }
 
 /// Entries 5 to 9 of the first term are cut off. The segment that begins at the cut has 5 to 7 of the second.
 fn past_with_a_cut(is_shared: bool) -> Past {
-    let mut past = Past::new();
+    let mut past = Past::new(4);
     past.append(10, false);
     past.fail_over(5);
     past.append(3, is_shared);
@@ -333,7 +339,7 @@ fn the_last_releases_checkpoint_is_found_damaged_if_it_has_anothers_state_and_is
 #[test]
 #[should_panic(expected = "this log never was")]
 fn the_last_releases_log_is_found_damaged_even_if_a_term_begins_where_the_lost_segment_ended() {
-    let mut past = Past::new();
+    let mut past = Past::new(4);
     past.append(10, false);
     past.fail_over(5);
     past.append(3, false);
