@@ -21,6 +21,12 @@ const BEHIND_SECS: u64 = 10;
 /// The time between the two readings of the backlog.
 const WATCH: Duration = Duration::from_secs(2);
 
+/// The most that a log is taken to need for a byte of reports. Entries of the smallest reports need up to 1.4, and a log
+/// that is larger than this still holds finished ones.
+const MAX_LOG_OVERHEAD: f64 = 1.5;
+/// A byte of log takes this much of a disk's room, since the reserve grows with the logs.
+const ROOM_PER_LOG_BYTE: f64 = 1.05;
+
 /// Where the backlog is heading, if it goes on changing as it does now.
 #[derive(Debug, PartialEq, Serialize)]
 pub struct Forecast {
@@ -46,8 +52,8 @@ struct Trend {
     is_behind: bool,
 }
 
-/// A node's name, its room in bytes, and the groups that it stores.
-type Disk = (String, u64, Vec<GroupId>);
+/// A node's name, its room in bytes, and the groups that it stores, each with the size of its log there.
+type Disk = (String, u64, Vec<(GroupId, u64)>);
 
 impl Forecast {
     /// Reads the backlog twice, and extrapolates. Returns `None` at once if `status` shows no lane that is behind.
@@ -85,11 +91,16 @@ impl Forecast {
         });
         let disks = nodes.iter().filter_map(|NodeStatus { info, health, .. }| {
             let stored = groups.iter().filter(|group| group.info.nodes.contains(&info.id));
-            Some((
-                info.member.name.clone(),
-                health.as_ref()?.room_bytes?,
-                stored.map(|group| group.info.id).collect(),
-            ))
+            let health = health.as_ref()?;
+            let log_bytes = |id: GroupId| {
+                health
+                    .replicas
+                    .iter()
+                    .find(|replica| replica.group.0 == id.0)
+                    .map_or(0, |replica| replica.log_bytes)
+            };
+            let logs = stored.map(|group| (group.info.id, log_bytes(group.info.id)));
+            Some((info.member.name.clone(), health.room_bytes?, logs.collect()))
         });
         Some(Self::new(&trends.collect(), disks))
     }
@@ -99,8 +110,12 @@ impl Forecast {
             (lane.growth_bytes_per_sec < 0.0).then(|| (lane.bytes as f64 / -lane.growth_bytes_per_sec) as u64)
         });
         let fulls = disks.filter_map(|(node, room_bytes, groups)| {
-            let growth: f64 =
-                groups.iter().filter_map(|id| trends.get(id)).map(|lane| lane.growth_bytes_per_sec).sum();
+            let growths = groups.iter().filter_map(|(id, log_bytes)| {
+                let lane = trends.get(id)?;
+                let overhead = (*log_bytes as f64 / lane.bytes.max(1) as f64).clamp(1.0, MAX_LOG_OVERHEAD);
+                Some(lane.growth_bytes_per_sec * overhead * ROOM_PER_LOG_BYTE)
+            });
+            let growth: f64 = growths.sum();
             (growth > 0.0).then(|| Full { in_secs: (room_bytes as f64 / growth) as u64, node })
         });
         Self {
@@ -145,8 +160,8 @@ mod tests {
             |rate: f64| Trend { bytes: 600_000_000, growth_bytes_per_sec: rate * 1e6, is_behind: true };
         let trends = (0..).map(GroupId).zip(megabytes_per_sec.map(trend)).collect();
         let disks = [
-            ("a".into(), 72_000_000_000, vec![GroupId(0), GroupId(1)]),
-            ("b".into(), 54_000_000_000, vec![GroupId(2)]),
+            ("a".into(), 72_000_000_000, vec![(GroupId(0), 600_000_000), (GroupId(1), 600_000_000)]),
+            ("b".into(), 54_000_000_000, vec![(GroupId(2), 600_000_000)]),
         ];
         Forecast::new(&trends, disks.into_iter()).to_string()
     }
@@ -155,6 +170,17 @@ mod tests {
     fn a_backlog_ends_with_its_slowest_lane() {
         assert_eq!(forecast([-10.0, -2.0, -5.0]), "shrinking by 17.0 MB/s; gone in about 5 minutes");
         assert_eq!(forecast([-10.0, 0.0, -5.0]), "shrinking by 15.0 MB/s; no end in sight");
+    }
+
+    #[test]
+    fn a_disk_fills_with_what_the_log_adds_to_its_reports_and_with_the_reserve() {
+        let lasts = |log_bytes| {
+            let trend = Trend { bytes: 1000, growth_bytes_per_sec: 1.0, is_behind: true };
+            let disk = ("a".into(), 1_000_000, vec![(GroupId(0), log_bytes)]);
+            Forecast::new(&[(GroupId(0), trend)].into(), [disk].into_iter()).first_full.unwrap().in_secs
+                / 1000
+        };
+        assert_eq!([0, 1300, 1_000_000].map(lasts), [952, 732, 634]);
     }
 
     #[test]
