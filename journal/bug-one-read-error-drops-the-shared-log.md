@@ -9,7 +9,7 @@ log, which holds up to 45 s of acknowledged entries. In a young cluster that was
 A fault that has just passed looks exactly like that. The shared log's segments, the witness and the `node` file were given up the same way.
 So was the directory, and three nodes without one cannot find each other. A node that stopped then wrote its empty directory over the sound one.
 
-**Fix.** Each of those reads is tried six times over 3 s. A file that stays unreadable for longer, on a disk that passes its test, is a bad
+**Fix.** Each of those reads is tried six times over 3 s, and those of the shared log and `node` once more after the disk has passed its test. A file that stays unreadable for longer, on a disk that passes its test, is a bad
 disk, of which a group bears one at a time. An empty directory is never saved.
 
 **Cost.** A start takes 3 to 6 s longer for each file that cannot be read.

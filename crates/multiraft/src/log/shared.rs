@@ -130,8 +130,7 @@ impl SharedLog {
                 }
                 Ok(())
             };
-            is_whole =
-                appender.segments.salvage(appender.codec(), |error| self.disk.blames_file(error), keep)?;
+            is_whole = appender.segments.salvage(&self.disk, appender.codec(), keep)?;
         }
         if !is_whole {
             tracing::error!("the shared log is damaged: every replica here will recover as an old copy");
@@ -368,8 +367,8 @@ fn create(disk: &Disk) -> io::Result<()> {
 fn open_appender(disk: &Arc<Disk>) -> io::Result<Option<Appender>> {
     let dir = disk.shared_dir().join("log");
     let open = || {
-        let salt = files::patiently(|| files::read(&disk.cipher, &disk.shared_dir().join("salt")))?;
-        let open_segments = || files::patiently(|| Appender::open(disk.clone(), dir.clone(), salt, ZEROS));
+        let salt = disk.read_patiently(|| files::read(&disk.cipher, &disk.shared_dir().join("salt")))?;
+        let open_segments = || disk.read_patiently(|| Appender::open(disk.clone(), dir.clone(), salt, ZEROS));
         match open_segments() {
             Err(error) if disk.blames_file(&error) => skip_damage(disk, &dir).and_then(|()| open_segments()),
             result => result,

@@ -265,3 +265,11 @@ async fn no_append_succeeds_whose_sync_fails_and_no_replica_is_taken_for_damaged
         }
     }
 }
+
+#[test]
+fn a_read_is_not_given_up_if_its_outage_ends_while_the_disk_is_tested() {
+    let node = Node::new(USUAL_SECTORS, 4);
+    let start = node.recorder.moment();
+    let read = || if node.recorder.moment() == start { Err(rustix::io::Errno::IO.into()) } else { Ok(()) };
+    node.shared.disk.read_patiently(read).unwrap();
+}
