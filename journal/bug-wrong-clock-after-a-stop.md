@@ -25,4 +25,5 @@ from the future whenever the later clock was the wrong one, so that was undone.
 reports that then wait until their time.
 
 **Test.** `clock_faults::after_a_long_stop_one_voter_down_and_one_clock_behind_refuse_nothing_and_stop_nothing` in the
-simulator, and the two tests after it, of which `nor_do_they_if_the_leader_runs_other_software` is expected to fail.
+simulator, and the two tests after it, of which `nor_do_they_if_the_leader_runs_other_software` is expected to fail. The case
+`helper-clock-behind-after-a-stop` shows the Helper's side on real processes.
