@@ -9,17 +9,15 @@ The Leader had 16 reports and the Helper 32, so the earlier hour got `batchMisma
 **Cause.** A job's gate was claimed under its latest bucket. Once that was collected, the shard answered `Collected`
 without looking at the owner, and the job went on.
 
-**Fix.** Gates are claimed under a task key that no task has, so no collection touches them, and they last until the IDs of
-their latest bucket expire (`aggregator/src/helper/gate.rs`). The same mistake was possible at that expiry, since shards
-hear of the watermark one by one. So a job that is too old for its gate counts no report.
+**Fix.** Gates are claimed under a task key that no task has, so no collection touches them. The word that records a
+cancellation lasts until all of the job's buckets have expired (`aggregator/src/helper/gate.rs`).
 
 **Not taken.** Reading the owner on `Collected` fails once the shard has forgotten the collected bucket's IDs. A claim
 that names no bucket would keep every report ID of the same expiry for eight days. Refusing the job would be wrong for
 another Leader's job that mixes a collected hour with open ones.
 
-**Cost.** A busy Helper keeps each job's three records for `max_report_age` and a day, where it kept them for an hour after
-collection.
+**Cost.** A busy Helper kept each job's three records for an hour after collection. It now keeps two for `max_report_age` and
+a day, and one for `expire_after`, beside the two of the job's verdicts.
 
 **Test.** `a_cancelled_job_stays_cancelled_once_its_latest_bucket_is_collected` in the simulator makes the job itself, so
-it fails every time without the fix. The case `cancelled-job-counts-after-all` shows it on real processes. No test covers
-the race at expiry.
+it fails every time without the fix. The case `cancelled-job-counts-after-all` shows it on real processes.

@@ -41,5 +41,13 @@ stops nothing. A query string is as easily stripped as a header, a trailer would
 demanded the header would refuse other Leaders. `a_request_that_is_damaged_and_stripped_of_its_digest_costs_no_report` and
 `a_proxy_that_takes_only_daps_very_media_types_stops_no_job` pin it.
 
+**A fourth hole,** found by reading and reproduced in the simulator. The Helper forgot a gate with its job's IDs, and the Leader
+then fell back on the rules for other software. So after eight days a refusal split a counted job, and a damaged reply without
+a receipt was believed. Now a gate's first word lasts until the job's buckets expire, so a job that never arrived can still be
+cancelled, and one that did arrive waits. Its next send stores the other words again, which lead an inquiry to the verdicts. If
+no send can get through by then, the path must be mended. Having every old job wait did not work: three of 800 seeds hung on a
+job that the path always refuses. Keeping all three words would more than double what a Helper stores for each job.
+`no_reply_changes_a_counted_job_though_its_ids_have_expired` pins it.
+
 **What remains.** DAP gives a Leader no way to ask another Helper whether it has counted a job.
 `a_lasting_refusal_splits_no_job_that_a_foreign_helper_has_counted` is expected to fail.

@@ -166,7 +166,7 @@ pub enum Outcome {
         /// A send had arrived, so each report's ID must be [freed](Ask::Cancel) before it goes into another job.
         holds_ids: bool,
     },
-    /// The Helper no longer remembers names of this age.
+    /// A send may have arrived and been counted, but so long ago that only another would find the verdicts.
     Forgotten,
 }
 

@@ -8,8 +8,11 @@
 //! - If a send did, the cancellation has the job's key. It then commits a *tombstone*, which is an empty job with that ID
 //!   and another body, and the home shard's log settles the rest. A job that loses there never counts a report, so
 //!   any of its claims may be [released](super::release).
+//!
+//! No collection deletes a gate, since the job may have other buckets. Its first word lasts until all of them have
+//! expired. The others last only as long as the job's IDs, to save room, and a send that comes later stores them again.
 
-use dap::Bucket;
+use dap::{Bucket, Time};
 use state::shard::{Claim, Claimed, Commit, Decided, Expiry, JobKey, ReadDecided, ReadOwners};
 
 use super::{
@@ -53,22 +56,32 @@ impl Gate<'_> {
         self.cache.hasher.gate(self.task.key, self.name.id, &self.name.digest.0)
     }
 
-    /// The gate lasts until the IDs of this bucket expire, even if it is collected. The job may have earlier ones.
     fn bucket(&self) -> Bucket {
         self.task.dap().bucket_of(self.name.latest)
     }
 
-    /// Claims the first words for `owners`, in one entry. Returns the outcome of the very first.
-    async fn claim(&self, owners: &[u64]) -> Result<Claimed, TransientError> {
-        let expiry = Expiry::at(self.task.settings.remembers_until(self.bucket()));
-        let claim = |(key, &owner)| Claim { key, owner, expiry };
-        Ok(self.claims.claim_until_expiry(self.task, self.keys().into_iter().zip(owners).map(claim)).await?
-            [0])
+    /// When the job's last bucket expires, and so nothing more can come of it.
+    fn end(&self) -> Time {
+        self.task.settings.expires_at(self.bucket())
     }
 
-    /// Notes that a send of the job has arrived. The outcome is [`Claimed::Lost`] if the job has been cancelled, and
-    /// [`Claimed::TooOld`] if that may have been forgotten.
-    pub(super) async fn enter(&self, job: JobKey) -> Result<Claimed, TransientError> {
+    /// Claims the first words for `owners`, in one entry. Returns whether the very first is theirs, or is too old to be.
+    async fn claim(&self, owners: &[u64]) -> Result<bool, TransientError> {
+        let claim_until = |others_end| {
+            let ends = std::iter::once(self.end()).chain(std::iter::repeat(others_end));
+            let words = self.keys().into_iter().zip(owners).zip(ends);
+            let claims = words.map(|((key, &owner), end)| Claim { key, owner, expiry: Expiry::at(end) });
+            self.claims.claim_until_expiry(self.task, claims)
+        };
+        let mut outcomes = claim_until(self.task.settings.remembers_until(self.bucket())).await?;
+        if outcomes[1..].contains(&Claimed::TooOld) {
+            outcomes = claim_until(self.end()).await?;
+        }
+        Ok(outcomes[0] != Claimed::Lost)
+    }
+
+    /// Notes that a send of the job has arrived. Returns whether it may go on.
+    pub(super) async fn enter(&self, job: JobKey) -> Result<bool, TransientError> {
         self.claim(&words_of(job)[..RELEASED]).await
     }
 
@@ -79,27 +92,27 @@ impl Gate<'_> {
 
     /// Does what an inquiry asks.
     pub(super) async fn answer(&self, ask: Ask) -> Result<Outcome, TransientError> {
-        if matches!(ask, Ask::Cancel(_)) && self.claim(&[NOBODY]).await? == Claimed::TooOld {
-            return Ok(Outcome::Forgotten);
+        if matches!(ask, Ask::Cancel(_)) {
+            self.claim(&[NOBODY]).await?;
         }
         let keys = self.keys();
         let shard = self.cache.shards()?[self.cache.shard_number(keys[0])];
         let owners = self.core.read(shard, &ReadOwners(keys.into())).await?;
         let (cache, now) = self.core.metadata_and_time()?;
-        let forgotten_at = self.task.settings.remembers_until(self.bucket());
         let job = match owners[..] {
             [Some(NOBODY), ..] => return Ok(Outcome::Cancelled { holds_ids: false }),
             [Some(body), Some(low), Some(high), _] => {
                 JobKey { id: u128::from(high) << u64::BITS | u128::from(low), body }
             }
-            _ if Some(now).max(cache.metadata.watermark) >= Some(forgotten_at) => {
+            [Some(_), ..] => return Ok(Outcome::Forgotten),
+            _ if Some(now).max(cache.metadata.watermark) >= Some(self.end()) => {
                 return Ok(Outcome::Forgotten);
             }
             _ => return Ok(Outcome::Unseen),
         };
         let home = home_of(self.cache, job)?;
         if matches!(ask, Ask::Cancel(_)) {
-            let expiry = Expiry::at(self.task.settings.expires_at(self.bucket()));
+            let expiry = Expiry::at(self.end());
             let (rejected, parts) = Default::default();
             let tombstone = Commit { key: tombstone_of(job), task: self.task.key, expiry, rejected, parts };
             self.core.propose_idempotent(home, &tombstone).await?;

@@ -39,7 +39,10 @@ fn both_operators_keep_a_collected_batchs_ids_and_none_counts_again_under_any_ti
         assert_eq!(sim.collect(task, Interval::of(first.end)).await.unwrap().count, 3);
 
         sim.skip(secs(task.settings.max_report_age_secs + DAY_SECS)).await;
-        until("every ID has left", async || ids_held(sim) == [0, 0]).await;
+        // The first record of each of the three jobs' gates lasts as long as the job's verdicts.
+        until("every ID has left", async || ids_held(sim) == [0, 3]).await;
+        sim.skip(secs(task.settings.expire_after_secs - task.settings.max_report_age_secs - DAY_SECS)).await;
+        until("every gate has left", async || ids_held(sim) == [0, 0]).await;
     });
 }
 

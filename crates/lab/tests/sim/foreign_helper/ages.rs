@@ -1,7 +1,7 @@
 //! Reports that wait for a Helper or a repair until they are too old to count.
 
 use crypto::Forgery;
-use dap::{JobId, Reason};
+use dap::{JobId, Reason, job::Answer};
 use state::lane::{CreateJob, SplitJob};
 use tokio::time::sleep;
 
@@ -40,4 +40,25 @@ fn unreadable_reports_wait_for_a_repair_only_until_their_ids_expire() {
         sim.skip(secs(DAY_SECS + 2 * 3600)).await;
         assert_eq!(sim.counts(&sim.leader, task).await.pending, 0);
     });
+}
+
+#[test]
+fn no_reply_changes_a_counted_job_though_its_ids_have_expired() {
+    let refuse: fn(&Sim) = |sim| _ = sim.wire.always(|| Act::Refuse(super::invalid_message()));
+    let damage: fn(&Sim) =
+        |sim| super::tamper(sim, |answers| answers[0].1 = Answer::Reject(Reason::VdafVerifyError));
+    for lie in [refuse, damage] {
+        each_draft_with(short_lived, async |sim, task| {
+            let (time, batch) = sim.past(task);
+            _ = sim.wire.always(|| Act::LoseReply);
+            sim.upload(sim.leader.any_id(), &sim.reports(task, time, 4)).await;
+            until("it is counted", async || sim.counts(&sim.helper, task).await.aggregated == 4).await;
+            sim.skip(secs(DAY_SECS + 2 * 3600)).await;
+            *sim.wire.strips.lock() = Some("splitsum");
+            lie(sim);
+            sleep(secs(900)).await;
+            sim.heal();
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+        });
+    }
 }
