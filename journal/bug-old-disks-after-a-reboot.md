@@ -16,9 +16,10 @@ ahead of a sound disk.
 
 **What no witness can cover.** If a node's every file goes back together, as with a snapshot of a whole machine, the cluster is in a state
 that it really was in, and must act as it would have after a power cut then. Only something outside it can tell: the other operator, unless
-that was restored too, or a collector that kept its results. Uploads of the last 10 s before a crash are not witnessed either. Covering those
-would take a second sync, on another disk, for every upload.
+that was restored too, or a collector that kept its results. Uploads of the last 10 s before a crash are not witnessed either. A copy can be made at any
+moment, so covering those would take a write outside `data_dir` before every acknowledgement. That is two more syncs in a row, on the disk of `keys_dir`,
+and every upload would then depend on that disk. It was not built. A shorter period only narrows the gap.
 
 **Cost.** Two syncs in `keys_dir` each 10 s on a busy node, and two more before each result.
 
-**Tests.** `witness::` in `multiraft`'s `hosts`. Its last is expected to fail.
+**Tests.** `witness::` in `multiraft`'s `hosts`. Its last two are expected to fail. The case `old-disks-after-reboot` shows the fix on real processes.

@@ -15,7 +15,7 @@ merely rebooted. Any rule that lets them go on in the second case loses the entr
 A spare ends the exposure after 30 s. Test: the case `one-down-one-reboots`.
 
 **A founder reboots before two others have joined.** It looks just like an old copy of a founder whose cluster has grown, and going on would
-give control two histories. It exits and names `splitsum recover`. Test:
+give control two histories. A note in `keys_dir` that it has grown would go back with a restore of the whole machine. It exits and names `splitsum recover`. Test:
 `recovery_model::groups::a_founder_that_reboots_alone_goes_on`.
 
 **A staying voter is lost while another is being swapped out.** The newcomer holds a later leader's entries but not the joint membership, so it

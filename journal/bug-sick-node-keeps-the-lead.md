@@ -19,7 +19,23 @@ have reached leaders of 0.4.0 too, but would never have let a distant learner be
 **Cost.** An empty message on each beat to a partner that follows none of a node's groups. A node that is always more than 200 ms from
 both partners now leads nothing and is unready. With a third of its packets lost, a node was still ready at 3 of 38 checks.
 
-**What remains.** A group commits nothing while its leader is 300 ms or more from every other running voter, and no two of those are
-closer. A spare has no partners, so its links are not judged.
+**Starved nodes.** Under a load average of 700, fresh nodes did not become ready, and standing back was suspected. So a Leader's three nodes were
+paused at random, running 30 ms at a time, for 25 s in each of four mixes. No upload failed, and never were all three unready. The table gives the longest wait for one:
 
-**Tests.** `reach::tests` and `hosts::links`.
+| Mean pause of each node | This version | 0.4.0, which never stands back |
+|---|---|---|
+| 150, 150, 150 ms | 0.8 s | 0.7 s |
+| 400, 400, 400 ms | 3.8 s | 3.6 s |
+| 600, 300, 100 ms | 2.9 s | 4.0 s |
+| 500, 500, 0 ms | 1.6 s | 2.0 s |
+
+A leader resigns only to a voter that is fit, has caught up and does not stand back. If that one does not take over, Raft ends the transfer after a lease, and the old leader stands again.
+
+**What remains.** A group commits nothing while its leader is three ticks or more from every other running voter, and no two of those are
+closer. `openraft` takes no write without a lease, and has one setting for that lease and for the time in which followers refuse their votes. So a longer one slows
+every failover, which is what a longer `tick_ms` does.
+
+A spare has no partners, so its links are not judged. Control's leader could time its polls, but that says little about the links to another triple. And a
+near spare in the wrong zone would soon be swapped for the distant one anyway.
+
+**Tests.** `reach::tests` and `hosts::links`, whose last is expected to fail, as is the case `distant-spare-is-chosen`.

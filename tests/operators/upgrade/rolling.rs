@@ -7,6 +7,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::{Command, Stdio},
+    sync::LazyLock,
     time::Duration,
 };
 
@@ -23,6 +24,10 @@ use crate::{Clusters, PATIENCE, SPLITSUM, common, eventually};
 /// The commit of release 0.4.0.
 const RELEASE: &str = "20e89ab";
 const TASKS: [&str; 2] = ["page-load", "errors-09"];
+
+/// That release's binary.
+static RELEASED: LazyLock<PathBuf> =
+    LazyLock::new(|| std::env::var_os("SPLITSUM_RELEASED").map_or_else(build_release, PathBuf::from));
 
 /// What a node runs.
 #[derive(Clone, Copy)]
@@ -92,9 +97,19 @@ async fn both_clusters_go_forward_back_and_forward_again_under_load_and_lose_not
     assert_eq!(collect(local, &early).await, old_results);
 }
 
+#[test]
+#[ignore = "builds the last release, and takes a minute"]
+fn a_control_that_is_recovered_before_the_format_is_raised_uses_no_number_again() {
+    let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases/recover-forgets-tasks");
+    let mut run = Command::new("python3");
+    run.arg("-B").arg(case).args([SPLITSUM, "held"]).env("SPLITSUM_RELEASED", &*RELEASED);
+    let done = run.output().unwrap();
+    assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stdout));
+}
+
 impl Upgrade {
     async fn from_release() -> Self {
-        let released = std::env::var_os("SPLITSUM_RELEASED").map_or_else(build_release, PathBuf::from);
+        let released = RELEASED.clone();
         let folder = tempfile::tempdir().unwrap();
         let tasks = lab::local::DEFAULT_TASKS.replace("min_batch_size = 10000", "min_batch_size = 1");
         let file = tempfile::NamedTempFile::new().unwrap();

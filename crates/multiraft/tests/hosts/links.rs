@@ -1,4 +1,4 @@
-//! A preferred leader whose links work in one direction only.
+//! Links that are slow, or work in one direction only.
 
 use crate::rig::*;
 
@@ -26,4 +26,26 @@ fn a_leader_that_cannot_be_called_hands_over() {
 #[test]
 fn a_node_that_cannot_call_is_not_handed_the_lead() {
     assert_stands_back(&[(1, 2), (1, 3)]);
+}
+
+#[test]
+fn the_lead_is_not_lost_for_good_when_its_transferee_is_cut_off_during_the_handover() {
+    let rig = Rig::grown(3, Timing::default());
+    rig.cut_calls(&[(2, 1), (3, 1)]);
+    until("node 1 resigns", || !rig.leads(1));
+    for away in [2, 3] {
+        rig.cut(&[(away, 1), (away, 5 - away)]);
+        until("the other two commit", || rig.try_propose(1, "on", Vec::new(), A_WHILE).is_ok());
+    }
+}
+
+/// A known issue: Raft's lease of three ticks lapses before it can be renewed.
+#[test]
+#[should_panic(expected = "nothing commits")]
+fn a_group_commits_although_all_its_links_take_over_three_ticks() {
+    let rig = Rig::grown(3, Timing::default());
+    rig.propose(1, "near");
+    rig.delay(Timing::default().tick * 7 / 2);
+    std::thread::sleep(A_WHILE);
+    assert!(rig.try_propose(1, "far", Vec::new(), 4 * A_WHILE).is_ok(), "nothing commits");
 }

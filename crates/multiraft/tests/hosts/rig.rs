@@ -55,6 +55,7 @@ pub struct Rig {
     /// The format version with which each node marks its directory. From 4 on it has a shared log.
     format: u8,
     cuts: watch::Sender<Cuts>,
+    delay: watch::Sender<Duration>,
     pub root: tempfile::TempDir,
 }
 
@@ -80,6 +81,7 @@ impl Rig {
             directory: Directory { source: Some(GROUP), ..Directory::default() },
             format: 4,
             cuts: watch::Sender::default(),
+            delay: watch::Sender::default(),
             root: tempfile::tempdir().unwrap(),
         };
         // A loopback address of its own keeps others off a stopped node's port.
@@ -89,7 +91,7 @@ impl Rig {
         for (node, relay, own) in sockets {
             let address = relay.local_addr().unwrap().to_string();
             let listen = own.local_addr().unwrap();
-            rig.runtime.spawn(run_relay(relay, node, listen, rig.cuts.subscribe()));
+            rig.runtime.spawn(run_relay(relay, node, listen, rig.cuts.subscribe(), rig.delay.subscribe()));
             rig.directory.nodes.insert(NodeId(node), address.clone());
             let (cert_pem, key_pem) = rig.authority.issue(multiraft::node_name(NodeId(node)));
             let config = Config {
@@ -171,6 +173,11 @@ impl Rig {
     /// The first node of each pair cannot call the second, but answers its calls.
     pub fn cut_calls(&self, pairs: &[(u32, u32)]) {
         self.cuts.send_replace(pairs.iter().copied().collect());
+    }
+
+    /// Every reply between nodes is held up for at least this long.
+    pub fn delay(&self, delay: Duration) {
+        self.delay.send_replace(delay);
     }
 
     pub fn place(&mut self, voters: &[u32]) {
@@ -348,9 +355,15 @@ pub fn flip_byte(path: &Path, offset: usize) {
     fs::write(path, bytes).unwrap();
 }
 
-async fn run_relay(listener: TcpListener, node: u32, target: SocketAddr, cuts: watch::Receiver<Cuts>) {
+async fn run_relay(
+    listener: TcpListener,
+    node: u32,
+    target: SocketAddr,
+    cuts: watch::Receiver<Cuts>,
+    delay: watch::Receiver<Duration>,
+) {
     while let Ok((mut caller, _)) = listener.accept().await {
-        let mut cuts = cuts.clone();
+        let (mut cuts, delay) = (cuts.clone(), delay.clone());
         tokio::spawn(async move {
             // A node's first 16 bytes end with its ID.
             let mut preamble = [0; 16];
@@ -360,10 +373,26 @@ async fn run_relay(listener: TcpListener, node: u32, target: SocketAddr, cuts: w
             caller.set_nodelay(true)?;
             callee.set_nodelay(true)?;
             callee.write_all(&preamble).await?;
+            let ((mut calls, mut to_caller), (mut replies, mut to_callee)) = (caller.split(), callee.split());
+            let there = async {
+                tokio::io::copy(&mut calls, &mut to_callee).await?;
+                to_callee.shutdown().await
+            };
+            let back = async {
+                let mut bytes = vec![0; 8 << 10];
+                while let length @ 1.. = replies.read(&mut bytes).await? {
+                    let delay = *delay.borrow();
+                    if !delay.is_zero() {
+                        tokio::time::sleep(delay).await;
+                    }
+                    to_caller.write_all(&bytes[..length]).await?;
+                }
+                to_caller.shutdown().await
+            };
             tokio::select! {
                 biased;
                 _ = cuts.wait_for(|cuts| cuts.contains(&pair)) => {}
-                ended = tokio::io::copy_bidirectional(&mut caller, &mut callee) => return ended.map(drop),
+                ended = futures::future::try_join(there, back) => return ended.map(drop),
             }
             // A cut is silent.
             _ = cuts.wait_for(|cuts| !cuts.contains(&pair)).await;

@@ -1,6 +1,7 @@
 //! Old copies of every disk, on machines that have rebooted.
 
 use std::fs;
+use std::time::Duration;
 
 use crate::rig::*;
 
@@ -103,6 +104,17 @@ fn nor_do_they_serve_if_the_witnesses_are_restored_with_them() {
     rig.propose(1, "publish");
     (1..=3).for_each(|node| rig.stop(node));
     rig.configs.values().for_each(|config| fs::remove_file(&config.witness_file).unwrap());
+    boot_from_backups(&mut rig);
+    assert_halts(&rig);
+}
+
+/// A known issue: a witness is written only each 100 ticks. These are long, so that the crash comes first.
+#[test]
+#[should_panic(expected = "the past is served")]
+fn nor_do_copies_that_lack_only_the_last_seconds_before_a_crash() {
+    let mut rig = backed_up(3, Timing { tick: Duration::from_millis(400), ..timing() });
+    rig.propose(1, "acknowledged");
+    (1..=3).for_each(|node| rig.kill(node));
     boot_from_backups(&mut rig);
     assert_halts(&rig);
 }
