@@ -100,9 +100,20 @@ async fn both_clusters_go_forward_back_and_forward_again_under_load_and_lose_not
 #[test]
 #[ignore = "builds the last release, and takes a minute"]
 fn a_control_that_is_recovered_before_the_format_is_raised_uses_no_number_again() {
-    let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases/recover-forgets-tasks");
+    assert_case_passes("recover-forgets-tasks", "held");
+}
+
+#[test]
+#[ignore = "builds the last release"]
+fn recover_does_not_overrule_a_survivor_of_the_last_release_that_has_rebooted() {
+    assert_case_passes("recover-rebooted-survivor", "released");
+}
+
+/// Runs a script of `tests/cases`, in a mode that needs the last release.
+fn assert_case_passes(name: &str, mode: &str) {
+    let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases").join(name);
     let mut run = Command::new("python3");
-    run.arg("-B").arg(case).args([SPLITSUM, "held"]).env("SPLITSUM_RELEASED", &*RELEASED);
+    run.arg("-B").arg(case).args([SPLITSUM, mode]).env("SPLITSUM_RELEASED", &*RELEASED);
     let done = run.output().unwrap();
     assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stdout));
 }
