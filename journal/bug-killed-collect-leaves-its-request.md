@@ -20,3 +20,4 @@ follower's request stands on purpose, since the next follower wants that batch.
 **Cost.** A waiting `collect` polls every 2 to 4 s, where it could wait a minute, and each poll is a write to control.
 
 **Tests.** `a_collect_that_is_killed_leaves_no_request`, and `a_paused_collect_asks_again_and_a_stored_job_outlasts_it`.
+The case `killed-collect-behind-a-filter` is expected to fail.

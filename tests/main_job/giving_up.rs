@@ -146,7 +146,25 @@ async fn a_paused_collect_asks_again_and_a_stored_job_outlasts_it() {
     assert_eq!(serde_json::from_slice::<serde_json::Value>(&printed).unwrap()["count"], 2);
 }
 
-/// A known issue: nobody can tell how much of a pipe its reader has seen.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes ten seconds or more on two cores"]
+async fn a_follower_that_ends_just_after_a_batch_has_gone_into_a_pipe_goes_on_with_the_next() {
+    let clusters = Clusters::start(&serving(TASK)).await;
+    for (at, values) in [(clusters.time, "1"), (clusters.time.plus(10), "1 1")] {
+        succeeds(clusters.dir(), &format!("upload --dir . t {values} --at {}", at.0)).await;
+    }
+    let follower = clusters.stalled_follower().await;
+    // It cannot move its position now, and so ends where a kill would be the worst.
+    std::fs::remove_file(clusters.dir().join("position.next")).unwrap();
+    let ended = timeout(PATIENCE, follower.wait_with_output()).await.unwrap().unwrap();
+    assert!(ended.stdout.ends_with(b"Z,1,1999,0\n") && !ended.status.success());
+    let mut again = clusters.collecting("--follow position --format csv").spawn().unwrap();
+    let mut start = [0; 100];
+    again.stdout.as_mut().unwrap().read_exact(&mut start).await.unwrap();
+    assert!(String::from_utf8_lossy(&start).contains("Z,2,0,0\n"), "{}", start.escape_ascii());
+}
+
+/// A known issue: a batch that was cut off is printed whole, since nobody can tell whether its reader has kept the start.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes ten seconds or more on two cores"]
 #[should_panic(expected = "the first row is printed again")]

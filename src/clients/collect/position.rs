@@ -1,8 +1,9 @@
 //! The file in which `collect --follow` keeps its place, and printing that survives a crash.
 //!
 //! The position moves after a batch is printed, so a crash never skips one. To repeat none either, the file
-//! first records how long the output was, and a restarted follower looks there for what it was printing. That
-//! works only if standard output is a regular file.
+//! first records how long the output was, and a restarted follower looks there for what it was printing. A pipe
+//! cannot be read back, so there the kernel [counts](super::pipe) what is written. A batch that was cut off is printed again
+//! whole, since its reader may have died with the first part.
 
 use std::{
     fs::{self, File},
@@ -17,6 +18,8 @@ use anyhow::{Context, Result, bail, ensure};
 use client::CollectionJob;
 use dap::TaskId;
 use serde::{Deserialize, Serialize};
+
+use super::pipe::Counter;
 
 /// The version of the file's layout.
 const VERSION: u32 = 1;
@@ -33,6 +36,9 @@ struct Position {
     /// The length of the output file when the follower began to print this job's batch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     printing_at: Option<u64>,
+    /// Whether the lock's file counts how much of this job's batch has gone into a pipe.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_counted: bool,
 }
 
 /// A follower's position file.
@@ -42,7 +48,7 @@ pub(super) struct PositionFile<'a> {
     /// What the file is known to hold durably.
     saved: Option<Position>,
     /// Keeps a second follower away. It is a file of its own, since the position's is replaced at every step.
-    _lock: File,
+    lock: File,
 }
 
 impl<'a> PositionFile<'a> {
@@ -52,12 +58,14 @@ impl<'a> PositionFile<'a> {
         let folder = path.parent().unwrap_or(path);
         files::check_expanded(folder)?;
         let lock = fs::create_dir_all(folder)
-            .and_then(|()| File::options().create(true).append(true).open(&lock_path))
+            .and_then(|()| {
+                File::options().create(true).truncate(false).read(true).write(true).open(&lock_path)
+            })
             .with_context(|| format!("cannot write {}", lock_path.display()))?;
         let began = Instant::now();
         loop {
             match lock.try_lock() {
-                Ok(()) => return Ok(Self { path, task, saved: None, _lock: lock }),
+                Ok(()) => return Ok(Self { path, task, saved: None, lock }),
                 Err(fs::TryLockError::WouldBlock) if began.elapsed() < LOCK_PATIENCE => {}
                 Err(fs::TryLockError::WouldBlock) => bail!("another follower is using {}", path.display()),
                 Err(fs::TryLockError::Error(error)) => bail!("cannot lock {}: {error}", lock_path.display()),
@@ -86,28 +94,41 @@ impl<'a> PositionFile<'a> {
     /// Records the present request, if it has changed.
     pub(super) fn save(&mut self, job: &CollectionJob) -> Result<()> {
         let same_batch = self.saved.as_ref().filter(|saved| saved.job.query == job.query);
-        self.write(self.at(job, same_batch.and_then(|saved| saved.printing_at)))
+        self.write(
+            same_batch.map_or_else(|| self.at(job), |saved| Position { job: job.clone(), ..saved.clone() }),
+        )
     }
 
     /// Prints `text`, which is the batch of the saved request, and moves on to `next`.
     pub(super) fn print_and_advance(&mut self, text: &[u8], next: &CollectionJob) -> Result<()> {
         let current = self.saved.clone().expect("a request is saved before it is made");
-        let begun_at = current.printing_at;
-        self.write(Position { printing_at: begun_at.or(output_len()?), ..current })?;
+        let (begun_at, len) = (current.printing_at, output_len()?);
+        let is_printed = current.is_counted && Counter(&self.lock).covers(text);
+        if len.is_none() && !is_printed {
+            Counter(&self.lock).reset()?;
+        }
+        self.write(Position {
+            printing_at: begun_at.or(len),
+            is_counted: len.is_none() || is_printed,
+            ..current
+        })?;
 
-        // A pipe cannot be read back. So the next position is made ready beforehand, and only a rename lies between
-        // the printing and the move.
+        // The next position is made ready beforehand, so that only a rename lies between the printing and the move.
         let ready = self.path.with_added_extension("next");
-        files::write_json(&ready, &self.at(next, None), Access::Private)?;
-        print_durably(text, &printed_since(begun_at, text)?)?;
+        files::write_json(&ready, &self.at(next), Access::Private)?;
+        match len {
+            _ if is_printed => {}
+            Some(_) => print_durably(text, &printed_since(begun_at, text)?)?,
+            None => print_durably(Counter(&self.lock).write(text)?, &[])?,
+        }
         fs::rename(&ready, self.path).with_context(|| format!("cannot write {}", self.path.display()))?;
         // The next save writes the file again, which makes the move durable.
         self.saved = None;
         Ok(())
     }
 
-    fn at(&self, job: &CollectionJob, printing_at: Option<u64>) -> Position {
-        Position { version: VERSION, task: self.task, job: job.clone(), printing_at }
+    fn at(&self, job: &CollectionJob) -> Position {
+        Position { version: VERSION, task: self.task, job: job.clone(), printing_at: None, is_counted: false }
     }
 
     fn write(&mut self, position: Position) -> Result<()> {
@@ -163,7 +184,7 @@ fn read_output_from(offset: u64) -> io::Result<Vec<u8>> {
 
 /// The part of `text` that `tail` lacks. Other programs may have added lines of their own to the same file.
 fn missing<'a>(text: &'a [u8], tail: &[u8]) -> &'a [u8] {
-    if tail.windows(text.len()).any(|window| window == text) {
+    if text.is_empty() || tail.windows(text.len()).any(|window| window == text) {
         &[]
     } else {
         text.strip_prefix(tail).unwrap_or(text)
