@@ -7,5 +7,5 @@ ended with an abort.
 
 **Fix.** When the drain runs out they are told to stop, and the node waits for them. It costs nothing.
 
-**Test.** `tests/cases/abort-at-stop`. It is a weak test: the fault is a race, and release 0.4.0 passed it in my one run,
-having failed in the tester's. Its clients are also now refused before the drain runs out.
+**Test.** `tests/cases/abort-at-stop`. The fault is a race. Release 0.4.0 aborted in 12 of 24 rounds, and so failed
+all of six runs of four rounds. The case now has eight.

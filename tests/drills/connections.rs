@@ -46,6 +46,8 @@ use super::{
 
 const PROTOCOLS: [&str; 2] = ["http/1.1", "h2"];
 const ROUND_TRIP: Duration = Duration::from_millis(300);
+/// The longest that a newcomer may wait beside stalled clients, as the manual has it.
+const MAX_WAIT: Duration = Duration::from_secs(5);
 
 /// A client's end of a connection, which stays open until it is dropped or the node closes it.
 pub enum Kept {
@@ -268,7 +270,12 @@ async fn clients_that_stall_at_any_step_and_come_back_keep_no_one_out() {
     let stalled = starts.repeat(MAX_CONNECTIONS / 3).into_iter();
     let good = async {
         for _ in 0..2 {
+            let start = Instant::now();
             try_join_all(PROTOCOLS.map(|protocol| clusters.send_from_afar(protocol, upload.clone()))).await?;
+            let wait = start.elapsed() - 2 * ROUND_TRIP;
+            println!("a newcomer waited for {wait:?}");
+            // Those ahead of it in the queue stall too, so it can take two rounds of evictions.
+            ensure!(wait < 2 * MAX_WAIT, "a newcomer waited for {wait:?}");
         }
         anyhow::Ok(())
     };
@@ -294,7 +301,9 @@ async fn bulk_uploads_that_stall_near_their_end_and_come_back_keep_no_other_out(
     }
     let good = async {
         for protocol in PROTOCOLS.repeat(5) {
+            let start = Instant::now();
             clusters.browse(protocol, &upload, 1).await;
+            assert!(start.elapsed() < MAX_WAIT, "a bulk upload waited for {:?}", start.elapsed());
         }
     };
     tokio::select! {
@@ -348,6 +357,7 @@ async fn serve_beside_stalled_streams(clusters: Clusters, connections: usize, st
             (rounds, slowest) = (rounds + 1, slowest.max(start.elapsed()));
         }
         println!("the slowest of {rounds} rounds of new {protocol} clients took {slowest:?}");
+        assert!(slowest < MAX_WAIT, "a new {protocol} client waited for {slowest:?}");
     };
     tokio::select! {
         _ = join_all(PROTOCOLS.map(browse)) => {}
