@@ -21,12 +21,13 @@ pub(super) async fn due(core: &Core, metadata: &ClusterMetadata) -> Result<Optio
 
 /// Fails while an era is due.
 pub(crate) async fn check(core: &Core) -> Result<(), TransientError> {
-    let cache = core.refresh().await?;
-    match due(core, &cache.metadata).await? {
-        None => Ok(()),
-        Some(_) if core.can(Capability::Mending) => {
-            Err(TransientError::Busy("control has just been recovered"))
-        }
-        Some(_) => Err(TransientError::NotRaised(Format::V5)),
+    let cache = core.cache().ok_or(TransientError::Starting)?;
+    let Some(era) = due(core, &cache.metadata).await? else { return Ok(()) };
+    if core.refresh().await?.metadata.era() >= era {
+        Ok(())
+    } else if core.can(Capability::Mending) {
+        Err(TransientError::Busy("control has just been recovered"))
+    } else {
+        Err(TransientError::NotRaised(Format::V5))
     }
 }
