@@ -18,13 +18,16 @@ tested stayed a job for other software: a refusal took its send out of doubt, an
 still on its way. It now becomes gated when it first goes to a Helper that vouches (`GateJob`). And a test over an old
 link could record that the Helper behind a new one vouches, which stopped its jobs. The record now names the addresses.
 
-**What remains.** A proxy that has never passed a receipt or an inquiry hides that the Helper is splitsum. Sending the
-first inquiry as a job would get past it, but would give every other Helper malformed jobs. See
+**A proxy that hides receipts too** still got a counted job split. So the first inquiry is also repeated as a job, if the Helper
+has described the task or the task's ID is bound, since only splitsum takes such an offer.
+
+**What remains.** For an imported task, a proxy that has never passed an inquiry, a receipt or a description hides that the Helper
+is splitsum. Getting past it would give every other Helper malformed jobs. See
 [the rules for other software](bug-refusal-splits-counted-job.md).
 
-**Cost.** Behind such a proxy each inquiry takes two requests. A job that was made in an outage takes one more lane entry.
+**Cost.** A Helper of 0.4.0 refuses one more small request with each test. Behind such a proxy each inquiry takes two requests. A job that was made in an outage takes one more lane entry.
 
-**Test.** The case `hidden-inquiries-split-counted-job`, with and without `--share`. In the simulator,
+**Test.** The cases `hidden-inquiries-split-counted-job` and `bare-dap-proxy-spoils-job`, each in both modes. In the simulator,
 `a_proxy_that_has_always_hidden_inquiries_splits_no_counted_job_and_stops_none`,
 `a_job_from_before_the_helper_was_known_to_vouch_is_not_split_while_a_send_may_yet_arrive` and
 `a_test_over_the_old_link_says_nothing_of_the_helper_behind_a_new_one`.

@@ -226,7 +226,13 @@ impl Prober<'_> {
             return Ok(Finding { vouches, ..finding });
         }
         let inquiry = Inquiry::Task { nonce: core.env.platform.random() };
-        match self.client.inquire::<Description>(self.task, base, &inquiry, is_splitsum, self.timeout).await {
+        // Only splitsum describes a task or takes an offer of a bound one, though perhaps a release that does not vouch.
+        let may_be_splitsum = is_splitsum || finding.knows_span || self.task.dap().id.is_bound();
+        match self
+            .client
+            .inquire::<Description>(self.task, base, &inquiry, may_be_splitsum, self.timeout)
+            .await
+        {
             Ok(description) => {
                 // A lesser difference goes by the test alone, as it does with a Helper of other software.
                 let is_hopeless =
