@@ -154,17 +154,31 @@ impl Round<'_> {
         has_swapped
     }
 
+    /// Whether `triple` is control's. After one vote has left a silent node, control moves no other until that is removed.
+    /// It should not be told to: while it is not settled, it needs every member's answer after a power cut.
+    fn is_paced(&self, triple: usize) -> bool {
+        self.mends() && self.next.groups[&GroupId::CONTROL].triple == triple
+    }
+
     pub(super) fn better_than(&self, triple: usize, old: NodeId) -> Option<NodeId> {
+        let silent = &self.command.silent;
         if self.next.draining.contains(&old) {
-            // With no triple to dissolve into, one is made whole from the nodes that stay.
-            let is_last_resort = self.staying().next().is_none();
+            // With no triple to dissolve into, one is made whole from the nodes that stay. So is control's, in one move.
+            let is_last_resort =
+                self.staying().next().is_none() || self.is_paced(triple) && silent.contains(&old);
             let (shares, _, new) =
                 self.successor(triple, old, if is_last_resort { usize::MAX } else { 0 })?;
             return (is_last_resort || !(shares && self.spans_zones)).then_some(new);
         }
         let others = self.next.triples[triple].iter().copied().filter(|&node| node != old);
         let flaws = (self.shares_zone(old, others), *self.usable.get(&old)? - 1);
-        if flaws == (false, 0) || self.is_leaving(triple) || !self.is_whole(triple) {
+        // The node's other triple can relieve it instead.
+        let may_be_stuck = self.is_paced(triple) && silent.iter().any(|&node| !self.next.is_placed(node));
+        if flaws == (false, 0)
+            || !flaws.0 && may_be_stuck
+            || self.is_leaving(triple)
+            || !self.is_whole(triple)
+        {
             return None;
         }
         self.successor(triple, old, 0)

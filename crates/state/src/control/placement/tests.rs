@@ -267,3 +267,16 @@ fn a_control_that_was_recovered_uses_no_number_of_the_entries_that_it_lost() {
     let later = numbers(&mut recovered, 10);
     assert!(later.0 > lost.0 && later.1 > lost.1 && later.2.first() > lost.2.last());
 }
+
+#[test]
+fn control_is_told_to_move_only_one_vote_while_its_former_voter_is_silent() {
+    let mut cluster = Cluster::of(6);
+    let voters = |cluster: &Cluster| BTreeSet::from_iter(cluster.placement().nodes(GroupId::CONTROL));
+    cluster.drain([1], false);
+    cluster.state.arrange(Arrange { now: Time(1), silent: ids([1]), lost: ids([]) });
+    assert_eq!(voters(&cluster), ids([2, 3, 4]));
+    cluster.down = ids([1]);
+    cluster.join([7]);
+    assert_eq!(voters(&cluster), ids([2, 3, 4]));
+    assert!(cluster.placement().is_placed(NodeId(7)));
+}
