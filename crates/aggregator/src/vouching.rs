@@ -94,18 +94,17 @@ pub enum Inquiry {
     /// Asks for a job's [`Outcome`].
     Job(JobName, Ask),
     /// Asks for what the reply to a [test job](crate::test_job) says of the task.
-    Task {
-        /// Random, so that no earlier answer fits.
-        nonce: [u8; 16],
-    },
+    Task,
     /// Makes this request for a share.
     Share(Bytes),
 }
 
 impl Inquiry {
     /// The body of the request. It ends with its own digest, so the Helper acts on no damaged one.
-    pub fn encode(&self) -> Vec<u8> {
-        let mut body = format::append(self, INQUIRY_PREFIX.into());
+    ///
+    /// The `nonce` is random, so that no earlier answer fits. Sent as a job, it then also repeats no job with another answer.
+    pub fn encode(&self, nonce: [u8; 16]) -> Vec<u8> {
+        let mut body = format::append(&(nonce, self), INQUIRY_PREFIX.into());
         body.extend(Digest::of(&body).0);
         body
     }
@@ -118,7 +117,7 @@ impl Inquiry {
     /// Reads what [`Self::encode`] made, and nothing else.
     pub fn decode(body: &[u8]) -> Option<Self> {
         let (rest, _) = body.split_last_chunk().filter(|(rest, given)| Digest::of(rest).0 == **given)?;
-        format::decode(rest.strip_prefix(INQUIRY_PREFIX)?).ok()
+        format::decode::<([u8; 16], _)>(rest.strip_prefix(INQUIRY_PREFIX)?).ok().map(|(_, inquiry)| inquiry)
     }
 }
 

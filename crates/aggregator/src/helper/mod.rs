@@ -78,7 +78,7 @@ impl Helper {
             Inquiry::Job(job, ask) => {
                 seal(settings, digest, &self.aggregation_jobs.answer_inquiry(&cache, task, job, ask).await?)
             }
-            Inquiry::Task { .. } => {
+            Inquiry::Task => {
                 // The Leader acts on this for all its nodes, so it must not come from a stale cache.
                 let cache = self.core.refresh().await?;
                 let record = cache.metadata.tasks.get(&task.key);

@@ -225,12 +225,11 @@ impl Prober<'_> {
         if is_whole && finding.knows_span || !vouches && !is_splitsum {
             return Ok(Finding { vouches, ..finding });
         }
-        let inquiry = Inquiry::Task { nonce: core.env.platform.random() };
         // Only splitsum describes a task or takes an offer of a bound one, though perhaps a release that does not vouch.
         let may_be_splitsum = is_splitsum || finding.knows_span || self.task.dap().id.is_bound();
         match self
             .client
-            .inquire::<Description>(self.task, base, &inquiry, may_be_splitsum, self.timeout)
+            .inquire::<Description>(self.task, base, &Inquiry::Task, may_be_splitsum, self.timeout)
             .await
         {
             Ok(description) => {

@@ -384,3 +384,19 @@ fn a_test_over_the_old_link_says_nothing_of_the_helper_behind_a_new_one() {
         assert!(!sim.leader.metadata().tasks[&task.key].helper_vouches);
     });
 }
+
+#[test]
+fn no_inquiry_repeats_the_bytes_of_another_since_its_answer_may_differ() {
+    each_draft(async |sim, task| {
+        sim.wire.hides_inquiries.store(true, Relaxed);
+        let bodies = Arc::new(parking_lot::Mutex::new(std::collections::BTreeSet::new()));
+        let seen = bodies.clone();
+        sim.wire.proxy(move |sent| {
+            let body = sent.request.body().clone();
+            assert!(!is_inquiry(&sent.request) || seen.lock().insert(body), "an inquiry is repeated");
+            if sent.reports.is_empty() { Act::Pass } else { Act::Refuse(Problem::plain(403, "no")) }
+        });
+        sim.upload(NodeId(1), &sim.reports(task, sim.past(task).0, 2)).await;
+        until("the job is asked about again", async || bodies.lock().len() > 2).await;
+    });
+}
