@@ -39,6 +39,18 @@ fn the_lead_is_not_lost_for_good_when_its_transferee_is_cut_off_during_the_hando
     }
 }
 
+#[test]
+fn a_node_that_can_call_no_member_of_a_group_reaches_it_through_a_partner() {
+    let mut rig = Rig::grown(6, timing());
+    let own = GroupId(8);
+    rig.on(4, |host| async move { host.found(own).await }).unwrap();
+    rig.directory.groups.insert(own, [4, 5, 6].map(NodeId).into());
+    rig.publish();
+    rig.cut(&[(4, 1), (4, 2), (4, 3)]);
+    rig.propose(4, "around");
+    assert_eq!(rig.read(4), "around");
+}
+
 /// A known issue: Raft's lease of three ticks lapses before it can be renewed.
 #[test]
 #[should_panic(expected = "nothing commits")]
