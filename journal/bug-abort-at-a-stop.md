@@ -8,4 +8,4 @@ ended with an abort.
 **Fix.** When the drain runs out they are told to stop, and the node waits for them. It costs nothing.
 
 **Test.** `tests/cases/abort-at-stop`. The fault is a race. Release 0.4.0 aborted in 12 of 24 rounds, and so failed
-all of six runs of four rounds. The case now has eight.
+all of six runs of four rounds. The case now has eight. It stops the node with SIGINT, since after SIGTERM the drain lasts 35 s.

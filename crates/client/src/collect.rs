@@ -16,7 +16,7 @@ use http::{
     request,
 };
 use serde::{Deserialize, Serialize};
-use transport::attended;
+use transport::{attended, receipt::PROMISE_HEADER};
 
 use crate::{
     Aggregator, Backoff, CollectorCredential, Error, Stage,
@@ -62,7 +62,7 @@ struct Trust {
     is_proven: AtomicBool,
     /// How many tries have met a certificate that it does not trust.
     failures: AtomicUsize,
-    /// A reply has named a [`Stage`], as only a splitsum Leader's does.
+    /// A reply has named a [`Stage`] or promised receipts, as only a splitsum Leader's does.
     has_told_stage: AtomicBool,
 }
 
@@ -270,6 +270,10 @@ impl Collector {
     }
 
     async fn ask(&self, job: &mut CollectionJob) -> Result<Progress, Error> {
+        if let Some(wait) = self.wait_before_asking(job).await? {
+            let reason = Some("the interval has not ended".into());
+            return Ok(Progress::Waiting { reason, retry_after: Some(wait) });
+        }
         let naming = self.task.draft.rules().job_naming;
         let response = match (naming, job.path.clone().filter(|_| !job.is_in_doubt)) {
             (JobNaming::ByRequester, None) => {
@@ -287,11 +291,7 @@ impl Collector {
                 response
             }
             (_, Some(path)) => {
-                let method = match naming {
-                    JobNaming::ByRequester => Method::POST,
-                    JobNaming::ByServer => Method::GET,
-                };
-                match self.fetch(method, &path, &mut job.stage).await {
+                match self.fetch(self.poll_method(), &path, &mut job.stage).await {
                     // It has been withdrawn: under DAP-18 perhaps by another collector of the interval.
                     Err(failure) if failure.is(StatusCode::NOT_FOUND) && failure.is_dap => {
                         return Ok(job.start_again(failure.error.to_string()));
@@ -324,8 +324,46 @@ impl Collector {
         Ok(Progress::Waiting { reason, retry_after: retry_after(response.headers()) })
     }
 
+    /// How long to wait before the job is made. DAP lets a Leader close an interval that is still running, which would refuse
+    /// the rest of its reports. Only a splitsum Leader is known to wait by itself, or to have been told not to.
+    async fn wait_before_asking(&self, job: &CollectionJob) -> Result<Option<Duration>, Error> {
+        let left = Duration::from_secs(self.task.start_of(job.query.end).minus(crate::now().0).0);
+        if left.is_zero() || job.path.is_some() || self.is_leader_splitsum() {
+            return Ok(None);
+        }
+        let keys = self.leader.path(&self.task.hpke_config_resource());
+        self.send(Request::builder(), &keys, Bytes::new(), &mut None).await.map_err(judge)?;
+        Ok((!self.is_leader_splitsum()).then_some(left.min(MAX_OUTAGE_WAIT)))
+    }
+
+    /// Whether the Leader is known to be splitsum, which keeps a result when its job is withdrawn.
+    pub fn is_leader_splitsum(&self) -> bool {
+        self.task.id.is_bound() || self.trust.has_told_stage.load(Relaxed)
+    }
+
+    /// Whether withdrawing the job could destroy its result: the Leader has one, and may be of other software. It never
+    /// makes a request.
+    pub async fn holds_only_result(&self, job: &CollectionJob) -> Result<bool, Error> {
+        let is_named = self.task.draft.rules().job_naming == JobNaming::ByRequester;
+        let path = job.path.clone().or_else(|| is_named.then(|| self.usual_path(job)));
+        let Some(path) = path.filter(|_| !self.is_leader_splitsum()) else { return Ok(false) };
+        match self.fetch(self.poll_method(), &path, &mut None).await {
+            Ok(response) => Ok(Collection::decode(&self.task, response.body()).is_ok()),
+            Err(Failure { error: Error::Refused(_), .. }) => Ok(false),
+            Err(failure) => Err(judge(failure)),
+        }
+    }
+
+    fn poll_method(&self) -> Method {
+        match self.task.draft.rules().job_naming {
+            JobNaming::ByRequester => Method::POST,
+            JobNaming::ByServer => Method::GET,
+        }
+    }
+
     /// Takes back a request, which would otherwise close its interval once that has enough reports. A batch
-    /// that is closed already stays closed, and can still be collected. It never makes a request.
+    /// that is closed already stays closed. At a splitsum Leader it can still be collected, while another may
+    /// [discard it](Self::holds_only_result). It never makes a request.
     ///
     /// Under DAP-18 only the Leader's reply names a job. If none has come, only a splitsum Leader's can be withdrawn.
     pub async fn withdraw(&self, job: &mut CollectionJob) -> Result<(), Error> {
@@ -352,12 +390,19 @@ impl Collector {
     }
 
     /// Withdraws a request if it may stand, and tries again for up to five seconds. An error means that it still may.
+    /// A job that [holds the only result](Self::holds_only_result) is left, so that asking again gives it.
     pub async fn give_up(&self, job: &mut CollectionJob) -> Result<(), Error> {
         let mut backoff = Backoff::new(WITHDRAWAL_PATIENCE);
         while job.may_stand() {
             let silence = Error::Unknown { cause: "no answer".into(), after: None };
-            if let Err(error) =
-                tokio::time::timeout(backoff.left(), self.withdraw(job)).await.unwrap_or(Err(silence))
+            let once = async {
+                if !self.holds_only_result(job).await? {
+                    return self.withdraw(job).await;
+                }
+                job.stands = Some(false);
+                Ok(())
+            };
+            if let Err(error) = tokio::time::timeout(backoff.left(), once).await.unwrap_or(Err(silence))
                 && !(error.is_transient() && backoff.pause(None).await)
             {
                 return Err(error);
@@ -368,8 +413,7 @@ impl Collector {
 
     /// Whether a 404 is the Leader's own. Janus gives a bare one for a job that it lacks, which splitsum never does.
     fn is_leader_s(&self, failure: &Failure) -> bool {
-        let is_splitsum = self.task.id.is_bound() || self.trust.has_told_stage.load(Relaxed);
-        failure.is_dap || (failure.is_bare && !is_splitsum)
+        failure.is_dap || (failure.is_bare && !self.is_leader_splitsum())
     }
 
     /// Where a job is, if the collector names it, or if a splitsum Leader does.
@@ -427,7 +471,7 @@ impl Collector {
         let inspect = |headers: &_| {
             is_proven.store(true, Relaxed);
             *stage = Stage::of(headers);
-            has_told_stage.fetch_or(stage.is_some(), Relaxed);
+            has_told_stage.fetch_or(stage.is_some() || headers.contains_key(PROMISE_HEADER), Relaxed);
         };
         match self.leader.send_inspecting(head, path, body, REQUEST_TIMEOUT, inspect).await {
             // Waiting cures an outage, but not a wrong authority.

@@ -144,7 +144,7 @@ fn is_key_refused(error: &Error) -> bool {
     matches!(error, Error::Refused(problem) if problem.uri == KEY_PROBLEM)
 }
 
-/// What a report's refusal shows, if the report went through a relay.
+/// What a report's refusal shows, if the report went through a relay, or a proxy that repeats requests.
 ///
 /// A relay may send a request twice, and pass on only the second reply. The report may then have been stored and counted
 /// before, say, its batch closed. So a refusal stands only if the same bytes could not have been taken earlier. An
@@ -162,7 +162,8 @@ pub(crate) fn discount(refusal: Error) -> Error {
     if stands || refusal.is_outdated_config() {
         return refusal;
     }
-    let cause =
-        format!("the relay may have delivered it before, and the reply that it passed on is: {refusal}");
+    let cause = format!(
+        "a proxy or relay may have delivered it before, and the reply that it passed on is: {refusal}"
+    );
     Error::Unknown { cause, after: None }
 }

@@ -9,7 +9,11 @@ use std::{
 use bytes::Bytes;
 use dap::{Draft, HpkeConfig, Media, Reason, ReportId, Task, Time, Uploads};
 use futures::future::join_all;
-use http::{Method, Request, Response, StatusCode, header::CONTENT_TYPE, request};
+use http::{
+    Method, Request, Response, StatusCode,
+    header::{CONTENT_TYPE, SERVER, VIA},
+    request,
+};
 use tokio::{sync::Mutex, time::Instant};
 use transport::receipt::Receipt;
 
@@ -301,21 +305,40 @@ impl Client {
         Some(Route { relay, leader: &self.leader, key: &self.gateway_key, patience: self.patience, timeout })
     }
 
-    /// Sends one upload once, directly or through the relay.
-    async fn post(&self, body: &Bytes, timeout: Duration) -> Result<Response<Bytes>, Error> {
+    /// Sends one upload once, directly or through the relay. It sets `may_be_repeated` if the reply shows a proxy that may have
+    /// sent it twice, as nginx by default does with a PUT. A splitsum node's own replies name no server.
+    async fn post(
+        &self,
+        body: &Bytes,
+        timeout: Duration,
+        may_be_repeated: &mut bool,
+    ) -> Result<Response<Bytes>, Error> {
         let (head, path) = (head(self.task.draft), resource(&self.task));
         match self.route(timeout) {
             Some(route) => {
                 let url = format!("{}/{path}", self.task.leader_url.trim_end_matches('/'));
                 route.send(head.uri(url), body).await
             }
-            None => self.leader.send(head, &self.leader.path(&path), body.clone(), timeout).await,
+            None => {
+                let is_put = head.method_ref() == Some(&Method::PUT);
+                let inspect = |headers: &http::HeaderMap| {
+                    *may_be_repeated |= is_put && (headers.contains_key(SERVER) || headers.contains_key(VIA));
+                };
+                let path = self.leader.path(&path);
+                Ok(self.leader.send_inspecting(head, &path, body.clone(), timeout, inspect).await?)
+            }
         }
     }
 
     /// Sends `reports` in one request, once, and returns what the Leader itself has said of them.
-    async fn try_once(&self, reports: &[SealedReport], body: &Bytes, timeout: Duration) -> Reply {
-        let response = self.post(body, timeout).await?;
+    async fn try_once(
+        &self,
+        reports: &[SealedReport],
+        body: &Bytes,
+        timeout: Duration,
+        may_be_repeated: &mut bool,
+    ) -> Reply {
+        let response = self.post(body, timeout, may_be_repeated).await?;
         let refused = check_names(read_reply(self.task.draft, &response)?, reports)?;
         // A list of refusals names reports of this request, and a relayed reply is encrypted by the gateway.
         if !refused.is_empty() || self.relay.is_some() || Receipt::of(body).is_in(response.headers()) {
@@ -340,11 +363,12 @@ impl Client {
         let mut deliveries = vec![Delivery::default(); reports.len()];
         let mut backoff = Backoff::new(self.patience);
         let mut timeout = REQUEST_TIMEOUT;
+        let mut may_be_repeated = self.relay.is_some();
         while let rest @ [first, ..] = &reports[outcomes.len()..] {
             let sent = &rest[..rest.len().min(self.bulk_size.reports(first.bytes.len()))];
             let deliveries = &mut deliveries[outcomes.len()..];
             let (body, address, began) = (join(sent), self.leader.current(), Instant::now());
-            let reply = self.try_once(sent, &body, timeout).await;
+            let reply = self.try_once(sent, &body, timeout, &mut may_be_repeated).await;
             let reply = reply.map_err(|error| error.context(format!("the Leader at {}", self.leader.url())));
             deliveries[..sent.len()].iter_mut().for_each(|delivery| delivery.note(&reply));
             match &reply {
@@ -376,7 +400,7 @@ impl Client {
             }
             outcomes.extend(sent.iter().zip(deliveries).map(|(report, delivery)| {
                 match delivery.outcome(&reply, report.id) {
-                    Err(refusal) if self.relay.is_some() => Err(relay::discount(refusal)),
+                    Err(refusal) if may_be_repeated => Err(relay::discount(refusal)),
                     outcome => outcome,
                 }
             }));

@@ -224,12 +224,21 @@ impl Asker<'_> {
         true
     }
 
-    /// Withdraws a request that a follower with a shorter lag has left, unless it falls due first.
+    /// Withdraws a request that a follower with a shorter lag has left, unless it falls due first or has its result.
     pub(super) async fn withdraw_if_early(&mut self, job: &mut CollectionJob) {
         let mut narrator = Narrator::new(self.task(), job.query);
         let mut backoff = Backoff::new(Duration::MAX);
         while job.may_stand() && !self.is_due(job.query.end) {
             *self.waiting = Some(job.clone());
+            match self.collector.holds_only_result(job).await {
+                Ok(false) => {}
+                Err(error) if error.is_transient() => {
+                    narrator.say(&error.to_string());
+                    backoff.pause(error.retry_after()).await;
+                    continue;
+                }
+                Ok(true) | Err(_) => return,
+            }
             // No poll comes between these tries, so their failures may just be an outage.
             self.failed_withdrawals = 0;
             if self.withdraw(&mut narrator).await {

@@ -254,6 +254,33 @@ async fn a_collection_that_runs_out_of_patience_or_is_dropped_withdraws_its_requ
         .expect("the dropped call's request is withdrawn");
 }
 
+#[tokio::test]
+async fn giving_up_leaves_a_job_that_another_leader_has_finished_since_the_last_poll() {
+    for (draft, first) in [
+        (Draft::V09, vec![reply(201, ""), reply(202, ""), reply(503, "")]),
+        (Draft::V09, vec![None]),
+        (Draft::V18, vec![waiting(201, "location", "collection_jobs/j")]),
+    ] {
+        let (server, collector) = leader(draft, first, 10).await;
+        let mut job = CollectionJob::new(HOUR);
+        _ = collector.poll(&mut job).await;
+        collector.give_up(&mut job).await.unwrap();
+        assert!(!job.may_stand() && !request_lines(&server).iter().any(|line| line.starts_with("DELETE")));
+    }
+}
+
+#[tokio::test]
+async fn only_a_splitsum_leader_is_asked_for_an_interval_that_is_still_running() {
+    let (server, collector) = leader(Draft::V09, vec![reply(201, ""), reply(202, "")], 10).await;
+    let running = Interval::of(collector.task().bucket_of(splitsum_client::now().plus(600)));
+    let mut job = CollectionJob::new(running);
+    assert!(matches!(collector.poll(&mut job).await, Ok(Progress::Waiting { .. })));
+    assert!(!job.may_stand() && request_lines(&server).is_empty());
+    server.seen.lock().unwrap().key_headers.insert(transport::receipt::PROMISE_HEADER, 1.into());
+    collector.poll(&mut job).await.unwrap();
+    assert!(job.may_stand());
+}
+
 #[test]
 fn a_credential_that_is_one_string_is_not_quoted() {
     let credential = CollectorCredential::generate();

@@ -259,3 +259,15 @@ async fn reports_of_a_large_try_stay_unknown_when_smaller_tries_leave_them_out()
         assert!(outcomes.iter().all(|outcome| matches!(outcome, Err(Error::Unknown { .. }))), "{outcomes:?}");
     }
 }
+
+#[tokio::test]
+async fn a_closed_batch_does_not_show_that_a_proxy_s_earlier_put_was_not_stored() {
+    for proxy in [None, Some("server"), Some("via")] {
+        let mut refusal = problem(Draft::V09, ProblemType::ReportRejected).unwrap();
+        proxy.map(|name| refusal.headers_mut().insert(name, "1.1 nginx".parse().unwrap()));
+        let server = StandIn::start(move |_, _| Some(refusal.clone())).await;
+        let error = client(&server, Draft::V09).upload(&SLOW_PAGE).await.unwrap_err();
+        assert_eq!(matches!(error, Error::Unknown { .. }), proxy.is_some(), "{error}");
+        assert_eq!(server.bodies().len(), 1);
+    }
+}

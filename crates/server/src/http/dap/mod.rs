@@ -121,7 +121,12 @@ impl DapEndpoint {
         // Any page may upload. Keys are cached, so their replies must not depend on who asked.
         let is_for_any_page =
             route.resource == Resource::HpkeConfig || (is_public && head.headers.contains_key(ORIGIN));
-        conclude(&self.node, outcome, route.task, is_for_any_page)
+        let mut reply = conclude(&self.node, outcome, route.task, is_for_any_page);
+        // A poll is a GET under DAP-18, and a cache may store it although it had a token.
+        if !is_public {
+            reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+        }
+        reply
     }
 
     async fn serve_task<B: Content>(
