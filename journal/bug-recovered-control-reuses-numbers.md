@@ -34,4 +34,4 @@ holds, which is the same as replacing it unless control has forgotten something.
 
 **Tests.** `placement::tests::a_control_that_was_recovered_uses_no_number_of_the_entries_that_it_lost`, `keys::tests::a_control_that_was_recovered_gives_no_key_the_id_of_one_that_it_has_forgotten`,
 `hosts::survivors::a_forced_replica_counts_on_from_beyond_the_traces_of_its_group`, and the cases `recover-leaves-directory-ahead` and `recover-forgets-tasks`.
-The upgrade tests run its mode `held`. That passed without the fix at first, since only the last release can found a cluster at format 4.
+The upgrade tests run its modes `seals`, which is expected to fail, and `held`. The latter passed without the fix at first, since only the last release can found a cluster at format 4.

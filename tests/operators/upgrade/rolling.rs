@@ -103,6 +103,14 @@ fn a_control_that_is_recovered_before_the_format_is_raised_uses_no_number_again(
     assert_case_passes("recover-forgets-tasks", "held");
 }
 
+/// A known issue: lanes ignore its seals until the format is raised.
+#[test]
+#[ignore = "builds the last release, and takes a minute"]
+#[should_panic(expected = "FAIL: the hour gave {'error'")]
+fn a_control_that_is_recovered_before_the_format_is_raised_goes_on_collecting() {
+    assert_case_passes("recover-forgets-tasks", "seals");
+}
+
 #[test]
 #[ignore = "builds the last release"]
 fn recover_does_not_overrule_a_survivor_of_the_last_release_that_has_rebooted() {
