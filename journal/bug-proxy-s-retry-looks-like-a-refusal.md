@@ -15,3 +15,4 @@ seen. Only calling every such refusal `unknown` would cover those.
 **Cost.** Behind a proxy, or with a Leader that names its server, a DAP-09 upload for a closed batch is `unknown`, and stops `upload`.
 
 **Test.** `a_closed_batch_does_not_show_that_a_proxy_s_earlier_put_was_not_stored`.
+`nor_does_it_behind_a_proxy_that_repeats_requests_unseen` is expected to fail.

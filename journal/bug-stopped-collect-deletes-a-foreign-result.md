@@ -16,3 +16,4 @@ is still lost, as may be one that the Leader is just then finishing.
 **Cost.** One more request for such a withdrawal.
 
 **Test.** `giving_up_leaves_a_job_that_another_leader_has_finished_since_the_last_poll`.
+`giving_up_leaves_a_job_that_another_leader_finishes_just_after_the_last_look` is expected to fail.

@@ -269,6 +269,21 @@ async fn giving_up_leaves_a_job_that_another_leader_has_finished_since_the_last_
     }
 }
 
+/// A known issue: DAP has no DELETE on the condition that the job still waits.
+#[tokio::test]
+#[should_panic(expected = "the finished job is deleted")]
+async fn giving_up_leaves_a_job_that_another_leader_finishes_just_after_the_last_look() {
+    let (server, collector) =
+        leader(Draft::V09, vec![reply(201, ""), reply(202, ""), reply(202, "")], 10).await;
+    let mut job = CollectionJob::new(HOUR);
+    collector.poll(&mut job).await.unwrap();
+    _ = collector.give_up(&mut job).await;
+    assert!(
+        !request_lines(&server).iter().any(|line| line.starts_with("DELETE")),
+        "the finished job is deleted"
+    );
+}
+
 #[tokio::test]
 async fn only_a_splitsum_leader_is_asked_for_an_interval_that_is_still_running() {
     let (server, collector) = leader(Draft::V09, vec![reply(201, ""), reply(202, "")], 10).await;

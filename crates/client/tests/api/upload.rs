@@ -271,3 +271,12 @@ async fn a_closed_batch_does_not_show_that_a_proxy_s_earlier_put_was_not_stored(
         assert_eq!(server.bodies().len(), 1);
     }
 }
+
+/// A known issue: nothing in this reply shows that a proxy has sent the request before.
+#[tokio::test]
+#[should_panic(expected = "the second try's refusal is believed")]
+async fn nor_does_it_behind_a_proxy_that_repeats_requests_unseen() {
+    let proxy = StandIn::start(|_, _| problem(Draft::V09, ProblemType::ReportRejected)).await;
+    let error = client(&proxy, Draft::V09).upload(&SLOW_PAGE).await.unwrap_err();
+    assert!(matches!(error, Error::Unknown { .. }), "the second try's refusal is believed");
+}
