@@ -10,6 +10,7 @@ import threading, time, urllib.error, urllib.parse, urllib.request
 BINARY = os.path.abspath(sys.argv[1])
 WORK = pathlib.Path(tempfile.mkdtemp(prefix="case-"))
 ENVIRONMENT = {**os.environ, "HOME": str(WORK), "XDG_CACHE_HOME": str(WORK / "cache")}
+BEGAN = int(time.time())
 undo = contextlib.ExitStack()
 
 
@@ -50,7 +51,8 @@ def local_up(tasks=None, *extra, **options):
 
 
 def hour(ago):
-    return int(time.time()) // 3600 * 3600 - ago * 3600
+    """It counts from the case's start, so that it names one hour even if the next begins meanwhile."""
+    return BEGAN // 3600 * 3600 - ago * 3600
 
 
 def upload(name, at, values, **options):
