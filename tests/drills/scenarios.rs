@@ -3,6 +3,7 @@
 use std::{path::Path, time::Duration};
 
 use client::http::Http;
+use dap::Role;
 use lab::{
     faults::Rig,
     fleet::Mode,
@@ -71,6 +72,9 @@ async fn a_partition_cuts_a_node_off_until_it_ends() {
     };
     let (imposed, cut_off) = tokio::join!(rig.impose(&fault), tokio::time::timeout(fault.lasts, cut_off));
     imposed.and(check()).unwrap();
+    let idle = lab::scenario::Fault { at: Duration::from_secs(9), ..fault.clone() };
+    let beside_it = rig.check_proxies(&[fault.clone(), idle]).unwrap_err().to_string();
+    assert!(beside_it.contains("at 9s touched no call"), "{beside_it}");
     cut_off.expect("the node still hears its groups' leaders");
     node.ready(&http).await.unwrap();
 }
@@ -142,19 +146,26 @@ async fn a_drill_fails_when_every_disk_goes_back_in_time() {
 #[tokio::test]
 #[ignore = "it runs a drill, for half a minute"]
 async fn a_drill_fails_when_uploads_stall_although_they_all_count_in_the_end() {
+    a_drill_notices_a_pause_of(Role::Leader, 14, "no upload was accepted for").await;
+}
+
+#[tokio::test]
+#[ignore = "it runs a drill, for half a minute"]
+async fn a_drill_fails_when_counting_stalls_although_all_counts_in_the_end() {
+    a_drill_notices_a_pause_of(Role::Helper, 24, "no report was finished for").await;
+}
+
+async fn a_drill_notices_a_pause_of(role: Role, secs: u64, breach: &str) {
     let clusters = super::Clusters::up(&super::task("sums", 18, "2s", 20), "info", &[]).await;
-    let (dir, nodes) = (clusters.dir(), &clusters.local.leader.nodes);
+    let (dir, nodes) = (clusters.dir(), &clusters.local.operator(role).nodes);
     // The command ends at once, so the drill knows of no fault while the nodes are paused.
     let pids = Vec::from_iter(nodes.iter().map(|node| node.running().unwrap().to_string())).join(" ");
-    let pause = format!("kill -STOP {pids}; (sleep 14; kill -CONT {pids}) >/dev/null 2>&1 &");
+    let pause = format!("kill -STOP {pids}; (sleep {secs}; kill -CONT {pids}) >/dev/null 2>&1 &");
     let fault = format!("[[fault]]\nat = '2s'\nfor = '0s'\nkind = 'command'\nrun = '{pause}'");
-    std::fs::write(dir.join("stall.toml"), format!("duration = '20s'\npatience = '10s'\n{FLEET}{fault}"))
-        .unwrap();
+    let scenario = format!("duration = '{}s'\npatience = '10s'\n{FLEET}{fault}", secs + 6);
+    std::fs::write(dir.join("stall.toml"), scenario).unwrap();
     let output = run(dir, "drill stall.toml --clusters local.json --dir out").await;
-    assert!(
-        !output.status.success() && format!("{output:?}").contains("no upload was accepted for"),
-        "{output:?}"
-    );
+    assert!(!output.status.success() && format!("{output:?}").contains(breach), "{output:?}");
 }
 
 #[tokio::test]

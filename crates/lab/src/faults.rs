@@ -15,28 +15,32 @@ mod tap;
 use std::{
     cell::Cell,
     collections::BTreeMap,
+    convert::Infallible,
     time::{Duration, Instant},
 };
 
+use admin::api;
 use anyhow::{Context, Result, ensure};
-use dap::Role;
+use dap::{Role, Task};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tokio::{
     sync::{Mutex, MutexGuard},
-    time::{sleep, sleep_until},
+    time::{sleep, sleep_until, timeout},
 };
 
 pub use self::{clock::start_skewed, draw::schedule, proxy::serve_relay, rig::Rig};
 use crate::{
     fleet::Fleet,
     history::{Event, Promise, Recorder},
-    local::{LocalNode, role_of},
+    local::{Local, LocalNode, role_of},
     scenario::{Fault, Kind, Scenario},
 };
 
 /// How often the injector looks for nodes that have ended by themselves.
 const WATCH_EVERY: Duration = Duration::from_millis(500);
-/// For how long the Leader may accept no upload while at most one node has a fault, unless the scenario has less patience.
+/// How often it reads how many reports the Leader has finished, which asks every lane.
+const COUNT_EVERY: Duration = Duration::from_secs(3);
+/// For how long the Leader may accept no upload, or finish no report, while at most one node has a fault, unless the scenario has less patience.
 const MAX_STALL: Duration = Duration::from_secs(60);
 /// How often a full disk is filled again, since its node frees space.
 const FILL_EVERY: Duration = Duration::from_millis(250);
@@ -134,6 +138,33 @@ impl<'a> Injector<'a> {
                         return error;
                     }
                 }
+            }
+        }
+    }
+
+    /// Notes a stall of counting: reports are accepted, and the ledgers show no more of them finished. Returns only if the
+    /// Leader's profile cannot be used.
+    pub async fn watch_counting(&self, local: &Local) -> Result<Infallible> {
+        let (admin, limit) = (local.leader.admin()?, MAX_STALL.min(self.scenario.patience));
+        let finished_in = async |task: &Task| {
+            let rows = admin.call(&api::Ledger { task: task.id.to_string() }).await?;
+            anyhow::Ok(rows.iter().map(|row| row.counts.stored - row.counts.pending).sum::<u64>())
+        };
+        let accepted = || self.fleets.iter().map(|fleet| fleet.progress().accepted).sum::<u64>();
+        let (mut most, mut stalled_since) = (0, Instant::now());
+        loop {
+            let before = accepted();
+            sleep(COUNT_EVERY).await;
+            let is_excused = self.struck.get() > 1 || accepted() == before;
+            let ledgers =
+                timeout(limit / 2, try_join_all(self.recorder.header.tasks.iter().map(finished_in)));
+            let finished = ledgers.await.ok().and_then(Result::ok).map(|tasks| tasks.iter().sum());
+            // A ledger that cannot be read shows no progress.
+            if finished > Some(most) || is_excused {
+                (most, stalled_since) = (most.max(finished.unwrap_or(0)), Instant::now());
+            } else if stalled_since.elapsed() > limit {
+                let since = std::mem::replace(&mut stalled_since, Instant::now());
+                self.breach(format!("no report was finished for {:.0?}", since.elapsed()));
             }
         }
     }

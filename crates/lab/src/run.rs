@@ -118,6 +118,7 @@ impl Drill<'_> {
             outcome = work => outcome,
             Err(error) = following => Err(error),
             error = injector.watch() => Err(error),
+            Err(error) = injector.watch_counting(local), if self.settles => Err(error),
         }
     }
 

@@ -148,6 +148,9 @@ pub struct Fault {
     pub run: Option<String>,
     /// The shell command that ends it.
     pub undo: Option<String>,
+    /// Whether `[random]` drew it.
+    #[serde(skip)]
+    pub is_drawn: bool,
 }
 
 /// What a fault does.

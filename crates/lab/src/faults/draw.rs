@@ -29,7 +29,8 @@ pub fn schedule(scenario: &Scenario, is_remote: bool) -> Result<Vec<Fault>> {
     let names = Names(sizes.into_iter().flat_map(names).collect());
     let own_disks = names.expand(&scenario.clusters.own_disks).context("clusters.own_disks")?;
     let mut faults = scenario.fault.clone();
-    faults.extend(scenario.random.iter().flat_map(|random| draw(random, &names, &own_disks)));
+    let drawn = scenario.random.iter().flat_map(|random| draw(random, &names, &own_disks));
+    faults.extend(drawn.map(|fault| Fault { is_drawn: true, ..fault }));
     for (at, fault) in faults.iter_mut().enumerate() {
         let kind = fault.kind;
         ensure!(

@@ -41,16 +41,18 @@ pub(super) struct Network {
 pub(super) struct Account {
     /// Why one of them failed by itself, as when files run out.
     pub failure: Option<String>,
-    /// Whether a fault has applied to any call.
-    pub has_impaired: bool,
+    /// The faults that applied to a call, and have ended.
+    pub effective: Vec<Impairment>,
 }
 
 #[derive(Default)]
 struct State {
     /// Until a caller has a name, no fault applies to it.
     names: BTreeMap<(Role, u32), String>,
-    faults: Vec<Impairment>,
-    has_impaired: AtomicBool,
+    /// The faults in force, each with whether it has applied to a call.
+    faults: Vec<(Impairment, AtomicBool)>,
+    /// The faults that did so, and have ended.
+    effective: Vec<Impairment>,
 }
 
 /// An update to a [`Network`].
@@ -65,6 +67,8 @@ pub(super) enum Change {
 /// One fault between two sets of nodes.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Impairment {
+    /// When it was due, which tells it from others of its kind.
+    at: Duration,
     nodes: BTreeSet<String>,
     others: BTreeSet<String>,
     /// What it does to calls from `nodes` to `others`.
@@ -106,7 +110,13 @@ impl From<&Fault> for Impairment {
         };
         let is_mutual = matches!(fault.kind, Kind::Partition | Kind::Delay);
         let [nodes, others] = [&fault.nodes, &fault.others].map(|names| names.iter().cloned().collect());
-        Self { nodes, others, outward, inward: if is_mutual { outward } else { Condition::default() } }
+        Self {
+            at: fault.at,
+            nodes,
+            others,
+            outward,
+            inward: if is_mutual { outward } else { Condition::default() },
+        }
     }
 }
 
@@ -121,16 +131,18 @@ impl Network {
     pub(super) fn apply(&self, change: Change) {
         self.state.send_modify(|state| match change {
             Change::Name(names) => state.names.extend(names),
-            Change::Begin(fault) => state.faults.push(fault),
-            Change::End(fault) => _ = state.faults.extract_if(.., |other| *other == fault).next(),
+            Change::Begin(fault) => state.faults.push((fault, AtomicBool::new(false))),
+            Change::End(fault) => {
+                let ended = state.faults.extract_if(.., |(other, _)| *other == fault).next();
+                if ended.is_some_and(|(_, has_applied)| has_applied.into_inner()) {
+                    state.effective.push(fault);
+                }
+            }
         });
     }
 
     pub(super) fn account(&self) -> Account {
-        Account {
-            failure: self.failure.get().cloned(),
-            has_impaired: self.state.borrow().has_impaired.load(Relaxed),
-        }
+        Account { failure: self.failure.get().cloned(), effective: self.state.borrow().effective.clone() }
     }
 
     /// Notes `error` if it is a proxy's own, and not that of a node which is down.
@@ -184,8 +196,9 @@ impl Route {
             Caller::Named(name) => Some(name),
             Caller::Numbered(number) => state.names.get(number),
         };
-        for more in state.faults.iter().filter_map(|fault| fault.between(caller?, &self.callee)) {
-            state.has_impaired.fetch_or(more != Condition::default(), Relaxed);
+        for (fault, has_applied) in &state.faults {
+            let Some(more) = caller.and_then(|caller| fault.between(caller, &self.callee)) else { continue };
+            has_applied.fetch_or(more != Condition::default(), Relaxed);
             condition.is_cut |= more.is_cut;
             condition.loses_replies |= more.loses_replies;
             condition.delay += more.delay;

@@ -164,18 +164,26 @@ impl Rig {
         self.traffic.kept()
     }
 
-    /// Fails if a proxy has failed by itself, or if the network faults in `schedule` touched no call. The drill then did not
-    /// test what it was meant to.
+    /// Fails if a proxy has failed by itself, or if a network fault in `schedule` touched no call. The drill then did not
+    /// test what it was meant to. A random fault may well strike a node that is down, so one that works is enough for them all.
     pub fn check_proxies(&self, schedule: &[Fault]) -> Result<()> {
         let mut accounts = self.relays.accounts()?;
         accounts.push(self.network.account());
         if let Some(failure) = accounts.iter().find_map(|account| account.failure.as_ref()) {
             bail!("the drill's own proxies failed: {failure}");
         }
+        let has_worked = |fault: &Fault| {
+            let impairment = Impairment::from(fault);
+            accounts.iter().any(|account| account.effective.contains(&impairment))
+        };
+        let (drawn, written): (Vec<_>, Vec<_>) =
+            schedule.iter().filter(|fault| fault.kind.is_network()).partition(|fault| fault.is_drawn);
+        if let Some(fault) = written.into_iter().find(|fault| !has_worked(fault)) {
+            bail!("the fault at {:?} touched no call between nodes: {fault}", fault.at);
+        }
         ensure!(
-            accounts.iter().any(|account| account.has_impaired)
-                || !schedule.iter().any(|fault| fault.kind.is_network()),
-            "the drill's network faults touched no call between nodes"
+            drawn.is_empty() || drawn.into_iter().any(has_worked),
+            "the drill's random network faults touched no call between nodes"
         );
         Ok(())
     }
