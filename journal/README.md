@@ -139,30 +139,35 @@ still open.
 |---|---|
 | [bug-abort-at-a-stop](bug-abort-at-a-stop.md) | A node aborted as it stopped |
 | [bug-admin-calls-race](bug-admin-calls-race.md) | Two admin calls at once undid or passed each other |
-| [bug-aggregated-metric-undercounts](bug-aggregated-metric-undercounts.md) | A metric misses jobs, and the outlook leaves out padding (open) |
-| [bug-allow-list-hides-the-end](bug-allow-list-hides-the-end.md) | A proxy that hides a test's headers hides the Helper's end |
-| [bug-asked-again-is-not-recorded](bug-asked-again-is-not-recorded.md) | Expiry can dissolve a batch that the Helper has released (open) |
+| [bug-aggregated-metric-undercounts](bug-aggregated-metric-undercounts.md) | A metric misses jobs (open) |
+| [bug-allow-list-hides-the-end](bug-allow-list-hides-the-end.md) | A proxy that hid a test's headers hid the Helper's end |
+| [bug-asked-again-is-not-recorded](bug-asked-again-is-not-recorded.md) | Expiry could dissolve a batch that the Helper had released |
 | [bug-bad-sector-is-never-repaired](bug-bad-sector-is-never-repaired.md) | A sector that could not be read was never repaired |
+| [bug-cached-poll-holds-collect](bug-cached-poll-holds-collect.md) | A caching proxy stored DAP-18 polls |
 | [bug-callers-add-up-their-patience](bug-callers-add-up-their-patience.md) | Callers of one `Client` added up their patience |
-| [bug-cancelled-job-counts-after-all](bug-cancelled-job-counts-after-all.md) | A cancelled job can count after all, and its earlier hour is lost (open) |
+| [bug-cancelled-job-counts-after-all](bug-cancelled-job-counts-after-all.md) | A cancelled job counted after all, and its earlier hour was lost |
 | [bug-cancelled-upload-is-not-stored](bug-cancelled-upload-is-not-stored.md) | A whole upload was not stored if its client then left |
 | [bug-census-reads-all-history](bug-census-reads-all-history.md) | Each census read a task's whole ledger |
 | [bug-clock-falls-after-date-test](bug-clock-falls-after-date-test.md) | A foreign Helper's clock could fall back just after a test of dates |
 | [bug-closed-standard-error-ends-a-command](bug-closed-standard-error-ends-a-command.md) | A command died when its standard error was closed |
+| [bug-collect-closes-a-running-bucket](bug-collect-closes-a-running-bucket.md) | With a Janus Leader, `collect` closed a bucket that was still running |
 | [bug-collect-ignores-to](bug-collect-ignores-to.md) | `collect --last 2h --to T` closed other hours |
 | [bug-collection-leaves-its-request](bug-collection-leaves-its-request.md) | A collection that gave up left its request |
 | [bug-collector-pads-a-short-batch](bug-collector-pads-a-short-batch.md) | A collector can pad a short batch, and read it |
 | [bug-confirming-loses-a-once-given-share](bug-confirming-loses-a-once-given-share.md) | Waiting to confirm a share lost it, if the Helper gave it only once |
 | [bug-control-keeps-every-result](bug-control-keeps-every-result.md) | Control's memory grows with every result (open) |
+| [bug-control-leader-misses-a-triple](bug-control-leader-misses-a-triple.md) | No batch was released while control's leader could not call another triple |
 | [bug-crafted-report-costs-a-bucket](bug-crafted-report-costs-a-bucket.md) | One crafted report costs a batch at a foreign Helper |
 | [bug-crash-loses-refusals](bug-crash-loses-refusals.md) | A crash lost the counts of refusals that clients had seen |
 | [bug-damage-spreads-by-snapshot](bug-damage-spreads-by-snapshot.md) | One flipped bit spread to every copy of a shard |
-| [bug-damaged-replica-pins-the-shared-log](bug-damaged-replica-pins-the-shared-log.md) | A damaged replica keeps finished reports in the shared log (open) |
+| [bug-damaged-replica-pins-the-shared-log](bug-damaged-replica-pins-the-shared-log.md) | A damaged replica kept finished reports in the shared log |
 | [bug-damaged-reply-is-believed](bug-damaged-reply-is-believed.md) | A damaged reply finished a job wrongly |
 | [bug-damaged-share-is-stored](bug-damaged-share-is-stored.md) | One damaged reply became a result that never decrypts |
+| [bug-damaged-voter-blocks-control](bug-damaged-voter-blocks-control.md) | A damaged voter that was due to leave kept control on two voters |
 | [bug-dead-batch-takes-its-buckets](bug-dead-batch-takes-its-buckets.md) | A sealed batch that could not be released took its sound buckets with it |
 | [bug-dead-disk-is-never-replaced](bug-dead-disk-is-never-replaced.md) | A node with a dead disk was never replaced, and a spare with one was chosen |
 | [bug-drain-never-returns](bug-drain-never-returns.md) | `member drain` never returned |
+| [bug-drained-voter-then-power-cut](bug-drained-voter-then-power-cut.md) | After a lost voter of control was drained, a power cut needed `recover` |
 | [bug-drills-pass-through-a-stall](bug-drills-pass-through-a-stall.md) | Drills passed through a stall, and with broken proxies |
 | [bug-duplicates-end-a-hold](bug-duplicates-end-a-hold.md) | Duplicates made a rush look calm |
 | [bug-empty-post-states-no-length](bug-empty-post-states-no-length.md) | An empty POST stated no length |
@@ -172,18 +177,22 @@ still open.
 | [bug-expired-reports-block-repair](bug-expired-reports-block-repair.md) | Expired reports blocked the repair of an unused task |
 | [bug-follower-deaf-on-a-full-pipe](bug-follower-deaf-on-a-full-pipe.md) | A follower on a full pipe ignored SIGTERM |
 | [bug-follower-guesses-what-to-skip](bug-follower-guesses-what-to-skip.md) | A follower skipped closed batches that it could have printed |
+| [bug-follower-hangs-on-foreign-expiry](bug-follower-hangs-on-foreign-expiry.md) | With a Janus Leader, a follower whose position has expired waits for ever (open) |
 | [bug-follower-hangs-without-delete](bug-follower-hangs-without-delete.md) | A follower hung if DELETE was forbidden |
 | [bug-follower-judges-expiry-by-age](bug-follower-judges-expiry-by-age.md) | A follower judged an expiry by the bucket's age |
 | [bug-follower-repeats-in-unreadable-file](bug-follower-repeats-in-unreadable-file.md) | A killed follower repeated a batch in a file that it could not read |
 | [bug-follower-waits-on-a-dead-batch](bug-follower-waits-on-a-dead-batch.md) | A follower waited for good on a batch that had expired at the Helper |
 | [bug-follower-waits-on-helpers-minimum](bug-follower-waits-on-helpers-minimum.md) | A follower waited for ever on the Helper's larger minimum |
 | [bug-forgotten-ids-stay-on-disk](bug-forgotten-ids-stay-on-disk.md) | Forgotten IDs stayed on disk while they were a small part of a file |
+| [bug-full-disk-keeps-a-damaged-replica](bug-full-disk-keeps-a-damaged-replica.md) | A full disk never got rid of a damaged replica |
 | [bug-full-disk-stops-recovery](bug-full-disk-stops-recovery.md) | One full disk and a power cut stopped two sound nodes |
 | [bug-full-node-agrees-to-a-format](bug-full-node-agrees-to-a-format.md) | A node with no room agreed to a format that it could not record |
+| [bug-full-spare-is-chosen](bug-full-spare-is-chosen.md) | A spare with a full disk was given a lost node's place |
 | [bug-future-report-holds-the-hour](bug-future-report-holds-the-hour.md) | Two reports from the future held a sound hour |
+| [bug-half-a-line-of-utf-16](bug-half-a-line-of-utf-16.md) | Half a line of a UTF-16 file was uploaded |
 | [bug-held-junk-starves-valid-reports](bug-held-junk-starves-valid-reports.md) | Held junk kept valid reports from being counted |
 | [bug-helpers-end-goes-unheard](bug-helpers-end-goes-unheard.md) | The Leader missed its Helper's end |
-| [bug-hidden-inquiries-split-counted-job](bug-hidden-inquiries-split-counted-job.md) | Behind a proxy that never passed inquiries, a splitsum Helper is treated as other software (open) |
+| [bug-hidden-inquiries-split-counted-job](bug-hidden-inquiries-split-counted-job.md) | Behind a proxy that never passed inquiries, a splitsum Helper was treated as other software |
 | [bug-http2-memory-was-not-charged](bug-http2-memory-was-not-charged.md) | HTTP/2 connections held memory that nobody was charged for |
 | [bug-hung-reads-go-unnoticed](bug-hung-reads-go-unnoticed.md) | A node whose reads hung stayed in service |
 | [bug-id-counts-in-two-hours](bug-id-counts-in-two-hours.md) | One ID counted in two hours |
@@ -194,12 +203,12 @@ still open.
 | [bug-join-over-a-hung-disk](bug-join-over-a-hung-disk.md) | `join` took the name of a running member whose disk hung |
 | [bug-junk-makes-quiet-task-unhealthy](bug-junk-makes-quiet-task-unhealthy.md) | Five junk uploads make a quiet task unhealthy |
 | [bug-key-dated-by-the-watermark](bug-key-dated-by-the-watermark.md) | After a stop, keys were dated by the lagging watermark |
-| [bug-killed-collect-leaves-its-request](bug-killed-collect-leaves-its-request.md) | A killed `collect` leaves its request (open) |
-| [bug-killed-follower-repeats-into-a-pipe](bug-killed-follower-repeats-into-a-pipe.md) | A killed follower can repeat a batch into a pipe (open) |
-| [bug-lapsed-token-gets-503](bug-lapsed-token-gets-503.md) | A lapsed token gets 503 for ten minutes after an outage (open) |
+| [bug-killed-collect-leaves-its-request](bug-killed-collect-leaves-its-request.md) | A killed `collect` left its request |
+| [bug-killed-follower-repeats-into-a-pipe](bug-killed-follower-repeats-into-a-pipe.md) | A killed follower repeated a batch into a pipe (partly open) |
+| [bug-lapsed-token-gets-503](bug-lapsed-token-gets-503.md) | After an outage, a follower kept showing a lapsed token for ten minutes |
 | [bug-largest-loads-fall-short](bug-largest-loads-fall-short.md) | A thousand nodes took less than in 0.3.0 (open) |
 | [bug-lasting-clock-step-seals-early](bug-lasting-clock-step-seals-early.md) | A step of the Leader's clocks that lasted ten minutes released a running bucket |
-| [bug-late-rotation-after-recover](bug-late-rotation-after-recover.md) | After `recover control`, a late token rotation can lock its user out (open) |
+| [bug-late-rotation-after-recover](bug-late-rotation-after-recover.md) | After `recover control`, a late token rotation locked its user out |
 | [bug-late-rotation-locks-out](bug-late-rotation-locks-out.md) | A rotation that arrived late replaced the token of a later one |
 | [bug-leftover-file-revives-a-token](bug-leftover-file-revives-a-token.md) | A leftover `.new` file brought back a revoked token |
 | [bug-leftover-offer-outlives-withdrawal](bug-leftover-offer-outlives-withdrawal.md) | A leftover offer outlived its task's withdrawal |
@@ -208,30 +217,40 @@ still open.
 | [bug-missing-scratch-stops-replicas](bug-missing-scratch-stops-replicas.md) | Deleting the empty `scratch` folder stopped every replica |
 | [bug-mixed-log-taken-for-failing-disk](bug-mixed-log-taken-for-failing-disk.md) | An old copy laid over new files was taken for a failing disk |
 | [bug-moved-node-comes-home](bug-moved-node-comes-home.md) | A node that was moved to another machine and back lost acknowledged reports |
-| [bug-narrowed-window-resets-go](bug-narrowed-window-resets-go.md) | Go's HTTP/2 client loses an upload when a window narrows (open) |
+| [bug-moved-task-loses-cached-keys](bug-moved-task-loses-cached-keys.md) | A task that moves to a new splitsum cluster loses the reports of clients with saved keys (open) |
+| [bug-narrowed-window-resets-go](bug-narrowed-window-resets-go.md) | Go's HTTP/2 client lost an upload when a window narrowed |
 | [bug-new-proxy-is-closed](bug-new-proxy-is-closed.md) | A busy node closed a new proxy whose requests were whole |
+| [bug-new-task-ignores-its-start](bug-new-task-ignores-its-start.md) | `task import --never-ran-elsewhere` ignored the file's `starts_at` |
 | [bug-new-watcher-ends-a-hold](bug-new-watcher-ends-a-hold.md) | A new watcher sealed a held hour in the middle of a rush |
 | [bug-no-time-after-recover](bug-no-time-after-recover.md) | A cluster had no time after `recover` |
-| [bug-node-refused-by-proxy-blocks-hours](bug-node-refused-by-proxy-blocks-hours.md) | One node that the Helper's proxy refuses blocks every hour |
+| [bug-node-refused-by-proxy-blocks-hours](bug-node-refused-by-proxy-blocks-hours.md) | One node that the Helper's proxy refused blocked every hour |
 | [bug-node-without-helper-blocks-hours](bug-node-without-helper-blocks-hours.md) | One node that could not reach the Helper blocked every hour |
 | [bug-old-directory-replaces-newer-pins](bug-old-directory-replaces-newer-pins.md) | An old disk made a node forget whom to trust |
 | [bug-old-disks-after-a-reboot](bug-old-disks-after-a-reboot.md) | Old copies of every disk were served as the present |
+| [bug-old-join-succeeds-and-is-shut-out](bug-old-join-succeeds-and-is-shut-out.md) | The `join` of 0.4.0 succeeds at format 5, and the node is then shut out (open) |
 | [bug-old-keys-backup-trusts-nobody](bug-old-keys-backup-trusts-nobody.md) | A node restored from an old backup of its keys trusts nobody |
+| [bug-old-leader-resends-a-damaged-snapshot](bug-old-leader-resends-a-damaged-snapshot.md) | A leader on 0.4.0 sends a damaged snapshot again and again (open) |
+| [bug-old-node-ignores-a-repair-of-collect-early](bug-old-node-ignores-a-repair-of-collect-early.md) | A node of 0.4.0 ignores a repair of `collect_early` (open) |
 | [bug-older-state-in-checkpoint](bug-older-state-in-checkpoint.md) | A checkpoint loaded the state of the one before |
 | [bug-one-400-passes-the-test](bug-one-400-passes-the-test.md) | One 400 counted as a passed test |
 | [bug-one-bad-header-fails-a-proxy](bug-one-bad-header-fails-a-proxy.md) | One bad header failed every upload on a proxy's connection |
 | [bug-one-connection-stalls-a-node](bug-one-connection-stalls-a-node.md) | One HTTP/2 connection stalled a whole node |
+| [bug-one-read-error-drops-the-shared-log](bug-one-read-error-drops-the-shared-log.md) | One failed read at a start dropped the shared log |
 | [bug-one-refusal-is-final](bug-one-refusal-is-final.md) | One passing refusal by the Helper reached collectors as final |
+| [bug-one-thread-verifies-all-snapshots](bug-one-thread-verifies-all-snapshots.md) | One slow snapshot held up every other |
 | [bug-other-operator-costs-reports](bug-other-operator-costs-reports.md) | The other operator can cost acknowledged reports |
-| [bug-overload-resets-browsers](bug-overload-resets-browsers.md) | An overloaded node resets browsers, with no signal to retry (open) |
+| [bug-outlook-leaves-out-the-log](bug-outlook-leaves-out-the-log.md) | Disks filled sooner than the outlook of `status` said |
+| [bug-overload-resets-browsers](bug-overload-resets-browsers.md) | Uploads that fail under overload |
 | [bug-page-cannot-read-a-503](bug-page-cannot-read-a-503.md) | A page could not read a full node's 503 |
 | [bug-page-shows-unknown-as-known](bug-page-shows-unknown-as-known.md) | The status page showed what it did not know as fact |
 | [bug-passed-test-outlives-repair](bug-passed-test-outlives-repair.md) | A passed test outlived a wrong repair of the Helper |
 | [bug-paused-task-keeps-old-reports](bug-paused-task-keeps-old-reports.md) | A paused task's old reports stayed queued |
 | [bug-peer-error-logs-token](bug-peer-error-logs-token.md) | A gateway's error put the Helper's token into logs |
-| [bug-planned-end-passes-in-an-outage](bug-planned-end-passes-in-an-outage.md) | A planned end that passes in an outage takes effect late |
+| [bug-planned-end-passes-in-an-outage](bug-planned-end-passes-in-an-outage.md) | A planned end that passed in an outage took effect late |
 | [bug-proposal-makes-the-collectors-key](bug-proposal-makes-the-collectors-key.md) | `task propose` made the collector's private key on the Leader |
+| [bug-propose-again-changes-nothing](bug-propose-again-changes-nothing.md) | Proposing or accepting a task again with a new token said that it had, and changed nothing |
 | [bug-proxies-were-overcharged](bug-proxies-were-overcharged.md) | Ordinary proxies were charged until the port was full |
+| [bug-proxy-s-retry-looks-like-a-refusal](bug-proxy-s-retry-looks-like-a-refusal.md) | Behind nginx, `upload` called a counted DAP-09 report `refused` |
 | [bug-quiet-proxy-is-cut-off](bug-quiet-proxy-is-cut-off.md) | A quiet proxy's HTTP/2 connection was cut off after 40 s |
 | [bug-quorumless-triple-is-moved](bug-quorumless-triple-is-moved.md) | A triple that was down was given to spares, and then waited for strangers |
 | [bug-rebooted-voter-waits-for-a-silent-one](bug-rebooted-voter-waits-for-a-silent-one.md) | Three waits that only the operator ends |
@@ -249,7 +268,7 @@ still open.
 | [bug-remove-cannot-be-run-again](bug-remove-cannot-be-run-again.md) | A killed `member remove a b` could not be run again |
 | [bug-repair-sample-misses-most-reports](bug-repair-sample-misses-most-reports.md) | The sample for a repair missed most reports |
 | [bug-repaired-file-cannot-be-renewed](bug-repaired-file-cannot-be-renewed.md) | A repaired task's public file could not be renewed after a rotation |
-| [bug-repeats-stall-a-slow-index](bug-repeats-stall-a-slow-index.md) | A flood of repeats stalls counting on a slow index (open) |
+| [bug-repeats-stall-a-slow-index](bug-repeats-stall-a-slow-index.md) | A flood of repeats stalled counting on a slow index |
 | [bug-replaced-token-keeps-working](bug-replaced-token-keeps-working.md) | A replaced token outlived its overlap |
 | [bug-reset-of-an-unopened-stream](bug-reset-of-an-unopened-stream.md) | A WebSocket request through haproxy failed the other uploads on its connection |
 | [bug-resumed-upload-calls-counted-lines-refused](bug-resumed-upload-calls-counted-lines-refused.md) | A resumed upload called counted lines refused |
@@ -265,13 +284,15 @@ still open.
 | [bug-slow-helper-collapses](bug-slow-helper-collapses.md) | A slow Helper or a narrow link made the backlog grow without end |
 | [bug-slow-upload-refused-beside-idle-connections](bug-slow-upload-refused-beside-idle-connections.md) | Slow uploads were refused beside idle connections |
 | [bug-slow-witness-keeps-time-behind](bug-slow-witness-keeps-time-behind.md) | A Helper whose clock was behind kept the Leader's time behind for good |
-| [bug-small-size-limit-stops-upload](bug-small-size-limit-stops-upload.md) | `upload` does not get past a proxy's limit below 512 KB (open) |
+| [bug-small-size-limit-stops-upload](bug-small-size-limit-stops-upload.md) | `upload` did not get past a proxy's limit below 512 KB |
 | [bug-stale-node-refuses-lifted-start](bug-stale-node-refuses-lifted-start.md) | A node refused uploads for a start that had been lifted |
+| [bug-step-misdates-an-overlap](bug-step-misdates-an-overlap.md) | A step of the clocks misdated a token's overlap and a task's end |
 | [bug-stop-cuts-a-slow-upload](bug-stop-cuts-a-slow-upload.md) | SIGTERM cut off a slow upload |
+| [bug-stopped-collect-deletes-a-foreign-result](bug-stopped-collect-deletes-a-foreign-result.md) | Stopping `collect` destroyed a batch at a Janus Leader |
 | [bug-stored-address-outlives-its-name](bug-stored-address-outlives-its-name.md) | Nodes at new addresses exited, and a name on loopback formed no cluster |
 | [bug-strangers-fill-the-log](bug-strangers-fill-the-log.md) | Any client could fill the log |
 | [bug-stripped-header-rejects-held-reports](bug-stripped-header-rejects-held-reports.md) | A stripped header turned held reports into rejected ones |
-| [bug-success-page-taken-for-dap](bug-success-page-taken-for-dap.md) | A proxy's notice was taken for a successful upload |
+| [bug-success-page-taken-for-dap](bug-success-page-taken-for-dap.md) | A proxy's success was taken for the Leader's |
 | [bug-tests-that-failed-on-a-busy-machine](bug-tests-that-failed-on-a-busy-machine.md) | Some tests failed now and then |
 | [bug-token-replaced-before-first-poll](bug-token-replaced-before-first-poll.md) | A follower exited if its token was replaced before its first poll |
 | [bug-truncated-input-sends-half-a-line](bug-truncated-input-sends-half-a-line.md) | A file that was cut short during an upload gave half a line |
@@ -279,7 +300,7 @@ still open.
 | [bug-two-names-share-their-files](bug-two-names-share-their-files.md) | Two tasks shared their files and credential |
 | [bug-two-voters-stay-in-one-zone](bug-two-voters-stay-in-one-zone.md) | After a zone's outage, groups kept two voters in one zone |
 | [bug-unseen-difference-rejects-all](bug-unseen-difference-rejects-all.md) | A difference that no test showed got every report rejected |
-| [bug-upload-below-150-kbit](bug-upload-below-150-kbit.md) | `upload` gets nothing through below about 150 kbit/s (open) |
+| [bug-upload-below-150-kbit](bug-upload-below-150-kbit.md) | `upload` got nothing through below about 150 kbit/s |
 | [bug-upload-cannot-be-spawned](bug-upload-cannot-be-spawned.md) | `Client::upload` did not compile in `tokio::spawn` |
 | [bug-upload-on-a-slow-uplink](bug-upload-on-a-slow-uplink.md) | `upload` never finished on a slow uplink |
 | [bug-upload-refuses-kernel-files](bug-upload-refuses-kernel-files.md) | `upload` refused files in /proc and /sys |
