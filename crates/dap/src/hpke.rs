@@ -85,10 +85,18 @@ impl<'a> Ciphertext<'a> {
 
     #[inline(always)]
     pub(crate) fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
-        Ok(Self {
-            config_id: reader.u8()?,
-            enc: non_empty(reader.opaque16()?)?,
-            payload: non_empty(reader.opaque32()?)?,
-        })
+        Self::read_unchecked(reader)?.checked()
+    }
+
+    /// Reads a ciphertext whose fields may be empty. Such a one cannot be decrypted.
+    #[inline(always)]
+    pub(crate) fn read_unchecked(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
+        Ok(Self { config_id: reader.u8()?, enc: reader.opaque16()?, payload: reader.opaque32()? })
+    }
+
+    /// Refuses empty fields, as the drafts do.
+    #[inline(always)]
+    pub(crate) fn checked(self) -> Result<Self, Malformed> {
+        non_empty(self.enc).and(non_empty(self.payload)).map(|_| self)
     }
 }

@@ -114,8 +114,8 @@ impl<'a> Report<'a> {
     #[inline(always)]
     pub(crate) fn read(task: &Task, reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         let start = *reader;
-        let ReportShare { metadata, public_share, ciphertext: leader_share } =
-            ReportShare::read(task, reader)?;
+        let ReportShare { metadata, public_share, ciphertext } = ReportShare::read(task, reader)?;
+        let leader_share = ciphertext.checked()?;
         let helper_share = Ciphertext::read(reader)?;
         Ok(Self { metadata, public_share, leader_share, helper_share, bytes: reader.since(start) })
     }
@@ -166,12 +166,13 @@ impl<'a> ReportShare<'a> {
         self.ciphertext.encode(out);
     }
 
+    /// Checks only the framing. A Leader may pass a client's fields on unread, and they must not fail its whole job.
     #[inline(always)]
     pub(crate) fn read(task: &Task, reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         Ok(Self {
             metadata: Metadata::read(task, reader)?,
             public_share: reader.opaque32()?,
-            ciphertext: Ciphertext::read(reader)?,
+            ciphertext: Ciphertext::read_unchecked(reader)?,
         })
     }
 }

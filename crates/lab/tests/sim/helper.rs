@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use crypto::{BatchAggregation, Forgery};
-use dap::{Draft, Interval, JobId, ProblemType, Reason, Time, Vdaf};
+use dap::{Draft, Interval, JobId, ProblemType, Reason, ReportShare, Time, Vdaf};
 use futures::future::join_all;
 use state::{
     aggregates::Close,
@@ -102,6 +102,33 @@ fn only_a_report_that_passes_every_check_claims_its_id() {
         );
         let good = bad.map(|report| sim.make(task, report.id, time.minus(600), None));
         assert_eq!(leader.aggregate(&good).await.0, [Ok(()); 2]);
+    });
+}
+
+/// A Leader may pass these fields on unread, just as a client wrote them.
+#[test]
+fn an_empty_or_odd_field_costs_only_its_own_report() {
+    let spoilers: [fn(&mut ReportShare<'_>); 7] = [
+        |share| share.ciphertext.payload = &[],
+        |share| share.ciphertext.enc = &[],
+        |share| (share.ciphertext.enc, share.ciphertext.payload) = (&[], &[]),
+        |share| share.ciphertext.payload = &[1],
+        |share| share.ciphertext.enc = &[0; 32],
+        |share| share.ciphertext.enc = &[1; 65_535],
+        |share| share.public_share = &[1; 3],
+    ];
+    each_draft(async |sim, task| {
+        let (leader, (time, batch)) = (ForeignLeader::new(sim, task), sim.past(task));
+        let reports = sim.reports(task, time, spoilers.len() + 4);
+        let mut job = leader.job(&reports);
+        let body = job.request.body().clone();
+        let mut inits = dap::job::decode_request(&task.dap, &body).unwrap();
+        inits.iter_mut().zip(spoilers).for_each(|(init, spoil)| spoil(&mut init.share));
+        *job.request.body_mut() = dap::job::encode_request(task.dap.draft, &inits).into();
+        let verdicts = leader.verdicts(&job).await;
+        assert_eq!(verdicts[..spoilers.len()], [Err(Reason::HpkeDecryptError); 7]);
+        let totals = leader.totals(batch, &job.aggregation(&verdicts)).await;
+        assert_eq!(totals, Ok(leader.truth(&reports[spoilers.len()..])));
     });
 }
 
