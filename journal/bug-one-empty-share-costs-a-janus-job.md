@@ -16,7 +16,7 @@ aggregate shares are decoded as strictly as before. With Janus the total is now 
 
 **Test.** `an_empty_or_odd_field_costs_only_its_own_report`.
 
-**Still open.** Janus also takes a payload of 17 MiB. Its job is then over the Helper's 16 MiB, gets 413 and is abandoned, and
+**Still open** (`a_huge_field_costs_only_its_own_report` is expected to fail). Janus also takes a payload of 17 MiB. Its job is then over the Helper's 16 MiB, gets 413 and is abandoned, and
 the total is again 201. A higher limit would only move the fault. The Helper would have to skip such a field as the body
 arrives, while still naming the job by all of its bytes. That has not been tried. A limit on uploads in front of Janus should
 avoid it. From reading only: with very long vectors, clients' times can also spread a job over more buckets than its 30 MiB of sums

@@ -132,6 +132,22 @@ fn an_empty_or_odd_field_costs_only_its_own_report() {
     });
 }
 
+/// See `journal/bug-one-empty-share-costs-a-janus-job.md`.
+#[test]
+#[should_panic(expected = "one huge report costs its job")]
+fn a_huge_field_costs_only_its_own_report() {
+    each_draft(async |sim, task| {
+        let leader = ForeignLeader::new(sim, task);
+        let mut job = leader.job(&sim.reports(task, sim.past(task).0, 2));
+        let (body, huge) = (job.request.body().clone(), vec![0; 17 << 20]);
+        let mut inits = dap::job::decode_request(&task.dap, &body).unwrap();
+        inits[0].share.ciphertext.payload = &huge;
+        *job.request.body_mut() = dap::job::encode_request(task.dap.draft, &inits).into();
+        assert_ne!(leader.send(&job.request).await.status(), 413, "one huge report costs its job");
+        assert_eq!(leader.verdicts(&job).await, [Err(Reason::HpkeDecryptError), Ok(())]);
+    });
+}
+
 #[test]
 fn a_job_that_repeats_an_id_is_refused() {
     each_draft(async |sim, task| {

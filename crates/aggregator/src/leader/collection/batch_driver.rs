@@ -47,8 +47,11 @@ const RETRY_SPACING: Duration = Duration::from_millis(250);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// How much longer than its plaintext the Helper's encrypted share may be.
 const SHARE_SLACK_BYTES: usize = 4096;
-/// How long each of the Helper's addresses has to give its share.
-const SHARE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long each of the Helper's addresses has to give its share, at first.
+const FIRST_SHARE_TIMEOUT: Duration = Duration::from_secs(20);
+/// That time doubles whenever it runs out, up to this, since other software may take long and drop its work when the
+/// Leader hangs up. splitsum's Helper only reads stored sums, so there a longer wait would just prolong an outage.
+const MAX_SHARE_TIMEOUT: Duration = Duration::from_secs(640);
 /// The wait before a Helper that has refused the batch is asked again.
 const ASK_REFUSED_AFTER: Duration = Duration::from_secs(10);
 /// How many copies of the share one step may fetch.
@@ -113,6 +116,8 @@ pub(super) struct BatchDriver {
     /// Whether control knows that the Helper is being asked.
     is_asked: bool,
     answers: Answers,
+    /// How long each of the Helper's addresses has to give its share.
+    share_timeout: Duration,
     /// The task's name, once this driver has raised an alarm for it.
     alarm: Option<String>,
 }
@@ -142,6 +147,7 @@ impl BatchDriver {
             since: Instant::now(),
             is_asked: false,
             answers: Answers::default(),
+            share_timeout: FIRST_SHARE_TIMEOUT,
             alarm: None,
         }
     }
@@ -279,10 +285,14 @@ impl BatchDriver {
         let mut failure = None;
         let can_keep = self.context.core.can(Capability::LooseEdges);
         for _ in 0..FETCHES_IN_A_ROW {
+            let asked_at = Instant::now();
             let share = match self.fetch_share(task, request).await {
                 Ok(Fetched::Vouched(share)) => return Ok(Ok(share)),
                 Ok(Fetched::Bare(share)) => share,
                 Err(error) => {
+                    if !task.helper_vouches && asked_at.elapsed() >= self.share_timeout {
+                        self.share_timeout = (self.share_timeout * 2).min(MAX_SHARE_TIMEOUT);
+                    }
                     failure = Some(error);
                     break;
                 }
@@ -341,7 +351,7 @@ impl BatchDriver {
             resource: "aggregate_shares".into(),
             media: Media::ShareRequest,
             body: request.encode(task.dap()).into(),
-            timeout: SHARE_TIMEOUT,
+            timeout: self.share_timeout,
             vouches: task.helper_vouches,
         };
         let reply = call.send(&self.context.helper).await?;
@@ -365,7 +375,10 @@ impl BatchDriver {
         is_splitsum: bool,
     ) -> Result<Bytes, PeerError> {
         let inquiry = Inquiry::Share(request.encode(task.dap()).into());
-        checked(task, self.context.helper.inquire_anywhere(task, &inquiry, is_splitsum, SHARE_TIMEOUT).await?)
+        checked(
+            task,
+            self.context.helper.inquire_anywhere(task, &inquiry, is_splitsum, self.share_timeout).await?,
+        )
     }
 }
 

@@ -22,6 +22,18 @@ fn once_a_slow_helper_has_answered_each_job_is_sent_only_once() {
 }
 
 #[test]
+fn a_share_that_always_takes_a_minute_is_waited_for() {
+    each_draft(async |sim, task| {
+        sim.make_helper_foreign().await;
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 4).await;
+        sim.drain(task).await;
+        sim.wire.proxy(|_| Act::Delay(secs(60)));
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+    });
+}
+
+#[test]
 fn a_node_that_alone_cannot_reach_the_helper_holds_up_no_batch() {
     for node in [1, 2, 3].map(NodeId) {
         each_draft(async |sim, task| {
