@@ -15,6 +15,11 @@ uploaded to a restarted node before that listened, so it now waits.
 `the_timing_check_sees_a_difference_of_a_few_percent` once reached a t of 8, where it needs 10, beside the other steps that
 only compute. It measures time, so it and the two checks that it vouches for now run alone. No limit was changed.
 
+`a_full_leader_keeps_its_free_space_under_load_until_the_helper_lets_it_drain` once lost exactly its limit of 128 KiB. Each
+shard's first checkpoint comes 22 to 31 s after its node starts, and writes about 40 KB of IDs that were claimed before the disk
+was full. The measurement began at about 30 s, and the losses of four runs came in steps of that size. It now begins once every
+group has a checkpoint. Its limit, length and load are unchanged.
+
 `no_upload_fails_behind_haproxy_while_each_node_is_restarted_in_turn` had 990 connections time out. The fleet allows 2 s to
 connect. It passed twice at a load of 25 to 50 on 32 cores, and `everything_survives_a_restart_of_every_node`, which once
 failed 1 run in 12, passed 60 of 60 there. **Neither cause was found, and neither test was changed.**

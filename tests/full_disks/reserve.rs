@@ -45,8 +45,15 @@ pub(super) fn hold_time() -> Duration {
     Duration::from_secs(std::env::var("SPLITSUM_HOLD_SECS").map_or(15, |secs| secs.parse().unwrap()))
 }
 
+fn inside(dir: PathBuf) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path())
+}
+
+fn has_saved_every_group(disk: &Disk) -> bool {
+    inside(disk.dir.join("groups")).all(|group| inside(group.join("checkpoints")).next().is_some())
+}
+
 fn saved_state_bytes(disk: &Disk) -> u64 {
-    let inside = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
     let checkpoints = inside(disk.dir.join("groups")).flat_map(|group| inside(group.join("checkpoints")));
     checkpoints.filter_map(|dir| dir.join("state").metadata().ok()).map(|state| state.blocks() * 512).sum()
 }
@@ -88,6 +95,9 @@ impl Site {
             last_change.1.elapsed() > Duration::from_secs(5)
         })
         .await;
+        // A shard's first checkpoint writes the IDs of the reports that were stored earlier, on a timer of its own.
+        eventually("each group has a checkpoint", async || self.disks[..3].iter().all(has_saved_every_group))
+            .await;
     }
 
     /// Offers uploads at the full rate, and asserts that no disk has less free space for it.

@@ -180,12 +180,15 @@ impl History {
         if let Some(Inquiry::Job(job, Ask::Cancel(_))) = Inquiry::decode(&body) {
             record.cancellations.push(job);
         }
-        if is_test(&request) || is_inquiry(&request) {
-            return Sent { task, reports: Vec::new(), request };
-        }
-        if path.ends_with("aggregate_shares") {
-            let ShareRequest { count, .. } = ShareRequest::decode(&task.dap, &body).unwrap();
+        let share_request = match Inquiry::decode(&body) {
+            Some(Inquiry::Share(inner)) => Some(inner),
+            _ => path.ends_with("aggregate_shares").then(|| body.clone()),
+        };
+        if let Some(share_request) = &share_request {
+            let ShareRequest { count, .. } = ShareRequest::decode(&task.dap, share_request).unwrap();
             assert!(count >= task.dap.min_batch_size, "P3: the Leader asks for a share of {count} reports");
+        }
+        if share_request.is_some() || is_test(&request) || is_inquiry(&request) {
             return Sent { task, reports: Vec::new(), request };
         }
         self.check_verifier_shares(&task, &body);
@@ -195,8 +198,11 @@ impl History {
         }
         let (key, reports) = (job_key(&request), record.keys_of(&task, &body));
         if let [report] = reports[..]
-            && !record.fates.contains_key(&report)
-            && record.jobs.values().any(|job| job.reply.is_none())
+            && !record.fates.keys().any(|made| made.1 == report.1)
+            && record
+                .jobs
+                .iter()
+                .any(|(key, job)| !job.is_decided && key.0.contains(&task.dap.id.to_string()))
         {
             record.witnesses.insert(report.1);
             return Sent { task, reports: vec![report.1], request };
@@ -291,9 +297,17 @@ impl History {
     }
 
     fn inquiry_answered(&self, Sent { task, request, .. }: &Sent, now: Time, reply: &Response<Bytes>) {
+        let digest = Digest::of(request.body());
+        let name = match Inquiry::decode(request.body()).expect("the Leader's inquiries decode") {
+            Inquiry::Job(name, _) => name,
+            Inquiry::Task => return,
+            Inquiry::Share(asked) => {
+                let share = vouching::open::<Bytes>(&task.settings, digest, reply.body());
+                return share.into_iter().for_each(|share| self.share_given(task, &asked, &share));
+            }
+        };
         let record = &mut *self.record.lock();
-        let outcome = vouching::open(&task.settings, Digest::of(request.body()), reply.body());
-        let Some(Inquiry::Job(name, _)) = Inquiry::decode(request.body()) else { return };
+        let outcome = vouching::open(&task.settings, digest, reply.body());
         let Some(key) = record.jobs.keys().find(|key| is_named(key, &name)).cloned() else { return };
         match outcome {
             Some(Outcome::Cancelled { .. }) => {
@@ -384,9 +398,10 @@ impl History {
     }
 
     fn share_answered(&self, sent: &Sent, now: Time, reply: &Response<Bytes>) {
-        let (mut record, task) = (self.record.lock(), &sent.task);
+        let task = &sent.task;
         let ShareRequest { batch, count, .. } = ShareRequest::decode(&task.dap, sent.request.body()).unwrap();
         if !reply.status().is_success() {
+            let record = self.record.lock();
             let accepted = record.fates_in(task.key, batch).filter(|fate| fate.is_accepted()).count() as u64;
             let was_expired_by_command = record.helper_expired_before.get(&task.key) > Some(&batch.start);
             let overlaps = |&(key, other): &(_, dap::Interval)| {
@@ -398,9 +413,15 @@ impl History {
                 || record.shares.keys().any(overlaps);
             return assert!(has_cause, "the Helper refuses a sound batch: {reply:?}");
         }
-        if let Some(first) = record.shares.insert((task.key, batch), reply.body().clone()) {
+        self.share_given(task, sent.request.body(), reply.body());
+    }
+
+    /// The Helper has answered `request` with a share, in DAP's way or an inquiry's.
+    fn share_given(&self, task: &TaskInfo, request: &[u8], share: &Bytes) {
+        let ShareRequest { batch, .. } = ShareRequest::decode(&task.dap, request).unwrap();
+        if let Some(first) = self.record.lock().shares.insert((task.key, batch), share.clone()) {
             self.env.mark(Mark::ShareAskedTwice);
-            assert!(first == reply.body(), "R14: the Helper gives two shares of one batch");
+            assert!(first == share, "R14: the Helper gives two shares of one batch");
         }
     }
 }
