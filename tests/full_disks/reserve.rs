@@ -166,6 +166,7 @@ async fn a_full_leader_keeps_its_free_space_under_load_until_the_helper_lets_it_
     let wide = site.fleet_for("wide", |plan| Plan { workers: 1, ..impatient(plan) }).await;
 
     site.stop_helper().await;
+    let stopped = Instant::now();
     eventually("there is a backlog", async || site.pending_reports().await > Some(12 * rate())).await;
     let leaders = &site.disks[..3];
     leaders.iter().for_each(|disk| disk.leave_free(disk.full_bytes() + RESERVE_BYTES));
@@ -180,6 +181,8 @@ async fn a_full_leader_keeps_its_free_space_under_load_until_the_helper_lets_it_
     for node in &site.local().helper.nodes {
         node.ready(&http).await.unwrap();
     }
+    // A job waits for a quarter of its age between two tries, so the backlog can stand still before all have had one.
+    tokio::time::sleep(stopped.elapsed() / 4).await;
     // That clock still runs, so now and then it reaches a job of late reports.
     site.stays_flat("the Helper's clock behind", &flood, true).await;
     flood.stop();
