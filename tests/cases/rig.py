@@ -178,6 +178,8 @@ def within(seconds, holds, gap=0.5):
 
 def main(check):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    # A shell's background job ignores SIGINT. Nodes would inherit that, and miss one that is sent as they start.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     try:
         with undo:
             undo.callback(shutil.rmtree, WORK, ignore_errors=True)
