@@ -151,6 +151,7 @@ still open.
 | [bug-clock-falls-after-date-test](bug-clock-falls-after-date-test.md) | A foreign Helper's clock could fall back just after a test of dates |
 | [bug-closed-standard-error-ends-a-command](bug-closed-standard-error-ends-a-command.md) | A command died when its standard error was closed |
 | [bug-collect-closes-a-running-bucket](bug-collect-closes-a-running-bucket.md) | With a Janus Leader, `collect` closed a bucket that was still running |
+| [bug-collect-early-is-never-asked](bug-collect-early-is-never-asked.md) | `collect` does not ask early for an imported task at an older Leader (open) |
 | [bug-collect-ignores-to](bug-collect-ignores-to.md) | `collect --last 2h --to T` closed other hours |
 | [bug-collection-leaves-its-request](bug-collection-leaves-its-request.md) | A collection that gave up left its request |
 | [bug-collector-pads-a-short-batch](bug-collector-pads-a-short-batch.md) | A collector can pad a short batch, and read it |
@@ -166,6 +167,7 @@ still open.
 | [bug-damaged-voter-blocks-control](bug-damaged-voter-blocks-control.md) | A damaged voter that was due to leave kept control on two voters |
 | [bug-dead-batch-takes-its-buckets](bug-dead-batch-takes-its-buckets.md) | A sealed batch that could not be released took its sound buckets with it |
 | [bug-dead-disk-is-never-replaced](bug-dead-disk-is-never-replaced.md) | A node with a dead disk was never replaced, and a spare with one was chosen |
+| [bug-deferring-helper-never-counts](bug-deferring-helper-never-counts.md) | Nothing counts with a DAP-18 Helper that defers for long (open) |
 | [bug-drain-never-returns](bug-drain-never-returns.md) | `member drain` never returned |
 | [bug-drained-voter-then-power-cut](bug-drained-voter-then-power-cut.md) | After a lost voter of control was drained, a power cut needed `recover` |
 | [bug-drills-pass-through-a-stall](bug-drills-pass-through-a-stall.md) | Drills passed through a stall, and with broken proxies |
@@ -235,8 +237,10 @@ still open.
 | [bug-one-400-passes-the-test](bug-one-400-passes-the-test.md) | One 400 counted as a passed test |
 | [bug-one-bad-header-fails-a-proxy](bug-one-bad-header-fails-a-proxy.md) | One bad header failed every upload on a proxy's connection |
 | [bug-one-connection-stalls-a-node](bug-one-connection-stalls-a-node.md) | One HTTP/2 connection stalled a whole node |
+| [bug-one-empty-share-costs-a-janus-job](bug-one-empty-share-costs-a-janus-job.md) | One empty share cost a Janus Leader's whole job |
 | [bug-one-read-error-drops-the-shared-log](bug-one-read-error-drops-the-shared-log.md) | One failed read at a start dropped the shared log |
 | [bug-one-refusal-is-final](bug-one-refusal-is-final.md) | One passing refusal by the Helper reached collectors as final |
+| [bug-one-refusing-helper-address](bug-one-refusing-helper-address.md) | One address of the Helper's that answers 4xx stops the counting (open) |
 | [bug-one-thread-verifies-all-snapshots](bug-one-thread-verifies-all-snapshots.md) | One slow snapshot held up every other |
 | [bug-other-operator-costs-reports](bug-other-operator-costs-reports.md) | The other operator can cost acknowledged reports |
 | [bug-outlook-leaves-out-the-log](bug-outlook-leaves-out-the-log.md) | Disks filled sooner than the outlook of `status` said |
@@ -271,6 +275,7 @@ still open.
 | [bug-repeats-stall-a-slow-index](bug-repeats-stall-a-slow-index.md) | A flood of repeats stalled counting on a slow index |
 | [bug-replaced-token-keeps-working](bug-replaced-token-keeps-working.md) | A replaced token outlived its overlap |
 | [bug-reset-of-an-unopened-stream](bug-reset-of-an-unopened-stream.md) | A WebSocket request through haproxy failed the other uploads on its connection |
+| [bug-restarted-node-misses-control](bug-restarted-node-misses-control.md) | A node that starts while it cannot call control's triple holds every hour (open) |
 | [bug-resumed-upload-calls-counted-lines-refused](bug-resumed-upload-calls-counted-lines-refused.md) | A resumed upload called counted lines refused |
 | [bug-rotating-again-does-nothing](bug-rotating-again-does-nothing.md) | Rotating again with no overlap did nothing, and said that it had |
 | [bug-rotation-cut-short-twice](bug-rotation-cut-short-twice.md) | A shared credential's rotation, cut short twice, left tasks behind |
@@ -282,10 +287,12 @@ still open.
 | [bug-silence-timed-afresh-by-each-leader](bug-silence-timed-afresh-by-each-leader.md) | No spare stepped in while control's lead kept changing |
 | [bug-slow-call-outlives-a-reset](bug-slow-call-outlives-a-reset.md) | A call that was under way outlived `key reset-admin` |
 | [bug-slow-helper-collapses](bug-slow-helper-collapses.md) | A slow Helper or a narrow link made the backlog grow without end |
+| [bug-slow-share-never-comes](bug-slow-share-never-comes.md) | A share that took the Helper over 20 s never came |
 | [bug-slow-upload-refused-beside-idle-connections](bug-slow-upload-refused-beside-idle-connections.md) | Slow uploads were refused beside idle connections |
 | [bug-slow-witness-keeps-time-behind](bug-slow-witness-keeps-time-behind.md) | A Helper whose clock was behind kept the Leader's time behind for good |
 | [bug-small-size-limit-stops-upload](bug-small-size-limit-stops-upload.md) | `upload` did not get past a proxy's limit below 512 KB |
 | [bug-stale-node-refuses-lifted-start](bug-stale-node-refuses-lifted-start.md) | A node refused uploads for a start that had been lifted |
+| [bug-starved-leader-stops-accepting](bug-starved-leader-stops-accepting.md) | An overloaded Leader that is starved of CPU accepted nothing for minutes (open) |
 | [bug-step-misdates-an-overlap](bug-step-misdates-an-overlap.md) | A step of the clocks misdated a token's overlap and a task's end |
 | [bug-stop-cuts-a-slow-upload](bug-stop-cuts-a-slow-upload.md) | SIGTERM cut off a slow upload |
 | [bug-stopped-collect-deletes-a-foreign-result](bug-stopped-collect-deletes-a-foreign-result.md) | Stopping `collect` destroyed a batch at a Janus Leader |
