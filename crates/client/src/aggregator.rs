@@ -91,7 +91,10 @@ impl Aggregator {
         let mut url = self.bases[current].clone().into_parts();
         url.path_and_query = Some(PathAndQuery::try_from(path).map_err(Error::input)?);
         let request = head.uri(url).body(body).map_err(Error::input)?;
-        let result = self.http.send(request, timeout).await.map_err(|error| Error::from(error).into());
+        let result = self.http.send(request, timeout).await.map_err(|error| Failure {
+            is_unavailable: matches!(error, crate::http::Error::Connect(_)),
+            ..Error::from(error).into()
+        });
         let result = result.inspect(|response| inspect(response.headers()));
         let result = result.and_then(|response| check_status(&response).map(|()| response));
         if result.as_ref().is_err_and(|failure: &Failure| Error::from(failure.clone()).is_transient()) {

@@ -1,8 +1,8 @@
 //! How large a client's bulk requests are.
 //!
 //! A request can fail for its size alone: a slow link does not carry it in time, or a proxy has a limit. That can show as
-//! 408, 413, a timeout, a broken connection or anything that a relay says. So any failure makes the next request
-//! smaller, and quick successes bring the size back.
+//! 408, 413, a timeout, a broken connection or anything that a relay says. So any such failure makes the next request
+//! smaller, and quick successes bring the size back. A direct 429 or 503, or a connection that was not made, is not one.
 
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},

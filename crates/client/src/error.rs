@@ -9,6 +9,9 @@ use transport::{oblivious::KEY_PROBLEM, retry_after};
 
 /// The type of the problem, with status 500, by which Janus says that it will never finish a collection job.
 const JOB_ABANDONED: &str = "https://docs.divviup.org/references/janus-errors#collection-job-abandoned";
+/// How the cause of an unknown outcome begins if no later try can settle it. A variant or a field for this would break
+/// the programs that match on [`Error::Unknown`].
+const NO_LONGER_TAKEN: &str = "no longer taken, but ";
 
 /// A failed upload or collection. The variant says whether it is safe, and of any use, to try again.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,7 +31,8 @@ pub enum Error {
         after: Option<Duration>,
     },
     /// The request may have taken effect. The same bytes can be sent again safely, but a new report of
-    /// the same measurement may count twice. A 503 belongs here.
+    /// the same measurement may count twice. A 503 belongs here. If the Leader has since refused the report for good,
+    /// the error is not [transient](Error::is_transient), and sending it again settles nothing.
     #[error("outcome unknown: {cause}")]
     Unknown {
         /// What went wrong, for a person to read.
@@ -47,7 +51,10 @@ pub enum Error {
 impl Error {
     /// Whether the same request may succeed later.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Retry { .. } | Self::Unknown { .. })
+        match self {
+            Self::Unknown { cause, .. } => !cause.starts_with(NO_LONGER_TAKEN),
+            other => matches!(other, Self::Retry { .. }),
+        }
     }
 
     /// The wait that the server asked for.
@@ -69,6 +76,19 @@ impl Error {
     /// Whether the Leader has given up a collection job. A new job for the same interval may succeed.
     pub fn is_abandoned_job(&self) -> bool {
         matches!(self, Self::Refused(problem) if problem.uri == JOB_ABANDONED)
+    }
+
+    /// The outcome of a report that ended in this error, but may have been stored before, for the reason `why`.
+    /// A refusal stays final, unless it is of a key, since a new key may help.
+    pub(crate) fn in_doubt(self, why: &str) -> Self {
+        let is_final = match &self {
+            Self::Unknown { .. } => return self,
+            Self::Refused(problem) if problem.uri == KEY_PROBLEM => false,
+            Self::Refused(_) | Self::Rejected(_) => !self.is_outdated_config(),
+            _ => false,
+        };
+        let start = if is_final { NO_LONGER_TAKEN } else { "" };
+        Self::Unknown { cause: format!("{start}{why}: {self}"), after: self.retry_after() }
     }
 
     /// Puts `context`, such as the operator that failed, before the cause.
@@ -119,6 +139,8 @@ pub(crate) struct Failure {
     pub is_dap: bool,
     /// The reply had no body.
     pub is_bare: bool,
+    /// No connection was made, or the reply was 429 or 503, so a smaller request would have failed too.
+    pub is_unavailable: bool,
 }
 
 impl Failure {
@@ -139,7 +161,7 @@ impl Failure {
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self { error, is_dap: false, is_bare: false }
+        Self { error, is_dap: false, is_bare: false, is_unavailable: false }
     }
 }
 
@@ -178,7 +200,8 @@ pub(crate) fn check_status(response: &Response<Bytes>) -> Result<(), Failure> {
         }
         _ => Error::Refused(Box::new(problem)),
     };
-    Err(Failure { error, is_dap, is_bare: response.body().is_empty() })
+    let is_unavailable = matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE);
+    Err(Failure { error, is_dap, is_bare: response.body().is_empty(), is_unavailable })
 }
 
 /// Whether a reply says that it holds this message of DAP's. It is `None` if the reply names no media type.

@@ -130,13 +130,7 @@ impl<'a> Route<'a> {
 
 /// The failure of a second try, after the relay has had the first, whatever it said of that.
 pub(crate) fn after_a_try(error: Error) -> Error {
-    match error {
-        Error::Unknown { .. } => error,
-        _ => Error::Unknown {
-            cause: format!("the relay may have delivered an earlier try, and the last ended in: {error}"),
-            after: error.retry_after(),
-        },
-    }
+    error.in_doubt("the relay may have delivered an earlier try, and the last ended in")
 }
 
 /// Whether the gateway says that the request was encrypted to a key that it does not have.
@@ -162,8 +156,5 @@ pub(crate) fn discount(refusal: Error) -> Error {
     if stands || refusal.is_outdated_config() {
         return refusal;
     }
-    let cause = format!(
-        "a proxy or relay may have delivered it before, and the reply that it passed on is: {refusal}"
-    );
-    Error::Unknown { cause, after: None }
+    refusal.in_doubt("a proxy or relay may have delivered it before, and the reply that it passed on is")
 }

@@ -307,11 +307,13 @@ impl Client {
 
     /// Sends one upload once, directly or through the relay. It sets `may_be_repeated` if the reply shows a proxy that may have
     /// sent it twice, as nginx by default does with a PUT. A splitsum node's own replies name no server.
+    /// It sets `is_unavailable` if the request surely did not fail for its size.
     async fn post(
         &self,
         body: &Bytes,
         timeout: Duration,
         may_be_repeated: &mut bool,
+        is_unavailable: &mut bool,
     ) -> Result<Response<Bytes>, Error> {
         let (head, path) = (head(self.task.draft), resource(&self.task));
         match self.route(timeout) {
@@ -325,7 +327,8 @@ impl Client {
                     *may_be_repeated |= is_put && (headers.contains_key(SERVER) || headers.contains_key(VIA));
                 };
                 let path = self.leader.path(&path);
-                Ok(self.leader.send_inspecting(head, &path, body.clone(), timeout, inspect).await?)
+                let result = self.leader.send_inspecting(head, &path, body.clone(), timeout, inspect).await;
+                Ok(result.inspect_err(|failure| *is_unavailable = failure.is_unavailable)?)
             }
         }
     }
@@ -337,8 +340,9 @@ impl Client {
         body: &Bytes,
         timeout: Duration,
         may_be_repeated: &mut bool,
+        is_unavailable: &mut bool,
     ) -> Reply {
-        let response = self.post(body, timeout, may_be_repeated).await?;
+        let response = self.post(body, timeout, may_be_repeated, is_unavailable).await?;
         let refused = check_names(read_reply(self.task.draft, &response)?, reports)?;
         // A list of refusals names reports of this request, and a relayed reply is encrypted by the gateway.
         if !refused.is_empty() || self.relay.is_some() || Receipt::of(body).is_in(response.headers()) {
@@ -368,15 +372,16 @@ impl Client {
             let sent = &rest[..rest.len().min(self.bulk_size.reports(first.bytes.len()))];
             let deliveries = &mut deliveries[outcomes.len()..];
             let (body, address, began) = (join(sent), self.leader.current(), Instant::now());
-            let reply = self.try_once(sent, &body, timeout, &mut may_be_repeated).await;
+            let mut is_unavailable = false;
+            let reply = self.try_once(sent, &body, timeout, &mut may_be_repeated, &mut is_unavailable).await;
             let reply = reply.map_err(|error| error.context(format!("the Leader at {}", self.leader.url())));
             deliveries[..sent.len()].iter_mut().for_each(|delivery| delivery.note(&reply));
             match &reply {
                 Err(error) if error.is_transient() => {
                     self.leader.pass_over(address);
-                    if sent.len() > 1 {
+                    if sent.len() > 1 && !is_unavailable {
                         self.bulk_size.note_failure(body.len(), began.elapsed());
-                    } else if began.elapsed() >= timeout {
+                    } else if sent.len() == 1 && began.elapsed() >= timeout {
                         timeout += Duration::from_secs((body.len() / SLOW_BYTES_PER_SEC) as u64);
                     }
                     if backoff.wait(error).await {
@@ -487,13 +492,9 @@ impl Delivery {
             Ok(Some(&reason)) => Error::Rejected(reason),
             Err(error) => error.clone(),
         };
-        Err(match error {
-            Error::Unknown { .. } => error,
-            _ if self.may_be_stored => Error::Unknown {
-                cause: format!("an earlier try may have been stored, and the last ended in: {error}"),
-                after: error.retry_after(),
-            },
-            _ => error,
-        })
+        if self.may_be_stored {
+            return Err(error.in_doubt("an earlier try may have been stored, and the last ended in"));
+        }
+        Err(error)
     }
 }

@@ -30,7 +30,7 @@ pub(super) struct Tally<'a> {
     /// How many lines must have an outcome before the next note on how to resume.
     next_note: u64,
     refused: Lines,
-    /// The lines that are refused now, but that an earlier run may have stored.
+    /// The lines that are refused now, but that an earlier run or try may have stored.
     untold: Lines,
     /// The lines that were not sent, or whose outcome is unknown.
     left: Lines,
@@ -88,6 +88,7 @@ impl<'a> Tally<'a> {
         let lines = match &outcome {
             Ok(_) => None,
             Err(error) if error.is_transient() => Some(&mut self.left),
+            Err(Error::Unknown { .. }) => Some(&mut self.untold),
             Err(_) if self.is_resumed => Some(&mut self.untold),
             Err(_) => Some(&mut self.refused),
         };

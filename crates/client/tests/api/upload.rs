@@ -250,6 +250,17 @@ async fn bulk_requests_shrink_until_they_pass_a_limit_on_their_size() {
 }
 
 #[tokio::test]
+async fn bulk_requests_keep_their_size_while_the_leader_is_unavailable() {
+    for status in [429, 503] {
+        let server = StandIn::start(move |n, _| reply(if n < 2 { status } else { 200 }, "")).await;
+        let client = client(&server, Draft::V18).with_patience(Duration::from_secs(30));
+        let reports = client.seal(&[SLOW_PAGE; 20], Time(0)).await.unwrap();
+        assert!(client.send(&reports).await.iter().all(Result::is_ok));
+        assert!(server.bodies() == vec![splitsum_client::upload::join(&reports); 3], "{status}");
+    }
+}
+
+#[tokio::test]
 async fn reports_of_a_large_try_stay_unknown_when_smaller_tries_leave_them_out() {
     for (later, patience) in [(reply(429, ""), 1), (problem(Draft::V18, ProblemType::UnrecognizedTask), 30)] {
         let server = StandIn::start(move |n, _| later.clone().filter(|_| n > 0)).await;
@@ -268,6 +279,7 @@ async fn a_closed_batch_does_not_show_that_a_proxy_s_earlier_put_was_not_stored(
         let server = StandIn::start(move |_, _| Some(refusal.clone())).await;
         let error = client(&server, Draft::V09).upload(&SLOW_PAGE).await.unwrap_err();
         assert_eq!(matches!(error, Error::Unknown { .. }), proxy.is_some(), "{error}");
+        assert!(!error.is_transient(), "{error}");
         assert_eq!(server.bodies().len(), 1);
     }
 }
