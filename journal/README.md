@@ -149,6 +149,7 @@ still open.
 | [bug-cancelled-upload-is-not-stored](bug-cancelled-upload-is-not-stored.md) | A whole upload was not stored if its client then left |
 | [bug-census-reads-all-history](bug-census-reads-all-history.md) | Each census read a task's whole ledger |
 | [bug-clock-falls-after-date-test](bug-clock-falls-after-date-test.md) | A foreign Helper's clock could fall back just after a test of dates |
+| [bug-closed-hour-never-settles](bug-closed-hour-never-settles.md) | Behind a proxy, `upload` into a closed hour said "run it again" for ever |
 | [bug-closed-standard-error-ends-a-command](bug-closed-standard-error-ends-a-command.md) | A command died when its standard error was closed |
 | [bug-collect-closes-a-running-bucket](bug-collect-closes-a-running-bucket.md) | With a Janus Leader, `collect` closed a bucket that was still running |
 | [bug-collect-early-is-never-asked](bug-collect-early-is-never-asked.md) | `collect` does not ask early for an imported task at an older Leader (open) |
@@ -177,6 +178,7 @@ still open.
 | [bug-ended-task-takes-uploads](bug-ended-task-takes-uploads.md) | Ended and withdrawn tasks acknowledged uploads |
 | [bug-error-prints-a-private-key](bug-error-prints-a-private-key.md) | An error printed a private key |
 | [bug-expired-reports-block-repair](bug-expired-reports-block-repair.md) | Expired reports blocked the repair of an unused task |
+| [bug-failures-starve-bulk-upload](bug-failures-starve-bulk-upload.md) | Failures that were not about size made `upload` 12 to 100 times slower |
 | [bug-follower-deaf-on-a-full-pipe](bug-follower-deaf-on-a-full-pipe.md) | A follower on a full pipe ignored SIGTERM |
 | [bug-follower-guesses-what-to-skip](bug-follower-guesses-what-to-skip.md) | A follower skipped closed batches that it could have printed |
 | [bug-follower-hangs-on-foreign-expiry](bug-follower-hangs-on-foreign-expiry.md) | With a Janus Leader, a follower whose position has expired waits for ever (open) |
