@@ -18,10 +18,13 @@ only compute. It measures time, so it and the two checks that it vouches for now
 `a_full_leader_keeps_its_free_space_under_load_until_the_helper_lets_it_drain` once lost exactly its limit of 128 KiB. Each
 shard's first checkpoint comes 22 to 31 s after its node starts, and writes about 40 KB of IDs that were claimed before the disk
 was full. The measurement began at about 30 s, and the losses of four runs came in steps of that size. It now begins once every
-group has a checkpoint, and four runs then lost nothing at all. In another run, 85 reports with large sums drained during the second
-measurement, and their log entries and checkpoint together took more than was allowed. By reading, their job was still in its
-back-off, a quarter of its age, when 5 s of stillness had begun the measurement. So the test now waits that out. Its limits, lengths
-and load are unchanged.
+group has a checkpoint, and four runs then lost nothing at all. A one-time write before that checkpoint is no longer seen.
+
+In another run of it, 85 reports with large sums drained during the second measurement, and took 25 MB where 17 were allowed. By
+reading, the bound allowed for their log entries, but not for the checkpoint of the same sums. A first attempt waited longer before
+measuring, and an independent model refused that as a change of timing. What it proposed instead stands: draining may also take the
+measured growth of the saved state, up to the size of the drained reports, and space that was gained earlier no longer hides a loss.
+No report drained in the runs since, so the new bound has not been exercised. Runs now lose 57 to 90 KB of the 128 KiB.
 
 `no_upload_fails_behind_haproxy_while_each_node_is_restarted_in_turn` had 990 connections time out. The fleet allows 2 s to
 connect. It passed twice at a load of 25 to 50 on 32 cores, and `everything_survives_a_restart_of_every_node`, which once

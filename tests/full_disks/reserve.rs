@@ -107,11 +107,13 @@ impl Site {
     async fn stays_flat(&self, fault: &str, flood: &Fleet, may_drain: bool) {
         flood.set_rate(rate() as f64);
         self.nothing_drains().await;
-        let sample = async || (self.free_bytes().await, self.backlog().await.unwrap());
+        let saved = || Vec::from_iter(self.disks[..3].iter().map(saved_state_bytes));
+        let sample = async || (self.free_bytes().await, self.backlog().await.unwrap(), saved());
         let (mut last, began) = (sample().await, flood.progress());
         let (mut lost_still, mut lost_draining) = (vec![0; self.disks.len()], vec![0; self.disks.len()]);
         let (mut still, mut draining, mut was_draining) = (Duration::ZERO, Duration::ZERO, false);
-        let (mut drained, mut allowed) = (0, 0);
+        let (mut drained, mut drained_bytes, mut allowed) = (0, 0, 0);
+        let (mut worst_still, mut saved_draining) = (vec![0; self.disks.len()], vec![0; self.disks.len()]);
         while still < hold_time() {
             tokio::time::sleep(STEP).await;
             let next = sample().await;
@@ -120,6 +122,7 @@ impl Site {
             if is_draining {
                 assert!(may_drain, "the backlog shrank with {fault}");
                 drained += last.1.reports - next.1.reports;
+                drained_bytes += last.1.bytes - next.1.bytes;
                 // No outcome is longer than its reports, and each log pads its entry to a whole block.
                 allowed += last.1.bytes - next.1.bytes + NOISE_BYTES;
             }
@@ -132,18 +135,30 @@ impl Site {
             for (lost, (&was, &is)) in lost.iter_mut().zip(last.0.iter().zip(&next.0)) {
                 *lost += was as i64 - is as i64;
             }
+            // Space that was gained earlier excuses no loss.
+            for (lost, worst) in lost_still.iter_mut().zip(&mut worst_still) {
+                *lost = (*lost).max(0);
+                *worst = (*worst).max(*lost);
+            }
+            if is_draining || was_draining {
+                for (saved, (was, is)) in saved_draining.iter_mut().zip(last.2.iter().zip(&next.2)) {
+                    *saved += is.saturating_sub(*was);
+                }
+            }
             (last, was_draining) = (next, is_draining);
             assert!(draining < hold_time(), "the backlog seldom stood still with {fault}");
         }
         let (sent, accepted) =
             (flood.progress().sent - began.sent, flood.progress().accepted - began.accepted);
         eprintln!(
-            "with {fault}, {sent} more uploads took {lost_still:?} bytes, and {drained} reports that drained took \
+            "with {fault}, {sent} more uploads took {worst_still:?} bytes, and {drained} reports that drained took \
              {lost_draining:?} of {allowed}"
         );
         assert!(sent > 0 && accepted == 0);
-        assert!(lost_still.iter().all(|&bytes| bytes < NOISE_BYTES as i64), "free space fell with {fault}");
-        assert!(lost_draining.iter().all(|&bytes| bytes <= allowed as i64), "draining took too much");
+        assert!(worst_still.iter().all(|&bytes| bytes < NOISE_BYTES as i64), "free space fell with {fault}");
+        // The Leader saves the new sums in a checkpoint too, and no bucket's sum is longer than one of its reports.
+        let is_within = |(&lost, &saved): (&i64, &u64)| lost <= (allowed + saved.min(drained_bytes)) as i64;
+        assert!(lost_draining.iter().zip(&saved_draining).all(is_within), "draining took too much");
     }
 }
 
@@ -166,7 +181,6 @@ async fn a_full_leader_keeps_its_free_space_under_load_until_the_helper_lets_it_
     let wide = site.fleet_for("wide", |plan| Plan { workers: 1, ..impatient(plan) }).await;
 
     site.stop_helper().await;
-    let stopped = Instant::now();
     eventually("there is a backlog", async || site.pending_reports().await > Some(12 * rate())).await;
     let leaders = &site.disks[..3];
     leaders.iter().for_each(|disk| disk.leave_free(disk.full_bytes() + RESERVE_BYTES));
@@ -181,8 +195,6 @@ async fn a_full_leader_keeps_its_free_space_under_load_until_the_helper_lets_it_
     for node in &site.local().helper.nodes {
         node.ready(&http).await.unwrap();
     }
-    // A job waits for a quarter of its age between two tries, so the backlog can stand still before all have had one.
-    tokio::time::sleep(stopped.elapsed() / 4).await;
     // That clock still runs, so now and then it reaches a job of late reports.
     site.stays_flat("the Helper's clock behind", &flood, true).await;
     flood.stop();
