@@ -119,8 +119,7 @@ impl Attempt {
 
     /// Whether the task has counted nothing, and losing `count` more reports would take it past [`FREE_REJECTIONS`].
     pub(super) async fn risks_many(&self, task: &Arc<KnownTask>, count: u64) -> Result<bool, TransientError> {
-        let rejected = self.context.contacts.of(task).rejected_before_any_counts().await?;
-        Ok(rejected.is_some_and(|rejected| rejected + count > FREE_REJECTIONS))
+        self.context.contacts.of(task).has_only_rejected((FREE_REJECTIONS + 1).saturating_sub(count)).await
     }
 
     /// Raises the alarm that `failure` calls for, if any.

@@ -29,6 +29,8 @@ use crate::{
     test_job::{self, Harm},
 };
 
+/// For how long a reading of the ledger stands, for each of its rows. That is about ten times what a row takes to read.
+const REST_A_ROW: Duration = Duration::from_micros(10);
 /// The least time between two tests of a Helper that works, and the time between tests while an alarm lasts.
 const RETEST_AFTER: Duration = Duration::from_secs(5);
 
@@ -50,6 +52,8 @@ pub(crate) struct Contact {
     knowledge: Mutex<Knowledge>,
     /// Held during a test, so that all who wait share its outcome.
     testing: tokio::sync::Mutex<()>,
+    /// The rejections in the last reading of the ledger, and until when that stands. Held while the ledger is read.
+    rejections: tokio::sync::Mutex<Option<(u64, Instant)>>,
 }
 
 #[derive(Default)]
@@ -118,6 +122,7 @@ impl Contacts {
             patience: Mutex::default(),
             knowledge: Mutex::default(),
             testing: Default::default(),
+            rejections: Default::default(),
         });
         contacts.insert(task.key, contact.clone());
         contact
@@ -166,7 +171,7 @@ impl Contact {
     async fn look_into(&self, task: &KnownTask, difference: &Difference) {
         let core = &self.client.core;
         if difference.harm < Harm::Total && self.pauses_for(difference) {
-            _ = self.rejected_before_any_counts().await;
+            _ = self.has_only_rejected(0).await;
         }
         let known = self.knowledge.lock().remedy;
         if self.pauses_for(difference) {
@@ -274,17 +279,27 @@ impl Contact {
         }
     }
 
-    /// How many of the task's reports have been rejected, unless one has counted.
-    pub(crate) async fn rejected_before_any_counts(&self) -> Result<Option<u64>, TransientError> {
-        if self.knowledge.lock().is_working {
-            return Ok(None);
+    /// Whether none of the task's reports has counted, and at least `least` have been rejected.
+    ///
+    /// A long ledger is costly to read, so a yes is repeated for a while. That can only delay reports. A no may cost some,
+    /// and always comes from a new reading.
+    pub(crate) async fn has_only_rejected(&self, least: u64) -> Result<bool, TransientError> {
+        let is_working = || self.knowledge.lock().is_working;
+        if is_working() {
+            return Ok(false);
+        }
+        let mut last = self.rejections.lock().await;
+        if is_working() || last.is_some_and(|(rejected, until)| rejected >= least && Instant::now() < until) {
+            return Ok(!is_working());
         }
         let ledger = ledger::read(&self.client.core, self.task.key).await?;
         if ledger.iter().any(|row| row.counts.aggregated > 0) {
             self.note_accepted();
-            return Ok(None);
+            return Ok(false);
         }
-        Ok(Some(ledger.iter().flat_map(|row| row.counts.rejected.values()).sum()))
+        let rejected = ledger.iter().flat_map(|row| row.counts.rejected.values()).sum();
+        *last = Some((rejected, Instant::now() + REST_A_ROW * ledger.len() as u32));
+        Ok(rejected >= least)
     }
 
     /// Notes that the Helper has accepted a report.
