@@ -26,6 +26,12 @@ measuring, and an independent model refused that as a change of timing. What it 
 measured growth of the saved state, up to the size of the drained reports, and space that was gained earlier no longer hides a loss.
 No report drained in the runs since, so the new bound has not been exercised. Runs now lose 57 to 90 KB of the 128 KiB.
 
+`old_copies_of_every_disk_serve_nothing_until_recover_and_status_says_why` failed 1 run in 3, when node 3's copy held more of a lane
+than node 1's. `recover` rightly left that lane to node 3, so the test now follows that advice. Nobody else has checked that change.
+
+The case `refused-withdrawal-ends-the-task` once ran for minutes, because each of its uploads waited for the key of a Helper that the
+case had stopped. They now give up after 3 s.
+
 `no_upload_fails_behind_haproxy_while_each_node_is_restarted_in_turn` had 990 connections time out. The fleet allows 2 s to
 connect. It passed twice at a load of 25 to 50 on 32 cores, and `everything_survives_a_restart_of_every_node`, which once
 failed 1 run in 12, passed 60 of 60 there. **Neither cause was found, and neither test was changed.**

@@ -80,9 +80,19 @@ async fn old_copies_of_every_disk_serve_nothing_until_recover_and_status_says_wh
         .await;
     }
 
-    nodes[0].kill().await.unwrap();
-    succeeds(dir, &format!("recover --config {} --all --accept-risk", nodes[0].config.display())).await;
-    nodes[0].start(SPLITSUM.as_ref()).await.unwrap();
+    // The copies were taken while a job ran, so another node's may hold more of a group. `recover` then names that node.
+    let mut advice = String::new();
+    for (number, node) in (1..).zip(nodes) {
+        if number == 1 || advice.contains(&format!("node {number} holds more of")) {
+            node.kill().await.unwrap();
+            let done =
+                run(dir, &format!("recover --config {} --all --accept-risk", node.config.display())).await;
+            let said = String::from_utf8_lossy(&done.stderr);
+            assert!(done.status.success() || said.contains("recover it there"), "{done:?}");
+            advice += &said;
+            node.start(SPLITSUM.as_ref()).await.unwrap();
+        }
+    }
     eventually("the cluster is healthy", async || status().await.status.success()).await;
 }
 
