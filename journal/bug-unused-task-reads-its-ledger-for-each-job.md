@@ -14,4 +14,5 @@ that lets a job go is always fresh.
 **Left.** While nothing counts, the ledger is still read that often, and for each job that is small enough to go.
 
 **Test.** None in the project, since it shows only with millions of buckets. The script hung on two earlier builds. With the fix,
-it collected the right count in 3 s, but the other task's p99 was 1,073 ms against its limit of 1,000, on a debug build and a busy machine.
+it passes on a release build: the count came in 1 s, and the other task's p99 was 156 ms. On a debug build and a busy machine, that
+was 1,073 ms against the script's limit of 1,000.
