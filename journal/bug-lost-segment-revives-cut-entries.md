@@ -20,16 +20,11 @@ is damaged if its terms fall or one begins with a user's entry.
 | Truncating the file at a cut | An old copy of that file brings the entries back just the same. |
 | Bisection alone, with no stored table | It misses a seam that falls on a term's first entry, and cut entries that return at the log's end. |
 
-**What remains.** That last gap is open for a log that was harmed before this release first opened it. Its files are then exactly those of a
-sound replica that had more entries committed in the earlier term, so only another node could tell. Asking one was weighed, and would not close it:
-
-- 0.4.0 has no message that gives an old entry's term, and the first node to be upgraded has only such partners. It would have to stay out
-  until a second is upgraded, which stops the group meanwhile.
-- If 0.4.0 ever started on the harmed log, the wrong entries are in the replica's checkpoint, and the log is gone within minutes.
-- Rebuilding each replica at its upgrade copies whatever its leader holds, which may be the harmed one.
+**Harm from before the upgrade.** That last gap stayed open for a log that was harmed before this release first opened it. Its files are
+exactly those of a sound replica that had more entries committed in the earlier term, so only another node can tell.
+[It is now asked](bug-harm-from-before-the-upgrade.md).
 
 **Cost.** One more write of `meta` for each term and each cut. 0.4.0 ignores the table, so it needs no format version.
 
 **Test.** `log::tests::mixtures` drops, empties and ages every file in turn, lays old copies over new files, and mixes files of
 different times. It fails on 0.4.0's log.
-`mixtures::the_last_releases_log_is_found_damaged_even_if_a_term_begins_where_the_lost_segment_ended` is expected to fail.

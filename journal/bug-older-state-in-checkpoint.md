@@ -15,10 +15,8 @@ the node.
 A manifest from an older release is bound to its state at the first start. Harm from before then shows only if the other
 checkpoint is still there, since no two states are encrypted alike.
 
-**What remains.** If that checkpoint is gone, so is the log between the two, and nothing in a state says which entry it is as of. Partners cannot
-help either: each takes its checkpoints at other entries, and 0.4.0 has no message that asks for its state as of a given one.
+If that checkpoint is gone, nothing on the node shows it, and [its partners are asked](bug-harm-from-before-the-upgrade.md).
 
 **Cost.** One checksum of each state that is written or loaded.
 
 **Test.** `log::tests::mixtures` gives each checkpoint's files the contents of every earlier one's. It fails on 0.4.0's checkpoints.
-`mixtures::the_last_releases_checkpoint_is_found_damaged_even_if_the_one_whose_state_it_has_is_gone` is expected to fail.

@@ -15,7 +15,8 @@ use futures::future::try_join_all;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use rustix::time::{ClockId, clock_gettime};
 use splitsum_multiraft::{
-    Checkpointer, Config, Directory, Entry, GroupId, Host, Machine, Machines, NodeId, Timing, node_name,
+    Checkpointer, Config, Digester, Directory, Entry, GroupId, Host, Machine, Machines, NodeId, Timing,
+    node_name,
 };
 
 const RUN: Duration = Duration::from_secs(4);
@@ -167,6 +168,10 @@ impl Machine for Idle {
 
     fn checkpoint(&mut self) -> Checkpointer {
         Box::new(|_| Ok(Vec::new()))
+    }
+
+    fn digest(&self) -> Digester {
+        Box::new(|| Ok(0))
     }
 
     fn wants_checkpoint(&self) -> bool {

@@ -1,5 +1,5 @@
 //! Decrypts a node's files with its storage key, so that a check can see all that an operator could learn
-//! from its own disks.
+//! from its own disks. A test of upgrades can also have them rewritten as the last release kept them.
 
 use std::fs::File;
 use std::io;
@@ -8,8 +8,9 @@ use std::path::Path;
 use bytes::Bytes;
 use openraft::EntryPayload;
 
-use crate::api::GroupId;
-use crate::disk::{Cipher, files};
+use crate::api::{Config, GroupId};
+use crate::checkpoint::Manifest;
+use crate::disk::{Cipher, Disk, files};
 use crate::log::shared::unwrap_record;
 use crate::log::{Codec, Meta, segments};
 use crate::raft::LogEntry;
@@ -53,6 +54,19 @@ pub fn decrypt_shared(
         }
     }
     Ok(heads)
+}
+
+/// Takes from a stopped node's replica all that the last release does not write.
+#[doc(hidden)]
+pub fn rewrite_as_last_release(config: &Config, group: GroupId) -> io::Result<()> {
+    let disk = Disk::open(config)?;
+    let [meta, checkpoints] = ["meta", "checkpoints"].map(|name| disk.group_dir(group).join(name));
+    files::replace(&disk, &meta, &files::read::<Meta>(&disk.cipher, &meta)?)?;
+    for index in files::numbered(&checkpoints)? {
+        let manifest = checkpoints.join(format!("{index}/manifest"));
+        files::replace(&disk, &manifest, &files::read::<Manifest>(&disk.cipher, &manifest)?)?;
+    }
+    disk.unlock()
 }
 
 fn read_segment(cipher: &Cipher, salt: u64, path: &Path) -> io::Result<Vec<LogEntry>> {

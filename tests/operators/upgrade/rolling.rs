@@ -117,6 +117,12 @@ fn recover_does_not_overrule_a_survivor_of_the_last_release_that_has_rebooted() 
     assert_case_passes("recover-rebooted-survivor", "released");
 }
 
+#[test]
+#[ignore = "builds the last release, and takes minutes"]
+fn a_checkpoint_that_was_harmed_under_the_last_release_changes_no_total() {
+    assert_case_passes("harmed-before-the-upgrade", "released");
+}
+
 /// Runs a script of `tests/cases`, in a mode that needs the last release.
 fn assert_case_passes(name: &str, mode: &str) {
     let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases").join(name);

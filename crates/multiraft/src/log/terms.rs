@@ -9,6 +9,7 @@
 //! found to be damage.
 
 use std::io;
+use std::ops::Range;
 
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
@@ -59,8 +60,17 @@ impl Terms {
 
     /// Whether this very entry belongs to the log.
     pub(crate) fn admits(&self, id: LogId) -> bool {
-        let start = self.starts[..self.count_through(id.index)].last();
-        start.is_some_and(|start| term_of(start) == term_of(&id)) && self.cut.is_none_or(|cut| id.index < cut)
+        self.term_at(id.index) == Some(term_of(&id)) && self.cut.is_none_or(|cut| id.index < cut)
+    }
+
+    /// Whether two logs that both span `range` have the same entries there.
+    pub(crate) fn agrees_with(&self, other: &Self, range: Range<u64>) -> bool {
+        let seams = self.starts.iter().chain(&other.starts).map(|start| start.index).chain([range.start]);
+        seams.filter(|index| range.contains(index)).all(|index| self.term_at(index) == other.term_at(index))
+    }
+
+    fn term_at(&self, index: u64) -> Option<u64> {
+        self.starts[..self.count_through(index)].last().map(term_of)
     }
 
     /// Whether all of these entries do.

@@ -7,9 +7,11 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use openraft::errors::{RPCError, Unreachable};
 use openraft::raft::{AppendEntriesRequest, AppendResult, StreamAppendResult};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
+use super::comparison::Trust;
 use super::incarnations::Incarnations;
 use super::standby::Standby;
 use crate::api::GroupId;
@@ -32,6 +34,7 @@ pub(crate) struct Network {
     /// Raft has been asked to purge the entries before this index.
     pub purging: watch::Receiver<u64>,
     pub standby: Arc<Standby>,
+    pub trust: Arc<Mutex<Trust>>,
 }
 
 /// The sender of messages to one replica.

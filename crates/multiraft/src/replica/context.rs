@@ -191,7 +191,8 @@ impl ReplicaTable {
     /// Works out which groups this node leads, and wakes the watchers if that has changed.
     pub(crate) fn publish_leading(&self) {
         self.leading.send_if_modified(|before| {
-            let leaders = self.all_open().into_iter().filter(|replica| replica.is_leading());
+            let leaders =
+                self.all_open().into_iter().filter(|replica| replica.is_leading() && replica.is_trusted());
             std::mem::replace(before, leaders.map(|replica| replica.group).collect()) != *before
         });
     }

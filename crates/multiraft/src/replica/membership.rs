@@ -107,6 +107,8 @@ impl Reconciler<'_> {
         let group = Observation { stored, voters, wanted, followers };
         if let Some(transferee) = self.transferee(&group) {
             self.replica.resign(self.context, self.raft, transferee);
+        } else if !self.replica.is_trusted() {
+            return true;
         } else if group.wanted.is_empty() {
             return false;
         } else if let Some(change) =
@@ -139,8 +141,10 @@ impl Reconciler<'_> {
         };
         let mut ready = group.followers.iter().filter(is_ready).filter(|_| self.recent.is_some());
         let is_outclassed = self.context.reach.lock().is_outclassed();
-        let must_go =
-            is_outclassed || !self.context.disk.healthy() || !group.voters.contains(&self.replica.id);
+        let must_go = is_outclassed
+            || !self.context.disk.healthy()
+            || !self.replica.is_trusted()
+            || !group.voters.contains(&self.replica.id);
         let transferee = if must_go {
             ready.max_by_key(|one| (group.is_wanted(one.id), one.matched))
         } else {

@@ -132,7 +132,7 @@ impl Replica {
     }
 
     /// The refusal that sends a caller to the leader, if another node is known to be it.
-    pub(super) fn redirect(&self) -> Refusal {
+    pub(crate) fn redirect(&self) -> Refusal {
         Refusal::NotLeader(self.leader().filter(|leader| *leader != self.id.node))
     }
 

@@ -16,6 +16,7 @@ use openraft::raft::SnapshotResponse;
 
 use super::applier::{Raft, Resources, Snapshot};
 use super::client::Client;
+use super::comparison::Trust;
 use crate::api::GroupId;
 use crate::checkpoint::{Checkpoint, CompleteCheckpoint, Manifest, StagedCheckpoint};
 use crate::disk::{Disk, files};
@@ -34,6 +35,10 @@ pub(crate) async fn send(
     vote: Vote,
     checkpoint: Checkpoint,
 ) -> Result<SnapshotResponse<Types>, Refusal> {
+    // The copy would agree with it, and the two would outvote a sound replica.
+    if *client.network.trust.lock() != Trust::Trusted {
+        return Err(Refusal::Unavailable);
+    }
     let disk = client.network.disk.clone();
     let manifest = checkpoint.manifest.clone();
     let mut sender = Sender { client, transfer: rand::random(), unanswered: FuturesOrdered::new() };

@@ -1,10 +1,11 @@
 //! The state machine that these tests replicate. It remembers the head of every entry.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::Path;
 use std::{fs, io};
 
 use bytes::Bytes;
-use multiraft::{Checkpointer, Entry, GroupId, Machine, Machines};
+use multiraft::{Checkpointer, Digester, Entry, GroupId, Machine, Machines};
 use serde::{Deserialize, Serialize};
 use splitsum_multiraft as multiraft;
 
@@ -17,7 +18,7 @@ pub struct Diaries;
 /// `publish` is irrevocable.
 ///
 /// A file in a replica's folder changes how its checkpoints are verified: `slow` holds that up, and `blind` skips it.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Hash, Serialize, Deserialize)]
 struct Diary {
     heads: Vec<String>,
     held: Option<u64>,
@@ -87,6 +88,12 @@ impl Machine for Diary {
             }
             Ok(state)
         })
+    }
+
+    fn digest(&self) -> Digester {
+        let mut hasher = DefaultHasher::new();
+        self.hash(&mut hasher);
+        Box::new(move || Ok(hasher.finish()))
     }
 
     fn wants_checkpoint(&self) -> bool {

@@ -5,6 +5,7 @@ mod basics;
 mod catching_up;
 mod compaction;
 mod disks;
+mod inherited;
 mod links;
 mod machine;
 mod moving;

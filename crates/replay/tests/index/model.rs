@@ -55,6 +55,7 @@ fn check(seed: u64) {
             _ => history.restart(),
         }
     }
+    history.compare_digests(seed);
     let all: Vec<_> =
         (0..history.keys).map(|n| Record { key: key(n), value: 0, expires: Minute::MAX }).collect();
     assert!(history.index.insert(&all).unwrap() == history.model.insert(&all).unwrap(), "seed {seed}");
@@ -83,6 +84,17 @@ impl History {
             let key = key(self.rng.random_range(0..self.keys));
             assert_eq!(self.index.get(key).unwrap(), self.model.get(key).unwrap(), "{context}");
         }
+    }
+
+    /// An index that was given only the model's live records, in one go, has the same digest. One more record changes it.
+    fn compare_digests(&self, seed: u64) {
+        let live = |key| Some(Record { key, value: self.model.get(key).unwrap()?, expires: Minute::MAX });
+        let mut plain = self.disk.empty();
+        plain.insert(&Vec::from_iter((0..self.keys).map(key).filter_map(live))).unwrap();
+        let digest = self.index.digest()().unwrap();
+        assert_eq!(plain.digest()().unwrap(), digest, "seed {seed}");
+        plain.insert(&[Record { key: key(self.keys), value: 0, expires: Minute::MAX }]).unwrap();
+        assert_ne!(plain.digest()().unwrap(), digest, "seed {seed}");
     }
 
     /// Sometimes tries to move the watermark back.

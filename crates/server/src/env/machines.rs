@@ -4,11 +4,13 @@
 use std::{io, path::Path};
 
 use bytes::Bytes;
-use multiraft::{Checkpointer, Entry};
+use multiraft::{Checkpointer, Digester, Entry};
 use replay::Index;
+use sha2::{Digest, Sha256};
 use state::{
     GroupId, GroupKind, Machine, Request,
     control::{Control, Finish},
+    format::comparable,
     lane::Lane,
     shard::{Accounts, Shard},
 };
@@ -77,6 +79,11 @@ impl<M: Machine + Clone + state::format::Checkpoint + Send + 'static> multiraft:
         Box::new(move |_| Ok(state::save(&frozen)))
     }
 
+    fn digest(&self) -> Digester {
+        let frozen = self.machine.clone();
+        Box::new(move || Ok(hash(&comparable(frozen))))
+    }
+
     fn wants_checkpoint(&self) -> bool {
         false
     }
@@ -124,6 +131,11 @@ impl multiraft::Machine for ShardMachine {
         })
     }
 
+    fn digest(&self) -> Digester {
+        let (accounts, ids, jobs) = (self.0.accounts.clone(), self.0.ids.digest(), self.0.jobs.digest());
+        Box::new(move || Ok(hash(&comparable((accounts, (ids()?, jobs()?))))))
+    }
+
     fn wants_checkpoint(&self) -> bool {
         self.0.ids.wants_checkpoint() || self.0.jobs.wants_checkpoint()
     }
@@ -135,6 +147,10 @@ impl multiraft::Machine for ShardMachine {
     fn blocks(&self) -> bool {
         true
     }
+}
+
+fn hash(state: &[u8]) -> u64 {
+    u64::from_le_bytes(*Sha256::digest(state).first_chunk().expect("a hash is longer than that"))
 }
 
 #[cfg(test)]

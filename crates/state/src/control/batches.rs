@@ -264,7 +264,7 @@ impl Batches {
 
     /// Version 1 stores no order of use, so replicas that started from different checkpoints differ in it. Eviction
     /// depends on the order, so every replica makes it anew from what they share.
-    pub(super) fn enter_v2(&mut self) {
+    pub(crate) fn enter_v2(&mut self) {
         self.set_job_intervals(self.job_intervals());
     }
 

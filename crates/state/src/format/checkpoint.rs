@@ -22,6 +22,12 @@ pub fn save(state: &impl Checkpoint) -> Vec<u8> {
     }
 }
 
+/// Encodes a state so that replicas which have applied the same entries give the same bytes.
+pub fn comparable(mut state: impl Checkpoint) -> Vec<u8> {
+    state.forget_unstored();
+    save(&state)
+}
+
 /// The state is measured first, since a buffer that grew to hold a large one would take twice its size on the way.
 fn encode_as(format: Format, state: &impl Serialize) -> Vec<u8> {
     let mut out = Vec::with_capacity(1 + postcard::experimental::serialized_size(state).unwrap_or(0));
@@ -63,6 +69,8 @@ pub trait Checkpoint: Serialize + DeserializeOwned {
     fn from_v4(stored: Self::V4) -> Self;
     /// The same state in version 4's layout. It is called only before the switch, so nothing is lost.
     fn to_v4(&self) -> Self::V4;
+    /// Drops what its version's own layout has no place for. That depends on which checkpoint it was loaded from.
+    fn forget_unstored(&mut self) {}
 }
 
 impl Checkpoint for Control {
@@ -93,6 +101,12 @@ impl Checkpoint for Control {
 
     fn to_v4(&self) -> Self::V4 {
         self.0.clone().map(Into::into)
+    }
+
+    fn forget_unstored(&mut self) {
+        if let Some(state) = self.0.as_mut().filter(|state| state.metadata.format == Format::V1) {
+            state.batches.enter_v2();
+        }
     }
 }
 

@@ -21,7 +21,7 @@ use std::{fmt, io};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-pub use self::checkpoint::{Checkpoint, load, save};
+pub use self::checkpoint::{Checkpoint, comparable, load, save};
 pub(crate) use self::stored::StoredLayout;
 
 /// A format version. It is the first byte of every request and checkpoint.

@@ -335,10 +335,9 @@ fn the_last_releases_checkpoint_is_found_damaged_if_it_has_anothers_state_and_is
     assert!(!past.check(&contents, "with the state of the one before"));
 }
 
-/// A known issue. The files are just those of a replica whose entries up to 7 were committed in the first term.
+/// Its files are just those of a replica whose entries up to 7 were committed in the first term, so only a partner shows the harm.
 #[test]
-#[should_panic(expected = "this log never was")]
-fn the_last_releases_log_is_found_damaged_even_if_a_term_begins_where_the_lost_segment_ended() {
+fn the_last_releases_log_differs_from_a_sound_one_even_if_a_term_begins_where_the_lost_segment_ended() {
     let mut past = Past::new(4);
     past.append(10, false);
     past.fail_over(5);
@@ -346,20 +345,17 @@ fn the_last_releases_log_is_found_damaged_even_if_a_term_begins_where_the_lost_s
     past.roll();
     past.fail_over(0);
     past.append(3, false);
+    let (sound, end) = (past.store().terms.clone(), past.log.len() as u64);
     let mut contents = past.files_of_last_release();
+    let agrees_from = |contents: &Files, first: u64| {
+        let root = past.lay_out(contents);
+        let recorder = Arc::new(Recorder::new(root.path(), &config_in(root.path()).mark_dir, USUAL_SECTORS));
+        let (store, _) =
+            Store::open(open_shared(root.path(), &recorder, Duration::ZERO).unwrap(), GROUP).unwrap();
+        assert!(!store.is_trusted);
+        store.terms.agrees_with(&sound, first..end)
+    };
+    assert!(agrees_from(&contents, 0));
     contents.remove(Path::new("groups/0/log/00000000000000000005")).unwrap();
-    past.check(&contents, "without the segment");
-}
-
-/// A known issue. Nothing in such a state says which entry it is as of.
-#[test]
-#[should_panic(expected = "with the state of one that is gone")]
-fn the_last_releases_checkpoint_is_found_damaged_even_if_the_one_whose_state_it_has_is_gone() {
-    let mut past = past_with_a_cut(false);
-    [3, 0].into_iter().for_each(|behind| past.checkpoint(behind));
-    let older = past.files()[Path::new("groups/0/checkpoints/8/state")].clone();
-    (0..2).for_each(|_| past.purge());
-    let mut contents = past.files_of_last_release();
-    contents.insert("groups/0/checkpoints/11/state".into(), older).unwrap();
-    past.check(&contents, "with the state of one that is gone");
+    assert_eq!([0, 7, 8].map(|first| agrees_from(&contents, first)), [false, false, true]);
 }

@@ -1,0 +1,156 @@
+//! Comparison: how a replica that an earlier release wrote comes to be trusted.
+//!
+//! Earlier releases did not tie a replica's files to each other. So a lost segment or an old checkpoint may have left it a log
+//! or a state that never was, and nothing on its own disk shows that. Its partners' disks do.
+//!
+//! 1. Such a replica is *inherited*. It votes and takes entries, but answers no proposal or read, fills no other replica, and
+//!    gives up the lead if it wins it.
+//! 2. Once it has applied all the log that it opened with, it and each other voter give an [`Account`] as of one entry.
+//! 3. If it and those that agree with it are a quorum, it is trusted for good.
+//! 4. If a quorum of trusted voters differ from it, it is damaged, and is rebuilt. Short of that nothing is deleted, since it
+//!    may be the sound one.
+//!
+//! A voter on an earlier release gives no account. It leads meanwhile, as it did before.
+
+use std::io;
+use std::time::Instant;
+
+use futures::future::join_all;
+use openraft::LogIdOptionExt;
+
+use super::{Context, Replica};
+use crate::disk::files::damage;
+use crate::log::Store;
+use crate::message::{self, Account, Request};
+use crate::raft::{ReplicaId, is_quorum};
+
+/// How long another voter has to answer.
+const ANSWER_TICKS: u32 = 10;
+/// The pause between rounds while no voter gives an account, which may be so for days.
+const IDLE_TICKS: u32 = 10;
+/// A leader that is neither being compared nor relieved for this long tells the operator.
+const LONELY_TICKS: u32 = 50;
+
+const DIFFERS: &str = "an earlier release left it and another voter with different data, so one of them is damaged: \
+                       start or upgrade the third, which decides";
+const UNCONFIRMED: &str = "an earlier release wrote it, and no other voter can confirm its data: start the others, or run \
+                           `splitsum recover` if they are lost";
+
+/// How far a replica's data is known to be its group's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Trust {
+    /// It is inherited, and no other voter gives an account.
+    Inherited,
+    /// A comparison is under way.
+    Comparing,
+    /// Only the operator can help, in the way that this says.
+    Stuck(&'static str),
+    /// It was made by this release, or a quorum has agreed with it.
+    Trusted,
+}
+
+/// A comparison with one other voter.
+struct Comparison {
+    other: ReplicaId,
+    /// The entry that the two have settled on.
+    index: Option<u64>,
+    outcome: Outcome,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    /// The other gives no account.
+    Unknown,
+    /// One of the two has yet to apply the entry.
+    Lagging,
+    /// Their digests are being worked out.
+    Pending,
+    Agrees,
+    Differs {
+        is_trusted: bool,
+    },
+}
+
+/// Returns once the replica is trusted, or with an error if it is damaged.
+pub(crate) async fn run(context: &Context, replica: &Replica) -> io::Result<()> {
+    let inherited_end = replica.log.position().last;
+    let mut comparisons: Vec<Comparison> = Vec::new();
+    let mut lonely_since = Instant::now();
+    while !replica.is_trusted() {
+        let stored = replica.log.membership();
+        comparisons.retain(|one| stored.voter_ids().any(|id| id == one.other));
+        for other in stored.voter_ids().filter(|&id| id != replica.id) {
+            if comparisons.iter().all(|one| one.other != other) {
+                comparisons.push(Comparison { other, index: None, outcome: Outcome::Unknown });
+            }
+        }
+        // An entry of a later term compares higher, so this also holds once that end has been cut off.
+        let has_applied = replica.applier.applied() >= inherited_end;
+        if has_applied {
+            join_all(comparisons.iter_mut().map(|one| one.advance(context, replica))).await;
+        }
+        let said = |id: &ReplicaId| comparisons.iter().find(|one| one.other == *id).map(|one| one.outcome);
+        if is_quorum(stored.membership(), |id| *id == replica.id || said(id) == Some(Outcome::Agrees)) {
+            replica.log.write(Store::trust).await?;
+            *replica.trust.lock() = Trust::Trusted;
+            replica.reconcile.notify_one();
+            tracing::info!(group = %replica.group, "its partners bear out what an earlier release stored");
+            break;
+        }
+        if is_quorum(stored.membership(), |id| said(id) == Some(Outcome::Differs { is_trusted: true })) {
+            return Err(damage("what an earlier release stored differs from what the other voters hold"));
+        }
+        let any = |is_so: fn(Outcome) -> bool| comparisons.iter().any(|one| is_so(one.outcome));
+        let is_under_way = any(|outcome| outcome == Outcome::Pending);
+        if is_under_way || replica.leader() != Some(context.node) {
+            lonely_since = Instant::now();
+        }
+        *replica.trust.lock() = if is_under_way {
+            Trust::Comparing
+        } else if any(|outcome| matches!(outcome, Outcome::Differs { .. })) {
+            Trust::Stuck(DIFFERS)
+        } else if lonely_since.elapsed() > LONELY_TICKS * context.timing.tick {
+            Trust::Stuck(UNCONFIRMED)
+        } else {
+            Trust::Inherited
+        };
+        let is_near = is_under_way || !has_applied || any(|outcome| outcome == Outcome::Lagging);
+        context.timing.sleep(if is_near { 1 } else { IDLE_TICKS }).await;
+    }
+    Ok(())
+}
+
+impl Comparison {
+    /// Asks both sides once. If either has no answer, or has forgotten the entry, the comparison begins anew.
+    async fn advance(&mut self, context: &Context, replica: &Replica) {
+        let index = self.index.take();
+        self.outcome = Outcome::Unknown;
+        // Unless this machine stands still, a busy one is past any entry that the other may name.
+        let _pause = if index.is_none() { Some(replica.applier.pause.lock().await) } else { None };
+        let earliest = index.or(replica.applier.applied().index()).unwrap_or(0);
+        let request = Request::Account { group: replica.group, to: self.other, earliest };
+        let call = message::call::<Account>(&context.net, self.other.node, &request);
+        let Ok(Ok(theirs)) = tokio::time::timeout(ANSWER_TICKS * context.timing.tick, call).await else {
+            return;
+        };
+        let Ok(own) = replica.account(theirs.index).await else { return };
+        if own.index == theirs.index {
+            (self.index, self.outcome) = (Some(own.index), Outcome::of(&own, &theirs));
+        }
+    }
+}
+
+impl Outcome {
+    /// Two accounts as of one entry agree if they tell of the same state, and of the same entries as far as both logs reach back.
+    fn of(own: &Account, theirs: &Account) -> Self {
+        let shared = own.first.max(theirs.first)..own.index + 1;
+        match own.state.zip(theirs.state) {
+            None if own.has_applied && theirs.has_applied => Self::Pending,
+            None => Self::Lagging,
+            Some((one, other)) if one == other && own.terms.agrees_with(&theirs.terms, shared) => {
+                Self::Agrees
+            }
+            Some(_) => Self::Differs { is_trusted: theirs.is_trusted },
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Replicas that an earlier release wrote, and that may have been harmed in ways that their own files do not show.
+
+use std::fs;
+use std::path::PathBuf;
+
+use crate::disks::{assert_votes, identity_of};
+use crate::rig::*;
+
+const ALL: &str = "one checkpoint two checkpoint";
+
+fn newest_state(rig: &Rig, node: u32) -> PathBuf {
+    let folders = fs::read_dir(rig.group_dir(node).join("checkpoints")).unwrap().flatten();
+    let index = |folder: &fs::DirEntry| folder.file_name().to_str().unwrap().parse::<u64>().unwrap();
+    folders.max_by_key(index).unwrap().path().join("state")
+}
+
+/// Three stopped nodes, as the last release left them. The newest checkpoint of each that is `harmed` has the state of one that is gone.
+fn inherited(harmed: &[u32]) -> Rig {
+    let mut rig = Rig::grown(3, timing());
+    let mut older = Vec::new();
+    for head in ["one", "two"] {
+        older = Vec::from_iter(
+            harmed.iter().filter(|_| head == "two").map(|&node| fs::read(newest_state(&rig, node))),
+        );
+        rig.propose(1, head);
+        let index = rig.propose(1, "checkpoint");
+        (1..=3).for_each(|node| rig.await_checkpoint(node, index));
+    }
+    let checkpoints = |node| fs::read_dir(rig.group_dir(node).join("checkpoints")).unwrap().count();
+    until("the older checkpoints are gone", || (1..=3).all(|node| checkpoints(node) == 1));
+    (1..=3).for_each(|node| rig.kill(node));
+    (1..=3).for_each(|node| multiraft::rewrite_as_last_release(&rig.configs[&node], GROUP).unwrap());
+    harmed
+        .iter()
+        .zip(older)
+        .for_each(|(&node, state)| fs::write(newest_state(&rig, node), state.unwrap()).unwrap());
+    rig
+}
+
+#[test]
+fn one_with_the_state_of_a_checkpoint_that_is_gone_answers_nothing_and_is_rebuilt() {
+    let mut rig = inherited(&[1]);
+    let identities = [1, 2, 3].map(|node| identity_of(&rig, node));
+    (1..=3).for_each(|node| rig.start(node));
+    until("the preferred node leads again", || {
+        let leads = rig.leads(1);
+        assert_eq!(rig.read(1), ALL);
+        leads
+    });
+    rig.await_voters(&[1, 2, 3]);
+    assert_eq!(
+        [1, 2, 3].map(|node| identity_of(&rig, node) == identities[node as usize - 1]),
+        [false, true, true]
+    );
+    assert_votes(&mut rig, 1, ALL);
+}
+
+#[test]
+fn two_that_differ_serve_nothing_and_delete_nothing_until_the_third_decides() {
+    let mut rig = inherited(&[1]);
+    let sound = identity_of(&rig, 2);
+    (1..=2).for_each(|node| rig.start(node));
+    let differs = |node| rig.status(node).unwrap().halted.is_some_and(|why| why.contains("different data"));
+    until("both say so", || {
+        assert!(rig.try_read(1, A_WHILE).is_err());
+        (1..=2).all(differs)
+    });
+    rig.start(3);
+    assert_eq!(rig.read(1), ALL);
+    rig.await_state(1, ALL);
+    assert_eq!(identity_of(&rig, 2), sound);
+}
+
+#[test]
+fn two_that_agree_serve_without_the_third_and_are_not_compared_again() {
+    let mut rig = inherited(&[3]);
+    (1..=2).for_each(|node| rig.start(node));
+    rig.await_leader(1);
+    // Node 1 serves beside the harmed one alone, which it could not if it had to be compared.
+    (1..=2).for_each(|node| rig.kill(node));
+    [1, 3].into_iter().for_each(|node| rig.start(node));
+    assert_eq!(rig.read(3), ALL);
+}
+
+#[test]
+fn a_sound_one_is_compared_while_its_group_is_busy_and_keeps_its_identity() {
+    let mut rig = Rig::grown(3, timing());
+    rig.stop(1);
+    let identity = identity_of(&rig, 1);
+    multiraft::rewrite_as_last_release(&rig.configs[&1], GROUP).unwrap();
+    let host = rig.host(2).clone();
+    rig.runtime.spawn(async move {
+        for _ in 0..100_000 {
+            _ = host.propose(GROUP, Entry { head: "busy".into(), ..Entry::default() }, TIMEOUT).await;
+        }
+    });
+    rig.start(1);
+    rig.await_leader(1);
+    assert_eq!(identity_of(&rig, 1), identity);
+}
+
+#[test]
+fn one_that_nobody_can_confirm_fills_no_other_until_the_operator_says_so() {
+    let mut rig = Rig::grown(3, crate::compaction::eager());
+    rig.kill(2);
+    let missed = rig.propose(1, "missed");
+    until("the log is purged", || rig.entry(1, missed).is_err());
+    [1, 3].into_iter().for_each(|node| rig.kill(node));
+    (1..=2).for_each(|node| multiraft::rewrite_as_last_release(&rig.configs[&node], GROUP).unwrap());
+    (1..=2).for_each(|node| rig.start(node));
+    until("it says so", || {
+        assert!(rig.try_read(1, A_WHILE).is_err());
+        rig.status(1).unwrap().halted.is_some_and(|why| why.contains("no other voter can confirm"))
+    });
+    (1..=2).for_each(|node| rig.kill(node));
+    multiraft::force_sole_voter(&rig.configs[&1], GROUP).unwrap();
+    rig.start(1);
+    assert_eq!(rig.read(1), "missed");
+}
+
+/// A known issue. The last release may have filled one replica from another that was harmed, and nothing says so.
+#[test]
+#[should_panic(expected = "the harm is served")]
+fn two_that_were_harmed_alike_do_not_outvote_the_sound_one() {
+    let mut rig = inherited(&[1, 2]);
+    (1..=3).for_each(|node| rig.start(node));
+    assert_eq!(rig.read(1), ALL, "the harm is served");
+}
