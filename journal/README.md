@@ -194,6 +194,7 @@ still open.
 | [bug-full-spare-is-chosen](bug-full-spare-is-chosen.md) | A spare with a full disk was given a lost node's place |
 | [bug-future-report-holds-the-hour](bug-future-report-holds-the-hour.md) | Two reports from the future held a sound hour |
 | [bug-half-a-line-of-utf-16](bug-half-a-line-of-utf-16.md) | Half a line of a UTF-16 file was uploaded |
+| [bug-harm-from-before-the-upgrade](bug-harm-from-before-the-upgrade.md) | A replica that was harmed under an earlier release passed as sound |
 | [bug-held-junk-starves-valid-reports](bug-held-junk-starves-valid-reports.md) | Held junk kept valid reports from being counted |
 | [bug-helpers-end-goes-unheard](bug-helpers-end-goes-unheard.md) | The Leader missed its Helper's end |
 | [bug-hidden-inquiries-split-counted-job](bug-hidden-inquiries-split-counted-job.md) | Behind a proxy that never passed inquiries, a splitsum Helper was treated as other software |
