@@ -1,8 +1,8 @@
 //! The witness: a file outside the data directory which says how far each replica is known to have committed.
 //!
 //! A mark proves that a disk is an old copy only until the next reboot. The witness is synced, so it outlasts one, but for
-//! that reason it is written seldom: every few seconds, at a stop, before a replica is deleted, and before an entry that is
-//! [irrevocable](crate::Machines::is_irrevocable) is applied. It only ever lags, so an old copy of it, or none, accuses no
+//! that reason it is written seldom: every few seconds, at a stop, before a replica is deleted, and before an entry is applied
+//! that begins a term or is [irrevocable](crate::Machines::is_irrevocable). It only ever lags, so an old copy of it, or none, accuses no
 //! disk wrongly. For the same reason nothing stops if it cannot be written.
 
 use std::io;

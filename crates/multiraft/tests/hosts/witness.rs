@@ -108,11 +108,28 @@ fn nor_do_they_serve_if_the_witnesses_are_restored_with_them() {
     assert_halts(&rig);
 }
 
-/// A known issue: a witness is written only each 100 ticks. These are long, so that the crash comes first.
+/// A witness is otherwise written only each 100 ticks. These are long, so that a crash comes first.
+fn slow() -> Timing {
+    Timing { tick: Duration::from_millis(400), ..timing() }
+}
+
+#[test]
+fn nor_do_copies_of_stopped_nodes_however_soon_the_crash_follows() {
+    let mut rig = backed_up(3, slow());
+    rig.propose(1, "acknowledged");
+    (1..=3).for_each(|node| rig.kill(node));
+    boot_from_backups(&mut rig);
+    assert_halts(&rig);
+}
+
+/// A known issue. These copies are of running nodes.
 #[test]
 #[should_panic(expected = "the past is served")]
 fn nor_do_copies_that_lack_only_the_last_seconds_before_a_crash() {
-    let mut rig = backed_up(3, Timing { tick: Duration::from_millis(400), ..timing() });
+    let mut rig = backed_up(3, slow());
+    rig.propose(1, "copied");
+    (1..=3).for_each(|node| rig.await_state(node, "old copied"));
+    (1..=3).for_each(|node| rig.back_up(node));
     rig.propose(1, "acknowledged");
     (1..=3).for_each(|node| rig.kill(node));
     boot_from_backups(&mut rig);
