@@ -11,11 +11,17 @@ log and rewrote `meta`.
 the replica opens again, and only answers inquiries until there is some. A file of ballast to delete at the start was the other idea,
 but whatever fills the disk would take that too.
 
-**What remains.** If the full node's log is the longest, the others wait for it, since their disks may be the old ones. They cannot tell an entry
-that only it ever had from one that they acknowledged and forgot. It cannot pass the entry on either, since only a leader sends entries, and to lead
-it must store a vote and an entry. A second way to send entries, outside Raft, was judged a greater risk than this wait.
+**A second fix.** If the full node's log was the longest, the others still waited for it, since their disks might be the old ones. They cannot tell an
+entry that only it ever had from one that they acknowledged and forgot. And it could not pass the entry on, since to lead it must store a vote. Now a
+recovering replica *borrows* the end of that log before its Raft starts, as a replica does in Viewstamped Replication. It takes only a log that ends later
+than its own, in a term that it has adopted, and acknowledges nothing. The step went into the recovery model, which found no broken promise with it.
 
-**Cost.** None.
+**A wrong guess.** The model was expected to lose a commit if a replica could also borrow a log that is not further. It did not, in the one opening
+that was searched. The rule stays, since the argument rests on it.
 
-**Test.** `disks::two_sound_nodes_recover_from_a_power_cut_beside_one_whose_disk_has_not_a_byte_free`.
-`disks::two_sound_nodes_recover_from_a_power_cut_even_if_the_full_ones_log_is_the_longest` is expected to fail.
+**Cost.** A replica that is behind after its inquiry makes one more call to each member. A full node on 0.4.0 lends nothing, and nor does one that
+[is not yet trusted](bug-harm-from-before-the-upgrade.md), so its partners still wait until it has room.
+
+**Tests.** `disks::two_sound_nodes_recover_from_a_power_cut_beside_one_whose_disk_has_not_a_byte_free`,
+`disks::two_sound_nodes_recover_from_a_power_cut_even_if_the_full_ones_log_is_the_longest`,
+`disks::entries_that_are_borrowed_from_a_full_node_replace_those_that_were_never_committed`, and `borrowing::` in the recovery model.

@@ -8,12 +8,14 @@
 //!    it their term and log position, in two rounds. `inquiry` decides when it has heard enough.
 //! 2. It adopts the highest term, and never votes in it.
 //! 3. Until its own synced log reaches the highest position, it acknowledges entries, but never stands for
-//!    election and backs no candidate who is behind that position.
+//!    election and backs no candidate who is behind that position. If only a member that cannot write has
+//!    that, it gets there by `borrowing`.
 //!
 //! If marks show that the highest position is on no disk, that never happens, and the group stays down.
 //! `sole_voter` holds the operator's last resort, for when the others are gone for good, and `survivors`
 //! checks that it is used on the right replica.
 
+pub(crate) mod borrowing;
 mod inquiry;
 pub(crate) mod sole_voter;
 pub(crate) mod survey;
@@ -49,6 +51,7 @@ pub(crate) async fn begin(context: &Context, replica: &Replica) -> io::Result<()
     if target.term > replica.term() {
         replica.log.save_vote(Vote::new(target.term, ReplicaId::NOBODY)).await?;
     }
+    borrowing::borrow(context, replica, target.position).await?;
     aim_at(replica, &target);
     Ok(())
 }
@@ -64,14 +67,14 @@ fn aim_at(replica: &Replica, target: &Target) {
 }
 
 /// The second half, beside Raft: waits until the log has caught up, and then writes the mark. Returns false
-/// if a higher term was learnt, so that Raft must start again to adopt it.
+/// if Raft must start again, to adopt a higher term or to borrow entries.
 pub(crate) async fn finish(context: &Context, replica: &Replica) -> io::Result<bool> {
     let mut ask_at = LEADERLESS_TICKS;
     loop {
         tokio::select! {
             () = catch_up(context, replica) => break,
             target = inquire_when_leaderless(context, replica, ask_at) => {
-                if target.term > replica.term() {
+                if target.term > replica.term() || borrowing::is_on_offer(context, replica, target.position).await {
                     return Ok(false);
                 }
                 aim_at(replica, &target);

@@ -391,10 +391,9 @@ fn a_replica_with_an_unreadable_file_is_deleted_from_a_disk_that_has_not_a_byte_
     assert_votes(&mut rig, 1, "kept");
 }
 
-/// A known issue. Only node 1 has the last entry, and the others cannot tell that they never acknowledged it.
+/// Only node 1 has the last entry, and the others cannot tell that they never acknowledged it.
 #[test]
 #[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
-#[should_panic(expected = "the sound nodes wait")]
 fn two_sound_nodes_recover_from_a_power_cut_even_if_the_full_ones_log_is_the_longest() {
     let (mut rig, small) = rig_with_a_small_disk(timing());
     let appended = |rig: &Rig| rig.host(1).appended().entries;
@@ -412,5 +411,39 @@ fn two_sound_nodes_recover_from_a_power_cut_even_if_the_full_ones_log_is_the_lon
     rig.cut(&[]);
     fill(&small);
     (1..=3).for_each(|node| rig.start(node));
-    rig.try_propose(2, "during", Vec::new(), 4 * A_WHILE).expect("the sound nodes wait");
+    rig.try_propose(2, "during", Vec::new(), TIMEOUT).expect("the sound nodes wait");
+}
+
+/// Node 2 has an entry of an earlier term in the place of several loans' worth that only nodes 1 and 3 have. Node 3 is then restored
+/// from an old copy, so only the full node can show what was committed.
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+fn entries_that_are_borrowed_from_a_full_node_replace_those_that_were_never_committed() {
+    let (mut rig, small) = rig_with_a_small_disk(timing());
+    rig.place(&[2, 1, 3]);
+    until("node 2 alone has an entry", || {
+        rig.cut(&[]);
+        rig.await_leader(2);
+        rig.propose(2, "before");
+        let before = rig.host(2).appended().entries;
+        rig.cut(&[(1, 2), (2, 3)]);
+        _ = rig.try_propose(2, "cut", Vec::new(), A_WHILE);
+        rig.host(2).appended().entries > before
+    });
+    rig.kill(2);
+    rig.stop(3);
+    rig.back_up(3);
+    rig.start(3);
+    (0..3).for_each(|_| _ = rig.try_propose(1, "bulk", vec![1; 3 << 20], TIMEOUT).unwrap());
+    [1, 3].into_iter().for_each(|node| rig.kill(node));
+    rig.restore(3);
+    (1..=3).for_each(|node| rig.clear_marks(node));
+    rig.cut(&[]);
+    fill(&small);
+    (1..=3).for_each(|node| rig.start(node));
+    rig.propose(2, "during");
+    until("both have it", || {
+        (2..=3).all(|node| rig.read_stale(node).is_some_and(|it| it.ends_with("during")))
+    });
+    (2..=3).for_each(|node| assert!(rig.read_stale(node).unwrap().ends_with("before bulk bulk bulk during")));
 }

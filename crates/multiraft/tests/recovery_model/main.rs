@@ -4,8 +4,10 @@
 //! a way to break the rules as they stand. `clauses` shows that the search can fail, by removing each
 //! clause in turn. `control` does both for the clauses that only the control group needs.
 //! `marks` does both for many old disks at once, which only their marks can stop, and `removal` for nodes that are
-//! removed from the cluster. `last_resort` does both for the checks that `recover` makes.
+//! removed from the cluster. `last_resort` does both for the checks that `recover` makes. `borrowing` adds
+//! entries that come from another member than the leader.
 
+mod borrowing;
 mod clauses;
 mod control;
 mod faults;

@@ -46,6 +46,7 @@ pub struct Budget {
     pub fresh_asks: u8,
     pub strays: u8,
     pub removals: u8,
+    pub loans: u8,
 }
 
 impl Budget {
@@ -61,6 +62,7 @@ impl Budget {
         fresh_asks: 0,
         strays: 0,
         removals: 0,
+        loans: 0,
     };
     /// For random walks.
     pub const AMPLE: Self = Self {
@@ -75,6 +77,7 @@ impl Budget {
         fresh_asks: 6,
         strays: 4,
         removals: 0,
+        loans: 0,
     };
 
     fn allowance(&mut self, step: Step) -> Option<&mut u8> {
@@ -90,6 +93,7 @@ impl Budget {
             Step::AskAfresh(_) => &mut self.fresh_asks,
             Step::DeliverStray(_) => &mut self.strays,
             Step::Remove(_) => &mut self.removals,
+            Step::Borrow { .. } => &mut self.loans,
             _ => return None,
         })
     }
@@ -279,6 +283,7 @@ impl Spell {
             Step::Wipe(_) => (17, 1, &[]),
             Step::Remove(_) => (18, 2, &[]),
             Step::HearOfRemoval(id) => (19, 20, &[id]),
+            Step::Borrow { to, .. } => (20, 50, &[to]),
         };
         let is_slow = |slot: u8| self.slow >> (2 * slot) & 3 == 0;
         let for_kind = if is_slow(8 + kind) { 1 } else { 16 };

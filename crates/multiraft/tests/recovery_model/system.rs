@@ -117,6 +117,12 @@ pub enum Step {
         to: Id,
     },
     AskAfresh(Id),
+    /// A recovering replica takes the first `len` entries of another's log as its own.
+    Borrow {
+        from: Id,
+        to: Id,
+        len: u8,
+    },
     Change(Id, Change),
     Record,
     Delete(Id),
@@ -160,6 +166,7 @@ impl System {
         for id in self.ids().filter(|&id| self[id].status != Status::Empty) {
             self.raft_steps(rules, id, steps);
             self.recovery_steps(rules, id, steps);
+            self.borrowing_steps(id, steps);
             self.change_steps(rules, id, steps);
             self.fault_steps(rules, id, steps);
             self.removal_steps(id, steps);
@@ -193,6 +200,7 @@ impl System {
             Step::DeliverStray(to) => self.deliver_stray(rules, to),
             Step::Ask { from, to } => self.ask(rules, from, to),
             Step::AskAfresh(id) => self.begin_inquiry(rules, id),
+            Step::Borrow { from, to, len } => self.borrow(from, to, len),
             Step::Change(id, change) => self.change(rules, id, change),
             Step::Record => self.record(),
             Step::Delete(id) => self.delete(rules, id),

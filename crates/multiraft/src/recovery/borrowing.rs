@@ -1,0 +1,123 @@
+//! Borrowing: a recovering replica copies the end of a log from a member that cannot write.
+//!
+//! Only a leader sends entries, and to lead a replica must store a vote. So if the furthest log is on a disk with no room, the
+//! others would wait for it for good. Instead they fetch its end, before their Raft starts, and one of them then leads.
+//!
+//! Every log is the start of some leader's. One that ends later than the borrower's therefore holds every entry of the borrower's
+//! that can have been committed, and the borrower ends up with a log that it could have been sent. It acknowledges nothing.
+//! `tests/recovery_model` checks this.
+
+use std::io;
+
+use openraft::LogIdOptionExt;
+use openraft::raft::AppendEntriesRequest;
+use openraft::storage::IOFlushed;
+
+use crate::api::NodeId;
+use crate::log::Store;
+use crate::message::{Append, Refusal, Request, decode_reply};
+use crate::net::{ConnectionClass, Packet};
+use crate::raft::{LogEntry, LogId, members, term_of};
+use crate::replica::{Context, Replica};
+
+/// Roughly the most that one loan holds.
+const LOAN_BYTES: usize = 2 << 20;
+/// How long a lender has to read and send that.
+const LOAN_TICKS: u32 = 50;
+
+/// Consecutive entries of a further log, which continue an entry of this replica's.
+struct Loan {
+    previous: Option<LogId>,
+    entries: Vec<LogEntry>,
+}
+
+/// Copies what members that cannot write have beyond this log, until that reaches `target`. Raft must not run.
+pub(super) async fn borrow(context: &Context, replica: &Replica, target: Option<LogId>) -> io::Result<()> {
+    for lender in lenders(context, replica) {
+        let mut after = replica.log.position().last;
+        while replica.log.position().last < target
+            && let Some(Loan { mut previous, mut entries }) = ask(context, replica, lender, after).await
+        {
+            after = entries.last().map(|entry| entry.log_id);
+            let ids = Vec::from_iter(entries.iter().map(|entry| entry.log_id));
+            let count_held =
+                move |store: &mut Store| Ok(ids.into_iter().take_while(|&id| store.holds(id)).count());
+            let held = replica.log.write(count_held).await?;
+            previous = entries.drain(..held).next_back().map(|entry| entry.log_id).or(previous);
+            if entries.is_empty() {
+                continue;
+            }
+            tracing::info!(group = %replica.group, %lender, "taking entries from a member that cannot write");
+            if previous != replica.log.position().last {
+                replica.log.truncate_after(previous).await?;
+            }
+            replica.log.append(entries, IOFlushed::noop()).await?;
+            replica.log.write(|_| Ok(())).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether [`borrow`] would bring this replica nearer to `target`.
+pub(super) async fn is_on_offer(context: &Context, replica: &Replica, target: Option<LogId>) -> bool {
+    let last = replica.log.position().last;
+    for lender in lenders(context, replica).filter(|_| last < target) {
+        if ask(context, replica, lender, last).await.is_some() {
+            return true;
+        }
+    }
+    false
+}
+
+fn lenders(context: &Context, replica: &Replica) -> impl Iterator<Item = NodeId> + use<> {
+    let mut nodes = replica.callers();
+    nodes.extend(members(replica.log.membership().membership()).map(|id| id.node));
+    nodes.extend(context.directory.get().wanted(replica.group));
+    nodes.remove(&context.node);
+    nodes.into_iter()
+}
+
+/// Asks for the entries that follow `after`, and returns them if this replica may take them.
+async fn ask(context: &Context, replica: &Replica, lender: NodeId, after: Option<LogId>) -> Option<Loan> {
+    let committed = replica.applier.applied();
+    let request = Packet::new(&Request::Lend { group: replica.group, after, committed }, Vec::new());
+    let call = context.net.call(lender, ConnectionClass::Entries, request);
+    let reply = tokio::time::timeout(LOAN_TICKS * context.timing.tick, call).await.ok()?.ok()?;
+    let (end, append): (LogId, Append) = decode_reply(&reply).ok()?;
+    let AppendEntriesRequest { prev_log_id: previous, entries, .. } = append.join(reply.blobs).ok()?;
+    let continues = replica.log.write(move |store| Ok(reaches(store, previous))).await.ok()?;
+    let is_further = Some(end) > replica.log.position().last && term_of(&end) <= replica.term();
+    (continues && is_further && context.disk.space.takes_bodies()).then_some(Loan { previous, entries })
+}
+
+/// The lender's side. It gives the entries that follow `after` or, if its log lacks that one, those that follow the later of
+/// `committed` and its own start.
+pub(crate) async fn lend(
+    context: &Context,
+    replica: &Replica,
+    after: Option<LogId>,
+    committed: Option<LogId>,
+) -> Result<Packet, Refusal> {
+    // One that can write will stand for election.
+    if context.disk.works() || !replica.is_trusted() {
+        return Err(Refusal::Unavailable);
+    }
+    let before = replica.log.position();
+    let starts = [after, committed.max(before.purged)];
+    let find = replica.log.write(move |store| Ok(starts.into_iter().find(|&id| reaches(store, id))));
+    let previous = find.await.ok().flatten().ok_or(Refusal::Unavailable)?;
+    let entries = replica.log.read(previous.next_index()..u64::MAX, LOAN_BYTES).await.unwrap_or_default();
+    let is_unchanged = replica.log.position().last == before.last;
+    let (Some(vote), Some(end), true) = (before.vote, before.last, is_unchanged && !entries.is_empty())
+    else {
+        return Err(Refusal::Unavailable);
+    };
+    let (append, blobs) =
+        Append::split(AppendEntriesRequest { vote, prev_log_id: previous, entries, leader_commit: None });
+    Ok(Packet::new(&Ok::<_, Refusal>((end, append)), blobs))
+}
+
+/// Whether the log has this very entry, or starts right after it.
+fn reaches(store: &Store, id: Option<LogId>) -> bool {
+    id == store.meta.purged || id.is_some_and(|id| store.holds(id))
+}
