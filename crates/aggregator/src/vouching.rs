@@ -42,7 +42,11 @@ pub struct Digest(pub [u8; 32]);
 impl Digest {
     /// The digest of `body`.
     pub fn of(body: &[u8]) -> Self {
-        Self(digest(&SHA256, body).as_ref().try_into().expect("SHA-256 gives 32 bytes"))
+        Self::of_hash(digest(&SHA256, body))
+    }
+
+    pub(crate) fn of_hash(hash: aws_lc_rs::digest::Digest) -> Self {
+        Self(hash.as_ref().try_into().expect("SHA-256 gives 32 bytes"))
     }
 
     /// The value of the [`DIGEST_HEADER`].

@@ -29,6 +29,7 @@ mod secret;
 mod shape;
 mod task;
 mod time;
+mod trim;
 pub mod upload;
 mod vdaf;
 
@@ -44,4 +45,5 @@ pub use secret::Secret;
 pub use shape::{ConfigError, Shape, ShareError, verify_key_len};
 pub use task::{Role, Task};
 pub use time::{Bucket, Interval, Time};
+pub use trim::Trimmer;
 pub use vdaf::{Digits, Field, Measurement, MeasurementError, Vdaf};

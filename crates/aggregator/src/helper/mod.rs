@@ -2,7 +2,8 @@
 //!
 //! It has no drivers. Every step is the answer to a request, and any node can answer any request:
 //!
-//! 1. `aggregation` verifies a job's reports, claims their IDs, and commits verdicts and sums together.
+//! 1. `aggregation` verifies a job's reports, claims their IDs, and commits verdicts and sums together. `job_body`
+//!    has first trimmed a job that is too long.
 //! 2. `release` frees the IDs of reports that were too early, for a later job.
 //! 3. `gate` tells the Leader what has become of a job, or cancels it.
 //! 4. `aggregate_share` checks a batch, seals it, and encrypts its sum to the collector.
@@ -10,6 +11,7 @@
 mod aggregate_share;
 mod aggregation;
 mod gate;
+mod job_body;
 mod release;
 
 use std::sync::Arc;
@@ -34,6 +36,7 @@ use crate::{
 pub use self::{
     aggregate_share::AggregateShare,
     aggregation::{AggregationJobs, JobResponse},
+    job_body::{JobBody, JobReader},
 };
 
 /// The state that only a Helper node has.

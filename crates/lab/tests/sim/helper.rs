@@ -132,9 +132,7 @@ fn an_empty_or_odd_field_costs_only_its_own_report() {
     });
 }
 
-/// See `journal/bug-one-empty-share-costs-a-janus-job.md`.
 #[test]
-#[should_panic(expected = "one huge report costs its job")]
 fn a_huge_field_costs_only_its_own_report() {
     each_draft(async |sim, task| {
         let leader = ForeignLeader::new(sim, task);
@@ -145,6 +143,36 @@ fn a_huge_field_costs_only_its_own_report() {
         *job.request.body_mut() = dap::job::encode_request(task.dap.draft, &inits).into();
         assert_ne!(leader.send(&job.request).await.status(), 413, "one huge report costs its job");
         assert_eq!(leader.verdicts(&job).await, [Err(Reason::HpkeDecryptError), Ok(())]);
+    });
+}
+
+#[test]
+fn many_long_fields_cost_only_their_own_reports_and_the_job_is_named_by_all_its_bytes() {
+    each_draft(async |sim, task| {
+        let (leader, (time, batch)) = (ForeignLeader::new(sim, task), sim.past(task));
+        let reports = sim.reports(task, time, 304);
+        let mut job = leader.job(&reports);
+        let body = job.request.body().clone();
+        let padded = |byte| {
+            let (mut inits, long) = (dap::job::decode_request(&task.dap, &body).unwrap(), [byte; 65_535]);
+            for (at, init) in inits.iter_mut().enumerate().skip(2).take(300) {
+                let ReportShare { public_share, ciphertext, .. } = &mut init.share;
+                *[public_share, &mut ciphertext.enc, &mut ciphertext.payload][at % 3] = &long;
+            }
+            dap::job::encode_request(task.dap.draft, &inits).into()
+        };
+        *job.request.body_mut() = padded(1);
+        let verdicts = leader.verdicts(&job).await;
+        assert_eq!(verdicts[2..302], [Err(Reason::HpkeDecryptError); 300]);
+        assert_eq!(leader.verdicts(&job).await, verdicts);
+        let counted = job.aggregation(&verdicts);
+        *job.request.body_mut() = padded(2);
+        match task.dap.draft {
+            Draft::V09 => assert_eq!(leader.send(&job.request).await.status(), 409),
+            Draft::V18 => assert_eq!(leader.verdicts(&job).await[0], Err(Reason::ReportReplayed)),
+        }
+        let valid = [&reports[..2], &reports[302..]].concat();
+        assert_eq!(leader.totals(batch, &counted).await, Ok(leader.truth(&valid)));
     });
 }
 

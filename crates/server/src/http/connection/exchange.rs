@@ -18,7 +18,7 @@ use super::{
     pipe::{PipeWriter, RequestBody, pipe},
 };
 use crate::http::admission::Pressure;
-use crate::http::dap::{BodyError, SMALL_BYTES, may_be_upload, min_rate::MAX_TIME};
+use crate::http::dap::{BodyError, SMALL_BYTES, may_be_upload, min_rate::{MAX_TIME, time_for_body}};
 
 /// The memory of a request apart from its head and body, while it is gathered.
 const GATHERED_BYTES: usize = 1 << 10;
@@ -26,7 +26,7 @@ const GATHERED_BYTES: usize = 1 << 10;
 const HANDLED_BYTES: usize = 4 << 10;
 /// The memory of a header apart from its text.
 const HEADER_BYTES: usize = 128;
-/// The longest body that is read only to be thrown away: twice the longest that any request may have.
+/// The most of a body that is read only to be thrown away: twice the longest that any request may keep.
 pub(super) const MAX_DISCARDED_BYTES: usize = 32 << 20;
 
 pub(super) struct Exchange {
@@ -39,6 +39,8 @@ pub(super) struct Exchange {
     head_bytes: usize,
     /// How many bytes of the body have arrived.
     pub received: usize,
+    /// How many of those came when the handler had let go of the body, or it had failed.
+    pub discarded: usize,
     began: Instant,
     /// The client may send nothing until it is told to continue.
     pub awaits_continue: bool,
@@ -91,6 +93,7 @@ impl Exchange {
             pipe,
             handler: None,
             received: 0,
+            discarded: 0,
             began: now,
             awaits_continue,
             has_ended: false,
@@ -108,8 +111,8 @@ impl Exchange {
         self.received += bytes.len();
         self.awaits_continue &= self.received == 0 && !is_end;
         self.has_ended = is_end;
-        if !bytes.is_empty() {
-            self.pipe.write(bytes);
+        if !bytes.is_empty() && !self.pipe.write(bytes) {
+            self.discarded += bytes.len();
         }
         if is_end {
             self.pipe.end(Ok(()));
@@ -179,7 +182,7 @@ impl Exchange {
         if self.gathered.is_some() && now - self.began > limit {
             self.fail(BodyError::BrokeOff, service);
         }
-        !self.has_ended && now - self.began > 2 * MAX_TIME
+        !self.has_ended && now - self.began > MAX_TIME + time_for_body(self.received - self.discarded)
     }
 
     pub(super) fn add_to(&self, load: &mut Load) {

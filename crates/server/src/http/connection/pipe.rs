@@ -69,8 +69,9 @@ impl PipeWriter {
         self.0.lock()
     }
 
-    pub(super) fn write(&self, bytes: &[u8]) {
-        self.change(|pipe| pipe.bytes.extend_from_slice(bytes));
+    /// Returns false if the bytes are thrown away.
+    pub(super) fn write(&self, bytes: &[u8]) -> bool {
+        self.change(|pipe| pipe.bytes.extend_from_slice(bytes))
     }
 
     /// Ends the body. If it has failed, what has not been read is dropped.
@@ -83,14 +84,16 @@ impl PipeWriter {
         });
     }
 
-    fn change(&self, change: impl FnOnce(&mut Pipe)) {
+    fn change(&self, change: impl FnOnce(&mut Pipe)) -> bool {
         let mut pipe = self.lock();
-        if pipe.end.is_none() && !pipe.is_dropped {
+        let is_open = pipe.end.is_none() && !pipe.is_dropped;
+        if is_open {
             change(&mut pipe);
         }
         let reader = pipe.reader.take();
         drop(pipe);
         reader.into_iter().for_each(Waker::wake);
+        is_open
     }
 }
 

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use aggregator::{
     KnownTask, MetadataCache, Node, RequestError,
-    helper::{AggregationJobs, Helper},
+    helper::{AggregationJobs, Helper, JobBody, JobReader},
     leader::{Leader, UploadOutcome, Uploads},
     test_job::{self, SPANS_HEADER, TEST_HEADER, TIME_HEADER},
     token_hash,
@@ -77,6 +77,18 @@ struct TaskRequest<'a, B> {
     task: &'a Arc<KnownTask>,
     headers: &'a HeaderMap,
     body: B,
+}
+
+impl<B> TaskRequest<'_, B> {
+    /// Refuses a body that is not said to be of the type `media`, or is compressed.
+    fn check_type(&self, media: Media) -> Result<(), Refusal> {
+        let draft = self.task.dap().draft;
+        if !self.headers.get(CONTENT_TYPE).is_some_and(|name| media.matches(draft, name.as_bytes())) {
+            let detail = format!("the content type must be {}", media.name(draft));
+            return Err(Problem::new(draft, ProblemType::InvalidMessage, detail).with_status(415).into());
+        }
+        check_encoding(self.headers)
+    }
 }
 
 impl DapEndpoint {
@@ -249,13 +261,13 @@ impl DapEndpoint {
         let refusal = |error| Refusal::of(task.dap().draft, error);
         let created =
             |body: Vec<u8>| message(StatusCode::CREATED, task.dap().draft, Media::JobResponse, body);
-        let (body, digest, _memory) =
-            self.read_from_leader(request, Media::JobRequest, AggregationJobs::MAX_BODY_BYTES).await?;
-        if Inquiry::is(&body) {
-            return inquiry_reply(helper, task, &body, digest).await;
+        let (body, _memory) = self.read_job(request, is_test).await?;
+        let digest = body.digest;
+        if Inquiry::is(&body.bytes) {
+            return inquiry_reply(helper, task, &body.bytes, digest).await;
         }
         if is_test {
-            let mut reply = created(AggregationJobs::answer_test(task, &body).map_err(refusal)?);
+            let mut reply = created(AggregationJobs::answer_test(task, &body.bytes).map_err(refusal)?);
             // The Leader acts on this for all its nodes, so it must not come from a stale cache.
             let cache = self.node.refresh().await?;
             let key = find_task(&cache, task.dap().draft, task.dap().id)?.key;
@@ -263,7 +275,7 @@ impl DapEndpoint {
             return Ok(self.with_receipt(task, digest, self.with_cluster_time(reply, leader_time)));
         }
         let response =
-            helper.aggregation_jobs.initialize(task, id, body, digest, leader_time).await.map_err(refusal)?;
+            helper.aggregation_jobs.initialize(task, id, body, leader_time).await.map_err(refusal)?;
         let mut reply = self.with_cluster_time(created(response.body), leader_time);
         if let Some(time) = response.not_started_before {
             reply.headers_mut().insert(test_job::NOT_STARTED_HEADER, time.0.into());
@@ -326,10 +338,23 @@ impl DapEndpoint {
         let headers = request.headers;
         let (body, memory) = self.read(request, media, limit, Sender::Authorized).await?;
         let digest = Digest::of(&body);
-        if digest.is_contradicted_by(headers) {
-            return Err(Problem::plain(400, "the body does not match its Content-Digest").into());
-        }
+        check_digest(digest, headers)?;
         Ok((body, digest, memory))
+    }
+
+    /// The same for a job. A test is not trimmed, since it is padded to find out how long a job may be.
+    async fn read_job<B: Content>(
+        &self,
+        request: TaskRequest<'_, B>,
+        is_test: bool,
+    ) -> Result<(JobBody, BodyPermit), Refusal> {
+        request.check_type(Media::JobRequest)?;
+        let mut reader = JobReader::new(request.task);
+        let (limit, trims) = (AggregationJobs::MAX_BODY_BYTES, (!is_test).then_some(&mut reader));
+        let (kept, memory) = body::read_or_trim(&self.bodies, request.body, limit, Sender::Authorized, trims).await?;
+        let body = reader.finish(kept);
+        check_digest(body.digest, request.headers)?;
+        Ok((body, memory))
     }
 
     /// Reads a body of up to `limit` bytes, if the request says that it is of the type `media`.
@@ -340,12 +365,7 @@ impl DapEndpoint {
         limit: usize,
         sender: Sender,
     ) -> Result<(Bytes, BodyPermit), Refusal> {
-        let draft = request.task.dap().draft;
-        if !request.headers.get(CONTENT_TYPE).is_some_and(|name| media.matches(draft, name.as_bytes())) {
-            let detail = format!("the content type must be {}", media.name(draft));
-            return Err(Problem::new(draft, ProblemType::InvalidMessage, detail).with_status(415).into());
-        }
-        check_encoding(request.headers)?;
+        request.check_type(media)?;
         body::read(&self.bodies, request.body, limit, sender).await
     }
 
@@ -394,6 +414,13 @@ async fn hpke_config(node: &Node, route: &Route) -> Result<Reply, Refusal> {
         reply.headers_mut().insert(PROMISE_HEADER, HeaderValue::from_static("1"));
     }
     Ok(reply)
+}
+
+fn check_digest(digest: Digest, headers: &HeaderMap) -> Result<(), Refusal> {
+    if digest.is_contradicted_by(headers) {
+        return Err(Problem::plain(400, "the body does not match its Content-Digest").into());
+    }
+    Ok(())
 }
 
 /// Refuses a compressed body. DAP's messages are mostly ciphertext, so compression would gain nothing.

@@ -121,7 +121,7 @@ impl Http1 {
         while let Some((exchange, framing)) = self.exchange.as_mut().filter(|(one, _)| !one.has_ended) {
             match framing.step(input) {
                 Ok(None) => return,
-                Ok(Some(bytes)) if exchange.received <= MAX_DISCARDED_BYTES => {
+                Ok(Some(bytes)) if exchange.discarded <= MAX_DISCARDED_BYTES => {
                     exchange.push(bytes, *framing == Framing::Ended, service);
                 }
                 _ => self.give_up_body(service),
@@ -134,7 +134,7 @@ impl Http1 {
         if let Some((exchange, _)) = self.exchange.as_mut().filter(|(one, _)| !one.has_ended) {
             exchange.fail(BodyError::BrokeOff, service);
             exchange.has_ended = true;
-            (self.is_last, self.discarded) = (true, Some(exchange.received));
+            (self.is_last, self.discarded) = (true, Some(exchange.discarded));
         }
     }
 

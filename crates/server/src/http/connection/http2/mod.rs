@@ -480,7 +480,7 @@ impl Arriving {
             match body.poll_data(context) {
                 Poll::Pending => break,
                 Poll::Ready(None) => exchange.push(&[], true, service),
-                Poll::Ready(Some(Ok(data))) if exchange.received <= MAX_DISCARDED_BYTES => {
+                Poll::Ready(Some(Ok(data))) if exchange.discarded <= MAX_DISCARDED_BYTES => {
                     exchange.push(&data, body.is_end_stream(), service);
                 }
                 Poll::Ready(Some(_)) => exchange.abandon(service),
