@@ -168,7 +168,7 @@ still open.
 | [bug-damaged-voter-blocks-control](bug-damaged-voter-blocks-control.md) | A damaged voter that was due to leave kept control on two voters |
 | [bug-dead-batch-takes-its-buckets](bug-dead-batch-takes-its-buckets.md) | A sealed batch that could not be released took its sound buckets with it |
 | [bug-dead-disk-is-never-replaced](bug-dead-disk-is-never-replaced.md) | A node with a dead disk was never replaced, and a spare with one was chosen |
-| [bug-deferring-helper-never-counts](bug-deferring-helper-never-counts.md) | Nothing counts with a DAP-18 Helper that defers for long (open) |
+| [bug-deferring-helper-never-counts](bug-deferring-helper-never-counts.md) | Nothing counted with a DAP-18 Helper that deferred for long |
 | [bug-drain-never-returns](bug-drain-never-returns.md) | `member drain` never returned |
 | [bug-drained-voter-then-power-cut](bug-drained-voter-then-power-cut.md) | After a lost voter of control was drained, a power cut needed `recover` |
 | [bug-drills-pass-through-a-stall](bug-drills-pass-through-a-stall.md) | Drills passed through a stall, and with broken proxies |
@@ -243,7 +243,7 @@ still open.
 | [bug-one-empty-share-costs-a-janus-job](bug-one-empty-share-costs-a-janus-job.md) | One empty share cost a Janus Leader's whole job |
 | [bug-one-read-error-drops-the-shared-log](bug-one-read-error-drops-the-shared-log.md) | One failed read at a start dropped the shared log |
 | [bug-one-refusal-is-final](bug-one-refusal-is-final.md) | One passing refusal by the Helper reached collectors as final |
-| [bug-one-refusing-helper-address](bug-one-refusing-helper-address.md) | One address of the Helper's that answers 4xx stops the counting (open) |
+| [bug-one-refusing-helper-address](bug-one-refusing-helper-address.md) | One address of the Helper's that answered 4xx stopped the counting |
 | [bug-one-thread-verifies-all-snapshots](bug-one-thread-verifies-all-snapshots.md) | One slow snapshot held up every other |
 | [bug-other-operator-costs-reports](bug-other-operator-costs-reports.md) | The other operator can cost acknowledged reports |
 | [bug-outlook-leaves-out-the-log](bug-outlook-leaves-out-the-log.md) | Disks filled sooner than the outlook of `status` said |

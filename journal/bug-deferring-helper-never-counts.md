@@ -1,17 +1,25 @@
-# Nothing counts with a DAP-18 Helper that defers for long (open)
+# Nothing counted with a DAP-18 Helper that deferred for long
 
 **Found by** a model tester. A front for a real Helper hid everything of splitsum's, and answered each job with an empty 200,
 `Location` and `Retry-After`, as the draft's example does. Each answer was ready at once.
 
-**How it shows.** With a `Retry-After` of 90 or 300 s the Leader never polls and sends no real job, so acknowledged reports stay
-pending. The alarm is `helper_unavailable`, which says "the answer is not ready" and suggests `task withdraw`. In the tester's runs,
-200 reports took 14 s with a `Retry-After` of 1 s, 99 s with 5 s, where `task link` and `task check` already failed, and ten
-minutes with 30 s.
+**How it showed.** With a `Retry-After` of 90 or 300 s the Leader never polled and sent no real job, so acknowledged reports stayed
+pending. With 5 s, 200 reports took 99 s, and `task link` and `task check` failed.
 
-**Cause.** `converse`, in `aggregator/src/leader/peer/client.rs`, gives up without a poll if `Retry-After` passes the call's deadline,
-and forgets the `Location`. That deadline is at most 80 s, and 2 or 3 s for some callers. A real job would be answered when it is
-sent again. But each test job has a new ID, so none is ever answered, and no job goes before one is.
+**Cause.** `converse`, in `aggregator/src/leader/peer/client.rs`, gave up without a poll if `Retry-After` passed the call's deadline
+of at most 80 s. A real job would have been answered when it was sent again. But each test job has a new ID, so none was ever
+answered, and no job goes before one is.
 
-**No fix was tried.** The tester suggests polling before the deadline, and keeping an unanswered test job for the next attempt.
+**Fix** (`peer/deferrals.rs`). Polls start after 250 ms, and their gaps double until they reach `Retry-After`. Jobs, their tests and
+shares are polled for beyond the call's deadline: for twice the `Retry-After`, or twice the task's longest recent wait. So a wait that
+runs out doubles the next, and any delay is outlasted in the end. A wait of over 80 s ends when the task is paused, repaired or linked
+anew.
 
-**Test.** The case `deferring-helper-never-counts`, which is expected to fail. It failed both of two runs, and its control passed.
+**Not taken.** Keeping an unanswered test for the next attempt. An attempt needs several tests in a row, and each must be fresh. Nor
+polling for ever, since a proxy's empty page looks like a deferral and would raise no alarm.
+
+**Cost.** About nine polls before a `Retry-After` of 90 s has passed. With a Helper that really takes minutes, each job waits that long
+for each of its tests too, and `task check` reports that the answer is not ready.
+
+**Test.** The case `deferring-helper-never-counts`, and `a_helper_that_defers_every_answer_for_minutes_has_its_reports_counted` in the
+simulator.

@@ -21,13 +21,16 @@ link could record that the Helper behind a new one vouches, which stopped its jo
 **A proxy that hides receipts too** still got a counted job split. So the first inquiry is also repeated as a job, if the Helper
 has described the task or the task's ID is bound, since only splitsum takes such an offer.
 
-**What remains.** For an imported task, a proxy that has never passed an inquiry, a receipt or a description hides that the Helper
-is splitsum. Getting past it would give every other Helper malformed jobs. See
-[the rules for other software](bug-refusal-splits-counted-job.md).
+**An imported task** has no such ID, so that proxy still hid that its Helper was splitsum. An inquiry as a job would give every other
+Helper malformed jobs. So the sign now travels in DAP's own messages (`aggregator/src/greeting.rs`): the test report's ID ends in a MAC
+under the verify key, and a Helper that vouches adds a second answer to its reply, with another MAC. Other software sees an ordinary
+test job. The greeting is taken as proof and not as a hint, or one lost inquiry would bring back the rules for other software.
 
 **Cost.** A Helper of 0.4.0 refuses one more small request with each test. Behind such a proxy each inquiry takes two requests. A job that was made in an outage takes one more lane entry.
+A proxy that passes the greeting but no inquiry in either form now stops an imported task, until it is mended.
 
-**Test.** The cases `hidden-inquiries-split-counted-job` and `bare-dap-proxy-spoils-job`, each in both modes. In the simulator,
+**Test.** The cases `hidden-inquiries-split-counted-job` and `bare-dap-proxy-spoils-job`, each in all its modes. In the simulator,
 `a_proxy_that_has_always_hidden_inquiries_splits_no_counted_job_and_stops_none`,
+`nor_does_one_that_has_always_hidden_all_of_splitsums_headers_too`,
 `a_job_from_before_the_helper_was_known_to_vouch_is_not_split_while_a_send_may_yet_arrive` and
 `a_test_over_the_old_link_says_nothing_of_the_helper_behind_a_new_one`.

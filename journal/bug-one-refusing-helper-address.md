@@ -1,17 +1,22 @@
-# One address of the Helper's that answers 4xx stops the counting (open)
+# One address of the Helper's that answered 4xx stopped the counting
 
 **Found by** a model tester. The Leader had two addresses for its Helper, and one answered everything with 404, as an ingress
 without the route does. A 413 did the same.
 
-**How it shows.** The Leader sends test jobs and no real one, though the other address works. Neither of two hours was released in
-150 s, where each takes 2 s if that address answers 503. Other traffic or a third address can shorten the wait. Nothing is lost or
-wrong. It is worse than in 0.4.0, which took 54 and 23 s in one run.
+**How it showed.** The Leader sent test jobs and no real one, though the other address worked. Neither of two hours was released in
+150 s, where each takes 2 s if that address answers 503. Nothing was lost or wrong.
 
-**Cause** (from reading the code, and the proxies' counts). `at_any_address`, in `aggregator/src/leader/peer/client.rs`, passes over
-an address only if it is unavailable. A refusal ends the call, and the next call goes to the other address. An attempt makes several
-calls, which must all succeed, so with two addresses they fall into step and each attempt fails.
+**Cause.** `at_any_address`, in `aggregator/src/leader/peer/client.rs`, passed over an address only if it was unavailable. A refusal
+ended the call, and the next call went to the other address. An attempt makes several calls, which must all succeed, so with two
+addresses they fell into step and each attempt failed.
 
-**No fix was tried.** The tester suggests trying the other addresses after a refusal with no receipt, and passing over the address if
-one of them answers. Mend that address, or run `task link` without it.
+**Fix.** After a refusal the call goes on to the other addresses, and one that has refused what another might take is avoided for
+30 s. A 400, 409 or 415 may be about the request, so it is not repeated at once, and its address is avoided only if the reply is not
+DAP's own. An address that has just failed is not tried after a refusal, since a send that hangs would put the job in doubt.
 
-**Test.** The case `one-refusing-helper-address`, which is expected to fail. Its control passes.
+**Not taken.** Only avoiding each address that refuses. Other software refuses inquiries, so its sound address would be avoided too,
+and the calls would fall into step again.
+
+**Cost.** A request that every address refuses is sent up to three times, where it was sent once.
+
+**Test.** The case `one-refusing-helper-address`, and `one_address_that_refuses_everything_holds_up_no_batch` in the simulator.

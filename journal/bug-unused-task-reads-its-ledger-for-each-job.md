@@ -11,8 +11,7 @@ that lets a job go is always fresh.
 
 **Cost.** Once another node has counted a report, this one may go on with its trial for that long: 26 s at that size.
 
-**Left.** While nothing counts, the ledger is still read that often, and for each job that is small enough to go.
+**The rest.** Each reading still copied every row, which paused the lanes for seconds. From format 5 a lane only adds up its counts,
+8,192 buckets to a query (`ReadOutcomes`), and stops at the first report that has counted.
 
-**Test.** None in the project, since it shows only with millions of buckets. The script hung on two earlier builds. With the fix,
-it passes on a release build: the count came in 1 s, and the other task's p99 was 156 ms. On a debug build and a busy machine, that
-was 1,073 ms against the script's limit of 1,000.
+**Test.** `junk_in_very_many_buckets_is_read_in_parts_and_not_for_each_job`, in the simulator.

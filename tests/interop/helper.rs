@@ -29,6 +29,18 @@ async fn the_helper_answers_another_leader_as_each_draft_says() {
     }
 }
 
+/// The job is several times what a connection reads of a body that it throws away.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_huge_report_costs_the_rest_of_its_job_nothing() {
+    let (clusters, huge) = (Clusters::start(&serving(TASKS)).await, vec![7; 80 << 20]);
+    for name in ["old", "new"] {
+        let leader = Leader::new(&clusters.local, name).await;
+        let reply = leader.spoiled_job(1, &[1, 4, 2, 3], Some((1, &huge))).await;
+        assert_eq!(leader.rejections(&reply), [None, Some(Reason::HpkeDecryptError), None, None]);
+        assert_eq!(leader.share(leader.hour, &[1, 2, 3]).await.status(), 200);
+    }
+}
+
 async fn a_job_is_answered_once_and_never_continued(leader: &Leader) {
     let first = leader.job(1, &[1, 2]).await;
     assert_eq!(leader.rejections(&first), [None, None]);
@@ -120,12 +132,26 @@ impl Leader {
     }
 
     async fn job(&self, id: u8, numbers: &[usize]) -> Response<Vec<u8>> {
+        self.spoiled_job(id, numbers, None).await
+    }
+
+    /// `spoiled` gives the place of a report, and the payload that replaces its own.
+    async fn spoiled_job(
+        &self,
+        id: u8,
+        numbers: &[usize],
+        spoiled: Option<(usize, &[u8])>,
+    ) -> Response<Vec<u8>> {
         let (reports, leading) = self.lead(numbers);
         let init = |at: usize| Init {
             share: reports[at].share(Role::Helper),
             message: leading.message(at).unwrap(),
         };
-        let body = dap::job::encode_request(self.task.draft, &Vec::from_iter((0..reports.len()).map(init)));
+        let mut inits = Vec::from_iter((0..reports.len()).map(init));
+        if let Some((at, payload)) = spoiled {
+            inits[at].share.ciphertext.payload = payload;
+        }
+        let body = dap::job::encode_request(self.task.draft, &inits);
         let (method, resource) = match self.task.draft {
             Draft::V09 => (Method::PUT, format!("aggregation_jobs/{}", JobId([id; 16]))),
             Draft::V18 => (Method::POST, "aggregation_jobs".into()),

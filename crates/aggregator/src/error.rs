@@ -63,12 +63,10 @@ pub enum RequestError {
     JobIdReused,
     /// The Leader has had this aggregation job [cancelled](crate::vouching::Ask::Cancel).
     JobCancelled,
-    /// The aggregation job would need too much memory, or its sums would not fit one log entry.
+    /// The aggregation job would need too much memory.
     JobTooLarge {
         /// The most reports that a job of the task may hold.
         reports: usize,
-        /// The most buckets that they may come from.
-        buckets: usize,
     },
     /// A [test job](crate::test_job) does not hold exactly one report.
     InvalidTestJob,

@@ -8,8 +8,8 @@ use dap::{Bucket, Role, Time};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use state::{
-    BucketState, TaskKey,
-    aggregates::{Counts, ReadLedger},
+    BucketState, Capability, TaskKey,
+    aggregates::{Counts, Outcomes, ReadLedger, ReadOutcomes},
     lane::ReadAccepted,
     refusals::ReadRefusals,
 };
@@ -63,6 +63,26 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
         LedgerRow { start: task.dap().start_of(bucket), state, counts, refused }
     };
     Ok(buckets.into_iter().map(row).collect())
+}
+
+/// What has become of a Leader's reports of the task, over all lanes. It is read a part at a time, so that no group stops
+/// for long, and a lane is read only as far as its first report that has counted.
+pub(crate) async fn outcomes(core: &Core, task: TaskKey) -> Result<Outcomes, TransientError> {
+    if !core.can(Capability::CheapWatching) {
+        return Ok(Outcomes::of(read(core, task).await?.iter().map(|row| &row.counts)));
+    }
+    let of_lane = async |lane| {
+        let mut sum = Outcomes { next: Some(Bucket(0)), ..Outcomes::default() };
+        while let Some(from) = sum.next.filter(|_| sum.aggregated == 0) {
+            sum = sum.plus(core.read(lane, &ReadOutcomes { task, from }).await?);
+        }
+        Ok::<_, TransientError>(sum)
+    };
+    let lanes = Vec::from_iter(core.refresh().await?.metadata.placement.lanes());
+    Ok(try_join_all(lanes.into_iter().map(of_lane))
+        .await?
+        .into_iter()
+        .fold(Outcomes::default(), Outcomes::plus))
 }
 
 /// How many jobs of the task the Helper has answered, over all lanes.

@@ -34,6 +34,55 @@ requests! {
 requests! {
     since V5;
     234: Query ReadFills => Vec<Fill>;
+    244: Query ReadOutcomes => Outcomes;
+}
+
+/// Asks a lane what has become of a task's reports, in the next few buckets that have any. Junk can fill millions of
+/// buckets, and a group does nothing else while it answers.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadOutcomes {
+    /// The task whose reports are counted.
+    pub task: TaskKey,
+    /// The first bucket to read.
+    pub from: Bucket,
+}
+
+impl ReadOutcomes {
+    /// The most buckets that one query reads.
+    pub const BUCKETS: usize = 8192;
+}
+
+/// What has become of the reports of some buckets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcomes {
+    /// How many buckets those are.
+    pub buckets: u64,
+    /// As in [`Counts`].
+    pub aggregated: u64,
+    /// As in [`Counts`], for any reason.
+    pub rejected: u64,
+    /// The first bucket that is left to read, if there is one.
+    pub next: Option<Bucket>,
+}
+
+impl Outcomes {
+    /// The outcomes of the buckets that have these `counts`.
+    pub fn of<'a>(counts: impl Iterator<Item = &'a Counts>) -> Self {
+        counts.fold(Self::default(), |sum, counts| {
+            let rejected = counts.rejected.values().sum();
+            sum.plus(Self { buckets: 1, aggregated: counts.aggregated, rejected, next: None })
+        })
+    }
+
+    /// These and the `later` ones together.
+    pub fn plus(self, later: Self) -> Self {
+        Self {
+            buckets: self.buckets + later.buckets,
+            aggregated: self.aggregated + later.aggregated,
+            rejected: self.rejected + later.rejected,
+            next: later.next,
+        }
+    }
 }
 
 /// Asks a lane how full each of some intervals is. The reply is in their order.
@@ -353,6 +402,13 @@ impl Aggregates {
             self.tasks.get(&task).into_iter().flat_map(move |it| it.accounts.range(interval.range()))
         };
         intervals.into_iter().map(|interval| Fill::of(accounts(interval).map(|(_, it)| &it.counts))).collect()
+    }
+
+    pub(crate) fn outcomes(&self, ReadOutcomes { task, from }: ReadOutcomes) -> Outcomes {
+        let mut accounts =
+            self.tasks.get(&task).into_iter().flat_map(|of_task| of_task.accounts.range(from..));
+        let page = Outcomes::of(accounts.by_ref().take(ReadOutcomes::BUCKETS).map(|(_, it)| &it.counts));
+        Outcomes { next: accounts.next().map(|(&bucket, _)| bucket), ..page }
     }
 
     pub(crate) fn ledger(&self, ReadLedger { task }: ReadLedger) -> Vec<(Bucket, Counts)> {

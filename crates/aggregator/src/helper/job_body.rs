@@ -6,7 +6,7 @@
 
 use aws_lc_rs::digest::{Context, SHA256};
 use bytes::Bytes;
-use dap::Trimmer;
+use dap::{JobId, Trimmer};
 
 use crate::{core::metadata::KnownTask, vouching::Digest};
 
@@ -16,13 +16,20 @@ pub struct JobBody {
     pub bytes: Bytes,
     /// The digest of the whole request.
     pub digest: Digest,
-    is_trimmed: bool,
+    /// The bytes are not the request's own.
+    is_derived: bool,
 }
 
 impl JobBody {
     /// What the job is named by. It depends on every byte of the request, and no whole job is as short as a digest.
     pub(super) fn identity(&self) -> &[u8] {
-        if self.is_trimmed { &self.digest.0 } else { &self.bytes }
+        if self.is_derived { &self.digest.0 } else { &self.bytes }
+    }
+
+    /// The part of this job that begins with its report at `first`, given the job's `id` and the part's `bytes`.
+    pub(super) fn part(&self, id: Option<JobId>, first: u32, bytes: Bytes) -> Self {
+        let name = [&self.digest.0[..], &id.map_or([0; 16], |id| id.0), &first.to_be_bytes()].concat();
+        Self { bytes, digest: Digest::of(&name), is_derived: true }
     }
 }
 
@@ -54,8 +61,9 @@ impl<'a> JobReader<'a> {
 
     /// The body, given what has been `kept` of it.
     pub fn finish(self, kept: Bytes) -> JobBody {
-        let is_trimmed = self.trimming.is_some();
-        let digest = self.trimming.map_or_else(|| Digest::of(&kept), |(_, hash)| Digest::of_hash(hash.finish()));
-        JobBody { bytes: kept, digest, is_trimmed }
+        let is_derived = self.trimming.is_some();
+        let digest =
+            self.trimming.map_or_else(|| Digest::of(&kept), |(_, hash)| Digest::of_hash(hash.finish()));
+        JobBody { bytes: kept, digest, is_derived }
     }
 }

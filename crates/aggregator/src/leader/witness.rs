@@ -55,7 +55,7 @@ pub(crate) async fn ask_while_in_doubt(client: Arc<HelperClient>) {
 
 /// The time of the task's Helper, if it answers a test job and gives one.
 pub(super) async fn helper_time(client: &HelperClient, task: &KnownTask, now: Time) -> Option<Time> {
-    let prober = Prober { client, task, now, timeout: TIMEOUT };
+    let prober = Prober { client, task, now, timeout: TIMEOUT, is_patient: false };
     let (called, _) = client.at_any_address(task, |base| prober.examine(base)).await;
     called.outcome.ok()?.helper_time
 }

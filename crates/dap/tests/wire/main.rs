@@ -4,6 +4,7 @@ mod bound_id;
 mod draft09;
 mod draft18;
 mod properties;
+mod trimming;
 
 use splitsum_dap::{
     Bucket, Ciphertext, Draft, Interval, Metadata, Report, ReportId, Task, TaskId, Time, Vdaf,

@@ -419,15 +419,27 @@ fn a_job_that_is_sent_again_is_counted_once_in_the_metrics() {
 }
 
 #[test]
-fn a_job_whose_sums_would_not_fit_one_entry_is_refused_before_it_claims_a_report() {
+fn a_job_whose_sums_would_not_fit_one_entry_counts_whole_and_once() {
     let vdaf = Vdaf::Histogram { length: 10_000, chunk_length: 100 };
-    scenario(Setup::new([TaskSpec { vdaf, ..TaskSpec::new(Draft::V09) }]), async |sim| {
-        let task = sim.task(0);
-        let (leader, time) = (ForeignLeader::new(sim, &task), sim.past(&task).0);
-        let buckets = (0..210).map(|back| time.minus(back * task.dap.time_precision_secs));
-        let reports = Vec::from_iter(buckets.flat_map(|time| sim.reports(&task, time, 1)));
-        let reply = sim.helper.serve(sim.helper.any_id(), leader.job(&reports).request).await.unwrap();
-        assert_eq!(reply.status(), 413);
-        assert_eq!(leader.verdicts(&leader.job(&reports[..2])).await, [Ok(()); 2]);
-    });
+    for draft in [Draft::V09, Draft::V18] {
+        scenario(Setup::new([TaskSpec { vdaf, ..TaskSpec::new(draft) }]), async |sim| {
+            let task = sim.task(0);
+            let (leader, (time, last)) = (ForeignLeader::new(sim, &task), sim.past(&task));
+            let buckets = (0..210).map(|back| time.minus(back * task.dap.time_precision_secs));
+            let mut reports = Vec::from_iter(buckets.flat_map(|time| sim.reports(&task, time, 1)));
+            let batch = dap::Interval { start: reports[209].bucket(), ..last };
+            let truth = leader.truth(&reports);
+            reports.insert(205, sim.forged(&task, time, Forgery::BrokenProof));
+            let mut expected = vec![Ok(()); 211];
+            expected[205] = Err(Reason::VdafVerifyError);
+            let job = leader.job(&reports);
+            for _ in 0..2 {
+                assert_eq!(leader.verdicts(&job).await, expected);
+            }
+            let entries = sim.helper.committed::<state::shard::Commit>();
+            assert!(entries.iter().all(|(commit, _)| commit.parts.len() < 200));
+            assert_eq!(leader.verdicts(&leader.job(&reports[208..])).await, [Err(Reason::ReportReplayed); 3]);
+            assert_eq!(leader.totals(batch, &job.aggregation(&expected)).await, Ok(truth));
+        });
+    }
 }

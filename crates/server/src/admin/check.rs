@@ -28,6 +28,7 @@ impl Session<'_> {
             task: &task,
             now: self.now()?,
             timeout: TIMEOUT,
+            is_patient: false,
         };
         Ok(join_all(addresses_of(&task).iter().map(|url| check_address(prober, url, own_end))).await.concat())
     }
@@ -40,6 +41,7 @@ impl Session<'_> {
             task: &task,
             now: self.now()?,
             timeout: TIMEOUT,
+            is_patient: false,
         };
         Ok(join_all(addresses_of(&task).iter().map(|url| prober.fetch_keys(url)))
             .await

@@ -36,7 +36,9 @@ pub use self::{
 };
 use crate::{
     BucketState, Format, Machine, Request, Several, Switch, TaskKey,
-    aggregates::{Account, Aggregates, Close, ReadFills, ReadFormat, ReadLedger, ReadRevisions, ReadSums},
+    aggregates::{
+        Account, Aggregates, Close, ReadFills, ReadFormat, ReadLedger, ReadOutcomes, ReadRevisions, ReadSums,
+    },
     format::{StoredLayout, broken_invariant},
     message::{Message, requests},
     refusals::{CountRefusals, ReadRefusals},
@@ -278,6 +280,7 @@ impl Machine for Lane {
             ReadSums::TAG => message.answer(|query| self.aggregates.sums(query)),
             ReadRefusals::TAG => message.answer(|query| self.aggregates.refusals.read(query)),
             ReadFills::TAG => message.answer(|query| self.aggregates.fills(query)),
+            ReadOutcomes::TAG => message.answer(|query| self.aggregates.outcomes(query)),
             ReadLedger::TAG => message.answer(|query| self.aggregates.ledger(query)),
             _ => message.unknown(),
         }

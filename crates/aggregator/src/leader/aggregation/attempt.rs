@@ -156,7 +156,7 @@ impl Attempt {
 
     pub(super) fn prober<'a>(&'a self, task: &'a KnownTask) -> Result<Prober<'a>, TransientError> {
         let now = self.core.now().ok_or(TransientError::Starting)?;
-        Ok(Prober { client: &self.context.helper, task, now, timeout: self.timeout() })
+        Ok(Prober { client: &self.context.helper, task, now, timeout: self.timeout(), is_patient: true })
     }
 
     /// Marks the job as refused and, unless the Helper `may_have_acted`, takes this attempt's send out of its count.

@@ -47,11 +47,12 @@ const RETRY_SPACING: Duration = Duration::from_millis(250);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// How much longer than its plaintext the Helper's encrypted share may be.
 const SHARE_SLACK_BYTES: usize = 4096;
-/// How long each of the Helper's addresses has to give its share, at first.
+/// How long each of the Helper's addresses has to give its share, at first. That time doubles whenever it runs out, since
+/// other software may take long and drop its work when the Leader hangs up. splitsum's Helper only reads stored sums, so
+/// there a longer wait would just prolong an outage.
 const FIRST_SHARE_TIMEOUT: Duration = Duration::from_secs(20);
-/// That time doubles whenever it runs out, up to this, since other software may take long and drop its work when the
-/// Leader hangs up. splitsum's Helper only reads stored sums, so there a longer wait would just prolong an outage.
-const MAX_SHARE_TIMEOUT: Duration = Duration::from_secs(640);
+/// From this long on, it doubles only if the Helper still gives its keys, so that an outage does not lengthen it further.
+const LONG_SHARE_TIMEOUT: Duration = Duration::from_secs(640);
 /// The wait before a Helper that has refused the batch is asked again.
 const ASK_REFUSED_AFTER: Duration = Duration::from_secs(10);
 /// How many copies of the share one step may fetch.
@@ -290,8 +291,12 @@ impl BatchDriver {
                 Ok(Fetched::Vouched(share)) => return Ok(Ok(share)),
                 Ok(Fetched::Bare(share)) => share,
                 Err(error) => {
-                    if !task.helper_vouches && asked_at.elapsed() >= self.share_timeout {
-                        self.share_timeout = (self.share_timeout * 2).min(MAX_SHARE_TIMEOUT);
+                    if !task.helper_vouches
+                        && asked_at.elapsed() >= self.share_timeout
+                        && (self.share_timeout < LONG_SHARE_TIMEOUT
+                            || self.context.helper.is_up(task, FIRST_SHARE_TIMEOUT).await)
+                    {
+                        self.share_timeout *= 2;
                     }
                     failure = Some(error);
                     break;
@@ -352,6 +357,7 @@ impl BatchDriver {
             media: Media::ShareRequest,
             body: request.encode(task.dap()).into(),
             timeout: self.share_timeout,
+            is_patient: true,
             vouches: task.helper_vouches,
         };
         let reply = call.send(&self.context.helper).await?;

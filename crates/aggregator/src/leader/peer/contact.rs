@@ -12,7 +12,7 @@ use std::{
 
 use dap::Time;
 use parking_lot::Mutex;
-use state::{TaskKey, control::Phase};
+use state::{TaskKey, aggregates::Outcomes, control::Phase};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -29,7 +29,7 @@ use crate::{
     test_job::{self, Harm},
 };
 
-/// For how long a reading of the ledger stands, for each of its rows. That is about ten times what a row takes to read.
+/// For how long a reading of the ledger stands, for each of its rows. That is over ten times what a row takes to read.
 const REST_A_ROW: Duration = Duration::from_micros(10);
 /// The least time between two tests of a Helper that works, and the time between tests while an alarm lasts.
 const RETEST_AFTER: Duration = Duration::from_secs(5);
@@ -270,7 +270,15 @@ impl Contact {
                 return;
             }
             // The outcome is recorded, and a failure has an alarm of its own once a job meets it.
-            _ = self.finding(Prober { client: &self.client, task: &task, now, timeout: RETEST_AFTER }).await;
+            _ = self
+                .finding(Prober {
+                    client: &self.client,
+                    task: &task,
+                    now,
+                    timeout: RETEST_AFTER,
+                    is_patient: true,
+                })
+                .await;
             let mut knowledge = self.knowledge.lock();
             if !knowledge.has_alarm() {
                 knowledge.is_watched = false;
@@ -292,13 +300,13 @@ impl Contact {
         if is_working() || last.is_some_and(|(rejected, until)| rejected >= least && Instant::now() < until) {
             return Ok(!is_working());
         }
-        let ledger = ledger::read(&self.client.core, self.task.key).await?;
-        if ledger.iter().any(|row| row.counts.aggregated > 0) {
+        let Outcomes { buckets, aggregated, rejected, .. } =
+            ledger::outcomes(&self.client.core, self.task.key).await?;
+        if aggregated > 0 {
             self.note_accepted();
             return Ok(false);
         }
-        let rejected = ledger.iter().flat_map(|row| row.counts.rejected.values()).sum();
-        *last = Some((rejected, Instant::now() + REST_A_ROW * ledger.len() as u32));
+        *last = Some((rejected, Instant::now() + REST_A_ROW * buckets as u32));
         Ok(rejected >= least)
     }
 

@@ -6,7 +6,11 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use http::{HeaderValue, Request, Response, StatusCode, Uri, header::AUTHORIZATION};
+use http::{
+    HeaderName, HeaderValue, Method, Request, Response, StatusCode, Uri,
+    header::{AUTHORIZATION, CONTENT_TYPE},
+    request::Builder,
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use state::{Capability, NodeId, format};
@@ -23,6 +27,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_EVERY: Duration = Duration::from_secs(5);
 /// How many other members are tried in each round.
 const MEMBERS_TRIED: usize = 2;
+/// The headers that a probe takes over from the request that has failed.
+const PROBE_HEADERS: [HeaderName; 2] = [AUTHORIZATION, CONTENT_TYPE];
 
 type Reply = Result<Response<Bytes>, Error>;
 
@@ -33,10 +39,13 @@ pub(super) struct Destination {
     pub ca_pem: Option<String>,
 }
 
-/// A request that has failed, and how. It is probed with GET, which changes nothing and which the Helper answers at once.
+/// A request that has failed, and how. It is probed with its own method, since a proxy may go by that, but with no body.
+/// No request of DAP's may be empty, so that changes nothing, and the Helper answers it at once.
 struct Obstacle {
+    method: Method,
     url: Uri,
-    authorization: Option<HeaderValue>,
+    /// Its `Authorization` and its `Content-Type`, if it had them.
+    headers: [Option<HeaderValue>; 2],
     /// The status that it got, if it got a reply.
     status: Option<StatusCode>,
 }
@@ -47,6 +56,17 @@ impl Obstacle {
     fn may_be(status: StatusCode, url: &Uri) -> bool {
         let is_hidden = status.is_client_error() && url.path().ends_with(INQUIRY_RESOURCE);
         !(status.is_success() || is_hidden || matches!(status.as_u16(), 400 | 409 | 413 | 415))
+    }
+
+    /// The same request without its body, unless it was for a public resource.
+    fn empty_request(&self) -> Option<Builder> {
+        self.headers[0].as_ref()?;
+        let request = Request::builder().method(&self.method).uri(&self.url);
+        let headers = PROBE_HEADERS
+            .into_iter()
+            .zip(&self.headers)
+            .filter_map(|(name, value)| Some((name, value.as_ref()?)));
+        Some(headers.fold(request, |request, (name, value)| request.header(name, value)))
     }
 
     /// Whether a probe with this outcome has got past it.
@@ -71,7 +91,8 @@ impl Detours {
         timeout: Duration,
     ) -> Reply {
         let via = self.0.lock().get(to).copied().flatten();
-        let (url, authorization) = (request.uri().clone(), request.headers().get(AUTHORIZATION).cloned());
+        let (method, url) = (request.method().clone(), request.uri().clone());
+        let headers = PROBE_HEADERS.map(|name| request.headers().get(name).cloned());
         let reply = send_via(core, via, to, request, timeout).await;
         let status = reply.as_ref().ok().map(Response::status);
         if status.is_none_or(|status| Obstacle::may_be(status, &url)) && core.can(Capability::Detours) {
@@ -79,7 +100,7 @@ impl Detours {
                 core.spawn(self.clone().probe(
                     core.clone(),
                     to.clone(),
-                    Obstacle { url, authorization, status },
+                    Obstacle { method, url, headers, status },
                 ));
                 None
             });
@@ -90,27 +111,23 @@ impl Detours {
     /// Keeps a detour for as long as this node meets the obstacle and another does not.
     ///
     /// A proxy may turn a node away from every resource, or only from those of tasks. So the Helper's keys are probed,
-    /// and so is the resource that was refused.
+    /// and so is the resource that has failed.
     async fn probe(self, core: Arc<Core>, to: Destination, obstacle: Obstacle) {
-        let mut urls = vec![format!("{}/hpke_config", to.base.trim_end_matches('/'))];
-        urls.extend(obstacle.status.and(obstacle.authorization.as_ref()).map(|_| obstacle.url.to_string()));
-        let passes = async |via, url: &String| {
-            let mut request = Request::get(url).header(TEST_HEADER, "1");
-            if let Some(token) = obstacle.authorization.as_ref().filter(|_| *url != urls[0]) {
-                request = request.header(AUTHORIZATION, token);
-            }
-            let Ok(request) = request.body(Bytes::new()) else { return false };
-            obstacle.is_passed_by(&send_via(&core, via, &to, request, PROBE_TIMEOUT).await)
+        let keys = Request::get(format!("{}/hpke_config", to.base.trim_end_matches('/')));
+        let probes = [Some(keys), obstacle.empty_request()].into_iter().flatten();
+        let probes = Vec::from_iter(probes.flat_map(|it| it.header(TEST_HEADER, "1").body(Bytes::new())));
+        let passes = async |via, probe: &Request<Bytes>| {
+            obstacle.is_passed_by(&send_via(&core, via, &to, probe.clone(), PROBE_TIMEOUT).await)
         };
         let mut via = None;
         loop {
             let last = via.take();
-            for url in &urls {
-                if via.is_some() || passes(None, url).await {
+            for probe in &probes {
+                if via.is_some() || passes(None, probe).await {
                     continue;
                 }
                 for member in last.into_iter().chain(some_others(&core)) {
-                    if passes(Some(member), url).await {
+                    if passes(Some(member), probe).await {
                         via = Some(member);
                         break;
                     }

@@ -24,6 +24,7 @@ use super::client::{Call, CallResult, HelperClient, PeerError, Purpose, Receipt,
 use crate::{
     core::metadata::KnownTask,
     error::TransientError,
+    greeting,
     test_job::{self, Comparison, Description, Harm},
     vouching::Inquiry,
 };
@@ -134,6 +135,8 @@ pub struct Prober<'a> {
     pub now: Time,
     /// How long each request may take.
     pub timeout: Duration,
+    /// See [`Call::is_patient`].
+    pub is_patient: bool,
 }
 
 struct TestJob {
@@ -182,14 +185,22 @@ impl Prober<'_> {
         let keys = self.fetch_keys(base).await.map_err(PeerError::unavailable)?;
         let key = usable_key(&keys).ok();
         let has_key = key.is_some();
-        let job = self.make(key, 0).await;
+        let (core, settings) = (&self.client.core, &self.task.settings);
+        let mut id = ReportId(core.env.platform.random());
+        // Any other task's Helper is sent inquiries in any case.
+        if core.can(Capability::Vouching) && !self.task.helper_vouches && !self.task.dap().id.is_bound() {
+            id = greeting::mark(settings, id);
+        }
+        let job = self.make_with_id(id, key, 0).await;
         let report_bytes = job.request.len() - dap::job::encode_request(self.task.dap().draft, &[]).len();
-        let Some(reply) = self.send_unless_shunned(base, &job).await? else {
+        let Some(mut reply) = self.send_unless_shunned(base, &job).await? else {
             // Real jobs that are called invalid are kept, so they may go ahead.
             return self
                 .confirm(base, Finding::unknown("it calls the test job invalid", report_bytes), None)
                 .await;
         };
+        // A greeting shows as much as a receipt that is wrong: the Helper is splitsum, and more may have been lost.
+        let greeted = greeting::take(settings, reply.body_mut()).then_some(Receipt::Wrong);
         let agreement = self.interpret(&job, has_key, &reply)?;
         let finding = Finding {
             knows_span: agreement.description().is_some(),
@@ -200,7 +211,7 @@ impl Prober<'_> {
             vouches: false,
             report_bytes,
         };
-        self.confirm(base, finding, reply.extensions().get().copied()).await
+        self.confirm(base, finding, reply.extensions().get().copied().or(greeted)).await
     }
 
     /// Finds out when the task starts and ends at a Helper that vouches. Unlike a test job whose header a proxy has
@@ -323,8 +334,7 @@ impl Prober<'_> {
     pub(crate) async fn send_witness(self, base: &str, vouches: bool) -> bool {
         let Ok(key) = self.fetch_keys(base).await.and_then(|keys| usable_key(&keys)) else { return false };
         let job = self.make(Some(key), 0).await;
-        let call =
-            Call { vouches, ..Call::job(self.task, JobId(job.report.0), job.request.clone(), self.timeout) };
+        let call = Call { vouches, ..self.call(&job) };
         let reply = call.send_to(self.client, base, Purpose::Real).await.outcome;
         reply.is_ok_and(|reply| {
             matches!(self.answer(&job, &reply), Ok(Answer::Reject(Reason::VdafVerifyError)))
@@ -337,8 +347,12 @@ impl Prober<'_> {
     }
 
     async fn send(self, base: &str, job: &TestJob) -> CallResult {
+        self.call(job).send_to(self.client, base, Purpose::Test).await
+    }
+
+    fn call(&self, job: &TestJob) -> Call<'_> {
         let call = Call::job(self.task, JobId(job.report.0), job.request.clone(), self.timeout);
-        call.send_to(self.client, base, Purpose::Test).await
+        Call { is_patient: self.is_patient, ..call }
     }
 
     /// The reply to a test job, or `None` from a Helper that calls all such jobs invalid.
@@ -371,9 +385,12 @@ impl Prober<'_> {
 
     /// A job of one forged report, at least `bytes` long. Without `helper_key`, the Helper cannot decrypt it.
     async fn make(self, helper_key: Option<HpkeConfig>, bytes: usize) -> TestJob {
+        self.make_with_id(ReportId(self.client.core.env.platform.random()), helper_key, bytes).await
+    }
+
+    async fn make_with_id(self, id: ReportId, helper_key: Option<HpkeConfig>, bytes: usize) -> TestJob {
         let task = self.task.dap().clone();
         let verifier = self.task.verifier.clone();
-        let id = ReportId(self.client.core.env.platform.random());
         let now = self.now;
         let make = move || {
             let own_key = PrivateKey::generate();

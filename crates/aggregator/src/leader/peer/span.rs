@@ -68,7 +68,7 @@ pub async fn learn_start(client: &HelperClient, task: &KnownTask) {
 ///
 /// A Leader that `is_blind` to the digest tests again and again, so it asks a Helper that vouches by an inquiry alone.
 async fn test(client: &HelperClient, task: &KnownTask, timeout: Duration, is_blind: bool) -> Option<bool> {
-    let prober = Prober { client, task, now: client.core.now()?, timeout };
+    let prober = Prober { client, task, now: client.core.now()?, timeout, is_patient: false };
     let ask = async |base| {
         if is_blind && task.helper_vouches { prober.survey(base).await } else { prober.examine(base).await }
     };

@@ -1,6 +1,9 @@
 //! Operators, or clients, that hold a task with different parameters.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use aggregator::{
     AlarmKind,
@@ -10,6 +13,7 @@ use crypto::{Forgery, Measurement, Sharder};
 use dap::{Draft, Reason, ReportId, Role, Secret, Task, Time, Vdaf};
 use state::{
     Format, NodeId, TaskKey,
+    aggregates::{ReadLedger, ReadOutcomes},
     control::{AddTask, FixTask, PauseTask, RepairTask, TaskSettings, WithdrawTask},
     lane::{CreateJob, FinishJob},
 };
@@ -629,6 +633,43 @@ fn junk_does_not_keep_a_new_task_on_trial() {
             assert_eq!(sim.collect(&task, batch).await.unwrap().count, 20);
         });
     }
+}
+
+#[test]
+fn junk_in_very_many_buckets_is_read_in_parts_and_not_for_each_job() {
+    let spec = TaskSpec { precision_secs: 1, ..TaskSpec::new(Draft::V18) };
+    scenario(Setup::new([]), async |sim| {
+        let task = sim.add_task(&spec).await;
+        sleep(secs(3)).await;
+        let (time, buckets) = (sim.past(&task).0, ReadOutcomes::BUCKETS as u64 + 1);
+        let junk = |back| sim.forged(&task, time.minus(back), Forgery::BrokenProof);
+        sim.upload(NodeId(1), &Vec::from_iter((1..=buckets).map(junk))).await;
+        sim.drain(&task).await;
+        sim.make_helper_foreign().await;
+        sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
+        sleep(secs(5)).await;
+
+        let ledgers = sim.leader.sent::<ReadLedger>();
+        let (before, lanes) = (sim.leader.sent::<ReadOutcomes>(), sim.leader.lanes().len() as u64);
+        let reading = sim.leader.hold::<ReadOutcomes>(Leg::Request, None);
+        for _ in 0..10 {
+            sim.upload(NodeId(1), &[junk(0)]).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+        reading.caught().await;
+        assert_eq!(sim.leader.sent::<ReadOutcomes>() - before, lanes, "one job reads at a time");
+        drop(reading);
+        sleep(Duration::from_millis(50)).await;
+        assert_eq!(
+            sim.leader.sent::<ReadOutcomes>() - before,
+            lanes + 1,
+            "it reads a second part, and serves all"
+        );
+        sim.upload(NodeId(1), &sim.reports(&task, time, 4)).await;
+        sleep(secs(60)).await;
+        assert_eq!(sim.leader.sent::<ReadLedger>(), ledgers, "a whole ledger is read");
+        assert_eq!(sim.counts(&sim.leader, &task).await.aggregated, 4);
+    });
 }
 
 /// Only real reports can show such a difference, and their rejection is final.

@@ -326,6 +326,18 @@ fn a_proxy_that_has_always_hidden_inquiries_splits_no_counted_job_and_stops_none
 }
 
 #[test]
+fn nor_does_one_that_has_always_hidden_all_of_splitsums_headers_too() {
+    each_draft(async |sim, task| {
+        assert!(!task.dap.id.is_bound());
+        sim.wire.hides_inquiries.store(true, Relaxed);
+        *sim.wire.strips.lock() = Some("splitsum");
+        sim.link_anew().await;
+        sim.wire.script(|sent| if sent.reports.len() > 2 { Act::Overrule(too_large()) } else { Act::Pass });
+        all_count(sim, task, 4).await;
+    });
+}
+
+#[test]
 fn a_request_that_is_damaged_and_stripped_of_its_digest_costs_no_report() {
     each_draft(async |sim, task| {
         *sim.wire.strips_from_requests.lock() = Some("content-digest");

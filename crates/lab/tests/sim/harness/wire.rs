@@ -14,7 +14,7 @@ use bytes::Bytes;
 use client::http::Error;
 use dap::{
     Draft, Problem, ProblemType, Reason, ReportId, Time,
-    job::{Answer, encode_response},
+    job::{Answer, decode_response, encode_response},
 };
 use http::{Method, Request, Response, StatusCode};
 use parking_lot::Mutex;
@@ -59,6 +59,8 @@ pub enum Act {
     Repeat,
     /// Under DAP-18 the answer comes later, at another location.
     Defer,
+    /// The same, but it takes the first time, and the Leader is told to poll after the second.
+    DeferFor(Duration, Duration),
     /// The Helper's nodes never see it.
     Refuse(Problem),
     /// No connection can be made.
@@ -102,6 +104,10 @@ pub struct Wire {
     pub strips: Mutex<Option<&'static str>>,
     /// A proxy answers this one of the Leader's nodes with this status, whenever the path holds this text.
     pub barred: Mutex<Option<(NodeId, u16, &'static str)>>,
+    /// That proxy lets each GET through.
+    pub spares_reads: AtomicBool,
+    /// A proxy before this one of the Helper's nodes answers everything with this status.
+    pub refusing: Mutex<Option<(NodeId, u16)>>,
     /// A proxy strips this header of requests.
     pub strips_from_requests: Mutex<Option<&'static str>>,
     /// A proxy knows only DAP's resources.
@@ -129,6 +135,8 @@ impl Wire {
             strips,
             cut_off,
             barred,
+            spares_reads: Default::default(),
+            refusing: Default::default(),
             strips_from_requests,
             hides_inquiries,
             liar,
@@ -174,6 +182,7 @@ impl Wire {
         }
         let path = request.uri().path();
         let barred = self.barred.lock().filter(|&(node, _, part)| node == from && path.contains(part));
+        let barred = barred.filter(|_| !(self.spares_reads.load(Relaxed) && request.method() == Method::GET));
         let is_hidden = self.hides_inquiries.load(Relaxed) && path.ends_with(INQUIRY_RESOURCE);
         if let Some(status) = barred.map(|(_, status, _)| status).or(is_hidden.then_some(404)) {
             super::env::pass(self.helper.env.delay()).await;
@@ -199,6 +208,11 @@ impl Wire {
         }
         let host = request.uri().host().and_then(|host| host.strip_prefix("helper-")?.parse().ok());
         let to = NodeId(host.expect("the Leader uses the addresses that it was given"));
+        let refusing = self.refusing.lock().filter(|&(node, _)| node == to);
+        if let Some((_, status)) = refusing {
+            super::env::pass(env.delay()).await;
+            return Ok(refusal(&Problem::plain(status, "no")));
+        }
         if request.uri().path().ends_with("/hpke_config") {
             if let Some(status) = *self.status_of_keys.lock() {
                 return Ok(Response::builder().status(status).body(Bytes::new()).unwrap());
@@ -211,7 +225,7 @@ impl Wire {
             return Ok(reply);
         }
         // A node is looking for a way to the Helper.
-        if request.method() == Method::GET {
+        if request.body().is_empty() {
             return self.helper.serve(to, request).await.ok_or_else(broken);
         }
         let liar = self.liar.lock().clone();
@@ -248,7 +262,12 @@ impl Wire {
                 }
                 self.exchange(to, &sent).await
             }
-            Act::Defer if sent.task.dap.draft == Draft::V18 => Ok(self.defer(to, sent)),
+            Act::Defer if sent.task.dap.draft == Draft::V18 => Ok(self.defer(to, sent, None)),
+            Act::DeferFor(takes, retry_after) => {
+                let mut reply = self.defer(to, sent, Some(takes));
+                reply.headers_mut().insert("retry-after", retry_after.as_secs().into());
+                Ok(reply)
+            }
             Act::Refuse(problem) => {
                 self.history.helper_refused(&sent);
                 super::env::pass(env.delay()).await;
@@ -316,16 +335,25 @@ impl Wire {
             let start = self.helper.metadata().tasks.get(&sent.task.key).and_then(|task| task.starts_at);
             self.history.note_helper_start(sent.task.key, start.unwrap_or_default());
         }
-        self.history.helper_answered(&sent, self.helper.time(), &reply);
+        // Only splitsum adds a second answer to a test job's, as a greeting.
+        let (draft, mut plain) = (sent.task.dap.draft, reply.clone());
+        if is_test(&sent.request)
+            && !is_inquiry(&sent.request)
+            && let Ok([first, (_, Answer::Reject(_))]) = decode_response(draft, reply.body()).as_deref()
+        {
+            *plain.body_mut() = encode_response(draft, [*first]).into();
+        }
+        self.history.helper_answered(&sent, self.helper.time(), &plain);
+        let reply = if self.is_foreign.load(Relaxed) { plain } else { reply };
         self.helper.env.transit().await.then_some(reply).ok_or_else(broken)
     }
 
-    fn defer(self: &Arc<Self>, to: NodeId, sent: Arc<Sent>) -> Response<Bytes> {
+    fn defer(self: &Arc<Self>, to: NodeId, sent: Arc<Sent>, takes: Option<Duration>) -> Response<Bytes> {
         let (wire, path) = (self.clone(), format!("/later/{}", self.deferred.lock().len()));
         let reply = Response::builder().status(StatusCode::ACCEPTED).header("location", &path);
         self.deferred.lock().insert(path.clone(), None);
         tokio::spawn(async move {
-            tokio::time::sleep(wire.helper.env.millis(0..1500)).await;
+            tokio::time::sleep(takes.unwrap_or_else(|| wire.helper.env.millis(0..1500))).await;
             let answer = wire.clone().deliver(to, sent).await;
             wire.deferred.lock().insert(path, Some(answer));
         });

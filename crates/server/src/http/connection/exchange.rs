@@ -18,7 +18,10 @@ use super::{
     pipe::{PipeWriter, RequestBody, pipe},
 };
 use crate::http::admission::Pressure;
-use crate::http::dap::{BodyError, SMALL_BYTES, may_be_upload, min_rate::{MAX_TIME, time_for_body}};
+use crate::http::dap::{
+    BodyError, SMALL_BYTES, may_be_upload,
+    min_rate::{MAX_TIME, time_for_body},
+};
 
 /// The memory of a request apart from its head and body, while it is gathered.
 const GATHERED_BYTES: usize = 1 << 10;

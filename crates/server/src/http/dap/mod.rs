@@ -259,8 +259,12 @@ impl DapEndpoint {
             return Err(Problem::plain(409, "this Helper holds the task with other parameters").into());
         }
         let refusal = |error| Refusal::of(task.dap().draft, error);
-        let created =
-            |body: Vec<u8>| message(StatusCode::CREATED, task.dap().draft, Media::JobResponse, body);
+        let created = |mut body: Vec<u8>| {
+            if self.node.can(Capability::Vouching) {
+                aggregator::greeting::add(&task.settings, &mut body);
+            }
+            message(StatusCode::CREATED, task.dap().draft, Media::JobResponse, body)
+        };
         let (body, _memory) = self.read_job(request, is_test).await?;
         let digest = body.digest;
         if Inquiry::is(&body.bytes) {
@@ -351,7 +355,8 @@ impl DapEndpoint {
         request.check_type(Media::JobRequest)?;
         let mut reader = JobReader::new(request.task);
         let (limit, trims) = (AggregationJobs::MAX_BODY_BYTES, (!is_test).then_some(&mut reader));
-        let (kept, memory) = body::read_or_trim(&self.bodies, request.body, limit, Sender::Authorized, trims).await?;
+        let (kept, memory) =
+            body::read_or_trim(&self.bodies, request.body, limit, Sender::Authorized, trims).await?;
         let body = reader.finish(kept);
         check_digest(body.digest, request.headers)?;
         Ok((body, memory))

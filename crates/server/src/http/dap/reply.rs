@@ -68,9 +68,8 @@ impl Refusal {
             RequestError::JobCancelled => {
                 Problem::plain(409, "the Leader has cancelled this aggregation job")
             }
-            RequestError::JobTooLarge { reports, buckets } => {
-                let detail =
-                    format!("a job of this task may hold {reports} reports, from {buckets} batch buckets");
+            RequestError::JobTooLarge { reports } => {
+                let detail = format!("a job of this task may hold {reports} reports");
                 Problem::plain(413, detail)
             }
             RequestError::InvalidTestJob => Problem::plain(400, "a test job holds one report"),
