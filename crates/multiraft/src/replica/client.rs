@@ -17,6 +17,7 @@ use super::standby::Standby;
 use crate::api::GroupId;
 use crate::checkpoint::Verifier;
 use crate::disk::{Disk, FaultLatch};
+use crate::log::Log;
 use crate::message::{Append, RaftMessage, Refusal, Request, decode_reply};
 use crate::net::{ConnectionClass, Net, Packet};
 use crate::raft::{ReplicaId, Types};
@@ -30,6 +31,7 @@ pub(crate) struct Network {
     /// Tripped if a checkpoint that is being sent cannot be read.
     pub latch: FaultLatch,
     pub group: GroupId,
+    pub log: Arc<Log>,
     pub incarnations: Arc<Incarnations>,
     /// Raft has been asked to purge the entries before this index.
     pub purging: watch::Receiver<u64>,
@@ -56,7 +58,15 @@ impl Client {
         let slot = self.network.net.reserve(self.target.node, class).await?;
         let request = Request::Raft { group: self.network.group, to: self.target, message };
         let reply = slot.send(Packet::new(&(request, &*self.network.incarnations.known()), blobs));
-        Ok(async { decode_reply(&reply.await?) })
+        let (incarnations, log) = (self.network.incarnations.clone(), self.network.log.clone());
+        Ok(async move {
+            let reply = reply.await?;
+            // Only the refusal of a superseded incarnation has a blob. If that cannot be stored, it comes again.
+            if let Some(known) = reply.blobs.first() {
+                _ = incarnations.hear(known, &log);
+            }
+            decode_reply(&reply)
+        })
     }
 
     /// One small call on the urgent connection.

@@ -5,8 +5,8 @@
 //!
 //! But there it had no mark, so it had to ask every other member before it took part. So each start without a mark is a new
 //! *incarnation*, with a higher number, and each of Raft's messages, inquiries and answers carries all the numbers that its
-//! sender knows. A replica refuses the messages of an incarnation that it knows to be superseded. One that learns that of
-//! itself opens again, as if it had no mark.
+//! sender knows. A replica refuses the messages of an incarnation that it knows to be superseded, and says what it
+//! knows. One that learns that of itself opens again, as if it had no mark.
 //!
 //! The numbers are kept beside the mark. A reboot may clear them, since the replica then hears them all again as it recovers.
 
@@ -23,6 +23,7 @@ use tokio::sync::Notify;
 
 use crate::api::GroupId;
 use crate::disk::{Disk, files};
+use crate::log::Log;
 use crate::raft::{ReplicaId, StoredMembership, members};
 
 /// Once the numbers of more replicas than this are known, those of former members are dropped.
@@ -107,14 +108,12 @@ impl Incarnations {
         self.store(&mut known, next)
     }
 
-    /// Takes in what another replica knows. Returns whether both are their latest incarnations.
-    pub(crate) fn hear(
-        &self,
-        other: &Known,
-        membership: impl FnOnce() -> StoredMembership,
-    ) -> io::Result<bool> {
+    /// Takes in what another replica knows, unless its release knows nothing. Returns whether both are their latest
+    /// incarnations.
+    pub(crate) fn hear(&self, encoded: &[u8], log: &Log) -> io::Result<bool> {
+        let Ok(other) = &files::decode::<Known>(encoded) else { return Ok(true) };
         let mut known = self.known.lock();
-        if let Some(merged) = known.merged(other, membership) {
+        if let Some(merged) = known.merged(other, || log.membership()) {
             self.store(&mut known, merged)?;
         }
         if known.supersedes(&known) {

@@ -58,3 +58,23 @@ fn nor_does_it_lend_one_to_a_partner_that_has_rebooted_or_joined_since_it_left()
         assert_nothing_is_lost(rig, home, 2, other);
     }
 }
+
+/// A release that knows no incarnations has written node 1's mark after a reboot, and node 3 has elected it.
+#[test]
+fn a_leader_that_one_follower_knows_to_be_superseded_is_told_so_and_recovers() {
+    let mut rig = Rig::grown(3, timing());
+    rig.kill(1);
+    rig.clear_marks(1);
+    rig.start(1);
+    rig.await_leader(1);
+    (1..=3).for_each(|node| rig.kill(node));
+    for node in [1, 3] {
+        std::fs::remove_file(rig.mark_path(node).with_extension("incarnations")).unwrap();
+        rig.start(node);
+    }
+    rig.await_leader(1);
+    rig.propose(1, "missed");
+    rig.start(2);
+    rig.await_state(2, "missed");
+    rig.await_voters(&[1, 2, 3]);
+}
