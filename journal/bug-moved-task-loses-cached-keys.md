@@ -1,4 +1,4 @@
-# A task that moves to a new splitsum cluster loses the reports of clients with saved keys (open)
+# A task that moved to a new splitsum cluster lost the reports of clients with saved keys
 
 **Found by** a model tester, working on the operator's tools.
 
@@ -10,8 +10,26 @@ they are rejected or held. The ledger shows them, and keys are saved for up to a
 so a new Leader takes the old key for its own, and does not answer `outdatedConfig`. Nothing in DAP tells a client at upload
 that the Helper's key is outdated.
 
-**No fix was tried.** A random first ID would mend most moves of a Leader, but not one in which the IDs happen to meet, and no
-move of a Helper. Only the old key mends both, which needs a command that gives private keys out. Until then, give the new
-cluster a new URL and new tasks.
+**Fix, for a Leader.** For a task with a start, it tries its key at upload on each report that is dated within a week of that
+start, and answers `outdatedConfig` if the report is for another. A whole decryption would not do: under DAP-18 it also fails for a
+wrong parameter, and those reports must be stored so that a repair can save them. But the keystream does not depend on the
+parameters, and a share's first six bytes are public lengths. So the Leader encrypts those, and compares. Nothing is decrypted.
 
-**Test.** The case `moved-task-loses-cached-keys`, which is expected to fail for either role.
+**Fix, for a Helper.** The Leader already polls `hpke_config`. Control now keeps a name for each key that came twice in a row from
+a Helper that has answered the task's test. When one is no longer advertised, an inquiry asks which of them the Helper lacks, and
+the Leader refuses their IDs for a week. A Helper whose own key has such an ID rotates to a free one. This works for any client.
+
+**Turned down.** A random first ID leaves one move in 256 unmended, and tells the Leader nothing of the Helper's key. Exporting
+private keys is a new way to leak them, and helps only an operator who knows to use it.
+
+**What is left.** Reports that the Leader acknowledges before it has reached the new Helper are lost. No Leader can avoid that
+and still take uploads while its Helper is down, since it cannot tell an outage from a move. Nor is a new Helper of other software
+asked. Clients that never fetch keys lose their reports as before, refused for a week and rejected after that.
+
+**Cost.** One more X25519 for each upload in an imported task's first week, which was not measured. Each of the Helper's rotations
+takes an inquiry and a write to control for each task. Uploads are refused from when a Leader finds a shared ID until the Helper
+has rotated: some seconds, or up to two minutes if a Helper's node is silent. Format 5 has two more commands.
+
+**Tests.** The case `moved-task-loses-cached-keys`, which is expected to fail only with `--helper --unlinked`. In the simulator,
+`a_task_that_has_moved_here_refuses_an_earlier_leaders_key_but_no_other_parameters` and
+`a_helper_leaves_the_ids_of_an_earlier_helpers_keys_and_the_leader_refuses_them`.

@@ -20,7 +20,11 @@ use bytes::Bytes;
 use dap::{JobId, ReportId, Time, job::Init};
 use http::{HeaderMap, HeaderValue, Response, header::CONTENT_TYPE};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use state::{control::TaskSettings, format, shard::Decided};
+use state::{
+    control::{KeyName, TaskSettings},
+    format,
+    shard::Decided,
+};
 
 use crate::test_job::DECISIVE_HEADERS;
 
@@ -101,6 +105,8 @@ pub enum Inquiry {
     Task,
     /// Makes this request for a share.
     Share(Bytes),
+    /// Asks which of the keys that the Leader has seen advertised, the oldest first, the Helper has lost.
+    Keys(Vec<KeyName>),
 }
 
 impl Inquiry {

@@ -40,7 +40,9 @@ pub use hpke::{Ciphertext, HpkeConfig};
 pub use id::{InvalidId, JobId, ReportId, TaskId};
 pub use media::Media;
 pub use problem::Problem;
-pub use report::{Metadata, Report, ReportShare, decode_input_share, encode_input_share, input_share_len};
+pub use report::{
+    Metadata, Report, ReportShare, decode_input_share, encode_input_share, input_share_len, input_share_start,
+};
 pub use secret::Secret;
 pub use shape::{ConfigError, Shape, ShareError, verify_key_len};
 pub use task::{Role, Task};

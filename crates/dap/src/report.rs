@@ -183,6 +183,14 @@ pub fn encode_input_share(payload: &[u8], out: &mut Vec<u8>) {
     out.put_opaque32(payload);
 }
 
+/// How each `PlaintextInputShare` without extensions begins, if its payload has this length.
+pub fn input_share_start(payload_len: usize) -> Vec<u8> {
+    let mut start = Vec::new();
+    start.put_opaque16(NO_EXTENSIONS);
+    start.extend((payload_len as u32).to_be_bytes());
+    start
+}
+
 /// The length of a `PlaintextInputShare` without extensions.
 pub fn input_share_len(payload_len: usize) -> usize {
     2 + 4 + payload_len

@@ -82,10 +82,15 @@ pub(super) async fn rotate_on_schedule(core: Arc<Core>) {
 
 /// Makes the key that follows the one with the ID `after`, unless that has been done.
 pub(crate) async fn rotate_key(core: &Core, after: u8) -> Result<Result<(), Declined>, TransientError> {
+    core.propose(GroupId::CONTROL, &rotation(core, after).await?).await
+}
+
+/// The command that does so.
+pub(crate) async fn rotation(core: &Core, after: u8) -> Result<RotateKey, TransientError> {
     if core.can(Capability::Mending) {
         super::era::check(core).await?;
     }
     let secret = Secret::new([(); 2].map(|()| core.env.platform.random()).as_flattened());
     let now = core.now().ok_or(TransientError::Starting)?;
-    core.propose(GroupId::CONTROL, &RotateKey { after, secret, now }).await
+    Ok(RotateKey { after, secret, now })
 }

@@ -7,11 +7,13 @@
 //! 2. `release` frees the IDs of reports that were too early, for a later job.
 //! 3. `gate` tells the Leader what has become of a job, or cancels it.
 //! 4. `aggregate_share` checks a batch, seals it, and encrypts its sum to the collector.
+//! 5. `keys` tells the Leader which keys were an earlier Helper's.
 
 mod aggregate_share;
 mod aggregation;
 mod gate;
 mod job_body;
+mod keys;
 mod release;
 
 use std::sync::Arc;
@@ -91,6 +93,7 @@ impl Helper {
             Inquiry::Share(request) => {
                 seal(settings, digest, &self.aggregate_share(task, &request).await?.body)
             }
+            Inquiry::Keys(seen) => seal(settings, digest, &keys::answer_inquiry(&self.core, &seen).await?),
         })
     }
 

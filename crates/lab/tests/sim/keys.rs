@@ -1,10 +1,12 @@
 //! HPKE keys that clients have built in, over days of cluster time.
 
-use dap::Draft;
+use crypto::{Measurement, Sharder, hpke::PrivateKey};
+use dap::{Draft, Media, ProblemType, Reason, ReportId, Task};
 use futures::future::join_all;
+use http::Method;
 use state::{
     Format, NodeId,
-    control::{CloseKey, KeyState, ReopenKey},
+    control::{CloseKey, HelperKey, KeyName, KeyState, NoteHelperKeys, PauseTask, ReopenKey, StartTask},
 };
 use tokio::time::sleep;
 
@@ -104,6 +106,61 @@ fn after_a_stop_a_keys_use_is_dated_rightly_and_a_new_key_waits_a_minute_for_a_s
         leader.any_node().unwrap().rotate_key(1).await.unwrap().unwrap();
         sleep(secs(70)).await;
         assert_eq!(leader.metadata().newest_key().state, KeyState::Advertised);
+    });
+}
+
+/// Whether the Leader stores a report that is made for these keys, by a client that holds the task as `dap`.
+async fn is_stored(sim: &Sim, task: &TaskInfo, dap: &Task, [leader, helper]: [&PrivateKey; 2]) -> bool {
+    let sharder = Sharder::new(dap, leader.config(1), helper.config(1)).unwrap();
+    let item = (ReportId(sim.env.bytes()), sim.leader.time(), Measurement::Histogram(0));
+    let method = if dap.draft == Draft::V09 { Method::PUT } else { Method::POST };
+    let upload = (Media::Upload, sharder.reports(&[item]).unwrap().remove(0));
+    let reply =
+        sim.leader.serve(NodeId(1), task.request(method, "reports", None, Some(upload))).await.unwrap();
+    let is_outdated = match dap.draft {
+        _ if reply.body().is_empty() => return true,
+        Draft::V09 => problem(&reply).is(ProblemType::OutdatedConfig),
+        Draft::V18 => {
+            dap::upload::decode_failures(dap.draft, reply.body()).unwrap()[0].1 == Reason::OutdatedConfig
+        }
+    };
+    assert!(is_outdated, "{reply:?}");
+    false
+}
+
+#[test]
+fn a_task_that_has_moved_here_refuses_an_earlier_leaders_key_but_no_other_parameters() {
+    each_draft(async |sim, task| {
+        let pause = PauseTask { task: task.key, is_paused: true };
+        sim.leader.order(&pause).await.unwrap();
+        let (settings, now) = (task.leader_settings(&sim.helper), sim.leader.time());
+        sim.leader.order(&StartTask { settings, at: now.minus(600), may_expire: true, now }).await.unwrap();
+        sleep(secs(3)).await;
+        let (ours, earlier) = ([&sim.leader.key, &sim.helper.key], PrivateKey::generate());
+        assert!(!is_stored(sim, task, &task.dap, [&earlier, ours[1]]).await);
+        assert!(is_stored(sim, task, &task.dap, ours).await);
+        // A repair may yet save this one.
+        assert!(is_stored(sim, task, &Task { min_batch_size: 99, ..task.dap.clone() }, ours).await);
+    });
+}
+
+#[test]
+fn a_helper_leaves_the_ids_of_an_earlier_helpers_keys_and_the_leader_refuses_them() {
+    each_draft(async |sim, task| {
+        let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
+        until("the Leader has seen the Helper's key", async || known().len() == 1).await;
+        let earlier = [1, 2].map(|id| HelperKey { name: KeyName { id, digest: [0; 8] }, lost_at: None });
+        assert!(
+            sim.leader.order(&NoteHelperKeys { task: task.key, old: known(), new: earlier.into() }).await
+        );
+        until("the Leader has seen a free ID", async || known().last().unwrap().name.id == 3).await;
+        sleep(secs(3)).await;
+        assert!(!is_stored(sim, task, &task.dap, [&sim.leader.key, &PrivateKey::generate()]).await);
+        task.use_newest_keys(&sim.leader, &sim.helper);
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 3).await;
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
+        assert_eq!(sim.helper.metadata().keys.len(), 2);
     });
 }
 

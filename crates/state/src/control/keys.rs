@@ -53,6 +53,16 @@ requests! {
 requests! {
     since V5;
     232: Command NoteKeyUseAt => ();
+    252: Command RotateKeyAvoiding => Result<(), Declined>;
+}
+
+/// A Helper's [`RotateKey`] to an ID that its Leader does not refuse.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RotateKeyAvoiding {
+    /// The rotation.
+    pub rotation: RotateKey,
+    /// The IDs of the [keys that are lost](super::HelperKey).
+    pub lost: Vec<u8>,
 }
 
 /// A node says that it has just decrypted reports with these keys.
@@ -181,6 +191,9 @@ impl Key {
     pub const WAIT_FOR_SILENT_SECS: u64 = 60;
     /// How long clients may cache the advertised key.
     pub const CACHE_SECS: u64 = DAY_SECS;
+    /// For how long after a task has moved clients may use a key of its earlier server. They save it for a day and a half,
+    /// and that server may answer for some days more while its name is pointed elsewhere.
+    pub const LINGERS_SECS: u64 = 7 * DAY_SECS;
     /// How long a key is advertised, until an operator sets another schedule.
     pub const DEFAULT_ROTATION_SECS: u64 = 30 * DAY_SECS;
 
@@ -240,7 +253,12 @@ impl ClusterMetadata {
 }
 
 impl Founded {
-    pub(super) fn rotate_key(&mut self, RotateKey { after, secret, now }: RotateKey) -> Result<(), Declined> {
+    pub(super) fn rotate_key(&mut self, rotation: RotateKey) -> Result<(), Declined> {
+        self.rotate_key_avoiding(RotateKeyAvoiding { rotation, lost: Vec::new() })
+    }
+
+    pub(super) fn rotate_key_avoiding(&mut self, command: RotateKeyAvoiding) -> Result<(), Declined> {
+        let RotateKeyAvoiding { rotation: RotateKey { after, secret, now }, lost } = command;
         let keys = &self.metadata.keys;
         let newest = self.metadata.newest_key();
         if newest.id != after || newest.state == KeyState::Pending {
@@ -249,7 +267,8 @@ impl Founded {
         self.check_room_for_key()?;
         let mut ids =
             (1..=u8::MAX).map(|step| after.wrapping_add(step.wrapping_mul(self.metadata.key_id_step())));
-        let id = ids.find(|&id| keys.iter().all(|key| key.id != id)).expect("some IDs are always unused");
+        let id = ids.find(|id| keys.iter().all(|key| key.id != *id) && !lost.contains(id));
+        let id = id.ok_or_else(|| Declined("no key ID is free".into()))?;
         self.key_holders.clear();
         let usage = KeyUsage::default();
         self.change_metadata().keys.push(Key {

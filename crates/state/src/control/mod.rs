@@ -7,6 +7,7 @@ mod batches;
 mod collection_jobs;
 mod condition;
 mod era;
+mod helper_keys;
 mod keys;
 mod members;
 mod overlap;
@@ -37,9 +38,10 @@ pub use self::{
     },
     condition::IfUnchanged,
     era::{BeginEra, split_version},
+    helper_keys::{HelperKey, KeyName, NoteHelperKeys},
     keys::{
         CloseKey, HoldKey, ImportKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt, ReopenKey,
-        RotateKey, ScheduleKeys,
+        RotateKey, RotateKeyAvoiding, ScheduleKeys,
     },
     members::{
         Authority, Drain, Invite, IsInvited, Join, JoinWithKey, KeyPin, Member, Remove, RemoveReleased,
@@ -238,12 +240,14 @@ impl Machine for Control {
             FixTask::TAG => message.answer(|command| state.fix_task(command)),
             NoteTest::TAG => message.answer(|command| state.note_test(command)),
             NoteHelperVouches::TAG => message.answer(|command| state.note_helper_vouches(command)),
+            NoteHelperKeys::TAG => message.answer(|command| state.note_helper_keys(command)),
             NoteHelperEnd::TAG => message.answer(|command| state.note_helper_end(command)),
             PauseTask::TAG => message.answer(|command| state.pause_task(command)),
             WithdrawTask::TAG => message.answer(|command| state.withdraw_task(command)),
             EndTask::TAG => message.answer(|command| state.end_task(command)),
             EndTaskNow::TAG => message.answer(|command| state.end_task_now(command)),
             RotateKey::TAG => message.answer(|command| state.rotate_key(command)),
+            RotateKeyAvoiding::TAG => message.answer(|command| state.rotate_key_avoiding(command)),
             HoldKey::TAG => message.answer(|command| state.hold_key(command)),
             NoteKeyUse::TAG => message.answer(|command| state.note_key_use(command)),
             NoteKeyUseAt::TAG => message.answer(|command| state.note_key_use_at(command)),

@@ -221,6 +221,8 @@ pub struct TaskRecord {
     pub helper_ends_at: Option<Time>,
     /// On the Leader, the Helper has shown that it answers inquiries about jobs. Only a new link ends that.
     pub helper_vouches: bool,
+    /// On the Leader, the latest keys that the Helper has advertised, the oldest first.
+    pub helper_keys: Vec<super::HelperKey>,
     /// Whether it is in use, in dispute, paused or withdrawn.
     pub standing: Standing,
 }
@@ -290,6 +292,7 @@ impl Founded {
                 ends_at: None,
                 helper_ends_at: None,
                 helper_vouches: false,
+                helper_keys: Vec::new(),
                 standing,
             },
         );

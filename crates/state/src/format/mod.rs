@@ -50,6 +50,8 @@ pub enum Capability {
     Conditions,
     /// Every node of a Helper records each job's gate, and a Leader's control knows whether its Helper does.
     Vouching,
+    /// A Leader's control knows which keys its Helper has advertised, and which of them it has lost.
+    HelperKeys,
     /// A node can send its requests to the Helper through another.
     Detours,
     /// Every node of a Leader gives a receipt for each upload that it has stored.
@@ -100,7 +102,7 @@ impl Format {
             Capability::Mending => Self::V5,
             Capability::ImportGuards => Self::V4,
             Capability::HelperEnds => Self::V4,
-            Capability::Vouching | Capability::Detours => Self::V5,
+            Capability::Vouching | Capability::HelperKeys | Capability::Detours => Self::V5,
             Capability::UploadReceipts | Capability::AttendedJobs => Self::V5,
             Capability::CollectedIds => Self::V5,
         }

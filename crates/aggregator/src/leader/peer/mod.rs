@@ -4,7 +4,7 @@
 //! how long to poll.
 //! [`prober`] sends it test jobs, which risk no report, and
 //! [`contact`] and [`body_limit`] remember what those have shown. [`remedy`] says who must mend a difference, and
-//! [`span`] learns when each task starts and ends at the Helper.
+//! [`span`] learns when each task starts and ends at the Helper, and has [`keys`] find those that it has lost.
 
 mod addresses;
 pub(crate) mod body_limit;
@@ -12,6 +12,7 @@ pub(crate) mod client;
 pub(crate) mod contact;
 mod deferrals;
 pub(crate) mod detour;
+mod keys;
 pub(crate) mod prober;
 mod remedy;
 pub(crate) mod span;

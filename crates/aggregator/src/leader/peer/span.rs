@@ -3,7 +3,8 @@
 //! The Helper rejects every report from outside that span. So the Leader refuses those uploads, rather than acknowledge
 //! reports that cannot count. Only a [test job](super::prober) or an inquiry is believed. To know when one is worth sending,
 //! control's leader polls each Helper for the [digest of its spans](crate::test_job::digest_spans), which is one small
-//! request however many tasks there are. That poll also shows a Helper that is down while no job is there to find out.
+//! request however many tasks there are. That poll also shows a Helper that is down while no job is there to find out,
+//! and the keys that it advertises.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,14 +12,19 @@ use std::{
     time::Duration,
 };
 
+use dap::HpkeConfig;
 use futures::{StreamExt, stream};
 use http::HeaderValue;
-use state::{Format, TaskKey, control::Phase};
+use state::{
+    Capability, Format, TaskKey,
+    control::{KeyName, Phase},
+};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     client::{CallResult, HelperClient, PeerError, addresses_of, link_of},
+    keys::Review,
     prober::Prober,
 };
 use crate::{
@@ -27,6 +33,7 @@ use crate::{
         metadata::{KnownTask, MetadataCache},
     },
     limits::patience::Patience,
+    lost_keys,
     test_job::SPANS_HEADER,
 };
 
@@ -108,7 +115,13 @@ pub(crate) async fn watch_helpers(client: Arc<HelperClient>) {
         for route in routes {
             watchers.entry(route).or_insert_with_key(|route| {
                 let (client, route) = (client.clone(), route.clone());
-                let watcher = Watcher { client, route, patience: Patience::default(), outage: None };
+                let watcher = Watcher {
+                    client,
+                    route,
+                    patience: Patience::default(),
+                    outage: None,
+                    keys: Default::default(),
+                };
                 AbortOnDropHandle::new(tokio::spawn(watcher.run()))
             });
         }
@@ -122,6 +135,8 @@ struct Watcher {
     patience: Patience,
     /// Since when every poll has failed, and how many have.
     outage: Option<(Instant, u32)>,
+    /// The keys in the last two replies to a poll.
+    keys: [Vec<KeyName>; 2],
 }
 
 /// What a test is made under: the Helper's digest if it gives one, and this cluster's format version, which decides
@@ -138,11 +153,13 @@ struct Tested {
     is_settled: bool,
     /// The Helper has described the task. No later reply undoes that, since a proxy may have stripped it.
     is_splitsum: bool,
+    /// The last review of its keys that has ended.
+    reviewed: Option<Review>,
 }
 
 impl Tested {
     fn new(under: Circumstances, now: Instant) -> Self {
-        Self { under, since: now, last: None, is_settled: false, is_splitsum: false }
+        Self { under, since: now, last: None, is_settled: false, is_splitsum: false, reviewed: None }
     }
 
     /// Whether to test now. A task that `awaits_start` is tested now and then, whatever has been settled.
@@ -187,7 +204,7 @@ impl Watcher {
             let (under, now) = ((digest.clone(), cache.metadata.format), Instant::now());
             let timeout = self.patience.timeout(now, TIMEOUT, 0);
             let mut due = Vec::new();
-            for task in tasks {
+            for &task in &tasks {
                 let tested = tested.entry(task.key).or_insert_with(|| Tested::new(under.clone(), now));
                 tested.is_splitsum |= task.helper_vouches;
                 let awaits_start = is_start_unknown(task) || may_hold_reports(&cache, task);
@@ -202,7 +219,33 @@ impl Watcher {
             while let Some((task, is_described)) = outcomes.next().await {
                 tested.entry(task).and_modify(|tested| tested.note(is_described));
             }
+            self.review_keys(&tasks, &mut tested, timeout).await;
             self.client.core.rest(POLL_EVERY).await;
+        }
+    }
+
+    /// Reviews the keys of each task that needs it. Only a Helper that has answered a task's test is taken to be its Helper.
+    async fn review_keys(
+        &self,
+        tasks: &[&Arc<KnownTask>],
+        tested: &mut BTreeMap<TaskKey, Tested>,
+        timeout: Duration,
+    ) {
+        if self.outage.is_some() || self.keys[1].is_empty() || !self.client.core.can(Capability::HelperKeys) {
+            return;
+        }
+        let mut due = Vec::new();
+        for &task in tasks {
+            let (review, Tested { is_settled, reviewed, .. }) =
+                (Review::new(task, &self.keys), &tested[&task.key]);
+            if *is_settled && reviewed.as_ref() != Some(&review) {
+                let (client, task) = (self.client.clone(), task.clone());
+                due.push(async move { (task.key, review.run(&client, &task, timeout).await) });
+            }
+        }
+        let mut outcomes = stream::iter(due).buffer_unordered(TESTS_AT_ONCE);
+        while let Some((task, reviewed)) = outcomes.next().await {
+            tested.entry(task).and_modify(|tested| tested.reviewed = reviewed);
         }
     }
 
@@ -216,7 +259,7 @@ impl Watcher {
             let began = Instant::now();
             let outcome = match client.get(task, base, "hpke_config", timeout).await {
                 Ok(reply) if reply.status().is_server_error() => Err(PeerError::unavailable(reply.status())),
-                Ok(reply) => Ok((reply.headers().get(SPANS_HEADER).cloned(), began.elapsed())),
+                Ok(reply) => Ok((reply, began.elapsed())),
                 Err(error) => Err(PeerError::unavailable(error)),
             };
             CallResult { outcome, may_have_acted: false, connection_failed: false }
@@ -236,9 +279,11 @@ impl Watcher {
             }
             _ => self.end_alarm(),
         }
-        let (digest, took) = outcome.ok()?;
+        let (reply, took) = outcome.ok()?;
+        let keys = HpkeConfig::decode_list(reply.body()).unwrap_or_default();
+        self.keys = [std::mem::take(&mut self.keys[1]), keys.iter().map(lost_keys::name_of).collect()];
         self.patience.note_answer(Instant::now(), took);
-        Some(digest)
+        Some(reply.headers().get(SPANS_HEADER).cloned())
     }
 
     fn alarm_source(&self) -> String {

@@ -1,7 +1,7 @@
 //! Admits or refuses each uploaded report, and waits until those that it admits are durable.
 //!
-//! The checks need no public-key work: a report is first decrypted in its aggregation job. Success means that a
-//! majority of a lane has synced the report, and that its bucket was open when the lane applied the entry.
+//! The checks need no public-key work, unless the task has just moved here: a report is first decrypted in its aggregation
+//! job. Success means that a majority of a lane has synced the report, and that its bucket was open when the lane applied the entry.
 //!
 //! Every upload takes three steps: it is checked, its reports are submitted, and it is concluded. [`Uploads::upload`] takes
 //! them for one request. A server's worker takes them for all the small uploads of a cycle, with no future for each.
@@ -45,6 +45,8 @@ const MAX_ENCAPSULATED_KEY_BYTES: usize = 1665;
 /// Room for extensions that only the Helper reads. It holds a token and a post-quantum signature, and still leaves a
 /// report of a few kilobytes short enough to be read without a charge to the memory for bodies.
 const HELPER_EXTENSIONS_BYTES: usize = 8 << 10;
+/// Trying the keys of more reports than this is worth handing over to a compute thread.
+const MAX_KEYS_TRIED_IN_PLACE: usize = 16;
 /// A report that is only a little ahead of cluster time falls due at a multiple of this, so that it shares a job.
 const NEAR_DUE_STEP_SECS: u64 = 5;
 /// One that is further ahead does so at a multiple of this. An entry is read once for each due time that it holds.
@@ -72,6 +74,8 @@ pub enum UploadOutcome {
 pub struct CheckedUpload {
     task: TaskKey,
     reports: SmallVec<[CheckedReport; 1]>,
+    /// An admitted report may be for an earlier server's key that has the ID of one of ours, until the keys are tried.
+    is_in_doubt: bool,
 }
 
 struct CheckedReport {
@@ -89,6 +93,21 @@ impl CheckedUpload {
             Some((report.fate, rest.split_off(..report.bytes)?))
         };
         self.reports.iter().scan(body, cut).filter_map(|(fate, bytes)| Some((fate.ok()?, bytes)))
+    }
+
+    /// Refuses the admitted reports that are not for our keys, so that their clients fetch those. `cache` and `body` must be
+    /// the ones that were checked.
+    #[cold]
+    fn try_keys(&mut self, cache: &MetadataCache, body: &[u8]) {
+        let task = cache.task_by_key(self.task).expect("the upload was checked by this cache");
+        let reports = Vec::from_iter(dap::upload::reports(task.dap(), body).expect("the body was checked"));
+        for (report, is_ours) in
+            self.reports.iter_mut().zip(task.verifier.are_for_keys(&cache.keys, &reports))
+        {
+            if let (Ok(queue), false) = (report.fate, is_ours) {
+                report.fate = Err((Reason::OutdatedConfig, queue.bucket));
+            }
+        }
     }
 }
 
@@ -144,7 +163,7 @@ impl Uploads {
     pub async fn upload(&self, task: &KnownTask, body: Bytes) -> Result<UploadOutcome, Malformed> {
         let reports = dap::upload::reports(task.dap(), &body)?;
         let _turn = self.turns.take(body.len()).await;
-        let upload = match self.check_afresh(task, reports.clone()).await {
+        let upload = match self.check_afresh(task, &body, reports.clone()).await {
             Ok(upload) => upload,
             Err(error) => {
                 for report in reports {
@@ -162,21 +181,31 @@ impl Uploads {
     async fn check_afresh<'a>(
         &self,
         task: &KnownTask,
+        body: &Bytes,
         reports: impl Iterator<Item = Report<'a>> + Clone,
     ) -> Result<CheckedUpload, TransientError> {
         self.core.catch_up_with(reports.clone().map(|report| report.metadata.time)).await?;
-        let check_by = |cache: &MetadataCache| {
+        let check_by = |cache: Arc<MetadataCache>| {
             let task = cache.task_by_key(task.key).ok_or(TransientError::Starting)?;
-            let upload = check(cache, task, self.core.time_bounds()?, reports.clone())?;
+            let upload = check(&cache, task, self.core.time_bounds()?, reports.clone())?;
             let mut reasons = upload.reports.iter().filter_map(|report| Some(report.fate.err()?.0));
-            Ok((reasons.any(|reason| may_be_lifted(task, reason)), upload))
+            Ok((reasons.any(|reason| may_be_lifted(task, reason)), (upload, cache.clone())))
         };
         let cache = self.core.cache().ok_or(TransientError::Starting)?;
-        match check_by(&cache)? {
+        let (mut upload, cache) = match check_by(cache)? {
             // Boxed, because this is rare and every request's future would carry it.
-            (true, _) => check_by(&*Box::pin(self.core.refresh()).await?).map(|(_, upload)| upload),
-            (false, upload) => Ok(upload),
+            (true, _) => check_by(Box::pin(self.core.refresh()).await?)?.1,
+            (false, checked) => checked,
+        };
+        if !upload.is_in_doubt {
+            return Ok(upload);
         }
+        let (body, is_short) = (body.clone(), upload.reports.len() <= MAX_KEYS_TRIED_IN_PLACE);
+        let try_keys = move || {
+            upload.try_keys(&cache, &body);
+            upload
+        };
+        Ok(if is_short { try_keys() } else { Box::pin(self.core.compute(try_keys)).await })
     }
 
     /// Checks an upload that needs no [credit](Self::await_credit), if all of its reports pass. It refuses nothing, so
@@ -192,7 +221,10 @@ impl Uploads {
             return None;
         }
         let reports = dap::upload::reports(task.dap(), body).ok()?;
-        let upload = check(cache, task, bounds, reports).ok()?;
+        let mut upload = check(cache, task, bounds, reports).ok()?;
+        if upload.is_in_doubt {
+            upload.try_keys(cache, body);
+        }
         upload.reports.iter().all(|report| report.fate.is_ok()).then_some(upload)
     }
 
@@ -223,7 +255,7 @@ impl Uploads {
     /// If `write` has not been [waited for](PendingWrite::wait).
     #[inline]
     pub fn conclude(&self, upload: CheckedUpload, write: &PendingWrite) -> UploadOutcome {
-        let CheckedUpload { task, reports } = upload;
+        let CheckedUpload { task, reports, .. } = upload;
         let mut refused = Vec::new();
         for report in &reports {
             match report.fate.map(|queue| (write.state(queue), queue.bucket)) {
@@ -275,14 +307,15 @@ fn check<'a>(
     bounds: TimeBounds,
     reports: impl Iterator<Item = Report<'a>>,
 ) -> Result<CheckedUpload, TransientError> {
-    let mut latest_admitted = None;
+    let (mut latest_admitted, mut is_in_doubt) = (None, false);
     let check = |report: Report<'_>| {
         let row = || ledger_bucket(&task.settings, Some(report.metadata.time), bounds.now);
         let fate = admit(cache, task, bounds, &report).map_err(|reason| (reason, row()));
         latest_admitted = latest_admitted.max(fate.is_ok().then_some(report.metadata.time));
+        is_in_doubt |= fate.is_ok() && task.may_be_for_earlier_server(report.metadata.time);
         CheckedReport { id: report.metadata.id, bytes: report.bytes.len(), fate }
     };
-    let upload = CheckedUpload { task: task.key, reports: reports.map(check).collect() };
+    let upload = CheckedUpload { task: task.key, reports: reports.map(check).collect(), is_in_doubt };
     match latest_admitted {
         Some(_) if task.ends_at.is_some_and(|end| end <= bounds.likely) => {
             Err(TransientError::Busy("the task may have ended, but the time is in doubt"))
@@ -321,7 +354,9 @@ fn admit(
         || task.ends_at.is_some_and(|end| time.max(bounds.earliest) >= end)
     {
         Err(Reason::TaskExpired)
-    } else if !cache.metadata.admits_key(report.leader_share.config_id) {
+    } else if !cache.metadata.admits_key(report.leader_share.config_id)
+        || task.helper_keys.iter().any(|key| key.may_spoil(report.helper_share.config_id, time))
+    {
         Err(Reason::OutdatedConfig)
     } else if time > bounds.latest.plus(TaskSettings::MAX_LEAD_SECS) {
         Err(Reason::ReportTooEarly)

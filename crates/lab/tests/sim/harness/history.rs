@@ -300,7 +300,7 @@ impl History {
         let digest = Digest::of(request.body());
         let name = match Inquiry::decode(request.body()).expect("the Leader's inquiries decode") {
             Inquiry::Job(name, _) => name,
-            Inquiry::Task => return,
+            Inquiry::Task | Inquiry::Keys(_) => return,
             Inquiry::Share(asked) => {
                 let share = vouching::open::<Bytes>(&task.settings, digest, reply.body());
                 return share.into_iter().for_each(|share| self.share_given(task, &asked, &share));

@@ -44,8 +44,7 @@ pub(crate) struct TaskRecordV4 {
 
 impl From<TaskRecord> for TaskRecordV4 {
     fn from(live: TaskRecord) -> Self {
-        let TaskRecord { settings, closed, starts_at, ends_at, helper_ends_at, standing, helper_vouches: _ } =
-            live;
+        let TaskRecord { settings, closed, starts_at, ends_at, helper_ends_at, standing, .. } = live;
         Self { settings, closed, starts_at, ends_at, helper_ends_at, standing }
     }
 }
@@ -54,7 +53,16 @@ impl From<TaskRecordV4> for TaskRecord {
     fn from(
         TaskRecordV4 { settings, closed, starts_at, ends_at, helper_ends_at, standing }: TaskRecordV4,
     ) -> Self {
-        Self { helper_vouches: false, settings, closed, starts_at, ends_at, helper_ends_at, standing }
+        Self {
+            helper_vouches: false,
+            helper_keys: Vec::new(),
+            settings,
+            closed,
+            starts_at,
+            ends_at,
+            helper_ends_at,
+            standing,
+        }
     }
 }
 

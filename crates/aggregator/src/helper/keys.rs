@@ -1,0 +1,40 @@
+//! The Helper's part in finding the keys that it has [lost](crate::lost_keys).
+
+use crypto::hpke::PrivateKey;
+use state::{
+    GroupId,
+    control::{HelperKey, Key, KeyName, KeyState, RotateKeyAvoiding},
+};
+
+use crate::{background, core::Core, error::TransientError, lost_keys};
+
+/// A cluster with this many keys makes no more at a Leader's word, so that no Leader can use up the room for them.
+const MAX_KEYS_FOR_LEADERS: usize = 64;
+
+/// Those of the keys that a Leader has `seen` that this cluster has lost. If it advertises a key under one of their IDs, it
+/// begins a rotation. The Leader asks again until that is over.
+pub(super) async fn answer_inquiry(core: &Core, seen: &[KeyName]) -> Result<Vec<KeyName>, TransientError> {
+    let seen = &seen[..seen.len().min(HelperKey::MOST)];
+    // A stale cache would call a new key lost.
+    let cache = core.refresh().await?;
+    let name = |key: &Key| {
+        let private = PrivateKey::from_secret(&key.secret).map_err(TransientError::local)?;
+        Ok(lost_keys::name_of(&private.config(key.id)))
+    };
+    let keys = &cache.metadata.keys;
+    let asked = keys.iter().filter(|key| seen.iter().any(|name| name.id == key.id));
+    let lost = lost_keys::lost(seen, &asked.map(name).collect::<Result<Vec<_>, TransientError>>()?);
+    let (ids, newest) = (Vec::from_iter(lost.iter().map(|name| name.id)), cache.metadata.newest_key());
+    if newest.state == KeyState::Advertised && ids.contains(&newest.id) && keys.len() < MAX_KEYS_FOR_LEADERS {
+        let rotate = async {
+            let rotation = background::keys::rotation(core, newest.id).await?;
+            core.propose(GroupId::CONTROL, &RotateKeyAvoiding { rotation, lost: ids }).await
+        };
+        let outcome = rotate.await;
+        tracing::info!(
+            ?outcome,
+            "rotating the HPKE key, since clients may have an earlier Helper's under its ID"
+        );
+    }
+    Ok(lost)
+}

@@ -1,0 +1,74 @@
+//! Keys that clients have saved from a Helper whose place another cluster has taken.
+//!
+//! The Leader [remembers](state::control::HelperKey) each key that it has seen the Helper advertise. Once one is no longer
+//! advertised, it [asks](crate::vouching::Inquiry::Keys) whether the Helper still holds it. It refuses uploads that name a
+//! lost key's ID, so a Helper that advertises another key under that ID moves on to a free one.
+
+use dap::{HpkeConfig, Time};
+use state::control::{HelperKey, KeyName};
+
+/// The name by which the operators know a public key.
+pub(crate) fn name_of(config: &HpkeConfig) -> KeyName {
+    let digest = *blake3::hash(&config.public_key).as_bytes().first_chunk().expect("a hash has 32 bytes");
+    KeyName { id: config.id, digest }
+}
+
+/// Those of the keys that a Leader has `seen`, the oldest first, that a Helper which `holds` these has lost.
+///
+/// One whose ID came earlier with a key that is still held was never this Helper's, nor that of a cluster before it. The
+/// Leader has it from a damaged reply, and refusing its ID would cost sound reports.
+pub(crate) fn lost(seen: &[KeyName], holds: &[KeyName]) -> Vec<KeyName> {
+    let is_lost = |&(at, name): &(usize, &KeyName)| {
+        !seen[..=at].iter().any(|earlier| earlier.id == name.id && holds.contains(earlier))
+    };
+    seen.iter().enumerate().filter(is_lost).map(|(_, &name)| name).collect()
+}
+
+/// What the Leader remembers once the Helper has `advertised` these keys, and the keys that are lost by `is_lost`.
+pub(crate) fn revise(
+    known: &[HelperKey],
+    advertised: &[KeyName],
+    is_lost: impl Fn(&HelperKey) -> bool,
+    now: Time,
+) -> Vec<HelperKey> {
+    let judge =
+        |key: &HelperKey| HelperKey { lost_at: is_lost(key).then(|| key.lost_at.unwrap_or(now)), ..*key };
+    let mut keys = Vec::from_iter(known.iter().map(judge));
+    for &name in advertised.iter().take(HelperKey::MOST / 2) {
+        if keys.iter().all(|key| key.name != name) {
+            keys.push(HelperKey { name, lost_at: None });
+        }
+    }
+    keys.split_off(keys.len().saturating_sub(HelperKey::MOST))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn key(id: u8, cluster: u8) -> KeyName {
+        KeyName { id, digest: [cluster; 8] }
+    }
+
+    #[test]
+    fn an_earlier_clusters_keys_are_lost_whatever_their_ids() {
+        let (old, new) = ([key(1, 0), key(2, 0)], key(1, 1));
+        assert_eq!(lost(&old, &[new]), old);
+        assert_eq!(lost(&[old[0], old[1], new], &[new]), old);
+        assert_eq!(lost(&old, &[new, old[1]]), [old[0]]);
+    }
+
+    #[test]
+    fn a_damaged_copy_of_a_key_that_is_held_is_not_lost() {
+        assert_eq!(lost(&[key(1, 0), key(1, 9)], &[key(1, 0)]), []);
+    }
+
+    #[test]
+    fn a_loss_keeps_its_first_time_until_the_key_is_back() {
+        let known = revise(&[], &[key(1, 0)], |_| false, Time(1));
+        let known = revise(&known, &[key(2, 1)], |_| true, Time(2));
+        let times = |keys: &[HelperKey]| Vec::from_iter(keys.iter().map(|key| key.lost_at));
+        assert_eq!(times(&revise(&known, &[], |key| key.name.id == 1, Time(3))), [Some(Time(2)), None]);
+        assert_eq!(times(&revise(&known, &[], |_| false, Time(3))), [None, None]);
+    }
+}
