@@ -89,12 +89,15 @@ impl Losses {
         }
     }
 
-    /// Notes that one upload of a task is turned away.
-    pub(crate) fn note_refused(&self, task: TaskKey, reason: RefusalReason) {
+    /// Notes that one upload of a task is turned away. A body that `is_junk` decodes as no report, and may never have been one.
+    pub(crate) fn note_refused(&self, task: TaskKey, reason: RefusalReason, is_junk: bool) {
         self.metrics.refusals.with_label_values(&[reason.name()]).inc();
         // A 503 has an alarm of its own, and an operator who ends a task wants its uploads refused.
         if !matches!(reason, RefusalReason::Unavailable | RefusalReason::Report(Reason::TaskExpired)) {
-            self.tasks.lock().entry((task, AlarmKind::UploadsRefused)).or_default().current.fail(reason, 1);
+            let mut tasks = self.tasks.lock();
+            let outcomes = &mut tasks.entry((task, AlarmKind::UploadsRefused)).or_default().current;
+            outcomes.fail(reason, 1);
+            outcomes.doubtful += u64::from(is_junk);
         }
     }
 

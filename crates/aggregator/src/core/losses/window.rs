@@ -34,11 +34,13 @@ pub(super) struct Rule {
 pub(super) struct Outcomes<R> {
     pub successes: u64,
     pub failures: BTreeMap<R, u64>,
+    /// How many of the failures may have lost nothing. They say something only in a full sample.
+    pub doubtful: u64,
 }
 
 impl<R> Default for Outcomes<R> {
     fn default() -> Self {
-        Self { successes: 0, failures: BTreeMap::new() }
+        Self { successes: 0, failures: BTreeMap::new(), doubtful: 0 }
     }
 }
 
@@ -87,11 +89,13 @@ impl<R: Copy + Ord> Window<R> {
         let mut sum = Outcomes::default();
         for (_, step) in &self.steps {
             sum.successes += step.successes;
+            sum.doubtful += step.doubtful;
             step.failures.iter().for_each(|(&reason, &count)| sum.fail(reason, count));
         }
         let failed = sum.failed();
         let total = sum.total();
-        if failed < MIN_FAILURES || failed * 100 <= total * rule.tolerated_percent {
+        let telling = if total < SAMPLE_SIZE { failed - sum.doubtful } else { failed };
+        if telling < MIN_FAILURES || failed * 100 <= total * rule.tolerated_percent {
             return None;
         }
         let times = || self.steps.iter().filter(|(_, step)| step.failed() > 0).map(|(at, _)| *at);
@@ -161,6 +165,17 @@ mod tests {
             assert_eq!(after(&mut window, 1800, 0, 0).await, report >= 5);
         }
         assert!(!after(&mut window, 6 * 3600, 0, 0).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn doubtful_failures_count_only_in_a_full_sample_and_hide_no_others() {
+        let (mut window, mut mixed) = (Window::default(), Window::default());
+        for upload in 1..=SAMPLE_SIZE {
+            window.current.doubtful += 1;
+            assert_eq!(after(&mut window, 1800, 0, 1).await, upload == SAMPLE_SIZE);
+            mixed.current.doubtful += upload % 2;
+            assert_eq!(after(&mut mixed, 0, 0, 1).await, upload >= 2 * MIN_FAILURES);
+        }
     }
 
     #[tokio::test(start_paused = true)]

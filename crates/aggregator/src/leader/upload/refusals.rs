@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use dap::{Bucket, Time};
+use dap::{Bucket, Reason, Time};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use state::{
@@ -85,12 +85,18 @@ impl RefusalCounter {
     pub fn count(&self, task: &KnownTask, time: Option<Time>, reason: RefusalReason) {
         // A node that has just started may know its tasks before it knows the time.
         let now = self.core.now().or_else(|| self.core.cache()?.metadata.watermark).unwrap_or_default();
-        self.count_in(task.key, ledger_bucket(&task.settings, time, now), reason);
+        let is_junk = time.is_none() && reason == RefusalReason::Report(Reason::InvalidMessage);
+        self.core.losses.note_refused(task.key, reason, is_junk);
+        self.add(task.key, ledger_bucket(&task.settings, time, now), reason);
     }
 
     /// Counts one refused upload in a bucket that the task has admitted.
     pub(crate) fn count_in(&self, task: TaskKey, bucket: Bucket, reason: RefusalReason) {
-        self.core.losses.note_refused(task, reason);
+        self.core.losses.note_refused(task, reason, false);
+        self.add(task, bucket, reason);
+    }
+
+    fn add(&self, task: TaskKey, bucket: Bucket, reason: RefusalReason) {
         let mut counts = self.unwritten.lock();
         let mut key = (task, reason, bucket);
         if counts.len() >= MAX_UNWRITTEN && !counts.contains_key(&key) {
