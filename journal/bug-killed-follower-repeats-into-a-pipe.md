@@ -16,12 +16,16 @@ is lost, as in a power cut, or the output does not take `sendfile`, the batch is
 A reader on the same core that killed the follower as each line came got the first batch 40 times in 40 runs before the fix, and 40
 batches once each after it.
 
-**What is left, and why.** A batch that was cut off, because the pipe was full, is printed again whole. In JSON the first part is
-no whole line, so no batch appears twice. In CSV some rows do. The count would allow going on from the next row. But the reader may
-have died with the follower, or dropped a batch that it had only in part, and the writer cannot know: that total would then lack
-rows for good. So drop repeats by `start` and `index`, or append to a file.
+**A second fix.** A batch that was cut off, because the pipe was full, was still printed again whole. The follower now enlarges the
+pipe, and waits until the whole batch fits, so one call writes all of it. It leaves no more unread than a usual pipe holds, or else
+one batch.
 
-**Cost.** One more sync for each batch, one `unsafe` call, and the crate `memmap2`.
+**What is left, and why.** A socket or a terminal cannot be given room, nor can a pipe beyond the system's limit, which by default
+holds any batch. There a batch that was cut off is printed again whole. The count would allow going on from the next row. But the
+reader may have dropped a batch that it had only in part, and the writer cannot know: that total would then lack rows for good.
 
-**Tests.** `a_follower_that_ends_just_after_a_batch_has_gone_into_a_pipe_goes_on_with_the_next`.
-`a_follower_that_is_killed_repeats_nothing_into_a_pipe` is expected to fail.
+**Cost.** One more sync for each batch, one `unsafe` call, and the crate `memmap2`. A reader that dies with the follower loses what
+is in the pipe, which can now be one whole batch of over 64 KB.
+
+**Tests.** `a_follower_that_ends_just_after_a_batch_has_gone_into_a_pipe_goes_on_with_the_next` and
+`a_follower_that_is_killed_repeats_nothing_into_a_pipe`. `a_follower_that_is_killed_repeats_nothing_into_a_socket` is expected to fail.

@@ -1,6 +1,11 @@
 //! What a `collect` leaves behind when it ends without a result, and what it refuses to begin.
 
-use std::{process::Stdio, time::Duration};
+use std::{
+    io::{PipeReader, Read, Write},
+    os::fd::OwnedFd,
+    process::Stdio,
+    time::Duration,
+};
 
 use admin::api::ListRequests;
 use client::CollectionJob;
@@ -44,12 +49,17 @@ impl Clusters {
         child
     }
 
-    /// Starts a follower, and waits until it has begun to print a batch that its pipe cannot hold.
-    async fn stalled_follower(&self) -> Child {
-        let options = format!("--follow position --format csv --at {}", self.time.0);
-        let mut follower = self.collecting(&options).spawn().unwrap();
-        follower.stdout.as_mut().unwrap().read_exact(&mut [0; 100]).await.unwrap();
-        follower
+    fn following(&self) -> Command {
+        self.collecting(&format!("--follow position --format csv --at {}", self.time.0))
+    }
+
+    /// Starts a follower, and waits until it is about to print a batch for which its pipe has no room.
+    async fn stalled_follower(&self) -> (Child, PipeReader) {
+        let (reader, mut writer) = std::io::pipe().unwrap();
+        writer.write_all(&[b'\n'; 1000]).unwrap();
+        let follower = self.following().stdout(writer).spawn().unwrap();
+        eventually("it has its batch", async || self.dir().join("position.next").exists()).await;
+        (follower, reader)
     }
 
     async fn rotate_token(&self) {
@@ -57,6 +67,12 @@ impl Clusters {
             "key rotate-collector t --credential collector/t.json --overlap 0s --profile leader/admin.toml";
         succeeds(self.dir(), line).await;
     }
+}
+
+/// All that comes through a pipe until its writer ends.
+async fn drain(mut reader: PipeReader) -> String {
+    let read = tokio::task::spawn_blocking(move || std::io::read_to_string(reader.by_ref()).unwrap());
+    timeout(PATIENCE, read).await.expect("the writer ends").unwrap()
 }
 
 async fn terminate(mut child: Child) {
@@ -97,7 +113,8 @@ async fn options_that_would_be_ignored_and_a_wrong_authority_are_refused() {
 async fn a_follower_ends_on_a_signal_although_its_pipe_is_full() {
     let clusters = Clusters::start(&serving(TASK)).await;
     succeeds(clusters.dir(), &format!("upload --dir . t 1 --at {}", clusters.time.0)).await;
-    terminate(clusters.stalled_follower().await).await;
+    let (follower, _reader) = clusters.stalled_follower().await;
+    terminate(follower).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -153,27 +170,59 @@ async fn a_follower_that_ends_just_after_a_batch_has_gone_into_a_pipe_goes_on_wi
     for (at, values) in [(clusters.time, "1"), (clusters.time.plus(10), "1 1")] {
         succeeds(clusters.dir(), &format!("upload --dir . t {values} --at {}", at.0)).await;
     }
-    let follower = clusters.stalled_follower().await;
+    let (mut follower, reader) = clusters.stalled_follower().await;
     // It cannot move its position now, and so ends where a kill would be the worst.
     std::fs::remove_file(clusters.dir().join("position.next")).unwrap();
-    let ended = timeout(PATIENCE, follower.wait_with_output()).await.unwrap().unwrap();
-    assert!(ended.stdout.ends_with(b"Z,1,1999,0\n") && !ended.status.success());
+    assert!(drain(reader).await.ends_with("Z,1,1999,0\n") && !follower.wait().await.unwrap().success());
     let mut again = clusters.collecting("--follow position --format csv").spawn().unwrap();
     let mut start = [0; 100];
     again.stdout.as_mut().unwrap().read_exact(&mut start).await.unwrap();
     assert!(String::from_utf8_lossy(&start).contains("Z,2,0,0\n"), "{}", start.escape_ascii());
 }
 
-/// A known issue: a batch that was cut off is printed whole, since nobody can tell whether its reader has kept the start.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes ten seconds or more on two cores"]
+async fn a_follower_that_is_killed_repeats_nothing_into_a_pipe() {
+    let clusters = Clusters::start(&serving(TASK)).await;
+    for (at, values) in [(clusters.time, "1"), (clusters.time.plus(10), "1 1")] {
+        succeeds(clusters.dir(), &format!("upload --dir . t {values} --at {}", at.0)).await;
+    }
+    // The first is killed before it has room, and each other as soon as a batch has begun to come.
+    let (mut follower, reader) = clusters.stalled_follower().await;
+    follower.kill().await.unwrap();
+    let mut printed = drain(reader).await.into_bytes();
+    for _ in 0..2 {
+        let mut follower = clusters.following().spawn().unwrap();
+        let mut pipe = follower.stdout.take().unwrap();
+        printed.push(timeout(PATIENCE, pipe.read_u8()).await.expect("a batch comes").unwrap());
+        follower.kill().await.unwrap();
+        pipe.read_to_end(&mut printed).await.unwrap();
+    }
+    let printed = String::from_utf8(printed).unwrap();
+    let rows = printed.lines().filter_map(|line| Some(line.rsplit_once("Z,")?.1.rsplit_once(',')?.0));
+    let expected =
+        [1, 2].into_iter().flat_map(|count| (0..2000).map(move |index| format!("{count},{index}")));
+    assert!(rows.eq(expected), "a row is missing, or is printed again");
+}
+
+/// A known issue: a socket cannot be given room for a batch. One that was cut off is printed whole, since nobody can tell
+/// whether its reader has kept the start.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes ten seconds or more on two cores"]
 #[should_panic(expected = "the first row is printed again")]
-async fn a_follower_that_is_killed_repeats_nothing_into_a_pipe() {
-    let clusters = Clusters::start(&serving(TASK)).await;
-    succeeds(clusters.dir(), &format!("upload --dir . t 1 --at {}", clusters.time.0)).await;
-    clusters.stalled_follower().await.kill().await.unwrap();
-    let mut again = clusters.collecting("--follow position --format csv").spawn().unwrap();
+async fn a_follower_that_is_killed_repeats_nothing_into_a_socket() {
+    let clusters = Clusters::start(&serving(&TASK.replace("2000", "10000"))).await;
+    for (at, values) in [(clusters.time, "1"), (clusters.time.plus(10), "1 1")] {
+        succeeds(clusters.dir(), &format!("upload --dir . t {values} --at {}", at.0)).await;
+    }
     let mut start = [0; 100];
-    again.stdout.as_mut().unwrap().read_exact(&mut start).await.unwrap();
+    for _ in 0..2 {
+        let (mut reader, writer) = tokio::net::UnixStream::pair().unwrap();
+        let writer = writer.into_std().unwrap();
+        writer.set_nonblocking(false).unwrap();
+        let mut follower = clusters.following().stdout(OwnedFd::from(writer)).spawn().unwrap();
+        timeout(PATIENCE, reader.read_exact(&mut start)).await.unwrap().unwrap();
+        follower.kill().await.unwrap();
+    }
     assert!(!String::from_utf8_lossy(&start).contains("Z,1,0,0\n"), "the first row is printed again");
 }

@@ -2,20 +2,57 @@
 //!
 //! A process can be killed between a write and any note of it. But `sendfile` stores its progress through a pointer before it
 //! returns, and here that points into a file's shared pages. So the kernel makes the note, in the same call as the write.
+//!
+//! A write into a full pipe could still be cut off. So the pipe is first given room for the whole text, which then goes in
+//! with that one call, or not at all.
 
 use std::{
     fs::File,
     io::{self, Write, stdout},
     os::unix::fs::FileExt,
+    time::Duration,
 };
 
 use memmap2::MmapOptions;
 use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
     fs::{MemfdFlags, memfd_create, sendfile},
-    io::Errno,
+    io::{Errno, ioctl_fionread},
+    pipe::{PIPE_BUF, fcntl_getpipe_size, fcntl_setpipe_size},
 };
 
 const COUNT_BYTES: usize = size_of::<u64>();
+/// What a pipe holds by default. A text goes in only if no more than this is then unread, or nothing else is, since a reader
+/// that dies loses what is unread.
+const USUAL_PIPE_BYTES: usize = 64 << 10;
+/// The room that a pipe is given besides the text. It holds those bytes even if their pages are a quarter full.
+const SPARE_BYTES: usize = 4 * USUAL_PIPE_BYTES;
+/// How often a pipe that has no room is looked at again. The kernel tells only of room for one page.
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+
+/// If standard output is a pipe, waits until it takes `len` bytes at once, or has lost its reader.
+fn await_room(len: usize) {
+    let Ok(size) = fcntl_getpipe_size(stdout()) else { return };
+    let grow = |wanted: usize| size >= wanted || fcntl_setpipe_size(stdout(), wanted).is_ok();
+    if len <= PIPE_BUF {
+        return;
+    }
+    // The system limits a pipe's size, by default to 1 MB. With less room to spare, the pipe must be empty.
+    let most_unread = if grow(len + SPARE_BYTES) {
+        USUAL_PIPE_BYTES.saturating_sub(len)
+    } else if grow(len) {
+        0
+    } else {
+        return;
+    };
+    let (out, pause) = (stdout(), Timespec::try_from(LOOK_EVERY).expect("it is short"));
+    while ioctl_fionread(&out).is_ok_and(|unread| unread > most_unread as u64)
+        && matches!(
+            poll(&mut [PollFd::new(&out, PollFlags::empty())], Some(&pause)),
+            Ok(0) | Err(Errno::INTR)
+        )
+    {}
+}
 
 /// A file that counts the bytes of one text that have been written to standard output. This process must have locked it.
 pub(super) struct Counter<'a>(pub &'a File);
@@ -47,6 +84,7 @@ impl Counter<'_> {
         let count: &mut u64 = bytemuck::from_bytes_mut(&mut pages);
         // The page is made writable now, since a process that is being killed may not wait for that.
         *count = std::hint::black_box(0);
+        await_room(text.len());
         while let rest @ [_, ..] = &text[*count as usize..] {
             match sendfile(stdout(), &source, Some(count), rest.len()) {
                 Ok(1..) | Err(Errno::INTR) => {}

@@ -2,8 +2,8 @@
 //!
 //! The position moves after a batch is printed, so a crash never skips one. To repeat none either, the file
 //! first records how long the output was, and a restarted follower looks there for what it was printing. A pipe
-//! cannot be read back, so there the kernel [counts](super::pipe) what is written. A batch that was cut off is printed again
-//! whole, since its reader may have died with the first part.
+//! cannot be read back, so there the kernel [counts](super::pipe) what is written. A batch that was cut off, as in a socket, is
+//! printed again whole, since its reader may have died with the first part.
 
 use std::{
     fs::{self, File},
