@@ -7,8 +7,8 @@
 **Cause.** The collector left the wait for an interval's end to the Leader, and DAP does not ask a Leader to wait.
 
 **Fix.** The library makes no job before its interval has ended, unless the Leader is known to be splitsum: by the task's ID, or by
-the header with which its keys promise receipts.
+[its replies](bug-collect-early-is-never-asked.md).
 
-**Cost.** Another Leader cannot be asked early. Nor can one of 0.4.0, for a `collect_early` task whose ID is not bound.
+**Cost.** Another Leader cannot be asked early.
 
 **Test.** `only_a_splitsum_leader_is_asked_for_an_interval_that_is_still_running`.

@@ -7,13 +7,17 @@ for that hour was abandoned, so its reports were in no result.
 
 **Cause.** The collector assumed that DELETE removes no result, as at a splitsum Leader. Janus holds a result only in its job.
 
-**Fix.** Unless the Leader is known to be splitsum, a follower that is stopped withdraws nothing. Giving up in any other way, or
-withdrawing what a follower with a shorter lag has left, first polls once more, and leaves a job that has its result.
+**A first fix** polled once more, and left a job that had its result. But DAP has no DELETE on a condition, so a batch that finished
+in the round trip between that poll and the DELETE was still lost. A follower that joined buckets had the same race.
 
-**What is left.** DAP has no DELETE on a condition. So a batch that finishes in the one round trip between that poll and the DELETE
-is still lost, as may be one that the Leader is just then finishing.
+**Fix.** Unless the Leader is [found to be splitsum](bug-collect-early-is-never-asked.md), no command withdraws a request, and nor
+does the library's `collect` or `give_up`. They say that it stands. Only `Collector::withdraw` still sends DELETE there.
 
-**Cost.** One more request for such a withdrawal.
+**Why that way.** No order of requests both withdraws a job and keeps its result. A job that stands closes only an interval that was
+asked for and has ended, and asking again gives its total. A job that is deleted can take that total with it for good.
 
-**Test.** `giving_up_leaves_a_job_that_another_leader_has_finished_since_the_last_poll`.
-`giving_up_leaves_a_job_that_another_leader_finishes_just_after_the_last_look` is expected to fail.
+**Cost.** At another Leader, a request that is given up can still close its interval to late reports. If that Leader also calls a
+wider request an overlap of one that only waits, a follower waits at a short bucket. Janus refuses a short interval at once.
+
+**Tests.** `giving_up_leaves_a_job_that_another_leader_has_finished_since_the_last_poll` and
+`giving_up_leaves_a_job_that_another_leader_finishes_just_after_the_last_look`.

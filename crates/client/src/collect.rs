@@ -9,7 +9,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use dap::{Interval, JobId, JobNaming, Media, ProblemType, Role, ShareError, Task, collect::Collection};
+use dap::{
+    Interval, JobId, JobNaming, Media, ProblemType, Role, ShareError, Task, TaskId, collect::Collection,
+};
 use http::{
     HeaderValue, Method, Request, Response, StatusCode,
     header::{AUTHORIZATION, CONTENT_TYPE, LOCATION},
@@ -30,6 +32,9 @@ use crate::{
 
 /// The header in which a splitsum Leader says why it withholds a result.
 const WAITING: &str = "splitsum-waiting";
+
+/// How every release of splitsum words the refusal of a task that it lacks.
+const NO_SUCH_TASK: &str = "there is no such task";
 
 /// The longest wait after a failure, whatever its `Retry-After` says. A proxy's page may ask for an hour.
 const MAX_OUTAGE_WAIT: Duration = Duration::from_secs(20);
@@ -62,8 +67,8 @@ struct Trust {
     is_proven: AtomicBool,
     /// How many tries have met a certificate that it does not trust.
     failures: AtomicUsize,
-    /// A reply has named a [`Stage`] or promised receipts, as only a splitsum Leader's does.
-    has_told_stage: AtomicBool,
+    /// A reply has named a [`Stage`], promised receipts or worded a refusal as only a splitsum Leader's does.
+    is_splitsum: AtomicBool,
 }
 
 /// The request of [`Collector::collect`], which its caller never sees, and so cannot withdraw if it drops the call.
@@ -97,6 +102,8 @@ pub struct CollectionJob {
     #[serde(skip)]
     is_in_doubt: bool,
     #[serde(skip)]
+    times_hidden: u32,
+    #[serde(skip)]
     has_overflowed: bool,
     #[serde(skip)]
     stage: Option<Stage>,
@@ -111,6 +118,7 @@ impl CollectionJob {
             path: None,
             stands: None,
             is_in_doubt: false,
+            times_hidden: 0,
             has_overflowed: false,
             stage: None,
         }
@@ -135,6 +143,12 @@ impl CollectionJob {
     /// Whether a poll has failed because the batch's sum may have passed the field's modulus. It then has no total.
     pub fn has_overflowed(&self) -> bool {
         self.has_overflowed
+    }
+
+    /// How often in a row a Leader of other software has taken the job, and then answered its poll with a bare 404. Janus
+    /// does so for good if the interval starts before its reports expire, but a faulty proxy can look the same.
+    pub fn times_hidden(&self) -> u32 {
+        self.times_hidden
     }
 
     /// Whether the Leader may have the job, and may yet close its interval for it.
@@ -278,8 +292,16 @@ impl Collector {
         let response = match (naming, job.path.clone().filter(|_| !job.is_in_doubt)) {
             (JobNaming::ByRequester, None) => {
                 let path = self.usual_path(job);
+                let hidden = std::mem::take(&mut job.times_hidden);
                 self.create(Method::PUT, &path, job).await?;
-                self.fetch(Method::POST, job.path.insert(path), &mut job.stage).await.map_err(judge)?
+                let polled = self.fetch(Method::POST, job.path.insert(path), &mut job.stage).await;
+                if polled
+                    .as_ref()
+                    .is_err_and(|it| it.is(StatusCode::NOT_FOUND) && it.is_bare && self.is_leader_s(it))
+                {
+                    (job.times_hidden, job.is_in_doubt) = (hidden + 1, true);
+                }
+                polled.map_err(judge)?
             }
             (JobNaming::ByServer, None) => {
                 let jobs = self.jobs_path();
@@ -328,22 +350,33 @@ impl Collector {
     /// the rest of its reports. Only a splitsum Leader is known to wait by itself, or to have been told not to.
     async fn wait_before_asking(&self, job: &CollectionJob) -> Result<Option<Duration>, Error> {
         let left = Duration::from_secs(self.task.start_of(job.query.end).minus(crate::now().0).0);
-        if left.is_zero() || job.path.is_some() || self.is_leader_splitsum() {
-            return Ok(None);
+        let may_ask = left.is_zero() || job.path.is_some() || self.finds_leader_splitsum().await?;
+        Ok((!may_ask).then_some(left.min(MAX_OUTAGE_WAIT)))
+    }
+
+    /// Whether the Leader is splitsum. Unless that [is known](Self::is_leader_splitsum), it asks for the keys of a task that
+    /// nobody has. The refusal's words show any release, even behind a proxy that hides headers.
+    pub async fn finds_leader_splitsum(&self) -> Result<bool, Error> {
+        if !self.is_leader_splitsum() {
+            let keys = self.leader.path(&format!("hpke_config?task_id={}", TaskId(rand::random())));
+            match self.send(Request::builder(), &keys, Bytes::new(), &mut None).await {
+                Err(Failure { error: Error::Refused(problem), .. }) => {
+                    let is_ours = problem.is(ProblemType::UnrecognizedTask) && problem.detail == NO_SUCH_TASK;
+                    self.trust.is_splitsum.fetch_or(is_ours, Relaxed);
+                }
+                outcome => drop(outcome.map_err(judge)?),
+            }
         }
-        let keys = self.leader.path(&self.task.hpke_config_resource());
-        self.send(Request::builder(), &keys, Bytes::new(), &mut None).await.map_err(judge)?;
-        Ok((!self.is_leader_splitsum()).then_some(left.min(MAX_OUTAGE_WAIT)))
+        Ok(self.is_leader_splitsum())
     }
 
     /// Whether the Leader is known to be splitsum, which keeps a result when its job is withdrawn.
     pub fn is_leader_splitsum(&self) -> bool {
-        self.task.id.is_bound() || self.trust.has_told_stage.load(Relaxed)
+        self.task.id.is_bound() || self.trust.is_splitsum.load(Relaxed)
     }
 
-    /// Whether withdrawing the job could destroy its result: the Leader has one, and may be of other software. It never
-    /// makes a request.
-    pub async fn holds_only_result(&self, job: &CollectionJob) -> Result<bool, Error> {
+    /// Whether a Leader that may be of other software has finished the job. It never makes a request.
+    async fn holds_only_result(&self, job: &CollectionJob) -> Result<bool, Error> {
         let is_named = self.task.draft.rules().job_naming == JobNaming::ByRequester;
         let path = job.path.clone().or_else(|| is_named.then(|| self.usual_path(job)));
         let Some(path) = path.filter(|_| !self.is_leader_splitsum()) else { return Ok(false) };
@@ -363,7 +396,7 @@ impl Collector {
 
     /// Takes back a request, which would otherwise close its interval once that has enough reports. A batch
     /// that is closed already stays closed. At a splitsum Leader it can still be collected, while another may
-    /// [discard it](Self::holds_only_result). It never makes a request.
+    /// discard its result for good, which [`Self::give_up`] does not risk. It never makes a request.
     ///
     /// Under DAP-18 only the Leader's reply names a job. If none has come, only a splitsum Leader's can be withdrawn.
     pub async fn withdraw(&self, job: &mut CollectionJob) -> Result<(), Error> {
@@ -390,22 +423,29 @@ impl Collector {
     }
 
     /// Withdraws a request if it may stand, and tries again for up to five seconds. An error means that it still may.
-    /// A job that [holds the only result](Self::holds_only_result) is left, so that asking again gives it.
+    ///
+    /// At a Leader of other software it is left, and is an error unless it has finished. That Leader may discard a result
+    /// with its job, and may have made one just as the withdrawal arrives. Asking again for the interval gives the result.
     pub async fn give_up(&self, job: &mut CollectionJob) -> Result<(), Error> {
         let mut backoff = Backoff::new(WITHDRAWAL_PATIENCE);
         while job.may_stand() {
             let silence = Error::Unknown { cause: "no answer".into(), after: None };
             let once = async {
-                if !self.holds_only_result(job).await? {
-                    return self.withdraw(job).await;
+                if self.holds_only_result(job).await? {
+                    job.stands = Some(false);
+                } else if self.finds_leader_splitsum().await? {
+                    self.withdraw(job).await?;
                 }
-                job.stands = Some(false);
                 Ok(())
             };
-            if let Err(error) = tokio::time::timeout(backoff.left(), once).await.unwrap_or(Err(silence))
-                && !(error.is_transient() && backoff.pause(None).await)
-            {
-                return Err(error);
+            match tokio::time::timeout(backoff.left(), once).await.unwrap_or(Err(silence)) {
+                Ok(()) if job.may_stand() => {
+                    let cause = "it is left, since a Leader of other software may discard a result with its request: \
+                                 ask for the same interval again";
+                    return Err(Error::Retry { cause: cause.into(), after: None });
+                }
+                Err(error) if !(error.is_transient() && backoff.pause(None).await) => return Err(error),
+                _ => {}
             }
         }
         Ok(())
@@ -467,11 +507,11 @@ impl Collector {
         body: Bytes,
         stage: &mut Option<Stage>,
     ) -> Result<Response<Bytes>, Failure> {
-        let Trust { is_proven, failures, has_told_stage } = &*self.trust;
+        let Trust { is_proven, failures, is_splitsum } = &*self.trust;
         let inspect = |headers: &_| {
             is_proven.store(true, Relaxed);
             *stage = Stage::of(headers);
-            has_told_stage.fetch_or(stage.is_some() || headers.contains_key(PROMISE_HEADER), Relaxed);
+            is_splitsum.fetch_or(stage.is_some() || headers.contains_key(PROMISE_HEADER), Relaxed);
         };
         match self.leader.send_inspecting(head, path, body, REQUEST_TIMEOUT, inspect).await {
             // Waiting cures an outage, but not a wrong authority.

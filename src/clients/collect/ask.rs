@@ -17,10 +17,12 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_ABANDONED_JOBS: u32 = 3;
 /// How many withdrawals in a row may fail, with polls that succeed between them, before one is taken to be forbidden.
 const MAX_FAILED_WITHDRAWALS: u32 = 3;
+/// How often in a row a job must be [hidden](CollectionJob::times_hidden) before later intervals are tried.
+const HIDDEN_TO_BELIEVE: u32 = 5;
 /// The reason given for a batch that has too few reports.
 const BELOW_MINIMUM: &str = "is below the minimum";
 
-/// What became of one request. It no longer stands.
+/// What became of one request. It no longer stands, unless the Leader runs other software.
 pub(super) enum Outcome {
     Released(Batch),
     /// The batch is not worth waiting for, for the reason given.
@@ -28,6 +30,8 @@ pub(super) enum Outcome {
     Overlaps,
     /// Its first bucket has expired.
     Expired,
+    /// The Leader takes the request, and then denies that it has it. Its first bucket may have expired.
+    Hidden,
     /// The batch will never have a total. The reason is followed by the interval's name.
     Lost(&'static str),
 }
@@ -145,6 +149,9 @@ impl Asker<'_> {
             if job.has_overflowed() {
                 return Ok(Answer::Settled(Outcome::Lost("the sum may have passed 64 bits in")));
             }
+            if job.times_hidden() >= HIDDEN_TO_BELIEVE {
+                return Ok(Answer::Settled(Outcome::Hidden));
+            }
             let (query, stage) = (job.query, job.stage());
             let was_under_way = std::mem::replace(&mut self.is_under_way, true);
             let error = match progress {
@@ -207,9 +214,15 @@ impl Asker<'_> {
     }
 
     /// Tries once to withdraw the waiting request. It returns false if that is worth another try.
+    ///
+    /// A Leader of other software keeps it, since it may finish the batch just then, and discard the result with the request.
     async fn withdraw(&mut self, narrator: &mut Narrator) -> bool {
         let job = self.waiting.as_mut().expect("a request is set before it is withdrawn");
-        match self.collector.withdraw(job).await {
+        let outcome = match self.collector.finds_leader_splitsum().await {
+            Ok(true) => self.collector.withdraw(job).await,
+            other => other.map(drop),
+        };
+        match outcome {
             Ok(()) => self.failed_withdrawals = 0,
             // The caller polls before it tries again, since the batch may be released meanwhile.
             Err(error) if error.is_transient() && self.failed_withdrawals < MAX_FAILED_WITHDRAWALS => {
@@ -224,20 +237,21 @@ impl Asker<'_> {
         true
     }
 
-    /// Withdraws a request that a follower with a shorter lag has left, unless it falls due first or has its result.
+    /// Withdraws a request that a follower with a shorter lag has left, unless it falls due first or the Leader runs
+    /// other software.
     pub(super) async fn withdraw_if_early(&mut self, job: &mut CollectionJob) {
         let mut narrator = Narrator::new(self.task(), job.query);
         let mut backoff = Backoff::new(Duration::MAX);
         while job.may_stand() && !self.is_due(job.query.end) {
             *self.waiting = Some(job.clone());
-            match self.collector.holds_only_result(job).await {
-                Ok(false) => {}
+            match self.collector.finds_leader_splitsum().await {
+                Ok(true) => {}
                 Err(error) if error.is_transient() => {
                     narrator.say(&error.to_string());
                     backoff.pause(error.retry_after()).await;
                     continue;
                 }
-                Ok(true) | Err(_) => return,
+                Ok(false) | Err(_) => return,
             }
             // No poll comes between these tries, so their failures may just be an outage.
             self.failed_withdrawals = 0;

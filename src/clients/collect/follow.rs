@@ -89,6 +89,19 @@ impl Follower<'_> {
                     format!("{} has expired", self.leader.name(Interval::of(start))),
                     Interval { start: start.next(), end: end.max(start.next().next()) },
                 ),
+                Outcome::Hidden => match self.find_visible(query).await? {
+                    Some(found) => {
+                        let name = self.leader.name(Interval { start, end: found.start });
+                        gap(
+                            format!("{name} has expired: the Leader hides each request that starts in it"),
+                            found,
+                        )
+                    }
+                    None => {
+                        tokio::time::sleep(REFUSAL_LASTS).await;
+                        None
+                    }
+                },
                 Outcome::Overlaps if end > start.next() => {
                     (next.end, may_grow) = (Bucket(end.0 - 1), false);
                     None
@@ -155,6 +168,29 @@ impl Follower<'_> {
             for start in (start.0 + u64::from(end <= latest)..end.0).map(Bucket) {
                 if !self.overlaps(Interval { start, end }).await? {
                     return Ok(Interval { start, end });
+                }
+            }
+        }
+    }
+
+    /// The first request that the Leader answers, among those that start later than the `hidden` one and have ended.
+    ///
+    /// Its answer shows that polls get through, so it is the Leader that hides the others. A Leader that has closed one of
+    /// those for its request calls a narrower one an overlap, and then nothing is found.
+    async fn find_visible(&mut self, hidden: Interval) -> Result<Option<Interval>> {
+        let Interval { mut start, mut end } = hidden;
+        start = start.next();
+        loop {
+            end = end.max(start.next());
+            if !self.leader.is_due(end) {
+                return Ok(None);
+            }
+            match self.leader.probe(Interval { start, end }).await? {
+                Some(Outcome::Hidden | Outcome::Expired) => start = start.next(),
+                Some(Outcome::Stuck(_)) => end = end.next(),
+                Some(Outcome::Overlaps) => return Ok(None),
+                Some(Outcome::Released(_) | Outcome::Lost(_)) | None => {
+                    return Ok(Some(Interval { start, end }));
                 }
             }
         }

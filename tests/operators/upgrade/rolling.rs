@@ -123,6 +123,18 @@ fn a_checkpoint_that_was_harmed_under_the_last_release_changes_no_total() {
     assert_case_passes("harmed-before-the-upgrade", "released");
 }
 
+#[test]
+#[ignore = "builds the last release"]
+fn a_repair_of_collect_early_is_never_left_to_a_node_of_the_last_release() {
+    assert_case_passes("old-node-ignores-a-repair", "released");
+}
+
+#[test]
+#[ignore = "builds the last release"]
+fn a_leader_of_the_last_release_is_asked_early_for_an_imported_task() {
+    assert_case_passes("collect-early-is-never-asked", "released");
+}
+
 /// Runs a script of `tests/cases`, in a mode that needs the last release.
 fn assert_case_passes(name: &str, mode: &str) {
     let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases").join(name);

@@ -233,6 +233,8 @@ async fn a_collection_that_runs_out_of_patience_or_is_dropped_withdraws_its_requ
         _ => waiting(202, "retry-after", "60"),
     })
     .await;
+    // Only a splitsum Leader's request is withdrawn.
+    server.seen.lock().unwrap().key_headers.insert(transport::receipt::PROMISE_HEADER, 1.into());
     let collector = Collector::new(server.task(Draft::V09), http(), CollectorCredential::generate()).unwrap();
     let count = |method| request_lines(&server).iter().filter(|line| line.starts_with(method)).count();
     let until = async |method, wanted| {
@@ -269,15 +271,14 @@ async fn giving_up_leaves_a_job_that_another_leader_has_finished_since_the_last_
     }
 }
 
-/// A known issue: DAP has no DELETE on the condition that the job still waits.
+/// DAP has no DELETE on the condition that the job still waits.
 #[tokio::test]
-#[should_panic(expected = "the finished job is deleted")]
 async fn giving_up_leaves_a_job_that_another_leader_finishes_just_after_the_last_look() {
     let (server, collector) =
         leader(Draft::V09, vec![reply(201, ""), reply(202, ""), reply(202, "")], 10).await;
     let mut job = CollectionJob::new(HOUR);
     collector.poll(&mut job).await.unwrap();
-    _ = collector.give_up(&mut job).await;
+    assert!(collector.give_up(&mut job).await.is_err() && job.may_stand(), "it says that the job stands");
     assert!(
         !request_lines(&server).iter().any(|line| line.starts_with("DELETE")),
         "the finished job is deleted"
