@@ -152,7 +152,7 @@ still open.
 | [bug-closed-hour-never-settles](bug-closed-hour-never-settles.md) | Behind a proxy, `upload` into a closed hour said "run it again" for ever |
 | [bug-closed-standard-error-ends-a-command](bug-closed-standard-error-ends-a-command.md) | A command died when its standard error was closed |
 | [bug-collect-closes-a-running-bucket](bug-collect-closes-a-running-bucket.md) | With a Janus Leader, `collect` closed a bucket that was still running |
-| [bug-collect-early-is-never-asked](bug-collect-early-is-never-asked.md) | `collect` does not ask early for an imported task at an older Leader (open) |
+| [bug-collect-early-is-never-asked](bug-collect-early-is-never-asked.md) | `collect` did not ask early for an imported task at an older Leader |
 | [bug-collect-ignores-to](bug-collect-ignores-to.md) | `collect --last 2h --to T` closed other hours |
 | [bug-collection-leaves-its-request](bug-collection-leaves-its-request.md) | A collection that gave up left its request |
 | [bug-collector-pads-a-short-batch](bug-collector-pads-a-short-batch.md) | A collector can pad a short batch, and read it |
@@ -181,7 +181,7 @@ still open.
 | [bug-failures-starve-bulk-upload](bug-failures-starve-bulk-upload.md) | Failures that were not about size made `upload` 12 to 100 times slower |
 | [bug-follower-deaf-on-a-full-pipe](bug-follower-deaf-on-a-full-pipe.md) | A follower on a full pipe ignored SIGTERM |
 | [bug-follower-guesses-what-to-skip](bug-follower-guesses-what-to-skip.md) | A follower skipped closed batches that it could have printed |
-| [bug-follower-hangs-on-foreign-expiry](bug-follower-hangs-on-foreign-expiry.md) | With a Janus Leader, a follower whose position has expired waits for ever (open) |
+| [bug-follower-hangs-on-foreign-expiry](bug-follower-hangs-on-foreign-expiry.md) | With a Janus Leader, a follower whose position had expired waited for ever |
 | [bug-follower-hangs-without-delete](bug-follower-hangs-without-delete.md) | A follower hung if DELETE was forbidden |
 | [bug-follower-judges-expiry-by-age](bug-follower-judges-expiry-by-age.md) | A follower judged an expiry by the bucket's age |
 | [bug-follower-repeats-in-unreadable-file](bug-follower-repeats-in-unreadable-file.md) | A killed follower repeated a batch in a file that it could not read |
@@ -206,7 +206,7 @@ still open.
 | [bug-import-again-changes-nothing](bug-import-again-changes-nothing.md) | Importing an edited task said that it had, and changed nothing |
 | [bug-imported-sum-can-overflow](bug-imported-sum-can-overflow.md) | An imported DAP-18 sum could pass 64 bits |
 | [bug-join-over-a-hung-disk](bug-join-over-a-hung-disk.md) | `join` took the name of a running member whose disk hung |
-| [bug-junk-makes-quiet-task-unhealthy](bug-junk-makes-quiet-task-unhealthy.md) | Five junk uploads make a quiet task unhealthy |
+| [bug-junk-makes-quiet-task-unhealthy](bug-junk-makes-quiet-task-unhealthy.md) | Five junk uploads made a quiet task unhealthy |
 | [bug-key-dated-by-the-watermark](bug-key-dated-by-the-watermark.md) | After a stop, keys were dated by the lagging watermark |
 | [bug-killed-collect-leaves-its-request](bug-killed-collect-leaves-its-request.md) | A killed `collect` left its request |
 | [bug-killed-follower-repeats-into-a-pipe](bug-killed-follower-repeats-into-a-pipe.md) | A killed follower repeated a batch into a pipe (partly open) |
@@ -222,7 +222,7 @@ still open.
 | [bug-missing-scratch-stops-replicas](bug-missing-scratch-stops-replicas.md) | Deleting the empty `scratch` folder stopped every replica |
 | [bug-mixed-log-taken-for-failing-disk](bug-mixed-log-taken-for-failing-disk.md) | An old copy laid over new files was taken for a failing disk |
 | [bug-moved-node-comes-home](bug-moved-node-comes-home.md) | A node that was moved to another machine and back lost acknowledged reports |
-| [bug-moved-task-loses-cached-keys](bug-moved-task-loses-cached-keys.md) | A task that moves to a new splitsum cluster loses the reports of clients with saved keys (open) |
+| [bug-moved-task-loses-cached-keys](bug-moved-task-loses-cached-keys.md) | A task that moved to a new splitsum cluster lost the reports of clients with saved keys |
 | [bug-narrowed-window-resets-go](bug-narrowed-window-resets-go.md) | Go's HTTP/2 client lost an upload when a window narrowed |
 | [bug-new-proxy-is-closed](bug-new-proxy-is-closed.md) | A busy node closed a new proxy whose requests were whole |
 | [bug-new-task-ignores-its-start](bug-new-task-ignores-its-start.md) | `task import --never-ran-elsewhere` ignored the file's `starts_at` |
@@ -235,7 +235,7 @@ still open.
 | [bug-old-join-succeeds-and-is-shut-out](bug-old-join-succeeds-and-is-shut-out.md) | The `join` of 0.4.0 succeeds at format 5, and the node is then shut out (open) |
 | [bug-old-keys-backup-trusts-nobody](bug-old-keys-backup-trusts-nobody.md) | A node restored from an old backup of its keys trusts nobody |
 | [bug-old-leader-resends-a-damaged-snapshot](bug-old-leader-resends-a-damaged-snapshot.md) | A leader on 0.4.0 sends a damaged snapshot again and again (open) |
-| [bug-old-node-ignores-a-repair-of-collect-early](bug-old-node-ignores-a-repair-of-collect-early.md) | A node of 0.4.0 ignores a repair of `collect_early` (open) |
+| [bug-old-node-ignores-a-repair-of-collect-early](bug-old-node-ignores-a-repair-of-collect-early.md) | A node of 0.4.0 ignored a repair of `collect_early` |
 | [bug-older-state-in-checkpoint](bug-older-state-in-checkpoint.md) | A checkpoint loaded the state of the one before |
 | [bug-one-400-passes-the-test](bug-one-400-passes-the-test.md) | One 400 counted as a passed test |
 | [bug-one-bad-header-fails-a-proxy](bug-one-bad-header-fails-a-proxy.md) | One bad header failed every upload on a proxy's connection |

@@ -10,8 +10,13 @@ one request in seven failed, the size sank to one report and stayed there.
 
 **Fix.** A 429, a 503 or a connection that was not made leaves the size as it is.
 
-**Still open, from reading.** Any other frequent failure, such as a 502 or a broken connection, still shrinks requests, since a limit
-on size can look the same. So does any failure through a relay. This has no test yet.
+**A second fix.** Any other frequent failure, such as a 502, a broken connection or a relay's, still shrank requests, since a limit on
+size can look the same. But such a limit does not spare some requests of one size. So the client now remembers the largest that got
+through, and a failure of one that is no larger changes nothing, until six come in a row or they have taken 10 s.
 
-**Tests.** `bulk_requests_keep_their_size_while_the_leader_is_unavailable`. The tester's two scripts measure speed, and so need an
-idle machine. They are not among the cases.
+**Cost.** A limit that appears in the middle of an upload takes five more tries to find.
+
+**Tests.** `bulk_requests_keep_their_size_while_the_leader_is_unavailable`,
+`bulk_requests_stay_large_when_every_other_one_fails_whatever_its_size` and
+`bulk_requests_shrink_below_a_size_that_has_got_through_if_a_limit_comes_later`. The tester's two scripts measure speed, and so need
+an idle machine. They are not among the cases.

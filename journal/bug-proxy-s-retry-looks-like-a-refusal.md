@@ -9,10 +9,17 @@ collected, and the client saw only that refusal.
 
 **Fix.** The same rule holds for a PUT whose reply has a `Server` or `Via` header. A splitsum node sends neither.
 
-**What is left.** A proxy that repeats requests and adds neither header, or one that is set to repeat DAP-18's POST, cannot be
-seen. Only calling every such refusal `unknown` would cover those.
+**A second fix.** A proxy that adds neither header, or that repeats DAP-18's POST, cannot be seen by the client. But the Leader can
+know. Before it refuses a report that could have been taken earlier, it asks the shards for its ID, and says if they have it or do
+not answer. The client then calls it `unknown`, and does not make it again under a new ID, as it would for an outdated key. The
+refusal's type and the ledger stay as they were.
 
-**Cost.** Behind a proxy, or with a Leader that names its server, a DAP-09 upload for a closed batch is `unknown`, and stops `upload`.
+**What is left.** Another Leader, or one of 0.4.0, says nothing, and only calling all its refusals `unknown` would cover that. At
+format 4 the shards forget a collected batch's IDs. They also lack a report that is in no job yet, as for a moment after a batch has
+closed. Calling every refusal `unknown` while a batch is being finished would hide the plain lateness of all others.
 
-**Test.** `a_closed_batch_does_not_show_that_a_proxy_s_earlier_put_was_not_stored`.
-`nor_does_it_behind_a_proxy_that_repeats_requests_unseen` is expected to fail.
+**Cost.** Behind a proxy, or with a Leader that names its server, a DAP-09 upload for a closed batch is `unknown`. Each request with
+a late report takes a read of a shard.
+
+**Tests.** `a_closed_batch_does_not_show_that_a_proxy_s_earlier_put_was_not_stored`, and the case `proxy-repeats-unseen`.
+`nor_does_it_behind_a_proxy_that_repeats_requests_unseen`, whose Leader says nothing, is expected to fail.

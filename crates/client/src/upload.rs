@@ -15,12 +15,12 @@ use http::{
     request,
 };
 use tokio::{sync::Mutex, time::Instant};
-use transport::receipt::Receipt;
+use transport::{receipt::Receipt, taken};
 
 use crate::{
     Aggregator, Backoff, Error, Measurement, Relay, SavedKeys, Sharder,
     aggregator::REQUEST_TIMEOUT,
-    bulk_size::BulkSize,
+    bulk_size::{BulkSize, Streak},
     error::{check_status, is_labelled},
     http::Http,
     keys::{FetchedKey, KeySlot, KeySource},
@@ -305,15 +305,12 @@ impl Client {
         Some(Route { relay, leader: &self.leader, key: &self.gateway_key, patience: self.patience, timeout })
     }
 
-    /// Sends one upload once, directly or through the relay. It sets `may_be_repeated` if the reply shows a proxy that may have
-    /// sent it twice, as nginx by default does with a PUT. A splitsum node's own replies name no server.
-    /// It sets `is_unavailable` if the request surely did not fail for its size.
+    /// Sends one upload once, directly or through the relay.
     async fn post(
         &self,
         body: &Bytes,
         timeout: Duration,
-        may_be_repeated: &mut bool,
-        is_unavailable: &mut bool,
+        signs: &mut Signs,
     ) -> Result<Response<Bytes>, Error> {
         let (head, path) = (head(self.task.draft), resource(&self.task));
         match self.route(timeout) {
@@ -324,11 +321,12 @@ impl Client {
             None => {
                 let is_put = head.method_ref() == Some(&Method::PUT);
                 let inspect = |headers: &http::HeaderMap| {
-                    *may_be_repeated |= is_put && (headers.contains_key(SERVER) || headers.contains_key(VIA));
+                    signs.may_be_repeated |=
+                        is_put && (headers.contains_key(SERVER) || headers.contains_key(VIA));
                 };
                 let path = self.leader.path(&path);
                 let result = self.leader.send_inspecting(head, &path, body.clone(), timeout, inspect).await;
-                Ok(result.inspect_err(|failure| *is_unavailable = failure.is_unavailable)?)
+                Ok(result.inspect_err(|failure| signs.is_unavailable = failure.is_unavailable)?)
             }
         }
     }
@@ -339,10 +337,14 @@ impl Client {
         reports: &[SealedReport],
         body: &Bytes,
         timeout: Duration,
-        may_be_repeated: &mut bool,
-        is_unavailable: &mut bool,
+        signs: &mut Signs,
     ) -> Reply {
-        let response = self.post(body, timeout, may_be_repeated, is_unavailable).await?;
+        let response = self.post(body, timeout, signs).await;
+        signs.may_be_taken = match &response {
+            Ok(response) => response.headers().contains_key(taken::HEADER),
+            Err(error) => matches!(error, Error::Refused(problem) if problem.detail.ends_with(taken::DETAIL)),
+        };
+        let response = response?;
         let refused = check_names(read_reply(self.task.draft, &response)?, reports)?;
         // A list of refusals names reports of this request, and a relayed reply is encrypted by the gateway.
         if !refused.is_empty() || self.relay.is_some() || Receipt::of(body).is_in(response.headers()) {
@@ -368,19 +370,24 @@ impl Client {
         let mut backoff = Backoff::new(self.patience);
         let mut timeout = REQUEST_TIMEOUT;
         let mut may_be_repeated = self.relay.is_some();
+        let mut streak = Streak::default();
         while let rest @ [first, ..] = &reports[outcomes.len()..] {
             let sent = &rest[..rest.len().min(self.bulk_size.reports(first.bytes.len()))];
             let deliveries = &mut deliveries[outcomes.len()..];
             let (body, address, began) = (join(sent), self.leader.current(), Instant::now());
-            let mut is_unavailable = false;
-            let reply = self.try_once(sent, &body, timeout, &mut may_be_repeated, &mut is_unavailable).await;
+            let mut signs = Signs::default();
+            let reply = self.try_once(sent, &body, timeout, &mut signs).await;
+            may_be_repeated |= signs.may_be_repeated;
             let reply = reply.map_err(|error| error.context(format!("the Leader at {}", self.leader.url())));
-            deliveries[..sent.len()].iter_mut().for_each(|delivery| delivery.note(&reply));
+            for delivery in &mut deliveries[..sent.len()] {
+                delivery.note(&reply);
+                delivery.may_be_stored |= signs.may_be_taken;
+            }
             match &reply {
                 Err(error) if error.is_transient() => {
                     self.leader.pass_over(address);
-                    if sent.len() > 1 && !is_unavailable {
-                        self.bulk_size.note_failure(body.len(), began.elapsed());
+                    if sent.len() > 1 && !signs.is_unavailable {
+                        self.bulk_size.note_failure(body.len(), began.elapsed(), &mut streak);
                     } else if sent.len() == 1 && began.elapsed() >= timeout {
                         timeout += Duration::from_secs((body.len() / SLOW_BYTES_PER_SEC) as u64);
                     }
@@ -398,7 +405,7 @@ impl Client {
                 Err(Error::Refused(problem))
                     if problem.status == StatusCode::PAYLOAD_TOO_LARGE && sent.len() > 1 =>
                 {
-                    self.bulk_size.note_failure(body.len(), began.elapsed());
+                    self.bulk_size.note_failure(body.len(), began.elapsed(), &mut streak);
                     continue;
                 }
                 _ => self.bulk_size.note_success(body.len(), began.elapsed()),
@@ -409,10 +416,22 @@ impl Client {
                     outcome => outcome,
                 }
             }));
-            backoff = Backoff::new(self.patience);
+            (backoff, streak) = (Backoff::new(self.patience), Streak::default());
         }
         (outcomes, false)
     }
+}
+
+/// What one try shows besides its outcome.
+#[derive(Default)]
+struct Signs {
+    /// The reply shows a proxy that may have sent the request twice, as nginx by default does with a PUT. A splitsum node's
+    /// own replies name no server.
+    may_be_repeated: bool,
+    /// The Leader says that it [may have taken](taken) an earlier copy of a report that it refuses.
+    may_be_taken: bool,
+    /// The request surely did not fail for its size.
+    is_unavailable: bool,
 }
 
 /// The outcome of a report that was never tried.

@@ -17,17 +17,14 @@
 //! - A release names the report's expiry, so the whole chain expires together. Otherwise a report with the same ID
 //!   and a later timestamp could win a successor key, and later win the first key once that had been forgotten.
 
-use std::collections::BTreeMap;
-
 use dap::{Reason, ReportId, Time, job::Init};
-use futures::future::try_join_all;
 use state::{
     control::TaskSettings,
-    shard::{Claim, Claimed, Expiry, JobKey, ReadOwners},
+    shard::{Claim, Claimed, Expiry, JobKey},
 };
 
 use crate::{
-    batching::claims::ClaimBatcher,
+    batching::claims::{ClaimBatcher, read_owners},
     core::{
         Core,
         metadata::{KnownTask, MetadataCache},
@@ -143,29 +140,6 @@ async fn successors(
     Ok(released
         .map(|((link, owner), _)| Link { key: cache.hasher.successor(&link.first, owner), ..link })
         .collect())
-}
-
-/// The owner of each key, with one read of each shard that has any of them.
-async fn read_owners(
-    core: &Core,
-    cache: &MetadataCache,
-    keys: Vec<u128>,
-) -> Result<Vec<Option<u64>>, TransientError> {
-    let shards = cache.shards()?;
-    let mut by_shard = BTreeMap::<_, Vec<_>>::new();
-    for (at, &key) in keys.iter().enumerate() {
-        by_shard.entry(shards[cache.shard_number(key)]).or_default().push(at);
-    }
-    let reads = by_shard.iter().map(|(&shard, places)| {
-        let query = ReadOwners(places.iter().map(|&at| keys[at]).collect());
-        async move { core.read(shard, &query).await }
-    });
-    let replies = try_join_all(reads).await?;
-    let mut owners = vec![None; keys.len()];
-    for (&at, owner) in by_shard.values().flatten().zip(replies.into_iter().flatten()) {
-        owners[at] = owner;
-    }
-    Ok(owners)
 }
 
 /// The job's claim on a report's own key.

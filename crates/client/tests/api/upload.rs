@@ -261,6 +261,32 @@ async fn bulk_requests_keep_their_size_while_the_leader_is_unavailable() {
 }
 
 #[tokio::test]
+async fn bulk_requests_stay_large_when_every_other_one_fails_whatever_its_size() {
+    for failure in [reply(502, "<h1>Bad Gateway</h1>"), None] {
+        let server =
+            StandIn::start(move |n, _| if n % 2 == 1 { failure.clone() } else { reply(200, "") }).await;
+        let client = client(&server, Draft::V18);
+        let reports = client.seal(&[SLOW_PAGE; 40], Time(0)).await.unwrap();
+        for _ in 0..3 {
+            assert!(client.send(&reports).await.iter().all(Result::is_ok));
+        }
+        assert_eq!(server.bodies().len(), 5);
+    }
+}
+
+#[tokio::test]
+async fn bulk_requests_shrink_below_a_size_that_has_got_through_if_a_limit_comes_later() {
+    let server =
+        StandIn::start(|n, request| reply(if n > 0 && request.body().len() > 4000 { 502 } else { 200 }, ""))
+            .await;
+    let client = client(&server, Draft::V18);
+    let reports = client.seal(&[SLOW_PAGE; 40], Time(0)).await.unwrap();
+    for _ in 0..2 {
+        assert!(client.send(&reports).await.iter().all(Result::is_ok));
+    }
+}
+
+#[tokio::test]
 async fn reports_of_a_large_try_stay_unknown_when_smaller_tries_leave_them_out() {
     for (later, patience) in [(reply(429, ""), 1), (problem(Draft::V18, ProblemType::UnrecognizedTask), 30)] {
         let server = StandIn::start(move |n, _| later.clone().filter(|_| n > 0)).await;
@@ -284,7 +310,7 @@ async fn a_closed_batch_does_not_show_that_a_proxy_s_earlier_put_was_not_stored(
     }
 }
 
-/// A known issue: nothing in this reply shows that a proxy has sent the request before.
+/// A known issue: with a Leader that does not say what it has taken, nothing shows that a proxy has sent the request before.
 #[tokio::test]
 #[should_panic(expected = "the second try's refusal is believed")]
 async fn nor_does_it_behind_a_proxy_that_repeats_requests_unseen() {

@@ -6,7 +6,7 @@
 //! Every upload takes three steps: it is checked, its reports are submitted, and it is concluded. [`Uploads::upload`] takes
 //! them for one request. A server's worker takes them for all the small uploads of a cycle, with no future for each.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dap::{Bucket, Malformed, Reason, Report, ReportId, Time};
@@ -23,7 +23,7 @@ use super::{
     report_writer::{ReportBuffer, ReportWriteBatcher, Source},
 };
 use crate::{
-    batching::batcher::Receipt,
+    batching::{batcher::Receipt, claims::read_owners},
     core::{
         Core,
         clock::TimeBounds,
@@ -47,6 +47,8 @@ const MAX_ENCAPSULATED_KEY_BYTES: usize = 1665;
 const HELPER_EXTENSIONS_BYTES: usize = 8 << 10;
 /// Trying the keys of more reports than this is worth handing over to a compute thread.
 const MAX_KEYS_TRIED_IN_PLACE: usize = 16;
+/// How long a refusal waits to hear whether its report was taken before.
+const LOOK_UP_WITHIN: Duration = Duration::from_secs(2);
 /// A report that is only a little ahead of cluster time falls due at a multiple of this, so that it shares a job.
 const NEAR_DUE_STEP_SECS: u64 = 5;
 /// One that is further ahead does so at a multiple of this. An entry is read once for each due time that it holds.
@@ -72,7 +74,8 @@ pub enum UploadOutcome {
 
 /// An upload whose reports have each been admitted or refused.
 pub struct CheckedUpload {
-    task: TaskKey,
+    /// The task that it is for.
+    pub task: TaskKey,
     reports: SmallVec<[CheckedReport; 1]>,
     /// An admitted report may be for an earlier server's key that has the ID of one of ours, until the keys are tried.
     is_in_doubt: bool,
@@ -279,6 +282,19 @@ impl Uploads {
             (id, reason)
         };
         UploadOutcome::Decided(refused.into_iter().map(count).collect())
+    }
+
+    /// Whether an earlier copy of a `refused` report may count. A proxy may have sent one that its client knows nothing of.
+    ///
+    /// The shards know each report from its first job on. If they do not answer, it may.
+    pub async fn may_have_taken(&self, task: TaskKey, refused: &[(ReportId, Reason)]) -> bool {
+        let was_never_fit = |reason| matches!(reason, Reason::InvalidMessage | Reason::ReportTooEarly);
+        let ids =
+            Vec::from_iter(refused.iter().filter(|(_, reason)| !was_never_fit(*reason)).map(|(id, _)| *id));
+        let Some(cache) = self.core.cache().filter(|_| !ids.is_empty()) else { return false };
+        let owners = read_owners(&self.core, &cache, cache.hasher.reports(task, ids.into_iter()));
+        let owners = tokio::time::timeout(LOOK_UP_WITHIN, owners).await;
+        !matches!(owners, Ok(Ok(owners)) if owners.iter().all(Option::is_none))
     }
 
     /// Whether this node has stored an upload a moment ago.

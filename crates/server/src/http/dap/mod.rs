@@ -218,7 +218,7 @@ impl DapEndpoint {
         if matches!(&outcome, UploadOutcome::Decided(refused) if !refused.is_empty()) {
             Box::pin(uploads.refusals.settle()).await;
         }
-        let answer = upload::answer(task.dap().draft, outcome, receipt);
+        let answer = upload::answer(uploads, task.key, task.dap().draft, outcome, receipt).await;
         Ok(answer.unwrap_or_else(|refusal| refuse(&self.node, refusal, Some(task.dap().id))))
     }
 
