@@ -9,6 +9,9 @@ use jiff::{Timestamp, civil, tz::Offset};
 
 use crate::print;
 
+/// A smaller number than this, but for 0, is more likely a date or an hour than Unix seconds.
+const LEAST_UNIX_SECS: i64 = 1_000_000_000;
+
 /// Reads `now`, `3h ago`, Unix seconds, RFC 3339, or a date and time without an offset, which is UTC.
 pub(crate) fn parse(text: &str) -> anyhow::Result<Time> {
     parse_at(text, client::now())
@@ -25,20 +28,40 @@ fn parse_at(text: &str, now: Time) -> anyhow::Result<Time> {
         return Ok(now.minus(duration::parse(span).map_err(anyhow::Error::msg)?.as_secs()));
     }
     let timestamp = if let Ok(secs) = text.parse() {
+        ensure!(
+            !(1..LEAST_UNIX_SECS).contains(&secs),
+            "a number is Unix seconds, and this one is before 2001: write a date like 2027-01-05"
+        );
         Timestamp::from_second(secs).context("a number is Unix seconds, and this one is too large")?
     } else if let Ok(timestamp) = text.parse() {
+        ensure!(
+            !may_be_range(text),
+            "that could be a range of times, or a time and its offset: give one time, with its seconds if \
+             it has an offset, as in 2027-01-05T09:00:00-05:00"
+        );
         timestamp
     } else if let Ok(civil) = text.parse::<civil::DateTime>() {
         // The parser would drop the zone's name.
         ensure!(
             !text.contains('['),
-            "a zone's name is not enough: give its offset, as in 2027-01-05T09:00-05:00"
+            "a zone's name is not enough: give its offset, as in 2027-01-05T09:00:00-05:00"
         );
         Offset::UTC.to_timestamp(civil)?
     } else {
         bail!("write a time like 2027-01-05T14:00:00Z, \"2027-01-05 14:00\", 1799157600 or \"3h ago\"");
     };
     Ok(Time(timestamp.as_second().try_into().ok().context("the time is before 1970")?))
+}
+
+/// Whether a time with an offset also reads as a range, as `09:00-10:00` and `14-15` do.
+fn may_be_range(text: &str) -> bool {
+    let clock = text.split_once([' ', 'T', 't']).map_or("", |(_, clock)| clock);
+    let Some((from, to)) = clock.split_once('-') else { return false };
+    // A range runs forwards, or to just past midnight. Nobody gives the seconds of its start alone, or names a zone after it.
+    let digits = |text: &str| text.replace(':', "");
+    let (from, to) = (digits(from), digits(to));
+    let is_rfc_3339 = from.len() >= 6 && to.len() < 6;
+    !is_rfc_3339 && !to.contains('[') && (from < to || to.as_str() < "03")
 }
 
 /// The bucket that starts at `time`. Collecting closes a batch for good, so no edge is guessed.
@@ -113,6 +136,28 @@ mod tests {
         ] {
             assert!(parse_at(text, TWO_PM).is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn a_range_is_no_offset_and_a_date_is_no_count_of_seconds() {
+        for text in [
+            "2027-01-05 09:00-10:00",
+            "2027-01-05T09:00-10:00",
+            "2027-01-05 09:00:00-10:00:00",
+            "2027-01-05 14-15",
+            "2027-01-05 14:00-15",
+            "2027-01-05 23:00-00:00",
+            "2027-01-05 23:00-01:00",
+            "2027-01-05 23:00-24:00",
+            "20270105",
+            "14",
+        ] {
+            assert!(parse_at(text, TWO_PM).is_err(), "{text}");
+        }
+        for text in ["2027-01-05T04:00:00-10:00", "2027-01-05T09:00-05:00", "2027-01-05 09:00-0500"] {
+            assert_eq!(parse_at(text, TWO_PM).unwrap(), TWO_PM, "{text}");
+        }
+        assert_eq!(parse_at("0", TWO_PM).unwrap(), Time(0));
     }
 
     #[test]
