@@ -87,13 +87,18 @@ impl Session<'_> {
             return Ok(self.propose_as_admin(&end).await??);
         }
         self.propose_as_admin(&control::EndTaskNow(end)).await??;
-        self.hurry_end(task).await;
+        if self.cache.role() == Role::Leader && !self.hurry_end(task).await {
+            return Err(ApiError::unavailable(
+                "the task has ended, but a lane has not heard so, and may still take uploads: mend what `status` \
+                 shows, and run this again before the Helper ends the task",
+            ));
+        }
         Ok(())
     }
 
-    /// Tells the lanes of an end before the command returns. One that does not answer hears of it when it is back.
-    async fn hurry_end(&self, task: TaskKey) {
-        _ = tokio::time::timeout(LANES_PATIENCE, self.node.close_lanes(task)).await;
+    /// Tells the lanes of an end, and returns whether all have heard. Any other hears of it when it is back.
+    async fn hurry_end(&self, task: TaskKey) -> bool {
+        matches!(tokio::time::timeout(LANES_PATIENCE, self.node.close_lanes(task)).await, Ok(Ok(())))
     }
 
     pub(super) async fn pause_task(&self, api::PauseTask { task, paused }: api::PauseTask) -> Outcome<()> {
