@@ -31,8 +31,8 @@ pub enum Error {
         after: Option<Duration>,
     },
     /// The request may have taken effect. The same bytes can be sent again safely, but a new report of
-    /// the same measurement may count twice. A 503 belongs here. If the Leader has since refused the report for good,
-    /// the error is not [transient](Error::is_transient), and sending it again settles nothing.
+    /// the same measurement may count twice. A 503 belongs here, and so does a proxy's page. If the Leader has since
+    /// refused the report for good, the error is not [transient](Error::is_transient), and sending it again settles nothing.
     #[error("outcome unknown: {cause}")]
     Unknown {
         /// What went wrong, for a person to read.
@@ -155,6 +155,16 @@ impl Failure {
             Error::Retry { .. } | Error::Input(_) => true,
             Error::Refused(_) => self.is_dap || self.is(StatusCode::UNAUTHORIZED),
             _ => false,
+        }
+    }
+
+    /// The outcome of an upload that failed like this. A proxy that has passed a request on can answer with any status,
+    /// as when its error page is missing or is a redirect. Only a refusal of the size comes before that.
+    pub(crate) fn of_upload(self) -> Error {
+        let may_be_stored = !self.is_dap && !self.is(StatusCode::PAYLOAD_TOO_LARGE);
+        match (matches!(self.error, Error::Refused(_)), self.into()) {
+            (true, Error::Retry { cause, after }) if may_be_stored => Error::Unknown { cause, after },
+            (_, error) => error,
         }
     }
 }

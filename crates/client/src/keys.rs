@@ -85,11 +85,6 @@ impl FetchedKey {
         Self { config, fetched_at, fresh_until, usable_until, promises_receipts }
     }
 
-    /// Makes the next report ask the operator first.
-    pub(crate) fn mark_stale(&mut self) {
-        self.fresh_until = self.fetched_at;
-    }
-
     /// Makes a report ask the operator first, unless that has only just been done.
     pub(crate) fn mark_suspect(&mut self) {
         self.fresh_until = self.fresh_until.min(self.fetched_at.plus(SUSPECT_LIFETIME_SECS));
@@ -104,7 +99,7 @@ impl FetchedKey {
 impl Aggregator {
     /// The operator's most preferred key among those that this library can use.
     pub async fn hpke_config(&self, task: &Task, patience: Duration) -> Result<HpkeConfig, Error> {
-        Ok(KeySource::Operator(self, task).fetch(patience).await?.config)
+        Ok(KeySource::Operator(self, task).fetch(patience, Caches::Trusted).await?.config)
     }
 }
 
@@ -119,27 +114,38 @@ pub(crate) enum KeySource<'a> {
     Gateway(&'a Aggregator),
 }
 
+/// Whether a cache before an operator may answer in its place.
+#[derive(Clone, Copy)]
+enum Caches {
+    Trusted,
+    Bypassed,
+}
+
+impl Caches {
+    async fn get(self, operator: &Aggregator, mut path: String) -> Result<Response<Bytes>, Error> {
+        let mut head = Request::builder();
+        if matches!(self, Self::Bypassed) {
+            // Some caches ignore the header, and others the query. The number is random, so it names no client.
+            head = head.header(CACHE_CONTROL, "no-cache");
+            let mark = if path.contains('?') { '&' } else { '?' };
+            path = format!("{path}{mark}fresh={}", rand::random::<u64>());
+        }
+        operator.send(head, &path, Bytes::new(), REQUEST_TIMEOUT).await
+    }
+}
+
 impl KeySource<'_> {
-    async fn ask(self) -> Result<Response<Bytes>, Error> {
+    async fn ask(self, caches: Caches) -> Result<Response<Bytes>, Error> {
         match self {
             Self::Operator(operator, task) => {
-                operator
-                    .send(
-                        Request::builder(),
-                        &operator.path(&task.hpke_config_resource()),
-                        Bytes::new(),
-                        REQUEST_TIMEOUT,
-                    )
-                    .await
+                caches.get(operator, operator.path(&task.hpke_config_resource())).await
             }
             Self::Relayed(route, task) => {
                 let url =
                     format!("{}/{}", task.leader_url.trim_end_matches('/'), task.hpke_config_resource());
                 route.send(Request::get(url), &[]).await
             }
-            Self::Gateway(leader) => {
-                leader.send(Request::builder(), GATEWAY_PATH, Bytes::new(), REQUEST_TIMEOUT).await
-            }
+            Self::Gateway(leader) => caches.get(leader, GATEWAY_PATH.into()).await,
         }
     }
 
@@ -159,11 +165,25 @@ impl KeySource<'_> {
             .map_err(|fault| if is_claimed == Some(true) { Error::reply(fault) } else { Error::page("keys") })
     }
 
-    async fn fetch(self, patience: Duration) -> Result<FetchedKey, Error> {
+    /// Fetches the key. If it is the `doubted` one again, a cache may have kept it, so the operator itself is asked too.
+    /// DAP does not define that second request, so nothing depends on its success.
+    async fn fetch_after(
+        self,
+        doubted: Option<&HpkeConfig>,
+        patience: Duration,
+    ) -> Result<FetchedKey, Error> {
+        let key = self.fetch(patience, Caches::Trusted).await?;
+        if doubted != Some(&key.config) {
+            return Ok(key);
+        }
+        Ok(self.fetch(Duration::ZERO, Caches::Bypassed).await.unwrap_or(key))
+    }
+
+    async fn fetch(self, patience: Duration, caches: Caches) -> Result<FetchedKey, Error> {
         let mut backoff = Backoff::new(patience);
         let ((configs, response), asked_at) = loop {
             let asked_at = crate::now();
-            match self.ask().await.and_then(|response| Ok((self.decode(&response)?, response))) {
+            match self.ask(caches).await.and_then(|response| Ok((self.decode(&response)?, response))) {
                 Ok(answer) => break (answer, asked_at),
                 Err(error) if backoff.wait(&error).await => {}
                 Err(Error::Unknown { cause, after }) => return Err(Error::Retry { cause, after }),
@@ -183,15 +203,31 @@ pub(crate) struct KeySlot {
     pub key: Option<FetchedKey>,
     /// The last fetch that failed, and when it ended.
     failure: Option<(Instant, Error)>,
+    /// A key under which a report was refused as outdated since the last fetch.
+    doubted: Option<HpkeConfig>,
 }
 
 impl From<Option<FetchedKey>> for KeySlot {
     fn from(key: Option<FetchedKey>) -> Self {
-        Self { key, failure: None }
+        Self { key, ..Self::default() }
     }
 }
 
 impl KeySlot {
+    /// Makes the next report ask the operator first, since the key may be outdated.
+    pub(crate) fn doubt(&mut self) {
+        if let Some(key) = &mut self.key {
+            key.fresh_until = key.fetched_at;
+            self.doubted = Some(key.config.clone());
+        }
+    }
+
+    /// The same for a key that surely is outdated, and so may not stand in.
+    pub(crate) fn forget(&mut self) {
+        self.doubt();
+        self.key = None;
+    }
+
     /// Whether the Leader that is `source` promises receipts. That holds for as long as its key does, since a proxy that
     /// answers in its place may serve a copy of the key too.
     pub(crate) async fn promises_receipts(
@@ -222,13 +258,13 @@ impl KeySlot {
                 // This caller has waited out another's fetch, which stands for its own.
                 Some((ended, error)) if patience.is_zero() && *ended > began => return Err(error.clone()),
                 _ => {
-                    let fetched = source.fetch(patience).await;
+                    let fetched = source.fetch_after(self.doubted.as_ref(), patience).await;
                     fetched.inspect_err(|error| self.failure = Some((Instant::now(), error.clone())))?
                 }
             },
             Some(key) if key.is_before(key.fresh_until, now) => return Ok(key.config.clone()),
             Some(key) => {
-                let fetch = source.fetch(patience.min(REVALIDATION_TIMEOUT / 4));
+                let fetch = source.fetch_after(self.doubted.as_ref(), patience.min(REVALIDATION_TIMEOUT / 4));
                 match tokio::time::timeout(REVALIDATION_TIMEOUT, fetch).await {
                     Ok(Ok(fetched)) => fetched,
                     // An operator that answers with a refusal may have dropped the task, and its key with it.
@@ -240,6 +276,7 @@ impl KeySlot {
                 }
             }
         };
+        self.doubted = None;
         Ok(self.key.insert(fetched).config.clone())
     }
 }

@@ -120,7 +120,7 @@ impl<'a> Route<'a> {
         let outcome = self.relay.send(&key, request, self.timeout).await;
         match &outcome {
             Ok(_) => {}
-            Err(error) if is_key_refused(error) => self.key.lock().await.key = None,
+            Err(error) if is_key_refused(error) => self.key.lock().await.forget(),
             // A relay may put an error of its own in place of the gateway's word that the key is closed.
             Err(_) => self.key.lock().await.key.iter_mut().for_each(FetchedKey::mark_suspect),
         }

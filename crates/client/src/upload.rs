@@ -21,9 +21,9 @@ use crate::{
     Aggregator, Backoff, Error, Measurement, Relay, SavedKeys, Sharder,
     aggregator::REQUEST_TIMEOUT,
     bulk_size::{BulkSize, Streak},
-    error::{check_status, is_labelled},
+    error::{Failure, check_status, is_labelled},
     http::Http,
-    keys::{FetchedKey, KeySlot, KeySource},
+    keys::{KeySlot, KeySource},
     relay::{self, Route},
 };
 
@@ -284,8 +284,8 @@ impl Client {
     /// That says nothing about the Helper's key, which still stands in if the Helper cannot be reached.
     pub async fn forget_keys(&self) {
         let mut keys = self.keys.lock().await;
-        keys.leader.key = None;
-        keys.helper.key.iter_mut().for_each(FetchedKey::mark_stale);
+        keys.leader.forget();
+        keys.helper.doubt();
     }
 
     async fn key_of(
@@ -326,7 +326,9 @@ impl Client {
                 };
                 let path = self.leader.path(&path);
                 let result = self.leader.send_inspecting(head, &path, body.clone(), timeout, inspect).await;
-                Ok(result.inspect_err(|failure| signs.is_unavailable = failure.is_unavailable)?)
+                result
+                    .inspect_err(|failure| signs.is_unavailable = failure.is_unavailable)
+                    .map_err(Failure::of_upload)
             }
         }
     }
@@ -475,7 +477,7 @@ pub fn join<'a>(reports: impl IntoIterator<Item = &'a SealedReport>) -> Bytes {
 ///
 /// It believes an empty success, as DAP has it. Only a [`Client`] demands the receipt that a splitsum Leader gives.
 pub fn read_reply(draft: Draft, response: &Response<Bytes>) -> Reply {
-    check_status(response)?;
+    check_status(response).map_err(Failure::of_upload)?;
     let failures = match (draft.rules().uploads, response.status(), &response.body()[..]) {
         (_, StatusCode::OK | StatusCode::CREATED, []) | (Uploads::Bulk, StatusCode::NO_CONTENT, []) => {
             Some(Vec::new())

@@ -117,6 +117,19 @@ async fn a_filter_s_page_neither_refuses_nor_accepts_a_report() {
 }
 
 #[tokio::test]
+async fn a_proxy_s_page_does_not_show_that_a_report_was_not_stored() {
+    for (status, may_be_stored) in [(302, true), (403, true), (404, true), (413, false), (429, false)] {
+        let server = StandIn::start(move |_, _| reply(status, "<h1>Sorry</h1>")).await;
+        let outcome = client(&server, Draft::V18).with_patience(Duration::ZERO).upload(&SLOW_PAGE).await;
+        match outcome {
+            Err(Error::Unknown { .. }) if may_be_stored => {}
+            Err(Error::Retry { .. }) if !may_be_stored => {}
+            other => panic!("{status}: {other:?}"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn no_reply_but_dap_s_own_accepts_or_refuses_a_report() {
     let typed = |status: u16, media, body: &'static str| {
         ::http::Response::builder().status(status).header("content-type", media).body(body.into()).ok()
