@@ -150,6 +150,7 @@ still open.
 | [bug-census-reads-all-history](bug-census-reads-all-history.md) | Each census read a task's whole ledger |
 | [bug-clock-falls-after-date-test](bug-clock-falls-after-date-test.md) | A foreign Helper's clock could fall back just after a test of dates |
 | [bug-closed-hour-never-settles](bug-closed-hour-never-settles.md) | Behind a proxy, `upload` into a closed hour said "run it again" for ever |
+| [bug-closed-key-behind-a-cache](bug-closed-key-behind-a-cache.md) | Behind a cache, a closed key failed every upload for a day |
 | [bug-closed-standard-error-ends-a-command](bug-closed-standard-error-ends-a-command.md) | A command died when its standard error was closed |
 | [bug-collect-closes-a-running-bucket](bug-collect-closes-a-running-bucket.md) | With a Janus Leader, `collect` closed a bucket that was still running |
 | [bug-collect-early-is-never-asked](bug-collect-early-is-never-asked.md) | `collect` did not ask early for an imported task at an older Leader |
@@ -166,6 +167,7 @@ still open.
 | [bug-damaged-reply-is-believed](bug-damaged-reply-is-believed.md) | A damaged reply finished a job wrongly |
 | [bug-damaged-share-is-stored](bug-damaged-share-is-stored.md) | One damaged reply became a result that never decrypts |
 | [bug-damaged-voter-blocks-control](bug-damaged-voter-blocks-control.md) | A damaged voter that was due to leave kept control on two voters |
+| [bug-date-read-as-seconds](bug-date-read-as-seconds.md) | A date without hyphens was read as Unix seconds |
 | [bug-dead-batch-takes-its-buckets](bug-dead-batch-takes-its-buckets.md) | A sealed batch that could not be released took its sound buckets with it |
 | [bug-dead-disk-is-never-replaced](bug-dead-disk-is-never-replaced.md) | A node with a dead disk was never replaced, and a spare with one was chosen |
 | [bug-deferring-helper-never-counts](bug-deferring-helper-never-counts.md) | Nothing counted with a DAP-18 Helper that deferred for long |
@@ -174,8 +176,10 @@ still open.
 | [bug-drills-pass-through-a-stall](bug-drills-pass-through-a-stall.md) | Drills passed through a stall, and with broken proxies |
 | [bug-duplicates-end-a-hold](bug-duplicates-end-a-hold.md) | Duplicates made a rush look calm |
 | [bug-empty-post-states-no-length](bug-empty-post-states-no-length.md) | An empty POST stated no length |
+| [bug-end-returns-before-lanes-hear](bug-end-returns-before-lanes-hear.md) | `task end` succeeded while a lane still took uploads |
 | [bug-ended-task-misses-lifted-start](bug-ended-task-misses-lifted-start.md) | An ended task never heard that the Helper's start was lifted |
 | [bug-ended-task-takes-uploads](bug-ended-task-takes-uploads.md) | Ended and withdrawn tasks acknowledged uploads |
+| [bug-error-page-says-retry](bug-error-page-says-retry.md) | A proxy's error page made a stored upload look untaken |
 | [bug-error-prints-a-private-key](bug-error-prints-a-private-key.md) | An error printed a private key |
 | [bug-expired-reports-block-repair](bug-expired-reports-block-repair.md) | Expired reports blocked the repair of an unused task |
 | [bug-failures-starve-bulk-upload](bug-failures-starve-bulk-upload.md) | Failures that were not about size made `upload` 12 to 100 times slower |
@@ -260,6 +264,7 @@ still open.
 | [bug-proxy-s-retry-looks-like-a-refusal](bug-proxy-s-retry-looks-like-a-refusal.md) | Behind nginx, `upload` called a counted DAP-09 report `refused` |
 | [bug-quiet-proxy-is-cut-off](bug-quiet-proxy-is-cut-off.md) | A quiet proxy's HTTP/2 connection was cut off after 40 s |
 | [bug-quorumless-triple-is-moved](bug-quorumless-triple-is-moved.md) | A triple that was down was given to spares, and then waited for strangers |
+| [bug-range-read-as-an-offset](bug-range-read-as-an-offset.md) | A range of times was read as a time with an offset |
 | [bug-rebooted-voter-waits-for-a-silent-one](bug-rebooted-voter-waits-for-a-silent-one.md) | Three waits that only the operator ends |
 | [bug-recover-as-root](bug-recover-as-root.md) | `recover` as root left a node that could not start |
 | [bug-recover-asks-too-few-nodes](bug-recover-asks-too-few-nodes.md) | `recover` asked too few nodes |
@@ -296,7 +301,7 @@ still open.
 | [bug-slow-witness-keeps-time-behind](bug-slow-witness-keeps-time-behind.md) | A Helper whose clock was behind kept the Leader's time behind for good |
 | [bug-small-size-limit-stops-upload](bug-small-size-limit-stops-upload.md) | `upload` did not get past a proxy's limit below 512 KB |
 | [bug-stale-node-refuses-lifted-start](bug-stale-node-refuses-lifted-start.md) | A node refused uploads for a start that had been lifted |
-| [bug-starved-leader-stops-accepting](bug-starved-leader-stops-accepting.md) | An overloaded Leader that is starved of CPU accepted nothing for minutes (open) |
+| [bug-starved-leader-stops-accepting](bug-starved-leader-stops-accepting.md) | An overloaded Leader stored uploads only for senders that had left |
 | [bug-step-misdates-an-overlap](bug-step-misdates-an-overlap.md) | A step of the clocks misdated a token's overlap and a task's end |
 | [bug-stop-cuts-a-slow-upload](bug-stop-cuts-a-slow-upload.md) | SIGTERM cut off a slow upload |
 | [bug-stopped-collect-deletes-a-foreign-result](bug-stopped-collect-deletes-a-foreign-result.md) | Stopping `collect` destroyed a batch at a Janus Leader |
