@@ -3,7 +3,7 @@
 use std::{os::unix::fs::MetadataExt, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use multiraft::{NodeId, Objection, Survivors, Traces};
+use multiraft::{Lost, NodeId, Objection, Survivors, Traces};
 use server::config::Config;
 use state::{GroupId, GroupKind, control::split_version};
 
@@ -24,7 +24,8 @@ pub(crate) struct Args {
     /// Every group of which this node has a replica
     #[arg(long, conflicts_with = "groups")]
     all: bool,
-    /// The IDs of nodes that are gone for good, such as 2,3. Nothing is changed while any other node is silent
+    /// The IDs of nodes that are gone for good, such as 2,3. Nothing is changed unless every other node answers.
+    /// Without this, a node whose machine refuses connections is presumed lost
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     lost: Vec<u32>,
     /// Go ahead. Without this, the command only says what it risks
@@ -57,7 +58,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let called_lost = args.lost.into_iter().map(NodeId).collect();
     let survivors =
         multiraft::ask_survivors(&config.cluster()?, &server::env::Machines, &asked, &called_lost).await;
-    let Survivors { members, lost, silent, version, objections } =
+    let Survivors { members, lost, presumed, silent, version, times_forced, objections } =
         survivors.with_context(|| format!("cannot recover {} on {}", groups[0], config.name))?;
     let name = |node: &NodeId| format!("node {node} ({})", members[node]);
     let list = |nodes: Vec<&NodeId>| {
@@ -72,11 +73,13 @@ pub(crate) async fn run(args: Args) -> Result<()> {
             list(silent.iter().collect())
         );
     }
+    let lost = Lost { named: called_lost, presumed };
     for group in groups.into_iter().filter(|group| !objections.contains_key(&multiraft::GroupId(group.0))) {
         // Nodes hold what control decided, under versions that it must not use again.
         let (era, index) = split_version(if group == GroupId::CONTROL { version } else { 0 });
-        let traces = Traces { times_forced: era.into(), index };
-        let forced = multiraft::force_beyond(&config.cluster()?, multiraft::GroupId(group.0), traces);
+        let id = multiraft::GroupId(group.0);
+        let traces = Traces { times_forced: times_forced[&id].max(era.into()), index };
+        let forced = multiraft::force_beyond(&config.cluster()?, id, traces, &lost);
         let forced = forced.with_context(|| format!("cannot recover {group} on {}", config.name))?;
         print::text(format!(
             "{group} goes on from entry {} of term {}",

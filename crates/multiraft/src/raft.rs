@@ -142,3 +142,12 @@ pub(crate) fn config(timing: &Timing) -> openraft::Config {
         ..Default::default()
     }
 }
+
+/// How far a forced replica raises its term. It is far more elections than the lost members can have held
+/// unseen, so that the forced log outranks theirs.
+pub(crate) const TERM_LEAP: u64 = 1 << 20;
+
+/// How often a group had been forced by the time of this term.
+pub(crate) fn times_forced(term: u64) -> u64 {
+    term / TERM_LEAP
+}

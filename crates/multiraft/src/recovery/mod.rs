@@ -13,10 +13,11 @@
 //!
 //! If marks show that the highest position is on no disk, that never happens, and the group stays down.
 //! `sole_voter` holds the operator's last resort, for when the others are gone for good, and `survivors`
-//! checks that it is used on the right replica.
+//! checks that it is used on the right replica. `overruled` halts the group if that turns out to have been the wrong one.
 
 pub(crate) mod borrowing;
 mod inquiry;
+pub(crate) mod overruled;
 pub(crate) mod sole_voter;
 pub(crate) mod survey;
 pub(crate) mod survivors;

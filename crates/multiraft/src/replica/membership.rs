@@ -37,6 +37,7 @@ use super::liveness::Follower;
 use super::{Context, Raft, Replica};
 use crate::api::NodeId;
 use crate::message::{self, Request};
+use crate::net::{ConnectionClass, Packet};
 use crate::raft::{Change, LogId, MemberInfo, ReplicaId, StoredMembership, awaited, is_majority, members};
 
 /// The preferred node gets the lead back once it has been fit for this many acks.
@@ -199,13 +200,18 @@ impl Reconciler<'_> {
     async fn add_learner(&self, group: &Observation) -> bool {
         let has_member =
             |node| members(group.stored.membership()).any(|id| id.node == node && group.is_wanted(id));
-        for &node in group.wanted.iter().filter(|&&node| !has_member(node)) {
+        let presumed = self.replica.presumed.lock().clone();
+        for &node in
+            group.wanted.iter().filter(|&&node| !has_member(node) && !presumed.nodes().contains(&node))
+        {
             // The node may wipe an old replica on this order, which only a real leader may give.
             if self.replica.confirm_lead(self.raft).await.is_err() {
                 return false;
             }
             let request = Request::AddLearner(self.replica.group, self.replica.committed_members());
-            if let Ok(learner) = message::call::<ReplicaId>(&self.context.net, node, &request).await {
+            let request = Packet::new(&(request, &presumed), Vec::new());
+            let reply = self.context.net.call(node, ConnectionClass::Urgent, request).await;
+            if let Ok(Ok(learner)) = reply.as_ref().map(message::decode_reply::<ReplicaId>) {
                 tracing::info!(group = %self.replica.group, %learner, "adding a learner");
                 self.change(
                     &group.stored,

@@ -9,6 +9,7 @@ mod inherited;
 mod links;
 mod machine;
 mod moving;
+mod overruled;
 mod recovery;
 mod removal;
 mod rig;

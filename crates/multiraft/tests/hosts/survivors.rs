@@ -2,7 +2,7 @@
 
 use std::net::{SocketAddr, TcpStream};
 
-use multiraft::{Objection, Survivors};
+use multiraft::{Lost, Objection, Survivors};
 
 use crate::machine::Diaries;
 use crate::rig::*;
@@ -94,7 +94,7 @@ fn a_forced_replica_counts_on_from_beyond_the_traces_of_its_group() {
     let mut rig = Rig::grown(4, timing());
     (1..=3).for_each(|node| rig.stop(node));
     let traces = multiraft::Traces { times_forced: 2, index: 25_000 };
-    multiraft::force_beyond(&rig.configs[&3], GROUP, traces).unwrap();
+    multiraft::force_beyond(&rig.configs[&3], GROUP, traces, &Lost::default()).unwrap();
     rig.start(3);
     assert!(rig.propose(3, "next") > traces.index);
     assert_eq!(rig.on(4, |host| async move { host.times_forced(GROUP, TIMEOUT).await }), Some(3));
@@ -172,7 +172,9 @@ fn a_survivor_that_the_network_hides_is_not_taken_for_lost() {
     let survivors = ask_naming(&rig, 3, &[]).unwrap();
     assert_eq!(survivors.lost, [NodeId(1)].into(), "it is taken for lost");
     assert_eq!(survivors.objections[&GROUP], Objection::IsSilent(NodeId(2)));
-    assert!(ask_naming(&rig, 3, &[2]).unwrap().objections.is_empty());
+    let survivors = ask_naming(&rig, 3, &[2]).unwrap();
+    assert_eq!(survivors.objections[&GROUP], Objection::IsSilent(NodeId(1)), "a list of lost nodes is whole");
+    assert!(ask_naming(&rig, 3, &[1, 2]).unwrap().objections.is_empty());
 }
 
 #[test]

@@ -125,8 +125,8 @@ impl AdminEndpoint {
     fn why_out_of_touch(&self) -> String {
         let control = self.host.replicas().into_iter().find(|replica| replica.group.0 == GroupId::CONTROL.0);
         match control {
-            Some(replica) if replica.halted.as_deref() == Some(multiraft::OLD_DISKS) => {
-                format!("the node's replica of control has halted: {}", multiraft::OLD_DISKS)
+            Some(multiraft::ReplicaStatus { halted: Some(cause), .. }) => {
+                format!("the node's replica of control has halted: {cause}")
             }
             // No token can be checked yet, so the nodes are given by their numbers alone.
             Some(replica) if !replica.waits_for.is_empty() => {

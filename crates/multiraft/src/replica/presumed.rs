@@ -1,0 +1,105 @@
+//! The nodes that a forced group merely presumed to be lost, since nothing ran at their addresses.
+//!
+//! Such a node may only have been stopped or hidden, and may hold entries that the group gave up. So it is neither rebuilt
+//! nor told to delete its replica until it has shown that it holds none. If it does hold some, the group halts.
+//! `recovery::overruled` does the asking.
+//!
+//! The record is a file in the replica's folder, which each new learner inherits. Older releases ignore it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::{GroupId, NodeId};
+use crate::disk::{Disk, files};
+use crate::raft::{LogId, term_of, times_forced};
+
+/// One replica's record.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Presumed {
+    /// How often this history of the group has been forced.
+    times_forced: u64,
+    nodes: BTreeMap<NodeId, Presumption>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Presumption {
+    /// The last entry that the group kept when it was first forced without the node.
+    kept: LogId,
+    /// How often it had been forced after that.
+    times_forced: u64,
+    /// Whether the node has been found to hold later entries.
+    holds_more: bool,
+}
+
+impl Presumed {
+    /// A record that is missing or damaged is an empty one.
+    pub(crate) fn read(disk: &Disk, group: GroupId) -> io::Result<Self> {
+        files::read(&disk.cipher, &path(disk, group))
+            .or_else(|error| if files::is_damage(&error) { Ok(Self::default()) } else { Err(error) })
+    }
+
+    /// Stores it durably. An empty one takes no file.
+    pub(crate) fn save(&self, disk: &Disk, group: GroupId) -> io::Result<()> {
+        if !self.nodes.is_empty() {
+            return files::replace(disk, &path(disk, group), self);
+        }
+        let removed = disk.storage.remove(&path(disk, group));
+        files::unless_missing(removed.and_then(|()| disk.storage.sync_dir(&disk.group_dir(group))))
+    }
+
+    /// Notes that the group is forced to go on from the entry `kept` in `term`, without these nodes.
+    pub(crate) fn add(&mut self, nodes: &BTreeSet<NodeId>, kept: LogId, term: u64) {
+        self.times_forced = times_forced(term);
+        let new = Presumption { kept, times_forced: self.times_forced, holds_more: false };
+        nodes.iter().for_each(|&node| _ = self.nodes.entry(node).or_insert(new));
+    }
+
+    /// Forgets a node that the operator has given up.
+    pub(crate) fn give_up(&mut self, node: NodeId) {
+        self.nodes.remove(&node);
+    }
+
+    /// Takes a node's word that its log ends at `last`. It may have been rebuilt meanwhile, and so hold this very history.
+    pub(crate) fn hear(&mut self, node: NodeId, last: Option<LogId>) {
+        let Some(presumption) = self.nodes.get_mut(&node) else { return };
+        let own_history = presumption.times_forced..=self.times_forced;
+        match last {
+            Some(last) if last > presumption.kept && !own_history.contains(&times_forced(term_of(&last))) => {
+                presumption.holds_more = true;
+            }
+            _ => self.give_up(node),
+        }
+    }
+
+    /// The nodes that have yet to show that they hold nothing more.
+    pub(crate) fn nodes(&self) -> BTreeSet<NodeId> {
+        self.nodes.keys().copied().collect()
+    }
+
+    /// A node that has been found to hold more, if there is one.
+    pub(crate) fn overruled(&self) -> Option<NodeId> {
+        self.nodes.iter().find(|(_, it)| it.holds_more).map(|(&node, _)| node)
+    }
+
+    /// Where the history of `node` and this one part, if it has been found to hold more.
+    pub(crate) fn fork_with(&self, node: NodeId) -> Option<LogId> {
+        self.nodes.get(&node).filter(|it| it.holds_more).map(|it| it.kept)
+    }
+
+    /// What the operator is told while the replica stands still for such a node.
+    pub(crate) fn why_halted(&self) -> Option<String> {
+        let node = self.overruled()?;
+        Some(format!(
+            "`splitsum recover` took node {node} for lost, but it is back and holds entries that were given up. To go on \
+             from those, and give up what the group has done since, stop that node and run `recover` there. To give \
+             them up instead, start it with an empty data_dir"
+        ))
+    }
+}
+
+fn path(disk: &Disk, group: GroupId) -> PathBuf {
+    disk.group_dir(group).join("presumed")
+}
