@@ -32,6 +32,8 @@ pub(crate) struct Context {
     pub machines: Arc<dyn Machines>,
     pub directory: DirectoryCache,
     pub reach: Mutex<Reach>,
+    /// The nodes that have lately refused a call, as one does that does not know this node.
+    pub refusers: Mutex<BTreeSet<NodeId>>,
     pub replicas: ReplicaTable,
     /// Notified when any replica applies a leader's first entry.
     pub new_term: Arc<Notify>,
@@ -55,6 +57,7 @@ impl Context {
             machines,
             directory: DirectoryCache::default(),
             reach: Reach::new(node).into(),
+            refusers: Mutex::default(),
             replicas: ReplicaTable::default(),
             new_term: Arc::default(),
         }

@@ -207,6 +207,46 @@ fn an_old_disk_does_not_make_a_node_forget_the_keys_that_it_was_given() {
     assert!(!reaches(&rig, 1, 3), "a directory from the source has the last word");
 }
 
+/// Node 2 has given node 3 a pass. Only node 3 runs, and node 2 has lost its data and knows only its own key.
+fn restored_beside_a_stranger(revokes_it: bool) -> Rig {
+    let mut rig = Rig::grown(3, timing());
+    pin(&mut rig, &[1, 2, 3]);
+    let pins = rig.directory.pins.clone();
+    rig.on(2, |host| async move { host.mark_format(5).await }).unwrap();
+    until("the pass is stored", || rig.configs[&3].data_dir.join("passes").exists());
+    rig.kill(3);
+    let floor = rig.root.path().join("witness-2-floor");
+    if revokes_it {
+        let before = std::fs::read(&floor).unwrap();
+        pin(&mut rig, &[1, 2]);
+        until("the floor is raised", || std::fs::read(&floor).unwrap() != before);
+    }
+    (1..=2).for_each(|node| rig.kill(node));
+    if !revokes_it {
+        std::fs::remove_file(floor).unwrap();
+    }
+    let config = rig.configs.get_mut(&2).unwrap();
+    std::fs::remove_dir_all(&config.data_dir).unwrap();
+    config.pins = [(NodeId(2), pins[&NodeId(2)])].into();
+    (2..=3).for_each(|node| rig.start(node));
+    rig
+}
+
+#[test]
+fn a_node_with_old_keys_trusts_a_later_member_that_shows_its_pass() {
+    let rig = restored_beside_a_stranger(false);
+    until("they reach each other", || reaches(&rig, 3, 2) && reaches(&rig, 2, 3));
+}
+
+#[test]
+fn a_pass_is_void_once_its_holder_is_known_to_be_revoked() {
+    let rig = restored_beside_a_stranger(true);
+    for _ in 0..60 {
+        assert!(!reaches(&rig, 3, 2));
+        std::thread::sleep(timing().tick);
+    }
+}
+
 #[test]
 fn a_format_that_a_machine_cannot_read_halts_its_replica_and_is_no_fault_of_the_disk() {
     let rig = Rig::grown(3, timing());
