@@ -3,15 +3,20 @@
 //! They are those of the nodes that control is placed on. But placement says only what is wanted: during a move, or
 //! after `splitsum recover`, control can be up while most of those nodes are gone. Nothing could mend that without the
 //! time, so control's real voters then give it, and other members make their number up to three.
+//!
+//! A node that cannot call most of those it needs asks for their clocks through its partners, as it does for the metadata.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use futures::future::join_all;
-use state::{GroupId, NodeId, control::ClusterMetadata};
+use bytes::Bytes;
+use futures::future::{join_all, select_ok};
+use state::{Capability, GroupId, NodeId, control::ClusterMetadata, format};
 use tokio::time::Instant;
 
 use super::{CLOCK_TIMEOUT, Core};
 
+/// The first byte of a call that asks for a third node's clock.
+pub(crate) const CALL_TAG: u8 = b't';
 /// How many clocks outvote one that is wrong.
 const WITNESSES: usize = 3;
 /// How many members are asked at most, when control's voters are too few.
@@ -24,7 +29,10 @@ impl Core {
     /// Reads the clocks that count. `None` if this process was paused meanwhile, so that the readings are old.
     pub(super) async fn ask_witnesses(&self, metadata: &ClusterMetadata) -> Option<Readings> {
         let (placed, readings) = self.ask_clocks(metadata.placement.nodes(GroupId::CONTROL)).await?;
-        if 2 * readings.iter().flatten().count() > readings.len() {
+        if is_majority(&readings) {
+            return Some((placed, readings));
+        }
+        if let Some(readings) = self.ask_through_partners(metadata, &placed, &readings).await {
             return Some((placed, readings));
         }
         let voters = self.env.groups.voters_if_up(GroupId::CONTROL, CLOCK_TIMEOUT).await;
@@ -48,4 +56,43 @@ impl Core {
         let readings = join_all(nodes.iter().map(|&node| self.wall_clock(node))).await;
         (asked.elapsed() < 2 * CLOCK_TIMEOUT).then_some((nodes, readings))
     }
+
+    /// Reads the clocks of `nodes` afresh, through partners for those that gave no `direct` reading. `None` unless most answer.
+    async fn ask_through_partners(
+        &self,
+        metadata: &ClusterMetadata,
+        nodes: &[NodeId],
+        direct: &[Option<Duration>],
+    ) -> Option<Vec<Option<Duration>>> {
+        let is_silent = |node: &NodeId| nodes.iter().zip(direct).any(|it| it == (node, &None));
+        let partners = BTreeSet::from_iter(metadata.placement.partners(self.id).filter(|id| !is_silent(id)));
+        if partners.is_empty() || !metadata.format.has(Capability::Mending) {
+            return None;
+        }
+        let through = async |partner, node| {
+            let call = format::append(&node, vec![CALL_TAG]).into();
+            let answer = self.env.groups.call(partner, call, CLOCK_TIMEOUT).await.ok_or(())?;
+            format::decode::<Duration>(&answer).map_err(drop)
+        };
+        let read = async |&node: &NodeId| {
+            if !is_silent(&node) {
+                return self.wall_clock(node).await;
+            }
+            let ways = Vec::from_iter(partners.iter().map(|&partner| Box::pin(through(partner, node))));
+            select_ok(ways).await.ok().map(|(reading, _)| reading)
+        };
+        let asked = Instant::now();
+        let readings = join_all(Vec::from_iter(nodes.iter().map(read))).await;
+        (asked.elapsed() < 2 * CLOCK_TIMEOUT && is_majority(&readings)).then_some(readings)
+    }
+
+    /// Answers a partner that asks for the clock of a node that it cannot call.
+    pub(crate) async fn relay_clock(&self, call: &[u8]) -> Option<Bytes> {
+        let reading = self.wall_clock(format::decode(call).ok()?).await?;
+        Some(format::append(&reading, Vec::new()).into())
+    }
+}
+
+fn is_majority(readings: &[Option<Duration>]) -> bool {
+    2 * readings.iter().flatten().count() > readings.len()
 }
