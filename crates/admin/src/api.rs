@@ -338,6 +338,9 @@ pub struct Join {
     pub member: Member,
     /// The keys that it wants certificates for.
     pub keys: PublicKeys,
+    /// The newest format version that the joining build reads. Release 0.4.0 and earlier do not say.
+    #[serde(default)]
+    pub format: Option<u8>,
 }
 
 /// What a new node needs in order to start.

@@ -135,6 +135,12 @@ fn a_leader_of_the_last_release_is_asked_early_for_an_imported_task() {
     assert_case_passes("collect-early-is-never-asked", "released");
 }
 
+#[test]
+#[ignore = "builds the last release"]
+fn the_join_of_the_last_release_is_refused_once_the_format_is_raised() {
+    assert_case_passes("old-join-is-refused", "released");
+}
+
 /// Runs a script of `tests/cases`, in a mode that needs the last release.
 fn assert_case_passes(name: &str, mode: &str) {
     let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases").join(name);

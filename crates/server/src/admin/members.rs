@@ -50,8 +50,15 @@ impl Session<'_> {
             .ok_or_else(|| ApiError::unauthorized("the invitation is unknown or has run out"))
     }
 
-    pub(super) async fn join(&self, api::Join { member, keys }: api::Join) -> Outcome<api::Joined> {
+    pub(super) async fn join(&self, api::Join { member, keys, format }: api::Join) -> Outcome<api::Joined> {
         let metadata = &self.cache.metadata;
+        // Such a node would be given a place, or another machine's, and then be shut out.
+        if format.unwrap_or(Format::V4.into()) < metadata.format.into() {
+            let needed = u8::from(metadata.format);
+            let cause =
+                format!("the cluster is at format {needed}: join with the release that its nodes run");
+            return Err(control::Declined(cause).into());
+        }
         let request =
             CertificateRequest::new(&member, &metadata.identity.url, &keys).map_err(ApiError::invalid)?;
         let others = metadata.members.values().filter(|other| other.address != member.address);

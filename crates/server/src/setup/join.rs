@@ -21,7 +21,11 @@ pub async fn join(dir: &Path, Invitation(profile): &Invitation, plan: &NodePlan)
     let mut node = PendingNode::new(dir, plan).await?;
     // A join writes no data, so a repeat of it must never delete any.
     drop(node.data.take());
-    let call = api::Join { member: plan.member.clone(), keys: node.public_keys() };
+    let call = api::Join {
+        member: plan.member.clone(),
+        keys: node.public_keys(),
+        format: Some(state::Format::LATEST.into()),
+    };
     let joined = Admin::new(profile.clone())?.call(&call).await.context("cannot join")?;
     node.config.seeds = joined.seeds;
     let config = node.write_keys(joined.id, &profile.ca, &joined.certificates)?;
