@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use futures::future::join_all;
 use state::{
     Capability, GroupId, NodeId,
-    control::{Arrange, BeginEra, ClusterMetadata, Placement},
+    control::{Arrange, ArrangeAroundControl, BeginEra, ClusterMetadata, Placement},
 };
 use tokio::time::sleep;
 
@@ -52,22 +52,42 @@ async fn arrange_once(core: &Core, detector: &mut FailureDetector) -> Result<boo
         silent: detector.silent_for(Duration::ZERO),
         lost: &overdue & &detector.silent_for(replace_after),
     };
-    replace_by_spares(&cache.metadata, &mut command, overdue);
+    let may_move_control = may_move_control(core, &cache.metadata, &command.silent);
+    replace_by_spares(&cache.metadata, &mut command, may_move_control, overdue);
     if due.is_some() && cache.is_ready {
         hold_back_new_groups(&cache.metadata, &mut command);
     }
-    let next = Placement::arranged(&cache.metadata, &command);
+    let next = Placement::arranged(&cache.metadata, &command, may_move_control);
     if next != cache.metadata.placement {
-        core.propose(GroupId::CONTROL, &command).await?;
+        if may_move_control {
+            core.propose(GroupId::CONTROL, &command).await?;
+        } else {
+            core.propose(GroupId::CONTROL, &ArrangeAroundControl(command)).await?;
+        }
     }
     Ok(!next.is_steady())
+}
+
+/// Whether control could carry out another move. It cannot once a vote has left a `silent` node, or is leaving one, until that
+/// node is back or removed. But a move toward a node that is now draining may never end, so it can be called off.
+fn may_move_control(core: &Core, metadata: &ClusterMetadata, silent: &BTreeSet<NodeId>) -> bool {
+    let (placed, voters) =
+        (metadata.placement.nodes(GroupId::CONTROL), core.env.groups.voters(GroupId::CONTROL));
+    let mut earlier = voters.iter().copied().chain(core.env.groups.awaited_by_control());
+    !metadata.format.has(Capability::Mending)
+        || !earlier.any(|id| silent.contains(&id) && !placed.contains(&id))
+        || placed.iter().any(|id| !voters.contains(id) && metadata.placement.draining.contains(id))
 }
 
 /// Calls spares silent until they no longer make a triple, whose groups might get the IDs of forgotten ones.
 fn hold_back_new_groups(metadata: &ClusterMetadata, command: &mut Arrange) {
     let placement = &metadata.placement;
     for &spare in metadata.members.keys().rev().filter(|&&id| !placement.is_placed(id)) {
-        if Placement::arranged(metadata, command).groups.keys().all(|id| placement.groups.contains_key(id)) {
+        if Placement::arranged(metadata, command, true)
+            .groups
+            .keys()
+            .all(|id| placement.groups.contains_key(id))
+        {
             break;
         }
         command.silent.insert(spare);
@@ -90,7 +110,12 @@ async fn replaceable(core: &Core, placement: &Placement, silent: BTreeSet<NodeId
 /// Also calls those of the `overdue` members lost whose places would go to spares.
 ///
 /// While a voter is missing, one reboot stops its groups. So the wait for it should be short where that is cheap.
-fn replace_by_spares(metadata: &ClusterMetadata, command: &mut Arrange, overdue: BTreeSet<NodeId>) {
+fn replace_by_spares(
+    metadata: &ClusterMetadata,
+    command: &mut Arrange,
+    may_move_control: bool,
+    overdue: BTreeSet<NodeId>,
+) {
     let placement = &metadata.placement;
     let is_free = |id: &NodeId| !placement.draining.contains(id) && !command.silent.contains(id);
     let mut candidates = Vec::from_iter(overdue.difference(&command.lost).copied());
@@ -102,7 +127,7 @@ fn replace_by_spares(metadata: &ClusterMetadata, command: &mut Arrange, overdue:
         metadata.members.keys().copied().filter(is_free).filter(|&id| !placement.is_placed(id)),
     );
     let spares_left = |command: &Arrange| {
-        let next = Placement::arranged(metadata, command);
+        let next = Placement::arranged(metadata, command, may_move_control);
         spares.iter().filter(|&&id| !next.is_placed(id)).count()
     };
     let mut left = spares_left(command);

@@ -47,7 +47,7 @@ pub use self::{
         Authority, Drain, Invite, IsInvited, Join, JoinWithKey, KeyPin, Member, Remove, RemoveReleased,
         STILL_MOVING, STILL_PLACED,
     },
-    placement::{Arrange, Group, Placement, Settled, Stage, TakeOrder},
+    placement::{Arrange, ArrangeAroundControl, Group, Placement, Settled, Stage, TakeOrder},
     policy::{ChangePolicy, Policy},
     requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
     standing::{
@@ -229,6 +229,7 @@ impl Machine for Control {
             Remove::TAG => message.answer(|command| state.remove(command)),
             RemoveReleased::TAG => message.answer(|command| state.remove_released(command)),
             BeginEra::TAG => message.answer(|command| state.begin_era(command)),
+            ArrangeAroundControl::TAG => message.answer(|command| state.arrange_around_control(command)),
             Arrange::TAG => message.answer(|command| state.arrange(command)),
             TakeOrder::TAG => message.answer(|command| state.take_order(command)),
             Settled::TAG => message.answer(|command| state.settled(command)),

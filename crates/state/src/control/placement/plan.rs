@@ -23,6 +23,7 @@ pub(super) struct Round<'a> {
     pub next: Placement,
     pub metadata: &'a ClusterMetadata,
     command: &'a Arrange,
+    may_move_control: bool,
     /// The members that answer and are not draining, with how many triples each is in.
     pub usable: BTreeMap<NodeId, usize>,
     /// A cluster with three zones waits for a node in each, so that losing a zone stops no group.
@@ -31,7 +32,7 @@ pub(super) struct Round<'a> {
 
 impl Placement {
     /// The placement that `command` leads to. A driver proposes it only if this differs.
-    pub fn arranged(metadata: &ClusterMetadata, command: &Arrange) -> Self {
+    pub fn arranged(metadata: &ClusterMetadata, command: &Arrange, may_move_control: bool) -> Self {
         let staying = metadata.members.iter().filter(|(id, _)| !metadata.placement.draining.contains(id));
         let zones: BTreeSet<_> = staying.clone().map(|(_, member)| &member.zone).collect();
         let usable = staying.filter(|(id, _)| !command.silent.contains(id)).map(|(&id, _)| (id, 0)).collect();
@@ -39,6 +40,7 @@ impl Placement {
             next: metadata.placement.clone(),
             metadata,
             command,
+            may_move_control,
             usable,
             spans_zones: zones.len() >= 3,
         };
@@ -128,7 +130,9 @@ impl Round<'_> {
     /// Whether it is the turn of `old` to leave its triple. A move toward a draining node may never end, as when its
     /// disk is full, so that one is not waited for.
     fn may_swap(&self, triple: usize, old: NodeId) -> bool {
-        if self.next.groups.values().all(|it| it.triple != triple || it.stage == Stage::Settled) {
+        if self.is_paced(triple) && !self.may_move_control {
+            false
+        } else if self.next.groups.values().all(|it| it.triple != triple || it.stage == Stage::Settled) {
             self.may_move()
         } else {
             self.mends() && self.next.draining.contains(&old)
@@ -301,7 +305,11 @@ impl Round<'_> {
             for (id, stage) in groups.map(|(&id, group)| (id, group.stage)).collect::<Vec<_>>() {
                 let may_go =
                     stage == Stage::Settled && self.may_move() || stage == Stage::Moving && self.mends();
-                if may_go && let Some(place) = self.place_for(id.kind()) {
+                let is_held = id == GroupId::CONTROL && !self.may_move_control;
+                if may_go
+                    && !is_held
+                    && let Some(place) = self.place_for(id.kind())
+                {
                     self.send(id, place, id.kind() == GroupKind::Lane);
                 }
             }

@@ -269,6 +269,21 @@ fn a_control_that_was_recovered_uses_no_number_of_the_entries_that_it_lost() {
 }
 
 #[test]
+fn control_stays_for_a_drain_while_it_cannot_move_but_not_for_a_loss() {
+    for size in [4, 6] {
+        let mut cluster = Cluster::of(size);
+        cluster.drain([2], false);
+        let mut voters_after = |down: BTreeSet<_>| {
+            let command = Arrange { now: Time(1), silent: down.clone(), lost: down };
+            cluster.state.arrange_around_control(ArrangeAroundControl(command));
+            BTreeSet::from_iter(cluster.placement().nodes(GroupId::CONTROL))
+        };
+        assert_eq!(voters_after(ids([])), ids([1, 2, 3]));
+        assert!(!voters_after(ids([3])).contains(&NodeId(3)));
+    }
+}
+
+#[test]
 fn control_is_told_to_move_only_one_vote_while_its_former_voter_is_silent() {
     let mut cluster = Cluster::of(6);
     let voters = |cluster: &Cluster| BTreeSet::from_iter(cluster.placement().nodes(GroupId::CONTROL));
