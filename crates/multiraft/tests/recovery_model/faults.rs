@@ -56,6 +56,7 @@ impl System {
         }
         if reboot {
             (replica.mark, replica.loss_beside_marks) = (None, None);
+            replica.travels.forget(id);
         }
         self.start(rules, id);
     }

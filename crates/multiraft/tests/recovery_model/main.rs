@@ -4,8 +4,9 @@
 //! a way to break the rules as they stand. `clauses` shows that the search can fail, by removing each
 //! clause in turn. `control` does both for the clauses that only the control group needs.
 //! `marks` does both for many old disks at once, which only their marks can stop, and `removal` for nodes that are
-//! removed from the cluster. `last_resort` does both for the checks that `recover` makes. `borrowing` adds
-//! entries that come from another member than the leader.
+//! removed from the cluster. `last_resort` does both for the checks that `recover` makes, `witness` for old disks
+//! after a reboot, and `moving` for a replica that comes back from another machine.
+//! `borrowing` adds entries that come from another member than the leader.
 
 mod borrowing;
 mod clauses;
@@ -17,6 +18,7 @@ mod last_resort;
 mod log;
 mod marks;
 mod members;
+mod moving;
 mod raft;
 mod recovery;
 mod removal;
@@ -24,3 +26,4 @@ mod rules;
 mod script;
 mod search;
 mod system;
+mod witness;

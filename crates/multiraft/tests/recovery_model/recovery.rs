@@ -108,6 +108,16 @@ impl Inquiry {
         if counts && rules.has(Clause::CountLosses) { self.learnt.max(marked) } else { self.learnt }
     }
 
+    /// A witness that is ahead of its disk proves a loss, and one of committed entries.
+    fn hear_witness(&mut self, rules: Rules, id: Id, replica: &Replica) {
+        let is_ahead = replica.status != Status::Ready && replica.witness > replica.disk.synced_position();
+        if is_ahead && rules.has(Clause::CountWitness) {
+            self.lost.0 = self.lost.0.with(id);
+            self.learnt = self.learnt.max(replica.witness);
+            self.term = self.term.max(replica.witness.term);
+        }
+    }
+
     fn hear_of(&mut self, log: (Position, Membership)) {
         if log.0 > self.furthest.0 {
             self.furthest = log;
@@ -128,6 +138,7 @@ impl Inquiry {
             self.recovering = self.recovering.with(id);
         }
         self.hear_loss(id, peer.loss());
+        self.hear_witness(rules, id, peer);
         let disk = &peer.disk;
         let position =
             if rules.has(Clause::ReportUnsynced) { disk.log.position() } else { disk.synced_position() };
@@ -184,6 +195,7 @@ impl System {
             self.erase(id);
         } else {
             replica.status = Status::Asking;
+            replica.travels.is_superseded = false;
             replica.record_loss(rules);
             if rules.has(Clause::FreshDirectory) {
                 self[id].directory = self.directory(rules);
@@ -213,6 +225,7 @@ impl System {
         let mut inquiry = self[id].old_answers.unwrap_or_default();
         inquiry.hear_of((self[id].disk.log.position(), self[id].membership()));
         inquiry.hear_loss(id, self[id].loss());
+        inquiry.hear_witness(rules, id, &self[id]);
         inquiry.directory = self[id].directory;
         self.advance(rules, id, inquiry);
     }
@@ -292,7 +305,7 @@ impl System {
             if replica.status == Status::Ready {
                 (replica.loss_on_disk, replica.loss_beside_marks) = (None, None);
             }
-            if replica.status == Status::Ready && !self.removed.has(id) {
+            if replica.status == Status::Ready && !replica.travels.is_superseded && !self.removed.has(id) {
                 (self.faulty, self.forgetful) = (self.faulty.without(id), self.forgetful.without(id));
             }
         }

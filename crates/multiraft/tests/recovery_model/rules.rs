@@ -81,6 +81,18 @@ pub enum Clause {
     SilenceObjects,
     /// Nor while a node keeps files of the group, and cannot say how far they reach.
     UntoldFilesObject,
+    /// If the operator names the lost nodes, one whose machine refuses connections is silent like any other.
+    NamedListIsWhole,
+    /// If not, such a node is presumed lost. Should it come back with a longer log, it is kept and the group halts.
+    HaltForPresumed,
+    /// A witness that is ahead of its disk gives a position to reach, whatever the other disks have lost.
+    CountWitness,
+    /// A witness tells only of what its replica knew to be committed. Off: of all that it had synced.
+    WitnessOnlyCommits,
+    /// Raft's messages are refused between a superseded incarnation and a replica that knows it to be one.
+    RefuseSuperseded,
+    /// A replica that recovers learns of the incarnations that its answerers know.
+    AnswersTellIncarnations,
 }
 
 /// The clauses in force.

@@ -47,6 +47,8 @@ pub struct Budget {
     pub strays: u8,
     pub removals: u8,
     pub loans: u8,
+    pub witnesses: u8,
+    pub moves: u8,
 }
 
 impl Budget {
@@ -63,6 +65,8 @@ impl Budget {
         strays: 0,
         removals: 0,
         loans: 0,
+        witnesses: 0,
+        moves: 0,
     };
     /// For random walks.
     pub const AMPLE: Self = Self {
@@ -78,6 +82,8 @@ impl Budget {
         strays: 4,
         removals: 0,
         loans: 0,
+        witnesses: 0,
+        moves: 0,
     };
 
     fn allowance(&mut self, step: Step) -> Option<&mut u8> {
@@ -94,6 +100,8 @@ impl Budget {
             Step::DeliverStray(_) => &mut self.strays,
             Step::Remove(_) => &mut self.removals,
             Step::Borrow { .. } => &mut self.loans,
+            Step::Witness(_) => &mut self.witnesses,
+            Step::MoveAway(_) => &mut self.moves,
             _ => return None,
         })
     }
@@ -284,6 +292,8 @@ impl Spell {
             Step::Remove(_) => (18, 2, &[]),
             Step::HearOfRemoval(id) => (19, 20, &[id]),
             Step::Borrow { to, .. } => (20, 50, &[to]),
+            Step::Witness(_) => (21, 10, &[]),
+            Step::MoveAway(_) | Step::ComeHome(_) => (22, 4, &[]),
         };
         let is_slow = |slot: u8| self.slow >> (2 * slot) & 3 == 0;
         let for_kind = if is_slow(8 + kind) { 1 } else { 16 };

@@ -9,6 +9,7 @@ use std::ops::{Index, IndexMut};
 
 use crate::log::{Choice, Disk, Entry, Id, Log, Membership, Position, Set, Vote};
 use crate::members::Change;
+use crate::moving::Travels;
 use crate::recovery::{Directory, Inquiry, Mark};
 use crate::rules::Rules;
 
@@ -35,6 +36,9 @@ pub struct Replica {
     pub confirmed: u8,
     /// The removed replicas that it has heard of.
     pub shut_out: Set,
+    /// How far its witness says that it had come. Neither a reboot nor a restore touches that.
+    pub witness: Position,
+    pub travels: Travels,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -137,6 +141,11 @@ pub enum Step {
     Wipe(Id),
     Remove(Id),
     HearOfRemoval(Id),
+    Witness(Id),
+    /// It stops, and starts on another machine from a copy of its disk.
+    MoveAway(Id),
+    /// It stops there, and starts on the disk and the mark that it left behind.
+    ComeHome(Id),
 }
 
 impl System {
@@ -170,8 +179,10 @@ impl System {
             self.change_steps(rules, id, steps);
             self.fault_steps(rules, id, steps);
             self.removal_steps(id, steps);
+            self.witness_steps(rules, id, steps);
+            self.moving_steps(id, steps);
         }
-        steps.retain(|&step| !self.is_refused(step));
+        steps.retain(|&step| !self.is_refused(step) && !self.is_superseded(rules, step));
         if self.can_record(rules) {
             steps.push(Step::Record);
         }
@@ -189,6 +200,7 @@ impl System {
     }
 
     pub fn take(&mut self, rules: Rules, step: Step) {
+        self.pass_on_incarnations(rules, step);
         match step {
             Step::Stand(id) => self.stand(id),
             Step::RequestVote { from, to } => self.request_vote(rules, from, to),
@@ -210,6 +222,9 @@ impl System {
             Step::Wipe(id) => self.wipe(rules, id),
             Step::Remove(id) => self.remove(rules, id),
             Step::HearOfRemoval(id) => self.hear_of_removal(rules, id),
+            Step::Witness(id) => self[id].witness = self.witnessed(rules, id),
+            Step::MoveAway(id) => self.move_away(rules, id),
+            Step::ComeHome(id) => self.come_home(rules, id),
         }
         self.finish_recoveries(rules);
         self.note_confirmations(rules);

@@ -1,0 +1,58 @@
+//! The witness, which shows that a disk is an old copy even after a reboot has cleared its mark.
+
+use crate::log::{Id, Position};
+use crate::rules::{Clause, Rules};
+use crate::script::Script;
+use crate::search::{Budget, Promise, Search};
+use crate::system::Step::{self, PowerCut, Sync, Witness, Write};
+use crate::system::System;
+
+impl System {
+    /// The witness is written at any time, so it lags by any amount. Beyond the fault model, any disk may be restored at a
+    /// reboot while some witness tells of the last commit.
+    pub fn witness_steps(&self, rules: Rules, id: Id, steps: &mut Vec<Step>) {
+        if self.witnessed(rules, id) > self[id].witness {
+            steps.push(Witness(id));
+        }
+        let is_witnessed = || self.replicas.iter().any(|it| it.witness >= self.committed.position());
+        if !rules.has(Clause::OneBadDisk) && is_witnessed() {
+            steps.push(Step::Restart { id, reboot: true, restore: true });
+        }
+    }
+
+    pub fn witnessed(&self, rules: Rules, id: Id) -> Position {
+        let disk = &self[id].disk;
+        let known =
+            if rules.has(Clause::WitnessOnlyCommits) { self.known_committed(id) } else { disk.synced };
+        disk.log.position_at(known.min(disk.synced))
+    }
+}
+
+#[test]
+fn one_witness_keeps_three_old_disks_from_serving_the_past_after_a_reboot() {
+    let search = |rules| {
+        let script = Script::new(rules, 3).then(Write(0)).commit(0, &[1, 2]).then(Witness(1));
+        let script = (0..3).fold(script, Script::restore).ask(0, &[1, 2]);
+        Search::new(script, &[Promise::KeepsCommits], Budget { elections: 1, ..Budget::NOTHING })
+    };
+    let rules = Rules::BARE.without(Clause::OneBadDisk);
+    assert!(search(rules.without(Clause::CountWitness)).nearest_first().broken.is_some());
+    search(rules).exhaust().assert_unbroken("witnessed");
+}
+
+#[test]
+fn a_witness_of_what_was_only_synced_would_stop_a_group_for_one_old_disk() {
+    let heals = |rules| {
+        let script = Script::new(rules, 3).then(Write(0)).then(Sync(0)).then(Witness(0));
+        script.then(PowerCut).restore(0).system.heals(rules)
+    };
+    assert!(heals(Rules::BARE) && !heals(Rules::BARE.without(Clause::WitnessOnlyCommits)));
+}
+
+#[test]
+fn witnesses_break_no_promise_under_random_faults() {
+    let budget = Budget { witnesses: 8, ..Budget::AMPLE };
+    for rules in [Rules::DATA, Rules::CONTROL] {
+        Search::new(Script::new(rules, 3), Promise::ALL, budget).walk(1, 200_000).assert_unbroken(rules);
+    }
+}
