@@ -38,7 +38,12 @@ impl Net {
                 Ok(Ok(id)) if node.is_some_and(|node| node != id) => Presence::Absent,
                 // A proxy that cannot reach the node hangs up.
                 Ok(Err(_)) => Presence::Silent,
-                Ok(Ok(_)) | Err(_) => Presence::Running,
+                // Every cluster counts its nodes from one.
+                Ok(Ok(id)) => match timeout(patience, self.tls.is_stranger(&mut socket, id)).await {
+                    Ok(true) => Presence::Silent,
+                    Ok(false) | Err(_) => Presence::Running,
+                },
+                Err(_) => Presence::Running,
             }
         };
         join_all(targets.map(look)).await.into_iter().max().unwrap_or(Presence::Silent)
