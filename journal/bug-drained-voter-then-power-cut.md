@@ -13,8 +13,12 @@ that is in two triples is relieved of the other one, and not of control's. The r
 
 **Cost.** After such a drain one node is in two triples, until another joins.
 
-**What remains.** Control is still told to make a second move if another of its voters is drained or lost, or if that spreads it over more zones. A power cut before
-the first is removed then needs `recover`. `status` asks for that removal.
+**A second order.** Control was still told to make a second move if another of its voters was drained, or if that spread it over more zones. Placement
+cannot know whom control awaits, but control's leader does. It now proposes `ArrangeAroundControl` while an earlier voter is silent, which moves
+control only for a loss. So such a drain may leave the node's other groups in place too, until the first voter is back or removed.
 
-**Tests.** `placement::tests::control_is_told_to_move_only_one_vote_while_its_former_voter_is_silent`, and the case `drained-voter-then-power-cut`, which is
-expected to fail with `--second`.
+**What remains.** If a second voter is lost before the first is removed, a power cut needs `recover`, as it does for any voter that is gone and has not
+been replaced. `status` asks for that removal.
+
+**Tests.** In `placement::tests`, `control_is_told_to_move_only_one_vote_while_its_former_voter_is_silent` and
+`control_stays_for_a_drain_while_it_cannot_move_but_not_for_a_loss`, and the case `drained-voter-then-power-cut`, with and without `--second`.

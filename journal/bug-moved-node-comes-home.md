@@ -19,7 +19,7 @@ superseded incarnation is refused, and recovers as soon as it hears that it is o
 | Random numbers, of which the last inquiry wins | A late message would accuse a sound replica, perhaps while a partner is down. |
 | Keeping the numbers in `meta` | A node with a full disk could not answer an inquiry. |
 
-The recovery model is unchanged. All that this adds is refused messages and a start without a mark, and the model has both.
+`recovery_model::moving` loses a commit without the refusal, or if a partner that reboots does not learn the numbers again.
 
 **A fault in the fix.** The numbers were first stored by replacing their file, and a failure stopped the replica. A model tester filled one
 node's `/dev/shm` and rebooted another, and the cluster stopped. The file is now made at the start and written in place. If even that fails, the

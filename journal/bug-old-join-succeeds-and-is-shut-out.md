@@ -1,12 +1,14 @@
-# The `join` of 0.4.0 succeeds at format 5, and the node is then shut out (open)
+# The `join` of 0.4.0 succeeded at format 5, and the node was then shut out
 
-**Found by** a model tester, and seen once.
+**Found by** a model tester.
 
-**How it shows.** `join` from the binary of 0.4.0 succeeds against a cluster at format 5. The node that it sets up is then shut out.
+**How it showed.** `join` from the binary of 0.4.0 succeeded against a cluster at format 5. The node that it set up was then shut out.
 
-**Cause,** from reading the code. The cluster admits a node without asking which formats it can read. Once the format is raised,
-members neither call nor answer a node that runs an earlier release.
+**Cause.** The cluster admitted a node without asking which formats it could read. Once the format is raised, members neither call nor answer a
+node that runs an earlier release.
 
-**No fix was tried.** Join and run new nodes with this version's binary.
+**Fix.** The call names the newest format that the build reads. One that names none counts as format 4, and is refused by a cluster that is past it.
 
-**Test.** None yet.
+**Cost.** The old binary can no longer set up a node for the new one to run.
+
+**Test.** `the_join_of_the_last_release_is_refused_once_the_format_is_raised`, which runs the case `old-join-is-refused`.

@@ -1,23 +1,27 @@
-# A node restored from an old backup of its keys trusts nobody
+# A node restored from an old backup of its keys trusted nobody
 
-**Found by** a model tester, working on nodes. **Open.**
+**Found by** a model tester, working on nodes.
 
-**How it shows.** A node is restored from the `node.toml` and `keys` that were saved when it joined. Every other member in that
-`members.json` has been replaced since, so it never reaches its cluster.
+**How it showed.** A node was restored from the `node.toml` and `keys` that were saved when it joined. Every other member in that
+`members.json` had been replaced since, so it never reached its cluster.
 
-**Cause.** It has nothing by which to tell the new members from a removed node, which can sign any certificate with the authority's key.
+**Cause.** It had nothing by which to tell the new members from a removed node, which can sign any certificate with the authority's key.
 
-**What was considered.**
+**Fix.** From format 5, each node gives its partners and control's voters a pass, sealed under its storage key, which names the holder's key and
+the directory's version. A member that is refused shows its pass with its directory. The pass counts only if it is newer than the node's own
+directory and than its floor, a file beside the keys that is raised at each revocation. So a node with current keys trusts no more than before.
 
-| Way | Why not |
+| Also weighed | Why not |
 |---|---|
 | Believe a seed once no pinned key has answered for a while | A thief on the network path can bring that about, also for a node whose pins are current. |
 | Ignore a file that lists fewer than three members | It opens such a node to anyone, and mends only the smallest case. |
-| Each node leaves its newest pins with its partners, sealed under its own storage key | A removed node keeps such a note from when it was a member. A version beside `members.json` stops that replay only for a node whose file is later than the removal. A restored node would then trust any member since its backup, and not only those in it. It also needs a new file, new calls and a connection to an untrusted node. Not built. |
 | Order two files by their members, with no version | A node that joins and is removed leaves the file as it was before. |
 
-The restored node knows only its backup, and a node that was removed since knows all that a member knew then. So whatever a true member could show it, such a node can show too.
+**Cost.** A restored node trusts any node that has been a member since its backup, where it trusted those in the backup. Each node makes about five
+calls each ten minutes, and one synced write in `keys_dir` at each start and revocation.
 
-**Meanwhile.** `status` names the node and the remedy: copy `keys/members.json` from a healthy node, which now counts even beside an old disk.
+**What remains.** A member that has never run beside the node has no pass, and can show nothing that a removed node could not. If all its partners and
+control's voters are such, `status` names the remedy: copy `keys/members.json` from a healthy node.
 
-**Test.** The case `stale-pins backup`, which is expected to fail.
+**Tests.** The case `stale-pins backup`, and in `hosts::access` those with a pass. `a_node_with_old_keys_trusts_a_member_that_it_has_never_run_beside`
+is expected to fail.

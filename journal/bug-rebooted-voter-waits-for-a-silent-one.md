@@ -10,6 +10,7 @@ merely rebooted. Any rule that lets them go on in the second case loses the entr
 |---|---|
 | Count C's word if its process has run throughout | C may never have been sent the entry. |
 | The leader logs that A is silent, and commits only on B and C from then on | That is a group of two. If B then fails and A returns, A and C must wait, where today they go on. It also ends R15. |
+| Let C vouch for B if it led, and heard B until just before it went | Between that and its reboot B may have voted for A and committed with it. Only a bound on time excludes that. |
 | Keep the mark on a second disk | A restore of the whole machine brings back both, which R16 allows for. |
 
 A spare ends the exposure after 30 s. Test: the case `one-down-one-reboots`.

@@ -28,12 +28,31 @@ on the stopped node's port, or if a partner's report of its links says that it a
 **A fourth.** A survivor that had gone on alone and then rebooted could not object. On 0.4.0 it cannot say how far its files reach, and now objects
 if it keeps any. On any release it exited after 5 s if the group was control. It now stays up if its cluster has three nodes.
 
-**What remains.** A firewall that answers with TCP resets, in both directions and for every running node, looks exactly like a machine whose node is
-stopped. Asking for `--lost` even then would close that, and would break each script that follows the manual of 0.4.0 on a machine that is up.
+**A fifth.** A machine that refuses connections may hold a survivor that is stopped, or behind a firewall that answers both ways with TCP
+resets. Its fuller replica was overruled, even beside a `--lost` that left it out, and was deleted when it came back. Now:
+
+- A list given with `--lost` is whole, and the manual always gives one. A dead machine is silent and so needs the list anyway.
+- Without a list such a node is only *presumed* lost. Each replica of the forced group keeps that in a file, which new learners inherit, and
+  asks the node every second. Until it has answered it is neither rebuilt nor told that it is no member. If it holds more, the replica stands
+  still until the operator empties that node, or runs `recover` on either side.
+
+**A sixth,** by a model tester of the operator's tools: another cluster's node at a lost node's address, with the same ID, counted as running, so
+`--lost` was refused for good. Its certificate is now checked, and it counts as silent. A program that accepts a connection and says nothing
+still blocks the command, since a paused survivor does just the same. Blocking that address ends it. Test: `recover-stranger-blocks-lost`, whose
+run with `quiet` is expected to fail.
+
+**What remains.** Without `--lost`, the group serves without the hidden survivor's entries for as long as that stays hidden. To the command, that
+case and the loss of two nodes on machines that are up are the same, byte for byte. These were considered:
+
+| Way | Why not |
+|---|---|
+| Always ask for `--lost` | It closes the hole, and breaks each script that follows the manual of 0.4.0 on machines that are up. |
+| Release nothing until each presumed node is removed | It breaks the same scripts later, and uploads would still fork. |
+| Presume only if this node saw the others go before it stopped | A firewall that appears while it runs looks the same, and a power cut leaves no such record. |
 
 **Cost.** Up to 128 connections at a time. It listens for 3 s, and takes 3 s more for each wave that has a node that does not answer. The operator must
-name machines that are off.
+name machines that are off, and with `--lost` all of them. A node that returns with only uncommitted entries more also halts the group.
 
-**Tests.** `recovery_model::last_resort`, `hosts::survivors`, and the cases `recover-skips-survivor`, `recover-rebooted-survivor` and
-`recover-hidden-survivor`, whose run with `reset` is expected to fail. Since control no longer gives away the place of a group that is down,
+**Tests.** `recovery_model::last_resort`, `hosts::survivors`, `hosts::overruled`, and the cases `recover-skips-survivor`, `recover-rebooted-survivor` and
+`recover-hidden-survivor`, whose run with `reset` alone is expected to fail. Since control no longer gives away the place of a group that is down,
 the first of these cases uses a drain to do so.

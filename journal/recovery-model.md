@@ -124,6 +124,16 @@ states. Walks say little here: 50 million states of them missed the fork even wi
 The model has no rebuilding in place, which the crate allows without waiting: the node stays a voter, and its new replica knows
 all that the old one did.
 
+## Later rules
+| Rule | In the model |
+|---|---|
+| Removed nodes count as empty, and a silent learner is dropped early | `removal.rs` |
+| The checks of `recover`, and nodes that it presumes lost | `last_resort.rs`, as a property of each state. The forced group itself is not run. |
+| The witness | `witness.rs`. Without it three old disks serve the past. One that told of uncommitted entries would be a dead end. |
+| Incarnations | `moving.rs`, for safety only, and with one move for each replica |
+| A damaged voter of control deletes itself; a full disk only answers inquiries | No new step: the first is a wipe, and the second a replica that is not scheduled otherwise. |
+| Placement's waits, standing back, and passes | Left out. They only withhold or allow steps that the model already leaves free. |
+
 ## What still fails
 - **A dead end in Raft itself**, found by a walk. A voter that was meant to stay is lost while another is being swapped
   out. The newcomer holds a later leader's entries but not the joint membership, so it refuses the others and cannot
