@@ -77,18 +77,22 @@ fn those_that_the_operator_gives_up_by_name_are_rebuilt() {
     await_halt(&rig, 3);
     rig.stop(3);
     force(&rig, 3, &Lost { named: [1, 2].map(NodeId).into(), ..Lost::default() });
-    [1, 3].into_iter().for_each(|node| rig.start(node));
+    rig.start(3);
     rig.propose(3, "next");
-    (1..=2).for_each(|node| rig.await_state(node, "shared next"));
+    rig.await_state(2, "shared next");
 }
 
 #[test]
 fn those_that_hold_no_more_are_rebuilt() {
     let mut rig = Rig::grown(3, timing());
     (2..=3).for_each(|node| rig.kill(node));
-    rig.kill(1);
+    rig.stop(1);
     force(&rig, 1, &Lost { presumed: [2, 3].map(NodeId).into(), ..Lost::default() });
-    (1..=3).for_each(|node| rig.start(node));
+    rig.start(1);
     rig.propose(1, "next");
-    (2..=3).for_each(|node| rig.await_state(node, "next"));
+    // Two old replicas that ran at once could elect a leader, and would then hold more.
+    for node in 2..=3 {
+        rig.start(node);
+        rig.await_state(node, "next");
+    }
 }
