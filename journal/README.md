@@ -236,8 +236,8 @@ still open.
 | [bug-node-without-helper-blocks-hours](bug-node-without-helper-blocks-hours.md) | One node that could not reach the Helper blocked every hour |
 | [bug-old-directory-replaces-newer-pins](bug-old-directory-replaces-newer-pins.md) | An old disk made a node forget whom to trust |
 | [bug-old-disks-after-a-reboot](bug-old-disks-after-a-reboot.md) | Old copies of every disk were served as the present |
-| [bug-old-join-succeeds-and-is-shut-out](bug-old-join-succeeds-and-is-shut-out.md) | The `join` of 0.4.0 succeeds at format 5, and the node is then shut out (open) |
-| [bug-old-keys-backup-trusts-nobody](bug-old-keys-backup-trusts-nobody.md) | A node restored from an old backup of its keys trusts nobody |
+| [bug-old-join-succeeds-and-is-shut-out](bug-old-join-succeeds-and-is-shut-out.md) | The `join` of 0.4.0 succeeded at format 5, and the node was then shut out |
+| [bug-old-keys-backup-trusts-nobody](bug-old-keys-backup-trusts-nobody.md) | A node restored from an old backup of its keys trusted nobody |
 | [bug-old-leader-resends-a-damaged-snapshot](bug-old-leader-resends-a-damaged-snapshot.md) | A leader on 0.4.0 sends a damaged snapshot again and again (open) |
 | [bug-old-node-ignores-a-repair-of-collect-early](bug-old-node-ignores-a-repair-of-collect-early.md) | A node of 0.4.0 ignored a repair of `collect_early` |
 | [bug-older-state-in-checkpoint](bug-older-state-in-checkpoint.md) | A checkpoint loaded the state of the one before |
@@ -283,7 +283,7 @@ still open.
 | [bug-repeats-stall-a-slow-index](bug-repeats-stall-a-slow-index.md) | A flood of repeats stalled counting on a slow index |
 | [bug-replaced-token-keeps-working](bug-replaced-token-keeps-working.md) | A replaced token outlived its overlap |
 | [bug-reset-of-an-unopened-stream](bug-reset-of-an-unopened-stream.md) | A WebSocket request through haproxy failed the other uploads on its connection |
-| [bug-restarted-node-misses-control](bug-restarted-node-misses-control.md) | A node that starts while it cannot call control's triple holds every hour (open) |
+| [bug-restarted-node-misses-control](bug-restarted-node-misses-control.md) | A node that starts while it cannot call control's triple held every hour |
 | [bug-resumed-upload-calls-counted-lines-refused](bug-resumed-upload-calls-counted-lines-refused.md) | A resumed upload called counted lines refused |
 | [bug-rotating-again-does-nothing](bug-rotating-again-does-nothing.md) | Rotating again with no overlap did nothing, and said that it had |
 | [bug-rotation-cut-short-twice](bug-rotation-cut-short-twice.md) | A shared credential's rotation, cut short twice, left tasks behind |
