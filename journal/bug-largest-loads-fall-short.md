@@ -1,16 +1,11 @@
-# A thousand nodes took less than in 0.3.0 (open)
+# A thousand nodes with one connection each took less than in 0.3.0 (open)
 
 **Found by** a model tester.
 
-**How it showed.** On 0.4.0, 1,000 nodes with one connection each took 1,900 of 3,000 reports a second, where 0.3.0 took
-2,990. A long burst and a backlog of 100 million reports have not been run on this version.
+**How it showed.** On 0.4.0, 1,000 nodes with one connection each took 1,900 of 3,000 reports a second, where 0.3.0 took 2,990.
 
-With 80 connections a node, 1,000 nodes held 60,000 reports a second for 45 s on both 0.4.0 and 115ba6c, three times each
-([figures](../docs/performance.md#a-thousand-nodes-on-one-machine)). Half of the uploads took over 210 ms on both. A lone
-HTTP/1.1 connection at that latency carries under five uploads a second, where six are offered, which fits the shortfall.
+**Cause.** Not the number of nodes, but their tick of 1 s: three nodes with that tick take 11.8 of 18 a second, and 17.9 with the usual one. At that tick
+uploads gather for 300 ms, and for at least 225 ms however hurried their senders are (`Limits::of` in `aggregator/src/pace`). So an HTTP/1.1
+connection carries four a second. The floor is there because a pool runs short just when a crowded machine's cores do.
 
-**Cause.** What makes a lone upload that slow is not known.
-
-**No fix was tried.**
-
-**Test.** None yet.
+**Test.** `tests/cases/lone-connection-at-a-long-tick`, which is expected to fail.
