@@ -131,9 +131,11 @@ async fn put_a_large_job_in_doubt(sim: &Arc<Sim>, task: &Arc<TaskInfo>, time: Ti
 
 #[test]
 fn resets_that_padded_tests_do_not_share_are_no_size_limit() {
-    super::each_foreign_draft(
-        |_| {},
-        async |sim, task| {
+    for is_foreign in [false, true] {
+        each_draft(async |sim, task| {
+            if is_foreign {
+                sim.make_helper_foreign().await;
+            }
             let (time, batch) = sim.past(task);
             put_a_large_job_in_doubt(sim, task, time).await;
             // The Helper's machines keep losing power, and now and then a request gets through.
@@ -149,8 +151,8 @@ fn resets_that_padded_tests_do_not_share_are_no_size_limit() {
             assert!(sim.leader.has_alarm(AlarmKind::HelperUnavailable));
             sim.heal();
             assert_eq!(sim.collect(task, batch).await.unwrap().count, BACKLOG as u64);
-        },
-    );
+        });
+    }
 }
 
 #[test]

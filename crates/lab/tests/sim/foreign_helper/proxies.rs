@@ -90,7 +90,11 @@ fn a_few_refusals_split_no_job_that_a_foreign_helper_has_counted() {
 
 #[test]
 fn no_damage_to_replies_changes_a_verdict_however_long_it_lasts() {
-    let changes: [super::Tampering; 3] = [
+    let changes: [super::Tampering; 7] = [
+        |answers| answers.push(answers[0]),
+        |answers| answers.reverse(),
+        |answers| answers.iter_mut().for_each(|(id, _)| id.0[0] ^= 1),
+        |answers| answers[0].1 = Answer::Continue(b"damaged"),
         |answers| answers[0].0.0[0] ^= 1,
         |answers| _ = answers.pop(),
         |answers| answers[0].1 = Answer::Reject(Reason::VdafVerifyError),
@@ -102,6 +106,14 @@ fn no_damage_to_replies_changes_a_verdict_however_long_it_lasts() {
             all_count(sim, task, 4).await;
         });
     }
+}
+
+#[test]
+fn nor_does_a_reply_that_cannot_be_decoded() {
+    each_draft(async |sim, task| {
+        _ = sim.wire.always(|| Act::Rewrite(Box::new(|body| body.slice(..body.len() - 1))));
+        all_count(sim, task, 4).await;
+    });
 }
 
 #[test]

@@ -262,7 +262,8 @@ impl History {
             return assert!(matches!(answers[..], [(_, Answer::Reject(_))]), "a test report counts");
         }
         if sent.reports.is_empty() {
-            return self.share_answered(sent, now, reply);
+            let share = reply.status().is_success().then(|| reply.body().clone());
+            return self.share_answered(&sent.task, sent.request.body(), now, share.ok_or(reply));
         }
         let (record, task) = (&mut *self.record.lock(), &sent.task);
         let reports = record.keys_of(task, sent.request.body());
@@ -303,11 +304,13 @@ impl History {
             Inquiry::Task | Inquiry::Keys(_) => return,
             Inquiry::Share(asked) => {
                 let share = vouching::open::<Bytes>(&task.settings, digest, reply.body());
-                return share.into_iter().for_each(|share| self.share_given(task, &asked, &share));
+                assert_eq!(share.is_some(), reply.status().is_success(), "a share comes unsealed: {reply:?}");
+                return self.share_answered(task, &asked, now, share.ok_or(reply));
             }
         };
         let record = &mut *self.record.lock();
         let outcome = vouching::open(&task.settings, digest, reply.body());
+        assert!(outcome.is_some(), "R8: the Helper refuses a sound inquiry about a job: {reply:?}");
         let Some(key) = record.jobs.keys().find(|key| is_named(key, &name)).cloned() else { return };
         match outcome {
             Some(Outcome::Cancelled { .. }) => {
@@ -397,31 +400,36 @@ impl History {
         );
     }
 
-    fn share_answered(&self, sent: &Sent, now: Time, reply: &Response<Bytes>) {
-        let task = &sent.task;
-        let ShareRequest { batch, count, .. } = ShareRequest::decode(&task.dap, sent.request.body()).unwrap();
-        if !reply.status().is_success() {
-            let record = self.record.lock();
-            let accepted = record.fates_in(task.key, batch).filter(|fate| fate.is_accepted()).count() as u64;
-            let was_expired_by_command = record.helper_expired_before.get(&task.key) > Some(&batch.start);
-            let overlaps = |&(key, other): &(_, dap::Interval)| {
-                key == task.key && other != batch && other.overlaps(&batch)
-            };
-            let has_cause = now >= task.settings.expires_at(batch.start)
-                || accepted != count
-                || was_expired_by_command
-                || record.shares.keys().any(overlaps);
-            return assert!(has_cause, "the Helper refuses a sound batch: {reply:?}");
-        }
-        self.share_given(task, sent.request.body(), reply.body());
-    }
-
-    /// The Helper has answered `request` with a share, in DAP's way or an inquiry's.
-    fn share_given(&self, task: &TaskInfo, request: &[u8], share: &Bytes) {
-        let ShareRequest { batch, .. } = ShareRequest::decode(&task.dap, request).unwrap();
-        if let Some(first) = self.record.lock().shares.insert((task.key, batch), share.clone()) {
-            self.env.mark(Mark::ShareAskedTwice);
-            assert!(first == share, "R14: the Helper gives two shares of one batch");
+    /// The Helper has answered `request`, in DAP's way or an inquiry's, with a share or else with this refusal.
+    fn share_answered(
+        &self,
+        task: &TaskInfo,
+        request: &[u8],
+        now: Time,
+        share: Result<Bytes, &Response<Bytes>>,
+    ) {
+        let ShareRequest { batch, count, .. } = ShareRequest::decode(&task.dap, request).unwrap();
+        let mut record = self.record.lock();
+        let overlaps =
+            |&(key, other): &(_, Interval)| key == task.key && other != batch && other.overlaps(&batch);
+        let has_overlap = record.shares.keys().any(overlaps);
+        match share {
+            Ok(share) => {
+                assert!(!has_overlap, "P3: the Helper gives shares of two batches that overlap");
+                if let Some(first) = record.shares.insert((task.key, batch), share.clone()) {
+                    self.env.mark(Mark::ShareAskedTwice);
+                    assert!(first == share, "R14: the Helper gives two shares of one batch");
+                }
+            }
+            Err(refusal) => {
+                let accepted =
+                    record.fates_in(task.key, batch).filter(|fate| fate.is_accepted()).count() as u64;
+                let has_cause = now >= task.settings.expires_at(batch.start)
+                    || accepted != count
+                    || record.helper_expired_before.get(&task.key) > Some(&batch.start)
+                    || has_overlap;
+                assert!(has_cause, "the Helper refuses a sound batch: {refusal:?}");
+            }
         }
     }
 }

@@ -326,6 +326,7 @@ impl Wire {
         if self.is_foreign.load(Relaxed) {
             request.headers_mut().remove(TEST_HEADER);
         }
+        let knows_inquiries = self.helper.metadata().format.has(state::Capability::Vouching);
         let mut reply = self.helper.serve(to, request).await.ok_or_else(broken)?;
         if self.is_foreign.load(Relaxed) {
             reply.headers_mut().remove(RECEIPT_HEADER);
@@ -343,7 +344,9 @@ impl Wire {
         {
             *plain.body_mut() = encode_response(draft, [*first]).into();
         }
-        self.history.helper_answered(&sent, self.helper.time(), &plain);
+        if knows_inquiries || !is_inquiry(&sent.request) || reply.status() != StatusCode::NOT_FOUND {
+            self.history.helper_answered(&sent, self.helper.time(), &plain);
+        }
         let reply = if self.is_foreign.load(Relaxed) { plain } else { reply };
         self.helper.env.transit().await.then_some(reply).ok_or_else(broken)
     }
