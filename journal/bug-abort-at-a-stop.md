@@ -7,8 +7,10 @@ ended with an abort.
 
 **Fix.** When the drain runs out they are told to stop, and the node waits for them. It costs nothing.
 
-**Test.** `tests/cases/abort-at-stop`. The fault is a race. Release 0.4.0 aborted in 12 of 24 rounds, and so failed
-all of six runs of four rounds. The case now has eight. It stops the node with SIGINT, since after SIGTERM the drain lasts 35 s.
+**Test.** `tests/cases/abort-at-stop`, with SIGINT, and with SIGTERM twice. The abort is a race, which 0.4.0 lost in 12 of 24 rounds.
+So the case also looks for its cause: a serving thread that is still there once the runtime's threads have gone.
 
-It is still a weak pin for this release. A build with only this fix taken out passed all 22 rounds, also with uploads that ended
-just after the drain. Why was not found.
+**What did not work.** At first the case only flooded the node and read its exit code, and a build without the fix passed all 22 rounds.
+By reading, this release turns such a flood away before the drain runs out. The case now adds a slow upload, and demands that the drain
+does run out. Without the fix, serving threads then outlived the runtime by a second in 16 of 16 rounds, though none aborted. After
+a single SIGTERM the drain lasts 35 s, and no test makes that one run out.
