@@ -1,6 +1,7 @@
 //! Nodes that are signalled, killed or left off, and what the commands then say.
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::Path,
     process::{Command, Output},
@@ -8,7 +9,10 @@ use std::{
 };
 
 use client::Measurement;
-use lab::{faults::start_skewed, local::Options};
+use lab::{
+    faults::start_skewed,
+    local::{LocalNode, Options},
+};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -45,6 +49,17 @@ async fn a_node_outlives_sighup_and_waits_for_its_lock_and_the_ledger_names_its_
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "restarts a cluster three times"]
 async fn old_copies_of_every_disk_serve_nothing_until_recover_and_status_says_why() {
+    restore_old_copies_and_recover(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "restarts a cluster three times"]
+async fn recover_on_the_oldest_copy_names_the_nodes_that_hold_more_and_succeeds_there() {
+    assert!(!restore_old_copies_and_recover(true).await.is_empty(), "the oldest copy overruled the others");
+}
+
+/// Returns the groups that `recover` on the first node left to others, by the number of the node that it named.
+async fn restore_old_copies_and_recover(is_first_older: bool) -> BTreeMap<usize, Vec<String>> {
     let clusters = Clusters::up().await;
     let (dir, nodes) = (clusters.dir(), &clusters.local.leader.nodes);
     let client = clusters.local.client("sums").unwrap();
@@ -52,10 +67,15 @@ async fn old_copies_of_every_disk_serve_nothing_until_recover_and_status_says_wh
         _ = fs::remove_dir_all(to);
         assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
     };
+    let back_up = |nodes: &[LocalNode]| {
+        nodes.iter().for_each(|node| node.pause().unwrap());
+        nodes.iter().for_each(|node| copy(&node.data_dir, &node.data_dir.with_extension("copy")));
+        nodes.iter().for_each(|node| node.resume().unwrap());
+    };
+    let (older, newer) = nodes.split_at(is_first_older.into());
+    back_up(older);
     clusters.upload(&client, 1).await;
-    nodes.iter().for_each(|node| node.pause().unwrap());
-    nodes.iter().for_each(|node| copy(&node.data_dir, &node.data_dir.with_extension("copy")));
-    nodes.iter().for_each(|node| node.resume().unwrap());
+    back_up(newer);
     clusters.upload(&client, 2).await;
     assert_eq!(clusters.collect().await, (20, 30));
 
@@ -80,20 +100,28 @@ async fn old_copies_of_every_disk_serve_nothing_until_recover_and_status_says_wh
         .await;
     }
 
-    // The copies were taken while a job ran, so another node's may hold more of a group. `recover` then names that node.
-    let mut advice = String::new();
-    for (number, node) in (1..).zip(nodes) {
-        if number == 1 || advice.contains(&format!("node {number} holds more of")) {
-            node.kill().await.unwrap();
-            let done =
-                run(dir, &format!("recover --config {} --all --accept-risk", node.config.display())).await;
-            let said = String::from_utf8_lossy(&done.stderr);
-            assert!(done.status.success() || said.contains("recover it there"), "{done:?}");
-            advice += &said;
-            node.start(SPLITSUM.as_ref()).await.unwrap();
-        }
+    let recover = async |node: &LocalNode, groups: &str| {
+        node.kill().await.unwrap();
+        let done =
+            run(dir, &format!("recover --config {} {groups} --accept-risk", node.config.display())).await;
+        node.start(SPLITSUM.as_ref()).await.unwrap();
+        done
+    };
+    // The copies were taken while a job ran, so another node's may hold more of a group. Nothing else may stop `recover`.
+    let done = recover(&nodes[0], "--all").await;
+    let (said, mut left) = (String::from_utf8_lossy(&done.stderr), BTreeMap::<usize, Vec<String>>::new());
+    for line in said.lines().skip_while(|line| !line.ends_with("left alone:")).skip(1) {
+        let advice = line.strip_prefix("  node ").and_then(|rest| rest.strip_suffix(": recover it there"));
+        let (number, group) = advice.and_then(|it| it.split_once(" holds more of ")).expect(&said);
+        left.entry(number.parse().unwrap()).or_default().push(group.into());
+    }
+    assert_eq!(done.status.success(), left.is_empty(), "{done:?}");
+    for (number, groups) in &left {
+        let done = recover(&nodes[number - 1], &groups.join(" ")).await;
+        assert!(done.status.success(), "{done:?}");
     }
     eventually("the cluster is healthy", async || status().await.status.success()).await;
+    left
 }
 
 #[tokio::test(flavor = "multi_thread")]
