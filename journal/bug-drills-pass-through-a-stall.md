@@ -13,5 +13,6 @@ overloaded operator must count at a fifth of its capacity; it reached 0.74 and 0
 not each, since one may strike a node that is down. Running out of files has no test.
 
 **Tests.** `a_drill_fails_when_uploads_stall_although_they_all_count_in_the_end`,
-`a_drill_fails_when_counting_stalls_although_all_counts_in_the_end` and `a_partition_cuts_a_node_off_until_it_ends`, in
-`tests/drills/scenarios.rs`.
+`a_drill_fails_when_counting_stalls_although_all_counts_in_the_end`, `a_partition_cuts_a_node_off_until_it_ends` and
+`a_drill_fails_when_a_fault_that_it_names_touches_no_call`, in `tests/drills/scenarios.rs`. The last was added when a planted flaw, which
+called every fault effective once it had ended, passed the others.

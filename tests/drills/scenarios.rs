@@ -155,6 +155,17 @@ async fn a_drill_fails_when_counting_stalls_although_all_counts_in_the_end() {
     a_drill_notices_a_pause_of(Role::Helper, 24, "no report was finished for").await;
 }
 
+#[tokio::test]
+#[ignore = "it runs a drill"]
+async fn a_drill_fails_when_a_fault_that_it_names_touches_no_call() {
+    let down = "[[fault]]\nat = '0s'\nfor = '6s'\nkind = 'crash'\nnodes = ['helper-3']";
+    let idle = "[[fault]]\nat = '3s'\nfor = '1s'\nkind = 'one-way'\nnodes = ['helper-3']";
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("idle.toml"), format!("duration = '8s'\n{FLEET}{down}\n{idle}")).unwrap();
+    let output = run(dir.path(), "drill idle.toml --dir out").await;
+    assert!(!output.status.success() && format!("{output:?}").contains("touched no call"), "{output:?}");
+}
+
 async fn a_drill_notices_a_pause_of(role: Role, secs: u64, breach: &str) {
     let clusters = super::Clusters::up(&super::task("sums", 18, "2s", 20), "info", &[]).await;
     let (dir, nodes) = (clusters.dir(), &clusters.local.operator(role).nodes);

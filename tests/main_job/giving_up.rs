@@ -165,6 +165,32 @@ async fn a_paused_collect_asks_again_and_a_stored_job_outlasts_it() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes ten seconds or more on two cores"]
+async fn the_request_of_a_collect_can_be_cancelled_before_it_lapses_and_is_then_made_again() {
+    for dap in ["dap = 9", "dap = 18"] {
+        let clusters = Clusters::start(&serving(&TASK.replace("dap = 9", dap))).await;
+        let (dir, at) = (clusters.dir(), clusters.time.0);
+        let cancel = async |at| {
+            let left =
+                succeeds(dir, &format!("task cancel t --at {at} --json --profile leader/admin.toml")).await;
+            serde_json::from_str::<Vec<serde_json::Value>>(&left).unwrap().len()
+        };
+        let collect = clusters.waiting(clusters.collecting("--json")).await;
+        assert_eq!(cancel(at + 10).await, 1, "the next bucket is not its own");
+        // Otherwise it would ask again at once.
+        let pid = Pid::from_raw(collect.id().unwrap() as i32).unwrap();
+        kill_process(pid, Signal::STOP).unwrap();
+        assert_eq!(cancel(at).await, 0);
+        for _ in 0..2 {
+            succeeds(dir, &format!("upload --dir . t 1 --at {at}")).await;
+        }
+        kill_process(pid, Signal::CONT).unwrap();
+        let printed = timeout(PATIENCE, collect.wait_with_output()).await.unwrap().unwrap().stdout;
+        assert_eq!(serde_json::from_slice::<serde_json::Value>(&printed).unwrap()["count"], 2);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes ten seconds or more on two cores"]
 async fn a_follower_that_ends_just_after_a_batch_has_gone_into_a_pipe_goes_on_with_the_next() {
     let clusters = Clusters::start(&serving(TASK)).await;
     for (at, values) in [(clusters.time, "1"), (clusters.time.plus(10), "1 1")] {

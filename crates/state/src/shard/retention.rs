@@ -104,6 +104,23 @@ mod tests {
     }
 
     #[test]
+    fn beyond_its_oldest_cohort_a_shard_keeps_fewer_ids_than_the_limit_and_no_row_outlasts_its_expiry() {
+        const KEPT_HOURS: u64 = 8 * 24;
+        for sizes in [&[1][..], &[LATER_IDS / 7], &[1, 2 * LATER_IDS, 1, LATER_IDS / 3, LATER_IDS - 1, 0]] {
+            let mut retention = Retention::default();
+            for (number, &ids) in (0..5000).zip(sizes.iter().cycle()) {
+                retention.count(number, ids as usize);
+                retention.keep(number, hour(u64::from(number) + KEPT_HOURS), hour(number.into()));
+                retention.take_due(hour(u64::from(number) + 1));
+                assert!(retention.kept.iter().skip(1).map(|kept| kept.ids).sum::<u64>() < LATER_IDS);
+                assert!(retention.kept.len() < KEPT_HOURS as usize && retention.sizes.is_empty());
+            }
+            retention.take_due(hour(5000 + KEPT_HOURS));
+            assert!(retention.kept.is_empty());
+        }
+    }
+
+    #[test]
     fn it_stays_for_an_hour_however_many_follow() {
         let mut retention = Retention::default();
         for number in [0, 1] {
