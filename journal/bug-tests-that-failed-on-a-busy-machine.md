@@ -24,14 +24,28 @@ In another run of it, 85 reports with large sums drained during the second measu
 reading, the bound allowed for their log entries, but not for the checkpoint of the same sums. A first attempt waited longer before
 measuring, and an independent model refused that as a change of timing. What it proposed instead stands: draining may also take the
 measured growth of the saved state, up to the size of the drained reports, and space that was gained earlier no longer hides a loss.
-No report drained in the runs since, so the new bound has not been exercised. Runs now lose 57 to 90 KB of the 128 KiB.
+A second model checked that. The bound is looser than before by the measured growth alone, and at most by the drained reports' size.
+Reports drained in 1 of 5 runs, and took 78 KB of 387 KB. No leak could be planted during a drain, since none came when one was tried. A leak
+of 12 KB a second, planted while nothing drained, failed the test. The other runs lost 78 to 106 KB of the 128 KiB. That is no growth: each minute's
+watermark takes a block in each of 20 logs, which the next checkpoints give back, and a run of 100 s lost about as much as one of 15 s.
 
 `old_copies_of_every_disk_serve_nothing_until_recover_and_status_says_why` failed 1 run in 3, when node 3's copy held more of a lane
-than node 1's. `recover` rightly left that lane to node 3, so the test now follows that advice. Nobody else has checked that change.
+than node 1's. `recover` rightly left that lane to node 3, so the test now follows that advice. As first written it excused any failure
+that came with advice, and, by reading, would have failed at the second node, where the other groups are up. It now allows no other objection,
+and the second `recover` must succeed. `recover_on_the_oldest_copy_names_the_nodes_that_hold_more_and_succeeds_there` takes that path every
+time, and fails if `recover` overrules a fuller replica. Before that change, 3 of 8 runs failed within two minutes of each other on a shared machine. Two had
+lost a node's folder of marks, and one never became healthy. `local up` sweeps the marks of a folder that it cannot see, so
+another program with its own view of `/tmp` may have done that. This is a guess.
 
 The case `refused-withdrawal-ends-the-task` once ran for minutes, because each of its uploads waited for the key of a Helper that the
-case had stopped. They now give up after 3 s.
+case had stopped. A timeout of 3 s ended that, but let an upload that was never sent pass for a try. The case now saves the keys first, and demands
+that every upload is sent.
 
 `no_upload_fails_behind_haproxy_while_each_node_is_restarted_in_turn` had 990 connections time out. The fleet allows 2 s to
-connect. It passed twice at a load of 25 to 50 on 32 cores, and `everything_survives_a_restart_of_every_node`, which once
-failed 1 run in 12, passed 60 of 60 there. **Neither cause was found, and neither test was changed.**
+connect. The cause is a lack of CPU. It failed in 4 of 13 runs at a load of 100 to 200 on 32 cores, and in 4 of 4 when it also shared its cores with
+busy loops. In a run that failed, the kernel's figures showed the fleet's senders and the nodes' main threads waiting for a core for nine tenths of the time.
+A wrong guess was that the fleet alone starved: with its threads favoured, the test failed too. CI ran it beside every other slow test of
+operators, and now gives it a step of its own. The test is unchanged.
+
+`everything_survives_a_restart_of_every_node` once failed 1 run in 12, in an earlier release, and its output was not kept. It has since passed 712 of 712 runs: at a load of
+25 to 160, with 16 copies on two cores, and with its process paused at random for up to 0.6 s. **Its cause was not found, and it was not changed.**
