@@ -19,6 +19,8 @@ use super::{
     },
 };
 
+/// An end that a step of the clocks may have put off by more than this is no success.
+const MAX_UNSAID_STEP_SECS: u64 = 10;
 /// How long an import waits to hear of the Helper's start.
 const HELPER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
 
@@ -82,9 +84,19 @@ impl Session<'_> {
 
     pub(super) async fn end_task(&self, api::EndTask { task, after_secs }: api::EndTask) -> Outcome<()> {
         let task = self.task(&task)?.0;
-        let end = control::EndTask { task, at: self.undisputed_time().await?.plus(after_secs) };
+        let from = self.undisputed_time().await?;
+        let end = control::EndTask { task, at: from.plus(after_secs) };
         if after_secs > 0 || !self.node.can(Capability::FirmEnds) {
-            return Ok(self.propose_as_admin(&end).await??);
+            self.propose_as_admin(&end).await??;
+            let stepped_secs = from.0.saturating_sub(self.now()?.0);
+            if stepped_secs <= MAX_UNSAID_STEP_SECS {
+                return Ok(());
+            }
+            let cause = format!(
+                "the clocks have just stepped back by {stepped_secs} s, so the end is counted from the time before \
+                 that. If they are right now, it comes that much too late: run this again in ten minutes"
+            );
+            return Err(ApiError(StatusCode::CONFLICT, cause));
         }
         self.propose_as_admin(&control::EndTaskNow(end)).await??;
         if self.cache.role() == Role::Leader && !self.hurry_end(task).await {
