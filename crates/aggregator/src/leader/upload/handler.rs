@@ -118,13 +118,6 @@ impl CheckedUpload {
 pub struct PendingWrite(Result<Option<Receipt<ReportBuffer>>, TransientError>);
 
 impl PendingWrite {
-    /// Waits until a lane has applied the entry, or no lane will.
-    pub async fn wait(&self) {
-        if let Ok(Some(receipt)) = &self.0 {
-            receipt.wait().await;
-        }
-    }
-
     /// The state in which a queue's reports found their bucket.
     fn state(&self, queue: QueueKey) -> Result<BucketState, TransientError> {
         let receipt = self.0.as_ref().map_err(Clone::clone)?.as_ref().expect("the queue has reports");
@@ -176,8 +169,8 @@ impl Uploads {
             }
         };
         let write = PendingWrite(self.writer.submit(&body, upload.reports(&body), Source::Request));
-        write.wait().await;
-        Ok(self.conclude(upload, &write))
+        self.wait_for(&write).await;
+        Ok(self.conclude(&upload, &write))
     }
 
     /// Admits or refuses `reports` by the task as it is now, which may have changed while they were arriving.
@@ -252,22 +245,32 @@ impl Uploads {
         self.writer.cut_soon(rhythm);
     }
 
+    /// Waits until a lane has applied the entry, or no lane will.
+    pub async fn wait_for(&self, write: &PendingWrite) {
+        let Ok(Some(receipt)) = &write.0 else { return };
+        receipt.wait().await;
+        // A lane does not say whether a batch has closed or the task has ended, and the cache knew of neither.
+        if matches!(receipt.get(), Some(Ok(applied)) if applied.found_sealed()) {
+            _ = Box::pin(tokio::time::timeout(LOOK_UP_WITHIN, self.core.refresh())).await;
+        }
+    }
+
     /// Gives an upload's outcome from that of its entry, and counts it.
     ///
     /// # Panics
-    /// If `write` has not been [waited for](PendingWrite::wait).
+    /// If `write` has not been [waited for](Self::wait_for).
     #[inline]
-    pub fn conclude(&self, upload: CheckedUpload, write: &PendingWrite) -> UploadOutcome {
-        let CheckedUpload { task, reports, .. } = upload;
+    pub fn conclude(&self, upload: &CheckedUpload, write: &PendingWrite) -> UploadOutcome {
+        let (task, reports) = (upload.task, &upload.reports);
         let mut refused = Vec::new();
-        for report in &reports {
+        for report in reports {
             match report.fate.map(|queue| (write.state(queue), queue.bucket)) {
                 Err((reason, bucket)) => refused.push((report.id, reason, bucket)),
                 Ok((Ok(state), bucket)) => {
                     refused.extend(check_open(state).err().map(|reason| (report.id, reason, bucket)))
                 }
                 Ok((Err(error), _)) => {
-                    for report in &reports {
+                    for report in reports {
                         let bucket = report.fate.map_or_else(|(_, bucket)| bucket, |queue| queue.bucket);
                         self.refusals.count_in(task, bucket, RefusalReason::Unavailable);
                     }
@@ -276,7 +279,11 @@ impl Uploads {
             }
         }
         self.core.metrics.reports_stored.inc_by((reports.len() - refused.len()) as u64);
+        let has_ended =
+            || self.core.cache().and_then(|cache| Some(cache.task_by_key(task)?.closed.has_ended()));
         let count = |(id, reason, bucket)| {
+            let is_ended = reason == Reason::BatchCollected && has_ended() == Some(true);
+            let reason = if is_ended { Reason::TaskExpired } else { reason };
             self.core.metrics.reports_refused.inc();
             self.refusals.count_in(task, bucket, RefusalReason::Report(reason));
             (id, reason)

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use aggregator::{
     KnownTask, MetadataCache, Node, RequestError,
     helper::{AggregationJobs, Helper, JobBody, JobReader},
-    leader::{Leader, UploadOutcome, Uploads},
+    leader::{Leader, Uploads},
     test_job::{self, SPANS_HEADER, TEST_HEADER, TIME_HEADER},
     token_hash,
     vouching::{self, Digest, Inquiry, RECEIPT_HEADER},
@@ -215,10 +215,11 @@ impl DapEndpoint {
         }
         let receipt = Receipt::of(&body);
         let outcome = uploads.upload(task, body).await?;
-        if matches!(&outcome, UploadOutcome::Decided(refused) if !refused.is_empty()) {
-            Box::pin(uploads.refusals.settle()).await;
-        }
-        let answer = upload::answer(uploads, task.key, task.dap().draft, outcome, receipt).await;
+        let may_be_taken = match upload::follow_up(uploads, task.key, &outcome) {
+            Some(follow_up) => follow_up.await,
+            None => false,
+        };
+        let answer = upload::answer(task.dap().draft, outcome, receipt, may_be_taken);
         Ok(answer.unwrap_or_else(|refusal| refuse(&self.node, refusal, Some(task.dap().id))))
     }
 
