@@ -176,8 +176,10 @@ still open.
 | [bug-drills-pass-through-a-stall](bug-drills-pass-through-a-stall.md) | Drills passed through a stall, and with broken proxies |
 | [bug-duplicates-end-a-hold](bug-duplicates-end-a-hold.md) | Duplicates made a rush look calm |
 | [bug-empty-post-states-no-length](bug-empty-post-states-no-length.md) | An empty POST stated no length |
+| [bug-end-after-a-step-back](bug-end-after-a-step-back.md) | `task end` after the clocks were put back ended the task hours later |
 | [bug-end-returns-before-lanes-hear](bug-end-returns-before-lanes-hear.md) | `task end` succeeded while a lane still took uploads |
 | [bug-ended-task-misses-lifted-start](bug-ended-task-misses-lifted-start.md) | An ended task never heard that the Helper's start was lifted |
+| [bug-ended-task-says-collected](bug-ended-task-says-collected.md) | Just after `task end`, uploads were refused as `batch_collected` |
 | [bug-ended-task-takes-uploads](bug-ended-task-takes-uploads.md) | Ended and withdrawn tasks acknowledged uploads |
 | [bug-error-page-says-retry](bug-error-page-says-retry.md) | A proxy's error page made a stored upload look untaken |
 | [bug-error-prints-a-private-key](bug-error-prints-a-private-key.md) | An error printed a private key |
@@ -215,7 +217,7 @@ still open.
 | [bug-killed-collect-leaves-its-request](bug-killed-collect-leaves-its-request.md) | A killed `collect` left its request |
 | [bug-killed-follower-repeats-into-a-pipe](bug-killed-follower-repeats-into-a-pipe.md) | A killed follower repeated a batch into a pipe (partly open) |
 | [bug-lapsed-token-gets-503](bug-lapsed-token-gets-503.md) | After an outage, a follower kept showing a lapsed token for ten minutes |
-| [bug-largest-loads-fall-short](bug-largest-loads-fall-short.md) | A thousand nodes took less than in 0.3.0 (open) |
+| [bug-largest-loads-fall-short](bug-largest-loads-fall-short.md) | A thousand nodes with one connection each took less than in 0.3.0 (open) |
 | [bug-lasting-clock-step-seals-early](bug-lasting-clock-step-seals-early.md) | A step of the Leader's clocks that lasted ten minutes released a running bucket |
 | [bug-late-rotation-after-recover](bug-late-rotation-after-recover.md) | After `recover control`, a late token rotation locked its user out |
 | [bug-late-rotation-locks-out](bug-late-rotation-locks-out.md) | A rotation that arrived late replaced the token of a later one |
@@ -272,6 +274,7 @@ still open.
 | [bug-recover-overrules-a-stranded-survivor](bug-recover-overrules-a-stranded-survivor.md) | `recover` overruled a survivor that had gone on alone and rebooted |
 | [bug-recovered-control-reuses-numbers](bug-recovered-control-reuses-numbers.md) | A recovered control used its numbers again |
 | [bug-recovery-waits-for-a-removed-learner](bug-recovery-waits-for-a-removed-learner.md) | A recovery waited for a learner that would never answer |
+| [bug-refusal-replied-before-written](bug-refusal-replied-before-written.md) | A lane's refusal was sent before it was written |
 | [bug-refusal-splits-counted-job](bug-refusal-splits-counted-job.md) | A proxy's refusal split a job that the Helper had counted |
 | [bug-refusals-missing-from-metrics](bug-refusals-missing-from-metrics.md) | Some refused uploads were in no metric or alarm |
 | [bug-relay-forges-retry](bug-relay-forges-retry.md) | A relay could make a counted report look unsent |
