@@ -18,6 +18,8 @@ parameters, and a share's first six bytes are public lengths. So the Leader encr
 **Fix, for a Helper.** The Leader already polls `hpke_config`. Control now keeps a name for each key that came twice in a row from
 a Helper that has answered the task's test. When one is no longer advertised, an inquiry asks which of them the Helper lacks, and
 the Leader refuses their IDs for a week. A Helper whose own key has such an ID rotates to a free one. This works for any client.
+The first version asked only when the advertised keys changed, and so went on refusing a key that the Helper had since imported. It
+now asks again every 20 s while it refuses any.
 
 **Turned down.** A random first ID leaves one move in 256 unmended, and tells the Leader nothing of the Helper's key. Exporting
 private keys is a new way to leak them, and helps only an operator who knows to use it.

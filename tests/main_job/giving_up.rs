@@ -56,7 +56,7 @@ impl Clusters {
     /// Starts a follower, and waits until it is about to print a batch for which its pipe has no room.
     async fn stalled_follower(&self) -> (Child, PipeReader) {
         let (reader, mut writer) = std::io::pipe().unwrap();
-        writer.write_all(&[b'\n'; 1000]).unwrap();
+        writer.write_all(&[b'\n'; 10_000]).unwrap();
         let follower = self.following().stdout(writer).spawn().unwrap();
         eventually("it has its batch", async || self.dir().join("position.next").exists()).await;
         (follower, reader)

@@ -8,7 +8,7 @@ use dap::{HpkeConfig, Time};
 use state::control::{HelperKey, KeyName};
 
 /// The name by which the operators know a public key.
-pub(crate) fn name_of(config: &HpkeConfig) -> KeyName {
+pub fn name_of(config: &HpkeConfig) -> KeyName {
     let digest = *blake3::hash(&config.public_key).as_bytes().first_chunk().expect("a hash has 32 bytes");
     KeyName { id: config.id, digest }
 }

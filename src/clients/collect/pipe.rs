@@ -22,8 +22,8 @@ use rustix::{
 };
 
 const COUNT_BYTES: usize = size_of::<u64>();
-/// What a pipe holds by default. A text goes in only if no more than this is then unread, or nothing else is, since a reader
-/// that dies loses what is unread.
+/// What a pipe holds by default. A text goes in only if no more than this is then unread, or only a few lines besides it,
+/// since a reader that dies loses what is unread.
 const USUAL_PIPE_BYTES: usize = 64 << 10;
 /// The room that a pipe is given besides the text. It holds those bytes even if their pages are a quarter full.
 const SPARE_BYTES: usize = 4 * USUAL_PIPE_BYTES;
@@ -39,7 +39,7 @@ fn await_room(len: usize) {
     }
     // The system limits a pipe's size, by default to 1 MB. With less room to spare, the pipe must be empty.
     let most_unread = if grow(len + SPARE_BYTES) {
-        USUAL_PIPE_BYTES.saturating_sub(len)
+        USUAL_PIPE_BYTES.saturating_sub(len).max(PIPE_BUF)
     } else if grow(len) {
         0
     } else {

@@ -6,7 +6,9 @@ use futures::future::join_all;
 use http::Method;
 use state::{
     Format, NodeId,
-    control::{CloseKey, HelperKey, KeyName, KeyState, NoteHelperKeys, PauseTask, ReopenKey, StartTask},
+    control::{
+        CloseKey, HelperKey, ImportKey, KeyName, KeyState, NoteHelperKeys, PauseTask, ReopenKey, StartTask,
+    },
 };
 use tokio::time::sleep;
 
@@ -161,6 +163,25 @@ fn a_helper_leaves_the_ids_of_an_earlier_helpers_keys_and_the_leader_refuses_the
         sim.store(task, time, 3).await;
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
         assert_eq!(sim.helper.metadata().keys.len(), 2);
+    });
+}
+
+#[test]
+fn an_earlier_helpers_key_is_taken_again_once_the_helper_has_imported_it() {
+    each_draft(async |sim, task| {
+        let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
+        until("the Leader has seen the Helper's key", async || known().len() == 1).await;
+        let key = PrivateKey::generate();
+        let name = aggregator::lost_keys::name_of(&key.config(77));
+        let new = [vec![HelperKey { name, lost_at: None }], known()].concat();
+        assert!(sim.leader.order(&NoteHelperKeys { task: task.key, old: known(), new }).await);
+        until("the key is lost", async || known()[0].lost_at.is_some()).await;
+        let (settings, now) = (task.settings.clone(), sim.helper.time());
+        let start = StartTask { settings, at: StartTask::NEVER_RAN_ELSEWHERE, may_expire: false, now };
+        sim.helper.order(&start).await.unwrap();
+        sleep(secs(10)).await;
+        sim.helper.order(&ImportKey { id: 77, secret: key.to_secret(), replace: false, now }).await.unwrap();
+        until("the key is no longer refused", async || known()[0].lost_at.is_none()).await;
     });
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use dap::Time;
 use state::{
     GroupId,
     control::{HelperKey, KeyName, NoteHelperKeys},
@@ -9,6 +10,9 @@ use state::{
 
 use super::client::HelperClient;
 use crate::{core::metadata::KnownTask, lost_keys, vouching::Inquiry};
+
+/// How often a Helper is asked again about keys that are being refused. It may import them, which no poll shows.
+const ASK_AGAIN_SECS: u64 = 20;
 
 /// All that a review of one task's keys follows from. Once one has ended, another is needed only when this changes.
 #[derive(Clone, PartialEq)]
@@ -19,16 +23,20 @@ pub(super) struct Review {
     is_repeated: bool,
     known: Vec<HelperKey>,
     vouches: bool,
+    /// While a key is refused, the time in steps of [`ASK_AGAIN_SECS`].
+    round: Option<u64>,
 }
 
 impl Review {
     /// The review for a task whose Helper has advertised these keys in its last two replies.
-    pub(super) fn new(task: &KnownTask, [before, last]: &[Vec<KeyName>; 2]) -> Self {
+    pub(super) fn new(task: &KnownTask, [before, last]: &[Vec<KeyName>; 2], now: Time) -> Self {
+        let refuses = task.helper_keys.iter().any(|key| key.may_spoil(key.name.id, now));
         Self {
             advertised: last.clone(),
             is_repeated: last.iter().all(|name| before.contains(name)),
             known: task.helper_keys.clone(),
             vouches: task.helper_vouches,
+            round: refuses.then_some(now.0 / ASK_AGAIN_SECS),
         }
     }
 

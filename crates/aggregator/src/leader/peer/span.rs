@@ -234,10 +234,11 @@ impl Watcher {
         if self.outage.is_some() || self.keys[1].is_empty() || !self.client.core.can(Capability::HelperKeys) {
             return;
         }
+        let Some(now) = self.client.core.now() else { return };
         let mut due = Vec::new();
         for &task in tasks {
             let (review, Tested { is_settled, reviewed, .. }) =
-                (Review::new(task, &self.keys), &tested[&task.key]);
+                (Review::new(task, &self.keys, now), &tested[&task.key]);
             if *is_settled && reviewed.as_ref() != Some(&review) {
                 let (client, task) = (self.client.clone(), task.clone());
                 due.push(async move { (task.key, review.run(&client, &task, timeout).await) });
