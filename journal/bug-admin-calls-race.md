@@ -25,4 +25,6 @@ The case `refused-withdrawal-ends-the-task` shows it.
 
 Without the end, that upload would be acknowledged and then dropped. An end that could be undone was designed and not
 built. The lanes keep it in a revision that only grows, so it needs a new layout for them. It would also still refuse
-uploads for good meanwhile, and stay in force whenever the node or the command stopped half way.
+uploads for good meanwhile, and stay in force whenever the node or the command stopped half way. A count of
+ends in the revision's top bits would need no new layout, but a recovered control that had forgotten one could then never again
+tell its lanes of a seal. That is worse than this fault.

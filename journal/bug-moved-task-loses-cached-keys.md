@@ -28,7 +28,8 @@ private keys is a new way to leak them, and helps only an operator who knows to 
 and still take uploads while its Helper is down, since it cannot tell an outage from a move. Nor is a new Helper of other software
 asked. Clients that never fetch keys lose their reports as before, refused for a week and rejected after that.
 
-**Cost.** One more X25519 for each upload in an imported task's first week, which was not measured. Each of the Helper's rotations
+**Cost.** One more X25519 for each upload in an imported task's first week. In one run of a test build on a busy machine, storing
+a report took the Leader 13 µs against 10 in bulk, and 133 against 98 in a request of its own. Each of the Helper's rotations
 takes an inquiry and a write to control for each task. Uploads are refused from when a Leader finds a shared ID until the Helper
 has rotated: some seconds, or up to two minutes if a Helper's node is silent. Format 5 has two more commands.
 
