@@ -128,9 +128,9 @@ impl<'a> Route<'a> {
     }
 }
 
-/// The failure of a second try, after the relay has had the first, whatever it said of that.
+/// The failure of a second try, after a relay or a proxy has had the first, whatever it said of that.
 pub(crate) fn after_a_try(error: Error) -> Error {
-    error.in_doubt("the relay may have delivered an earlier try, and the last ended in")
+    error.in_doubt("a relay or a proxy may have delivered an earlier try, and the last ended in")
 }
 
 /// Whether the gateway says that the request was encrypted to a key that it does not have.

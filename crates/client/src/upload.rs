@@ -2,7 +2,10 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -40,6 +43,8 @@ pub struct Client {
     leader: Aggregator,
     helper: Aggregator,
     relay: Option<Relay>,
+    /// Whether a refusal has come through a proxy that may have sent its request twice.
+    has_met_repeater: AtomicBool,
     patience: Duration,
     bulk_size: BulkSize,
     keys: Mutex<Keys>,
@@ -84,6 +89,7 @@ impl Client {
             leader,
             helper,
             relay: None,
+            has_met_repeater: AtomicBool::new(false),
             patience: DEFAULT_PATIENCE,
             bulk_size: BulkSize::new(),
             keys: Mutex::default(),
@@ -149,9 +155,9 @@ impl Client {
     ) -> Result<Vec<Result<ReportId, Error>>, Error> {
         let reports = &self.seal(measurements, time).await?;
         let remake = |places: Vec<usize>| async move {
-            // A relay may have delivered the first report before its key was closed, and only one of an ID counts.
+            // A relay or a proxy may have delivered the first report before its key was closed, and only one of an ID counts.
             let id = |place: usize| {
-                if self.relay.is_some() { reports[place].id } else { ReportId(rand::random()) }
+                if self.may_be_repeated() { reports[place].id } else { ReportId(rand::random()) }
             };
             let again = Vec::from_iter(places.into_iter().map(|place| (id(place), &measurements[place])));
             self.seal_under(again, time).await
@@ -162,8 +168,8 @@ impl Client {
     /// Like [`Client::upload_all`], for a program that has a faster way to make reports than [`Client::seal`]. Each call
     /// of `seal` must use the keys that [`Client::sharder`] then has.
     ///
-    /// Each of `measurements` is whatever `seal` makes one report of. Through a relay, `seal` must give one the same ID
-    /// each time.
+    /// Each of `measurements` is whatever `seal` makes one report of. Through a relay or a proxy, `seal` must give one the
+    /// same ID each time.
     pub async fn upload_with<M: Clone>(
         &self,
         measurements: &[M],
@@ -195,10 +201,15 @@ impl Client {
             };
             for (index, outcome) in outdated.into_iter().zip(second) {
                 outcomes[index] =
-                    if self.relay.is_some() { outcome.map_err(relay::after_a_try) } else { outcome };
+                    if self.may_be_repeated() { outcome.map_err(relay::after_a_try) } else { outcome };
             }
         }
         outcomes
+    }
+
+    /// Whether a report that was refused for its key may have been stored by a try that this client did not see.
+    fn may_be_repeated(&self) -> bool {
+        self.relay.is_some() || self.has_met_repeater.load(Relaxed)
     }
 
     /// Makes reports without sending them, for a program that keeps them until they have an outcome.
@@ -232,6 +243,9 @@ impl Client {
     }
 
     /// Sends reports until each has an outcome or patience runs out. Sending a report twice is safe.
+    ///
+    /// Through a relay or a proxy, a report that is refused for an outdated key may have been stored just before. Make it again
+    /// under the same ID, with [`Client::sharder`].
     pub async fn send(&self, reports: &[SealedReport]) -> Vec<Result<ReportId, Error>> {
         let (per_part, most_at_once) = match self.task.draft.rules().uploads {
             Uploads::Bulk => (reports.len().max(1), 1),
@@ -414,7 +428,10 @@ impl Client {
             }
             outcomes.extend(sent.iter().zip(deliveries).map(|(report, delivery)| {
                 match delivery.outcome(&reply, report.id) {
-                    Err(refusal) if may_be_repeated => Err(relay::discount(refusal)),
+                    Err(refusal) if may_be_repeated => {
+                        self.has_met_repeater.store(true, Relaxed);
+                        Err(relay::discount(refusal))
+                    }
                     outcome => outcome,
                 }
             }));

@@ -51,6 +51,22 @@ async fn an_outdated_key_is_replaced_once() {
 }
 
 #[tokio::test]
+async fn behind_a_proxy_that_may_repeat_it_a_report_is_made_again_under_the_same_id() {
+    let server = StandIn::start(|_, _| {
+        let mut refusal = problem(Draft::V09, ProblemType::OutdatedConfig)?;
+        refusal.headers_mut().insert("server", "nginx".try_into().unwrap());
+        Some(refusal)
+    })
+    .await;
+    let outcome = client(&server, Draft::V09).upload(&SLOW_PAGE).await;
+    let (task, bodies) = (server.task(Draft::V09), server.bodies());
+    let [first, second] = [0, 1].map(|at| Report::decode_all(&task, &bodies[at]).unwrap()[0]);
+    assert_eq!(first.metadata.id, second.metadata.id);
+    assert_ne!(first.leader_share.config_id, second.leader_share.config_id);
+    assert!(matches!(outcome, Err(Error::Unknown { .. })), "{outcome:?}");
+}
+
+#[tokio::test]
 async fn a_refusal_after_an_unknown_outcome_makes_no_second_report() {
     let server =
         StandIn::start(|n, _| if n == 0 { None } else { problem(Draft::V09, ProblemType::OutdatedConfig) })
