@@ -323,6 +323,19 @@ async fn a_follower_that_starts_inside_a_batch_prints_the_joined_ones_after_it()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "waits for a refusal to be confirmed"]
+async fn a_follower_that_starts_inside_a_long_batch_does_not_try_every_interval() {
+    let clusters = start().await;
+    let mut hours = Hours { first: client::now().0 / 3600 - 710, ..Hours::new(&clusters, "new") };
+    hours.upload(699, &[3, 2, 2, 3]).await;
+    for (start, end) in [(0, 700), (700, 702)] {
+        hours.collect(start, end).await;
+    }
+    hours.first += 1;
+    hours.assert_prints(&mut hours.follow(""), &[[699, 701, 4], [701, 702, 3]]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_follower_waits_for_a_closed_batch_whose_end_is_within_its_lag() {
     let clusters = start().await;
     let hours = Hours { first: client::now().0 / 3600 - 10, ..Hours::new(&clusters, "new") };

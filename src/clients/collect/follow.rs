@@ -160,17 +160,34 @@ impl Follower<'_> {
                 return Ok(Interval { start, end });
             }
         }
-        // Every interval is tried, by its end. The first that fits shows that no batch lies between it and `start`.
-        let mut end = start.next();
+        // Otherwise closed batches follow one another up to an edge: a bucket that is in no longer batch, or has yet to end.
+        let mut edge = start;
         loop {
-            end = end.next();
-            self.leader.wait_until_due(end).await;
-            for start in (start.0 + u64::from(end <= latest)..end.0).map(Bucket) {
-                if !self.overlaps(Interval { start, end }).await? {
-                    return Ok(Interval { start, end });
+            edge = edge.next();
+            self.leader.wait_until_due(edge).await;
+            let is_due = self.leader.is_due(edge.next());
+            let is_alone = is_due && !self.overlaps(Interval::of(edge)).await?;
+            if is_alone || !is_due {
+                if let Some(first) = self.first_batch_within(Interval { start, end: edge }).await? {
+                    return Ok(first);
+                }
+                self.leader.wait_until_due(edge.next()).await;
+                if is_alone || !self.overlaps(Interval::of(edge)).await? {
+                    return Ok(Interval::of(edge));
                 }
             }
         }
+    }
+
+    /// Walks back from the end of `span`, from each closed batch to the one before. Returns the earliest that lies within it.
+    async fn first_batch_within(&mut self, span: Interval) -> Result<Option<Interval>> {
+        let (mut first, mut end) = (None, span.end);
+        for start in (span.start.0..span.end.0).rev().map(Bucket) {
+            if end > start.next() && !self.overlaps(Interval { start, end }).await? {
+                (first, end) = (Some(Interval { start, end }), start);
+            }
+        }
+        Ok(first)
     }
 
     /// The first request that the Leader answers, among those that start later than the `hidden` one and have ended.
