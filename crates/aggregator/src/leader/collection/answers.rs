@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use dap::{Ciphertext, Interval};
+use dap::{Bucket, Ciphertext, Interval};
 use state::control::BatchError;
 use tokio::time::Instant;
 
@@ -89,6 +89,16 @@ impl Answers {
 pub(super) fn is_borne_out(task: &KnownTask, interval: Interval, cause: BatchError) -> bool {
     cause == BatchError::ExpiredAtHelper
         || (cause == BatchError::Expired && task.precedes_start(interval.start))
+}
+
+/// Whether the task's start explains a refusal that has lasted. The operator that has not moved holds reports of a bucket from
+/// before the start, or has released it. No interval with that bucket can then be collected, though its later buckets can.
+pub(super) fn is_due_to_a_move(task: &KnownTask, interval: Interval, cause: BatchError) -> bool {
+    match cause {
+        BatchError::Mismatch | BatchError::Overlap => task.precedes_start(interval.start),
+        BatchError::TooSmall => task.precedes_start(Bucket(interval.end.0 - 1)),
+        _ => false,
+    }
 }
 
 #[cfg(test)]
