@@ -189,8 +189,10 @@ still open.
 | [bug-follower-guesses-what-to-skip](bug-follower-guesses-what-to-skip.md) | A follower skipped closed batches that it could have printed |
 | [bug-follower-hangs-on-foreign-expiry](bug-follower-hangs-on-foreign-expiry.md) | With a Janus Leader, a follower whose position had expired waited for ever |
 | [bug-follower-hangs-without-delete](bug-follower-hangs-without-delete.md) | A follower hung if DELETE was forbidden |
+| [bug-follower-inside-a-long-batch](bug-follower-inside-a-long-batch.md) | A follower that started inside a long batch searched for hours |
 | [bug-follower-judges-expiry-by-age](bug-follower-judges-expiry-by-age.md) | A follower judged an expiry by the bucket's age |
 | [bug-follower-repeats-in-unreadable-file](bug-follower-repeats-in-unreadable-file.md) | A killed follower repeated a batch in a file that it could not read |
+| [bug-follower-stops-at-a-move](bug-follower-stops-at-a-move.md) | A follower stopped at every move of a live task |
 | [bug-follower-waits-on-a-dead-batch](bug-follower-waits-on-a-dead-batch.md) | A follower waited for good on a batch that had expired at the Helper |
 | [bug-follower-waits-on-helpers-minimum](bug-follower-waits-on-helpers-minimum.md) | A follower waited for ever on the Helper's larger minimum |
 | [bug-forgotten-ids-stay-on-disk](bug-forgotten-ids-stay-on-disk.md) | Forgotten IDs stayed on disk while they were a small part of a file |
@@ -279,6 +281,7 @@ still open.
 | [bug-refusals-missing-from-metrics](bug-refusals-missing-from-metrics.md) | Some refused uploads were in no metric or alarm |
 | [bug-relay-forges-retry](bug-relay-forges-retry.md) | A relay could make a counted report look unsent |
 | [bug-relay-retry-looks-like-a-refusal](bug-relay-retry-looks-like-a-refusal.md) | Behind a relay, a counted report was called refused |
+| [bug-remade-report-counts-twice](bug-remade-report-counts-twice.md) | Behind nginx, a report that was made again counted twice |
 | [bug-removal-refused-for-its-own-wait](bug-removal-refused-for-its-own-wait.md) | `member remove` was refused because of the wait that it was to end |
 | [bug-remove-cannot-be-run-again](bug-remove-cannot-be-run-again.md) | A killed `member remove a b` could not be run again |
 | [bug-repair-sample-misses-most-reports](bug-repair-sample-misses-most-reports.md) | The sample for a repair missed most reports |
