@@ -10,7 +10,8 @@ use http::HeaderMap;
 pub enum Stage {
     /// The interval has not ended.
     Open,
-    /// It has ended, is below the minimum size, and has no report that waits to be verified.
+    /// It has ended, is below the minimum size, and has no report that waits to be verified, or only a stream of uploads that
+    /// never count.
     Short,
     /// It has ended, and some of its reports wait to be verified, or late ones are still arriving.
     Filling,

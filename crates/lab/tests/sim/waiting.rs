@@ -112,6 +112,42 @@ fn uploads_that_will_be_rejected_do_not_measure_a_short_batch() {
     });
 }
 
+#[test]
+fn a_report_that_is_repeated_without_end_does_not_hide_that_its_batch_is_short_unless_others_are_held_up() {
+    let wants_five = |task: &mut TaskSpec| task.min_batch_size = 5;
+    each_draft_with(wants_five, async |sim, task| {
+        let (time, batch) = sim.past(task);
+        let report = sim.store(task, time, 1).await;
+        sim.drain(task).await;
+        let repeat = async {
+            loop {
+                sim.deliver(&report).await;
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let watch = async {
+            sleep(secs(5)).await;
+            let mut job = sim.collection(task, batch);
+            sim.keeps_waiting(&mut job, secs(10)).await;
+            assert_eq!(job.stage, Some(Stage::Filling));
+            sim.keeps_waiting(&mut job, secs(60)).await;
+            assert_eq!(job.stage, Some(Stage::Short));
+            sim.wire.script(|_| Act::Lose);
+            sim.store(task, time, 1).await;
+            sim.keeps_waiting(&mut job, secs(15)).await;
+            for _ in 0..10 {
+                sim.keeps_waiting(&mut job, secs(7)).await;
+                assert_eq!(job.stage, Some(Stage::Filling));
+            }
+        };
+        tokio::select! {
+            biased;
+            () = watch => {}
+            () = repeat => {}
+        }
+    });
+}
+
 /// Uploads a report every 200 ms until one is refused, or `limit` has passed. Returns how many were stored.
 async fn rush(sim: &Sim, task: &Arc<TaskInfo>, time: Time, limit: Duration) -> u64 {
     let (began, mut stored) = (Instant::now(), 0);

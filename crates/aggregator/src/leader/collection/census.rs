@@ -10,10 +10,11 @@ use std::{
 };
 
 use dap::{Bucket, Interval, Time};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use state::{
     Capability, GroupId, TaskKey,
     aggregates::{Fill, ReadFills, ReadLedger},
+    lane::ReadBacklog,
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -70,6 +71,12 @@ impl Census {
     pub(crate) fn is_short(&self, task: &KnownTask, interval: Interval) -> bool {
         let fill = self.fill(interval);
         fill.pending == 0 && fill.aggregated < task.dap().min_batch_size
+    }
+
+    /// When the report that has waited longest in these lanes arrived, whatever its task.
+    pub(crate) async fn waiting_since(&self, core: &Core) -> Result<Option<Time>, TransientError> {
+        let backlogs = try_join_all(self.lanes.iter().map(|&lane| core.read(lane, &ReadBacklog))).await?;
+        Ok(backlogs.into_iter().filter_map(|backlog| backlog.waiting_since).min())
     }
 
     /// Checks that no lane is missing, not even one that this node had not heard of. Only then can it show that an
