@@ -286,6 +286,7 @@ still open.
 | [bug-remove-cannot-be-run-again](bug-remove-cannot-be-run-again.md) | A killed `member remove a b` could not be run again |
 | [bug-repair-sample-misses-most-reports](bug-repair-sample-misses-most-reports.md) | The sample for a repair missed most reports |
 | [bug-repaired-file-cannot-be-renewed](bug-repaired-file-cannot-be-renewed.md) | A repaired task's public file could not be renewed after a rotation |
+| [bug-repeats-hold-a-follower](bug-repeats-hold-a-follower.md) | One repeated upload a second stopped a follower |
 | [bug-repeats-stall-a-slow-index](bug-repeats-stall-a-slow-index.md) | A flood of repeats stalled counting on a slow index |
 | [bug-replaced-token-keeps-working](bug-replaced-token-keeps-working.md) | A replaced token outlived its overlap |
 | [bug-reset-of-an-unopened-stream](bug-reset-of-an-unopened-stream.md) | A WebSocket request through haproxy failed the other uploads on its connection |
