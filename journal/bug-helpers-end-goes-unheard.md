@@ -16,7 +16,8 @@ outage would be worse. Those reports show in the ledger as rejected.
 **Why that case has no fix.** The Leader cannot tell an outage with an end from one without, and must take uploads in the
 second. So it takes them in both, and only the Helper could save them, by counting reports from after its end. It could
 put its end off until the Leader has heard, but then an operator could not stop a task without the other's help, and a
-Leader that stayed away could go on dating reports after it. The reports are not miscounted: they end as rejected.
+Leader that stayed away could go on dating reports after it. The Helper does allow
+[five minutes](bug-end-rejects-reports-dated-ahead.md). Later reports are not miscounted: they end as rejected.
 
 **Cost.** Other Helpers get one test of each task from each new leader of control.
 

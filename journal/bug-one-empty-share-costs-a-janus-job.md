@@ -34,7 +34,7 @@ a body had 30 s, after which Janus does not retry the 408. A job now has 30 s fo
 
 **Test.** `a_huge_field_costs_only_its_own_report` and
 `many_long_fields_cost_only_their_own_reports_and_the_job_is_named_by_all_its_bytes` in the simulator, and
-`a_huge_report_costs_the_rest_of_its_job_nothing`, which sends 80 MiB to a real Helper. This fix was not run against Janus itself.
+`a_huge_report_costs_the_rest_of_its_job_nothing` and the case `huge-job-arrives-slowly` on a real Helper. This fix was not run against Janus itself.
 
 ## A job in very many buckets
 

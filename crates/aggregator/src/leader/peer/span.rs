@@ -38,7 +38,7 @@ use crate::{
 };
 
 /// How often a splitsum Helper is polled. It is well within the notice that a Helper gives of a task's end.
-const POLL_EVERY: Duration = Duration::from_secs(1);
+pub(super) const POLL_EVERY: Duration = Duration::from_secs(1);
 /// How often any other Helper is polled, in case it is down or has been upgraded.
 const POLL_OTHERS_EVERY: Duration = Duration::from_secs(10);
 /// How often a splitsum Helper is tested while its digest does not arrive, or its tests fail. It is within that notice too.
@@ -46,11 +46,11 @@ const TEST_BLIND_EVERY: Duration = Duration::from_secs(3);
 /// A Helper that has yet to import the task is asked again after a tenth of the time so far, but at least this often.
 const LONGEST_GAP: Duration = Duration::from_secs(30);
 /// How long each request to a quick Helper may take. An operator's command waits for the first test.
-const TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(2);
 /// A Helper whose polls have failed for this long raises an alarm.
 const DOWN_AFTER: Duration = Duration::from_secs(10);
 /// How many of one Helper's tasks are tested at once.
-const TESTS_AT_ONCE: usize = 32;
+pub(super) const TESTS_AT_ONCE: usize = 32;
 
 fn is_start_unknown(task: &KnownTask) -> bool {
     task.starts_at.is_some() && task.standing.helper_starts_at.is_none() && task.ends_at.is_none()
@@ -91,16 +91,16 @@ fn is_live(cache: &MetadataCache, task: &KnownTask) -> bool {
 }
 
 /// The tasks whose span at the Helper still matters.
-fn watched_tasks(cache: &MetadataCache) -> impl Iterator<Item = &Arc<KnownTask>> {
+pub(super) fn watched_tasks(cache: &MetadataCache) -> impl Iterator<Item = &Arc<KnownTask>> {
     let matters = |task: &&Arc<KnownTask>| is_live(cache, task) || may_hold_reports(cache, task);
     cache.tasks().filter(|task| task.standing.phase != Phase::Withdrawn).filter(matters)
 }
 
 /// How a Helper is reached: its addresses, and the authority that it is trusted by. A poll stands only for the tasks that
 /// share both.
-type Route = (Vec<String>, Option<String>);
+pub(super) type Route = (Vec<String>, Option<String>);
 
-fn route_of(task: &KnownTask) -> Route {
+pub(super) fn route_of(task: &KnownTask) -> Route {
     (addresses_of(task).to_vec(), link_of(task).ca_pem.clone())
 }
 

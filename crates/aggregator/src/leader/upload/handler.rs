@@ -343,6 +343,9 @@ fn check<'a>(
         Some(_) if task.ends_at.is_some_and(|end| end <= bounds.likely) => {
             Err(TransientError::Busy("the task may have ended, but the time is in doubt"))
         }
+        Some(time) if task.unrecorded_end.is_reached_by(time.max(bounds.likely)) => {
+            Err(TransientError::Busy("the Helper has ended the task, and control has yet to record that"))
+        }
         Some(time) if time > bounds.trusted.plus(TaskSettings::MAX_LEAD_SECS) => {
             Err(TransientError::Busy("two clocks disagree on whether a report is too early"))
         }

@@ -90,3 +90,19 @@ fn the_helpers_end_is_heard_through_a_proxy_that_strips_any_or_all_of_its_header
         });
     }
 }
+
+#[test]
+fn reports_that_were_taken_with_a_date_just_past_the_end_count() {
+    each_draft(async |sim, task| {
+        sim.store(task, sim.leader.time().plus(240), 4).await;
+        hears_of_the_end(sim, task, async || ()).await;
+        sleep(secs(240)).await;
+        sim.drain(task).await;
+        assert_eq!(sim.counts(&sim.leader, task).await.aggregated, 4);
+
+        // Another Leader goes by the timestamp, as DAP says.
+        let leader = ForeignLeader::new(sim, task);
+        let late = sim.reports(task, sim.leader.time().minus(60), 1);
+        assert_eq!(leader.aggregate(&late).await.0, [Err(dap::Reason::TaskExpired)]);
+    });
+}
