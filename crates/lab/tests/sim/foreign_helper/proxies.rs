@@ -2,7 +2,10 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use aggregator::vouching::{Ask, Digest, Inquiry, JobName, Outcome};
+use aggregator::{
+    AlarmKind,
+    vouching::{Ask, Digest, Inquiry, JobName, Outcome},
+};
 use bytes::Bytes;
 use dap::{
     Draft, JobId, Media, Problem, Reason,
@@ -216,6 +219,25 @@ fn a_lone_report_that_is_refused_holds_its_batch_only_for_minutes() {
             assert_eq!(sim.collect(task, batch).await.unwrap().count, 2);
         },
     );
+}
+
+#[test]
+fn a_lone_report_that_is_refused_is_given_up_when_its_own_bucket_expires() {
+    each_draft_with(short_lived, async |sim, task| {
+        let (time, lane) = (sim.past(task).0, sim.leader.lanes()[0]);
+        let counted = sim.store(task, time, 1).await;
+        sim.drain(task).await;
+        // The copy is no part of the job, but the job's stretch reaches into its bucket.
+        let poison = sim.reports(task, time.minus(2400), 1);
+        sim.wire.poison.lock().insert(poison[0].id);
+        sim.upload(sim.leader.leader_of(lane), &[poison, counted].concat()).await;
+        until("it is refused", async || sim.leader.has_alarm(AlarmKind::JobRefused)).await;
+        sim.skip(secs(task.settings.expire_after_secs - 2000)).await;
+        sleep(secs(120)).await;
+        let counts = sim.counts(&sim.leader, task).await;
+        assert_eq!((counts.expired, counts.aggregated), (1, 1));
+        assert!(!sim.leader.has_alarm(AlarmKind::JobRefused), "the job is still being sent");
+    });
 }
 
 #[test]
