@@ -177,12 +177,15 @@ still open.
 | [bug-duplicates-end-a-hold](bug-duplicates-end-a-hold.md) | Duplicates made a rush look calm |
 | [bug-empty-post-states-no-length](bug-empty-post-states-no-length.md) | An empty POST stated no length |
 | [bug-end-after-a-step-back](bug-end-after-a-step-back.md) | `task end` after the clocks were put back ended the task hours later |
+| [bug-end-rejects-reports-dated-ahead](bug-end-rejects-reports-dated-ahead.md) | The Helper's end rejected stored reports that were dated a little ahead |
 | [bug-end-returns-before-lanes-hear](bug-end-returns-before-lanes-hear.md) | `task end` succeeded while a lane still took uploads |
+| [bug-end-unheard-without-control](bug-end-unheard-without-control.md) | A Leader without control missed its Helper's end |
 | [bug-ended-task-misses-lifted-start](bug-ended-task-misses-lifted-start.md) | An ended task never heard that the Helper's start was lifted |
 | [bug-ended-task-says-collected](bug-ended-task-says-collected.md) | Just after `task end`, uploads were refused as `batch_collected` |
 | [bug-ended-task-takes-uploads](bug-ended-task-takes-uploads.md) | Ended and withdrawn tasks acknowledged uploads |
 | [bug-error-page-says-retry](bug-error-page-says-retry.md) | A proxy's error page made a stored upload look untaken |
 | [bug-error-prints-a-private-key](bug-error-prints-a-private-key.md) | An error printed a private key |
+| [bug-expired-job-is-still-sent](bug-expired-job-is-still-sent.md) | A job whose reports had all expired was still sent |
 | [bug-expired-reports-block-repair](bug-expired-reports-block-repair.md) | Expired reports blocked the repair of an unused task |
 | [bug-failures-starve-bulk-upload](bug-failures-starve-bulk-upload.md) | Failures that were not about size made `upload` 12 to 100 times slower |
 | [bug-follower-deaf-on-a-full-pipe](bug-follower-deaf-on-a-full-pipe.md) | A follower on a full pipe ignored SIGTERM |
