@@ -35,7 +35,7 @@ A leader resigns only to a voter that is fit, has caught up and does not stand b
 closer. `openraft` takes no write without a lease, and has one setting for that lease and for the time in which followers refuse their votes. So a longer one slows
 every failover, which is what a longer `tick_ms` does.
 
-A spare has no partners, so its links are not judged. Control's leader could time its polls, but that says little about the links to another triple. And a
-near spare in the wrong zone would soon be swapped for the distant one anyway.
+A spare has no partners, so control's leader times its own polls instead. Of two spares, it passes over one whose last two answers each took over three
+ticks, if the other's did not. That says little about the links to another triple. And a near spare in the wrong zone is later swapped for the distant one.
 
-**Tests.** `reach::tests` and `hosts::links`, whose last is expected to fail, as is the case `distant-spare-is-chosen`.
+**Tests.** `reach::tests` and `hosts::links`, whose last is expected to fail, and the case `distant-spare-is-chosen`.

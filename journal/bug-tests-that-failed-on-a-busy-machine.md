@@ -50,9 +50,6 @@ operators, and now gives it a step of its own. The test is unchanged.
 `everything_survives_a_restart_of_every_node` once failed 1 run in 12, in an earlier release, and its output was not kept. It has since passed 712 of 712 runs: at a load of
 25 to 160, with 16 copies on two cores, and with its process paused at random for up to 0.6 s. **Its cause was not found, and it was not changed.**
 
-connect. It passed twice at a load of 25 to 50 on 32 cores, and `everything_survives_a_restart_of_every_node`, which once
-failed 1 run in 12, passed 60 of 60 there. **Neither cause was found, and neither test was changed.**
-
 **`triple-waits-for-stranger`** cut the power once `status` was healthy, which it also is while shards still spread. A group that is changing its voters
 waits for every node, as the manual says. In twelve runs on a busy machine, it failed in just the three in which a shard was moving. Its set-up now waits
 until none is, as its description had always claimed.

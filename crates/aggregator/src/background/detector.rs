@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use state::{Capability, GroupId, NodeId, control::ClusterMetadata, format};
 use tokio::time::Instant;
 
@@ -22,6 +22,10 @@ use crate::core::Core;
 pub(crate) const CALL_TAG: u8 = b'm';
 /// A member that has not answered by then is silent.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+/// An answer is late after this many ticks, as a leader's lease lapses before it can be renewed over such a link.
+const LATE_TICKS: u32 = 3;
+/// A member is distant once this many of its answers in a row were late.
+const DISTANT_AFTER_ANSWERS: u32 = 2;
 /// How many of the members that last answered are asked again in a round.
 const ASKED_A_ROUND: usize = 12;
 /// How often a node looks for followers that have fallen silent.
@@ -32,6 +36,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(3);
 pub(super) struct FailureDetector {
     answered: BTreeMap<NodeId, Instant>,
     silent_since: BTreeMap<NodeId, Instant>,
+    /// How many of its latest answers were late, for each that has any.
+    late_answers: BTreeMap<NodeId, u32>,
 }
 
 impl FailureDetector {
@@ -51,8 +57,16 @@ impl FailureDetector {
         let mut due: Vec<_> = metadata.members.keys().copied().collect();
         due.sort_by_key(|id| self.answered.get(id));
         due.truncate(due.len() - self.answered.len() + ASKED_A_ROUND);
-        let answers = join_all(due.iter().map(|&id| core.env.groups.clock_of(id, ANSWER_WITHIN))).await;
+        let asked = Instant::now();
+        let ask =
+            |id| core.env.groups.clock_of(id, ANSWER_WITHIN).map(move |clock| clock.map(|_| asked.elapsed()));
+        let answers = join_all(due.iter().copied().map(ask)).await;
         for (id, answer) in due.into_iter().zip(answers) {
+            if answer.is_some_and(|took| took > LATE_TICKS * core.settings.tick()) {
+                *self.late_answers.entry(id).or_default() += 1;
+            } else {
+                self.late_answers.remove(&id);
+            }
             if answer.is_some() {
                 self.silent_since.remove(&id);
                 self.answered.insert(id, Instant::now());
@@ -65,6 +79,11 @@ impl FailureDetector {
             silences::record(core, &self.silent_since);
             silences::exchange(core, metadata).await;
         }
+    }
+
+    /// Whether the member answers, but too slowly to make a quorum with this node.
+    pub(super) fn is_distant(&self, id: NodeId) -> bool {
+        self.late_answers.get(&id) >= Some(&DISTANT_AFTER_ANSWERS)
     }
 
     pub(super) fn silent_for(&self, span: Duration) -> BTreeSet<NodeId> {

@@ -53,6 +53,7 @@ async fn arrange_once(core: &Core, detector: &mut FailureDetector) -> Result<boo
         lost: &overdue & &detector.silent_for(replace_after),
     };
     let may_move_control = may_move_control(core, &cache.metadata, &command.silent);
+    pass_over_distant_spares(&cache.metadata, &mut command, detector);
     replace_by_spares(&cache.metadata, &mut command, may_move_control, overdue);
     if due.is_some() && cache.is_ready {
         hold_back_new_groups(&cache.metadata, &mut command);
@@ -77,6 +78,22 @@ fn may_move_control(core: &Core, metadata: &ClusterMetadata, silent: &BTreeSet<N
     !metadata.format.has(Capability::Mending)
         || !earlier.any(|id| silent.contains(&id) && !placed.contains(&id))
         || placed.iter().any(|id| !voters.contains(id) && metadata.placement.draining.contains(id))
+}
+
+/// Calls distant spares silent while there is a near one. Three spares or more are about to make a triple, and all are needed.
+fn pass_over_distant_spares(metadata: &ClusterMetadata, command: &mut Arrange, detector: &FailureDetector) {
+    let (distant, near): (Vec<_>, Vec<_>) =
+        spares(metadata, command).partition(|&id| detector.is_distant(id));
+    if !near.is_empty() && near.len() + distant.len() < 3 {
+        command.silent.extend(distant);
+    }
+}
+
+/// The members that answer, are not draining, and are in no triple.
+fn spares(metadata: &ClusterMetadata, command: &Arrange) -> impl Iterator<Item = NodeId> {
+    let placement = &metadata.placement;
+    let is_free = |id: &NodeId| !placement.draining.contains(id) && !command.silent.contains(id);
+    metadata.members.keys().copied().filter(is_free).filter(|&id| !placement.is_placed(id))
 }
 
 /// Calls spares silent until they no longer make a triple, whose groups might get the IDs of forgotten ones.
@@ -117,15 +134,12 @@ fn replace_by_spares(
     overdue: BTreeSet<NodeId>,
 ) {
     let placement = &metadata.placement;
-    let is_free = |id: &NodeId| !placement.draining.contains(id) && !command.silent.contains(id);
     let mut candidates = Vec::from_iter(overdue.difference(&command.lost).copied());
     candidates.retain(|&id| placement.is_placed(id));
     if candidates.is_empty() {
         return;
     }
-    let spares = Vec::from_iter(
-        metadata.members.keys().copied().filter(is_free).filter(|&id| !placement.is_placed(id)),
-    );
+    let spares = Vec::from_iter(spares(metadata, command));
     let spares_left = |command: &Arrange| {
         let next = Placement::arranged(metadata, command, may_move_control);
         spares.iter().filter(|&&id| !next.is_placed(id)).count()
