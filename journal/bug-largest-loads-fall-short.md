@@ -8,4 +8,7 @@
 uploads gather for 300 ms, and for at least 225 ms however hurried their senders are (`Limits::of` in `aggregator/src/pace`). So an HTTP/1.1
 connection carries four a second. The floor is there because a pool runs short just when a crowded machine's cores do.
 
+**No fix was tried.** A lower floor is a change of tuning that would have to be measured against 60,000 reports a second on those nodes. Nothing is
+lost or refused, and more connections lift the limit.
+
 **Test.** `tests/cases/lone-connection-at-a-long-tick`, which is expected to fail.
