@@ -19,8 +19,12 @@ ends when `task link` changes the addresses.
 `a_batch_that_was_refused_and_then_released_unheard_outlives_its_first_bucket_and_is_cut_by_no_start` failed. splitsum's
 Helper only reads stored sums, so it keeps its 20 s.
 
-**Cost.** After an outage in which requests to other software hang, a batch may wait up to 640 s more for each address, where it
-waited 20 s. If only its shares hung, and not its keys, that may be as long as they had hung. Meanwhile it holds one of its task's eight places for retries.
+With no limit, one lost request could then hold a batch for as long as requests had hung before it, which a seed of the simulator
+showed. Now, every 90 s, a request of 20 s is made beside a long one, and only its success counts.
 
-**Test.** `a_share_that_always_takes_a_minute_is_waited_for`, `a_share_that_always_takes_a_quarter_of_an_hour_is_waited_for` and
-`a_new_link_ends_a_long_wait_for_the_old_one`.
+**Cost.** A Helper that needs minutes also gets those brief requests, and drops their work. After an outage in which requests hang, a
+batch waits up to 150 s more, where it waited 20 s. If the Helper needs over 20 s too, that is up to 640 s for each address or, if it
+gave its keys meanwhile, as long as the outage was. The batch holds one of its task's eight places for retries until then.
+
+**Test.** `a_share_that_always_takes_a_minute_is_waited_for`, `a_share_that_always_takes_a_quarter_of_an_hour_is_waited_for`,
+`a_share_comes_soon_after_its_requests_have_been_lost_for_an_hour` and `a_new_link_ends_a_long_wait_for_the_old_one`.

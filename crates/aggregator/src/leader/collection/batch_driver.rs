@@ -53,6 +53,8 @@ const SHARE_SLACK_BYTES: usize = 4096;
 const FIRST_SHARE_TIMEOUT: Duration = Duration::from_secs(20);
 /// From this long on, it doubles only if the Helper still gives its keys, so that an outage does not lengthen it further.
 const LONG_SHARE_TIMEOUT: Duration = Duration::from_secs(640);
+/// A long request may have been lost. So after each such time another is made beside it, with the first timeout.
+const ASK_BESIDE_EVERY: Duration = Duration::from_secs(90);
 /// The wait before a Helper that has refused the batch is asked again.
 const ASK_REFUSED_AFTER: Duration = Duration::from_secs(10);
 /// How many copies of the share one step may fetch.
@@ -360,7 +362,20 @@ impl BatchDriver {
             is_patient: true,
             vouches: task.helper_vouches,
         };
-        let reply = call.send(&self.context.helper).await?;
+        let brief = Call { timeout: FIRST_SHARE_TIMEOUT, is_patient: false, ..call.clone() };
+        let beside = async {
+            loop {
+                sleep(ASK_BESIDE_EVERY).await;
+                if let Ok(reply) = brief.send(&self.context.helper).await {
+                    return reply;
+                }
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            outcome = call.send(&self.context.helper) => outcome?,
+            reply = beside => reply,
+        };
         match reply.extensions().get() {
             Some(Receipt::Right) => checked(task, reply.into_body()).map(Fetched::Vouched),
             None if !task.helper_vouches => checked(task, reply.into_body()).map(Fetched::Bare),
@@ -383,7 +398,7 @@ impl BatchDriver {
         let inquiry = Inquiry::Share(request.encode(task.dap()).into());
         checked(
             task,
-            self.context.helper.inquire_anywhere(task, &inquiry, is_splitsum, self.share_timeout).await?,
+            self.context.helper.inquire_anywhere(task, &inquiry, is_splitsum, FIRST_SHARE_TIMEOUT).await?,
         )
     }
 }

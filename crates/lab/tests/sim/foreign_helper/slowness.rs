@@ -131,6 +131,23 @@ fn a_share_that_always_takes_a_quarter_of_an_hour_is_waited_for() {
 }
 
 #[test]
+fn a_share_comes_soon_after_its_requests_have_been_lost_for_an_hour() {
+    each_draft(async |sim, task| {
+        sim.make_helper_foreign().await;
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 4).await;
+        sim.drain(task).await;
+        _ = sim.wire.always(|| Act::Lose);
+        let mut job = sim.collection(task, batch);
+        sim.keeps_waiting(&mut job, secs(30)).await;
+        sleep(secs(4000)).await;
+        sim.heal();
+        let collected = timeout(secs(160), sim.wait(&mut job)).await;
+        assert_eq!(collected.expect("a lost request is still waited for").unwrap().count, 4);
+    });
+}
+
+#[test]
 fn a_helper_that_defers_every_answer_for_minutes_has_its_reports_counted() {
     // The time that an answer takes, the Helper's `Retry-After`, and how long the count may take.
     for (takes, retry_after, limit) in [(0, 300, 20), (200, 300, 1500), (200, 1, 3000)] {
