@@ -117,6 +117,23 @@ async fn a_follower_ends_on_a_signal_although_its_pipe_is_full() {
     terminate(follower).await;
 }
 
+/// A socket cannot be given room for a batch, so the follower is in the middle of a write.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes ten seconds or more on two cores"]
+async fn a_follower_ends_on_a_signal_although_its_socket_is_full() {
+    let clusters = Clusters::start(&serving(&TASK.replace("2000", "10000"))).await;
+    succeeds(clusters.dir(), &format!("upload --dir . t 1 --at {}", clusters.time.0)).await;
+    let (mut reader, writer) = tokio::net::UnixStream::pair().unwrap();
+    let writer = writer.into_std().unwrap();
+    writer.set_nonblocking(false).unwrap();
+    let follower = clusters.following().stdout(OwnedFd::from(writer)).spawn().unwrap();
+    timeout(PATIENCE, reader.read_exact(&mut [0; 100])).await.unwrap().unwrap();
+    terminate(follower).await;
+    let mut rest = String::new();
+    reader.read_to_string(&mut rest).await.unwrap();
+    assert!(!rest.ends_with("Z,1,9999,0\n"), "the socket held the whole batch");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "waits for a bucket to end"]
 async fn a_follower_reads_a_token_that_was_replaced_before_its_first_request() {
@@ -184,8 +201,9 @@ async fn the_request_of_a_collect_can_be_cancelled_before_it_lapses_and_is_then_
             succeeds(dir, &format!("upload --dir . t 1 --at {at}")).await;
         }
         kill_process(pid, Signal::CONT).unwrap();
-        let printed = timeout(PATIENCE, collect.wait_with_output()).await.unwrap().unwrap().stdout;
-        assert_eq!(serde_json::from_slice::<serde_json::Value>(&printed).unwrap()["count"], 2);
+        let ended = timeout(PATIENCE, collect.wait_with_output()).await.unwrap().unwrap();
+        assert!(ended.status.success(), "{dap}: {ended:?}");
+        assert_eq!(serde_json::from_slice::<serde_json::Value>(&ended.stdout).unwrap()["count"], 2);
     }
 }
 
