@@ -289,19 +289,26 @@ impl Collector {
             return Ok(Progress::Waiting { reason, retry_after: Some(wait) });
         }
         let naming = self.task.draft.rules().job_naming;
+        // The job has lapsed or was cancelled, or under DAP-18 another collector of the interval has withdrawn it.
+        let is_withdrawn = |failure: &Failure| failure.is(StatusCode::NOT_FOUND) && failure.is_dap;
         let response = match (naming, job.path.clone().filter(|_| !job.is_in_doubt)) {
             (JobNaming::ByRequester, None) => {
                 let path = self.usual_path(job);
                 let hidden = std::mem::take(&mut job.times_hidden);
                 self.create(Method::PUT, &path, job).await?;
-                let polled = self.fetch(Method::POST, job.path.insert(path), &mut job.stage).await;
-                if polled
-                    .as_ref()
-                    .is_err_and(|it| it.is(StatusCode::NOT_FOUND) && it.is_bare && self.is_leader_s(it))
-                {
-                    (job.times_hidden, job.is_in_doubt) = (hidden + 1, true);
+                match self.fetch(Method::POST, job.path.insert(path), &mut job.stage).await {
+                    Err(failure) if is_withdrawn(&failure) => {
+                        return Ok(job.start_again(failure.error.to_string()));
+                    }
+                    Err(failure) => {
+                        if failure.is(StatusCode::NOT_FOUND) && failure.is_bare && self.is_leader_s(&failure)
+                        {
+                            (job.times_hidden, job.is_in_doubt) = (hidden + 1, true);
+                        }
+                        return Err(judge(failure));
+                    }
+                    Ok(response) => response,
                 }
-                polled.map_err(judge)?
             }
             (JobNaming::ByServer, None) => {
                 let jobs = self.jobs_path();
@@ -314,8 +321,7 @@ impl Collector {
             }
             (_, Some(path)) => {
                 match self.fetch(self.poll_method(), &path, &mut job.stage).await {
-                    // It has been withdrawn: under DAP-18 perhaps by another collector of the interval.
-                    Err(failure) if failure.is(StatusCode::NOT_FOUND) && failure.is_dap => {
+                    Err(failure) if is_withdrawn(&failure) => {
                         return Ok(job.start_again(failure.error.to_string()));
                     }
                     Err(failure) => {

@@ -131,6 +131,15 @@ async fn dap09_asks_under_a_new_id_for_a_job_that_was_withdrawn() {
 }
 
 #[tokio::test]
+async fn so_it_does_if_the_job_is_gone_at_its_first_poll() {
+    let (server, collector) =
+        leader(Draft::V09, vec![reply(201, ""), no_such_job(Draft::V09), reply(201, "")], 10).await;
+    assert_eq!(collector.collect(HOUR, PATIENCE).await.unwrap().count, 10);
+    let lines = request_lines(&server);
+    assert!(lines[2].starts_with("PUT") && lines[2] != lines[0], "{lines:?}");
+}
+
+#[tokio::test]
 async fn dap18_does_not_make_a_job_again_to_withdraw_it() {
     let first = vec![waiting(201, "location", "collection_jobs/j"), no_such_job(Draft::V18)];
     let (server, collector) = leader(Draft::V18, first, 10).await;
