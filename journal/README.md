@@ -154,6 +154,7 @@ still open.
 | [bug-closed-standard-error-ends-a-command](bug-closed-standard-error-ends-a-command.md) | A command died when its standard error was closed |
 | [bug-collect-closes-a-running-bucket](bug-collect-closes-a-running-bucket.md) | With a Janus Leader, `collect` closed a bucket that was still running |
 | [bug-collect-early-is-never-asked](bug-collect-early-is-never-asked.md) | `collect` did not ask early for an imported task at an older Leader |
+| [bug-collect-ends-if-cancelled-at-once](bug-collect-ends-if-cancelled-at-once.md) | `collect` ended if its request was cancelled before its first poll |
 | [bug-collect-ignores-to](bug-collect-ignores-to.md) | `collect --last 2h --to T` closed other hours |
 | [bug-collection-leaves-its-request](bug-collection-leaves-its-request.md) | A collection that gave up left its request |
 | [bug-collector-pads-a-short-batch](bug-collector-pads-a-short-batch.md) | A collector can pad a short batch, and read it |

@@ -35,7 +35,8 @@ that came with advice, and, by reading, would have failed at the second node, wh
 and the second `recover` must succeed. `recover_on_the_oldest_copy_names_the_nodes_that_hold_more_and_succeeds_there` takes that path every
 time, and fails if `recover` overrules a fuller replica. Before that change, 3 of 8 runs failed within two minutes of each other on a shared machine. Two had
 lost a node's folder of marks, and one never became healthy. `local up` sweeps the marks of a folder that it cannot see, so
-another program with its own view of `/tmp` may have done that. This is a guess.
+another program with its own view of `/tmp` may have done that. This is a guess. Later, six tests in four processes failed within one minute,
+and five of them had lost marks. Nothing in this project's tests has such a view.
 
 The case `refused-withdrawal-ends-the-task` once ran for minutes, because each of its uploads waited for the key of a Helper that the
 case had stopped. A timeout of 3 s ended that, but let an upload that was never sent pass for a try. The case now saves the keys first, and demands
