@@ -7,14 +7,14 @@ printed nothing more. `status` showed no problem.
 
 **Cause.** A follower joins an hour once the Leader calls it `short`, which took an instant with no report pending. A lone report is pending for over a second.
 
-**Fix.** The node that is polled also calls an interval short once its reports have kept ending for 30 s, none has counted, and no lane has a report that has
-waited 10 s. The last rule keeps an outage of the Helper from passing for that, since duplicates end without the Helper. Having the follower join after a time
+**Fix.** The node that is polled also calls an interval short once its reports have kept ending for 30 s, none has counted, and none has
+waited 10 s. It needs format 5. The last rule keeps an outage of the Helper from passing for that, since duplicates end without the Helper. Having the follower join after a time
 limit was the other way, but it would then have merged the hours of every long outage.
 
-**What remains.** The joined batch is still held for up to ten minutes, since the repeats look like a rush. Valid late reports still keep the hour `filling`,
-until they have filled it. And the new rule is off while any task has reports that are held up.
+**As designed.** The joined batch is still held for up to ten minutes, since the repeats look like a rush. Valid late reports still keep the hour `filling`,
+until they have filled it.
 
-**Cost.** Each poll of such an interval also reads every lane's backlog. Valid reports that arrive amid the junk can be missed for a few seconds, so that the
+**Cost.** Each poll of such an interval also lists the task's runs and jobs in every lane. Valid reports that arrive amid the junk can be missed for a few seconds, so that the
 follower joins an hour that would just have filled.
 
 **Test.** `waiting::a_report_that_is_repeated_without_end_does_not_hide_that_its_batch_is_short_unless_others_are_held_up` in the simulator.

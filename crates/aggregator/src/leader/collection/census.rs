@@ -14,7 +14,7 @@ use futures::future::{join_all, try_join_all};
 use state::{
     Capability, GroupId, TaskKey,
     aggregates::{Fill, ReadFills, ReadLedger},
-    lane::ReadBacklog,
+    lane::{ReadWaiting, Stretch, Waiting},
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -73,10 +73,20 @@ impl Census {
         fill.pending == 0 && fill.aggregated < task.dap().min_batch_size
     }
 
-    /// When the report that has waited longest in these lanes arrived, whatever its task.
-    pub(crate) async fn waiting_since(&self, core: &Core) -> Result<Option<Time>, TransientError> {
-        let backlogs = try_join_all(self.lanes.iter().map(|&lane| core.read(lane, &ReadBacklog))).await?;
-        Ok(backlogs.into_iter().filter_map(|backlog| backlog.waiting_since).min())
+    /// Since when the oldest run or job has waited that may hold reports of `interval`. It fails before format 5.
+    pub(crate) async fn waiting_since(
+        &self,
+        core: &Core,
+        task: TaskKey,
+        interval: Interval,
+    ) -> Result<Option<Time>, TransientError> {
+        let query = ReadWaiting(task);
+        let lists = try_join_all(self.lanes.iter().map(|&lane| core.read(lane, &query))).await?;
+        let stretches = lists.iter().flatten().flat_map(|waiting| match waiting {
+            Waiting::Run(stretch) => std::slice::from_ref(stretch),
+            Waiting::Job(job) => &job.stretches,
+        });
+        Ok(stretches.filter(|it| it.buckets.overlaps(&interval)).map(Stretch::waiting_since).min())
     }
 
     /// Checks that no lane is missing, not even one that this node had not heard of. Only then can it show that an
