@@ -16,6 +16,9 @@ The asker stops applying for one round trip, the other names the later of their 
 comparison needs no entry in the log and no format version, and works under a leader on 0.4.0. A shard's digest is a sum over its live
 records, since replicas keep them in different files. At format 1, control's order of collection jobs is left out, since it was not stored.
 
+A replica runs on its newest checkpoint, and may send an older one as its snapshot. So each that an earlier release wrote is marked, and a replica that
+installs one is compared in its turn. If the snapshot is harmed, that replica is rebuilt again and again, until the log has moved past it.
+
 **Wrong guesses.** It had been argued that partners cannot help. Their checkpoints are at other entries, but their running machines all pass
 through the same ones. And the first node to be upgraded need not stay out: it can vote, as long as it does not answer.
 
@@ -26,8 +29,7 @@ through the same ones. And the first node to be upgraded need not stay out: it c
 | Deleting a replica as soon as one trusted voter differs | That voter may be a new copy of the harmed one. |
 
 **What remains.** While a harmed node still runs 0.4.0, it answers as 0.4.0 does. If it fills a second replica meanwhile, the two outvote the
-sound one, which is then rebuilt. 0.4.0 keeps no record of which replica is a copy of which. A harmed checkpoint that is not the newest is not
-compared either. It does harm only if it is sent as a snapshot before the log moves past it.
+sound one, which is then rebuilt. 0.4.0 keeps no record of which replica is a copy of which.
 
 **Cost.** The first upgraded node of a triple leads nothing until the second is upgraded. If all are restarted together, a shard is down until
 two replicas have read their IDs. A group whose only current replica is inherited, with no partner that can catch up from its log, waits for a

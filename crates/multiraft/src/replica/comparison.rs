@@ -10,6 +10,8 @@
 //! 4. If a quorum of trusted voters differ from it, it is damaged, and is rebuilt. Short of that nothing is deleted, since it
 //!    may be the sound one.
 //!
+//! That shows nothing of its older checkpoints, so a replica that is sent one of those becomes inherited too.
+//!
 //! A voter on an earlier release gives no account. It leads meanwhile, as it did before.
 
 use std::io;
@@ -20,7 +22,6 @@ use openraft::LogIdOptionExt;
 
 use super::{Context, Replica};
 use crate::disk::files::damage;
-use crate::log::Store;
 use crate::message::{self, Account, Request};
 use crate::raft::{ReplicaId, is_quorum};
 
@@ -71,8 +72,29 @@ enum Outcome {
     },
 }
 
-/// Returns once the replica is trusted, or with an error if it is damaged.
+/// Compares the replica whenever it is not trusted. It returns only with an error, as when the replica is damaged.
 pub(crate) async fn run(context: &Context, replica: &Replica) -> io::Result<()> {
+    loop {
+        tokio::select! {
+            biased;
+            () = replica.has_inherited.notified() => {}
+            Err(error) = compare(context, replica) => return Err(error),
+        }
+        // A comparison of the state before may have ended while the snapshot was being installed.
+        replica.distrust().await?;
+    }
+}
+
+impl Replica {
+    /// Makes it inherited, as when it takes such a snapshot.
+    pub(super) async fn distrust(&self) -> io::Result<()> {
+        *self.trust.lock() = Trust::Inherited;
+        self.log.write(|store| store.set_trusted(false)).await
+    }
+}
+
+/// Returns once the replica is trusted, or with an error if it is damaged.
+async fn compare(context: &Context, replica: &Replica) -> io::Result<()> {
     let inherited_end = replica.log.position().last;
     let mut comparisons: Vec<Comparison> = Vec::new();
     let mut lonely_since = Instant::now();
@@ -91,7 +113,7 @@ pub(crate) async fn run(context: &Context, replica: &Replica) -> io::Result<()> 
         }
         let said = |id: &ReplicaId| comparisons.iter().find(|one| one.other == *id).map(|one| one.outcome);
         if is_quorum(stored.membership(), |id| *id == replica.id || said(id) == Some(Outcome::Agrees)) {
-            replica.log.write(Store::trust).await?;
+            replica.log.write(|store| store.set_trusted(true)).await?;
             *replica.trust.lock() = Trust::Trusted;
             replica.reconcile.notify_one();
             tracing::info!(group = %replica.group, "its partners bear out what an earlier release stored");

@@ -201,15 +201,7 @@ impl Replica {
             }
             RaftMessage::Snapshot { transfer, step } => {
                 let raft = self.raft.get().ok_or(Refusal::Unavailable)?;
-                Box::pin(snapshot::receive(
-                    &self.incoming,
-                    &self.applier.resources,
-                    raft,
-                    transfer,
-                    step,
-                    blobs,
-                ))
-                .await
+                Box::pin(snapshot::receive(self, raft, transfer, step, blobs)).await
             }
         }
     }

@@ -14,13 +14,14 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use openraft::raft::SnapshotResponse;
 
+use super::Replica;
 use super::applier::{Raft, Resources, Snapshot};
 use super::client::Client;
 use super::comparison::Trust;
 use crate::api::GroupId;
 use crate::checkpoint::{Checkpoint, CompleteCheckpoint, Manifest, StagedCheckpoint};
 use crate::disk::{Disk, files};
-use crate::message::{RaftMessage, Refusal, SnapshotStep, next_blob, reply};
+use crate::message::{RaftMessage, Refusal, SnapshotStep, next_blob, reply, to_blob};
 use crate::net::{ConnectionClass, Packet};
 use crate::raft::{Types, Vote};
 
@@ -43,7 +44,7 @@ pub(crate) async fn send(
     let manifest = checkpoint.manifest.clone();
     let mut sender = Sender { client, transfer: rand::random(), unanswered: FuturesOrdered::new() };
     // Nothing is read for a follower who is not there.
-    sender.step(SnapshotStep::Begin(manifest.clone()), Bytes::new()).await?;
+    sender.step(SnapshotStep::Begin(manifest.clone()), to_blob(&checkpoint.is_inherited)).await?;
     sender.wait_until_at_most(0).await?;
     let owner = disk.clone();
     let (dir, files_dir) = (checkpoint.dir.clone(), checkpoint.files_dir());
@@ -103,24 +104,25 @@ pub(crate) struct Incoming {
     state: Vec<u8>,
 }
 
-/// Takes one step of a transfer. `slot` holds the replica's snapshot in progress.
+/// Takes one step of a transfer.
 pub(crate) async fn receive(
-    slot: &tokio::sync::Mutex<Option<Incoming>>,
-    Resources { disk, group, verifier, .. }: &Resources,
+    replica: &Replica,
     raft: &Raft,
     transfer: u64,
     step: SnapshotStep,
     blobs: Vec<Bytes>,
 ) -> Result<Packet, Refusal> {
+    let Resources { disk, group, verifier, .. } = &replica.applier.resources;
     // The lock is fair, so steps take effect in the order in which they arrived.
-    let mut slot = slot.lock().await;
+    let mut slot = replica.incoming.lock().await;
     let (disk, group) = (disk.clone(), *group);
     let failed = |error: io::Error| Refusal::Failed(format!("cannot store a snapshot: {error}"));
     let mut current = || slot.take_if(|incoming| incoming.transfer == transfer).ok_or(Refusal::Unavailable);
     let background = disk.background.clone();
     let next = match step {
         SnapshotStep::Begin(manifest) => {
-            background.run(move || Incoming::new(&disk, transfer, manifest)).await
+            let is_inherited = blobs.first().is_some_and(|blob| files::decode(blob).unwrap_or(false));
+            background.run(move || Incoming::new(&disk, transfer, manifest, is_inherited)).await
         }
         SnapshotStep::State => {
             let mut incoming = current()?;
@@ -134,6 +136,7 @@ pub(crate) async fn receive(
         }
         SnapshotStep::Install(vote) => {
             let mut incoming = current()?;
+            let is_inherited = incoming.staged.is_inherited;
             let state = Bytes::from(std::mem::take(&mut incoming.state));
             let verified = verifier.verify(state.clone(), incoming.staged.files_dir()).await;
             verified
@@ -143,9 +146,16 @@ pub(crate) async fn receive(
                 background.run(move || incoming.complete(&disk, group, state)).await.map_err(failed)?;
             let snapshot =
                 openraft::Snapshot { meta: received.manifest.meta(), snapshot: Snapshot::Received(received) };
-            return Ok(reply(
-                raft.install_full_snapshot(vote, snapshot).await.map_err(|_| Refusal::Unavailable),
-            ));
+            if is_inherited {
+                // Both before and after, since this call may be dropped while Raft installs the snapshot.
+                replica.has_inherited.notify_one();
+                replica.distrust().await.map_err(failed)?;
+            }
+            let installed = raft.install_full_snapshot(vote, snapshot).await;
+            if is_inherited {
+                replica.has_inherited.notify_one();
+            }
+            return Ok(reply(installed.map_err(|_| Refusal::Unavailable)));
         }
     };
     *slot = Some(next.map_err(failed)?);
@@ -163,9 +173,10 @@ fn check_fits(disk: &Disk, file_bytes: u64) -> io::Result<()> {
 }
 
 impl Incoming {
-    fn new(disk: &Disk, transfer: u64, manifest: Manifest) -> io::Result<Self> {
+    fn new(disk: &Disk, transfer: u64, manifest: Manifest, is_inherited: bool) -> io::Result<Self> {
         check_fits(disk, manifest.files.iter().map(|(_, length)| length).sum())?;
-        let staged = StagedCheckpoint::new(disk)?;
+        let mut staged = StagedCheckpoint::new(disk)?;
+        staged.is_inherited = is_inherited;
         for (name, _) in &manifest.files {
             if Path::new(name).file_name() != Some(name.as_ref()) {
                 return Err(io::Error::other("a file's name is a path"));

@@ -8,10 +8,16 @@ use crate::rig::*;
 
 const ALL: &str = "one checkpoint two checkpoint";
 
+/// The `state` file of each checkpoint, the oldest first.
+fn states(rig: &Rig, node: u32) -> Vec<PathBuf> {
+    let mut folders =
+        Vec::from_iter(fs::read_dir(rig.group_dir(node).join("checkpoints")).unwrap().flatten());
+    folders.sort_by_key(|folder| folder.file_name().to_str().unwrap().parse::<u64>().unwrap());
+    folders.iter().map(|folder| folder.path().join("state")).collect()
+}
+
 fn newest_state(rig: &Rig, node: u32) -> PathBuf {
-    let folders = fs::read_dir(rig.group_dir(node).join("checkpoints")).unwrap().flatten();
-    let index = |folder: &fs::DirEntry| folder.file_name().to_str().unwrap().parse::<u64>().unwrap();
-    folders.max_by_key(index).unwrap().path().join("state")
+    states(rig, node).pop().unwrap()
 }
 
 /// Three stopped nodes, as the last release left them. The newest checkpoint of each that is `harmed` has the state of one that is gone.
@@ -26,8 +32,7 @@ fn inherited(harmed: &[u32]) -> Rig {
         let index = rig.propose(1, "checkpoint");
         (1..=3).for_each(|node| rig.await_checkpoint(node, index));
     }
-    let checkpoints = |node| fs::read_dir(rig.group_dir(node).join("checkpoints")).unwrap().count();
-    until("the older checkpoints are gone", || (1..=3).all(|node| checkpoints(node) == 1));
+    until("the older checkpoints are gone", || (1..=3).all(|node| states(&rig, node).len() == 1));
     (1..=3).for_each(|node| rig.kill(node));
     (1..=3).for_each(|node| multiraft::rewrite_as_last_release(&rig.configs[&node], GROUP).unwrap());
     harmed
@@ -116,6 +121,33 @@ fn one_that_nobody_can_confirm_fills_no_other_until_the_operator_says_so() {
     multiraft::force_sole_voter(&rig.configs[&1], GROUP).unwrap();
     rig.start(1);
     assert_eq!(rig.read(1), "missed");
+}
+
+#[test]
+fn one_that_is_filled_from_a_harmed_older_checkpoint_is_rebuilt_again() {
+    let mut rig = Rig::grown(3, timing());
+    let save = |rig: &Rig, head| {
+        rig.propose(1, head);
+        let index = rig.propose(1, "checkpoint");
+        (1..=3).for_each(|node| rig.await_checkpoint(node, index));
+        [1, 2].map(|node| newest_state(rig, node))
+    };
+    let older = save(&rig, "one").map(|state| fs::read(state).unwrap());
+    save(&rig, "two");
+    until("the older checkpoints are gone", || (1..=2).all(|node| states(&rig, node).len() == 1));
+    save(&rig, "hold");
+    (1..=3).for_each(|node| rig.kill(node));
+    fs::remove_dir_all(&rig.configs[&3].data_dir).unwrap();
+    // Either may lead.
+    for (node, older) in (1..=2).zip(older) {
+        multiraft::rewrite_as_last_release(&rig.configs[&node], GROUP).unwrap();
+        fs::write(&states(&rig, node)[0], older).unwrap();
+    }
+    (1..=3).for_each(|node| rig.start(node));
+    rig.await_state(3, "one checkpoint hold checkpoint");
+    ["release", "checkpoint"].into_iter().for_each(|head| _ = rig.propose(1, head));
+    rig.await_state(3, &format!("{ALL} hold checkpoint release checkpoint"));
+    rig.await_voters(&[1, 2, 3]);
 }
 
 /// A known issue. The last release may have filled one replica from another that was harmed, and nothing says so.
