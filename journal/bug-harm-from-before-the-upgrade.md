@@ -32,8 +32,8 @@ through the same ones. And the first node to be upgraded need not stay out: it c
 sound one, which is then rebuilt. 0.4.0 keeps no record of which replica is a copy of which.
 
 **Cost.** The first upgraded node of a triple leads nothing until the second is upgraded. If all are restarted together, a shard is down until
-two replicas have read their IDs. A group whose only current replica is inherited, with no partner that can catch up from its log, waits for a
-second or for `recover`. Applying a chunk of entries takes one more uncontended lock.
+two replicas have read their IDs. A group can [wait for a voter that is down](bug-inherited-replica-waits.md), although a majority runs.
+ Applying a chunk of entries takes one more uncontended lock.
 
 **Tests.** `inherited::` in `multiraft`'s `hosts`, of which `two_that_were_harmed_alike_do_not_outvote_the_sound_one` is expected to fail. The case
 `harmed-before-the-upgrade released` shows it on real processes, and fails without the fix. The harmed log is shown only by

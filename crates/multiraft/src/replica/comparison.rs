@@ -6,7 +6,8 @@
 //! 1. Such a replica is *inherited*. It votes and takes entries, but answers no proposal or read, fills no other replica, and
 //!    gives up the lead if it wins it.
 //! 2. Once it has applied all the log that it opened with, it and each other voter give an [`Account`] as of one entry.
-//! 3. If it and those that agree with it are a quorum, it is trusted for good.
+//! 3. If it and those that agree with it are a quorum, it is trusted for good. So it is if no other voter has the
+//!    means to differ.
 //! 4. If a quorum of trusted voters differ from it, it is damaged, and is rebuilt. Short of that nothing is deleted, since it
 //!    may be the sound one.
 //!
@@ -22,7 +23,7 @@ use openraft::LogIdOptionExt;
 
 use super::{Context, Replica};
 use crate::disk::files::damage;
-use crate::message::{self, Account, Request};
+use crate::message::{self, Account, RecoveryStatus, Refusal, Request};
 use crate::raft::{ReplicaId, is_quorum};
 
 /// How long another voter has to answer.
@@ -34,8 +35,8 @@ const LONELY_TICKS: u32 = 50;
 
 const DIFFERS: &str = "an earlier release left it and another voter with different data, so one of them is damaged: \
                        start or upgrade the third, which decides";
-const UNCONFIRMED: &str = "an earlier release wrote it, and no other voter can confirm its data: start the others, or run \
-                           `splitsum recover` if they are lost";
+const UNCONFIRMED: &str = "an earlier release wrote it, and no other voter can confirm its data: start the one that is \
+                           missing, with an empty data_dir if need be";
 
 /// How far a replica's data is known to be its group's.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -112,11 +113,13 @@ async fn compare(context: &Context, replica: &Replica) -> io::Result<()> {
             join_all(comparisons.iter_mut().map(|one| one.advance(context, replica))).await;
         }
         let said = |id: &ReplicaId| comparisons.iter().find(|one| one.other == *id).map(|one| one.outcome);
-        if is_quorum(stored.membership(), |id| *id == replica.id || said(id) == Some(Outcome::Agrees)) {
+        let is_borne_out =
+            is_quorum(stored.membership(), |id| *id == replica.id || said(id) == Some(Outcome::Agrees));
+        if is_borne_out || is_only_copy(context, replica, &comparisons).await {
             replica.log.write(|store| store.set_trusted(true)).await?;
             *replica.trust.lock() = Trust::Trusted;
             replica.reconcile.notify_one();
-            tracing::info!(group = %replica.group, "its partners bear out what an earlier release stored");
+            tracing::info!(group = %replica.group, is_borne_out, "what an earlier release stored is now trusted");
             break;
         }
         if is_quorum(stored.membership(), |id| said(id) == Some(Outcome::Differs { is_trusted: true })) {
@@ -140,6 +143,22 @@ async fn compare(context: &Context, replica: &Replica) -> io::Result<()> {
         context.timing.sleep(if is_near { 1 } else { IDLE_TICKS }).await;
     }
     Ok(())
+}
+
+/// Whether this replica leads, and every other voter says that it is empty or is behind the start of this log. They can then get
+/// the group's state only from here, so no wait would bring a second opinion. A silent voter may yet give one.
+async fn is_only_copy(context: &Context, replica: &Replica, comparisons: &[Comparison]) -> bool {
+    let purged = replica.log.position().purged;
+    let request = Request::RecoveryStatus { group: replica.group, asker: context.node };
+    let has_none = async |one: &Comparison| {
+        let call = message::call::<RecoveryStatus>(&context.net, one.other.node, &request);
+        match tokio::time::timeout(ANSWER_TICKS * context.timing.tick, call).await {
+            Ok(Ok(status)) => status.id != one.other || status.last < purged,
+            answer => matches!(answer, Ok(Err(Refusal::Empty))),
+        }
+    };
+    replica.leader() == Some(context.node)
+        && join_all(comparisons.iter().map(&has_none)).await.into_iter().all(|it| it)
 }
 
 impl Comparison {

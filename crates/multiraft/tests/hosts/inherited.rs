@@ -104,8 +104,8 @@ fn a_sound_one_is_compared_while_its_group_is_busy_and_keeps_its_identity() {
     assert_eq!(identity_of(&rig, 1), identity);
 }
 
-#[test]
-fn one_that_nobody_can_confirm_fills_no_other_until_the_operator_says_so() {
+/// Node 1 runs beside node 2, which is behind the start of its log. Node 3 is down.
+fn beside_a_laggard() -> Rig {
     let mut rig = Rig::grown(3, crate::compaction::eager());
     rig.kill(2);
     let missed = rig.propose(1, "missed");
@@ -113,14 +113,37 @@ fn one_that_nobody_can_confirm_fills_no_other_until_the_operator_says_so() {
     [1, 3].into_iter().for_each(|node| rig.kill(node));
     (1..=2).for_each(|node| multiraft::rewrite_as_last_release(&rig.configs[&node], GROUP).unwrap());
     (1..=2).for_each(|node| rig.start(node));
+    rig
+}
+
+#[test]
+fn one_that_nobody_can_confirm_fills_no_other_until_the_missing_voter_turns_out_to_be_empty() {
+    let mut rig = beside_a_laggard();
     until("it says so", || {
         assert!(rig.try_read(1, A_WHILE).is_err());
         rig.status(1).unwrap().halted.is_some_and(|why| why.contains("no other voter can confirm"))
     });
+    fs::remove_dir_all(&rig.configs[&3].data_dir).unwrap();
+    rig.start(3);
+    assert_eq!(rig.read(1), "missed");
+    (2..=3).for_each(|node| rig.await_state(node, "missed"));
+    rig.await_voters(&[1, 2, 3]);
+}
+
+#[test]
+fn nor_does_it_wait_once_the_operator_has_forced_it() {
+    let mut rig = beside_a_laggard();
     (1..=2).for_each(|node| rig.kill(node));
     multiraft::force_sole_voter(&rig.configs[&1], GROUP).unwrap();
     rig.start(1);
     assert_eq!(rig.read(1), "missed");
+}
+
+/// A known issue, and the price of the comparison: only the missing voter can show whether node 1 was harmed.
+#[test]
+#[should_panic(expected = "a majority runs, and serves nothing")]
+fn one_serves_beside_a_laggard_while_the_third_is_down() {
+    beside_a_laggard().try_read(1, 2 * A_WHILE).expect("a majority runs, and serves nothing");
 }
 
 #[test]
