@@ -217,6 +217,7 @@ still open.
 | [bug-idle-tables-shut-everyone-out](bug-idle-tables-shut-everyone-out.md) | 450 nearly idle HTTP/2 connections shut everyone out |
 | [bug-import-again-changes-nothing](bug-import-again-changes-nothing.md) | Importing an edited task said that it had, and changed nothing |
 | [bug-imported-sum-can-overflow](bug-imported-sum-can-overflow.md) | An imported DAP-18 sum could pass 64 bits |
+| [bug-inherited-replica-waits](bug-inherited-replica-waits.md) | During an upgrade, one lost disk and one lagging node stopped a triple |
 | [bug-join-over-a-hung-disk](bug-join-over-a-hung-disk.md) | `join` took the name of a running member whose disk hung |
 | [bug-junk-makes-quiet-task-unhealthy](bug-junk-makes-quiet-task-unhealthy.md) | Five junk uploads made a quiet task unhealthy |
 | [bug-key-dated-by-the-watermark](bug-key-dated-by-the-watermark.md) | After a stop, keys were dated by the lagging watermark |
