@@ -36,6 +36,9 @@ resets. Its fuller replica was overruled, even beside a `--lost` that left it ou
   asks the node every second. Until it has answered it is neither rebuilt nor told that it is no member. If it holds more, the replica stands
   still until the operator empties that node, or runs `recover` on either side.
 
+A model tester of that fix ran `recover` on each of two stopped survivors. Both went on, since each had been forced once, and so took the other
+for a rebuilt copy of itself. Histories are now told apart by the replicas that they name, and both halt. Test: `recover-on-both-survivors`.
+
 **A sixth,** by a model tester of the operator's tools: another cluster's node at a lost node's address, with the same ID, counted as running, so
 `--lost` was refused for good. Its certificate is now checked, and it counts as silent. A program that accepts a connection and says nothing
 still blocks the command, since a paused survivor does just the same. Blocking that address ends it. Test: `recover-stranger-blocks-lost`, whose

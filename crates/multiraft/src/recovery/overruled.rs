@@ -4,8 +4,8 @@
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use super::survivors::holding;
-use crate::replica::{Context, Replica};
+use super::survivors::{Holding, holding};
+use crate::replica::{Context, LogEnd, Replica};
 
 /// How long such a node has to answer, and the pause before it is asked again.
 const LOOK_TICKS: u32 = 10;
@@ -36,12 +36,17 @@ async fn look(context: &Context, replica: &Replica) -> bool {
     let ask = async |node| {
         let held =
             timeout(LOOK_TICKS * context.timing.tick, holding(&context.net, context.node, node, group));
-        Some((node, held.await.ok()??.last()))
+        let end = match held.await.ok()?? {
+            Holding::Open(status) => LogEnd::from(&*status),
+            Holding::Idle(last) => LogEnd { last, ..LogEnd::default() },
+        };
+        Some((node, end))
     };
     let answers = join_all((&before.nodes() - &removed).into_iter().map(ask)).await;
     let mut after = before.clone();
     removed.into_iter().for_each(|node| after.give_up(node));
-    answers.into_iter().flatten().for_each(|(node, last)| after.hear(node, last));
+    let own = LogEnd::from(&replica.recovery_status());
+    answers.into_iter().flatten().for_each(|(node, theirs)| after.hear(node, &theirs, &own));
     if after != before {
         if let Some(cause) = after.why_halted() {
             tracing::error!(%group, "a replica cannot go on: {cause}");

@@ -14,13 +14,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{GroupId, NodeId};
 use crate::disk::{Disk, files};
-use crate::raft::{LogId, term_of, times_forced};
+use crate::message::RecoveryStatus;
+use crate::raft::{LogId, ReplicaId, members};
 
 /// One replica's record.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Presumed {
-    /// How often this history of the group has been forced.
-    times_forced: u64,
     nodes: BTreeMap<NodeId, Presumption>,
 }
 
@@ -28,10 +27,25 @@ pub(crate) struct Presumed {
 struct Presumption {
     /// The last entry that the group kept when it was first forced without the node.
     kept: LogId,
-    /// How often it had been forced after that.
-    times_forced: u64,
     /// Whether the node has been found to hold later entries.
     holds_more: bool,
+}
+
+/// Where a replica's log ends, and the replicas that it names there, itself included.
+#[derive(Default)]
+pub(crate) struct LogEnd {
+    pub last: Option<LogId>,
+    pub replicas: BTreeSet<ReplicaId>,
+}
+
+impl From<&RecoveryStatus> for LogEnd {
+    fn from(status: &RecoveryStatus) -> Self {
+        Self {
+            // One that has halted for the asker gives the fork as its end.
+            last: status.last.max(*status.membership.log_id()),
+            replicas: members(status.membership.membership()).chain([status.id]).collect(),
+        }
+    }
 }
 
 impl Presumed {
@@ -50,10 +64,9 @@ impl Presumed {
         files::unless_missing(removed.and_then(|()| disk.storage.sync_dir(&disk.group_dir(group))))
     }
 
-    /// Notes that the group is forced to go on from the entry `kept` in `term`, without these nodes.
-    pub(crate) fn add(&mut self, nodes: &BTreeSet<NodeId>, kept: LogId, term: u64) {
-        self.times_forced = times_forced(term);
-        let new = Presumption { kept, times_forced: self.times_forced, holds_more: false };
+    /// Notes that the group is forced to go on from the entry `kept`, without these nodes.
+    pub(crate) fn add(&mut self, nodes: &BTreeSet<NodeId>, kept: LogId) {
+        let new = Presumption { kept, holds_more: false };
         nodes.iter().for_each(|&node| _ = self.nodes.entry(node).or_insert(new));
     }
 
@@ -62,15 +75,17 @@ impl Presumed {
         self.nodes.remove(&node);
     }
 
-    /// Takes a node's word that its log ends at `last`. It may have been rebuilt meanwhile, and so hold this very history.
-    pub(crate) fn hear(&mut self, node: NodeId, last: Option<LogId>) {
+    /// Compares a node's log with this replica's `own`.
+    ///
+    /// The node may have been rebuilt meanwhile, and so hold this very history. Or it may have been forced too. A forced replica
+    /// takes a new identity, so two histories name no replica in common after they part.
+    pub(crate) fn hear(&mut self, node: NodeId, theirs: &LogEnd, own: &LogEnd) {
         let Some(presumption) = self.nodes.get_mut(&node) else { return };
-        let own_history = presumption.times_forced..=self.times_forced;
-        match last {
-            Some(last) if last > presumption.kept && !own_history.contains(&times_forced(term_of(&last))) => {
-                presumption.holds_more = true;
-            }
-            _ => self.give_up(node),
+        let is_past_fork = |log: &LogEnd| log.last > Some(presumption.kept);
+        if !is_past_fork(theirs) || is_past_fork(own) && !theirs.replicas.is_disjoint(&own.replicas) {
+            self.give_up(node);
+        } else if is_past_fork(own) {
+            presumption.holds_more = true;
         }
     }
 
@@ -94,8 +109,8 @@ impl Presumed {
         let node = self.overruled()?;
         Some(format!(
             "`splitsum recover` took node {node} for lost, but it is back and holds entries that were given up. To go on \
-             from those, and give up what the group has done since, stop that node and run `recover` there. To give \
-             them up instead, start it with an empty data_dir"
+             from those, and give up what the group has done since, stop that node and run `recover` there, naming \
+             this one in --lost if both have halted. To give them up instead, start it with an empty data_dir"
         ))
     }
 }

@@ -71,6 +71,20 @@ fn it_halts_even_after_it_has_moved_to_other_nodes_until_that_one_is_emptied() {
 }
 
 #[test]
+fn two_that_were_each_forced_without_the_other_both_halt_until_one_is_given_up() {
+    let mut rig = overruled(3);
+    force(&rig, 2, &Lost { presumed: [1, 3].map(NodeId).into(), ..Lost::default() });
+    (2..=3).for_each(|node| rig.start(node));
+    await_halt(&rig, 3);
+    until("the other halts too", || rig.status(2).is_some_and(|it| it.recovering && it.halted.is_some()));
+
+    rig.stop(2);
+    force(&rig, 2, &Lost { named: [1, 3].map(NodeId).into(), ..Lost::default() });
+    rig.start(2);
+    rig.await_state(3, "shared missed");
+}
+
+#[test]
 fn those_that_the_operator_gives_up_by_name_are_rebuilt() {
     let mut rig = overruled(3);
     (2..=3).for_each(|node| rig.start(node));
