@@ -16,7 +16,11 @@ runs out doubles the next, and any delay is outlasted in the end. A wait of over
 anew.
 
 **Not taken.** Keeping an unanswered test for the next attempt. An attempt needs several tests in a row, and each must be fresh. Nor
-polling for ever, since a proxy's empty page looks like a deferral and would raise no alarm.
+polling for ever, since the Helper may have lost the job, and no alarm would be raised.
+
+**A fault of that fix,** found by a model tester. An address that answered everything with an empty 200 was polled for ever longer,
+though another worked. An empty reply with no `Location` cannot be polled, and now fails at once.
+`an_address_that_answers_with_an_empty_page_is_not_polled` pins it.
 
 **Cost.** About nine polls before a `Retry-After` of 90 s has passed. With a Helper that really takes minutes, each job waits that long
 for each of its tests too, and `task check` reports that the answer is not ready.

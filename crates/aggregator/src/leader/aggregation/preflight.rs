@@ -102,7 +102,11 @@ impl<'a> Preflight<'a> {
         let prober = Prober { now: latest, ..self.attempt.prober(self.task)? };
         match self.attempt.context.dates.is_too_early(prober).await {
             Ok(false) => {}
-            Ok(true) => return Err(Failure::TooEarly(hold(bucket))),
+            Ok(true) => {
+                // No job goes whose reply would show the Helper's clock, so the next test must.
+                self.attempt.context.contacts.of(self.task).doubt();
+                return Err(Failure::TooEarly(hold(bucket)));
+            }
             Err(error) => self.tested = Err(error),
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! When, and for how long, a DAP-18 Helper is polled for an answer that it has deferred. This has no I/O.
 //!
-//! A test job has a new ID each time, so one that is given up too soon is never answered. But a wait must end, since a
-//! proxy's empty page looks like a deferral too. So each wait that runs out makes the next twice as long.
+//! A test job has a new ID each time, so one that is given up too soon is never answered. But a wait must end, since the
+//! Helper may have lost the job. So each wait that runs out makes the next twice as long.
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -638,7 +638,9 @@ fn junk_does_not_keep_a_new_task_on_trial() {
 #[test]
 fn junk_in_very_many_buckets_is_read_in_parts_and_not_for_each_job() {
     let spec = TaskSpec { precision_secs: 1, ..TaskSpec::new(Draft::V18) };
-    scenario(Setup::new([]), async |sim| {
+    let mut setup = Setup::new([]);
+    setup.settings.job_kb = 256;
+    scenario(setup, async |sim| {
         let task = sim.add_task(&spec).await;
         sleep(secs(3)).await;
         let (time, buckets) = (sim.past(&task).0, ReadOutcomes::BUCKETS as u64 + 1);
@@ -652,8 +654,9 @@ fn junk_in_very_many_buckets_is_read_in_parts_and_not_for_each_job() {
         let ledgers = sim.leader.sent::<ReadLedger>();
         let (before, lanes) = (sim.leader.sent::<ReadOutcomes>(), sim.leader.lanes().len() as u64);
         let reading = sim.leader.hold::<ReadOutcomes>(Leg::Request, None);
-        for _ in 0..10 {
-            sim.upload(NodeId(1), &[junk(0)]).await;
+        // Each of these fills a job.
+        for _ in 0..4 {
+            sim.upload(NodeId(1), &Vec::from_iter([0; 250].map(junk))).await;
             sleep(Duration::from_millis(100)).await;
         }
         reading.caught().await;

@@ -91,10 +91,7 @@ fn one_address_that_refuses_everything_holds_up_no_batch() {
             if is_foreign {
                 sim.make_helper_foreign().await;
             }
-            let mut link = task.leader_settings(&sim.helper).helper.unwrap();
-            link.urls.truncate(2);
-            sim.leader.order(&SetHelperLink { task: task.key, link }).await.unwrap();
-            *sim.wire.refusing.lock() = Some((NodeId(2), status));
+            spoil_one_of_two_addresses(sim, task, status).await;
             let (time, batch) = sim.past(task);
             sim.store(task, time, 6).await;
             // A 400 may be about the request, so it is not sent elsewhere until the next attempt.
@@ -104,6 +101,43 @@ fn one_address_that_refuses_everything_holds_up_no_batch() {
             sim.finish().await;
         });
     }
+}
+
+/// Links the task to two of the Helper's nodes, and has the second answer everything with `status`.
+async fn spoil_one_of_two_addresses(sim: &Sim, task: &TaskInfo, status: u16) {
+    let mut link = task.leader_settings(&sim.helper).helper.unwrap();
+    link.urls.truncate(2);
+    sim.leader.order(&SetHelperLink { task: task.key, link }).await.unwrap();
+    *sim.wire.refusing.lock() = Some((NodeId(2), status));
+}
+
+#[test]
+fn nor_does_it_hide_a_limit_on_size_at_the_other() {
+    each_draft(async |sim, task| {
+        spoil_one_of_two_addresses(sim, task, 404).await;
+        sim.wire.proxy(|sent| match sent.request.body().len() {
+            ..20_000 => Act::Pass,
+            _ => Act::Refuse(dap::Problem::plain(413, "too large")),
+        });
+        let (time, batch) = sim.past(task);
+        sim.upload(NodeId(1), &sim.reports(task, time, 300)).await;
+        let collected = timeout(secs(20), sim.collect(task, batch)).await;
+        assert_eq!(collected.expect("the batch waits").unwrap().count, 300);
+    });
+}
+
+#[test]
+fn an_address_that_answers_with_an_empty_page_is_not_polled() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let task = sim.task(0);
+        spoil_one_of_two_addresses(sim, &task, 200).await;
+        for back in 0..10 {
+            let time = sim.past(&task).0.minus(600 * back);
+            sim.store(&task, time, 2).await;
+            let batch = dap::Interval::of(task.dap.bucket_of(time));
+            timeout(secs(9), sim.collect(&task, batch)).await.expect("the batch waits").unwrap();
+        }
+    });
 }
 
 #[test]

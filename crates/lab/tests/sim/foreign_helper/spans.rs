@@ -106,3 +106,19 @@ fn reports_that_were_taken_with_a_date_just_past_the_end_count() {
         assert_eq!(leader.aggregate(&late).await.0, [Err(dap::Reason::TaskExpired)]);
     });
 }
+
+#[test]
+fn a_helpers_clock_raises_its_alarm_though_it_holds_back_every_job() {
+    each_draft(async |sim, task| {
+        for id in sim.leader.ids() {
+            sim.upload(id, &sim.reports(task, sim.past(task).0, 1)).await;
+        }
+        sim.drain(task).await;
+        sim.set_clocks(&sim.helper, -3 * 3600);
+        sleep(secs(900)).await;
+        sim.store(task, sim.leader.time(), 1).await;
+        sleep(secs(20)).await;
+        assert!(sim.leader.has_alarm(AlarmKind::ReportsRetried));
+        assert!(sim.leader.has_alarm(AlarmKind::HelperClock), "no alarm names the clock");
+    });
+}

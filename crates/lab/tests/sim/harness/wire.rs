@@ -211,7 +211,8 @@ impl Wire {
         let refusing = self.refusing.lock().filter(|&(node, _)| node == to);
         if let Some((_, status)) = refusing {
             super::env::pass(env.delay()).await;
-            return Ok(refusal(&Problem::plain(status, "no")));
+            let page = Response::builder().header("retry-after", "600").body(Bytes::new()).unwrap();
+            return Ok(if status == 200 { page } else { refusal(&Problem::plain(status, "no")) });
         }
         if request.uri().path().ends_with("/hpke_config") {
             if let Some(status) = *self.status_of_keys.lock() {
