@@ -338,6 +338,7 @@ still open.
 | [bug-watermark-waits-for-steady-control](bug-watermark-waits-for-steady-control.md) | The watermark stood still while control's lead kept changing |
 | [bug-wrong-authority-retries-for-ever](bug-wrong-authority-retries-for-ever.md) | With the wrong authority, `collect` retried for ever |
 | [bug-wrong-clock-admits-the-far-future](bug-wrong-clock-admits-the-far-future.md) | One wrong clock admitted reports from years ahead |
+| [bug-wrong-address-condemns-a-key](bug-wrong-address-condemns-a-key.md) | One wrong Helper address made the Leader refuse a sound key for a week |
 | [bug-wrong-clock-after-a-stop](bug-wrong-clock-after-a-stop.md) | One wrong clock refused uploads after a long stop |
 | [bug-wrong-clock-ends-an-overlap](bug-wrong-clock-ends-an-overlap.md) | One wrong clock refused every token that was in its overlap |
 | [bug-zone-name-is-ignored](bug-zone-name-is-ignored.md) | A time with a zone's name was read as UTC |

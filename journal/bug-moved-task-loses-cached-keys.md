@@ -15,8 +15,8 @@ start, and answers `outdatedConfig` if the report is for another. A whole decryp
 wrong parameter, and those reports must be stored so that a repair can save them. But the keystream does not depend on the
 parameters, and a share's first six bytes are public lengths. So the Leader encrypts those, and compares. Nothing is decrypted.
 
-**Fix, for a Helper.** The Leader already polls `hpke_config`. Control now keeps a name for each key that came twice in a row from
-a Helper that has answered the task's test. When one is no longer advertised, an inquiry asks which of them the Helper lacks, and
+**Fix, for a Helper.** The Leader already polls `hpke_config`. Control now keeps a name for each key that the Helper
+[is known to have advertised](bug-wrong-address-condemns-a-key.md). When one is no longer advertised, an inquiry asks which of them the Helper lacks, and
 the Leader refuses their IDs for a week. A Helper whose own key has such an ID rotates to a free one. This works for any client.
 The first version asked only when the advertised keys changed, and so went on refusing a key that the Helper had since imported. It
 now asks again every 20 s while it refuses any.

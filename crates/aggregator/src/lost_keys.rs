@@ -5,7 +5,17 @@
 //! lost key's ID, so a Helper that advertises another key under that ID moves on to a free one.
 
 use dap::{HpkeConfig, Time};
+use serde::{Deserialize, Serialize};
 use state::control::{HelperKey, KeyName};
+
+/// The Helper's answer to that inquiry.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Answer {
+    /// Those of the Leader's keys that it has [lost].
+    pub lost: Vec<KeyName>,
+    /// The keys that it gives to clients.
+    pub advertised: Vec<KeyName>,
+}
 
 /// The name by which the operators know a public key.
 pub fn name_of(config: &HpkeConfig) -> KeyName {

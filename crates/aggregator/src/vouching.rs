@@ -105,7 +105,7 @@ pub enum Inquiry {
     Task,
     /// Makes this request for a share.
     Share(Bytes),
-    /// Asks which of the keys that the Leader has seen advertised, the oldest first, the Helper has lost.
+    /// Asks which of the keys that the Leader has seen advertised, the oldest first, the Helper has lost, and which it advertises.
     Keys(Vec<KeyName>),
 }
 

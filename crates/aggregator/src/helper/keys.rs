@@ -6,14 +6,19 @@ use state::{
     control::{HelperKey, Key, KeyName, KeyState, RotateKeyAvoiding},
 };
 
-use crate::{background, core::Core, error::TransientError, lost_keys};
+use crate::{
+    background,
+    core::Core,
+    error::TransientError,
+    lost_keys::{self, Answer},
+};
 
 /// A cluster with this many keys makes no more at a Leader's word, so that no Leader can use up the room for them.
 const MAX_KEYS_FOR_LEADERS: usize = 64;
 
-/// Those of the keys that a Leader has `seen` that this cluster has lost. If it advertises a key under one of their IDs, it
+/// Says which of the keys that a Leader has `seen` this cluster has lost. If it advertises a key under one of their IDs, it
 /// begins a rotation. The Leader asks again until that is over.
-pub(super) async fn answer_inquiry(core: &Core, seen: &[KeyName]) -> Result<Vec<KeyName>, TransientError> {
+pub(super) async fn answer_inquiry(core: &Core, seen: &[KeyName]) -> Result<Answer, TransientError> {
     let seen = &seen[..seen.len().min(HelperKey::MOST)];
     // A stale cache would call a new key lost.
     let cache = core.refresh().await?;
@@ -36,5 +41,6 @@ pub(super) async fn answer_inquiry(core: &Core, seen: &[KeyName]) -> Result<Vec<
             "rotating the HPKE key, since clients may have an earlier Helper's under its ID"
         );
     }
-    Ok(lost)
+    let advertised = keys.iter().filter(|key| key.state == KeyState::Advertised).map(name);
+    Ok(Answer { lost, advertised: advertised.collect::<Result<_, TransientError>>()? })
 }

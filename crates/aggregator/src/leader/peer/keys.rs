@@ -2,25 +2,63 @@
 
 use std::time::Duration;
 
-use dap::Time;
+use dap::{HpkeConfig, Time};
+use futures::future::join_all;
 use state::{
     GroupId,
     control::{HelperKey, KeyName, NoteHelperKeys},
 };
 
-use super::client::HelperClient;
-use crate::{core::metadata::KnownTask, lost_keys, vouching::Inquiry};
+use super::client::{HelperClient, addresses_of};
+use crate::{
+    core::metadata::KnownTask,
+    lost_keys::{self, Answer},
+    vouching::Inquiry,
+};
 
 /// How often a Helper is asked again about keys that are being refused. It may import them, which no poll shows.
 const ASK_AGAIN_SECS: u64 = 20;
 
+/// What polls of a Helper's `hpke_config` have shown. A reply has no receipt, and an address may lead to another server.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct Polled {
+    /// The keys in the last reply.
+    pub keys: Vec<KeyName>,
+    /// Every address has since given them too. Only then are they believed, of a Helper that cannot be asked.
+    is_confirmed: bool,
+}
+
+impl Polled {
+    /// Takes in a reply. If it `confirms` keys that are new, it asks each address for them.
+    pub(super) async fn note(
+        &mut self,
+        reply: &[u8],
+        confirms: bool,
+        (client, task, timeout): (&HelperClient, &KnownTask, Duration),
+    ) {
+        let keys = names_in(reply);
+        let is_known = keys.iter().all(|name| self.keys.contains(name));
+        *self = Self { is_confirmed: self.is_confirmed && is_known, keys };
+        if confirms && !self.is_confirmed && !self.keys.is_empty() {
+            let ask = |base: &'_ String| {
+                let base = base.clone();
+                async move { client.get(task, &base, "hpke_config", timeout).await.map(|it| names_in(it.body())) }
+            };
+            let replies = join_all(Vec::from_iter(addresses_of(task).iter().map(ask))).await;
+            let has_all = |given: Vec<KeyName>| self.keys.iter().all(|name| given.contains(name));
+            self.is_confirmed = replies.into_iter().all(|given| given.is_ok_and(has_all));
+        }
+    }
+}
+
+fn names_in(reply: &[u8]) -> Vec<KeyName> {
+    HpkeConfig::decode_list(reply).unwrap_or_default().iter().map(lost_keys::name_of).collect()
+}
+
 /// All that a review of one task's keys follows from. Once one has ended, another is needed only when this changes.
 #[derive(Clone, PartialEq)]
 pub(super) struct Review {
-    /// The keys in the last reply from the Helper's `hpke_config`.
-    advertised: Vec<KeyName>,
-    /// The reply before it had the same. Only then are they remembered, since that reply has no receipt.
-    is_repeated: bool,
+    polled: Polled,
     known: Vec<HelperKey>,
     vouches: bool,
     /// While a key is refused, the time in steps of [`ASK_AGAIN_SECS`].
@@ -28,12 +66,10 @@ pub(super) struct Review {
 }
 
 impl Review {
-    /// The review for a task whose Helper has advertised these keys in its last two replies.
-    pub(super) fn new(task: &KnownTask, [before, last]: &[Vec<KeyName>; 2], now: Time) -> Self {
+    pub(super) fn new(task: &KnownTask, polled: &Polled, now: Time) -> Self {
         let refuses = task.helper_keys.iter().any(|key| key.may_spoil(key.name.id, now));
         Self {
-            advertised: last.clone(),
-            is_repeated: last.iter().all(|name| before.contains(name)),
+            polled: polled.clone(),
             known: task.helper_keys.clone(),
             vouches: task.helper_vouches,
             round: refuses.then_some(now.0 / ASK_AGAIN_SECS),
@@ -47,19 +83,20 @@ impl Review {
         task: &KnownTask,
         timeout: Duration,
     ) -> Option<Self> {
-        let Self { advertised, known, .. } = &self;
-        let is_id_advertised = |name: &KeyName| advertised.iter().any(|other| other.id == name.id);
-        let lost: Vec<KeyName> = if self.vouches && known.iter().any(|key| !advertised.contains(&key.name)) {
-            let inquiry = Inquiry::Keys(known.iter().map(|key| key.name).collect());
-            client.inquire_anywhere(task, &inquiry, true, timeout).await.ok()?
+        let Self { polled, known, .. } = &self;
+        let seen = Vec::from_iter(known.iter().map(|key| key.name));
+        let (lost, advertised) = if self.vouches && seen != polled.keys {
+            let Answer { lost, advertised } =
+                client.inquire_anywhere(task, &Inquiry::Keys(seen), true, timeout).await.ok()?;
+            (lost, advertised)
         } else {
             // Other software cannot be asked to leave an ID, so refusing one that it advertises would stop every upload.
             let lost = known.iter().filter(|key| key.lost_at.is_some()).map(|key| key.name);
-            lost.filter(|name| !is_id_advertised(name)).collect()
+            let lost = lost.filter(|name| polled.keys.iter().all(|other| other.id != name.id));
+            (lost.collect(), if polled.is_confirmed { polled.keys.clone() } else { Vec::new() })
         };
-        let believed = if self.is_repeated { &advertised[..] } else { &[] };
         let now = client.core.now()?;
-        let new = lost_keys::revise(known, believed, |key| lost.contains(&key.name), now);
+        let new = lost_keys::revise(known, &advertised, |key| lost.contains(&key.name), now);
         let is_blocked = new.iter().any(|key| advertised.iter().any(|name| key.may_spoil(name.id, now)));
         if new != *known {
             let note = NoteHelperKeys { task: task.key, old: known.clone(), new };

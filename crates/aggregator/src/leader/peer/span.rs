@@ -12,19 +12,15 @@ use std::{
     time::Duration,
 };
 
-use dap::HpkeConfig;
 use futures::{StreamExt, stream};
 use http::HeaderValue;
-use state::{
-    Capability, Format, TaskKey,
-    control::{KeyName, Phase},
-};
+use state::{Capability, Format, TaskKey, control::Phase};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     client::{CallResult, HelperClient, PeerError, addresses_of, link_of},
-    keys::Review,
+    keys::{Polled, Review},
     prober::Prober,
 };
 use crate::{
@@ -33,7 +29,6 @@ use crate::{
         metadata::{KnownTask, MetadataCache},
     },
     limits::patience::Patience,
-    lost_keys,
     test_job::SPANS_HEADER,
 };
 
@@ -120,7 +115,7 @@ pub(crate) async fn watch_helpers(client: Arc<HelperClient>) {
                     route,
                     patience: Patience::default(),
                     outage: None,
-                    keys: Default::default(),
+                    polled: Polled::default(),
                 };
                 AbortOnDropHandle::new(tokio::spawn(watcher.run()))
             });
@@ -135,8 +130,7 @@ struct Watcher {
     patience: Patience,
     /// Since when every poll has failed, and how many have.
     outage: Option<(Instant, u32)>,
-    /// The keys in the last two replies to a poll.
-    keys: [Vec<KeyName>; 2],
+    polled: Polled,
 }
 
 /// What a test is made under: the Helper's digest if it gives one, and this cluster's format version, which decides
@@ -186,7 +180,7 @@ impl Tested {
 impl Watcher {
     async fn run(mut self) {
         let mut tested = BTreeMap::<TaskKey, Tested>::new();
-        let (mut digest, mut next_poll) = (None, Instant::now());
+        let (mut digest, mut next_poll, mut next_confirmation) = (None, Instant::now(), Instant::now());
         loop {
             let Some(cache) = self.client.core.cache() else { return };
             let tasks = Vec::from_iter(watched_tasks(&cache).filter(|task| route_of(task) == self.route));
@@ -194,7 +188,16 @@ impl Watcher {
                 && next_poll <= Instant::now()
             {
                 let is_needed = tasks.iter().any(|task| is_live(&cache, task) && task.ends_at.is_none());
-                if let Some(answer) = self.poll(task, is_needed).await {
+                // An address that hangs would make each poll slow, so a confirmation is tried only now and then.
+                let confirms_keys = next_confirmation <= Instant::now()
+                    && self.client.core.can(Capability::HelperKeys)
+                    && tasks.iter().any(|task| {
+                        !task.helper_vouches && tested.get(&task.key).is_some_and(|it| it.is_settled)
+                    });
+                if confirms_keys {
+                    next_confirmation = Instant::now() + POLL_OTHERS_EVERY;
+                }
+                if let Some(answer) = self.poll(task, is_needed, confirms_keys).await {
                     if answer.is_none() && !tested.is_empty() && !tested.values().any(|it| it.is_splitsum) {
                         next_poll = Instant::now() + POLL_OTHERS_EVERY;
                     }
@@ -231,14 +234,17 @@ impl Watcher {
         tested: &mut BTreeMap<TaskKey, Tested>,
         timeout: Duration,
     ) {
-        if self.outage.is_some() || self.keys[1].is_empty() || !self.client.core.can(Capability::HelperKeys) {
+        if self.outage.is_some()
+            || self.polled.keys.is_empty()
+            || !self.client.core.can(Capability::HelperKeys)
+        {
             return;
         }
         let Some(now) = self.client.core.now() else { return };
         let mut due = Vec::new();
         for &task in tasks {
             let (review, Tested { is_settled, reviewed, .. }) =
-                (Review::new(task, &self.keys, now), &tested[&task.key]);
+                (Review::new(task, &self.polled, now), &tested[&task.key]);
             if *is_settled && reviewed.as_ref() != Some(&review) {
                 let (client, task) = (self.client.clone(), task.clone());
                 due.push(async move { (task.key, review.run(&client, &task, timeout).await) });
@@ -251,7 +257,12 @@ impl Watcher {
     }
 
     /// If the Helper answers, its digest, if it gives one. A lasting outage raises an alarm if the Helper `is_needed`.
-    async fn poll(&mut self, task: &KnownTask, is_needed: bool) -> Option<Option<HeaderValue>> {
+    async fn poll(
+        &mut self,
+        task: &KnownTask,
+        is_needed: bool,
+        confirms_keys: bool,
+    ) -> Option<Option<HeaderValue>> {
         let (since, failures) = self.outage.unwrap_or((Instant::now(), 0));
         // Timeouts grow only so far that the end of an outage is soon seen.
         let timeout = self.patience.timeout(Instant::now(), TIMEOUT, failures % 4);
@@ -281,9 +292,8 @@ impl Watcher {
             _ => self.end_alarm(),
         }
         let (reply, took) = outcome.ok()?;
-        let keys = HpkeConfig::decode_list(reply.body()).unwrap_or_default();
-        self.keys = [std::mem::take(&mut self.keys[1]), keys.iter().map(lost_keys::name_of).collect()];
         self.patience.note_answer(Instant::now(), took);
+        self.polled.note(reply.body(), confirms_keys, (client, task, timeout)).await;
         Some(reply.headers().get(SPANS_HEADER).cloned())
     }
 
