@@ -115,7 +115,10 @@ async fn serve(tls: TlsAcceptor, tcp: TcpStream, uploads: Arc<Mutex<Vec<Seen>>>,
             request.into_body().collect().await.unwrap();
             let mut uploads = uploads.lock().unwrap();
             uploads.push(Seen { from, key_exchange, version, took, connection });
-            Response::builder().status(status(uploads.len() - 1)).body(Full::default())
+            let status = status(uploads.len() - 1);
+            let refusal = dap::Problem::new(Draft::V09, dap::ProblemType::ReportRejected, "scripted");
+            let body = if status == 400 { serde_json::to_vec(&refusal).unwrap() } else { Vec::new() };
+            Response::builder().status(status).body(Full::new(body.into()))
         }
     };
     _ = auto::Builder::new(TokioExecutor::new())
