@@ -99,7 +99,7 @@ impl Session<'_> {
             return Err(ApiError(StatusCode::CONFLICT, cause));
         }
         self.propose_as_admin(&control::EndTaskNow(end)).await??;
-        if self.cache.role() == Role::Leader && !self.hurry_end(task).await {
+        if !self.tell_lanes(task).await {
             return Err(ApiError::unavailable(
                 "the task has ended, but a lane has not heard so, and may still take uploads: mend what `status` \
                  shows, and run this again before the Helper ends the task",
@@ -108,9 +108,11 @@ impl Session<'_> {
         Ok(())
     }
 
-    /// Tells the lanes of an end, and returns whether all have heard. Any other hears of it when it is back.
-    async fn hurry_end(&self, task: TaskKey) -> bool {
-        matches!(tokio::time::timeout(LANES_PATIENCE, self.node.close_lanes(task)).await, Ok(Ok(())))
+    /// Tells a Leader's lanes which uploads of a task to refuse, and returns whether all have heard. Any other hears of
+    /// it when it is back.
+    async fn tell_lanes(&self, task: TaskKey) -> bool {
+        self.cache.role() == Role::Helper
+            || matches!(tokio::time::timeout(LANES_PATIENCE, self.node.close_lanes(task)).await, Ok(Ok(())))
     }
 
     pub(super) async fn pause_task(&self, api::PauseTask { task, paused }: api::PauseTask) -> Outcome<()> {
@@ -136,7 +138,7 @@ impl Session<'_> {
             })?;
         }
         self.propose_as_admin(&control::WithdrawTask { task, now: self.now()? }).await??;
-        self.hurry_end(task).await;
+        self.tell_lanes(task).await;
         Ok(())
     }
 
@@ -202,8 +204,17 @@ impl Session<'_> {
 
     pub(super) async fn start_task(&self, call: api::StartTask) -> Outcome<()> {
         let api::StartTask { task, at, may_expire } = call;
-        let settings = self.task(&task)?.1.settings.clone();
-        Ok(self.propose_as_admin(&StartTask { settings, at, may_expire, now: self.now()? }).await??)
+        let (task, record) = self.task(&task)?;
+        let start = StartTask { settings: record.settings.clone(), at, may_expire, now: self.now()? };
+        self.propose_as_admin(&start).await??;
+        if may_expire { self.spread_start(task).await } else { Ok(()) }
+    }
+
+    /// Fails unless every lane has heard of the buckets that a start has expired.
+    async fn spread_start(&self, task: TaskKey) -> Outcome<()> {
+        let cause = "the start is set, but a lane has not heard so, and may still take uploads from before it: mend \
+                     what `status` shows, and run this again";
+        self.tell_lanes(task).await.then_some(()).ok_or_else(|| ApiError::unavailable(cause))
     }
 
     /// Records the operator's word that a task has never run elsewhere, and adds the task if it is new and passes `check`.
@@ -257,6 +268,9 @@ impl Session<'_> {
         if let Some(leader) = self.node.leader()
             && let Some(task) = self.node.refresh().await?.task(&id)
         {
+            if start.may_expire {
+                self.spread_start(task.key).await?;
+            }
             let learn = aggregator::leader::learn_start(leader.helper_client(), task);
             _ = tokio::time::timeout(HELPER_PATIENCE, learn).await;
             self.node.refresh().await?;
