@@ -330,6 +330,7 @@ still open.
 | [bug-two-voters-stay-in-one-zone](bug-two-voters-stay-in-one-zone.md) | After a zone's outage, groups kept two voters in one zone |
 | [bug-unseen-difference-rejects-all](bug-unseen-difference-rejects-all.md) | A difference that no test showed got every report rejected |
 | [bug-unused-task-reads-its-ledger-for-each-job](bug-unused-task-reads-its-ledger-for-each-job.md) | A task that had counted nothing read its whole ledger for each job |
+| [bug-upload-after-expire-earlier](bug-upload-after-expire-earlier.md) | Uploads were acknowledged for an hour that had just been expired |
 | [bug-upload-below-150-kbit](bug-upload-below-150-kbit.md) | `upload` got nothing through below about 150 kbit/s |
 | [bug-upload-cannot-be-spawned](bug-upload-cannot-be-spawned.md) | `Client::upload` did not compile in `tokio::spawn` |
 | [bug-upload-on-a-slow-uplink](bug-upload-on-a-slow-uplink.md) | `upload` never finished on a slow uplink |
