@@ -13,6 +13,7 @@ request is passed on. Uploads through a relay and collections already took no pr
 
 **Cost.** Behind a filter's page, reports end as `unknown` although none was stored, and a later refusal stays `unknown`.
 
-**A test changed.** The stand-in of `a_browser_tries_once_and_takes_only_200_for_success` refused with an empty 400. It now sends DAP's problem, and the assertions are the same.
+**Two tests changed.** The stand-ins of `a_browser_tries_once_and_takes_only_200_for_success` and `refused_and_unknown_uploads_stay_out_of_the_totals`
+refused with an empty 400. They now send DAP's problem, and the assertions are the same.
 
 **Test.** `a_proxy_s_page_does_not_show_that_a_report_was_not_stored`.

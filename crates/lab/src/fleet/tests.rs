@@ -157,7 +157,9 @@ async fn a_dead_node_loses_no_report() {
 
 #[tokio::test]
 async fn refused_and_unknown_uploads_stay_out_of_the_totals() {
-    let server = StandIn::start(|n, _| reply([200, 400, 503][n % 3], "")).await;
+    let refusal = dap::Problem::new(Draft::V09, dap::ProblemType::ReportRejected, "scripted");
+    let replies = [reply(200, ""), reply(400, serde_json::to_vec(&refusal).unwrap()), reply(503, "")];
+    let server = StandIn::start(move |n, _| replies[n % 3].clone()).await;
     let summary =
         Fleet::run(Plan { patience: Duration::ZERO, ..plan(&server, &[Draft::V09], 30) }).await.unwrap();
     let truth = summary.truth(&server.task(Draft::V09), Bucket(0));
