@@ -297,6 +297,7 @@ still open.
 | [bug-replaced-token-keeps-working](bug-replaced-token-keeps-working.md) | A replaced token outlived its overlap |
 | [bug-reset-of-an-unopened-stream](bug-reset-of-an-unopened-stream.md) | A WebSocket request through haproxy failed the other uploads on its connection |
 | [bug-restarted-node-misses-control](bug-restarted-node-misses-control.md) | A node that starts while it cannot call control's triple held every hour |
+| [bug-resume-keeps-a-closed-key](bug-resume-keeps-a-closed-key.md) | A resumed upload never fetched the new key |
 | [bug-resumed-upload-calls-counted-lines-refused](bug-resumed-upload-calls-counted-lines-refused.md) | A resumed upload called counted lines refused |
 | [bug-rotating-again-does-nothing](bug-rotating-again-does-nothing.md) | Rotating again with no overlap did nothing, and said that it had |
 | [bug-rotation-cut-short-twice](bug-rotation-cut-short-twice.md) | A shared credential's rotation, cut short twice, left tasks behind |

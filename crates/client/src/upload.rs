@@ -43,7 +43,8 @@ pub struct Client {
     leader: Aggregator,
     helper: Aggregator,
     relay: Option<Relay>,
-    /// Whether a refusal has come through a proxy that may have sent its request twice.
+    /// Whether a refusal has come through a proxy that may have sent its request twice, or for a report that the Leader may
+    /// have taken before.
     has_met_repeater: AtomicBool,
     patience: Duration,
     bulk_size: BulkSize,
@@ -395,10 +396,7 @@ impl Client {
             let reply = self.try_once(sent, &body, timeout, &mut signs).await;
             may_be_repeated |= signs.may_be_repeated;
             let reply = reply.map_err(|error| error.context(format!("the Leader at {}", self.leader.url())));
-            for delivery in &mut deliveries[..sent.len()] {
-                delivery.note(&reply);
-                delivery.may_be_stored |= signs.may_be_taken;
-            }
+            deliveries[..sent.len()].iter_mut().for_each(|delivery| delivery.note(&reply));
             match &reply {
                 Err(error) if error.is_transient() => {
                     self.leader.pass_over(address);
@@ -428,7 +426,7 @@ impl Client {
             }
             outcomes.extend(sent.iter().zip(deliveries).map(|(report, delivery)| {
                 match delivery.outcome(&reply, report.id) {
-                    Err(refusal) if may_be_repeated => {
+                    Err(refusal) if may_be_repeated || signs.may_be_taken => {
                         self.has_met_repeater.store(true, Relaxed);
                         Err(relay::discount(refusal))
                     }

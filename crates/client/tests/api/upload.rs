@@ -67,6 +67,25 @@ async fn behind_a_proxy_that_may_repeat_it_a_report_is_made_again_under_the_same
 }
 
 #[tokio::test]
+async fn so_is_one_that_the_leader_may_have_taken_before_its_key_was_closed() {
+    let task = StandIn::start(|_, _| None).await.task(Draft::V18);
+    let id_in = move |body: &[u8]| Report::decode_all(&task, body).unwrap()[0].metadata.id;
+    let id_of = id_in.clone();
+    let server = StandIn::start(move |n, request| {
+        if n > 0 {
+            return reply(200, "");
+        }
+        let failures = [(id_of(request.body()), Reason::OutdatedConfig)];
+        let mut refusal = reply(200, dap::upload::encode_failures(Draft::V18, failures))?;
+        refusal.headers_mut().insert(transport::taken::HEADER, 1.into());
+        Some(refusal)
+    })
+    .await;
+    let id = client(&server, Draft::V18).upload(&SLOW_PAGE).await.unwrap();
+    assert_eq!(Vec::from_iter(server.bodies().iter().map(|body| id_in(body))), [id; 2]);
+}
+
+#[tokio::test]
 async fn a_refusal_after_an_unknown_outcome_makes_no_second_report() {
     let server =
         StandIn::start(|n, _| if n == 0 { None } else { problem(Draft::V09, ProblemType::OutdatedConfig) })
