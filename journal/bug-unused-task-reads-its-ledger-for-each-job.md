@@ -14,4 +14,5 @@ that lets a job go is always fresh.
 **The rest.** Each reading still copied every row, which paused the lanes for seconds. From format 5 a lane only adds up its counts,
 8,192 buckets to a query (`ReadOutcomes`), and stops at the first report that has counted.
 
-**Test.** `junk_in_very_many_buckets_is_read_in_parts_and_not_for_each_job`, in the simulator.
+**Test.** `junk_in_very_many_buckets_is_read_in_parts_and_not_for_each_job`, in the simulator. The script with 2.6 million
+buckets passed in its one run, on a debug build: the count came in 2 s, and the other task's p99 went from 55 to 408 ms.
