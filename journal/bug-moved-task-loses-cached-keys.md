@@ -19,7 +19,8 @@ parameters, and a share's first six bytes are public lengths. So the Leader encr
 [is known to have advertised](bug-wrong-address-condemns-a-key.md). When one is no longer advertised, an inquiry asks which of them the Helper lacks, and
 the Leader refuses their IDs for a week. A Helper whose own key has such an ID rotates to a free one. This works for any client.
 The first version asked only when the advertised keys changed, and so went on refusing a key that the Helper had since imported. It
-now asks again every 20 s while it refuses any.
+now asks again every 20 s while it refuses any. A model tester then found that a cache of `hpke_config` hid a move altogether. So it
+also asks once a minute, and after a link to other addresses.
 
 **Turned down.** A random first ID leaves one move in 256 unmended, and tells the Leader nothing of the Helper's key. Exporting
 private keys is a new way to leak them, and helps only an operator who knows to use it.
@@ -29,10 +30,10 @@ and still take uploads while its Helper is down, since it cannot tell an outage 
 asked. Clients that never fetch keys lose their reports as before, refused for a week and rejected after that.
 
 **Cost.** One more X25519 for each upload in an imported task's first week. In one run of a test build on a busy machine, storing
-a report took the Leader 13 µs against 10 in bulk, and 133 against 98 in a request of its own. Each of the Helper's rotations
-takes an inquiry and a write to control for each task. Uploads are refused from when a Leader finds a shared ID until the Helper
+a report took the Leader 13 µs against 10 in bulk, and 133 against 98 in a request of its own. Each task takes an inquiry a
+minute, and a write to control at each of the Helper's rotations. Uploads are refused from when a Leader finds a shared ID until the Helper
 has rotated: some seconds, or up to two minutes if a Helper's node is silent. Format 5 has two more commands.
 
-**Tests.** The case `moved-task-loses-cached-keys`, which is expected to fail only with `--helper --unlinked`. In the simulator,
+**Tests.** The case `moved-task-loses-cached-keys`, also with `--helper --cached`. It is expected to fail only with `--helper --unlinked`. In the simulator,
 `a_task_that_has_moved_here_refuses_an_earlier_leaders_key_but_no_other_parameters` and
 `a_helper_leaves_the_ids_of_an_earlier_helpers_keys_and_the_leader_refuses_them`.

@@ -1,7 +1,7 @@
 //! Keys that clients have saved from a Helper whose place another cluster has taken.
 //!
-//! The Leader [remembers](state::control::HelperKey) each key that it has seen the Helper advertise. Once one is no longer
-//! advertised, it [asks](crate::vouching::Inquiry::Keys) whether the Helper still holds it. It refuses uploads that name a
+//! The Leader [remembers](state::control::HelperKey) each key that it has seen the Helper advertise. Whenever those change,
+//! and now and then, it [asks](crate::vouching::Inquiry::Keys) whether it still holds them. It refuses uploads that name a
 //! lost key's ID, so a Helper that advertises another key under that ID moves on to a free one.
 
 use dap::{HpkeConfig, Time};

@@ -18,6 +18,8 @@ use crate::{
 
 /// How often a Helper is asked again about keys that are being refused. It may import them, which no poll shows.
 const ASK_AGAIN_SECS: u64 = 20;
+/// How often it is asked otherwise. A cache may go on answering polls with the keys of a Helper that is gone.
+const ASK_ANYWAY_SECS: u64 = 60;
 
 /// What polls of a Helper's `hpke_config` have shown. A reply has no receipt, and an address may lead to another server.
 #[derive(Clone, Default, PartialEq)]
@@ -61,8 +63,8 @@ pub(super) struct Review {
     polled: Polled,
     known: Vec<HelperKey>,
     vouches: bool,
-    /// While a key is refused, the time in steps of [`ASK_AGAIN_SECS`].
-    round: Option<u64>,
+    /// The time, in steps of the gap between two inquiries.
+    round: u64,
 }
 
 impl Review {
@@ -72,7 +74,7 @@ impl Review {
             polled: polled.clone(),
             known: task.helper_keys.clone(),
             vouches: task.helper_vouches,
-            round: refuses.then_some(now.0 / ASK_AGAIN_SECS),
+            round: now.0 / if refuses { ASK_AGAIN_SECS } else { ASK_ANYWAY_SECS },
         }
     }
 
@@ -85,7 +87,7 @@ impl Review {
     ) -> Option<Self> {
         let Self { polled, known, .. } = &self;
         let seen = Vec::from_iter(known.iter().map(|key| key.name));
-        let (lost, advertised) = if self.vouches && seen != polled.keys {
+        let (lost, advertised) = if self.vouches {
             let Answer { lost, advertised } =
                 client.inquire_anywhere(task, &Inquiry::Keys(seen), true, timeout).await.ok()?;
             (lost, advertised)
