@@ -54,3 +54,8 @@ operators, and now gives it a step of its own. The test is unchanged.
 **`triple-waits-for-stranger`** cut the power once `status` was healthy, which it also is while shards still spread. A group that is changing its voters
 waits for every node, as the manual says. In twelve runs on a busy machine, it failed in just the three in which a shard was moving. Its set-up now waits
 until none is, as its description had always claimed.
+
+At a load of about 150 on 32 cores, 2 of 3 runs of the whole `hosts` suite failed. `a_lead_returns_only_to_a_node_that_has_caught_up_in_every_group` twice
+found that node 1 no longer led. Once each, `a_killed_leader_is_replaced_and_gets_the_lead_back` got no answer to a proposal, and
+`a_node_that_returns_skips_the_entries_that_nothing_needs` found an entry that it should have skipped. With ticks of 30 ms, a stall of 180 ms starts an election, which would
+explain all three, but that was not shown. At a load of about 50 the suite passed 3 of 3, and the first of those tests 48 of 48 by itself. **None was changed.**
