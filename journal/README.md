@@ -303,6 +303,7 @@ still open.
 | [bug-rotation-cut-short-twice](bug-rotation-cut-short-twice.md) | A shared credential's rotation, cut short twice, left tasks behind |
 | [bug-rotation-locks-collectors-out](bug-rotation-locks-collectors-out.md) | `key rotate-collector --credential` locked collectors out |
 | [bug-second-input-drops-the-first](bug-second-input-drops-the-first.md) | A second `--input` dropped the first |
+| [bug-second-refusal-brings-the-old-key-back](bug-second-refusal-brings-the-old-key-back.md) | Behind a cache, a second refusal brought a closed key back |
 | [bug-second-upgrade-freezes-groups](bug-second-upgrade-freezes-groups.md) | An upgrade that was taken back and made again stopped the cluster |
 | [bug-short-reports-take-memory](bug-short-reports-take-memory.md) | Bulk uploads of very short reports took several times their size |
 | [bug-short-upload-never-says-how-to-resume](bug-short-upload-never-says-how-to-resume.md) | A short upload never said how to resume |

@@ -165,15 +165,11 @@ impl KeySource<'_> {
             .map_err(|fault| if is_claimed == Some(true) { Error::reply(fault) } else { Error::page("keys") })
     }
 
-    /// Fetches the key. If it is the `doubted` one again, a cache may have kept it, so the operator itself is asked too.
+    /// Fetches the key. If it is a `doubted` one again, a cache may have kept it, so the operator itself is asked too.
     /// DAP does not define that second request, so nothing depends on its success.
-    async fn fetch_after(
-        self,
-        doubted: Option<&HpkeConfig>,
-        patience: Duration,
-    ) -> Result<FetchedKey, Error> {
+    async fn fetch_after(self, doubted: &[HpkeConfig], patience: Duration) -> Result<FetchedKey, Error> {
         let key = self.fetch(patience, Caches::Trusted).await?;
-        if doubted != Some(&key.config) {
+        if !doubted.contains(&key.config) {
             return Ok(key);
         }
         Ok(self.fetch(Duration::ZERO, Caches::Bypassed).await.unwrap_or(key))
@@ -203,8 +199,9 @@ pub(crate) struct KeySlot {
     pub key: Option<FetchedKey>,
     /// The last fetch that failed, and when it ended.
     failure: Option<(Instant, Error)>,
-    /// A key under which a report was refused as outdated since the last fetch.
-    doubted: Option<HpkeConfig>,
+    /// The keys that were in use when a report was refused as outdated, and that no fetch has ended with since. Requests that
+    /// were under way together are refused one after another, so the newest need not be the outdated one.
+    doubted: Vec<HpkeConfig>,
 }
 
 impl From<Option<FetchedKey>> for KeySlot {
@@ -218,7 +215,8 @@ impl KeySlot {
     pub(crate) fn doubt(&mut self) {
         if let Some(key) = &mut self.key {
             key.fresh_until = key.fetched_at;
-            self.doubted = Some(key.config.clone());
+            self.doubted.retain(|other| *other != key.config);
+            self.doubted.push(key.config.clone());
         }
     }
 
@@ -258,13 +256,13 @@ impl KeySlot {
                 // This caller has waited out another's fetch, which stands for its own.
                 Some((ended, error)) if patience.is_zero() && *ended > began => return Err(error.clone()),
                 _ => {
-                    let fetched = source.fetch_after(self.doubted.as_ref(), patience).await;
+                    let fetched = source.fetch_after(&self.doubted, patience).await;
                     fetched.inspect_err(|error| self.failure = Some((Instant::now(), error.clone())))?
                 }
             },
             Some(key) if key.is_before(key.fresh_until, now) => return Ok(key.config.clone()),
             Some(key) => {
-                let fetch = source.fetch_after(self.doubted.as_ref(), patience.min(REVALIDATION_TIMEOUT / 4));
+                let fetch = source.fetch_after(&self.doubted, patience.min(REVALIDATION_TIMEOUT / 4));
                 match tokio::time::timeout(REVALIDATION_TIMEOUT, fetch).await {
                     Ok(Ok(fetched)) => fetched,
                     // An operator that answers with a refusal may have dropped the task, and its key with it.
@@ -276,7 +274,7 @@ impl KeySlot {
                 }
             }
         };
-        self.doubted = None;
+        self.doubted.retain(|other| *other != fetched.config);
         Ok(self.key.insert(fetched).config.clone())
     }
 }
