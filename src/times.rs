@@ -53,15 +53,12 @@ fn parse_at(text: &str, now: Time) -> anyhow::Result<Time> {
     Ok(Time(timestamp.as_second().try_into().ok().context("the time is before 1970")?))
 }
 
-/// Whether a time with an offset also reads as a range, as `09:00-10:00` and `14-15` do.
+/// Whether a time with an offset also reads as a range, as `2027-01-05 09:00-10:00` does. ISO 8601's form, with a `T`,
+/// does not. Nor does one that has seconds on the left alone, or a zone's name.
 fn may_be_range(text: &str) -> bool {
-    let clock = text.split_once([' ', 'T', 't']).map_or("", |(_, clock)| clock);
-    let Some((from, to)) = clock.split_once('-') else { return false };
-    // A range runs forwards, or to just past midnight. Nobody gives the seconds of its start alone, or names a zone after it.
-    let digits = |text: &str| text.replace(':', "");
-    let (from, to) = (digits(from), digits(to));
-    let is_rfc_3339 = from.len() >= 6 && to.len() < 6;
-    !is_rfc_3339 && !to.contains('[') && (from < to || to.as_str() < "03")
+    let range = text.split_once(' ').and_then(|(_, clock)| clock.split_once('-'));
+    let has_seconds = |clock: &str| clock.matches(':').count() == 2;
+    range.is_some_and(|(from, to)| (!has_seconds(from) || has_seconds(to)) && !to.contains('['))
 }
 
 /// The bucket that starts at `time`. Collecting closes a batch for good, so no edge is guessed.
@@ -142,7 +139,7 @@ mod tests {
     fn a_range_is_no_offset_and_a_date_is_no_count_of_seconds() {
         for text in [
             "2027-01-05 09:00-10:00",
-            "2027-01-05T09:00-10:00",
+            "2027-01-05 22:00-06:00",
             "2027-01-05 09:00:00-10:00:00",
             "2027-01-05 14-15",
             "2027-01-05 14:00-15",
@@ -154,7 +151,7 @@ mod tests {
         ] {
             assert!(parse_at(text, TWO_PM).is_err(), "{text}");
         }
-        for text in ["2027-01-05T04:00:00-10:00", "2027-01-05T09:00-05:00", "2027-01-05 09:00-0500"] {
+        for text in ["2027-01-05 04:00:00-10:00", "2027-01-05T09:00-05:00", "2027-01-05T04:00-10:00"] {
             assert_eq!(parse_at(text, TWO_PM).unwrap(), TWO_PM, "{text}");
         }
         assert_eq!(parse_at("0", TWO_PM).unwrap(), Time(0));
