@@ -174,6 +174,7 @@ still open.
 | [bug-deferring-helper-never-counts](bug-deferring-helper-never-counts.md) | Nothing counted with a DAP-18 Helper that deferred for long |
 | [bug-drain-never-returns](bug-drain-never-returns.md) | `member drain` never returned |
 | [bug-drained-voter-then-power-cut](bug-drained-voter-then-power-cut.md) | After a lost voter of control was drained, a power cut needed `recover` |
+| [bug-drill-misses-a-stall-of-counting](bug-drill-misses-a-stall-of-counting.md) | A drill once passed through a stall of counting |
 | [bug-drills-pass-through-a-stall](bug-drills-pass-through-a-stall.md) | Drills passed through a stall, and with broken proxies |
 | [bug-duplicates-end-a-hold](bug-duplicates-end-a-hold.md) | Duplicates made a rush look calm |
 | [bug-empty-post-states-no-length](bug-empty-post-states-no-length.md) | An empty POST stated no length |
@@ -339,9 +340,9 @@ still open.
 | [bug-upload-refuses-kernel-files](bug-upload-refuses-kernel-files.md) | `upload` refused files in /proc and /sys |
 | [bug-url-with-a-path-is-not-served](bug-url-with-a-path-is-not-served.md) | A cluster did not serve the path in its own URL |
 | [bug-watermark-waits-for-steady-control](bug-watermark-waits-for-steady-control.md) | The watermark stood still while control's lead kept changing |
+| [bug-wrong-address-condemns-a-key](bug-wrong-address-condemns-a-key.md) | One wrong Helper address made the Leader refuse a sound key for a week |
 | [bug-wrong-authority-retries-for-ever](bug-wrong-authority-retries-for-ever.md) | With the wrong authority, `collect` retried for ever |
 | [bug-wrong-clock-admits-the-far-future](bug-wrong-clock-admits-the-far-future.md) | One wrong clock admitted reports from years ahead |
-| [bug-wrong-address-condemns-a-key](bug-wrong-address-condemns-a-key.md) | One wrong Helper address made the Leader refuse a sound key for a week |
 | [bug-wrong-clock-after-a-stop](bug-wrong-clock-after-a-stop.md) | One wrong clock refused uploads after a long stop |
 | [bug-wrong-clock-ends-an-overlap](bug-wrong-clock-ends-an-overlap.md) | One wrong clock refused every token that was in its overlap |
 | [bug-zone-name-is-ignored](bug-zone-name-is-ignored.md) | A time with a zone's name was read as UTC |

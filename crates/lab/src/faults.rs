@@ -142,13 +142,13 @@ impl<'a> Injector<'a> {
         }
     }
 
-    /// Notes a stall of counting: reports are accepted, and the ledgers show no more of them finished. Returns only if the
-    /// Leader's profile cannot be used.
+    /// Notes a stall of counting: reports are accepted, and the ledgers show no more of them aggregated. Other outcomes
+    /// are no progress, since a Leader reaches some without its Helper. Returns only if the Leader's profile cannot be used.
     pub async fn watch_counting(&self, local: &Local) -> Result<Infallible> {
         let (admin, limit) = (local.leader.admin()?, MAX_STALL.min(self.scenario.patience));
         let finished_in = async |task: &Task| {
             let rows = admin.call(&api::Ledger { task: task.id.to_string() }).await?;
-            anyhow::Ok(rows.iter().map(|row| row.counts.stored - row.counts.pending).sum::<u64>())
+            anyhow::Ok(rows.iter().map(|row| row.counts.aggregated).sum::<u64>())
         };
         let accepted = || self.fleets.iter().map(|fleet| fleet.progress().accepted).sum::<u64>();
         let (mut most, mut stalled_since) = (0, Instant::now());
