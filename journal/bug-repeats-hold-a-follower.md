@@ -14,7 +14,11 @@ limit was the other way, but it would then have merged the hours of every long o
 **As designed.** The joined batch is still held for up to ten minutes, since the repeats look like a rush. Valid late reports still keep the hour `filling`,
 until they have filled it.
 
-**Cost.** Each poll of such an interval also lists the task's runs and jobs in every lane. Valid reports that arrive amid the junk can be missed for a few seconds, so that the
-follower joins an hour that would just have filled.
+**Cost.** Each poll of such an interval also lists the task's runs and jobs in every lane.
+
+**What remains.** A second model tester showed that valid reports which arrive amid the junk are missed until they have counted, or waited 10 s. A follower may then
+join an hour that would just have filled or, if the next is in another batch, name it as skipped. The hour stays open. A follower could refuse to skip on this kind of
+`short`, if the Leader told it apart. That was not tried.
 
 **Test.** `waiting::a_report_that_is_repeated_without_end_does_not_hide_that_its_batch_is_short_unless_others_are_held_up` in the simulator.
+`waiting::valid_reports_that_have_just_come_amid_repeats_keep_their_batch_from_being_called_short` is expected to fail.

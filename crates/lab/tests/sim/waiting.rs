@@ -148,6 +148,37 @@ fn a_report_that_is_repeated_without_end_does_not_hide_that_its_batch_is_short_u
     });
 }
 
+/// A known issue. Until they have waited for some seconds, nothing tells them from the repeats.
+#[test]
+#[should_panic(expected = "valid reports wait, and it is called short")]
+fn valid_reports_that_have_just_come_amid_repeats_keep_their_batch_from_being_called_short() {
+    let wants_five = |task: &mut TaskSpec| task.min_batch_size = 5;
+    each_draft_with(wants_five, async |sim, task| {
+        let (time, batch) = sim.past(task);
+        let report = sim.store(task, time, 1).await;
+        sim.drain(task).await;
+        let repeat = async {
+            loop {
+                sim.deliver(&report).await;
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let watch = async {
+            let mut job = sim.collection(task, batch);
+            sim.keeps_waiting(&mut job, secs(75)).await;
+            sim.wire.script(|_| Act::Lose);
+            sim.store(task, time, 5).await;
+            sim.keeps_waiting(&mut job, secs(3)).await;
+            assert_ne!(job.stage, Some(Stage::Short), "valid reports wait, and it is called short");
+        };
+        tokio::select! {
+            biased;
+            () = watch => {}
+            () = repeat => {}
+        }
+    });
+}
+
 /// Uploads a report every 200 ms until one is refused, or `limit` has passed. Returns how many were stored.
 async fn rush(sim: &Sim, task: &Arc<TaskInfo>, time: Time, limit: Duration) -> u64 {
     let (began, mut stored) = (Instant::now(), 0);
