@@ -53,11 +53,12 @@ case and the loss of two nodes on machines that are up are the same, byte for by
 | Release nothing until each presumed node is removed | It breaks the same scripts later, and uploads would still fork. |
 | Presume only if this node saw the others go before it stopped | A firewall that appears while it runs looks the same, and a power cut leaves no such record. |
 
-The model tester of the fifth fix found two more gaps, for which no fix has been tried:
+The model tester of the fifth fix found two more gaps. No fix has been tried for the second.
 
 - Replicas on 0.4.0 keep no record of presumed losses. If the group has grown onto them, they tell the returning node that it is no member, and
-  the hour gave 100 of 200 reports. Asking for `--lost` at format 4 would close that. Test:
-  `a_node_that_was_presumed_lost_keeps_its_replicas_beside_the_last_release`, which is expected to fail.
+  the hour gave 100 of 200 reports. So nothing is presumed before format 5, at the cost that `recover` then needs `--lost`, which two
+  cases now give. Test:
+  `a_node_that_was_presumed_lost_keeps_its_replicas_beside_the_last_release`, whose case failed before.
 - Going on from the returned node takes control back to before any joins since. Those nodes are shut out, and groups that had not halted lose
   their majority. The manual's way out has been tried once. Test: the case `remedy-after-a-join`, which is expected to fail.
 

@@ -25,7 +25,7 @@ pub(crate) struct Args {
     #[arg(long, conflicts_with = "groups")]
     all: bool,
     /// The IDs of nodes that are gone for good, such as 2,3. Nothing is changed unless every other node answers.
-    /// Without this, a node whose machine refuses connections is presumed lost
+    /// Without this, a node whose machine refuses connections is presumed lost, from format 5 on
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     lost: Vec<u32>,
     /// Go ahead. Without this, the command only says what it risks

@@ -141,10 +141,8 @@ fn the_join_of_the_last_release_is_refused_once_the_format_is_raised() {
     assert_case_passes("old-join-is-refused", "released");
 }
 
-/// A known issue: the last release's replicas keep no record of presumed losses.
 #[test]
 #[ignore = "builds the last release, and takes a minute"]
-#[should_panic(expected = "FAIL: 200 were acknowledged")]
 fn a_node_that_was_presumed_lost_keeps_its_replicas_beside_the_last_release() {
     assert_case_passes("presumed-in-a-mixed-cluster", "released");
 }

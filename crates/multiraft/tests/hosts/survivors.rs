@@ -157,7 +157,7 @@ fn unused_address(rig: &Rig) -> SocketAddr {
 /// A port whose queue is full drops packets, as does a dead machine, a firewall, or a node that has long been paused.
 #[test]
 fn a_survivor_that_the_network_hides_is_not_taken_for_lost() {
-    let mut rig = Rig::grown(3, timing());
+    let mut rig = Rig::grown_presuming(3, timing());
     rig.kill(1);
     rig.cut(&[(2, 3)]);
     let (refusing, address) = (rig.configs[&1].listen, unused_address(&rig));
