@@ -59,3 +59,7 @@ At a load of about 150 on 32 cores, 2 of 3 runs of the whole `hosts` suite faile
 found that node 1 no longer led. Once each, `a_killed_leader_is_replaced_and_gets_the_lead_back` got no answer to a proposal, and
 `a_node_that_returns_skips_the_entries_that_nothing_needs` found an entry that it should have skipped. With ticks of 30 ms, a stall of 180 ms starts an election, which would
 explain all three, but that was not shown. At a load of about 50 the suite passed 3 of 3, and the first of those tests 48 of 48 by itself. **None was changed.**
+
+**`stalled_streams_are_limited_over_all_connections_and_refuse_no_other_stream`** once had its proxy's connection closed, at twice as much load as cores. **The cause was not
+confirmed, and nothing was changed.** By reading, while stalled strangers hold too much memory, a connection has 50 ms to finish the many requests that it has begun, and a proxy that is
+short of CPU can take longer. Pausing the test's process for 0.3 to 3.3 s at a time did not repeat it. Nor did six copies on two cores, of which one failed because a newcomer waited 6 s.
