@@ -58,7 +58,8 @@ The model tester of the fifth fix found two more gaps. No fix has been tried for
 - Replicas on 0.4.0 keep no record of presumed losses. If the group has grown onto them, they tell the returning node that it is no member, and
   the hour gave 100 of 200 reports. So nothing is presumed before format 5, at the cost that `recover` then needs `--lost`, which two
   cases now give. Test:
-  `a_node_that_was_presumed_lost_keeps_its_replicas_beside_the_last_release`, whose case failed before.
+  `a_node_that_was_presumed_lost_keeps_its_replicas_beside_the_last_release`, whose case failed before. A second model showed that a node with a damaged
+  directory still presumed, by way of its seeds, with the same loss. That path now obeys the rule too. Test: `before_format_5_a_node_that_has_lost_its_directory_presumes_no_loss`.
 - Going on from the returned node takes control back to before any joins since. Those nodes are shut out, and groups that had not halted lose
   their majority. The manual's way out has been tried once. Test: the case `remedy-after-a-join`, which is expected to fail.
 

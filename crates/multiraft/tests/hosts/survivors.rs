@@ -103,8 +103,23 @@ fn a_forced_replica_counts_on_from_beyond_the_traces_of_its_group() {
 }
 
 #[test]
-fn a_node_that_has_lost_its_directory_hears_from_a_survivor_or_needs_the_address_of_every_member() {
+fn before_format_5_a_node_that_has_lost_its_directory_presumes_no_loss() {
     let mut rig = Rig::grown(3, timing());
+    let key = |node| (NodeId(node), rig.on(node, |host| async move { host.mark_format(2).await }).unwrap());
+    let pins = (1..=3).map(key).collect();
+    (1..=3).for_each(|node| rig.stop(node));
+    let refusing = [1, 2].map(|node| rig.configs[&node].listen.to_string());
+    let config = rig.configs.get_mut(&3).unwrap();
+    (config.pins, config.seeds) = (pins, refusing.into());
+    std::fs::write(config.data_dir.join("directory"), "damaged").unwrap();
+    let refusal = ask_naming(&rig, 3, &[]).unwrap_err();
+    assert!(refusal.to_string().contains("could not ask node 1, 2"), "{refusal}");
+    assert!(ask_naming(&rig, 3, &[1, 2]).unwrap().objections.is_empty());
+}
+
+#[test]
+fn a_node_that_has_lost_its_directory_hears_from_a_survivor_or_needs_the_address_of_every_member() {
+    let mut rig = Rig::grown_presuming(3, timing());
     let key = |node| (NodeId(node), rig.on(node, |host| async move { host.mark_format(2).await }).unwrap());
     let pins = (1..=3).map(key).collect();
     rig.stop(3);
