@@ -54,11 +54,12 @@ fn parse_at(text: &str, now: Time) -> anyhow::Result<Time> {
 }
 
 /// Whether a time with an offset also reads as a range, as `2027-01-05 09:00-10:00` does. ISO 8601's form, with a `T`,
-/// does not. Nor does one that has seconds on the left alone, or a zone's name.
+/// does so only if no zone has its offset. So does one that has seconds on the left alone. One with a zone's name never does.
 fn may_be_range(text: &str) -> bool {
-    let range = text.split_once(' ').and_then(|(_, clock)| clock.split_once('-'));
+    let range = text.split_once([' ', 'T', 't']).and_then(|(_, clock)| clock.split_once('-'));
+    let Some((from, to)) = range.filter(|(_, to)| !to.contains('[')) else { return false };
     let has_seconds = |clock: &str| clock.matches(':').count() == 2;
-    range.is_some_and(|(from, to)| (!has_seconds(from) || has_seconds(to)) && !to.contains('['))
+    to.get(..2) > Some("12") || text.contains(' ') && (!has_seconds(from) || has_seconds(to))
 }
 
 /// The bucket that starts at `time`. Collecting closes a batch for good, so no edge is guessed.
@@ -140,6 +141,7 @@ mod tests {
         for text in [
             "2027-01-05 09:00-10:00",
             "2027-01-05 22:00-06:00",
+            "2027-01-05T14:00-15:00",
             "2027-01-05 09:00:00-10:00:00",
             "2027-01-05 14-15",
             "2027-01-05 14:00-15",
