@@ -20,3 +20,7 @@ through, and a failure of one that is no larger changes nothing, until six come 
 `bulk_requests_stay_large_when_every_other_one_fails_whatever_its_size` and
 `bulk_requests_shrink_below_a_size_that_has_got_through_if_a_limit_comes_later`. The tester's two scripts measure speed, and so need
 an idle machine. They are not among the cases.
+
+**What remains (open).** A model tester had a proxy answer 502 to two requests in three. In 90 s, 6,817 and 1,338 of 100,000 lines were stored, and with 503 all were in 65 s. At
+one in two it passed. By reading, six failures in a row then happen often, and the size never climbs back. No fix has been tried: a quick failure of a lone report could
+restore the earlier size. Test: the case `bulk-upload-crawls-behind-502s`, which may fail.
