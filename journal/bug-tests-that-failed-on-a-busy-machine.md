@@ -63,3 +63,7 @@ explain all three, but that was not shown. At a load of about 50 the suite passe
 **`stalled_streams_are_limited_over_all_connections_and_refuse_no_other_stream`** once had its proxy's connection closed, at twice as much load as cores. **The cause was not
 confirmed, and nothing was changed.** By reading, while stalled strangers hold too much memory, a connection has 50 ms to finish the many requests that it has begun, and a proxy that is
 short of CPU can take longer. Pausing the test's process for 0.3 to 3.3 s at a time did not repeat it. Nor did six copies on two cores, of which one failed because a newcomer waited 6 s.
+
+**`junk_in_very_many_buckets_is_read_in_parts_and_not_for_each_job`** failed in 13 of 200 runs, whatever the load, with six reads for three. The test was wrong: it counted the reads of all
+nodes, and the rule is for each. In 10 of 200 later runs a second node read too. In the two traces that were read, another node had led the lane since the restart. A wrong guess was that a write had been
+hedged, which explained 1 run. The test now demands the same numbers of the node that reads most.

@@ -652,7 +652,11 @@ fn junk_in_very_many_buckets_is_read_in_parts_and_not_for_each_job() {
         sleep(secs(5)).await;
 
         let ledgers = sim.leader.sent::<ReadLedger>();
-        let (before, lanes) = (sim.leader.sent::<ReadOutcomes>(), sim.leader.lanes().len() as u64);
+        let lanes = sim.leader.lanes().len() as u64;
+        // Each node reads for itself, and one that has led a lane since the restart may do so too.
+        let reads = || sim.leader.ids().into_iter().map(|node| sim.leader.sent_by::<ReadOutcomes>(node));
+        let before = Vec::from_iter(reads());
+        let most_reads = || reads().zip(&before).map(|(now, before)| now - before).max().unwrap();
         let reading = sim.leader.hold::<ReadOutcomes>(Leg::Request, None);
         // Each of these fills a job.
         for _ in 0..4 {
@@ -660,14 +664,10 @@ fn junk_in_very_many_buckets_is_read_in_parts_and_not_for_each_job() {
             sleep(Duration::from_millis(100)).await;
         }
         reading.caught().await;
-        assert_eq!(sim.leader.sent::<ReadOutcomes>() - before, lanes, "one job reads at a time");
+        assert_eq!(most_reads(), lanes, "one job of a node reads at a time");
         drop(reading);
         sleep(Duration::from_millis(50)).await;
-        assert_eq!(
-            sim.leader.sent::<ReadOutcomes>() - before,
-            lanes + 1,
-            "it reads a second part, and serves all"
-        );
+        assert_eq!(most_reads(), lanes + 1, "it reads a second part, and serves all");
         sim.upload(NodeId(1), &sim.reports(&task, time, 4)).await;
         sleep(secs(60)).await;
         assert_eq!(sim.leader.sent::<ReadLedger>(), ledgers, "a whole ledger is read");

@@ -71,8 +71,8 @@ pub struct Machines {
     pub snares: Vec<Snare>,
     /// If this is set, computing threads take work and never finish it.
     pub stalled_work: Option<Vec<Box<dyn FnOnce() + Send>>>,
-    /// How many of the messages that nodes have sent to groups held each tag.
-    pub requests: BTreeMap<u8, u64>,
+    /// How many of the messages that each node has sent to groups held each tag.
+    pub requests: BTreeMap<(NodeId, u8), u64>,
     /// How many answers to one node's calls of another have been over a kilobyte long.
     pub long_answers: u64,
     /// How far all of this operator's clocks are from the true time.
