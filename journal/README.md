@@ -187,6 +187,7 @@ still open.
 | [bug-ended-task-takes-uploads](bug-ended-task-takes-uploads.md) | Ended and withdrawn tasks acknowledged uploads |
 | [bug-error-page-says-retry](bug-error-page-says-retry.md) | A proxy's error page made a stored upload look untaken |
 | [bug-error-prints-a-private-key](bug-error-prints-a-private-key.md) | An error printed a private key |
+| [bug-evicted-uploads-wait-uncharged](bug-evicted-uploads-wait-uncharged.md) | The uploads of evicted connections waited for the ledger, charged to nobody |
 | [bug-expired-job-is-still-sent](bug-expired-job-is-still-sent.md) | A job whose reports had all expired was still sent |
 | [bug-expired-reports-block-repair](bug-expired-reports-block-repair.md) | Expired reports blocked the repair of an unused task |
 | [bug-failures-starve-bulk-upload](bug-failures-starve-bulk-upload.md) | Failures that were not about size made `upload` 12 to 100 times slower |
