@@ -273,6 +273,7 @@ still open.
 | [bug-proposal-makes-the-collectors-key](bug-proposal-makes-the-collectors-key.md) | `task propose` made the collector's private key on the Leader |
 | [bug-propose-again-changes-nothing](bug-propose-again-changes-nothing.md) | Proposing or accepting a task again with a new token said that it had, and changed nothing |
 | [bug-proxies-were-overcharged](bug-proxies-were-overcharged.md) | Ordinary proxies were charged until the port was full |
+| [bug-proxy-is-taken-for-a-hoarder](bug-proxy-is-taken-for-a-hoarder.md) | A proxy in use was closed beside stalled strangers |
 | [bug-proxy-s-retry-looks-like-a-refusal](bug-proxy-s-retry-looks-like-a-refusal.md) | Behind nginx, `upload` called a counted DAP-09 report `refused` |
 | [bug-quiet-proxy-is-cut-off](bug-quiet-proxy-is-cut-off.md) | A quiet proxy's HTTP/2 connection was cut off after 40 s |
 | [bug-quorumless-triple-is-moved](bug-quorumless-triple-is-moved.md) | A triple that was down was given to spares, and then waited for strangers |

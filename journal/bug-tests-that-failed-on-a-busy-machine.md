@@ -60,9 +60,8 @@ found that node 1 no longer led. Once each, `a_killed_leader_is_replaced_and_get
 `a_node_that_returns_skips_the_entries_that_nothing_needs` found an entry that it should have skipped. With ticks of 30 ms, a stall of 180 ms starts an election, which would
 explain all three, but that was not shown. At a load of about 50 the suite passed 3 of 3, and the first of those tests 48 of 48 by itself. **None was changed.**
 
-**`stalled_streams_are_limited_over_all_connections_and_refuse_no_other_stream`** once had its proxy's connection closed, at twice as much load as cores. **The cause was not
-confirmed, and nothing was changed.** By reading, while stalled strangers hold too much memory, a connection has 50 ms to finish the many requests that it has begun, and a proxy that is
-short of CPU can take longer. Pausing the test's process for 0.3 to 3.3 s at a time did not repeat it. Nor did six copies on two cores, of which one failed because a newcomer waited 6 s.
+**`stalled_streams_are_limited_over_all_connections_and_refuse_no_other_stream`** once had its proxy's connection closed, which led to
+[a bug of the node's](bug-proxy-is-taken-for-a-hoarder.md). Of six copies of it on two cores, one failed because a newcomer waited 6 s.
 
 **`junk_in_very_many_buckets_is_read_in_parts_and_not_for_each_job`** failed in 13 of 200 runs, whatever the load, with six reads for three. The test was wrong: it counted the reads of all
 nodes, and the rule is for each. In 10 of 200 later runs a second node read too. In the two traces that were read, another node had led the lane since the restart. A wrong guess was that a write had been

@@ -60,10 +60,10 @@ fn the_longest_idle_go_first_then_a_pool_then_the_stalled_and_never_the_live() {
         None,
         idle_after(1000, now - ms(4000)),
         idle_after(1, now - ms(500)),
-        Some(Wait::busy(now - ms(900))),
+        Some(Wait::busy(now - ms(900), Usage::NEW)),
         idle_after(1000, now - ms(2000)),
         idle_after(1, now - ms(1000)),
-        Some(Wait::busy(now - ms(5000))),
+        Some(Wait::busy(now - ms(5000), Usage::NEW)),
         idle_after(0, now - ms(900)),
     ];
     assert_eq!(eviction_order(table_made, &waits, now), [5, 2, 1, 6]);
@@ -78,8 +78,8 @@ fn a_request_that_begins_cancels_an_eviction_and_a_trickle_does_not() {
     let both = Room { slots: 2, bytes: 0 };
     table.evict(both, both, now);
     assert!(idle.is_evicted() && stalled.is_evicted());
-    idle.update(Some(Wait::busy(now)), own(CONNECTION_BYTES), now);
-    stalled.update(Some(Wait::busy(start + ms(1))), own(CONNECTION_BYTES), now);
+    idle.update(Some(Wait::busy(now, Usage::NEW)), own(CONNECTION_BYTES), now);
+    stalled.update(Some(Wait::busy(start + ms(1), Usage::NEW)), own(CONNECTION_BYTES), now);
     assert!(!idle.is_evicted() && stalled.is_evicted());
 }
 
@@ -89,7 +89,7 @@ fn many_stalled_requests_make_way_before_a_newcomer_s_handshake_and_all_memory_c
     let start = Instant::now();
     let [newcomer, large, working] = [(); 3].map(|()| table.admit(start).unwrap());
     large.update(
-        Some(Wait::busy(start + ms(500))),
+        Some(Wait::busy(start + ms(500), Usage::NEW)),
         Holding { bytes: 3 * MB, request_bytes: 3 * MB, hoarded_bytes: 3 * MB },
         start,
     );
@@ -103,11 +103,26 @@ fn many_stalled_requests_make_way_before_a_newcomer_s_handshake_and_all_memory_c
 }
 
 #[test]
+fn a_proxy_in_use_outlasts_strangers_that_hoard_but_not_the_patience_of_any_request() {
+    let table = table(100, 8 * MB);
+    let start = Instant::now();
+    let [proxy, stranger] = [(); 2].map(|()| table.admit(start).unwrap());
+    let hoard = Holding { bytes: MB, request_bytes: MB, hoarded_bytes: MB };
+    proxy.update(Some(Wait::busy(start, Usage { served: 10, expects_request: false })), hoard, start);
+    stranger.update(Some(Wait::busy(start + ms(1000), Usage::NEW)), hoard, start);
+    let evicted_after = |millis| {
+        table.evict_if_crowded(start + ms(millis));
+        [&proxy, &stranger].map(ConnectionPermit::is_evicted)
+    };
+    assert_eq!([evicted_after(1900), evicted_after(2100)], [[false, true], [true, true]]);
+}
+
+#[test]
 fn a_slow_request_outlasts_the_idle_and_goes_only_past_its_patience_when_that_is_not_enough() {
     let table = table(100, 8 * MB);
     let start = Instant::now();
     let [slow, idle, working] = [(); 3].map(|()| table.admit(start).unwrap());
-    slow.update(Some(Wait::busy(start)), own(MB), start);
+    slow.update(Some(Wait::busy(start, Usage::NEW)), own(MB), start);
     working.update(None, own(6 * MB), start + ms(1900));
     assert!(!slow.is_evicted(), "it is within its patience");
     working.update(None, own(5 * MB), start + ms(1900));
